@@ -100,6 +100,10 @@ impl Options {
 
     /// Has the cluster that this `cluster.toml` describes do the runs and save them. Unlike the
     /// command, the library does not look at `FABRIC_BENCH_CLUSTER`.
+    // Off by default, because it needs a cluster that has been set up. Use it to have results saved
+    // on two machines, or if there are many runs. Sweeps on 16 to 256 workers reached 83% to 93% of
+    // the sum of their own rates, before the fixes in CHANGELOG.md. See docs/benchmarks.md and
+    // journal/018-dispatch.md.
     pub fn cluster(mut self, file: impl Into<PathBuf>) -> Self {
         self.cluster = Some(file.into());
         self
@@ -109,6 +113,9 @@ impl Options {
     ///
     /// On this machine that needs [`Self::node_program`], and raises this process's soft limit on
     /// open files to its hard limit.
+    // Off by default, because threads are far faster. Use it if each node must be a process, or on
+    // a cluster if a run does not fit in one machine. That gain was not measured. See
+    // journal/002-placement.md and journal/020-splitting-a-run.md for what it costs.
     pub fn processes(mut self, processes: Processes) -> Self {
         self.processes = Some(processes);
         self
@@ -130,6 +137,9 @@ impl Options {
     /// Lets a comparison find its own runs in [`Self::out`], and do only what is missing. Otherwise
     /// it refuses such a folder, since results are never overwritten. Sweeps and searches always
     /// resume. Without [`Self::out`] the folder is new, so there is nothing to resume.
+    // Off by default, so that a folder which already holds runs is refused. Use it after a
+    // comparison was cut short, to keep its work up to the last checkpoints. The time that it saves
+    // was not measured. See journal/019-checkpoints.md.
     pub fn resume(mut self, resume: bool) -> Self {
         self.resume = resume;
         self

@@ -72,18 +72,27 @@ impl Sweep {
 
     /// Draws this many points, and at least one, in place of the whole grid. The draws are always
     /// the same.
+    // Off by default, so that no combination is missed. Use it if the grid is too large, or a range
+    // has no steps. No gain was measured for sweeps, and no journal entry covers it; see
+    // docs/sweeps.md.
     pub fn samples(mut self, points: usize) -> Self {
         self.samples = Some(points);
         self
     }
 
     /// Leaves out the points that cannot be run, with a warning, instead of refusing the sweep.
+    // Off by default, so that a mistake is refused before anything runs. Use it if some
+    // combinations cannot work, as in a sample of both Kmin and Kmax. No gain was measured, and no
+    // journal entry covers it; see docs/sweeps.md.
     pub fn skip_invalid(mut self, skip: bool) -> Self {
         self.skips_invalid = skip;
         self
     }
 
     /// Keeps only each run's summary and metrics on this machine, and not its tables.
+    // Off by default, because `explain`, `export` and `check` need the tables. Use it if a sweep
+    // would fill the disk, since each run then keeps only a few kilobytes. The saving was not
+    // measured further, and no journal entry covers it; see docs/sweeps.md.
     pub fn metrics_only(mut self, metrics_only: bool) -> Self {
         self.retention = if metrics_only { Retention::Metrics } else { Retention::Records };
         self
@@ -97,6 +106,9 @@ impl Sweep {
 
     /// Makes the results display each point's verdict, and writes `verdicts.json`.
     /// [`SweepResults::verdicts`] gives the verdicts in either case.
+    // Off by default, and no reason is recorded. Use it to see whether the choice of scheme changes
+    // from point to point. No gain was measured, and no journal entry covers it; see
+    // docs/sweeps.md.
     pub fn verdicts(mut self, report: bool) -> Self {
         self.reports_verdicts = report;
         self

@@ -17,6 +17,8 @@ const EDGES: &str = "0 1 2 3 7 8 255 256 32768 65535 65536 2147483648 4294967295
 
 /// Says what an input stands for, if it is being run again to see why it failed.
 fn narrate(what: impl std::fmt::Debug) {
+    // Off by default, because it prints for every input. `scripts/fuzz FINDING` sets it, to explain
+    // one. No gain was measured. The nearest journal entry is journal/041-fuzzing-files.md.
     if std::env::var_os("FUZZ_NARRATE").is_some() {
         eprintln!("{what:?}");
     }

@@ -29,6 +29,11 @@ pub struct Credit {
     pub max_credit_bdps: f64,
     /// What an idle QP may send without asking. Zero is our own choice. RCCC in uet-htsim has
     /// 1.5, and relies on switches that trim packets; on a lossless fabric that causes pauses.
+    // Off by default, because a lossless fabric cannot trim the first burst. Set it if messages are
+    // small and incasts rare, since it saves an idle QP a round trip. With 1.5, a 127-to-1 incast
+    // ended 1% sooner but had 3,508 pauses instead of none, and the read p99 of `kestrel-pinned`
+    // rose from 24.4 to 29.8 ms. See journal/006-credit-and-delay.md and
+    // journal/062-credit-is-our-own.md.
     pub speculative_bdps: f64,
     /// A sender asks again once a grant is this many base round trips overdue (our choice).
     pub retry_round_trips: u16,

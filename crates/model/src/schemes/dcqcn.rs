@@ -31,8 +31,15 @@ pub struct Dcqcn {
     pub cut_period: Duration,
     /// Whether every cut lowers the target, not only the first after an increase:
     /// `clamp_tgt_rate`.
+    // Off by default, as in NVIDIA's description. Turn it on to model NICs that set it. No gain was
+    // measured. journal/066-aliases-for-settings.md covers only its name; see
+    // docs/schemes/dcqcn.md.
     pub clamp_target: bool,
     /// The rate that the first CNP sets at once, or 0 for none: `rate_to_set_on_first_cnp`.
+    // Off by default, as in NVIDIA's description. Set it to model NICs that drop to a fixed rate at
+    // once. No gain was measured. See docs/schemes/dcqcn.md, and
+    // journal/bug-zero-first-cnp-rate-is-exported-as-off.md for an incast that the lowest rate
+    // slowed from 4.1 to 31.5 ms.
     pub rate_on_first_cnp: Option<Rate>,
     /// The time between increases: `rpg_time_reset`.
     pub increase_period: Duration,

@@ -25,6 +25,9 @@ pub struct Dctcp {
     pub additive_increase: Option<Rate>,
     /// Whether the window stops at what the line carries in T, as in HPCC's ns-3. Then a few
     /// senders cannot fill a queue to K.
+    // Off by default, because the cap is ns-3's and not DCTCP's. Turn it on to compare with that
+    // simulator, or if `tune` chooses it. Its gain was not measured alone.
+    // journal/004-agreeing-with-hpcc-ns3.md covers the profile that sets it.
     pub caps_window: bool,
     /// The lowest W / T. TCP stops at whole packets, which is too much for a large incast.
     pub min_rate: Rate,

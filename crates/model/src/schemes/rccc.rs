@@ -35,6 +35,10 @@ pub struct Rccc {
     /// Whether a QP joins the receiver's queue for unasked grants each time that its demand is met,
     /// even if it is in that queue already. uet-htsim does so, and its profile turns this on. The
     /// queue then grows long, and a QP that needs an unasked grant waits behind QPs that have finished.
+    // Off by default, because it looks like an accident of uet-htsim and not a rule of the
+    // protocol. Turn it on only to compare with that simulator. With no overdue requests, it moved
+    // an all-to-all's p99 from 1,121 to 1,553 µs, where uet-htsim has 1,555 µs. That was before the
+    // fixes in CHANGELOG.md. See journal/079-rccc-beside-credit.md.
     pub queues_repeatedly: bool,
 }
 

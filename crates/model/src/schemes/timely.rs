@@ -39,6 +39,9 @@ pub struct Timely {
     /// How many increases in a row come before that.
     pub steps_before_hyper: u32,
     /// Whether hyperactive increase also applies under `low_rtt`, as in HPCC's ns-3.
+    // Off by default, because the scheme follows the paper's Algorithm 1. Turn it on to compare
+    // with ns-3. Its gain was not measured alone. journal/004-agreeing-with-hpcc-ns3.md covers the
+    // profile that sets it.
     pub hyper_under_low_rtt: bool,
     /// The lowest rate. The paper has none.
     pub min_rate: Rate,

@@ -83,6 +83,9 @@ pub struct DependencySettings {
     /// one switch and of the two NICs.
     pub out_of_band_delay: Option<Duration>,
     /// When a receiver's workload learns that a message has arrived, and so may start what waits for it.
+    // Waiting for the ACK is off by default, because hardware does not do it. Turn it on only to
+    // compare with SimAI. It brought an all-reduce of 1 MiB from 7.7% under SimAI's time to 0.4%
+    // under. See journal/088-agreeing-with-simai.md.
     pub receiver_learns: ReceiverLearns,
 }
 
@@ -108,6 +111,10 @@ pub struct RecordSettings {
     pub queue_floor: Bytes,
     /// The table `qp_trace` records the rate and state of the QPs that these hosts send on, up to 16
     /// for each host. If this and `trace_to` are unset, it has one QP of each kind of load.
+    // Off by default, because one QP of each kind of load is traced anyway. Set this or `trace_to`
+    // to see what the scheme does on other QPs. Tracing changes no result, so there is no gain to
+    // measure. Three traces of Kestrel took 42 to 121 kB. See
+    // journal/108-the-pause-tree-and-the-trace-of-a-qp.md.
     pub trace_from: Option<HostList>,
     /// Only QPs that send to these hosts are traced. Without `trace_from`, all of those are.
     pub trace_to: Option<HostList>,

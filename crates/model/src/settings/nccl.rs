@@ -48,12 +48,23 @@ pub struct NcclSettings {
     pub ib_qps_per_connection: Option<u16>,
     /// Whether each slice is split over all the queue pairs of its connection
     /// (`NCCL_IB_SPLIT_DATA_ON_QPS`). If not, the queue pairs take slices in turn.
+    // Off by default, because NCCL's queue pairs take slices in turn. Turn it on, with several
+    // queue pairs, if ECMP's collisions slow a collective, as docs/kestrel.md advises. With it, 16
+    // queue pairs closed 74% of the gap that collisions caused, instead of 51%, before the fixes in
+    // CHANGELOG.md. See journal/099-what-to-change-for-each-cause.md.
     pub ib_split_data_on_qps: bool,
     /// The priority of clear-to-send messages, which NCCL sets with the traffic class
     /// `NCCL_IB_FIFO_TC`. Unset, it is that of the data.
+    // Off by default, as it is something that operators tune. Set it if clear-to-send messages wait
+    // behind data. In an all-to-all it cut the 90th percentile of their delay from 29 to 4.3 µs,
+    // though the collective was no faster. Training in `kestrel-pinned` ended 7% sooner, on one
+    // seed and before the fixes in CHANGELOG.md. See journal/089-collectives-as-nccl-runs-them.md.
     pub ib_fifo_priority: Option<Priority>,
     /// Whether a GPU always sends by its own NIC (`NCCL_PXN_DISABLE`). If not, it passes its data to
     /// the GPU of its server that is on the receiver's rail.
+    // Off by default, so that traffic keeps to its rail and every collective has a route on a
+    // rail-only fabric. Turn it on for jobs that set this variable, or to compare with SimAI. No
+    // gain is recorded. See docs/collectives.md and journal/088-agreeing-with-simai.md.
     pub pxn_disable: bool,
     /// The time that a rank takes to start an operation. Unset, it is the tuner's figure for the
     /// protocol, from 6.6 to 14 µs. Under the schedule `simai` it delays every message, and unset it is 6 µs.

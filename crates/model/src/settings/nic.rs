@@ -29,6 +29,9 @@ pub struct NicSettings {
     pub receive_latency: Duration,
     /// How long a receiver takes to answer a packet with an ACK, NAK or CNP, in addition to
     /// `receive_latency` and `send_latency`. Unlike those, it delays no data and no delivery.
+    // Off by default, and no reason is recorded. Set it to model a NIC that answers more slowly
+    // than its two latencies imply. No gain was measured, and no journal entry covers it; see
+    // docs/model.md.
     pub reaction: Duration,
     /// How much data one ACK covers: a number of packets, or a size. "auto" is what the NICs that
     /// run the scheme do, from every packet for HPCC to 256 packets for DCQCN under go-back-N. A
@@ -36,6 +39,10 @@ pub struct NicSettings {
     /// once.
     pub ack_every: AckEvery,
     /// The priority of ACKs and NAKs. Unset, they use the priority of the data, as in RoCE.
+    // Off by default, because we know of no RoCEv2 NIC that can do it. Set it if pauses hold up
+    // ACKs and the NICs have a class for them. With only Kestrel's reads, priority 6 cut HPCC's
+    // read p99 from 9.95 to 6.53 ms, on one seed and before the fixes in CHANGELOG.md. See
+    // journal/095-a-kestrel-that-someone-would-build.md.
     pub ack_priority: Option<Priority>,
     /// The priority of congestion notification packets (CNPs), and of the requests and grants of a
     /// credit-based scheme.
@@ -45,6 +52,9 @@ pub struct NicSettings {
     pub cnp_interval_scope: CnpScope,
     /// Whether a paused NIC still sends ACKs, as in HPCC's ns-3. Those ACKs can overflow the
     /// switch's headroom.
+    // Off by default, because it is a habit of ns-3 that can cause drops. Turn it on only to
+    // compare with that simulator. It showed no gain in agreement: 1 of 111 figures missed, with it
+    // or without. See journal/004-agreeing-with-hpcc-ns3.md.
     pub acks_ignore_pause: bool,
     /// Whether a change of rate applies at once to the packet that is waiting for the rate limiter.
     /// If false, that packet keeps its time, and the new rate applies from the next one.
@@ -59,11 +69,19 @@ pub struct NicSettings {
     pub base_rtt_counts: BaseRttCounts,
     /// How a queue pair chooses each packet's entropy value, which ECMP switches hash to choose a
     /// path. Any choice but "fixed" reorders packets, and so needs selective repeat.
+    // Spraying is off by default, because standard RoCEv2 NICs lack it. Turn it on for NICs that
+    // spray, if ECMP's collisions slow the load. A permutation under NSCC with trimming ended in
+    // 1.56 ms with "oblivious" and 1.49 ms with "reps", against 6.57 ms, before the fixes in
+    // CHANGELOG.md. See journal/078-entropy-values.md.
     pub path_selection: PathSelection,
     /// How many entropy values a queue pair chooses from, unless `path_selection` is "fixed". Ultra
     /// Ethernet recommends 64 to 256.
     pub entropy_values: u32,
     /// How lost packets are recovered.
+    // Selective repeat is off by default, because standard RoCEv2 NICs lack it. Turn it on for NICs
+    // that have it, if packets are lost, sprayed or trimmed. With 1% loss on each of two links, it
+    // cut a message's slowdown from 2.46 to 1.03, before the fixes in CHANGELOG.md. See
+    // journal/007-paths.md.
     pub recovery: Recovery,
     /// Under selective repeat, how long a packet may lag behind a later one before it is considered
     /// lost. Unset, the time depends on whether packets take different paths, and on whether losses
@@ -74,6 +92,10 @@ pub struct NicSettings {
     /// API.
     pub rto: Duration,
     /// What a sender does when its `rto` expires.
+    // Probing is off by default, because RoCEv2 NICs lack it. Turn it on if packets wait in queues
+    // for longer than `rto`, as a live fabric does by default. In a 256-to-1 incast with an `rto`
+    // of 220 µs, HPCC resent no packets instead of 11,698, before the fixes in CHANGELOG.md. See
+    // journal/054-probing-before-resending.md.
     pub timeout_action: TimeoutAction,
     /// How long a sender keeps retrying without progress before its message fails, if its receiver
     /// does not answer.
@@ -84,6 +106,9 @@ pub struct NicSettings {
     /// How many bytes of one priority a slow receiver buffers before it pauses its link.
     pub receive_buffer: Bytes,
     /// Hosts that take packets in more slowly than their links bring them.
+    // Off by default, so hosts keep up with their links. List hosts to see the pauses that a slow
+    // one causes. It is an assumption about the hosts, and no gain was measured. See
+    // docs/hardware.md, and journal/051-link-credits.md for the long pauses that it exposed.
     pub slow_receivers: Vec<SlowReceivers>,
 }
 

@@ -17,6 +17,9 @@ pub struct PacketSettings {
     pub header: Bytes,
     /// The bytes that a timestamp adds to a data frame. NICs remember when each packet left, so
     /// this only matches the frame size of simulators that do send one.
+    // Off by default, because our NICs need none. Set it only to match another simulator, as the
+    // profile `hpcc-ns3` does for TIMELY. Its gain was not measured alone.
+    // journal/004-agreeing-with-hpcc-ns3.md covers that profile.
     pub timestamp: Bytes,
     /// The preamble and the inter-frame gap, which take link time but no buffer.
     pub gap: Bytes,
@@ -29,6 +32,9 @@ pub struct PacketSettings {
     /// Imitates ns-3's clock, by rounding every serialisation time down to a whole number of ticks
     /// of this length. An exact multiple loses one more tick. Unset, times are exact to the
     /// picosecond.
+    // Off by default, because it makes links too fast. Set it only to compare with ns-3. With a
+    // tick of 1 ns, 1 of 111 figures missed their tolerance, and with an exact clock 7 did. See
+    // journal/004-agreeing-with-hpcc-ns3.md.
     pub clock_tick: Option<Duration>,
 }
 

@@ -11,6 +11,11 @@ use crate::units::{Bytes, Duration};
 #[serde(default, deny_unknown_fields)]
 pub struct RoutingSettings {
     /// How a switch spreads packets over equal-cost paths.
+    // All but ECMP are off by default, because they need special switches. Turn one on for switches
+    // that have it, if collisions slow the load. Under DCQCN with selective repeat, three rings
+    // took 20.6 ms with "ecmp", 6.14 ms with "spray" and 6.09 ms with "adaptive-packet", and
+    // flowlets did not help them. That was before the fixes in CHANGELOG.md. See
+    // journal/075-adaptive-routing.md.
     pub balance: Balance,
     /// The hash function that maps a flow to a path.
     pub hash: Hash,

@@ -33,10 +33,18 @@ pub struct SwitchSettings {
     /// The number of equal slices that the buffer is split into, from 1 to 16. Each slice has its
     /// own shared pool and headroom, and ports are dealt to the slices in turn. A lossless packet
     /// is stored in the slice of its ingress port, and a lossy one in that of its egress port.
+    // Slicing is off by default, because the number depends on the chip. Set it, or a `preset`, to
+    // model a chip that has slices. A Tomahawk 3 then sends XOFF after 15,377 packets instead of
+    // 30,744, where SONiC's test expects 15,152. See journal/073-slices-and-shared-headroom.md.
     pub slices: u8,
     /// The most buffer that one egress queue may take. Further lossless packets for that queue go
     /// to their ingress port's headroom and pause that port, and further lossy packets are dropped.
     /// Unset, there is no limit.
+    // Off by default, and no reason is recorded. It keeps a queue within the limit plus the
+    // headrooms, but a real switch drops lossless packets at such a limit, where the model pauses.
+    // Set it for a lossy fabric, or if the design to be tested has one. No gain in a lossless
+    // load's time is recorded, and docs/kestrel.md advises Kestrel to remove it. See
+    // journal/003-queue-limit.md and journal/bug-no-overflow-rests-on-a-limit-no-switch-has.md.
     pub queue_limit: Option<Bytes>,
     /// The buffer that each priority group (one lossless priority of one ingress port) keeps for
     /// packets that arrive after XOFF: "auto" (computed for each link), a share of that ("50%"), a
@@ -48,6 +56,10 @@ pub struct SwitchSettings {
     /// (enough for all at once), a share of that ("50%"), or a size for the whole switch ("18MB").
     /// Less than "auto" can run out, and lossless packets are then dropped. Unset, each priority
     /// group has its own headroom.
+    // Off by default, because a pool smaller than "auto" can drop lossless packets, and "auto"
+    // gains nothing. Set it to model switches that share their headroom. In one incast under DCQCN,
+    // 20% of "auto" cut the time paused from 308 to 144 ms with no drop, but 10% dropped 12,387
+    // packets, before the fixes in CHANGELOG.md. See journal/073-slices-and-shared-headroom.md.
     pub shared_headroom: Option<SharedHeadroom>,
     /// The bytes that each priority group may hold before it draws on the shared pool.
     pub reserve: Bytes,
@@ -56,10 +68,16 @@ pub struct SwitchSettings {
     pub alpha: f64,
     /// Whether a port multiplies `alpha` by its speed over 100 Gb/s, as HPCC's ns-3 does. The
     /// `hpcc-ns3` profile turns this on.
+    // Off by default, because it is a habit of ns-3. Turn it on only to compare with that
+    // simulator. With it, 1 of 111 figures missed their tolerance, and without it 7 did. See
+    // journal/004-agreeing-with-hpcc-ns3.md.
     pub alpha_scales_with_rate: bool,
     /// A static XOFF threshold, which replaces `alpha`. A priority group sends XOFF once it holds
     /// this many bytes of the shared pool. SONiC's `xoff` is a different thing, which is `headroom`
     /// here.
+    // Off by default, so the threshold is dynamic, and no reason is recorded. Set it to model a
+    // switch that has a static one. No gain was measured. A low one can keep queues under Kmin, so
+    // that nothing is marked; see journal/059-settings-mean-what-they-say.md.
     pub xoff: Option<Bytes>,
     /// How far below its XOFF threshold a priority group must drain before it sends XON. Its
     /// headroom must be empty too.

@@ -14,6 +14,10 @@ use crate::units::Bytes;
 #[serde(default, deny_unknown_fields)]
 pub struct TrimmingSettings {
     /// Whether switches trim packets. It needs data on a lossy priority, and selective repeat.
+    // Off by default, because it needs special switches and NICs, and data without PFC. Turn it on
+    // to ask whether PFC is needed. In the scenario `trimming`, victims keep 100% of their
+    // throughput instead of 36.2%, and the slowest read is 8% slower. See docs/trimming.md and
+    // journal/077-trimming.md.
     pub enabled: bool,
     /// The size of a trimmed frame. The default is that of Spectrum-4, and uet-htsim has 64 B.
     pub size: Bytes,
@@ -30,9 +34,17 @@ pub struct TrimmingSettings {
     /// recommends 1.5, and uet-htsim has 1.
     pub last_hop_factor: f64,
     /// Which packet is trimmed when one arrives at a full queue.
+    // Trimming the last packet is off by default, because we know of no switch that does it. Turn
+    // it on to compare with uet-htsim. It raised the fairness of four senders at line rate from
+    // 0.81 to 0.93, and changed nothing under NSCC, before the fixes in CHANGELOG.md. See
+    // journal/077-trimming.md.
     pub selection: TrimSelection,
     /// The most buffer that one egress queue of the trimmed packets' priority may take. Further
     /// packets of that priority are dropped. Unset, the limits of any lossy queue apply alone.
+    // Off by default, and no reason is recorded, but a dropped header brings no NACK. Set it if
+    // headers queue for too long. In an incast under NSCC, 100 kB raised fairness from 0.58 to
+    // 0.89; see journal/077-trimming.md. That was before the changes of
+    // journal/084-starved-by-headers.md.
     pub queue_limit: Option<Bytes>,
     /// The share of a link that the trimmed packets' priority gets while other priorities are
     /// waiting too. It replaces that priority's weight. Ultra Ethernet recommends 0.25, and at most

@@ -31,6 +31,9 @@ pub(super) struct RandomFaults {
     /// Each lasts a uniformly random time up to this.
     longest: Duration,
     /// The share of them that last for ever instead.
+    // Off by default, so that every fault heals. Set it to test a fabric that must do without a
+    // node or a link for good. No gain was measured, and no journal entry covers it; see
+    // docs/faults.md.
     #[serde(default)]
     permanent: f64,
 }

@@ -28,6 +28,9 @@ pub(super) struct Background {
     placement: Placement,
     /// Whether hosts send only to a partner: the first with the second, and so on. Otherwise each
     /// message goes to any of the others. Hosts that are not listed get partners in other scale-up domains.
+    // Off by default, and no reason is recorded. Turn it on for bystanders that share no receiver,
+    // as in Kestrel. It shapes the load, so no gain was measured. No journal entry covers it; see
+    // docs/scenarios.md.
     #[serde(default)]
     pairs: bool,
     /// The size of every message. Give this or `sizes`.

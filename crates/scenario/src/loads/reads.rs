@@ -48,9 +48,15 @@ pub(super) struct Reads {
     /// Reads start this far apart. With neither this nor `within`, they start together.
     every: Option<Duration>,
     /// The nth client reads in proportion to 1 / n^zipf. With 0, all read equally often.
+    // Off by default, so that no client is favoured. Set it to model a few clients that do most of
+    // the reading. It shapes the load, so no gain was measured. No journal entry covers it; see
+    // docs/scenarios.md.
     #[serde(default)]
     zipf: f64,
     /// Whether the clients take turns, instead of being drawn at random.
+    // Off by default, and no reason is recorded. Turn it on so that chance cannot give one client
+    // several reads at once, which can make a requirement impossible. Its gain was not measured
+    // alone. See journal/095-a-kestrel-that-someone-would-build.md.
     #[serde(default)]
     in_turn: bool,
     /// The label of its messages.

@@ -38,6 +38,10 @@ pub(super) struct Training {
     placement: Placement,
     /// With the placement "scheduler", the probability that each of a job's servers is replaced by
     /// a random free one. With 0 the jobs are packed, and with 1 they lie as if placed at random.
+    // Off by default, and we have no trace of a real cluster to take a value from. Set it to model
+    // a scheduler that cannot pack every job. It gains only realism: 0.05 cut Kestrel's worst bus
+    // bandwidth under DCQCN from 6.16 to 4.67 GB/s, on one seed and before the fixes in
+    // CHANGELOG.md. See journal/095-a-kestrel-that-someone-would-build.md.
     #[serde(default)]
     fragmentation: f64,
     /// What each job computes. The root of a broadcast, a reduce, a gather or a send is rank 0.
@@ -67,9 +71,15 @@ pub(super) struct Training {
     #[serde(default)]
     start: Duration,
     /// The ranks that begin every iteration late.
+    // Off by default, since only the user knows which ranks are late. Set it to see how late ranks
+    // hold up a job. It shapes the load, so no gain was measured. See docs/scenarios.md; the
+    // nearest journal entry is journal/008-collectives.md.
     #[serde(default)]
     stragglers: Option<Stragglers>,
     /// Periodic checkpoints. Their messages have the job's label, followed by `-checkpoint`.
+    // Off by default, since it needs hosts to write to. Set it if the job's checkpoints cross this
+    // fabric. It adds load, so no gain was measured. See
+    // journal/095-a-kestrel-that-someone-would-build.md for how they are written.
     #[serde(default)]
     checkpoint: Option<Checkpoint>,
     /// The label of its messages.

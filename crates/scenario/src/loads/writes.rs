@@ -59,9 +59,15 @@ pub(super) struct Writes {
     /// Writes start this far apart. With neither this nor `within`, they start together.
     every: Option<Duration>,
     /// The nth client writes in proportion to 1 / n^zipf. With 0, all write equally often.
+    // Off by default, so that no client is favoured. Set it to model a few clients that do most of
+    // the writing. It shapes the load, so no gain was measured. No journal entry covers it; see
+    // docs/scenarios.md.
     #[serde(default)]
     zipf: f64,
     /// Whether the clients take turns, instead of being drawn at random.
+    // Off by default, and no reason is recorded. Turn it on so that chance cannot give one client
+    // several writes at once. No gain was measured.
+    // journal/095-a-kestrel-that-someone-would-build.md covers it only for reads.
     #[serde(default)]
     in_turn: bool,
     /// The label of its messages.

@@ -34,6 +34,8 @@ pub(crate) struct Cabled {
     /// otherwise fibre.
     medium: Option<Medium>,
     /// The probability that a link loses a packet.
+    // Off by default, so that links are healthy. Set it to test recovery from loss. It has no gain,
+    // and journal/007-paths.md has what it costs.
     #[serde(default)]
     loss: f64,
     /// Groups of devices. Nodes get their ids in this order, from 0.

@@ -85,6 +85,8 @@ pub(crate) struct Star {
     /// otherwise fibre.
     medium: Option<Medium>,
     /// The probability that a link loses a packet.
+    // Off by default, so that links are healthy. Set it to test recovery from loss. It has no gain,
+    // and journal/007-paths.md has what it costs.
     #[serde(default)]
     loss: f64,
     /// Overrides for the links between two nodes. Of two that name the same link, the later wins.

@@ -68,6 +68,8 @@ pub(crate) struct Rails {
     /// otherwise fibre.
     medium: Option<Medium>,
     /// The probability that a link loses a packet, unless its tier has its own.
+    // Off by default, so that links are healthy. Set it to test recovery from loss. It has no gain,
+    // and journal/007-paths.md has what it costs.
     #[serde(default)]
     loss: f64,
     /// Overrides for the links between hosts and leaves.

@@ -30,6 +30,9 @@ pub struct Sizing {
     /// On how many of the seeds after the searched ones the answer is checked. At least 1.
     pub fresh_seeds: u64,
     /// Whether `queue_limit` and `xoff` keep their share of the buffer, or else their size.
+    // Off by default, so that only the buffer changes. Use it if those limits would be set as
+    // shares of whatever buffer is bought. No gain was measured, and no journal entry covers it;
+    // see docs/tuning.md.
     pub scales_limits: bool,
 }
 

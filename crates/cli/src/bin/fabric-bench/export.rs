@@ -45,6 +45,9 @@ struct FileArgs {
     #[arg(long, value_name = "NODE[:PORT]", value_parser = parse_port, conflicts_with = "nodes")]
     port: Option<(String, Option<u16>)>,
     /// pcap: keep only this much of each frame; 64 keeps every header
+    // Off by default, so that frames are whole. Use it for a long capture, since a busy 100 Gb/s
+    // port makes 12 MB in a millisecond (docs/exports.md). The saving was not measured. The nearest
+    // journal entry is journal/026-captures-by-replay.md.
     #[arg(long, value_name = "BYTES", requires = "port")]
     #[arg(value_parser = clap::value_parser!(u16).range(1..))]
     snap: Option<u16>,

@@ -72,6 +72,9 @@ struct UpArgs {
     #[arg(long, value_name = "NAME")]
     profile: Option<String>,
     /// Divide rates and buffers by K. Delays stay as they are
+    // Off by default, because frames then take K times as long to send as in the scenario. Use it
+    // to fill buffers with 1/K of the clients' bytes. No gain was measured, and no journal entry
+    // covers it; see docs/live.md.
     #[arg(long, value_name = "K")]
     scale: Option<NonZeroU32>,
     /// The most simulated time in a second, such as 100us (default: what the cores can afford)
@@ -94,6 +97,9 @@ struct UpArgs {
     base_port: Option<u16>,
     /// A secret that neighbours and clients must know. It is needed to listen beyond loopback.
     /// Prefer the variable, since other users can see a command's flags
+    // Off by default, because a fabric listens only on loopback unless it is asked to do more. Set
+    // it on several machines, or to keep out this machine's other users. It has no gain to measure.
+    // See docs/security.md and journal/043-an-intruder.md.
     #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to wait for links

@@ -21,6 +21,9 @@ pub struct Args {
     #[arg(long, value_name = "CLUSTER.toml")]
     cluster: Option<PathBuf>,
     /// Use TLS even on loopback
+    // Off by default, because loopback traffic stays on the machine, and browsers warn of a
+    // certificate that signs itself. Use it if the pages must be encrypted even there. No gain was
+    // measured, and no journal entry covers it; see docs/web.md.
     #[arg(long)]
     tls: bool,
     /// A certificate for TLS, as PEM (default: a new one that signs itself)

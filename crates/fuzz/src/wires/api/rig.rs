@@ -119,6 +119,9 @@ impl TestServer {
             Err(_) => panic!("{path:.99} had no answer in time"),
         };
         let said = String::from_utf8_lossy(&answer);
+        // Off by default, because it prints for every request. Set it to see the answers to one
+        // saved input. No gain was measured. The nearest journal entry is
+        // journal/042-fuzzing-the-wires.md.
         if std::env::var_os("FUZZ_VERBOSE").is_some() {
             eprintln!("{status} {path:.60} {said:.99}");
         }

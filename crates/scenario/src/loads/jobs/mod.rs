@@ -42,6 +42,9 @@ pub(super) struct Jobs {
     placement: Placement,
     /// With the placement "scheduler", the probability that each of the job's servers is replaced by
     /// a random free one. With 0 the job is packed, and with 1 it lies as if placed at random.
+    // Off by default, and we have no trace of a real cluster to take a value from. Set it to model
+    // a scheduler that cannot pack every job. It gains only realism. Its effect was measured only
+    // for `[[training]]`, in journal/095-a-kestrel-that-someone-would-build.md.
     #[serde(default)]
     fragmentation: f64,
     /// The transformer that is trained.
@@ -59,9 +62,15 @@ pub(super) struct Jobs {
     #[serde(default)]
     start: Duration,
     /// The ranks that begin every iteration late.
+    // Off by default, since only the user knows which ranks are late. Set it to see how late ranks
+    // hold up a job. It shapes the load, so no gain was measured. See docs/scenarios.md; the
+    // nearest journal entry is journal/008-collectives.md.
     #[serde(default)]
     stragglers: Option<Stragglers>,
     /// Periodic checkpoints.
+    // Off by default, since it needs hosts to write to. Set it if the job's checkpoints cross this
+    // fabric. It adds load, so no gain was measured. See
+    // journal/095-a-kestrel-that-someone-would-build.md for how they are written.
     #[serde(default)]
     checkpoint: Option<Checkpoint>,
     /// The job's name. Its messages are labelled with this followed by `-tensor`, `-pipeline`,

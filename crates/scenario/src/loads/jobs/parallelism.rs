@@ -35,6 +35,9 @@ pub(super) struct Parallelism {
     /// Whether the ranks that share a layer also divide the sequence between its blocks.
     pub sequence: bool,
     /// What the copies of the model divide among themselves.
+    // Off by default, and no reason is recorded. Turn it on if the real job shards, so that its
+    // collectives are the right ones. It shapes the load, so no gain was measured. See docs/jobs.md
+    // and journal/091-programs-for-ranks.md.
     pub sharding: Sharding,
     /// How many sequences a micro-batch has.
     pub micro_batch_size: u32,

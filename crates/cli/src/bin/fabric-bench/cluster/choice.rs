@@ -5,6 +5,9 @@ use std::path::{Path, PathBuf};
 use crate::exit::eprint_line;
 
 /// The environment variable that stands in for `--cluster`.
+// It is unset by default, so runs stay on this machine. Set it if every command is to use the same
+// cluster. It gains what the flag does, and was not measured apart from it. See
+// journal/018-dispatch.md.
 pub const VARIABLE: &str = "FABRIC_BENCH_CLUSTER";
 
 /// The file that the `flag` names, or else the one that the environment does. An empty variable

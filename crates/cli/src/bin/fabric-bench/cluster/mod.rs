@@ -57,6 +57,9 @@ pub struct UpArgs {
     #[arg(long, required_unless_present = "slurm")]
     local: bool,
     /// Make the workers a Slurm job array. The nodes must be able to see the cluster's folder
+    // Off by default, because it needs Slurm. Use it on a site that has Slurm, which then places
+    // the workers and requeues those that die. No gain was measured. See
+    // journal/027-pages-and-slurm.md.
     #[arg(long)]
     slurm: bool,
     /// Pass a flag to sbatch, as in --sbatch=--partition=short
@@ -75,6 +78,9 @@ pub struct UpArgs {
     #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
     dir: PathBuf,
     /// For tests: count each process as a machine, so that results are called saved
+    // Off by default, because results would be called saved that one machine's loss destroys. Use
+    // it only to test saving on one machine. It has no gain to measure. No journal entry covers it;
+    // journal/016-store.md says what counts as a machine.
     #[arg(long)]
     as_separate_machines: bool,
 }
@@ -88,9 +94,18 @@ pub struct ServerArgs {
     #[arg(long, value_name = "DIR")]
     dir: PathBuf,
     /// Most servers' disks are lost for good: go on from this one alone. See docs/cluster.md first
+    // Off by default, because results that only the other disks hold are lost with them. Use it
+    // once, on the best disk and after copying the folders, if most disks are lost or old. The
+    // cluster then goes on, where it would wait for ever. That gain was not measured. See
+    // journal/050-the-last-survivor.md.
     #[arg(long)]
     last_survivor: bool,
     /// This folder is as the server left it, and no backup: go on once a majority is up, not all
+    // Off by default, because a server cannot tell that its disk is old, and trusting an old one
+    // can lose sweeps. Use it if a server will not be back soon and you know that the others'
+    // folders are current. Never leave it in a service file. It spares the wait for that server,
+    // which was not measured. See journal/017-returning-servers.md and
+    // journal/029-what-the-audit-found.md.
     #[arg(long, conflicts_with = "last_survivor")]
     trust_this_disk: bool,
 }
@@ -109,6 +124,9 @@ pub struct WorkerArgs {
     #[arg(long)]
     name: Option<String>,
     /// Count it as a machine of this name, whatever the kernel says
+    // Off by default, because the kernel's boot id tells machines apart. Set it where that id
+    // misleads, as in clones of one memory image. No gain was measured. No journal entry covers it;
+    // journal/016-store.md says what counts as a machine.
     #[arg(long, value_name = "NAME")]
     machine: Option<String>,
 }

@@ -19,6 +19,9 @@ pub struct Args {
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
     /// The client URLs of an etcd that you have, instead of a member on each server
+    // Off by default, so that the servers run etcd and look after its disks themselves. Use it if
+    // the team already runs an etcd and will do that. No gain was measured. See docs/cluster.md,
+    // and journal/bug-teams-etcd-from-backup-loses-and-revives-results.md for what a restore does.
     #[arg(long, value_name = "URL,URL", value_delimiter = ',')]
     etcd: Vec<String>,
     /// The authority that signs that etcd's certificates, as PEM
@@ -31,6 +34,9 @@ pub struct Args {
     #[arg(long, value_name = "FILE", requires = "etcd_cert")]
     etcd_key: Option<PathBuf>,
     /// For tests: count each server as a machine, so that results are called saved
+    // Off by default, because results would be called saved that one machine's loss destroys. Use
+    // it only to test saving on one machine. It has no gain to measure. No journal entry covers it;
+    // journal/016-store.md says what counts as a machine.
     #[arg(long)]
     as_separate_machines: bool,
 }

@@ -22,6 +22,9 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=1000))]
     fresh_seeds: u64,
     /// Shrink and grow switch.queue_limit and switch.xoff with the buffer
+    // Off by default, so that only the buffer changes. Use it if those limits would be set as
+    // shares of whatever buffer is bought. No gain was measured, and no journal entry covers it;
+    // see docs/tuning.md.
     #[arg(long)]
     scale_limits: bool,
     #[command(flatten)]

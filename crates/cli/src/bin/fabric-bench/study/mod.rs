@@ -109,6 +109,10 @@ pub struct RunnerArgs {
     #[arg(long, value_name = "N")]
     pub threads: Option<NonZeroUsize>,
     /// Have this cluster do the runs and keep them (default: $FABRIC_BENCH_CLUSTER)
+    // Off by default, because it needs a cluster that has been set up. Use it to have results saved
+    // on two machines, or if there are many runs. Sweeps on 16 to 256 workers reached 83% to 93% of
+    // the sum of their own rates, before the fixes in CHANGELOG.md. See docs/benchmarks.md and
+    // journal/018-dispatch.md.
     #[arg(long, value_name = "CLUSTER.toml")]
     cluster: Option<PathBuf>,
 }

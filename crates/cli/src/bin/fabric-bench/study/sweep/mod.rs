@@ -24,6 +24,9 @@ pub struct Args {
     #[arg(long, value_name = "KEY=VALUES")]
     vary: Vec<Axis>,
     /// Draw this many points at random, instead of running the whole grid
+    // Off by default, so that no combination is missed. Use it if the grid is too large, or a range
+    // has no steps. No gain was measured for sweeps, and no journal entry covers it; see
+    // docs/sweeps.md.
     #[arg(long, value_name = "N")]
     samples: Option<NonZeroUsize>,
     /// How many seeds to run each point and scheme on (default: 1)
@@ -33,20 +36,31 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     plan: Option<PathBuf>,
     /// Leave out points that cannot be run, instead of refusing the sweep
+    // Off by default, so that a mistake is refused before anything runs. Use it if some
+    // combinations cannot work, as in a sample of both Kmin and Kmax. No gain was measured, and no
+    // journal entry covers it; see docs/sweeps.md.
     #[arg(long)]
     skip_invalid: bool,
     /// The metrics for the terminal's table, such as read_p99 or storage.read_p99. The files have them all
     #[arg(long, value_name = "A,B", value_delimiter = ',')]
     show: Vec<MetricKey>,
     /// Also say which scheme to choose at each point, and write verdicts.json
+    // Off by default, and no reason is recorded. Use it to see whether the choice of scheme changes
+    // from point to point. No gain was measured, and no journal entry covers it; see
+    // docs/sweeps.md.
     #[arg(long)]
     verdicts: bool,
     /// Keep only each run's summary and metrics on this machine, not its tables
+    // Off by default, because `explain`, `export` and `check` need the tables. Use it if a sweep
+    // would fill the disk, since each run then keeps only a few kilobytes. The saving was not
+    // measured further, and no journal entry covers it; see docs/sweeps.md.
     #[arg(long)]
     metrics_only: bool,
     #[command(flatten)]
     pub runner: RunnerArgs,
     /// Leave the sweep running in the background
+    // Off by default, so that the table and the exit code reach the caller. Use it if a sweep must
+    // outlive its terminal. No gain was measured. See journal/021-jobs-and-sweeps.md.
     #[arg(long)]
     detach: bool,
     /// Follow the sweep in this folder to its end, and print its table
