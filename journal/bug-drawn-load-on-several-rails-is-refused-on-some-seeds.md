@@ -45,3 +45,11 @@ Where only one seed in ten or twenty fails, the 16 seeds may or may not include 
 Reading such a scenario takes longer. With 2,016 GPUs, two large jobs and two schemes, `describe` took 4.5 s of CPU time in the test profile against 0.5 s in the earlier release build, when each scheme was checked by itself. Schemes with the same `[nccl]` now share the check.
 
 On other fabrics, a straggler that is named by its host is still refused on the seeds that give a random job no rank there. That is not a matter of reach.
+
+## Review
+
+A reviewer described 891 drawn scenarios on eight seeds each, six of them beyond the 16 that are tried first. They had up to three loads with every placement, mostly on rail-only fabrics, and some had more or fewer NICs than GPUs.
+The seed decided for none: 479 were always refused, and 412 always accepted. Those were run on seeds 17 to 20, and delivered every message. The only loads that stayed off the network without a warning were jobs that fit in one server,
+and one job that a seed put into one domain of a rail-optimised fabric. The reads from 35 and from 36 servers each had 18 messages on the network, on 12 seeds. The script that showed the bug now passes.
+
+The one case that left the existing test had pinned the bug itself. What it guarded, that the read does not leave the network, is now demanded exactly and on 24 seeds. The other three cases have the same fabric and assertion as before. All seeds in the new tests are fixed.

@@ -46,3 +46,13 @@ The table also shows the opposite error, which this change does not address: a f
 
 The figures, and whether a scheme passes, are not affected. A wrong cause can send a reader to the wrong cure first.
 The estimate takes up to three passes over the messages, whenever a fault has a share in a missed slowdown. They were not timed. Causes of slowdowns and their shares change. Digests do not.
+
+## Review
+
+A reviewer of the second attempt drew 626 missed limits on stars and two leaves of up to 32 hosts, mostly with traffic from every host to every other, and ran each with and without its fault.
+Where the limit is missed anyway and the fault adds less than half of the gap, it was named in 4 of 178.
+
+**But the estimate does not always err towards the fault.** A message that starts on an idle QP after the fault can wait behind the backlog of other QPs, and the estimate keeps that wait. Of the 66 verdicts that gave an estimate, 17 gave over 1.3 times the true figure,
+and in 9 of those the limit is met without the fault. A build from before both attempts names the fault in 10 of the 17. On a star of 32 hosts, a freeze of 100 µs takes the 99th percentile from 5.4 to 16.6. The verdict blamed the scheme, and said that it would still be about 12.3 without faults.
+
+The script of the known issue keeps its first case and its limits, and still fails, on the second. The new test has a fixed seed and depends only on simulated time.

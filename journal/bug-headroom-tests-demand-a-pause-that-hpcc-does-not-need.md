@@ -26,3 +26,9 @@ headroom may have been used. The same fabric is then run again without congestio
 ## Cost
 
 None.
+
+## Review
+
+A reviewer agrees that the old assertion was wrong: in the smallest case nothing is dropped and no headroom is used, so nothing calls for a pause. The new tests are as strict. They draw the same cases and keep every assertion on drops and buffers, and each case must still have a run that pauses.
+
+They still draw anew in each run. They were run 14 times on a heavily loaded machine, half of them under `ideal`, which makes about 1,800 cases of the two changed tests, and none failed. That does not rule out a rarer case. None of them depends on the wall clock.

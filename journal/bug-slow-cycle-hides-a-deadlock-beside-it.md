@@ -29,3 +29,13 @@ If the paths of both copies may drain, the first still stops the second. A query
 ## Cost
 
 A probe can cross a link twice in place of once. Digests can change where two copies meet and go on to another switch. They did not in any of 65 drawn runs on Clos, rail-optimised and multi-plane fabrics, of which 19 had releases and 2 had deadlocks.
+
+## Review
+
+A reviewer ran 1,027 rings with parallel links and slow receivers, each with and without its watchdog. Of those, 363 were variations of the scenario above. None had an overflow drop, `check` passed all 505 with the lossless watchdog, and 178 that reported a deadlock had the same digest in two processes.
+Of the 396 that lock without a watchdog, 332 reported a deadlock, and in 63 the cycle closes only after the watchdog has first acted. Six others reported one and do not lock without a watchdog. Theirs had been acting for over 12 ms by then, and they were not judged.
+
+**One run missed a deadlock.** On a ring of six with four doubled links, under `drop`, a cycle closes at 5.09 ms and is flushed at 5.49 ms, and only a slow cycle by the parallel links is reported. Without a watchdog it stays locked, even if the link of the slow receiver is cut at 5.6 ms.
+So it may be one of the two gaps named above, and not [the case of moving traffic](bug-deadlock-that-moving-traffic-holds-is-not-reported.md). The reviewer did not trace it.
+
+No existing test was changed. The new ones have fixed inputs and depend only on simulated time.

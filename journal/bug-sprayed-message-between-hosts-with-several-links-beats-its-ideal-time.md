@@ -24,3 +24,13 @@ The two lone messages now have slowdowns of 1.00, and neither seed is flagged.
 ## Cost
 
 `ideal_ns` can change for messages that take many paths between such hosts. It did in 1 of 65 drawn runs, which had two NICs for each GPU. Digests are unchanged.
+
+## Review
+
+A reviewer sent lone messages of ten sizes both ways across 882 drawn fabrics of one to four layers of switches, with parallel links, under ECMP, spraying and adaptive routing. None beat its ideal time in the 308 that were drawn with a single rate.
+In 25 of the others one did, by up to 4%, and 11 of those had been right in a build from before this fix. Not each was traced.
+
+**The fix made one case worse.** Take two paths, one of 100 and then 400 Gb/s and one of 400 and then 100 Gb/s. The first is the quicker for a message with a short last packet, but the second now always stands for both.
+Before, the one that was listed first did. Under ECMP and the `ideal` profile, 5,000 B then take 464 ns against an ideal time of 523 ns.
+
+No existing test was changed. The new one has a fixed seed and measures only simulated time.

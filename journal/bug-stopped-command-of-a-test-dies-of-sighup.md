@@ -25,3 +25,10 @@ Where there is no terminal, the harness gives each command a process group of it
 ## Cost
 
 Without a terminal, a signal to the test program's whole group no longer reaches its commands. That was already so of servers, workers and live nodes.
+
+## Review
+
+A reviewer repeated the experiment, by ending the parent of the test program while the command was stopped. Without a terminal the test passed. With one, where the harness behaves as before, it failed with SIGHUP.
+So the fix works, and tests that are left in the background of a terminal can still fail in this way.
+
+No assertion or limit was changed. A process that leads a group cannot call `setsid`, but the tests of detached sweeps pass. The new test cannot race, because the group is set before `spawn` returns, and its command does not end by itself.
