@@ -31,4 +31,14 @@ which demands that there is none until one leaf has answered, and the same answe
 ## Cost
 
 On several machines, a NIC that reaches none of its leaves tells its clients nothing once two of its backups have restarted together, until a leaf returns. That holds back `failed` and `status`, and all else needed a leaf before.
-No format or digest changes. Nobody else has reviewed this fix.
+No format or digest changes.
+
+## Review
+
+A reviewer ran the first form with real processes. Commit d88f3357 answered `unknown`. With the fix, the first process said nothing, and stopped when it reached its leaf.
+A NIC with no successor, whose leaf and two backups had been killed, answered within a second of the leaf's return, also if the leaf's disk was empty. The other two forms were not staged.
+[Random faults among three processes](bug-message-of-an-outbid-epoch-is-accepted-and-overwritten.md#review) gave no wrong answer, but only one backup lost its disk in those.
+
+The test that was replaced is stricter than before: it demands the same answer, and silence until then. It fails with the fix taken out.
+`a_process_that_was_replaced_does_not_win_back_a_backup_with_an_old_disk` is unchanged, but shows less, since its leaf is down and that alone now keeps the process silent.
+It used to fail if any two backups were taken for all three, and now passes. `a_leaf_that_knows_only_a_successors_epoch_does_not_vouch_for_the_process_that_it_replaced` still fails then.

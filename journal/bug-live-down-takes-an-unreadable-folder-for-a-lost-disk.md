@@ -19,3 +19,10 @@ Only "not there" does. Any other error ends `down` with the path and a remedy, a
 ## Cost
 
 The folder on a disk that gives errors for good must be moved away, or the disk unmounted, before the record is written.
+
+## Review
+
+A reviewer took all permissions from one node's folder, and from `nodes`, as an ordinary user. Each time `down` ended every node, wrote no record, named the path and exited with 3. Once the folder was mended, it wrote the record.
+
+The review found that this fix does not cover journals. With the three latest copies of one unreadable, `down` took the older copy of a backup that had been down, said nothing and exited with 0, in 3 of 3 runs.
+The record then had a delivered message as unfinished. `read_history` passed over any copy that it could not read, if it could read another.

@@ -23,4 +23,12 @@ So did `processes_that_run_as_one_host_at_once_never_contradict_each_other`, the
 
 ## Cost
 
-While a NIC that serves outbids another process's epoch, the replies that it already owes wait until its new epoch has begun, as later requests always did. No format or digest changes. Nobody else has reviewed this fix.
+While a NIC that serves outbids another process's epoch, the replies that it already owes wait until its new epoch has begun, as later requests always did. No format or digest changes.
+
+## Review
+
+A reviewer ran three real processes as one host, each with a client, and paused, killed and cut them off at random, while their leaf and backups restarted and one backup lost its disk.
+In three runs of 150 s, 3,536 messages were accepted. No sequence number was given twice, no `status` contradicted an earlier answer, and each message that had not failed arrived once and in order.
+The bug's own order of events was not staged with real processes, and those runs may not have met it.
+
+The scripted test fails with the fix taken out. The simulation passed 20,000 seeds for each kind of loss. Neither uses a real clock, and the seeds are fixed, so neither can fail by chance.

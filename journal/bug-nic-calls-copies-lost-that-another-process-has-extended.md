@@ -19,4 +19,11 @@ On several machines, a NIC asks its backups again before it says that no copy re
 
 ## Cost
 
-On several machines, a NIC whose copies are really lost says so after one more call to its backups. No format or digest changes. Nobody else has reviewed this fix.
+On several machines, a NIC whose copies are really lost says so after one more call to its backups. No format or digest changes.
+
+## Review
+
+A reviewer showed the bug with real processes behind proxies. The successor heard two backups, the first process had a message accepted there, and the successor then heard its leaf and the third backup.
+Commit d88f3357 said that every copy was lost in 2 of 2 runs. With the fix, the successor served and knew the message in 2 of 2.
+
+A NIC whose own disk and three backups were really empty still refused to serve. The test fails with the fix taken out.

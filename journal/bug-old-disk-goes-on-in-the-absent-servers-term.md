@@ -39,3 +39,6 @@ The absent server can still have the later term, after an earlier build or a clo
 A second reviewer set a clock wrong. After one trusted start with a clock that was an hour ahead, later ones with a true clock did not raise the term, and the queued run was lost in 4 of 4 runs, against none of 2 without that start.
 A log whose term has reached the time now skips a random number of terms, between a thousand and a million (`enter_unused_term`), and the run was kept in 4 of 4. The two histories can then meet in one term only by rare chance, but the absent server's term may be the later.
 `the_next_terms_are_left_to_another_history_although_the_clock_is_behind` fails without that.
+
+A third reviewer made one trusted start with a clock an hour ahead, and then two with a true clock, the second from an old disk. Each history queued a run and saved a result.
+In that one try, all three servers then listed the same runs, with the majority's queued run and both results. The unit test draws a random number, but passes for every value that can be drawn.

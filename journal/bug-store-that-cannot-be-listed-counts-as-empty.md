@@ -22,3 +22,11 @@ With one store that could not be listed, the other two servers saved a result an
 ## Cost
 
 A server whose records cannot be listed no longer answers from the ledger after a start. If the ledger lacks a record that a store lists and cannot open, a server without a copy of its own waits until that is put right.
+
+## Review
+
+A reviewer ran three servers as an ordinary user, saved one result and deleted another on two of them, and removed every ledger. Those two could then not list `records/`, not search it, not open its files, or not enter `store/`.
+No server denied the saved result or served the deleted one, and all served the result once the permissions were back. In the last case the two had exited, and had to be started again. With only one store's files unreadable, all three answered rightly.
+
+The scrub still renames a result's record that cannot be opened, as if it were damaged, and the server was seen to write it again from the ledger.
+By reading, a store would not list that record if the ledger were lost before it had been written again, and the file still could not be opened at the next start. That was not shown.

@@ -31,3 +31,6 @@ The gate's rule for such a server did not count the running old disk. It now doe
 `a_server_that_is_joining_and_behind_leaves_the_quorum_to_an_old_disk_only_if_that_runs` fails without that.
 
 By reading, an old disk's log ends later than the good one's only if a majority has already elected a leader without the good one. That is the loss of which `docs/cluster.md` warns for the flag.
+
+A second reviewer tried the rule for a joining server with real servers, again with the mark put there by hand. The queued run was kept, and all three answered within 10 s.
+So it was when the trusted disk was from before its server had last rejoined, so that its member could not vote. Each was run once.
