@@ -464,3 +464,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A trace was taken for the only one when its folder could not be listed](bug-trace-in-a-folder-that-cannot-be-listed-counts-as-the-only-one.md)
 - [`sweep --detach` called flows from a pipe empty](bug-detached-sweep-calls-a-pipe-empty.md)
 - [`live down` took a folder that it could not search for a lost disk](bug-live-down-takes-an-unreadable-folder-for-a-lost-disk.md)
+- [`send` and `recv` took another host for one that was named `host-N`](bug-send-and-recv-take-another-host-for-a-named-one.md)

@@ -351,7 +351,12 @@ impl Plan {
         };
         let nodes: Vec<_> = self.fabric.topology.nodes().map(node).collect();
         let id = self.is_id_agreed.then(|| format!("{:032x}", self.id));
-        let directory = json!({ "id": id, "token": self.token, "nodes": nodes });
+        let directory = json!({
+            "id": id,
+            "token": self.token,
+            "has_given_names": self.fabric.topology.has_given_names(),
+            "nodes": nodes,
+        });
         folder.write("fabric.json", format!("{directory:#}\n").as_bytes())
     }
 }

@@ -81,3 +81,20 @@ fn a_saved_payload_is_never_replaced_with_another_which_stays_in_its_inbox() {
     test_dir.call("recv --dir . --host 0 --count 1 --out saved").exits(0).prints("position=1");
     assert_eq!(Vec::from_iter(names_in(&test_dir.path("saved"))), ["1"]);
 }
+
+#[test]
+fn a_given_name_is_never_taken_for_an_id() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']
+        [topology]
+        kind = 'cables'
+        devices = [{ role = 'switch', names = ['tor'] }, { role = 'host', names = ['gpu', 'host-0', 'host-1'] }]
+        cables = [{ a = 'gpu', b = 'tor' }, { a = 'host-0', b = 'tor' }, { a = 'host-1', b = 'tor' }]",
+    );
+    test_dir.call("live up scenario.toml --dir fabric").exits(0);
+    let send = |to| test_dir.call(&format!("send --dir fabric --host gpu --to {to} hello"));
+    let [named, unknown] = ["host-1", "host-2"].map(send);
+    test_dir.call("live down --dir fabric").exits(0);
+    named.exits(0).prints("delivered dst=3");
+    unknown.exits(2).complains("no host host-2");
+}

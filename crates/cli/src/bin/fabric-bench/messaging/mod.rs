@@ -110,10 +110,13 @@ fn look_up(dir: &Path, host: &str) -> Result<ListedHost, Failure> {
     let path = &dir.join("fabric.json");
     let fabric = fs::read(path).and_then(|bytes| Ok(serde_json::from_slice::<Value>(&bytes)?));
     let fabric = fabric.map_err(|error| bad_file(path, &error))?;
-    let number = host.strip_prefix("host-").unwrap_or(host).parse::<u32>();
-    let is_wanted =
-        |node: &&Value| node["name"] == host || number.as_ref().is_ok_and(|&id| node["id"] == id);
-    let node = fabric["nodes"].as_array().into_iter().flatten().find(is_wanted);
+    let nodes = || fabric["nodes"].as_array().into_iter().flatten();
+    let node = nodes().find(|node| node["name"] == host).or_else(|| {
+        // `host-N` stands for the id N, unless the topology has names of its own.
+        let number = host.strip_prefix("host-").filter(|_| fabric["has_given_names"] != true);
+        let id = number.unwrap_or(host).parse::<u32>().ok()?;
+        nodes().find(|node| node["id"] == id)
+    });
     let listed = node.and_then(|node| {
         Some(ListedHost {
             id: node["id"].as_u64()?.try_into().ok()?,
