@@ -94,7 +94,10 @@ class Client:
         self._ask(f"ack {position}", answers=("acked",))
 
     def receive(self, count=None, after=None):
-        """Yields messages. Each is acknowledged when the caller comes back for the next."""
+        """Yields messages. Each is acknowledged when the caller comes back for the next.
+
+        `after` is the last position that the caller has had. All up to it are freed as well.
+        """
         messages = self._messages(after)
         while count != 0:
             message = next(messages)

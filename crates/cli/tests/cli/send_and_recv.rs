@@ -98,3 +98,18 @@ fn a_given_name_is_never_taken_for_an_id() {
     named.exits(0).prints("delivered dst=3");
     unknown.exits(2).complains("no host host-2");
 }
+
+#[test]
+fn recv_steps_over_messages_only_if_a_client_has_been_sent_them() {
+    let (test_dir, _testbed) = two_hosts(Duration::from_secs(300));
+    test_dir.call("send --dir . --host 0 --to 1 --count 4 hello").exits(0);
+    let recv = |args: &str| test_dir.call(&format!("recv --dir . --host 1 {args}"));
+    for count in [1, 0] {
+        let skipping = recv(&format!("--after 2 --count {count}"));
+        skipping.exits(2).complains("no client has been sent position 1");
+    }
+    recv("--count 1").exits(0).prints("position=1");
+    // As after a `recv` that printed the second message and was killed.
+    recv("--after 2 --count 1").exits(0).prints("position=3");
+    recv("--count 1").exits(0).prints("position=4");
+}

@@ -13,7 +13,8 @@ pub struct Receiver {
 }
 
 impl Receiver {
-    /// Starts after `position`, or after the last that was acknowledged.
+    /// Starts after `position`, or after the last that was acknowledged. The caller must be done
+    /// with all up to `position`, because that is acknowledged too.
     pub fn new(nic: Nic, position: Option<u64>) -> Self {
         Self { line: Line { nic, client: None }, position }
     }
@@ -49,7 +50,11 @@ impl Receiver {
     /// Acknowledges all that was received, and waits until that is durable.
     pub fn finish(mut self) -> io::Result<()> {
         let Some(position) = self.position else { return Ok(()) };
-        self.line.persist(|client, _| {
+        self.line.persist(|client, is_new| {
+            if is_new {
+                // The NIC then refuses to free a message that no client has been sent.
+                client.request(&Request::Receive { after: Some(position) })?;
+            }
             client.request(&Request::Acknowledge { position })?;
             while client.reply()? != (Reply::Acknowledged { position }) {}
             Ok(())

@@ -111,6 +111,9 @@ pub struct StateMachine {
     unlinked_ns: u64,
 
     sessions: BTreeMap<ClientId, Session>,
+    /// The positions in the inbox that have arrived since this process started, and that no client
+    /// has been sent.
+    unseen: BTreeSet<u64>,
 }
 
 impl StateMachine {
@@ -150,6 +153,7 @@ impl StateMachine {
             disk_wait_since_ns: None,
             unlinked_ns: 0,
             sessions: BTreeMap::new(),
+            unseen: BTreeSet::new(),
         }
     }
 

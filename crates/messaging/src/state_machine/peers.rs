@@ -154,6 +154,7 @@ impl StateMachine {
         let follows_failures = message.sequence > next && message.sequence == floor;
         if (follows || follows_failures) && self.state.inbox.has_room() {
             self.record(Entry::Received { stream, message, at_ns: now_ns });
+            self.unseen.insert(self.state.inbox.last_position());
             self.uncommitted_arrivals.insert(stream, Some(self.state.lsn));
         }
     }

@@ -14,6 +14,8 @@ pub struct Session {
     awaited: BTreeMap<String, Vec<u64>>,
     /// The last position that it was sent, if it is receiving.
     position: Option<u64>,
+    /// The position after which it began to receive, or 0.
+    started_after: u64,
     /// Replies that have not reached its socket, and the bytes of their payloads.
     unwritten: usize,
     unwritten_bytes: usize,
@@ -42,7 +44,7 @@ impl StateMachine {
                 Reply::Status { key: key.clone(), state: state.unwrap_or(State::Unknown) }
             }
             Request::Receive { after } => self.start_receiving(client, after),
-            Request::Acknowledge { position } => self.acknowledge(position),
+            Request::Acknowledge { position } => self.acknowledge(client, position),
             Request::Hello { .. } => Reply::Error("hello is said only once".to_owned()),
         };
         self.reply(client, reply);
@@ -120,15 +122,26 @@ impl StateMachine {
     fn start_receiving(&mut self, client: ClientId, after: Option<u64>) -> Reply {
         let after = after.unwrap_or(self.state.inbox.acknowledged());
         self.check_reached(after).unwrap_or_else(|| {
-            self.session(client).position = Some(after);
+            let session = self.session(client);
+            session.position = Some(after);
+            session.started_after = after;
             Reply::Receiving { after }
         })
     }
 
-    fn acknowledge(&mut self, position: u64) -> Reply {
+    fn acknowledge(&mut self, client: ClientId, position: u64) -> Reply {
+        // An `ack` is cumulative, so it also frees what the client's `recv` stepped over. The client
+        // should have had that on an earlier connection.
+        let skipped = position.min(self.session(client).started_after);
+        if let Some(first) = self.unseen.first().filter(|&&first| first <= skipped) {
+            return Reply::Error(format!(
+                "no client has been sent position {first}, so it is not freed; start before it"
+            ));
+        }
         self.check_reached(position).unwrap_or_else(|| {
             if position > self.state.inbox.acknowledged() {
                 self.record(Entry::Acknowledged { position });
+                self.unseen = self.unseen.split_off(&(position + 1));
             }
             Reply::Acknowledged { position }
         })
@@ -157,6 +170,7 @@ impl StateMachine {
         }
         let (StreamId { peer: src, priority }, message) = self.state.inbox.at(position)?.clone();
         session.position = Some(position);
+        self.unseen.remove(&position);
         let Message { sequence, key, checksum, payload, .. } = message;
         Some(Reply::Message(Incoming { position, src, priority, sequence, key, checksum, payload }))
     }

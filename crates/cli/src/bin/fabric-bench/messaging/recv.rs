@@ -17,7 +17,8 @@ pub struct Args {
     /// End after this many messages (default: never)
     #[arg(long, value_name = "N")]
     count: Option<u64>,
-    /// Start after this position (default: the last that was acknowledged)
+    /// The last position that an earlier `recv` printed. All up to it are freed (default: the last
+    /// that was acknowledged)
     #[arg(long, value_name = "POSITION")]
     after: Option<u64>,
     /// Save each payload in this folder, named by its position. No other file is replaced
