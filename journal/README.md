@@ -466,3 +466,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`live down` took a folder that it could not search for a lost disk](bug-live-down-takes-an-unreadable-folder-for-a-lost-disk.md)
 - [`send` and `recv` took another host for one that was named `host-N`](bug-send-and-recv-take-another-host-for-a-named-one.md)
 - [`recv --after` freed messages that nobody had seen](bug-recv-after-frees-messages-that-nobody-saw.md)
+- [A `send` that was refused delivered messages and did not say so](bug-refused-send-delivers-messages-without-a-word.md)

@@ -113,3 +113,16 @@ fn recv_steps_over_messages_only_if_a_client_has_been_sent_them() {
     recv("--after 2 --count 1").exits(0).prints("position=3");
     recv("--count 1").exits(0).prints("position=4");
 }
+
+#[test]
+fn a_refused_send_accounts_for_each_of_its_messages() {
+    let (test_dir, _testbed) = two_hosts(Duration::from_secs(300));
+    let send = |args: &str| test_dir.call(&format!("send --dir . --host 0 --to 1 --key k {args}"));
+    send("--count 2 old").exits(0);
+    let sent = send("--count 1000 new").exits(2);
+    // 256 were under way when the first refusal came.
+    assert_eq!(sent.stdout.matches("delivered dst=1").count(), 254);
+    sent.complains("k-0 was refused").complains("k-1 was refused");
+    send("--count 1000 new").exits(2).complains("k-256 and those after it were not sent");
+    test_dir.call("send --dir . --host 0 --to 1 next").exits(0).prints("sequence=256 ");
+}

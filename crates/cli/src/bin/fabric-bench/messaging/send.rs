@@ -1,5 +1,6 @@
 //! `send`: hands messages to a NIC, and prints what became of each.
 
+use std::cell::RefCell;
 use std::ffi::OsString;
 use std::fs::File;
 use std::io::{self, Read};
@@ -48,19 +49,24 @@ pub fn send(args: &Args) -> Outcome {
     let count = args.count.unwrap_or(1);
     check_key(&key(count.saturating_sub(1))).map_err(Failure::bad_input)?;
     let source = Source::of(args)?;
-    let messages = (0..count).map(key).map(|key| {
+    // A refusal keeps back further messages. Those that are already under way are still reported.
+    let refusals = RefCell::new(Vec::new());
+    let messages = (0..count).take_while(|_| refusals.borrow().is_empty()).map(key).map(|key| {
         let payload = source.payload(&key).into();
         Outgoing { key, dst, priority: args.priority, payload }
     });
     let if_lost = format!("Repeat this with --key {name}, and nothing will be sent twice");
     let mut exit = Exit::Done;
+    let mut offered = 0;
     for ended in Sender::new(nic.clone(), messages) {
         let (message, ending) = ended.map_err(|error| nic_failure(&nic, &error, &if_lost))?;
+        offered += 1;
         let Outgoing { key, dst, priority, payload } = &message;
         let (outcome, sequence) = match ending {
             Ending::Ended(outcome, sequence) => (outcome, sequence),
             Ending::Refused(reason) => {
-                return Err(Failure::bad_input(format!("{key} was refused: {reason}")));
+                refusals.borrow_mut().push(format!("{key} was refused: {reason}"));
+                continue;
             }
         };
         let (bytes, checksum) = (payload.len(), message.checksum());
@@ -72,7 +78,11 @@ pub fn send(args: &Args) -> Outcome {
             exit = Exit::Incomplete;
         }
     }
-    Ok(exit)
+    let mut problems = refusals.into_inner();
+    if offered < count {
+        problems.push(format!("{} and those after it were not sent", key(offered)));
+    }
+    if problems.is_empty() { Ok(exit) } else { Err(Failure::bad_input(problems.join("\n"))) }
 }
 
 enum Source {
