@@ -467,3 +467,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`send` and `recv` took another host for one that was named `host-N`](bug-send-and-recv-take-another-host-for-a-named-one.md)
 - [`recv --after` freed messages that nobody had seen](bug-recv-after-frees-messages-that-nobody-saw.md)
 - [A `send` that was refused delivered messages and did not say so](bug-refused-send-delivers-messages-without-a-word.md)
+- [The `recv` that followed a killed one could exit with 2](bug-recv-after-a-killed-recv-is-refused.md)

@@ -58,12 +58,19 @@ impl Connection {
         state_machine: &mut StateMachine,
         id: ClientId,
         now_ns: u64,
+        shared: &Shared,
     ) -> bool {
+        // A `recv` without a position starts after the last `ack`. A client that was killed may
+        // have left some in its socket, and they would overtake a `recv` that was taken first.
+        let must_wait = |request: &Request| {
+            matches!(request, Request::Receive { after: None }) && shared.is_a_client_leaving()
+        };
         let queues = &mut *self.queues.lock();
         let (replies, bytes) =
             (mem::take(&mut queues.written), mem::take(&mut queues.written_bytes));
         state_machine.handle_written(id, replies, bytes);
         while let Some(request) = queues.requests.front()
+            && !must_wait(request)
             && state_machine.handle_request(id, request, now_ns)
         {
             queues.requests_weight -= limits::weight(request.payload());
@@ -71,6 +78,10 @@ impl Connection {
             self.changed.notify_all();
         }
         !queues.is_closing
+    }
+
+    pub fn is_closing(&self) -> bool {
+        self.queues.lock().is_closing
     }
 
     pub fn push(&self, reply: Reply) {
@@ -172,7 +183,7 @@ impl Connection {
     }
 
     /// Whether the client's end or a reset has arrived, even if bytes before it are still unread.
-    fn has_hung_up(&self) -> bool {
+    pub fn has_hung_up(&self) -> bool {
         #[cfg(target_os = "linux")]
         let wanted = PollFlags::RDHUP;
         #[cfg(not(target_os = "linux"))]

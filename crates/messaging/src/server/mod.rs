@@ -39,6 +39,11 @@ impl Shared {
     fn is_stuck(&self) -> bool {
         self.alive_at.lock().elapsed() > STUCK_AFTER
     }
+
+    /// Whether a client has hung up whose last requests may have yet to be taken.
+    fn is_a_client_leaving(&self) -> bool {
+        self.clients.lock().values().any(|connection| connection.has_hung_up())
+    }
 }
 
 pub struct Server {
@@ -66,8 +71,10 @@ impl Server {
         let mut clients: Vec<_> = self.shared.clients.lock().clone().into_iter().collect();
         let first = (turn as usize).checked_rem(clients.len()).unwrap_or(0);
         clients.rotate_left(first);
+        // Those that have ended go first, so that they hold up no `recv` in this round.
+        clients.sort_by_cached_key(|(_, connection)| !connection.is_closing());
         for (id, connection) in clients {
-            if !connection.forward_requests(state_machine, id, now_ns) {
+            if !connection.forward_requests(state_machine, id, now_ns, &self.shared) {
                 state_machine.handle_hang_up(id);
                 self.shared.clients.lock().remove(&id);
             }

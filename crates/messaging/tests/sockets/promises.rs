@@ -200,3 +200,22 @@ fn a_nic_that_is_stuck_anywhere_welcomes_nobody_until_it_goes_on() {
     client.0.get_ref().set_read_timeout(Some(PATIENCE)).unwrap();
     client.hears("welcome 0\n");
 }
+
+#[test]
+fn a_recv_starts_after_the_last_ack_of_a_client_that_has_gone() {
+    let testbed = Testbed::new(2, PATIENCE);
+    // Connections take turns to go first, so one round shows little.
+    for position in 1..=30 {
+        RawClient::greet(&testbed, 0).delivers(&position.to_string(), 1, position - 1);
+        let [mut gone, mut next] = [(); 2].map(|()| RawClient::greet(&testbed, 1));
+        let paused = testbed.hosts();
+        gone.says(format!("ack {position}\n"));
+        gone.0.get_ref().shutdown(std::net::Shutdown::Write).unwrap();
+        assert_eq!(gone.line(), "");
+        next.says("recv\n");
+        // This only makes it likelier that the NIC finds both requests at once.
+        thread::sleep(Duration::from_millis(10));
+        drop(paused);
+        next.hears(&format!("receiving {position}\n"));
+    }
+}
