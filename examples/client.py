@@ -48,7 +48,12 @@ class Connection:
         self.socket.settimeout(None)
 
     def write(self, line, payload=b""):
-        self.socket.sendall(line.encode() + b"\n" + payload)
+        try:
+            self.socket.sendall(line.encode() + b"\n" + payload)
+        except ConnectionError:
+            # A NIC that says "error" hangs up at once. Reading raises that error, if there is one.
+            while True:
+                self.read()
 
     def read(self):
         """The words of the next reply."""

@@ -219,3 +219,19 @@ fn a_recv_starts_after_the_last_ack_of_a_client_that_has_gone() {
         next.hears(&format!("receiving {position}\n"));
     }
 }
+
+#[test]
+fn the_python_example_hears_an_error_that_comes_while_it_is_writing() {
+    let testbed = Testbed::new(2, PATIENCE);
+    // The alarm ends a client that repeats its request for ever.
+    let script = format!(
+        "import signal, client; signal.alarm({}); client.Client('{}', '{TOKEN}').send(1, bytes(64 << 20))",
+        PATIENCE.as_secs(),
+        testbed.address(0)
+    );
+    let mut python = Command::new("python3");
+    python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
+    let output = python.args(["-B", "-c", &script]).output().expect("this test needs python3");
+    let said = String::from_utf8(output.stderr).unwrap();
+    assert!(said.contains("client.Refused: ") && said.contains("at most"), "{said}");
+}
