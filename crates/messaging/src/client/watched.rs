@@ -53,16 +53,23 @@ impl WatchedSocket {
                 _ = self.socket.shutdown(Shutdown::Both);
                 return Err(io::Error::new(ErrorKind::TimedOut, StayedAway));
             }
-            // A NIC that hangs up on the second connection, as one with too many does, is running.
-            let is_timeout =
-                |it: io::Error| matches!(it.kind(), ErrorKind::WouldBlock | ErrorKind::TimedOut);
-            if greet(&self.nic).is_err_and(is_timeout) {
+            if greet(&self.nic).is_err_and(|error| !is_an_answer(&error)) {
                 is_away = answered_at.elapsed() >= self.nic.patience;
             } else {
                 answered_at = Instant::now();
             }
         }
     }
+}
+
+/// Whether a greeting that failed with `error` shows that the NIC is running. One that hangs up, as
+/// one with too many connections does, is. A timeout, a closed port or a missing route shows nothing.
+fn is_an_answer(error: &io::Error) -> bool {
+    use ErrorKind::{BrokenPipe, ConnectionAborted, ConnectionReset, InvalidData, UnexpectedEof};
+    matches!(
+        error.kind(),
+        BrokenPipe | ConnectionAborted | ConnectionReset | InvalidData | UnexpectedEof
+    )
 }
 
 impl Read for WatchedSocket {
@@ -78,5 +85,34 @@ impl Write for WatchedSocket {
 
     fn flush(&mut self) -> io::Result<()> {
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::net::TcpListener;
+    use std::sync::mpsc;
+
+    use super::*;
+
+    #[test]
+    fn a_silent_nic_is_given_up_if_no_connection_to_it_can_be_made() {
+        // TCP has no route to a broadcast address, and nothing can listen on port 0.
+        for address in ["127.255.255.255:1", "127.0.0.1:0"] {
+            let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+            let socket = TcpStream::connect(silent.local_addr().unwrap()).unwrap();
+            let nic = Nic {
+                address: address.parse().unwrap(),
+                token: None,
+                fabric_id: None,
+                host: None,
+                patience: Duration::ZERO,
+            };
+            let mut socket = WatchedSocket::new(socket, &nic).unwrap();
+            let (sender, ended) = mpsc::channel();
+            std::thread::spawn(move || sender.send(socket.read(&mut [0])));
+            let read = ended.recv_timeout(Duration::from_secs(120)).expect("it waits for ever");
+            assert!(read.unwrap_err().get_ref().unwrap().is::<StayedAway>());
+        }
     }
 }
