@@ -18,6 +18,14 @@ pub enum Error {
         /// What the system said.
         problem: String,
     },
+    /// A copy of the journal cannot be read for the fabric's record.
+    #[error("cannot read {}: {problem}. Mend it, or move it away if it is lost, and repeat this", path.display())]
+    Unreadable {
+        /// The copy's file.
+        path: PathBuf,
+        /// What the system said.
+        problem: String,
+    },
     /// The journal is damaged in a way that no crash explains.
     #[error("the journal {} is corrupt at byte {offset}", path.display())]
     Corrupt {

@@ -9,16 +9,18 @@ use crate::{Error, HistoryEntry};
 /// `copies` of its journal is furthest on. It changes no file.
 ///
 /// A copy that does not exist is skipped. So is one that is damaged, unless no other can be read.
+/// One that the system fails to read is an error, because it may be the latest.
 pub fn read_history(
     copies: &[PathBuf],
     fabric_id: u128,
     host: u32,
 ) -> Result<Vec<HistoryEntry>, Error> {
     let (mut best, mut failure) = (None::<(u64, Vec<HistoryEntry>)>, None);
-    for path in copies.iter().filter(|path| path.exists()) {
+    for path in copies.iter().filter(|path| !matches!(path.try_exists(), Ok(false))) {
         match journal::read(path, Owner::new(fabric_id, host)) {
             Ok((state, _)) if best.as_ref().is_some_and(|(lsn, _)| *lsn >= state.lsn) => {}
             Ok((state, _)) => best = Some((state.lsn, state.history())),
+            Err(Error::Disk { path, problem }) => return Err(Error::Unreadable { path, problem }),
             Err(error) => failure = Some(error),
         }
     }

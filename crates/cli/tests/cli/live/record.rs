@@ -78,3 +78,20 @@ fn the_record_names_the_build_that_ran_the_nodes() {
     let summary = std::fs::read(live.test_dir.path("machine-0/record/summary.json")).unwrap();
     assert_eq!(serde_json::from_slice::<Value>(&summary).unwrap()["build"], fabric_study::BUILD);
 }
+
+#[test]
+fn a_copy_of_a_journal_that_cannot_be_read_is_not_passed_over() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    live.down_and_check();
+    let journal = live.disk(0).join("journal");
+    std::fs::remove_file(&journal).unwrap();
+    // Not even root can look up a link to itself, or read a folder as a file.
+    std::os::unix::fs::symlink(&journal, &journal).unwrap();
+    live.call("down").exits(3).complains("cannot read").complains("nodes/0/journal");
+    std::fs::remove_file(&journal).unwrap();
+    std::fs::create_dir(&journal).unwrap();
+    live.call("down").exits(3).complains("cannot read").complains("nodes/0/journal");
+    std::fs::remove_dir(&journal).unwrap();
+    live.down_and_check();
+}
