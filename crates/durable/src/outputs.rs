@@ -9,6 +9,7 @@ use std::path::{Path, PathBuf};
 use blake3::Hash;
 
 use crate::receipts::{self, Receipts};
+use crate::syncing::sync_those_there;
 use crate::{AtomicFile, STAGING_PREFIX, create_dir_all, folder_of, sync_together};
 
 /// How much of a file is examined to recognise it without a receipt.
@@ -113,8 +114,10 @@ impl Outputs {
                 owned.push((name, hash));
             }
         }
+        // If another command removes a file that was right already, that comes after this write.
+        let right_already = unsynced.clone();
         unsynced.extend(staged.iter().map(|(staged, _)| staged.to_path_buf()));
-        sync_together(&unsynced).map_err(failed(self.dir()))?;
+        sync_those_there(&unsynced, &right_already).map_err(failed(self.dir()))?;
         for (name, present) in replaced {
             self.keep_unless_known(name, present, &receipts)?;
         }

@@ -24,9 +24,18 @@ pub fn sync(path: &Path) -> io::Result<()> {
 
 /// Does as [`sync`] for all of `paths` side by side, so that the disk is waited for about once.
 pub fn sync_together(paths: &[PathBuf]) -> io::Result<()> {
+    sync_those_there(paths, &[])
+}
+
+/// Does as [`sync_together`], but those of `paths` that are `removable` need not be there.
+pub(crate) fn sync_those_there(paths: &[PathBuf], removable: &[PathBuf]) -> io::Result<()> {
     if IS_SCRATCH.load(Ordering::Relaxed) {
         return Ok(());
     }
+    let sync = &|path: &PathBuf| match sync(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound && removable.contains(path) => Ok(()),
+        synced => synced,
+    };
     paths.chunks(MAX_SYNCS_AT_ONCE).try_for_each(|paths| {
         thread::scope(|scope| {
             let mut waits = Vec::new();

@@ -182,3 +182,23 @@ fn a_recognised_file_is_moved_aside_before_its_name_has_a_receipt() {
     assert!(names.ends_with(" page.kept-1.html") && !names.contains("page.html"), "{names}");
     assert_eq!(fs::read_to_string(dir.path().join("page.kept-1.html")).unwrap(), "old");
 }
+
+#[test]
+fn a_write_does_not_fail_if_another_command_removes_an_output_that_was_there_already() {
+    /// Contents whose second reading, which is for staging them, removes a file.
+    struct Removing(PathBuf, std::cell::Cell<u32>);
+    impl AsRef<[u8]> for Removing {
+        fn as_ref(&self) -> &[u8] {
+            if self.1.replace(self.1.get() + 1) == 1 {
+                fs::remove_file(&self.0).unwrap();
+            }
+            b"text"
+        }
+    }
+    let dir = TempDir::new().unwrap();
+    let outputs = Outputs::new(dir.path(), "owner");
+    outputs.write(&[("old", "text")]).unwrap();
+    let contents = || Removing(dir.path().join("old"), 0.into());
+    outputs.write(&[("old", contents()), ("new", contents())]).unwrap();
+    assert_eq!(outputs.names().unwrap(), [Path::new("new")]);
+}
