@@ -472,3 +472,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`send` and `recv` ignored `--wait` when the machine of their NIC was off](bug-send-ignores-wait-when-the-nics-machine-is-off.md)
 - [`live down` took an old copy of a journal when it could not read the latest](bug-live-down-takes-an-old-copy-when-the-latest-cannot-be-read.md)
 - [Commands that added seeds to one folder at once failed with "cannot write"](bug-commands-that-share-a-folder-fail-with-cannot-write.md)
+- [One failed read of the latest run's scenario brought back earlier requirements](bug-one-failed-read-of-the-latest-run-brings-back-earlier-requirements.md)

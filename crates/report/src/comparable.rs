@@ -11,7 +11,7 @@ use fabric_records::{Error, Run, Summary, read_plain};
 use fabric_scenario::Resolved;
 use toml::{Table, Value};
 
-use crate::setup::load_scenario;
+use crate::setup::{load_scenario, unless_read_failed};
 
 /// The tables of a scenario that say what hosts and links there are. No variant may set them.
 const HARDWARE_TABLES: [&str; 3] = ["topology", "servers", "storage"];
@@ -101,10 +101,10 @@ fn inputs(run: &Run) -> Result<Option<(Shared, Table)>, Error> {
         read => read.map_err(failed_read(&run.scenario()))?,
     };
     let files = input_files(run)?;
-    let text = String::from_utf8(bytes).ok().and_then(|text| {
-        let is_current = !fabric_scenario::is_resolved_by_earlier_version(&text);
-        if is_current { Some(text) } else { resolve_again(run) }
-    });
+    let text = match String::from_utf8(bytes) {
+        Ok(text) if fabric_scenario::is_resolved_by_earlier_version(&text) => resolve_again(run)?,
+        text => text.ok(),
+    };
     Ok(text.and_then(|text| split(&text, &run.summary, files)))
 }
 
@@ -138,9 +138,9 @@ fn split(
 
 /// Returns a run's scenario as this version resolves it, with the keys and the profile that an earlier
 /// version left out.
-fn resolve_again(run: &Run) -> Option<String> {
-    let scenario = load_scenario(run).ok()?;
-    Some(scenario.resolved(scenario.labels().first()?, run.summary.seed).toml)
+fn resolve_again(run: &Run) -> Result<Option<String>, Error> {
+    let scenario = unless_read_failed(load_scenario(run), run)?.ok();
+    Ok(scenario.and_then(|it| Some(it.resolved(it.labels().first()?, run.summary.seed).toml)))
 }
 
 /// A run folder has a copy of each file that its scenario names, as `input-<n>`.

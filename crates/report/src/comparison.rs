@@ -11,6 +11,7 @@ use crate::explain::{Explanation, Incast};
 use crate::judge::{given_fabrics, judge};
 use crate::measure::{Congestion, JobIterations, Traffic, has_records};
 use crate::metrics::Measures;
+use crate::setup::unless_read_failed;
 use crate::timeline::{self, Timeline};
 use crate::verdict::Diagnoses;
 use crate::{
@@ -109,8 +110,13 @@ impl Comparison {
     ) -> Result<Self, Error> {
         rayon::spawn(page::prepare);
         // Every run is measured and diagnosed against the requirements that it will be judged by.
-        let reference =
-            judged_by.into_iter().chain(runs).find_map(|it| Some((it, setup_of(it).ok()?)));
+        let mut reference = None;
+        for run in judged_by.into_iter().chain(runs) {
+            if let Ok(setup) = unless_read_failed(setup_of(run), run)? {
+                reference = Some((run, setup));
+                break;
+            }
+        }
         let requirements = reference.as_ref().map_or(&[][..], |(_, setup)| &setup.requirements);
         let requirements_differ = AtomicBool::new(false);
         let setup_of = &|run: &Run| {
@@ -216,6 +222,7 @@ impl AnalysedRun {
         let summary = run.summary.clone();
         let read = || has_records(run)?.then(|| read(run)).transpose();
         let (records, setup) = rayon::join(read, || setup_of(run));
+        let setup = unless_read_failed(setup, run)?;
         let Some(owned) = records? else {
             let (metrics, promises) = (Metrics::default(), fabric_check::check(run)?);
             let seed = Self {

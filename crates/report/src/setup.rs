@@ -51,3 +51,17 @@ pub(crate) fn load_scenario(run: &Run) -> Result<Scenario, Error> {
         Request { scenario: Some(run.scenario()), allows_no_load: true, ..Request::default() };
     Loader::within(&run.dir).load(&request)
 }
+
+/// Passes on what was `loaded` of a `run`'s scenario, or why that is not understood. A failed read is an error,
+/// because other requirements, or figures that were taken without the scenario, could turn a miss into a pass.
+pub(crate) fn unless_read_failed<T>(
+    loaded: Result<T, Error>,
+    run: &Run,
+) -> Result<Result<T, Error>, fabric_records::Error> {
+    match loaded {
+        Err(error) if error.is_failed_read() => {
+            Err(fabric_records::Error::Read(run.dir.clone(), error.problem().into()))
+        }
+        loaded => Ok(loaded),
+    }
+}

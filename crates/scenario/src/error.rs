@@ -15,11 +15,27 @@ pub struct Error {
     location: Option<Location>,
     problem: String,
     remedy: String,
+    is_failed_read: bool,
 }
 
 impl Error {
     pub(crate) fn new(problem: impl Into<String>, remedy: impl Into<String>) -> Self {
-        Self { location: None, problem: problem.into(), remedy: remedy.into() }
+        Self {
+            location: None,
+            problem: problem.into(),
+            remedy: remedy.into(),
+            is_failed_read: false,
+        }
+    }
+
+    /// Says whether the system failed to read a file that is there.
+    pub(crate) fn of_failed_read(self, is_failed_read: bool) -> Self {
+        Self { is_failed_read, ..self }
+    }
+
+    /// Whether the system failed to read a file that is there, so that the input may well be sound.
+    pub fn is_failed_read(&self) -> bool {
+        self.is_failed_read
     }
 
     /// Refuses `text` in the place of `what`, such as "a priority".

@@ -246,7 +246,9 @@ fn most_unpacked(contents: &[u8]) -> u64 {
 
 fn unreadable(path: &Path, error: &io::Error) -> Error {
     let remedy = "check the path; in a scenario file it is relative to that file";
+    let is_there = !matches!(error.kind(), NotFound | NotADirectory);
     Error::new(format!("cannot read {}: {error}", path.display()), remedy)
+        .of_failed_read(is_there && error.raw_os_error().is_some())
 }
 
 fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {

@@ -146,6 +146,26 @@ impl TestDir {
         self.start_under(&wrapper, args).wait()
     }
 
+    /// Runs the command once for each read or look-up of the open file whose path has this `ending`, and
+    /// has only that one give an I/O error.
+    #[cfg(target_os = "linux")]
+    pub fn call_with_each_failed_read(
+        &self,
+        ending: &str,
+        args: &str,
+        mut judge: impl FnMut(Ended),
+    ) {
+        let library = self.compile_library("fail_reads", include_str!("fail_reads.c"));
+        let wrapper = format!("env LD_PRELOAD={} FAILING={ending}", library.display());
+        for only in 1.. {
+            let ended = self.start_under(&format!("{wrapper} ONLY={only}"), args).wait();
+            if std::fs::remove_file(self.path("failed")).is_err() {
+                return assert!(only > 1, "{ending} was never read");
+            }
+            judge(ended);
+        }
+    }
+
     /// Starts the command. `args` are split at spaces.
     pub fn start(&self, args: &str) -> Running {
         self.start_under("", args)

@@ -121,6 +121,27 @@ fn report_repeats_the_verdict_of_run_by_the_latest_runs_requirements() {
     assert_eq!(report(&test_dir, ""), verdict);
 }
 
+/// Fails each read of the file with this `ending` in turn. `report` must leave the `verdict` as it is.
+#[cfg(target_os = "linux")]
+fn assert_no_failed_read_changes(test_dir: &TestDir, ending: &str, verdict: &Value) {
+    test_dir.call_with_each_failed_read(ending, "report o", |_| {
+        let written = std::fs::read(test_dir.path("o/verdict.json")).unwrap();
+        assert_eq!(&serde_json::from_slice::<Value>(&written).unwrap(), verdict);
+    });
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_failed_read_of_a_scenario_changes_the_verdict() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    run(&test_dir, "--scheme dcqcn --set requirements.read_p99=8ms");
+    let verdict =
+        run(&test_dir, "--scheme hpcc --set requirements.read_p99=10us")["verdict"].take();
+    for ending in ["hpcc/seed-1/scenario.toml", "dcqcn/seed-1/scenario.toml"] {
+        assert_no_failed_read_changes(&test_dir, ending, &verdict);
+    }
+}
+
 #[test]
 fn report_repeats_the_verdict_of_an_earlier_command_that_was_resumed() {
     let test_dir = TestDir::with_scenario(INCAST);

@@ -243,7 +243,8 @@ impl Explanation {
 impl MessageTrace {
     /// What became of one message, if the run has it.
     pub fn of_message(run: &Run, id: u64) -> Result<Option<Self>, Error> {
-        let (records, setup) = rayon::join(|| Records::read(run), || Setup::of(run).ok());
+        let (records, setup) = rayon::join(|| Records::read(run), || Setup::of(run));
+        let setup = crate::setup::unless_read_failed(setup, run)?.ok();
         let (records, fabric) = (records?, setup.as_ref().map(|setup| &setup.fabric));
         let mut found = None;
         records.messages.for_each(|message| {
