@@ -29,11 +29,12 @@ impl Receipts {
     /// Reads the receipts in `dir`. One that cannot be read only makes a command refuse to replace
     /// its file, so it is passed over.
     pub fn read(dir: &Path) -> Self {
-        let is_plain = |path: &PathBuf| path.symlink_metadata().is_ok_and(|it| it.is_file());
-        let files = paths(dir).take_while(is_plain).filter_map(|path| fs::read(path).ok());
-        let bytes = Vec::from_iter(files).concat();
+        Self::parse(&Vec::from_iter(contents(dir).flatten()).concat())
+    }
+
+    fn parse(bytes: &[u8]) -> Self {
         let mut receipts = HashMap::<_, Vec<_>>::new();
-        for line in String::from_utf8_lossy(&bytes).lines() {
+        for line in String::from_utf8_lossy(bytes).lines() {
             if let [hash, owner, name] = Vec::from_iter(line.split('\t'))[..]
                 && let Ok(hash) = Hash::from_hex(hash)
             {
@@ -90,9 +91,10 @@ pub struct WriteTimes {
 }
 
 impl WriteTimes {
-    /// Reads those that were recorded in `dir`.
-    pub fn read(dir: &Path) -> Self {
-        Self { dir: dir.to_owned(), receipts: Receipts::read(dir) }
+    /// Reads those that were recorded in `dir`. Receipts that cannot be read are an error.
+    pub fn read(dir: &Path) -> io::Result<Self> {
+        let bytes = contents(dir).collect::<io::Result<Vec<_>>>()?.concat();
+        Ok(Self { dir: dir.to_owned(), receipts: Receipts::parse(&bytes) })
     }
 
     /// Durably records in `dir` that the files with these `names` had been written by `time`.
@@ -104,12 +106,27 @@ impl WriteTimes {
     }
 
     /// The time that was recorded last for the file `name`, with the contents that it has now.
-    pub fn of(&self, name: &Path) -> Option<SystemTime> {
-        let hash = self.receipts.has(name).then(|| hash_of(&self.dir.join(name)).ok())??;
-        let owners = self.receipts.owners(name, hash);
-        let nanos = owners.iter().rev().find_map(|it| it.strip_prefix('@')?.parse().ok())?;
-        UNIX_EPOCH.checked_add(Duration::from_nanos(nanos))
+    pub fn of(&self, name: &Path) -> io::Result<Option<SystemTime>> {
+        if !self.receipts.has(name) {
+            return Ok(None);
+        }
+        let owners = self.receipts.owners(name, hash_of(&self.dir.join(name))?);
+        let nanos = owners.iter().rev().find_map(|it| it.strip_prefix('@')?.parse().ok());
+        Ok(nanos.and_then(|nanos| UNIX_EPOCH.checked_add(Duration::from_nanos(nanos))))
     }
+}
+
+/// What each file of receipts in `dir` holds. They end with the first look-up that fails.
+fn contents(dir: &Path) -> impl Iterator<Item = io::Result<Vec<u8>>> {
+    let mut has_failed = false;
+    paths(dir).map_while(move |path| match path.symlink_metadata() {
+        _ if has_failed => None,
+        Ok(found) => found.is_file().then(|| fs::read(path)),
+        Err(error) => {
+            has_failed = true;
+            (error.kind() != ErrorKind::NotFound).then_some(Err(error))
+        }
+    })
 }
 
 /// The files that may hold the receipts of `dir`. They are made in this order.

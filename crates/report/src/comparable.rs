@@ -1,5 +1,6 @@
 //! Which of a folder's runs may stand side by side.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
@@ -68,27 +69,51 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Result<Vec<Vec<
 }
 
 /// The run that was asked for last, as the commands recorded it in their output folders.
-pub fn latest_run(runs: &[Run]) -> Option<&Run> {
+///
+/// # Errors
+/// If a read fails. Another run's requirements could turn a miss into a pass.
+pub fn latest_run(runs: &[Run]) -> Result<Option<&Run>, Error> {
+    if runs.len() < 2 {
+        return Ok(runs.first());
+    }
     let mut times_by_folder = BTreeMap::new();
     let mut recorded = |run: &Run| {
         // The path that was given may be `.`, or lead through a link.
-        let scenario = run.dir.canonicalize().ok()?.join(run.scenario().file_name()?);
-        let out = scenario.ancestors().nth(3)?;
-        let times = times_by_folder.entry(out.to_owned()).or_insert_with(|| WriteTimes::read(out));
-        times.of(scenario.strip_prefix(out).ok()?)
+        let dir = run.dir.canonicalize().map_err(failed_read(&run.dir))?;
+        let scenario = dir.join(run.scenario().file_name().unwrap_or_default());
+        let Some(out) = dir.ancestors().nth(2) else { return Ok(None) };
+        let times = match times_by_folder.entry(out.to_owned()) {
+            Entry::Occupied(known) => known.into_mut(),
+            Entry::Vacant(new) => new.insert(WriteTimes::read(out).map_err(|error| {
+                let problem = format!("its hidden list of outputs gave: {error}");
+                Error::Read(out.to_owned(), problem.into())
+            })?),
+        };
+        match times.of(scenario.strip_prefix(out).unwrap_or(&scenario)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound && !run.has_hashes() => Ok(None),
+            time => time.map_err(failed_read(&scenario)),
+        }
     };
-    runs.iter().max_by_key(|run| recorded(run).or_else(|| time_of_scenario(run)))
+    let times = runs.iter().map(|run| match recorded(run)? {
+        None => Ok((time_of_scenario(run)?, run)),
+        time => Ok((time, run)),
+    });
+    let times = times.collect::<Result<Vec<_>, Error>>()?;
+    Ok(times.into_iter().max_by_key(|&(time, _)| time).map(|(_, run)| run))
 }
 
 /// When the scenario of a run was written, if no command recorded that.
 ///
 /// A copy of a folder may have later times, so a run that was simulated here is no later than it
 /// began. A cluster may answer with a result that it made long ago, so that does not hold for its runs.
-fn time_of_scenario(run: &Run) -> Option<SystemTime> {
-    let written = fs::metadata(run.scenario()).and_then(|it| it.modified()).ok();
+fn time_of_scenario(run: &Run) -> Result<Option<SystemTime>, Error> {
+    let written = match fs::metadata(run.scenario()) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
+        found => found.map_err(failed_read(&run.scenario()))?.modified().ok(),
+    };
     let began = run.summary.began_unix_seconds.filter(|_| !run.summary.saved);
     let began = began.and_then(|it| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(it).ok()?));
-    written.into_iter().chain(began).min()
+    Ok(written.into_iter().chain(began).min())
 }
 
 /// A run's resolved scenario in two parts. The second may differ between schemes.

@@ -82,7 +82,7 @@ pub struct AnalysedRun {
 impl Comparison {
     /// Measures the runs, and judges all of them by the requirements of the latest.
     pub fn of(runs: &[Run]) -> Result<Self, Error> {
-        Self::with_setups(runs, latest_run(runs), &Setup::of)
+        Self::with_setups(runs, latest_run(runs)?, &Setup::of)
     }
 
     /// The same, but by the requirements of `judged_by`, which is one of the runs. The caller may have a quicker way to
@@ -97,7 +97,7 @@ impl Comparison {
 
     /// The same as [`Self::of`], if no table may take more than `max_bytes` of memory.
     pub fn within(runs: &[Run], max_bytes: usize) -> Result<Self, Error> {
-        Self::reading(runs, latest_run(runs), &Setup::of, &|run| {
+        Self::reading(runs, latest_run(runs)?, &Setup::of, &|run| {
             Records::read_within(run, max_bytes)
         })
     }

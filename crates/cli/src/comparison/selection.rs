@@ -53,15 +53,16 @@ pub(super) struct Selection {
 impl Selection {
     /// The latest of the `candidates`, and those of `all` that are comparable with it.
     pub fn like_the_latest(candidates: &[Run], all: &[Run]) -> Result<Self> {
-        let latest = Vec::from_iter(latest_run(candidates).cloned());
+        let latest = Vec::from_iter(latest_run(candidates).map_err(Error::incomplete)?.cloned());
         let mut selection = Self::with_comparable(&latest, all.to_vec())?;
         selection.runs.sort_by_key(scheme_and_seed);
         Ok(selection)
     }
 
     /// The same runs, held to the requirements of the latest of them.
-    pub fn judged_by_the_latest(self) -> Self {
-        Self { judged_by: latest_run(&self.runs).cloned(), ..self }
+    pub fn judged_by_the_latest(self) -> Result<Self> {
+        let judged_by = latest_run(&self.runs).map_err(Error::incomplete)?.cloned();
+        Ok(Self { judged_by, ..self })
     }
 
     /// The `runs` that were just made in `out`, and the comparable ones that were there before.

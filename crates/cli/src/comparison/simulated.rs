@@ -75,13 +75,15 @@ impl Simulated {
         let mut selection = match ended_before {
             // A later command may have stated other requirements since these runs were begun.
             None if options.resume => {
-                Selection::with_earlier_runs(&self.runs, out.path())?.judged_by_the_latest()
+                Selection::with_earlier_runs(&self.runs, out.path())?.judged_by_the_latest()?
             }
             None => Selection::with_earlier_runs(&self.runs, out.path())?,
             // The folder may hold the runs of several commands, which must not share a verdict.
             Some(ended) => match &self.runs[ended.len()..] {
                 [] => Selection::like_the_latest(&self.runs, &self.runs)?,
-                resumed => Selection::like_the_latest(resumed, &self.runs)?.judged_by_the_latest(),
+                resumed => {
+                    Selection::like_the_latest(resumed, &self.runs)?.judged_by_the_latest()?
+                }
             },
         };
         // A large flow file is slow to parse, so a scenario that is at hand is not read again.

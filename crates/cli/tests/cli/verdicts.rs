@@ -143,6 +143,21 @@ fn no_failed_read_of_a_scenario_changes_the_verdict() {
 }
 
 #[test]
+#[cfg(target_os = "linux")]
+fn report_does_not_guess_the_latest_run_if_it_cannot_read_the_record_of_that() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    run(&test_dir, "--scheme dcqcn --set requirements.read_p99=8ms");
+    let verdict =
+        run(&test_dir, "--scheme hpcc --set requirements.read_p99=10us")["verdict"].take();
+    // By its file's time, which is all that a cluster's result has, it is now the earlier run.
+    let scenario = std::fs::File::open(test_dir.run_folder("o", "hpcc", 1).path("scenario.toml"));
+    scenario.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    for ending in ["o/.fabric-bench-outputs", "hpcc/seed-1/scenario.toml"] {
+        assert_no_failed_read_changes(&test_dir, ending, &verdict);
+    }
+}
+
+#[test]
 fn report_repeats_the_verdict_of_an_earlier_command_that_was_resumed() {
     let test_dir = TestDir::with_scenario(INCAST);
     let earlier = "--scheme dcqcn --set requirements.read_p99=8ms";
