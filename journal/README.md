@@ -474,3 +474,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Commands that added seeds to one folder at once failed with "cannot write"](bug-commands-that-share-a-folder-fail-with-cannot-write.md)
 - [One failed read of the latest run's scenario brought back earlier requirements](bug-one-failed-read-of-the-latest-run-brings-back-earlier-requirements.md)
 - [One failed read of a folder's receipts brought back earlier requirements](bug-unreadable-receipts-bring-back-earlier-requirements.md)
+- [A slow command judged a later command's runs by its own requirements](bug-slow-run-judges-a-later-commands-runs-by-its-own-requirements.md)

@@ -1,6 +1,7 @@
 //! The runs of a comparison, checked before any is started.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use fabric_durable::{OutputError, WriteTimes};
@@ -40,6 +41,8 @@ pub struct ComparisonPlan {
     pub(super) runs: Vec<PlannedRun>,
     /// Set only when a whole folder is resumed: its runs that have a result already.
     pub(super) ended_before: Option<Vec<Run>>,
+    /// The folders of the runs that were there when this was planned.
+    pub(super) found_before: BTreeSet<PathBuf>,
     pub(super) out: OutputDir,
     pub(super) options: Options,
     warnings: Vec<String>,
@@ -67,7 +70,8 @@ impl ComparisonPlan {
         if let (Some(first), Some(processes)) = (runs.first(), options.processes) {
             warnings.extend(short_lookahead_warning(first, processes)?);
         }
-        Ok(Self { runs, ended_before: None, out, options: options.clone(), warnings })
+        let found_before = present.into_iter().map(|run| run.dir).collect();
+        Ok(Self { runs, ended_before: None, found_before, out, options: options.clone(), warnings })
     }
 
     /// Plans to finish the runs in or below `dir` that were cut short, each with the scenario and
@@ -79,12 +83,20 @@ impl ComparisonPlan {
         for run in &found {
             RunWriter::ensure_idle(&run.dir).map_err(Error::invalid_input)?;
         }
+        let found_before = found.iter().map(|run| run.dir.clone()).collect();
         let (cut_short, ended): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|run| run.summary.can_resume());
         let runs: Vec<_> = cut_short.into_iter().map(plan_again).collect::<Result<_>>()?;
         ensure_all_resumable(&runs)?;
         let out = OutputDir::Named(dir.as_ref().to_owned());
-        Ok(Self { runs, ended_before: Some(ended), out, options, warnings: Vec::new() })
+        Ok(Self {
+            runs,
+            ended_before: Some(ended),
+            found_before,
+            out,
+            options,
+            warnings: Vec::new(),
+        })
     }
 
     /// What will make the runs slow, and what is odd on only some of their seeds. [`Scenario::warnings`] has those about the scenario itself.

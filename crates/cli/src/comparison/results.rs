@@ -26,8 +26,8 @@ const MAX_REWRITES: usize = 8;
 pub struct Results {
     comparison: Comparison,
     runs: Vec<RunResult>,
-    /// The folder of the run whose requirements all of them are held to.
-    judged_by: Option<PathBuf>,
+    /// The folder of the run whose requirements hold whatever others come, if the caller named one.
+    like: Option<PathBuf>,
     out: OutputDir,
 }
 
@@ -85,7 +85,8 @@ impl Results {
             }
         };
         let selection = Selection::like_the_latest(candidates, &all)?;
-        Self::of(selection, &OutputDir::Named(dir.to_owned()), &Setup::of)
+        let results = Self::of(selection, &OutputDir::Named(dir.to_owned()), &Setup::of)?;
+        Ok(Self { like: like.map(|_| candidates[0].dir.clone()), ..results })
     }
 
     pub(super) fn of(
@@ -116,7 +117,7 @@ impl Results {
             _out: out.clone(),
         };
         let runs = runs.into_iter().map(with_metrics).collect();
-        Ok(Self { comparison, runs, judged_by: judged_by.map(|run| run.dir), out: out.clone() })
+        Ok(Self { comparison, runs, like: None, out: out.clone() })
     }
 
     /// Which scheme to choose, how sure that is, and why the others lost.
@@ -164,7 +165,7 @@ impl Results {
     /// replace a file that is not an earlier report, or that has been changed since.
     ///
     /// In [`Self::dir`] the files also cover any comparable runs that have ended there since these were
-    /// chosen. The command that made those may have written its report already.
+    /// chosen, and go by the requirements of the latest. The command that made those may have written its report already.
     pub fn write_report(&self, dir: impl AsRef<Path>) -> Result<()> {
         let (outputs, mut results) = (reports::in_folder(dir.as_ref()), Cow::Borrowed(self));
         for _ in 0..=MAX_REWRITES {
@@ -175,7 +176,8 @@ impl Results {
             }
             let Some(selection) = results.with_later_runs()? else { break };
             outputs.remove(&[reports::VERDICT, reports::PAGE])?;
-            results = Cow::Owned(Self::of(selection, &self.out, &Setup::of)?);
+            let later = Self::of(selection, &self.out, &Setup::of)?;
+            results = Cow::Owned(Self { like: self.like.clone(), ..later });
         }
         Ok(())
     }
@@ -184,11 +186,14 @@ impl Results {
     fn with_later_runs(&self) -> Result<Option<Selection>> {
         let ended = self.runs.iter().map(|it| &it.run).filter(|run| !run.summary.can_resume());
         let mut ended = Vec::from_iter(ended.cloned());
-        // The first run's requirements hold.
-        ended.sort_by_key(|run| Some(&run.dir) != self.judged_by.as_ref());
+        // The first run's requirements hold, unless the latest is sought.
+        ended.sort_by_key(|run| Some(&run.dir) != self.like.as_ref());
         let selection = Selection::with_earlier_runs(&ended, self.dir())?;
         let results = selection.runs.iter().filter(|run| !run.summary.can_resume());
-        Ok((results.count() > ended.len()).then_some(selection))
+        if results.count() <= ended.len() {
+            return Ok(None);
+        }
+        Ok(Some(if self.like.is_some() { selection } else { selection.judged_by_the_latest()? }))
     }
 }
 

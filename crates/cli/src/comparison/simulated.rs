@@ -74,10 +74,18 @@ impl Simulated {
         let ComparisonPlan { runs: planned, ended_before, out, options, .. } = &self.plan;
         let mut selection = match ended_before {
             // A later command may have stated other requirements since these runs were begun.
-            None if options.resume => {
-                Selection::with_earlier_runs(&self.runs, out.path())?.judged_by_the_latest()?
+            None => {
+                let selection = Selection::with_earlier_runs(&self.runs, out.path())?;
+                let is_later = |run: &Run| {
+                    !self.plan.found_before.contains(&run.dir)
+                        && planned.iter().all(|it| it.dir != run.dir)
+                };
+                if options.resume || selection.runs.iter().any(is_later) {
+                    selection.judged_by_the_latest()?
+                } else {
+                    selection
+                }
             }
-            None => Selection::with_earlier_runs(&self.runs, out.path())?,
             // The folder may hold the runs of several commands, which must not share a verdict.
             Some(ended) => match &self.runs[ended.len()..] {
                 [] => Selection::like_the_latest(&self.runs, &self.runs)?,

@@ -123,3 +123,53 @@ fn a_slow_command_does_not_replace_the_verdict_of_one_that_added_a_run_meanwhile
         assert_eq!(covered(&test_dir), latest, "{slow}");
     }
 }
+
+/// The requirements in `o/verdict.json`, as each scheme was held to them.
+fn requirements_held_to(test_dir: &TestDir) -> Vec<String> {
+    let verdict = std::fs::read(test_dir.path("o/verdict.json")).unwrap();
+    let verdict: serde_json::Value = serde_json::from_slice(&verdict).unwrap();
+    let standings = verdict["standings"].as_array().unwrap().iter();
+    standings.map(|it| it["requirements"][0]["requirement"]["written"].to_string()).collect()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_slow_command_holds_the_runs_that_were_added_meanwhile_to_the_later_requirements() {
+    let run = "run scenario.toml --threads 2 --out o --set requirements.read_p99";
+    for (slow, limit) in [
+        (&*format!("{run}=8ms --scheme swift"), "10us"),
+        ("run --resume o", "10us"),
+        ("report o", "10us"),
+        ("report o --like o/hpcc/seed-1", "8ms"),
+    ] {
+        let test_dir = TestDir::with_scenario(INCAST);
+        test_dir.call(&format!("{run}=8ms --scheme hpcc")).exits(0);
+        let library = test_dir.compile_library("hold_report", include_str!("hold_report.c"));
+        test_dir.write("hold", "");
+        let command = test_dir.start_under(&format!("env LD_PRELOAD={}", library.display()), slow);
+        crate::harness::wait_for("its report", || test_dir.path("held").exists().then_some(()));
+
+        test_dir.call(&format!("{run}=10us --scheme dcqcn")).exits(0);
+        std::fs::remove_file(test_dir.path("hold")).unwrap();
+        command.wait().exits(0);
+        let held_to = requirements_held_to(&test_dir);
+        assert!(held_to.len() > 1 && held_to.iter().all(|it| it.contains(limit)), "{slow}");
+    }
+}
+
+#[test]
+fn a_comparison_that_is_judged_after_a_later_command_goes_by_that_ones_requirements() {
+    use fabric_bench::{ComparisonPlan, Options, Scenario};
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}\n[requirements]\nread_p99 = '8ms'"));
+    let scenario = Scenario::load(test_dir.path("scenario.toml")).unwrap();
+    let plan = ComparisonPlan::new(&scenario, &Options::new().out(test_dir.path("o")));
+    let simulated = plan.unwrap().simulate().unwrap();
+    test_dir
+        .call("run scenario.toml --scheme swift --set requirements.read_p99=10us --out o")
+        .exits(0);
+    let later = requirements_held_to(&test_dir);
+    assert_eq!(later.len(), 3);
+
+    simulated.judge().unwrap();
+    assert_eq!(requirements_held_to(&test_dir), later);
+}
