@@ -475,3 +475,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [One failed read of the latest run's scenario brought back earlier requirements](bug-one-failed-read-of-the-latest-run-brings-back-earlier-requirements.md)
 - [One failed read of a folder's receipts brought back earlier requirements](bug-unreadable-receipts-bring-back-earlier-requirements.md)
 - [A slow command judged a later command's runs by its own requirements](bug-slow-run-judges-a-later-commands-runs-by-its-own-requirements.md)
+- [A sweep measured a run folder that had another job's name](bug-sweep-measures-a-run-folder-of-another-job.md)

@@ -12,6 +12,7 @@ use fabric_records::{FolderLock, Run, TABLES, ensure_plain_folder, read_plain};
 
 use crate::error::{At, Error};
 use crate::job::InputFile;
+use crate::recovery::other_input;
 use crate::scheduler::{Slot, Task};
 use crate::{
     BUILD, Batch, BatchControl, Job, Key, MeasuredRun, Outcome, Recovery, RunCounts, RunStage,
@@ -145,6 +146,12 @@ fn measure_leftover(
     let is_plain = || !folder.is_symlink() && ensure_plain_folder(folder).is_ok();
     let measured = match Run::open(folder) {
         Ok(run) if run.summary.can_resume() && is_plain() => return Ok(None),
+        // Only its name says that it is this job's, and a restore may have put another there.
+        Ok(run)
+            if run.summary.build.as_deref() != Some(BUILD) || other_input(&run, job).is_some() =>
+        {
+            return discard(folder, job).map(|()| None);
+        }
         Ok(run) => measure(run, should_stop),
         Err(error) => Some(Err(error.into())),
     };

@@ -358,6 +358,24 @@ fn set_wins_over_a_plan_whose_paths_are_relative_to_itself() {
 }
 
 #[test]
+fn a_run_folder_that_has_taken_the_name_of_another_is_not_measured_for_it() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let vary = "--scheme hpcc --vary topology.rate=25Gbps,100Gbps";
+    let sweep = format!("sweep scenario.toml --out out --threads 2 {vary}");
+    test_dir.call(&sweep).exits(0);
+    let digests = column(&test_dir, "digest");
+    let runs = test_dir.path("out/runs");
+    let folders = names_in(&runs).into_iter().map(|it| runs.join(it)).filter(|it| it.is_dir());
+    let (folders, aside) = (Vec::from_iter(folders), test_dir.path("aside"));
+    for (from, to) in [(&folders[0], &aside), (&folders[1], &folders[0]), (&aside, &folders[1])] {
+        std::fs::rename(from, to).unwrap();
+    }
+
+    test_dir.call(&sweep).exits(0);
+    assert_eq!(column(&test_dir, "digest"), digests);
+}
+
+#[test]
 fn a_stored_result_that_has_taken_the_name_of_another_is_made_again() {
     for flags in ["", "--metrics-only"] {
         let test_dir = TestDir::with_scenario(INCAST);
