@@ -155,7 +155,8 @@ impl Run {
 
     /// Whether `dir` holds what is left of a run's tables. A user's own folder may well hold a copy
     /// of one table, so it takes half of them unless the folder has the name of a run.
-    /// A folder with such a name is also taken to have them if it cannot be searched.
+    /// A folder with such a name is also taken to have them if it cannot be searched, and so is a link
+    /// that leads nowhere.
     pub fn has_tables(dir: &Path) -> bool {
         use io::ErrorKind::{NotADirectory, NotFound};
         let is_named = has_name_of_run(dir);
@@ -164,7 +165,8 @@ impl Run {
             Err(error) => is_named && !matches!(error.kind(), NotFound | NotADirectory),
         };
         let enough = if is_named { 1 } else { TABLES.len() / 2 };
-        TABLES.iter().filter(is_there).count() >= enough
+        let is_out_of_reach = || is_named && dir.is_symlink() && !dir.exists();
+        TABLES.iter().filter(is_there).count() >= enough || is_out_of_reach()
     }
 
     /// Whether `dir` is one that a command had not yet put in place. If it was killed, that stays.
@@ -249,7 +251,7 @@ fn hides_runs(link: &Path, root: &Path) -> bool {
         name.as_encoded_bytes().starts_with(b"seed-") && Run::has_tables(dir)
     };
     let places = link.canonicalize().ok().zip(root.canonicalize().ok());
-    let leads_out = places.is_some_and(|(target, root)| !target.starts_with(root));
+    let leads_out = places.is_none_or(|(target, root)| !target.starts_with(root));
     let entries = || fs::read_dir(link).into_iter().flatten().flatten();
     leads_out && (is_of_seed(link) || entries().any(|it| is_of_seed(&it.path())))
 }

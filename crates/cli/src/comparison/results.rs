@@ -84,7 +84,7 @@ impl Results {
                 })?)
             }
         };
-        let selection = Selection::like_the_latest(candidates, &all)?;
+        let selection = Selection::like_the_latest(candidates, &all)?.noting_broken_links(dir)?;
         let results = Self::of(selection, &OutputDir::Named(dir.to_owned()), &Setup::of)?;
         Ok(Self { like: like.map(|_| candidates[0].dir.clone()), ..results })
     }

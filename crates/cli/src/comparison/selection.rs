@@ -77,7 +77,22 @@ impl Selection {
                 folders.join(", ")
             ));
         }
-        Ok(selection)
+        selection.noting_broken_links(out)
+    }
+
+    /// Mentions each link directly in `out` that leads nowhere. It may stand for a scheme's folder on an
+    /// absent disk, but its name does not show that.
+    pub fn noting_broken_links(mut self, out: &Path) -> Result<Self> {
+        let unlisted = |error| Error::Incomplete(format!("cannot read {}: {error}", out.display()));
+        let links = below(out).map_err(unlisted)?.into_iter().filter(|it| is_broken_link(it));
+        let links = Vec::from_iter(links.map(|it| it.display().to_string()));
+        if !links.is_empty() {
+            self.notes.push(format!(
+                "Any runs behind these links are left out, because they cannot be followed: {}.",
+                links.join(", ")
+            ));
+        }
+        Ok(self)
     }
 
     /// The `runs`, and those `others` that are comparable with them.
@@ -137,10 +152,10 @@ pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Presen
         match below(&dir) {
             Ok(found) => places.extend(found),
             Err(_) if Run::is_staged(&dir) || dir.ends_with("lost+found") => {}
+            Err(_) if is_broken_link(&dir) => {}
             Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
                 present.forbidden.push(dir);
             }
-            Err(_) if dir.is_symlink() && !dir.exists() => {}
             Err(error) => return Err(unlisted(&dir, error)),
         }
     }
@@ -157,6 +172,10 @@ pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Presen
         }
     }
     Ok(present)
+}
+
+fn is_broken_link(path: &Path) -> bool {
+    path.is_symlink() && !path.exists()
 }
 
 /// What is in `dir`, in order. That is nothing if it is no folder.

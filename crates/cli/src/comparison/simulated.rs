@@ -92,7 +92,8 @@ impl Simulated {
                 resumed => {
                     Selection::like_the_latest(resumed, &self.runs)?.judged_by_the_latest()?
                 }
-            },
+            }
+            .noting_broken_links(out.path())?,
         };
         // A large flow file is slow to parse, so a scenario that is at hand is not read again.
         let at_hand: HashMap<_, _> = planned.iter().map(|run| (&run.dir, &run.scenario)).collect();

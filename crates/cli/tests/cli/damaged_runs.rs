@@ -160,6 +160,29 @@ fn report_does_not_pass_over_runs_that_were_moved_and_left_a_link() {
 }
 
 #[test]
+fn no_verdict_passes_in_silence_over_a_link_to_runs_on_an_absent_disk() {
+    let test_dir = with_runs();
+    let add = "run scenario.toml --flows flows.csv --scheme swift --out o";
+    let commands = ["report o", "run --resume o", add];
+    let replace_by_link = |name| {
+        fs::remove_dir_all(test_dir.path(name)).unwrap();
+        symlink(test_dir.path("absent"), test_dir.path(name)).unwrap();
+    };
+    replace_by_link("o/hpcc/seed-1");
+    for command in commands {
+        test_dir.call(command).exits(2).complains("o/hpcc/seed-1");
+    }
+
+    // The name of a scheme's folder does not show that it has runs, so that is only mentioned.
+    replace_by_link("o/hpcc");
+    for command in commands {
+        test_dir.call(command).exits(0);
+        let verdict = fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
+        assert!(verdict.contains("they cannot be followed: o/hpcc."), "{command}: {verdict}");
+    }
+}
+
+#[test]
 fn resuming_a_run_with_a_damaged_table_names_a_remedy_that_works() {
     let test_dir = with_runs();
     let run = test_dir.run_folder("o", "hpcc", 1);
