@@ -11,7 +11,9 @@ use parquet::basic::{Compression, Encoding, Type as Physical};
 use parquet::column::writer::{ColumnCloseResult, ColumnWriter, get_column_writer};
 use parquet::errors::{ParquetError, Result as ParquetResult};
 use parquet::file::properties::{EnabledStatistics, WriterProperties};
-use parquet::file::reader::{FileReader, RowGroupReader, SerializedFileReader};
+use parquet::file::reader::{
+    ChunkReader, FileReader, Length, RowGroupReader, SerializedFileReader,
+};
 use parquet::file::writer::{SerializedFileWriter, SerializedPageWriter, TrackedWrite};
 use parquet::schema::parser::parse_message_type;
 use parquet::schema::types::Type as Schema;
@@ -293,17 +295,42 @@ fn append_group(
 /// The rows of a table, in the order they were written.
 pub struct Rows<R> {
     path: PathBuf,
-    file: SerializedFileReader<File>,
+    file: SerializedFileReader<MeasuredFile>,
     limits: Limits,
     row_count: usize,
     groups_left: Range<usize>,
     group: std::vec::IntoIter<R>,
 }
 
+/// A file whose length is known. The Parquet library would ask again, and take a failure for a length of 0.
+struct MeasuredFile {
+    file: File,
+    length: u64,
+}
+
+impl Length for MeasuredFile {
+    fn len(&self) -> u64 {
+        self.length
+    }
+}
+
+impl ChunkReader for MeasuredFile {
+    type T = <File as ChunkReader>::T;
+
+    fn get_read(&self, start: u64) -> ParquetResult<Self::T> {
+        self.file.get_read(start)
+    }
+
+    fn get_bytes(&self, start: u64, length: usize) -> ParquetResult<Bytes> {
+        self.file.get_bytes(start, length)
+    }
+}
+
 impl<R: Row> Rows<R> {
     pub(crate) fn open(path: &Path) -> Result<Self, Error> {
         let file = open_plain(path).reading(path)?;
-        let limits = Limits::for_file(file.metadata().reading(path)?.len());
+        let length = file.metadata().reading(path)?.len();
+        let (limits, file) = (Limits::for_file(length), MeasuredFile { file, length });
         let file = decoding(|| SerializedFileReader::new(file)).reading(path)?;
         let schema = file.metadata().file_metadata().schema_descr();
         let mut required = R::COLUMNS.iter().filter(|name| value_if_absent(name).is_none());

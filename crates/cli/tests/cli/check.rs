@@ -115,3 +115,13 @@ fn a_sound_run_is_not_called_broken_because_a_read_fails() {
     }
     test_dir.call("check o").exits(0);
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn no_single_failed_call_on_a_table_makes_a_sound_run_broken() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    test_dir.call_with_each_failed_read("seed-1/drops.parquet", "check o", |checked| {
+        assert!(!checked.stdout.contains("BROKEN"), "{}", checked.stdout);
+    });
+}
