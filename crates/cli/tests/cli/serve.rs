@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use crate::harness::{TestDir, wait_for};
+use crate::harness::{INCAST, TestDir, wait_for};
 use crate::site::{
     HOSTILE, Site, assert_shows_hostile_name_as_text, assert_status, follow, hostile_scenario,
     search, wait_for_text,
@@ -245,4 +245,12 @@ for token in ['{token}', 'guess']:
     print(link.getresponse().status)"
     );
     assert_eq!(crate::python::run(&test_dir, &program), "200\n401\n");
+}
+
+#[test]
+fn the_verdict_in_a_folder_called_runs_is_not_listed_as_a_run() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out results/runs").exits(0);
+    let page = Site::serve(&test_dir, "").get("/runs");
+    assert!(page.contains("hpcc") && !page.contains("verdict.json"), "{page}");
 }

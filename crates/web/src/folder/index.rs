@@ -68,7 +68,7 @@ fn walk(root: &Path) -> (Vec<(PathBuf, Timestamp)>, Vec<PathBuf>) {
         }
         for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
             let (path, name) = (entry.path(), entry.file_name());
-            let is_result = dir.ends_with("runs") && path.extension() == Some("json".as_ref());
+            let is_result = dir.ends_with("runs") && has_name_of_result(&path);
             if name.as_encoded_bytes().starts_with(b".") {
                 // It is being put together, or is not ours.
             } else if entry.file_type().is_ok_and(|kind| kind.is_dir()) {
@@ -81,6 +81,12 @@ fn walk(root: &Path) -> (Vec<(PathBuf, Timestamp)>, Vec<PathBuf>) {
         }
     }
     (files, sweeps)
+}
+
+/// Whether a file is named as a sweep's stored result is, by its job's key of 64 hexadecimal digits.
+fn has_name_of_result(path: &Path) -> bool {
+    let key = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".json"));
+    key.is_some_and(|key| key.len() == 64 && key.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 /// When a plain file last changed. Anything else, such as a link, counts as absent.
