@@ -479,3 +479,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A verdict passed in silence over a link to runs on an absent disk](bug-report-passes-over-a-link-to-runs-on-an-absent-disk.md)
 - [`check` called a sound run broken after a failed `stat`](bug-check-calls-a-run-broken-after-a-failed-stat.md)
 - [`serve` invented a damaged run in a folder called `runs`](bug-serve-invents-a-damaged-run-in-a-folder-called-runs.md)
+- [A power loss emptied the varied values of a sweep's runs for good](bug-power-loss-empties-the-varied-values-of-a-sweeps-runs.md)

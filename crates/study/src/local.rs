@@ -74,7 +74,8 @@ impl LocalRunner {
         fs::read_to_string(note).ok()
     }
 
-    /// Only listings use this note, so a failure to write it is ignored.
+    /// Only listings use this note, so it is not synced, and a failure to write it is ignored.
+    /// It is written again if it is absent or empty when its result is reused.
     fn write_varied(&self, job: Key, varied: &str) {
         if !varied.is_empty() {
             let path = self.folder(job).with_extension(VARIED);
@@ -242,6 +243,9 @@ impl Runner for LocalRunner {
             if let Some(measured) = self.stored_result(key) {
                 outcomes.insert(key, Outcome::Done(measured.into()));
                 reused += 1;
+                if Self::varied(&self.folder(key)).is_none_or(|note| note.is_empty()) {
+                    self.write_varied(key, &batch.describe(values));
+                }
                 continue;
             }
             let position = *positions_in_missing.entry(key).or_insert_with(|| {

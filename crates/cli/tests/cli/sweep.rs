@@ -376,6 +376,23 @@ fn a_run_folder_that_has_taken_the_name_of_another_is_not_measured_for_it() {
 }
 
 #[test]
+fn a_repeated_sweep_writes_the_varied_values_that_a_power_loss_has_taken() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let sweep = "sweep scenario.toml --out out --scheme hpcc --vary topology.rate=25Gbps,100Gbps";
+    test_dir.call(sweep).exits(0);
+    let runs = test_dir.path("out/runs");
+    let notes = names_in(&runs).into_iter().filter(|it| it.ends_with(".varied"));
+    let notes = Vec::from_iter(notes.map(|it| runs.join(it)));
+    let read = || Vec::from_iter(notes.iter().map(|it| std::fs::read_to_string(it).ok()));
+    let values = read();
+    std::fs::write(&notes[0], "").unwrap();
+    std::fs::remove_file(&notes[1]).unwrap();
+
+    test_dir.call(sweep).exits(0);
+    assert_eq!(read(), values);
+}
+
+#[test]
 fn a_stored_result_that_has_taken_the_name_of_another_is_made_again() {
     for flags in ["", "--metrics-only"] {
         let test_dir = TestDir::with_scenario(INCAST);
