@@ -509,6 +509,10 @@ fn a_process_that_was_replaced_does_not_win_back_a_backup_with_an_old_disk() {
     assert!(zombie.0.handle_request(0, &Request::Status { key: "b".into() }, 0));
     trio.settle(&mut zombie).unwrap();
     assert_eq!((&trio.replies[..], zombie.0.awaited_backup()), (&[][..], Some(4)));
+    // With the answer of one leaf, only the third backup's is still missing.
+    zombie.0.handle_any_leaf_pong(zombie.0.doubt_round().unwrap());
+    trio.settle(&mut zombie).unwrap();
+    assert_eq!((&trio.replies[..], zombie.0.awaited_backup()), (&[][..], Some(4)));
     trio.is_down = [false; 3];
     assert!(matches!(trio.settle(&mut zombie), Err(Error::Superseded { .. })));
 }
