@@ -17,7 +17,7 @@ pub(crate) fn is_plain_name(name: &str) -> bool {
 }
 
 /// Packs a run's files, but for those that are `stored_apart`. Equal runs give equal bundles,
-/// whether they have been saved before or not.
+/// whether they have been saved before or not. It fails if a file was damaged by the time it was packed.
 pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) -> Result<Hash> {
     let pack = || -> io::Result<Hash> {
         let mut tar = tar::Builder::new(BufWriter::new(File::create(to)?));
@@ -45,7 +45,9 @@ pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) ->
         tar.into_inner()?.flush()?;
         Hash::of_file(to)
     };
-    pack().at(&run.dir)
+    let bundle = pack().at(&run.dir)?;
+    run.verify_again()?;
+    Ok(bundle)
 }
 
 /// Unpacks plain files only, whatever the bundle holds.

@@ -92,6 +92,11 @@ impl Run {
         self.verify_each(|_| true).collect()
     }
 
+    /// As [`Self::verify`], but it also hashes the files that have been verified before.
+    pub fn verify_again(&self) -> Result<(), Error> {
+        Self::with_summary(&self.dir, self.summary.clone())?.verify()
+    }
+
     /// Fails if the summary has changed since the run wrote it.
     pub fn verify_summary(&self) -> Result<(), Error> {
         self.verify_each(|_| false).collect()

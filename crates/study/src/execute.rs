@@ -158,6 +158,17 @@ impl MeasuredRun {
         })
     }
 
+    /// Measures a job's run for a store, where the figures will be reused without the folder. So it
+    /// fails if the folder is damaged, or if its requirements and its paths could not be read.
+    pub fn for_reuse(run: &Run) -> Result<Self, Error> {
+        let measured = Self::of(run)?;
+        run.verify()?;
+        match measured.hardware {
+            Some(_) => Ok(measured),
+            None => Err("it could not be loaded again").at(&run.scenario()),
+        }
+    }
+
     /// Writes it to a file, with a checksum and with the key that the file is named after.
     pub(crate) fn store(&self, path: &Path) -> Result<(), Error> {
         #[derive(Serialize)]

@@ -126,14 +126,9 @@ impl LocalRunner {
     }
 }
 
-/// Measures a run for the store, unless `should_stop` is set before that is done. Figures that were
-/// taken without its scenario would lack its requirements and its paths for good.
+/// Measures a run for the store, unless `should_stop` is set before that is done.
 fn measure(run: Run, should_stop: &Arc<AtomicBool>) -> Option<Result<MeasuredRun, Error>> {
-    let run = run.stopped_by(should_stop);
-    let measured = MeasuredRun::of(&run).and_then(|measured| match measured.hardware {
-        Some(_) => Ok(measured),
-        None => Err("it could not be loaded again").at(&run.scenario()),
-    });
+    let measured = MeasuredRun::for_reuse(&run.stopped_by(should_stop));
     (!should_stop.load(Ordering::Relaxed)).then_some(measured)
 }
 

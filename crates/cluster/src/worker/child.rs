@@ -76,20 +76,24 @@ impl Task {
     /// An error is one of the worker's own disk.
     fn execute(&self, mesh: Option<Mesh>, dir: &Path) -> Result<Report> {
         let job = self.load()?;
-        let (run, measured) = match self.run(&job, mesh, dir) {
-            Ok(done) => done,
-            Err(error) => return Ok(Report::Failed(cause_of(&error), error.to_string())),
+        let failed = |error| Report::Failed(cause_of(&error), error.to_string());
+        let run = match self.run(&job, mesh, dir) {
+            Ok(run) => run,
+            Err(error) => return Ok(failed(error)),
+        };
+        let measured = match MeasuredRun::for_reuse(&run) {
+            Ok(measured) => measured,
+            Err(error) => {
+                // Damage to the folder says nothing against the run.
+                run.verify_again()?;
+                return Ok(failed(error));
+            }
         };
         let bundle = bundle::pack(&run, |name| job.files.contains_key(name), &dir.join(BUNDLE))?;
         Ok(Report::Done(RunResult { bundle, figures: None, measured }.into()))
     }
 
-    fn run(
-        &self,
-        job: &Job,
-        mesh: Option<Mesh>,
-        dir: &Path,
-    ) -> Result<(Run, MeasuredRun), fabric_study::Error> {
+    fn run(&self, job: &Job, mesh: Option<Mesh>, dir: &Path) -> Result<Run, fabric_study::Error> {
         let told = AtomicU8::new(0);
         let on_progress = |share: f64| {
             let tenths = (share * 10.0) as u8;
@@ -108,8 +112,7 @@ impl Task {
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
         report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
         let placement = mesh.map_or(Placement::Threads(threads), Placement::Machines);
-        let run = prepared.run(&dir.join("run"), &placement, &control)?;
-        MeasuredRun::of(&run).map(|measured| (run, measured))
+        prepared.run(&dir.join("run"), &placement, &control)
     }
 
     /// Reads the job's inputs into memory, and checks that what it has read is the run that was asked

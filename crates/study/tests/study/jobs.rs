@@ -1,5 +1,9 @@
 //! What a job's key depends on, what a job can reach, and what the local runner remembers.
 
+use std::fs::File;
+use std::io::Write;
+use std::sync::Arc;
+
 use fabric_records::Run;
 use fabric_scenario::Loader;
 use fabric_study::{Job, JobFactory};
@@ -114,6 +118,32 @@ fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged(
     lose(folder.join("messages.parquet"));
     let (again, _) = run(&runner, &batch);
     assert_eq!(again[0].measured().unwrap().metrics, first[0].measured().unwrap().metrics);
+}
+
+#[test]
+fn a_run_whose_scenario_is_changed_while_it_is_simulated_leaves_no_result() {
+    let test_dir = TestDir::with(INCAST);
+    let batch = batch([job(&test_dir, &["reads.0.bytes=10MB"], 1)]);
+    let runner = test_dir.runner(Retention::Metrics);
+    let folder = runner.folder(batch.jobs[0].0.key());
+    let (was_under_way, outcomes) = std::thread::scope(|scope| {
+        let run = scope.spawn(|| {
+            runner.run(&batch, &BatchControl { on_progress: &|_| (), should_stop: &Arc::default() })
+        });
+        let append =
+            || File::options().append(true).open(folder.join("scenario.toml"))?.write_all(b"\n");
+        while append().is_err() && !run.is_finished() {
+            std::thread::yield_now();
+        }
+        (Run::open_unverified(&folder).is_ok_and(|it| it.summary.can_resume()), run.join().unwrap())
+    });
+
+    // On a busy machine the run may end before it is caught.
+    if was_under_way {
+        assert!(outcomes.unwrap_err().to_string().contains("scenario.toml"));
+        assert!(!folder.with_extension("json").exists());
+    }
+    assert!(run(&runner, &batch).0[0].measured().is_some());
 }
 
 #[test]

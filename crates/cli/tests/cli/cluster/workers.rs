@@ -1,5 +1,8 @@
 //! Who gets which run, and what becomes of attempts.
 
+use std::fs;
+use std::io::Write;
+use std::path::PathBuf;
 use std::time::Duration;
 
 use fabric_cluster::api::{
@@ -298,6 +301,33 @@ fn a_worker_whose_copy_of_an_input_is_damaged_fetches_it_again() {
     cluster.call(&format!("{run} there")).exits(0);
     let [here, there] = ["here", "there"].map(|out| test_dir.run_folder(out, "hpcc", 1));
     assert_eq!(there.digest(), here.digest());
+}
+
+#[test]
+fn a_worker_whose_copy_of_the_scenario_is_damaged_during_a_run_commits_nothing_from_it() {
+    for is_lost in [false, true] {
+        let cluster = Cluster::new("--servers 1 --workers 0");
+        let _worker = cluster.start("cluster worker --threads 1 --scratch s");
+        let run = cluster.start("run scenario.toml --scheme hpcc --set reads.0.bytes=10MB --out o");
+        let entries = |dir: PathBuf| fs::read_dir(dir).into_iter().flatten().flatten();
+        let damage = |attempt: fs::DirEntry| {
+            let path = attempt.path().join("run/scenario.toml");
+            match is_lost {
+                true => fs::remove_file(path),
+                false => fs::File::options().append(true).open(path)?.write_all(b"\n"),
+            }
+        };
+        wait_for("the damage", || {
+            let mut attempts =
+                entries(cluster.test_dir.path("s")).flat_map(|it| entries(it.path()));
+            // On a busy machine the run may end before it is caught.
+            let has_ended = || cluster.runs().iter().any(|run| run.result.is_some());
+            (attempts.any(|it| damage(it).is_ok()) || has_ended()).then_some(())
+        });
+
+        run.wait().exits(0);
+        assert!(cluster.runs()[0].result.as_ref().unwrap().measured.hardware.is_some());
+    }
 }
 
 #[test]
