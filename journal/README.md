@@ -219,6 +219,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The last survivor deleted results of which it had the only copy](bug-last-survivor-with-stale-log-destroys-surviving-files.md)
 - [A worker simulated a damaged input, and the wrong result was saved](bug-worker-runs-damaged-input-and-saves-the-result.md)
 - [A worker saved a result that it had measured from a damaged scenario](bug-worker-saves-a-result-measured-from-a-damaged-scenario.md)
+- [An upgrade on a ledger that had gone back denied saved results for good](bug-upgrade-on-a-restored-ledger-denies-saved-results-for-good.md)
 - [Containers on one host counted as separate machines](bug-containers-on-one-host-count-as-machines.md)
 - [`cluster server` and `cluster up` destroyed other people's files in `--dir`](bug-server-and-up-destroy-files-in-their-dir.md)
 - [`cluster setup` could lose `cluster.toml` in a power loss](bug-setup-files-are-not-flushed.md)

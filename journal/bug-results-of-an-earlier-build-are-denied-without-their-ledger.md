@@ -12,7 +12,7 @@ A ledger is refilled from the stores' records, and the stores of that build have
 
 Such a store is looked through once, before its server answers (`server/unrecorded.rs`). Each sound bundle that neither the ledger nor a deletion names is measured again and given a record.
 A run's key is computed from the bundle's scenario, the stored inputs and the id of that build, and is taken if a sweep's stored outline lists it. Any other bundle was saved with `save`, and its hash is its key.
-Nothing is taken in if the earlier build has used the present ledger, since an unnamed bundle was then deleted or never committed.
+At first nothing was taken in if the earlier build had used the present ledger, which [was a bug](bug-upgrade-on-a-restored-ledger-denies-saved-results-for-good.md).
 
 ## Test
 

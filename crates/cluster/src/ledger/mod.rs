@@ -166,11 +166,15 @@ impl Ledger {
         .await
     }
 
-    /// Returns the record that the run has afterwards. A disputed one gives way to one that is not.
+    /// Returns the record that the run has afterwards. One without a result gives way, and so does
+    /// a disputed one to one that is not.
     pub async fn keep_unless_present(&self, fresh: RunRecord, at: GcRevision) -> Result<RunRecord> {
         let (runs, fences) = ([fresh.key], [at.into()]);
         self.change(&runs, &fences, |records, _| {
             records[0].take_if(|it| it.is_disputed() && !fresh.is_disputed());
+            if records[0].as_ref().is_some_and(|it| it.result.is_none()) {
+                fresh.restore_to(&mut records[0]);
+            }
             Ok(records[0].get_or_insert(fresh.clone()).clone())
         })
         .await

@@ -1,4 +1,4 @@
-//! Takes in the results of a store from before the stores had records, if its ledger is lost.
+//! Takes in the results of a store from before the stores had records, if its ledger lacks them.
 //!
 //! Such a store has each result's bundle, the inputs, and each sweep's outline, which lists the keys
 //! of its runs. A bundle that gives one of those keys is that run's. Any other was saved with `save`,
@@ -38,12 +38,10 @@ struct OtherFiles {
 }
 
 impl Server {
-    /// Does it once for each store. A ledger that an earlier build has used still names that build's
-    /// results, so there a bundle that it does not name was deleted, or never committed.
+    /// Does it once for each store. Even a ledger that the earlier build has used may lack some of that
+    /// build's results, since nothing shows that it has not gone back.
     pub(super) async fn take_in_unrecorded_results(&self, peers: &[usize]) -> Result<()> {
-        if !self.ledger.is_of_an_earlier_build().await? {
-            self.take_in_unnamed_bundles(peers).await?;
-        }
+        self.take_in_unnamed_bundles(peers).await?;
         let store = self.store.clone();
         run_blocking(move || {
             store.note_recorded();
@@ -75,9 +73,10 @@ impl Server {
                 record.dispute("it may have been deleted by an earlier build");
             }
             let first = self.ledger.keep_unless_present(record.clone(), at).await?;
-            // Of two bundles of one run, either may have been saved with `save`.
+            // Of two bundles of one run, either may have been saved with `save`, unless the ledger knew
+            // the first.
             if first.files() != record.files() {
-                for record in [first, record] {
+                for record in [first, record].into_iter().filter(|it| it.owner == OWNER) {
                     let Some(RunResult { bundle: key, .. }) = record.result else { continue };
                     self.ledger.keep_unless_present(RunRecord { key, ..record }, at).await?;
                 }
@@ -88,13 +87,15 @@ impl Server {
     }
 
     /// A deletion took a quorum, and left nothing but the copies of the servers that were away. So
-    /// these are the `bundles` that most stores do not have, and that one which is not new lacks. It fails
-    /// if one of the `peers`, which have just answered, does not.
+    /// these are the `bundles` that most stores do not have, and that one which is not new lacks. If the
+    /// ledger is that build's own, its silence counts as such a store. It fails if one of the `peers`,
+    /// which have just answered, does not.
     async fn may_have_been_deleted(
         &self,
         bundles: &BTreeSet<Hash>,
         peers: &[usize],
     ) -> Result<BTreeSet<Hash>> {
+        let is_own_ledger = self.ledger.is_of_an_earlier_build().await?;
         let mut in_doubt = BTreeSet::new();
         for bundles in Vec::from_iter(bundles.iter().copied()).chunks(MAX_RUNS) {
             let (find, mut stores) =
@@ -107,8 +108,9 @@ impl Server {
             }
             in_doubt.extend(bundles.iter().filter(|bundle| {
                 let holders = 1 + stores.iter().filter(|it| it.files.contains(bundle)).count();
+                let lacks_it = |it: &FoundFiles| !it.is_store_new && !it.files.contains(bundle);
                 holders <= self.server_clients.len() / 2
-                    && stores.iter().any(|it| !it.is_store_new && !it.files.contains(bundle))
+                    && (is_own_ledger || stores.iter().any(lacks_it))
             }));
         }
         Ok(in_doubt)

@@ -10,7 +10,9 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use fabric_cluster::api::{Call, CancelSweep, DeleteRuns, GetStatus, Join, ListRuns, WorkerStatus};
+use fabric_cluster::api::{
+    Call, CancelSweep, DeleteRuns, FindRun, GetStatus, Join, ListRuns, WorkerStatus,
+};
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, RunRecord, State};
 use fabric_study::{BUILD, BatchManifest, Job, JobEntry};
 use rustix::process::Signal;
@@ -114,6 +116,31 @@ impl Cluster {
         let setup = format!("cluster setup --servers {} --dir c {flags}", hosts.join(","));
         test_dir.call(&setup).exits(0);
         Self { remote: Remote::open(&test_dir.path("c/cluster.toml")).unwrap(), test_dir }
+    }
+
+    /// Writes a value, without a checksum, straight into the team's etcd at `host`.
+    fn put_in_etcd(&self, host: &str, key: &str, value: &Value) {
+        self.change_etcd(
+            host,
+            "put",
+            key,
+            json!({"value": BASE64_STANDARD.encode(value.to_string())}),
+        );
+    }
+
+    fn change_etcd(&self, host: &str, verb: &str, key: &str, mut body: Value) {
+        let settings = fs::read_to_string(self.test_dir.path("c/server-1.toml")).unwrap();
+        let prefix = settings.lines().find_map(|line| line.strip_prefix("prefix = ")).unwrap();
+        body["key"] = BASE64_STANDARD.encode(format!("{}{key}", prefix.trim_matches('"'))).into();
+        let body = body.to_string();
+        let length = body.len();
+        wait_for("etcd", || {
+            let (mut link, mut answer) = (TcpStream::connect((host, 7471)).ok()?, String::new());
+            write!(link, "POST /v3/kv/{verb} HTTP/1.0\r\nContent-Length: {length}\r\n\r\n{body}")
+                .ok()?;
+            link.read_to_string(&mut answer).ok()?;
+            answer.contains("revision").then_some(())
+        });
     }
 
     fn wait_for_servers(&self, count: usize) {
@@ -484,6 +511,48 @@ fn running_servers_put_right_a_teams_etcd_that_is_restored_from_a_backup() {
     cluster.assert_every_server_has(&[&finished, &saved]);
     let _worker = cluster.start("cluster worker --threads 1 --scratch c");
     cluster.call("run scenario.toml --scheme hpcc --seed 4 --out later").exits(0);
+}
+
+#[test]
+fn results_of_a_build_without_records_are_taken_in_although_its_ledger_has_gone_back() {
+    let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let etcd = TeamEtcd::start(&test_dir, &host);
+    let cluster = Cluster::on_teams_etcd(test_dir, &host, 3);
+    let servers = SERVERS.map(|name| cluster.start_server(name));
+    cluster.wait_for_servers(3);
+    let [unnamed, unfinished, deleted] = [1, 2, 3].map(|seed| {
+        let out = format!("local-{seed}");
+        let run = format!("run scenario.toml --scheme hpcc --seed {seed} --out {out}");
+        cluster.test_dir.call(&run).exits(0);
+        cluster.test_dir.run_folder(&out, "hpcc", seed).make_as_before_hashes();
+        cluster.save_seed(seed)
+    });
+    [&unnamed, &unfinished, &deleted].iter().for_each(|run| cluster.wait_for_every_copy(run));
+    drop((servers, etcd));
+    cluster.make_as_before_records(&SERVERS);
+    for server in &SERVERS[..2] {
+        fs::remove_file(cluster.stored(server, bundle(&deleted))).unwrap();
+    }
+    fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
+
+    // The backup has a heartbeat of that build, and one of the runs from before it had a result.
+    let _etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    cluster.put_in_etcd(&host, "live/machine/9", &json!("a machine"));
+    let mut record = json!(unfinished);
+    (record["state"], record["result"]) = (json!(State::Cancelled), Value::Null);
+    cluster.put_in_etcd(&host, &format!("run/{}", unfinished.key), &record);
+    let _servers = SERVERS.map(|name| cluster.start_server_with(name, "--trust-this-disk"));
+    cluster.wait_for_servers(3);
+    for run in [&unnamed, &unfinished] {
+        let id = run.key.to_string();
+        let find = || cluster.remote.call(&FindRun { key: id.clone() }).ok();
+        assert_eq!(
+            bundle(&wait_for("its result", || find().filter(|it| it.result.is_some()))),
+            bundle(run)
+        );
+    }
+    let find = || cluster.remote.call(&FindRun { key: deleted.key.to_string() }).ok();
+    assert_eq!(wait_for("its record", find).state, State::Disputed);
 }
 
 #[test]
