@@ -19,6 +19,8 @@ pub const BUILDS: &str = "live/build/";
 pub const UNHEARD: &str = "live/unheard/";
 /// The `Era`, which is written after each break.
 pub const ERA: &str = "live/era";
+/// A random number, which a server writes in order to see it again through its watch.
+pub const PROBE: &str = "live/probe";
 /// An entry for each run that is disputed.
 pub const DISPUTED: &str = "live/disputed/";
 /// Written with every deletion, and before any file is removed from any store.

@@ -7,7 +7,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tokio::time::sleep;
+use tokio::sync::broadcast::{self, error::RecvError};
+use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::builds::Builds;
@@ -26,6 +27,8 @@ const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// none for this long, it sends its callers to another server.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// A request that falls further behind may miss its own probe, and is then sent again.
+const MAX_UNREAD_PROBES: usize = 1024;
 
 #[derive(Default)]
 pub(super) struct Mirror {
@@ -43,6 +46,8 @@ pub(super) struct Mirror {
     /// Why this server was refused when the watch began, if it was.
     refusal: Option<String>,
     last_own_heartbeat: Option<Instant>,
+    /// Passes on each [`keys::PROBE`], for as long as the watch lasts.
+    probes: Option<broadcast::Sender<u64>>,
     /// Why the last heartbeat failed.
     last_error: Option<crate::Error>,
     /// Why the ledger is not being followed.
@@ -80,6 +85,9 @@ impl Mirror {
             self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
         } else if is_in(keys::GC_REVISION) {
             self.gc_revision = GcRevision(entry.revision);
+        } else if let Some(probes) = self.probes.as_ref().filter(|_| is_in(keys::PROBE) && !is_gone)
+        {
+            _ = probes.send(entry.parse()?);
         }
         Ok(())
     }
@@ -88,6 +96,37 @@ impl Mirror {
 impl Server {
     pub(super) fn check_health(&self) -> Result<()> {
         self.check_admission().and_then(|()| self.check_quorum())
+    }
+
+    /// Gives the `answer` only if it came from the ledger that this server has caught up with.
+    ///
+    /// A team's etcd can be restored before the server notices that its watch has broken. So the watch
+    /// that was there before the answer was read must deliver a probe that is written after it.
+    pub(super) async fn if_ledger_is_followed<T>(
+        &self,
+        answer: impl Future<Output = T>,
+    ) -> Result<T> {
+        if self.file.runs_etcd() {
+            return Ok(answer.await);
+        }
+        let name = server_name(self.file.index());
+        let lost_sight =
+            || Kind::Unavailable.because(format!("{name} has lost sight of the ledger"));
+        let probes = self.mirror().probes.as_ref().map(broadcast::Sender::subscribe);
+        let mut probes = probes.ok_or_else(lost_sight)?;
+        let (answer, probe) = (answer.await, fastrand::u64(..));
+        self.ledger.etcd.apply(&[Op::put(keys::PROBE.into(), &probe)]).await?;
+        let is_seen = async {
+            loop {
+                match probes.recv().await {
+                    Ok(seen) if seen == probe => return true,
+                    Ok(_) | Err(RecvError::Lagged(_)) => {}
+                    Err(RecvError::Closed) => return false,
+                }
+            }
+        };
+        let is_seen = timeout(HEARTBEAT_TIMEOUT, is_seen).await.unwrap_or(false);
+        is_seen.then_some(answer).ok_or_else(lost_sight)
     }
 
     /// Fails if this server is not of the cluster's build.
@@ -177,6 +216,7 @@ impl Server {
                     tracing::warn!("lost sight of the ledger");
                 }
                 (mirror.last_own_heartbeat, mirror.watch_error) = (None, watch_error);
+                mirror.probes = None;
             }
             sleep(RETRY_AFTER).await;
         }
@@ -200,6 +240,7 @@ impl Server {
         if is_alone {
             fresh.builds = Builds::default();
         }
+        fresh.probes = Some(broadcast::Sender::new(MAX_UNREAD_PROBES));
         *self.mirror() = fresh;
         let mut watch = etcd.watch(&live, page.revision()).await?;
         while let Some(events) = watch.next().await? {

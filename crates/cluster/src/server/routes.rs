@@ -25,6 +25,13 @@ type Shared = State<Arc<Server>>;
 
 pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
     Router::new()
+        .answer(Server::list_runs)
+        .answer(Server::find_run)
+        .answer(Server::read_runs)
+        .answer(Server::verify_run)
+        .answer_dated(Server::delete_runs)
+        // The answers above say which results there are.
+        .route_layer(from_fn_with_state(server.clone(), require_followed_ledger))
         .route(HEALTH, get(()))
         .route(&format!("{FILES}/{{hash}}"), get(download).put(upload))
         .route(&format!("{OWN_FILES}/{{hash}}"), get(download_own))
@@ -37,12 +44,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::find_sweep)
         .answer_dated(Server::cancel_sweep)
         .answer_dated(Server::forget_sweep)
-        .answer(Server::list_runs)
-        .answer(Server::find_run)
-        .answer(Server::read_runs)
-        .answer(Server::verify_run)
         .answer_dated(Server::save_run)
-        .answer_dated(Server::delete_runs)
         .answer(Server::join)
         .answer(Server::claim)
         .answer(Server::commit)
@@ -150,6 +152,14 @@ async fn keep_from_browsers(request: Request, next: Next) -> Result<Response> {
 async fn require_quorum(State(server): Shared, request: Request, next: Next) -> Result<Response> {
     server.check_health()?;
     Ok(next.run(request).await)
+}
+
+async fn require_followed_ledger(
+    State(server): Shared,
+    request: Request,
+    next: Next,
+) -> Result<Response> {
+    server.if_ledger_is_followed(next.run(request)).await
 }
 
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {

@@ -763,6 +763,29 @@ fn a_server_whose_watch_lags_admits_no_worker_once_its_build_is_outvoted() {
 }
 
 #[test]
+fn a_server_denies_no_result_from_a_teams_etcd_that_its_watch_does_not_follow() {
+    let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let _etcd = TeamEtcd::start(&test_dir, &host);
+    let (etcd, is_stalled) = (format!("{host}:7471"), Arc::new(AtomicBool::new(false)));
+    let cluster = Cluster::on_teams_etcd(test_dir, &host, 1);
+    let settings = fs::read_to_string(cluster.test_dir.path("c/server-1.toml")).unwrap();
+    let relay = relay_to_etcd(etcd.clone(), is_stalled.clone());
+    cluster.test_dir.write("c/server-1.toml", settings.replace(&etcd, &relay));
+    let _server = cluster.start_server("server-1");
+    let _worker = cluster.start("cluster worker --threads 1 --scratch c");
+    cluster.wait_for_servers(1);
+    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let key = cluster.runs()[0].key.to_string();
+
+    // So a restored etcd looks to a server that has yet to notice that its watch has broken.
+    is_stalled.store(true, SeqCst);
+    cluster.change_etcd(&host, "deleterange", &format!("run/{key}"), json!({}));
+    let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
+    let error = cluster.remote.wait(impatient.call(&FindRun { key })).unwrap_err();
+    assert_eq!(error.kind, Kind::Unavailable);
+}
+
+#[test]
 fn a_peer_that_has_another_token_is_not_blamed_on_the_caller() {
     let (test_dir, [first, second, host]) = (TestDir::new(), own_addresses());
     let _etcd = TeamEtcd::start(&test_dir, &host);
