@@ -1227,6 +1227,21 @@ fn skip_the_log_since_the_snapshot(cluster: &Cluster) {
 
 #[test]
 fn a_leader_that_skips_part_of_a_long_log_is_outvoted_by_a_server_that_starts_late() {
+    outvote_a_leader_that_skips_part_of_a_long_log(|cluster| cluster.start_server("server-3"));
+}
+
+#[test]
+fn a_server_that_must_outvote_a_leader_does_so_although_its_etcd_ends_once_and_a_rejoin_was_cut_short()
+ {
+    outvote_a_leader_that_skips_part_of_a_long_log(|cluster| {
+        cluster.test_dir.write("c/server-3/etcd/joining", "");
+        let once = "case \"$*\" in *--name=server-3*) mkdir ended 2> /dev/null && exit 1;; \
+                    *) export ETCD_ELECTION_TIMEOUT=10000;; esac";
+        cluster.start_server_after("server-3", once, "")
+    });
+}
+
+fn outvote_a_leader_that_skips_part_of_a_long_log(start_third: impl Fn(&Cluster) -> Running) {
     let cluster = Cluster::with_workers(0);
     cluster.queue_run();
     cluster.snapshot("server-1");
@@ -1247,7 +1262,7 @@ fn a_leader_that_skips_part_of_a_long_log_is_outvoted_by_a_server_that_starts_la
     let slow = "export ETCD_ELECTION_TIMEOUT=10000";
     let _second = cluster.start_server_after("server-2", slow, "--trust-this-disk");
     cluster.wait_until_it_says(1, "too few other servers");
-    let _third = cluster.start_server("server-3");
+    let _third = start_third(&cluster);
     cluster.assert_all_list(&[1], State::Cancelled);
 }
 

@@ -1,6 +1,5 @@
 //! Compares a member with the others, which shows the damage that no checksum covers.
 
-use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -11,9 +10,10 @@ use tokio::time::timeout;
 use super::histories::is_suspect;
 use super::{ENTRIES_PER_SNAPSHOT, Member, QUORUM_KEY, Quorum};
 use crate::api::{MAX_TEXT_BYTES, PeerStatus};
-use crate::error::{Kind, Result};
-use crate::etcd::{Entry, Etcd, Op, Range};
+use crate::error::{At, Kind, Result};
+use crate::etcd::{Entry, Etcd, Op, Range, member_id};
 use crate::ledger::keys;
+use crate::process::run_blocking;
 use crate::server::high_water_marks::{Verdict, judge};
 
 /// It takes three reads.
@@ -98,9 +98,9 @@ impl Member {
         let own = self.folder.data().has_log().then(|| marks.of(index));
         let is_able = own >= Some(ENTRIES_PER_SNAPSHOT)
             && quorum.generation == marks.generation
-            && !self.folder.is_joining()
-            && self.failures.load(Relaxed) == 0
-            && judge(index, marks.generation, own, true, others) == Verdict::Resume;
+            && self.backoff().is_none()
+            && judge(index, marks.generation, own, true, others) == Verdict::Resume
+            && (!self.folder.is_joining() || self.has_vote_in(quorum).await.unwrap_or(false));
         let is_any_healthy = others.iter().flatten().any(|it| it.is_healthy);
         if !is_able || is_any_healthy && !others.iter().flatten().any(is_suspect) {
             return false;
@@ -110,6 +110,14 @@ impl Member {
         let answers = join_all(answers).await.into_iter().filter_map(|it| it.ok()?.ok()?);
         let agreements = Vec::from_iter(answers);
         agreements.contains(&false) || agreements.is_empty() && !is_any_healthy
+    }
+
+    /// A rejoin may be cut short before the member is removed, or just after it is promoted.
+    async fn has_vote_in(&self, quorum: Quorum) -> Result<bool> {
+        let log = self.folder.data().log_dir();
+        let own = run_blocking(move || member_id(&log).at(&log)).await?.map(|id| id.to_string());
+        let members = self.members[quorum.server].members().await?;
+        Ok(members.iter().any(|member| !member.is_learner && Some(&member.id) == own.as_ref()))
     }
 
     async fn agrees_with(&self, server: usize) -> Result<Option<bool>> {

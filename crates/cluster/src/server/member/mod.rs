@@ -157,15 +157,15 @@ impl Member {
         check_installed()?;
         let mut start = match disk {
             Disk::LastSurvivor => self.as_last_survivor().await?,
-            _ => self.decide(true, disk).await,
+            _ => self.decide(None, disk).await,
         };
         let mut is_rescue_asked_for = disk == Disk::LastSurvivor;
         let mut failed_rejoins = 0_u32;
         loop {
             self.lock().waiting_because = None;
             let ending = self.run_etcd(&start, ledger).await;
-            let ending = ending.unwrap_or_else(|error| Ending::Failure(error.message));
-            if let Ending::Failure(why) = &ending {
+            let ending = ending.unwrap_or_else(|error| Ending::Exit(error.message));
+            if let Ending::Exit(why) | Ending::Failure(why) = &ending {
                 tracing::warn!("{why}");
             }
             self.lock().etcd_pid = None;
@@ -182,18 +182,18 @@ impl Member {
                 Ending::Stranded => {
                     self.as_only_voter().await.inspect_err(|error| tracing::warn!("{error}")).ok()
                 }
-                Ending::Failure(_) => None,
+                Ending::Exit(_) | Ending::Failure(_) => None,
             };
             self.lock().is_rescuing = rescue.is_some();
             start = match rescue {
                 Some(start) => start,
-                None => self.decide(false, disk).await,
+                None => self.decide(Some(&ending), disk).await,
             };
         }
     }
 
-    async fn decide(&self, is_first_try: bool, disk: Disk) -> Start {
-        let index = self.file.index();
+    async fn decide(&self, ending: Option<&Ending>, disk: Disk) -> Start {
+        let (index, is_first_try) = (self.file.index(), ending.is_none());
         // On a later try only etcd has ended, and this process remembers what the disk should say.
         let is_trusted =
             if is_first_try { disk == Disk::Trusted } else { self.folder.is_as_left().await };
@@ -213,7 +213,7 @@ impl Member {
             if verdict == Verdict::Bootstrap && is_first_try && !had_files {
                 return self.with_first_members();
             }
-            let may_be_witness = is_first_try && !histories.any_differs();
+            let may_be_witness = ending.is_none_or(Ending::is_exit) && !histories.any_differs();
             let quorum = self.quorum_to_rejoin(&others, may_be_witness).await;
             let mut is_split = false;
             if let Some(quorum) = quorum.filter(|_| !could_elect) {
@@ -406,7 +406,7 @@ impl Member {
                 // rejoin was cut short, when it learns that it has been removed.
                 let was_removed = ended.success() && self.folder.is_joining();
                 self.failures.fetch_add((ended.code().is_some() && !was_removed).into(), Relaxed);
-                return Ok(Ending::Failure(format!("etcd ended: {ended}")));
+                return Ok(Ending::Exit(format!("etcd ended: {ended}")));
             }
             never = monitor => never,
         };
@@ -457,6 +457,10 @@ impl Member {
     ) -> Option<Quorum> {
         let quorum = self.quorum_of_others(others).await?;
         let is_witness = may_be_witness && self.is_needed_as_witness(quorum, others).await;
+        if is_witness {
+            // It has its vote, and the election gate must count it.
+            self.folder.end_joining();
+        }
         (!is_witness).then_some(quorum)
     }
 

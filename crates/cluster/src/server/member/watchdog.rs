@@ -22,9 +22,18 @@ const PAUSE_FACTOR: u32 = 20;
 
 /// Why etcd is no longer running.
 pub(super) enum Ending {
+    /// It ended of itself, was killed, or could not be started.
+    Exit(String),
+    /// It was ended, since it is of no use.
     Failure(String),
     /// No quorum is possible, and this server is the one to go on from its log.
     Stranded,
+}
+
+impl Ending {
+    pub fn is_exit(&self) -> bool {
+        matches!(self, Self::Exit(_))
+    }
 }
 
 impl Member {
