@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::{Client, upload_again};
 use crate::api::{
-    Call, CancelSweep, Follow, JobSpec, MAX_REQUEST_BYTES, MAX_RUNS, OpenSweep, ReadRuns, Submit,
-    Sweep,
+    Call, CancelSweep, Follow, GetRevision, JobSpec, MAX_REQUEST_BYTES, MAX_RUNS, OpenSweep,
+    ReadRuns, Submit, Sweep,
 };
 use crate::error::{At, Kind, Result};
 use crate::process::{local, single_threaded_runtime};
@@ -32,6 +32,15 @@ pub struct Remote {
     /// Who the cluster is told is asking: `FABRIC_BENCH_USER`, or else the login name.
     pub owner: String,
     runtime: tokio::runtime::Runtime,
+}
+
+/// What a client knows of a sweep that it has submitted in full.
+#[derive(Clone, Copy, Default)]
+struct Submission {
+    /// The ledger's revision before it. Each of the sweep's runs has been added since.
+    after: i64,
+    /// How many of the runs had a result already.
+    reused: usize,
 }
 
 impl Remote {
@@ -164,8 +173,13 @@ impl Client {
         Ok(records)
     }
 
-    /// Gives how many of the runs had a result already.
-    async fn submit(&self, batch: &Batch, outline: &BatchManifest, owner: &str) -> Result<usize> {
+    async fn submit(
+        &self,
+        batch: &Batch,
+        outline: &BatchManifest,
+        owner: &str,
+    ) -> Result<Submission> {
+        let after = self.call(&GetRevision {}).await?;
         let mut seen = HashSet::new();
         let distinct =
             batch.jobs.iter().zip(&outline.jobs).filter(|(_, entry)| seen.insert(entry.key));
@@ -189,10 +203,11 @@ impl Client {
         let mut requests =
             jobs.chunks(size).enumerate().map(|(at, jobs)| self.add(batch, id, at * size, jobs));
         // The first goes alone, so that the inputs that all share are sent once.
-        let Some(first) = requests.next() else { return Ok(0) };
+        let Some(first) = requests.next() else { return Ok(Submission { after, reused: 0 }) };
         let reused = first.await?;
         let rest = stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE);
-        rest.try_fold(reused, |sum, reused| async move { Ok(sum + reused) }).await
+        let reused = rest.try_fold(reused, |sum, reused| async move { Ok(sum + reused) }).await?;
+        Ok(Submission { after, reused })
     }
 
     async fn add(
@@ -235,19 +250,19 @@ impl Client {
 
     /// Waits for as long as it takes: the sweep is safe in the ledger, whatever else is down.
     ///
-    /// A caller that has submitted all of the sweep gives how many of its runs were `reused`. It
-    /// gets [`Kind::NotFound`] if the ledger then forgets any part of it.
+    /// A caller that has submitted all of the sweep gives its `submission`. It gets
+    /// [`Kind::NotFound`] if the ledger then forgets any part of that, even if it has an earlier one.
     async fn follow(
         &self,
         sweep: Hash,
         outline: &BatchManifest,
-        reused: Option<usize>,
+        submission: Option<Submission>,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
         let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
-        let (is_whole, reused) = (reused.is_some(), reused.unwrap_or(0));
+        let Submission { after, reused } = submission.unwrap_or_default();
         let follow = async {
-            let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
+            let (mut since, mut pending, mut said) = (after, HashSet::new(), Vec::new());
             loop {
                 let asked = Instant::now();
                 let update = retrying.call(&Follow { sweep, since }).await?;
@@ -255,8 +270,9 @@ impl Client {
                 // A ledger that is rebuilt from an older disk uses its revisions again. If it has
                 // passed ours since, the only sign is that nothing is left of what we wait for.
                 let is_idle = update.status.queued + update.status.running == 0;
-                if update.revision < since || (is_idle && update.changed.is_empty() && since > 0) {
-                    (since, pending, ended) = Default::default();
+                let is_stuck = is_idle && update.changed.is_empty();
+                if since != after && (update.revision < since || is_stuck) {
+                    (since, pending, ended) = (after, HashSet::new(), HashMap::new());
                     continue;
                 }
                 let (waiting, settled): (Vec<_>, Vec<_>) =
@@ -273,8 +289,7 @@ impl Client {
                     &RunCounts { reused, running, ..tally(outline, &ended) }.into(),
                 );
                 if pending.is_empty() {
-                    let Sweep { runs, is_cancelled, .. } = update.status.sweep;
-                    if is_whole && !is_cancelled && ended.len() < runs {
+                    if submission.is_some() && ended.len() < update.status.sweep.runs {
                         return Err(Kind::NotFound.because("the ledger has lost part of the sweep"));
                     }
                     return Ok(());

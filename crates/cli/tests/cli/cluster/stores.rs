@@ -556,6 +556,36 @@ fn results_of_a_build_without_records_are_taken_in_although_its_ledger_has_gone_
 }
 
 #[test]
+fn a_waiting_command_does_not_take_an_earlier_submission_in_a_backup_for_its_own() {
+    let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let etcd = TeamEtcd::start(&test_dir, &host);
+    let cluster = Cluster::on_teams_etcd(test_dir, &host, 1);
+    let _server = cluster.start_server("server-1");
+    cluster.wait_for_servers(1);
+    let command = "sweep scenario.toml --scheme hpcc --out o";
+    let first = cluster.start(command);
+    cluster.remote.call(&CancelSweep { sweep: cluster.sweep_of(1) }).unwrap();
+    first.wait().exits(3);
+    drop(etcd);
+    cluster.copy("etcd", "backup");
+
+    let etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    cluster.wait_for_servers(1);
+    let again = cluster.start(command);
+    cluster.run_where("it to be queued", |run| run.state == State::Queued);
+    // It says so only once it is waiting.
+    wait_for("its warning", || again.complained().contains("worker").then_some(()));
+    drop(etcd);
+    fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
+    cluster.copy("backup", "etcd");
+
+    let _etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    cluster.wait_for_servers(1);
+    let _worker = cluster.start("cluster worker --threads 1 --scratch c");
+    again.wait().exits(0).complains("submitted again");
+}
+
+#[test]
 fn a_server_that_was_away_does_not_answer_alone_from_a_teams_etcd() {
     let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
     let etcd = TeamEtcd::start(&test_dir, &host);
