@@ -105,17 +105,19 @@ impl BarrierState {
         }
         let still_since = self.deadlock_detector.since(progress, self.until);
         let idle_since = self.stall_detector.since(progress, self.until);
+        let deadlock_at = still_since.map_or(Time::NEVER, |since| since + quiet_periods.deadlock);
+        let stall_at = idle_since.map_or(Time::NEVER, |since| since + quiet_periods.stall);
         if progress.busy_hosts == 0 {
             Some(EndReason::Drained)
-        } else if still_since.is_some_and(|since| next_event > since + quiet_periods.deadlock) {
+        } else if deadlock_at < self.until {
             Some(EndReason::Deadlock)
-        } else if next_event == Time::NEVER
-            || idle_since.is_some_and(|since| next_event > since + quiet_periods.stall)
-        {
+        } else if stall_at < self.until || next_event.min(deadlock_at) == Time::NEVER {
             Some(EndReason::Stalled)
         } else {
-            self.from = next_event;
-            self.until = next_event.next_multiple(EPOCH);
+            // The epoch in which a quiet period ends is never skipped. Otherwise an event that changes
+            // nothing, such as a sample of a queue, would decide when the run ends.
+            self.from = next_event.min(deadlock_at).min(stall_at);
+            self.until = self.from.next_multiple(EPOCH);
             None
         }
     }

@@ -77,3 +77,18 @@ fn a_long_job_that_is_caught_in_it_lists_only_the_first_of_its_unsent_messages()
     assert_eq!([summary.messages.total, listed + summary.unlisted()], [4_400_008; 2]);
     assert!(summary.diagnosis.last().unwrap().contains("more unsent messages are not listed"));
 }
+
+#[test]
+fn the_end_of_a_frozen_run_does_not_depend_on_when_queues_are_sampled() {
+    for expires in [true, false] {
+        let frozen = ring().set("watchdog.action", "off").set("pfc.expires", expires);
+        let end = |interval: &str| {
+            let results = frozen.clone().set("records.queue_interval", interval).run();
+            let summary = results.summary();
+            (summary.simulated_time_ns, summary.pause.longest_ns, summary.digest.clone())
+        };
+        for interval in ["7us", "330us", "10ms"] {
+            assert_eq!(end(interval), end("50us"), "{interval}");
+        }
+    }
+}
