@@ -242,3 +242,13 @@ A developer ran these on release builds, after the attacks on that batch of fixe
 | `check/run --seed 2703052`, at 69796713 | 71 promises kept, 0 broken, 0 untried |
 | `scripts/audit local --seed 2703053`, at c413d341 | 70 of 70 checks kept, and 104 of 104 forgeries caught |
 | The scripts of the 155 reviewed bugs, at c413d341 | All passed |
+
+## At commit 67b97388
+
+A reviewer who wrote none of the code ran `check/run --seed 2704051` on a release build. It found 71 promises kept and none broken. Cases made by hand then found nine bugs, which are all fixed.
+The reviewer's fuller account was lost before it was saved here.
+
+- A verdict lacked a run after [a failed listing](bug-run-passes-over-a-scheme-folder-that-it-cannot-list.md), [a failed read](bug-run-that-fails-one-read-is-left-out-of-the-verdict.md) or [a move that left a link](bug-report-passes-over-a-linked-run.md).
+- [A copy was judged by earlier requirements](bug-copy-or-old-result-is-judged-by-earlier-requirements.md), and [a slow run replaced a later verdict](bug-slow-run-replaces-a-later-verdict.md).
+- [A sweep reused a result under another's name](bug-stored-result-under-another-key-is-reused.md), and [a store that could not be listed counted as empty](bug-store-that-cannot-be-listed-counts-as-empty.md).
+- `config import` refused our own exports of [one server](bug-export-of-one-server-cannot-be-imported.md) and of [jobs with different channels](bug-export-of-jobs-with-different-channels-cannot-be-imported.md).
