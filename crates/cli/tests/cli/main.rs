@@ -47,6 +47,7 @@ mod named_loads;
 mod namespace;
 mod nccl;
 mod nccl_tests;
+mod networks;
 mod notebooks;
 mod one_screen;
 mod own_files;

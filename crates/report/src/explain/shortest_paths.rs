@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 
+use fabric_model::ids::NodeId;
 use fabric_records::Tier;
 use rustc_hash::FxHashMap;
 
@@ -23,12 +24,22 @@ pub(super) fn ports_between(run_index: &RunIndex, src: u32, dst: u32) -> Vec<Por
     ports
 }
 
-/// The number of links from `src` to each switch, and to the host `dst`.
+/// The number of links from `src` to the host `dst`, and to each switch that may carry their packets.
 fn hop_counts(run_index: &RunIndex, (src, dst): (u32, u32)) -> FxHashMap<u32, u32> {
+    let topology = run_index
+        .fabric
+        .map(|it| &it.topology)
+        .filter(|it| it.is_host(NodeId(src)) && it.is_host(NodeId(dst)));
+    let may_leave_by = |port| {
+        topology.is_none_or(|it| {
+            it.ports_towards(NodeId(src), NodeId(dst)).any(|it| it.number() == port)
+        })
+    };
     let mut counts = FxHashMap::from_iter([(src, 0)]);
     let mut pending = VecDeque::from([(src, 0)]);
     while let Some((node, count)) = pending.pop_front() {
-        for port in run_index.links_of(node).map(|link| link.port) {
+        let ports = run_index.links_of(node).map(|link| link.port);
+        for port in ports.filter(|it| node != src || may_leave_by(it.port)) {
             let forwards = port.peer_tier != Tier::Host;
             if (forwards || port.peer == dst) && !counts.contains_key(&port.peer) {
                 counts.insert(port.peer, count + 1);

@@ -162,7 +162,7 @@ impl<'a> Detours<'a> {
             let cut = Vec::from_iter(records.ports.iter().filter(is_cut));
             let down = cut.iter().flat_map(|it| [(it.node, it.port), (it.peer, it.peer_port)]);
             let down = FxHashSet::from_iter(down);
-            let graph = Graph::without(records, &down);
+            let graph = Graph::without(records, self.fabric, &down);
             let lost =
                 cut.iter().filter(|it| graph.ports_between(it.node, it.peer).next().is_none());
             let lost = lost.map(|it| (NodeId(it.node), NodeId(it.peer)));
@@ -189,7 +189,7 @@ impl Routes<'_> {
 
     /// The paused queues that a `priority` can meet between the switches of two hosts, in one direction.
     fn shortest(&mut self, src: u32, dst: u32, priority: u8, paused: &PausedQueues) -> Vec<usize> {
-        let [a, b] = [src, dst].map(|host| self.graph.switch_of(host));
+        let [a, b] = self.graph.switches_of(src, dst);
         let all = self
             .shortest
             .entry((a, b))

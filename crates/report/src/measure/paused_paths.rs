@@ -3,7 +3,8 @@
 //! PFC pauses one priority of a port, so a pause of another priority holds up neither of them.
 //!
 //! Under ECMP a connection has one path at a time, which is traced from the scenario and from its
-//! sender's record of each move. With spraying or flowlets it uses every shortest path. That is also assumed if the scenario cannot be read.
+//! sender's record of each move. With spraying or flowlets it uses every shortest path
+//! from each link that its hosts have towards each other. That is also assumed if the scenario cannot be read.
 //! In a run with faults the paths change with time, and `detours` finds them.
 
 use std::collections::{BTreeSet, VecDeque};
@@ -11,6 +12,7 @@ use std::collections::{BTreeSet, VecDeque};
 use fabric_model::Fabric;
 use fabric_model::ecmp::{OpenedQps, Trace, Tracer};
 use fabric_model::ids::{MessageId, NodeId, PortId, Priority};
+use fabric_model::topology::Topology;
 use fabric_records::{Error, MessageRow, PortRow, Records, Sorted, Tier, Via};
 use itertools::Itertools;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -104,7 +106,7 @@ impl PausedPaths {
         let ack_priority = fabric.and_then(|it| it.settings.nic.ack_priority).map(u8::from);
         let tracer = fabric.and_then(Tracer::new);
         let mut history = OpenedQps::default();
-        let mut graph = Graph::without(records, &FxHashSet::default());
+        let mut graph = Graph::without(records, fabric, &FxHashSet::default());
         let mut between_switches = FxHashMap::default();
         let events = (!records.faults.is_empty()).then(|| detours::events(records)).transpose()?;
         let mut detours = events.is_some().then(|| Detours::new(records, fabric, paused));
@@ -146,12 +148,11 @@ impl PausedPaths {
                     [all.add_moves(number, first, later), None]
                 }
                 None => {
-                    let links = [src, dst].into_iter().filter_map(|host| graph.only_link(host));
-                    let ends = links.flat_map(|it| [(it.node, it.port), (it.peer, it.peer_port)]);
+                    let ends = graph.only_links(src, dst);
                     let queues =
                         ends.flat_map(|it| paused.at(it, of_data).chain(paused.at(it, of_acks)));
                     let edges = all.index_of(queues.unique().collect());
-                    let [a, b] = [src, dst].map(|host| graph.switch_of(host));
+                    let [a, b] = graph.switches_of(src, dst);
                     let middle = between_switches
                         .entry((a.min(b), a.max(b), of_data))
                         .or_insert_with(|| {
@@ -247,31 +248,51 @@ fn moves(records: &Records) -> Result<Sorted<4>, Error> {
 pub struct Graph<'a> {
     links: FxHashMap<u32, Vec<&'a PortRow>>,
     hosts: FxHashSet<u32>,
+    /// The scenario's topology, if it has planes or a storage network to choose among.
+    planes: Option<&'a Topology>,
     /// For each node that has been asked about, the number of hops to every other node.
     distances: FxHashMap<u32, FxHashMap<u32, u32>>,
 }
 
 impl<'a> Graph<'a> {
     /// What is left of the topology if these ports are `down`.
-    pub fn without(records: &'a Records, down: &FxHashSet<PortKey>) -> Self {
+    pub fn without(
+        records: &'a Records,
+        fabric: Option<&'a Fabric>,
+        down: &FxHashSet<PortKey>,
+    ) -> Self {
         let mut links = FxHashMap::<_, Vec<_>>::default();
         for port in records.ports.iter().filter(|it| !down.contains(&(it.node, it.port))) {
             links.entry(port.node).or_default().push(port);
         }
         let hosts = records.nodes.iter().filter(|it| it.tier == Tier::Host).map(|it| it.node);
-        Self { links, hosts: hosts.collect(), distances: FxHashMap::default() }
+        let planes = fabric.map(|it| &it.topology).filter(|it| it.uses_all_planes());
+        Self { links, hosts: hosts.collect(), planes, distances: FxHashMap::default() }
     }
 
-    fn only_link(&self, host: u32) -> Option<&'a PortRow> {
-        match self.links.get(&host)?[..] {
-            [only] => Some(only),
-            _ => None,
-        }
+    /// The links of `host` that may carry its packets to `other`, which is a host or that host's switch.
+    fn links_towards(&self, host: u32, other: u32) -> impl Iterator<Item = &'a PortRow> {
+        let planes = self.planes.filter(|it| it.is_host(NodeId(host)) && it.is_host(NodeId(other)));
+        self.links.get(&host).into_iter().flatten().copied().filter(move |link| {
+            planes.is_none_or(|it| {
+                it.ports_towards(NodeId(host), NodeId(other)).any(|it| it.number() == link.port)
+            })
+        })
     }
 
-    /// The one switch that a `host` is attached to, or else the host itself.
-    pub fn switch_of(&self, host: u32) -> u32 {
-        self.only_link(host).map_or(host, |link| link.peer)
+    fn only_link(&self, host: u32, other: u32) -> Option<&'a PortRow> {
+        self.links_towards(host, other).exactly_one().ok()
+    }
+
+    /// For each of two hosts that has only one link towards the other, the ports at both ends of that.
+    fn only_links(&self, a: u32, b: u32) -> impl Iterator<Item = PortKey> {
+        let links = self.only_link(a, b).into_iter().chain(self.only_link(b, a));
+        links.flat_map(|it| [(it.node, it.port), (it.peer, it.peer_port)])
+    }
+
+    /// For each of two hosts, the one switch through which it reaches the other, or else the host itself.
+    pub fn switches_of(&self, a: u32, b: u32) -> [u32; 2] {
+        [(a, b), (b, a)].map(|(host, other)| self.only_link(host, other).map_or(host, |it| it.peer))
     }
 
     /// The ports of `node` that lead to `peer`.
@@ -280,19 +301,34 @@ impl<'a> Graph<'a> {
         links.filter(move |link| link.peer == peer).map(|link| (link.node, link.port))
     }
 
-    /// The indices of those `queues` that lie on a shortest path from `a` to `b`.
+    /// The indices of those `queues` that lie on a shortest path from `a` to `b`. A host uses all its
+    /// planes, even if one is longer, so its paths are the shortest from each of its links.
     pub fn on_shortest_paths(&mut self, a: u32, b: u32, queues: &[PausedQueue]) -> Vec<usize> {
-        for end in [a, b] {
+        let starts = match self.planes.is_some_and(|it| it.is_host(NodeId(a))) {
+            true => Vec::from_iter(self.links_towards(a, b).map(|link| link.peer).unique()),
+            false => vec![a],
+        };
+        for &end in starts.iter().chain([&b]) {
             if !self.distances.contains_key(&end) {
                 self.distances.insert(end, self.distances_from(end));
             }
         }
-        let (from_a, from_b) = (&self.distances[&a], &self.distances[&b]);
-        let Some(&shortest) = from_a.get(&b) else { return Vec::new() };
-        let hops_over = |near, far| Some(from_a.get(&near)? + 1 + from_b.get(&far)?);
+        let from_b = &self.distances[&b];
+        let starts =
+            starts.iter().filter_map(|it| Some((*it, &self.distances[it], *from_b.get(it)?)));
+        let starts = Vec::from_iter(starts);
+        let may_pass = |node| node == a || node == b || !self.hosts.contains(&node);
         let is_on_path = |&index: &usize| {
             let &PortRow { node, peer, .. } = queues[index].port;
-            hops_over(node, peer) == Some(shortest)
+            let is_on_path_from =
+                |&(start, from_start, shortest): &(u32, &FxHashMap<_, u32>, u32)| {
+                    let hops = || Some(from_start.get(&node)? + 1 + from_b.get(&peer)?);
+                    match node == a && start != a {
+                        true => peer == start,
+                        false => peer != a && hops() == Some(shortest),
+                    }
+                };
+            starts.iter().any(is_on_path_from) && may_pass(node) && may_pass(peer)
         };
         (0..queues.len()).filter(is_on_path).collect()
     }

@@ -1,0 +1,48 @@
+//! Traffic is measured and explained only by the networks that it can take.
+
+use serde_json::Value;
+
+use crate::harness::TestDir;
+
+/// Each leaf has four GPUs and one uplink, so routing has no choice.
+const FABRIC: &str = "schemes = ['pfc-only']
+    servers = { count = 16, gpus = 1 }
+    topology = { kind = 'rail-optimised', servers_per_leaf = 4, oversubscription = 4, rate = '100Gbps' }";
+
+/// In this network any two GPUs are on one leaf, and so nearer than in their own.
+const STORAGE: &str = "storage = { hosts = 16, attach = 'own-network' }";
+
+/// Runs a scenario with these `parts`, and returns its verdict.
+fn verdict(parts: &[&str]) -> Value {
+    let test_dir = TestDir::with_scenario(&parts.join("\n"));
+    test_dir.call("run scenario.toml --out out --threads 1").exits(0);
+    serde_json::from_slice(&std::fs::read(test_dir.path("out/verdict.json")).unwrap()).unwrap()
+}
+
+fn first_requirement(parts: &[&str]) -> Value {
+    verdict(parts)["standings"][0]["requirements"][0].clone()
+}
+
+#[test]
+fn an_idle_storage_network_hides_no_pause_between_gpus() {
+    let load = "reads = [{ servers = '4-15', clients = '0', bytes = '3MB' }]
+        requirements.paused_share = 'under 5%'
+        routing.balance = 'flowlet'";
+    let [alone, beside] = ["", STORAGE].map(|it| first_requirement(&[FABRIC, load, it]));
+    assert_eq!(alone["mark"], "fail");
+    assert_eq!(beside["worst"], alone["worst"]);
+}
+
+#[test]
+fn the_pauses_of_a_storage_network_do_not_count_for_traffic_between_gpus() {
+    let load = "training = [{ ranks = '0,4', bytes = '32MiB' }]
+        writes = [{ servers = 'storage-0', clients = '0-15', count = 16, in_turn = true, bytes = '8MB' }]
+        requirements = { training.paused_share = 'under 5%', writes.paused_share = 'under 5%' }
+        routing.balance = 'flowlet'";
+    let verdict = verdict(&[FABRIC, STORAGE, load]);
+    let requirements = verdict["standings"][0]["requirements"].as_array().unwrap();
+    assert_eq!(requirements.len(), 2);
+    for it in requirements {
+        assert_eq!(it["worst"] == 0.0, it["requirement"]["load"] == "training", "{it}");
+    }
+}
