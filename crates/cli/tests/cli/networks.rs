@@ -46,3 +46,22 @@ fn the_pauses_of_a_storage_network_do_not_count_for_traffic_between_gpus() {
         assert_eq!(it["worst"] == 0.0, it["requirement"]["load"] == "training", "{it}");
     }
 }
+
+#[test]
+fn a_second_link_at_each_host_does_not_make_a_full_uplink_a_collision() {
+    let all_to_all = "training = [{ ranks = '0-15', collective = 'all-to-all', bytes = '8MiB' }]
+        requirements.paused_share = 'under 1%'";
+    let reads =
+        "reads = [{ servers = '8-15', clients = '0-3', in_turn = true, count = 4, bytes = '1MB' }]
+        requirements.read_p99 = 'under 1.5ms'";
+    let assess = |fabric: &str, load, storage| {
+        first_requirement(&[fabric, "switch.xoff = '200kB'", load, storage])
+    };
+    for (load, cause) in [(all_to_all, "congestion_control"), (reads, "line_rate")] {
+        let [alone, beside] = ["", STORAGE].map(|it| assess(FABRIC, load, it));
+        assert_eq!((&alone["cause"], &beside["cause"]), (&cause.into(), &cause.into()));
+        assert_eq!(beside["best_possible"], alone["best_possible"]);
+    }
+    let on_planes = assess(&FABRIC.replace("rail-optimised", "multi-plane"), all_to_all, "");
+    assert_eq!(on_planes["cause"], "congestion_control", "{on_planes}");
+}

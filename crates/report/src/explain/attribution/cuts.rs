@@ -1,8 +1,11 @@
 //! The sets of links that traffic must cross whatever its routes are.
 //!
-//! A *zone* is a host, a leaf switch with its hosts, or a pod. All traffic that leaves or enters a
+//! A *zone* is a host, a leaf switch with its hosts, or a pod. Leaves or pods that share hosts, as those of
+//! several planes do, are one zone. All traffic that leaves or enters a
 //! zone crosses the links at its edge, so their total rate gives a bound that holds for any
 //! routing. Comparing one of those links with their mean shows whether the hash was uneven.
+//!
+//! A separate storage network has zones of its own, and its links are at the edge of no zone of the GPUs' fabric.
 //!
 //! Traffic inside a scale-up domain crosses none of these. Its only cuts are the scale-up links of its
 //! two GPUs, each of which is a zone with no port at its edge.
@@ -23,6 +26,35 @@ const LEVELS: usize = 3;
 /// The level of the zones that stand for scale-up links.
 const SCALE_UP: usize = LEVELS;
 
+/// The switches that some traffic can pass through.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Network {
+    /// All but those of a separate storage network.
+    Main,
+    Storage,
+    /// For a storage host that has links to each, and another such host.
+    Both,
+}
+
+impl Network {
+    fn includes(self, topology: &Topology, node: NodeId) -> bool {
+        self == Self::Both || topology.is_host(node) || self == Self::of_switch(topology, node)
+    }
+
+    fn of_switch(topology: &Topology, switch: NodeId) -> Self {
+        if topology.is_in_storage_network(switch) { Self::Storage } else { Self::Main }
+    }
+
+    /// The network that `node` is a switch of, or has links to.
+    fn of(topology: &Topology, node: NodeId) -> Self {
+        let peers = topology.ports(node).iter().map(|link| Self::of_switch(topology, link.peer));
+        match topology.is_host(node) {
+            true => peers.reduce(|a, b| if a == b { a } else { Self::Both }).unwrap_or(Self::Main),
+            false => Self::of_switch(topology, node),
+        }
+    }
+}
+
 /// The links at the edge of one zone, in one direction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(super) struct Cut {
@@ -31,9 +63,12 @@ pub(super) struct Cut {
 }
 
 struct Zone {
+    network: Network,
     level: usize,
     /// Its host or its first switch.
     node: u32,
+    /// Whether it has the leaves or pods of several planes or rails, because they share hosts.
+    is_joined: bool,
     /// The links at its edge: the end inside the zone, and the end outside.
     edge: Vec<(PortKey, PortKey)>,
     bytes_per_ns: f64,
@@ -45,10 +80,12 @@ struct Zone {
 pub(super) struct Cuts<'a> {
     pub fabric: &'a Fabric,
     zones: Vec<Zone>,
-    /// For each node, its zone at each level.
-    zones_of: Vec<[Option<u32>; LEVELS + 1]>,
-    /// For each level, whether one link can be at the edge of two of its zones.
-    has_adjacent_zones: [bool; LEVELS],
+    /// For each network that traffic can use, and each node, its zone at each level.
+    zones_of: [Vec<[Option<u32>; LEVELS + 1]>; 3],
+    /// For each node, [its network](Network::of).
+    networks: Vec<Network>,
+    /// For each network and level, whether one link can be at the edge of two of its zones.
+    has_adjacent_zones: [[bool; LEVELS]; 3],
     /// What a packet adds to its payload on a link, under the scheme that adds least.
     overhead_bytes: f64,
 }
@@ -63,19 +100,18 @@ impl<'a> Cuts<'a> {
         let mut cuts = Self {
             fabric,
             zones: Vec::new(),
-            zones_of: vec![[None; LEVELS + 1]; topology.node_count()],
-            has_adjacent_zones: [false; LEVELS],
+            zones_of: Default::default(),
+            networks: topology.nodes().map(|node| Network::of(topology, node)).collect(),
+            has_adjacent_zones: Default::default(),
             overhead_bytes: (settings.packet.header + settings.packet.gap).as_f64()
                 - rounding_bytes,
         };
-        for level in 0..LEVELS {
-            for node in topology.nodes() {
-                let first_node = if level == 0 { Tier::Host } else { Tier::Leaf };
-                if topology.tier(node) == first_node && cuts.zones_of[node.index()][level].is_none()
-                {
-                    cuts.add_zone(node, level);
-                }
-            }
+        cuts.add_zones(Network::Main);
+        if cuts.networks.contains(&Network::Storage) {
+            cuts.add_zones(Network::Storage);
+        }
+        if topology.storage_hosts().iter().any(|it| cuts.networks[it.index()] == Network::Both) {
+            cuts.add_zones(Network::Both);
         }
         if let Some(scale_up) = topology.scale_up() {
             for host in topology.hosts().filter(|&host| topology.domain_of(host).is_some()) {
@@ -85,11 +121,28 @@ impl<'a> Cuts<'a> {
         cuts
     }
 
+    fn add_zones(&mut self, network: Network) {
+        let topology = &self.fabric.topology;
+        self.zones_of[network as usize] = vec![[None; LEVELS + 1]; topology.node_count()];
+        for level in 0..LEVELS {
+            let first_node = if level == 0 { Tier::Host } else { Tier::Leaf };
+            for node in topology.nodes().filter(|&node| network.includes(topology, node)) {
+                if topology.tier(node) == first_node && self.zone(network, node.0, level).is_none()
+                {
+                    self.add_zone(network, node, level);
+                }
+            }
+        }
+    }
+
     fn add_scale_up_link(&mut self, host: NodeId, scale_up: ScaleUp) {
-        self.zones_of[host.index()][SCALE_UP] = Some(self.zones.len() as u32);
+        self.zones_of[Network::Main as usize][host.index()][SCALE_UP] =
+            Some(self.zones.len() as u32);
         self.zones.push(Zone {
+            network: Network::Main,
             level: SCALE_UP,
             node: host.0,
+            is_joined: false,
             edge: Vec::new(),
             bytes_per_ns: scale_up.rate.as_bps() / 8e9,
             min_delay_in_ns: 0.0,
@@ -104,36 +157,44 @@ impl<'a> Cuts<'a> {
     }
 
     /// Grows a zone outwards from `first_node`, and notes the links at which it ends.
-    fn add_zone(&mut self, first_node: NodeId, level: usize) {
+    fn add_zone(&mut self, network: Network, first_node: NodeId, level: usize) {
         let topology = &self.fabric.topology;
-        let belongs = |node| match topology.tier(node) {
-            Tier::Host => level > 0 && topology.ports(node).len() == 1,
+        let zones_of = &mut self.zones_of[network as usize];
+        let belongs = |node, from| match topology.tier(node) {
+            // A link between two hosts must be at the edge of only their own zones, or its delay would count twice.
+            Tier::Host => {
+                level > 0 && !topology.ports(node).iter().any(|it| topology.is_host(it.peer))
+            }
+            Tier::Leaf if level == 1 => topology.is_host(from),
             Tier::Leaf | Tier::Spine => level == 2,
             Tier::Core => false,
         };
         let number = Some(self.zones.len() as u32);
         let mut zone = Zone {
+            network,
             level,
             node: first_node.0,
+            is_joined: false,
             edge: Vec::new(),
             bytes_per_ns: 0.0,
             min_delay_in_ns: f64::INFINITY,
             min_delay_out_ns: f64::INFINITY,
         };
-        self.zones_of[first_node.index()][level] = number;
+        zones_of[first_node.index()][level] = number;
         let mut pending = vec![first_node];
         while let Some(node) = pending.pop() {
             for (port, link) in (1..).zip(topology.ports(node)) {
-                let peer_zone = &mut self.zones_of[link.peer.index()][level];
-                if *peer_zone == number {
+                let peer_zone = &mut zones_of[link.peer.index()][level];
+                if *peer_zone == number || !network.includes(topology, link.peer) {
                     continue;
                 }
-                if peer_zone.is_none() && belongs(link.peer) {
+                if peer_zone.is_none() && belongs(link.peer, node) {
+                    zone.is_joined |= topology.is_host(node);
                     *peer_zone = number;
                     pending.push(link.peer);
                     continue;
                 }
-                self.has_adjacent_zones[level] |= peer_zone.is_some();
+                self.has_adjacent_zones[network as usize][level] |= peer_zone.is_some();
                 zone.edge.push(((node.0, port), (link.peer.0, link.peer_port.number())));
                 zone.bytes_per_ns += link.cable.rate.as_bps() / 8e9;
                 let inbound = topology.outgoing(link.peer, link.peer_port);
@@ -145,8 +206,20 @@ impl<'a> Cuts<'a> {
         self.zones.push(zone);
     }
 
-    fn zone(&self, node: u32, level: usize) -> Option<u32> {
-        self.zones_of.get(node as usize)?[level]
+    fn zone(&self, network: Network, node: u32, level: usize) -> Option<u32> {
+        self.zones_of[network as usize].get(node as usize)?[level]
+    }
+
+    /// The network that carries packets between two hosts, or that the link between two nodes is part of.
+    fn network_between(&self, a: u32, b: u32) -> Network {
+        let topology = &self.fabric.topology;
+        match [a, b].map(|node| self.networks.get(node as usize).copied().unwrap_or(Network::Main))
+        {
+            [Network::Main, _] | [_, Network::Main] => Network::Main,
+            [Network::Storage, _] | [_, Network::Storage] => Network::Storage,
+            _ if topology.is_storage(NodeId(a)) || topology.is_storage(NodeId(b)) => Network::Both,
+            _ => Network::Main,
+        }
     }
 
     /// The cuts that everything from `src` to `dst` must cross, those of the two hosts first.
@@ -158,7 +231,9 @@ impl<'a> Cuts<'a> {
     fn at_levels(&self, levels: Range<usize>, src: u32, dst: u32) -> SmallVec<[Cut; 2 * LEVELS]> {
         let mut cuts = SmallVec::new();
         for level in levels {
-            let (from, to) = (self.zone(src, level), self.zone(dst, level));
+            let network =
+                if level == SCALE_UP { Network::Main } else { self.network_between(src, dst) };
+            let (from, to) = (self.zone(network, src, level), self.zone(network, dst, level));
             if from != to {
                 cuts.extend(from.map(|zone| Cut { zone, is_inbound: false }));
                 cuts.extend(to.map(|zone| Cut { zone, is_inbound: true }));
@@ -181,9 +256,11 @@ impl<'a> Cuts<'a> {
 
     /// Whether the link from `node` to `peer` is part of the cut.
     pub fn contains(&self, cut: Cut, node: u32, peer: u32) -> bool {
-        let is_inside =
-            |node| self.zone(node, self.zones[cut.zone as usize].level) == Some(cut.zone);
-        is_inside(peer) == cut.is_inbound && is_inside(node) != cut.is_inbound
+        let Zone { network, level, .. } = self.zones[cut.zone as usize];
+        let is_inside = |node| self.zone(network, node, level) == Some(cut.zone);
+        is_inside(peer) == cut.is_inbound
+            && is_inside(node) != cut.is_inbound
+            && [node, peer].iter().all(|&it| network.includes(&self.fabric.topology, NodeId(it)))
     }
 
     /// The smallest cut that the link from `node` to `peer` is part of.
@@ -209,7 +286,7 @@ impl<'a> Cuts<'a> {
 
     /// "the link into host-3", "the 16 links out of leaf-2".
     pub fn name(&self, cut: Cut) -> String {
-        let Zone { level, node, edge, .. } = &self.zones[cut.zone as usize];
+        let Zone { level, node, is_joined, edge, .. } = &self.zones[cut.zone as usize];
         let links = match edge.len() {
             _ if *level == SCALE_UP => "scale-up link".to_owned(),
             1 => "link".to_owned(),
@@ -218,7 +295,12 @@ impl<'a> Cuts<'a> {
         let direction = if cut.is_inbound { "into" } else { "out of" };
         let position = ["", "", "the pod of ", ""][*level];
         let node = self.fabric.topology.name(NodeId(*node));
-        format!("the {links} {direction} {position}{node}")
+        let others = match (is_joined, level) {
+            (false, _) => "",
+            (true, 1) => " and the other leaves of its hosts",
+            (true, _) => " and the other pods of its hosts",
+        };
+        format!("the {links} {direction} {position}{node}{others}")
     }
 
     /// The least that a message of this size takes of a link, with its packets' headers.
@@ -251,11 +333,13 @@ impl<'a> Cuts<'a> {
         if let Some(scale_up) = self.scale_up_between(src, dst) {
             return scale_up.latency.as_picos() as f64 / 1e3;
         }
+        let network = self.network_between(src, dst);
+        let has_adjacent_zones = self.has_adjacent_zones[network as usize];
         let of_level = |level| {
-            let (from, to) = self.zone(src, level).zip(self.zone(dst, level))?;
+            let (from, to) = self.zone(network, src, level).zip(self.zone(network, dst, level))?;
             let out = self.zones[from as usize].min_delay_out_ns;
             let back = self.zones[to as usize].min_delay_in_ns;
-            let delay_ns = if self.has_adjacent_zones[level] { out.max(back) } else { out + back };
+            let delay_ns = if has_adjacent_zones[level] { out.max(back) } else { out + back };
             (from != to && delay_ns.is_finite()).then_some(delay_ns)
         };
         (0..LEVELS).filter_map(of_level).sum()
@@ -263,27 +347,35 @@ impl<'a> Cuts<'a> {
 
     /// Whether `node` is `src`, `dst` or a switch on some shortest path between them.
     pub fn is_on_shortest_path(&self, src: u32, dst: u32, node: u32) -> bool {
-        let hops = |from, to| hop_count(&self.fabric.topology, from, to, None);
-        let through = || Some(hops(src, node)? + hops(node, dst)?);
+        let (topology, network) = (&self.fabric.topology, self.network_between(src, dst));
+        let hops = |from, to| hop_count(topology, network, from, to, None);
+        let forwards = !topology.is_host(NodeId(node)) && network.includes(topology, NodeId(node));
+        let through = || Some(hops(src, node).filter(|_| forwards)? + hops(node, dst)?);
         node == src || node == dst || through().is_some_and(|it| Some(it) == hops(src, dst))
     }
 
     /// Whether routing could have taken traffic from `src` to `dst` past `link`, by a path that is
     /// no longer.
     pub fn has_alternative(&self, src: u32, dst: u32, link: PortKey) -> bool {
-        let topology = &self.fabric.topology;
-        let shortest = hop_count(topology, src, dst, None);
-        shortest.is_some() && hop_count(topology, src, dst, Some(link)) == shortest
+        let (topology, network) = (&self.fabric.topology, self.network_between(src, dst));
+        let shortest = hop_count(topology, network, src, dst, None);
+        shortest.is_some() && hop_count(topology, network, src, dst, Some(link)) == shortest
     }
 }
 
-fn hop_count(topology: &Topology, src: u32, dst: u32, avoided: Option<PortKey>) -> Option<u32> {
+fn hop_count(
+    topology: &Topology,
+    network: Network,
+    src: u32,
+    dst: u32,
+    avoided: Option<PortKey>,
+) -> Option<u32> {
     let mut is_seen = vec![false; topology.node_count()];
     *is_seen.get_mut(src as usize)? = true;
     let mut pending = VecDeque::from([(NodeId(src), 1)]);
     while let Some((node, hops)) = pending.pop_front() {
         for (port, link) in (1..).zip(topology.ports(node)) {
-            if avoided == Some((node.0, port)) {
+            if avoided == Some((node.0, port)) || !network.includes(topology, link.peer) {
                 continue;
             }
             if link.peer.0 == dst {
