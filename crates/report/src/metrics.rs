@@ -80,7 +80,7 @@ impl Measures {
         let ((traffic, of_loads), ((congestion, jobs), paused)) = rayon::join(
             || {
                 rayon::join(
-                    || Traffic::of(run, &records.messages),
+                    || Traffic::of(run, &records.messages, fabric),
                     || {
                         by_load::of_messages(
                             run,

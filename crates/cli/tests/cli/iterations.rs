@@ -272,3 +272,42 @@ fn a_limit_on_bus_bandwidth_is_said_not_to_cover_a_job_of_programs() {
     let test_dir = TestDir::with_scenario(&format!("{CHECKPOINTS}bus_bandwidth = 'over 1GB/s'"));
     test_dir.call("describe scenario.toml").exits(0).complains("covers only [[training]]");
 }
+
+/// Runs one `[[training]]` load with these keys on a star, and returns the verdict on one `requirement`.
+fn assess_training(profile: &str, keys: &str, requirement: &str) -> Value {
+    let test_dir = TestDir::with_scenario(&format!(
+        "profile = '{profile}'
+        schemes = ['pfc-only']
+        topology = {{ kind = 'star', hosts = 5, rate = '100Gbps' }}
+        training = [{{ ranks = '0-3', bytes = '100kB', compute = '1ms', {keys} }}]
+        requirements.{requirement}"
+    ));
+    test_dir.call("run scenario.toml --out o").exits(0);
+    crate::harness::report(&test_dir, "")["standings"][0]["requirements"][0].clone()
+}
+
+#[test]
+fn a_blocking_checkpoint_after_the_last_iteration_of_training_counts_in_its_time() {
+    let assess = |blocking: bool| {
+        let keys = format!(
+            "iterations = 2, checkpoint = {{ servers = '4', bytes = '25MB', every = 2, blocking = {blocking} }}"
+        );
+        assess_training("ideal", &keys, "iteration_time = 'under 1.5ms'")
+    };
+    // The checkpoint needs the server's link for 2 ms, which is 1 ms for each iteration.
+    let blocked = assess(true);
+    assert!((2e6..2.3e6).contains(&blocked["worst"].as_f64().unwrap()), "{blocked}");
+    assert!(blocked["cause_shares"]["line_rate"].as_f64().unwrap() > 0.4, "{blocked}");
+    assert_eq!(assess(false)["mark"], "pass");
+}
+
+#[test]
+fn a_reduce_includes_the_wait_for_a_straggler_that_sends_first() {
+    for profile in ["none", "ideal", "simai"] {
+        let keys =
+            "collective = 'reduce', iterations = 3, stragglers = { ranks = '1-1', delay = '20ms' }";
+        let missed = assess_training(profile, keys, "collective_time = 'under 10ms'");
+        assert!((20e6..20.5e6).contains(&missed["worst"].as_f64().unwrap()), "{profile}: {missed}");
+        assert_eq!(missed["cause"], "straggler", "{profile}: {missed}");
+    }
+}

@@ -15,7 +15,7 @@ use super::flows::Part;
 use super::operations::{Loads, Operation, Operations};
 use super::traffic::slowdown;
 use super::worst::WorstLoads;
-use super::{Backgrounds, HostGroups, Series, SizeClass, compute_between};
+use super::{Backgrounds, HostGroups, Series, SizeClass, blocking_checkpoints, compute_between};
 use crate::samples::{is_maximum, nearest_rank};
 use crate::units::{Fairness, Nanos};
 use crate::{Metric, Provenance, Samples};
@@ -53,7 +53,7 @@ pub fn of_messages<'a>(
     reported_tags: &'a BTreeSet<&'a str>,
 ) -> Result<WorstLoads<'a>, Error> {
     let loads = Loads::of(summary);
-    let mut operations = Operations::of(summary, messages)?;
+    let mut operations = Operations::of(summary, messages, fabric)?;
     let mut indices = FxHashMap::default();
     let mut groups: Vec<(Group, DeliveryCounts)> = Vec::new();
     let mut slowdowns = messages.sorter().with_room_for(messages.len());
@@ -186,6 +186,15 @@ fn offer_operations(
         let left_out = part.iter().map(|(load, kept)| load.operations - kept.len() as u64);
         let never_finished = left_out.fold(unfinished.count() as u64, u64::saturating_add);
         let compute_ns = fabric.and_then(|fabric| compute_between(fabric, load));
+        let checkpoints = fabric.and_then(|fabric| {
+            let (first_id, numbers) = blocking_checkpoints(fabric, load)?;
+            loads.iter().find(|(it, _)| it.first_id == first_id)?.1.get(numbers)
+        });
+        let (stuck, written): (Vec<_>, Vec<_>) =
+            checkpoints.unwrap_or_default().iter().partition(never_ends);
+        let offer_iterations = |worst: &mut WorstLoads, operations: &[Operation]| {
+            offer_iteration_time(worst, operations, &written, compute_ns, &source);
+        };
         if matches!(load.kind, LoadKind::Job { .. }) {
             // The iterations of a job of programs are measured from its operations.
         } else if never_finished > 0 {
@@ -202,9 +211,18 @@ fn offer_operations(
                 worst.offer_never_finished(&FAIRNESS_METRICS, never_finished, &source);
             }
             let finished = Vec::from_iter(operations.iter().filter(|it| !never_ends(it)).copied());
-            worst.offer_remainder(|it| offer_finished(it, load, &finished, compute_ns, &source));
+            worst.offer_remainder(|worst| {
+                offer_finished(worst, load, &finished, &source);
+                offer_iterations(worst, &finished);
+            });
         } else {
-            offer_finished(worst, load, operations, compute_ns, &source);
+            offer_finished(worst, load, operations, &source);
+            if stuck.is_empty() {
+                offer_iterations(worst, operations);
+            } else {
+                worst.offer_never_finished(&[Metric::IterationTime], stuck.len() as u64, &source);
+                worst.offer_remainder(|worst| offer_iterations(worst, operations));
+            }
         }
         for (load, _) in part {
             // A job's checkpoints have its first id too, and come after it.
@@ -214,13 +232,28 @@ fn offer_operations(
     names
 }
 
-/// Offers the figures of some `operations` of a `load`, all of which finished. The ranks of a training
-/// job compute for `compute_ns` between them.
+/// Offers the mean time of the iterations of a training job with these `collectives` and blocking
+/// `checkpoints`. Any other load has no `compute_ns`.
+fn offer_iteration_time(
+    worst: &mut WorstLoads,
+    collectives: &[Operation],
+    checkpoints: &[&Operation],
+    compute_ns: Option<f64>,
+    source: &Provenance,
+) {
+    let span = Operation::span_of(collectives.iter().chain(checkpoints.iter().copied()));
+    if let Some((span, compute_ns)) = span.zip(compute_ns).filter(|_| !collectives.is_empty()) {
+        // No computation comes before the first collective, so the span lacks one.
+        let time_ns = (span.0 + compute_ns) / collectives.len() as f64;
+        worst.offer_from(Metric::IterationTime, source.load.as_deref(), time_ns, || source.clone());
+    }
+}
+
+/// Offers the figures of some `operations` of a `load`, all of which finished.
 fn offer_finished(
     worst: &mut WorstLoads,
     load: &Load,
     operations: &[Operation],
-    compute_ns: Option<f64>,
     source: &Provenance,
 ) {
     let name = source.part.as_deref().unwrap_or_default();
@@ -229,11 +262,7 @@ fn offer_finished(
     if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
         let bandwidth = |time: Nanos| bytes as f64 * bus_factor / time.0.max(1.0);
         let bandwidths: Samples<f64> = times.iter().map(bandwidth).collect();
-        // No computation comes before the first collective, so the span lacks one.
-        let iteration_ns = (Operation::span_of(operations).zip(compute_ns))
-            .map(|(span, compute_ns)| (span.0 + compute_ns) / operations.len() as f64);
         for (metric, figure) in [
-            (Metric::IterationTime, iteration_ns),
             (Metric::CollectiveTime, times.mean().map(f64::from)),
             (Metric::BusBandwidth, bandwidths.mean()),
             (Metric::BusBandwidthMin, bandwidths.min()),

@@ -14,11 +14,10 @@ mod paused_paths;
 mod paused_share;
 mod throughput;
 mod traffic;
+mod training;
 mod worst;
 
-use fabric_model::Fabric;
-use fabric_model::workload::LoadKind;
-use fabric_records::{Error, Load, MessageRow, NodeRow, Outcome, Run, Status, Summary};
+use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 
 pub(crate) use backgrounds::Backgrounds;
 pub use congestion::{Congestion, LimitReached, PeakBuffer, lossless_queues_at_limit};
@@ -31,6 +30,7 @@ pub(crate) use paused_share::paused_shares;
 pub use throughput::Throughput;
 pub(crate) use traffic::slowdown;
 pub use traffic::{Collective, Series, SizeClass, Traffic};
+pub(crate) use training::{FirstRanks, blocking_checkpoints, compute_between};
 
 /// Whether a run lasted to write its records, as a deadlocked one does and an interrupted one does
 /// not. The zeros of a run without them mean "unknown", so it must not be measured.
@@ -51,14 +51,6 @@ fn elapsed_ns(message: &MessageRow, end_ns: Option<u64>) -> Option<u64> {
 /// When a message was delivered, unless its sender was never told so.
 pub(crate) fn delivered_ns(message: &MessageRow) -> Option<u64> {
     message.delivered_ns.filter(|_| message.outcome == Outcome::Delivered)
-}
-
-/// For how many nanoseconds the ranks of a `[[training]]` load compute between its collectives.
-pub(crate) fn compute_between(fabric: &Fabric, load: &Load) -> Option<f64> {
-    match &fabric.loads.get(load.job? as usize)?.kind {
-        LoadKind::Collective(job) => Some(job.compute.as_nanos() as f64),
-        _ => None,
-    }
 }
 
 /// How many deadlocks a run had: those that a watchdog reported, or else the one that ended it.

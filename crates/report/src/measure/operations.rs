@@ -1,9 +1,10 @@
 //! Gathers messages into the reads and collective iterations that they belong to.
 
+use fabric_model::Fabric;
 use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Status, Summary};
 
-use super::elapsed_ns;
 use super::incast::{JainSums, throughput};
+use super::{FirstRanks, elapsed_ns};
 use crate::units::{Fairness, Nanos};
 
 /// One read, or one iteration of a collective.
@@ -43,8 +44,8 @@ impl Operation {
     }
 
     /// From the first start of any of these `operations` to the last delivery of any.
-    pub fn span_of(operations: &[Self]) -> Option<Nanos> {
-        let spans = operations.iter().filter_map(|operation| operation.span_ns);
+    pub fn span_of<'a>(operations: impl Iterator<Item = &'a Self>) -> Option<Nanos> {
+        let spans = operations.filter_map(|operation| operation.span_ns);
         let (first_ns, last_ns) = spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
         Some((last_ns - first_ns).into())
     }
@@ -132,12 +133,17 @@ pub struct Operations<'a> {
     by_load: Vec<Vec<Operation>>,
     /// For each load, its checkpoints if it is a job of programs.
     checkpoints: Vec<Vec<Operation>>,
+    first_ranks: FirstRanks,
 }
 
 impl<'a> Operations<'a> {
     /// Refuses a summary that would have it make room for far more than there are `messages`. Of a
     /// long run that ended early, it keeps only the first of the operations that never began.
-    pub fn of(summary: &'a Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
+    pub fn of(
+        summary: &'a Summary,
+        messages: &LongTable<MessageRow>,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
         const MAX_WITHOUT_MESSAGES: u64 = 1 << 20;
         let loads = Loads::of(summary);
         let checkpoints_of = |load: &Load| load.checkpoints().map_or(0, |it| it.writes.operations);
@@ -158,7 +164,8 @@ impl<'a> Operations<'a> {
         let empty = |count: u64| vec![Operation::default(); count as usize];
         let by_load = kept.iter().map(|&[operations, _]| empty(operations)).collect();
         let checkpoints = kept.iter().map(|&[_, checkpoints]| empty(checkpoints)).collect();
-        Ok(Self { loads, by_load, checkpoints })
+        let first_ranks = FirstRanks::of(summary, messages, fabric)?;
+        Ok(Self { loads, by_load, checkpoints, first_ranks })
     }
 
     /// Adds a message to its operation, if it has one and that is kept.
@@ -172,7 +179,14 @@ impl<'a> Operations<'a> {
     }
 
     /// The checkpoints of jobs of programs come last, as loads of writes.
-    pub fn by_load(self) -> impl Iterator<Item = (&'a Load, Vec<Operation>)> {
+    pub fn by_load(mut self) -> impl Iterator<Item = (&'a Load, Vec<Operation>)> {
+        for (load, operations) in self.loads.0.iter().zip(&mut self.by_load) {
+            for (number, operation) in (0..).zip(operations) {
+                if let Some((first_ns, _)) = &mut operation.span_ns {
+                    *first_ns = self.first_ranks.began_ns((load.first_id, number), *first_ns);
+                }
+            }
+        }
         let jobs = self.loads.0.clone().into_iter().zip(self.checkpoints);
         let checkpoints = jobs.filter_map(|(job, mut operations)| {
             let checkpoints = job.checkpoints()?;

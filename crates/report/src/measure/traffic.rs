@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
 
+use fabric_model::Fabric;
 use fabric_records::{Error, LoadKind, LongTable, MessageRow, Status, Summary};
 
 use super::elapsed_ns;
@@ -113,14 +114,18 @@ impl SizeClass {
 }
 
 impl Traffic {
-    /// Measures one run.
-    pub fn of(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
+    /// Measures one run. Its `fabric` is `None` if its scenario could not be read.
+    pub fn of(
+        summary: &Summary,
+        messages: &LongTable<MessageRow>,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
         let loads = Loads::of(summary);
         let is_standalone = |message: &MessageRow| loads.owner(message.id).is_none();
         let tag_of = |message: &MessageRow| is_standalone(message).then(|| message.tag.clone());
         let throughput = || throughput::by_key(messages, tag_of, summary.simulated_time_ns);
         let incasts = || fairnesses(messages, is_standalone);
-        let operations = || Self::of_operations(summary, messages);
+        let operations = || Self::of_operations(summary, messages, fabric);
         let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
             || rayon::join(throughput, incasts),
             || rayon::join(operations, || slowdowns(messages)),
@@ -131,8 +136,12 @@ impl Traffic {
     }
 
     /// The figures of reads and collectives.
-    fn of_operations(summary: &Summary, messages: &LongTable<MessageRow>) -> Result<Self, Error> {
-        let mut operations = Operations::of(summary, messages)?;
+    fn of_operations(
+        summary: &Summary,
+        messages: &LongTable<MessageRow>,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
+        let mut operations = Operations::of(summary, messages, fabric)?;
         messages.for_each(|message| operations.add(message))?;
         let mut traffic = Self::default();
         for (load, operations) in operations.by_load() {

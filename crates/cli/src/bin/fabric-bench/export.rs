@@ -174,7 +174,8 @@ fn counters(run: &Run) -> Outcome {
 }
 
 fn nccl_tests(run: &Run) -> Outcome {
-    let measure = |all: Tables| Traffic::of(&run.summary, &all.messages);
+    let fabric = fabric_report::Setup::of(run).ok().map(|setup| setup.fabric);
+    let measure = |all: Tables| Traffic::of(&run.summary, &all.messages, fabric.as_ref());
     let traffic = Tables::read(run).and_then(measure).map_err(Failure::bad_input)?;
     let text = fabric_report::nccl_tests(&traffic);
     print_line(

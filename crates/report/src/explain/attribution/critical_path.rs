@@ -341,7 +341,7 @@ impl<'a> PathWalk<'a> {
     ) -> Cursor {
         let around =
             Span { from_ns: at_ns.saturating_sub(ROUNDING_NS), until_ns: at_ns + ROUNDING_NS };
-        if let Some(cursor) = self.released_by_senders_ack(message.src, around, by_host) {
+        if let Some(cursor) = self.released_by_senders_ack(&message, around, by_host) {
             return cursor;
         }
         let is_arrival = |qp: &&QpTraffic| qp.src != message.src;

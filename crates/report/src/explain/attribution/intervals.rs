@@ -11,7 +11,8 @@ use rustc_hash::FxHashMap;
 use super::costs::sample_by_weight;
 use super::{Context, Miss};
 use crate::measure::{
-    Backgrounds, HostGroups, JainSums, Loads, SizeClass, delivered_ns, slowdown, throughput,
+    Backgrounds, FirstRanks, HostGroups, JainSums, Loads, SizeClass, blocking_checkpoints,
+    delivered_ns, slowdown, throughput,
 };
 use crate::{Metric, samples};
 
@@ -155,7 +156,9 @@ fn operations_by_load(
         groups.entry(key).or_default().merge(part);
     }
     let mut by_load = BTreeMap::<_, Vec<_>>::new();
-    for ((first_id, _), group) in groups {
+    let first_ranks = FirstRanks::of(cx.run_index.summary, messages, Some(cx.fabric))?;
+    for (operation @ (first_id, _), mut group) in groups {
+        group.first_start_ns = group.first_start_ns.map(|it| first_ranks.began_ns(operation, it));
         by_load.entry(first_id).or_default().push(group);
     }
     Ok(by_load)
@@ -230,6 +233,44 @@ pub(super) fn operations<'a>(
         },
     );
     Ok(Some((load, intervals.collect())))
+}
+
+/// The blocking checkpoints that follow iterations of a `[[training]]` load: the time that they take in
+/// all, and a sample of them. If some never end, the sample has only those.
+pub(super) fn checkpoints(
+    cx: &Context,
+    load: &Load,
+) -> Result<(f64, Vec<MeasuredInterval>), Error> {
+    let Some((first_id, numbers)) = blocking_checkpoints(cx.fabric, load) else {
+        return Ok((0.0, Vec::new()));
+    };
+    let loads = Loads::of(cx.run_index.summary);
+    let mut groups = BTreeMap::<_, Group>::new();
+    cx.run_index.records.messages.for_each(|message| {
+        if let Some((owner, number)) = loads.owner(message.id)
+            && owner.first_id == first_id
+            && numbers.contains(&(number as usize))
+        {
+            groups.entry(number).or_default().add(message);
+        }
+    })?;
+    let total_ns: f64 = groups.values().map(Group::time_ns).sum();
+    let deciding = groups.values().filter(|it| it.time_ns().is_finite() == total_ns.is_finite());
+    let weighted = deciding.map(|it| (it, if total_ns.is_finite() { it.time_ns() } else { 1.0 }));
+    let intervals = sample_by_weight(weighted.collect(), MAX_OPERATIONS).into_iter().filter_map(
+        |(group, weight)| {
+            let last = group.last.as_ref().filter(|it| it.start_ns.is_some())?;
+            let interval = MeasuredInterval::new(
+                cx,
+                last,
+                IntervalKind::Operation,
+                group.time_ns() as u64,
+                weight,
+            );
+            Some(MeasuredInterval { is_checkpoint: true, ..interval })
+        },
+    );
+    Ok((total_ns, intervals.collect()))
 }
 
 /// The percentile of reads or writes that `metric` is, if it is one.

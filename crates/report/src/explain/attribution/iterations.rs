@@ -262,7 +262,7 @@ fn of_unfinished(cx: &Context, job: &JobIterations) -> Result<Breakdown, Error> 
     Ok(Breakdown { costs: time_shares(cx, &intervals)?, whole, bound: None })
 }
 
-/// An iteration of a `[[training]]` load is its computation and then its collective.
+/// An iteration of a `[[training]]` load is its computation, its collective and any blocking checkpoint.
 fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     let loads = cx.run_index.summary.loads.iter().filter(|load| miss.covers(&load.tag));
     let computes = loads.filter_map(|load| crate::measure::compute_between(cx.fabric, load));
@@ -271,19 +271,34 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
     let requirement =
         &Requirement { metric: Metric::CollectiveTime, limit: 0.0, ..miss.requirement.clone() };
     let figure = miss.figure - compute_ns;
-    let collective = of_operations(cx, &Miss { requirement, figure, ..*miss })?;
+    let load =
+        intervals::operations(cx, &Miss { requirement, figure, ..*miss })?.map(|(load, _)| load);
+    let checkpoints = load.map(|load| intervals::checkpoints(cx, load)).transpose()?;
+    let (checkpoints_ns, checkpoints) = checkpoints.unwrap_or_default();
     if miss.figure.is_infinite() {
+        let collective = of_operations(cx, &Miss { requirement, figure, ..*miss })?;
+        if collective.costs.total() == 0.0 && checkpoints_ns.is_infinite() {
+            let whole = time_of(&checkpoints, "a checkpoint");
+            return Ok(Breakdown { costs: time_shares(cx, &checkpoints)?, whole, bound: None });
+        }
         return Ok(Breakdown { bound: None, ..collective });
     }
     let (mut costs, compute) = (Costs::default(), Nanos(compute_ns));
-    costs.add_scaled(&collective.costs, figure);
+    let writing_ns = (checkpoints_ns / load.map_or(1.0, |it| it.operations as f64)).min(figure);
+    if writing_ns > 0.0 {
+        costs.add_scaled(&time_shares(cx, &checkpoints)?, writing_ns);
+    }
+    let figure = figure - writing_ns;
+    if figure > 0.0 {
+        costs.add_scaled(&of_operations(cx, &Miss { requirement, figure, ..*miss })?.costs, figure);
+    }
     costs.add(Cause::Compute, compute_ns, || {
         format!("Each rank computes for {compute} between its collectives.")
     });
     // One rank's computation can overlap another's transfers, so the two bounds cannot be added.
     let of_compute = (compute_ns, format!("each rank computes for {compute}."));
-    let bound = match intervals::operations(cx, &Miss { requirement, figure, ..*miss })? {
-        Some((load, _)) => {
+    let bound = match load {
+        Some(load) => {
             let least = bounds::iteration(cx, load, false)?;
             (least.line_rate_ns - 1.0, least.line_rate_reason)
         }

@@ -25,13 +25,18 @@ impl PathWalk<'_> {
     }
 
     /// If receivers learn of messages from their ACKs, continues with the message of a collective to
-    /// `host` that was acknowledged within `span`.
+    /// the sender of `message` whose ACK it learnt of within `span`.
     pub(super) fn released_by_senders_ack(
         &mut self,
-        host: u32,
+        message: &MessageRow,
         span: Span,
         by_host: &ByHost,
     ) -> Option<Cursor> {
+        // In SimAI's own schedule, the time that the news takes is part of the delay before each message.
+        let launch = launch_of(&self.cx.fabric.loads, MessageId(message.id));
+        let is_simai = launch.is_some_and(|it| it.plan.is_simai());
+        let news_ns = if is_simai { 0 } else { self.cx.fabric.out_of_band_delay.as_nanos() };
+        let (host, span) = (message.src, span.with_lead(news_ns));
         let qps = by_host.get(&host).filter(|_| self.cx.fabric.receivers_learn_at_ack())?;
         let arrivals = qps.iter().filter(|qp| qp.src != host).flat_map(|qp| qp.during(span));
         let is_trigger = |row: &&MessageRow| {
@@ -39,7 +44,7 @@ impl PathWalk<'_> {
                 && self.cx.is_of_collective(row.id)
         };
         let trigger = arrivals.map(|it| it.row).filter(is_trigger).max_by_key(|row| row.id)?;
-        let ack = Nanos::from(trigger.acked_ns?.saturating_sub(delivered_ns(trigger)?));
+        let ack = Nanos::from(trigger.acked_ns?.saturating_sub(delivered_ns(trigger)?) + news_ns);
         self.spend(Cause::Latency, ack.0, || {
             format!("A rank waits {ack} until the sender of its data has the last ACK.")
         });
