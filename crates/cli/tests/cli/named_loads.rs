@@ -150,3 +150,26 @@ fn a_load_is_not_paused_by_an_incast_on_another_priority() {
         assert!(paused_share("--set reads.priority=4") < 0.1, "{routing}");
     }
 }
+
+#[test]
+fn empty_messages_that_arrive_have_no_throughput_and_fail_no_requirement() {
+    for empty_senders in [1, 8] {
+        let test_dir = TestDir::with_scenario(
+            "schemes = ['pfc-only']
+            topology = { kind = 'star', hosts = 9 }
+            flows = [{ file = 'flows.csv' }]
+            requirements = { paused_share = 'under 5%', fairness = 'over 0.9', throughput = 'over 1Gbps' }",
+        );
+        let rows = (1..=8).map(|src| {
+            let (bytes, tag) = if src <= empty_senders { (0, "barrier") } else { (50_000, "data") };
+            format!("{src},0,{bytes},0,{tag}\n{src},0,50000,100000,data\n")
+        });
+        test_dir
+            .write("flows.csv", format!("src,dst,bytes,start_ns,tag\n{}", String::from_iter(rows)));
+        test_dir.call("run scenario.toml --out o").exits(0);
+        let verdict = crate::harness::report(&test_dir, "");
+        for requirement in verdict["standings"][0]["requirements"].as_array().unwrap() {
+            assert_eq!(requirement["mark"], "pass", "{requirement}");
+        }
+    }
+}

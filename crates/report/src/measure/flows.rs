@@ -107,7 +107,7 @@ pub fn offer_throughputs(
         let source = part.source(&names, &host_groups.names);
         if throughput.undelivered > 0 {
             worst.offer_never_finished(&[Metric::Throughput], throughput.undelivered, &source);
-        } else {
+        } else if throughput.offered.0 > 0.0 {
             let rate = throughput.rate().0;
             worst.offer_from(Metric::Throughput, Some(&part.tag), rate, || source.clone());
         }

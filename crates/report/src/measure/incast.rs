@@ -6,7 +6,7 @@ use fabric_records::{Error, LongTable, MessageRow};
 use itertools::Itertools;
 use rustc_hash::FxBuildHasher;
 
-use super::elapsed_ns;
+use super::{delivered_ns, elapsed_ns};
 use crate::Samples;
 use crate::units::Fairness;
 
@@ -47,6 +47,14 @@ pub fn throughput(message: &MessageRow) -> f64 {
     elapsed_ns(message, message.delivered_ns)
         .map_or(0.0, |elapsed_ns| message.bytes as f64 / elapsed_ns.max(1) as f64)
 }
+
+/// A message's [`throughput`], for comparing with others. An empty message that arrived has none.
+pub fn share(message: &MessageRow) -> Option<f64> {
+    (message.bytes > 0 || delivered_ns(message).is_none()).then(|| throughput(message))
+}
+
+/// Stands for no [`share`] among the bits of shares, and sorts after them.
+pub const NO_SHARE: u64 = u64::MAX;
 
 /// The most counters that [`for_each_listed_incast`] takes. With fewer than messages it only sifts
 /// less well.
@@ -97,7 +105,7 @@ pub fn for_each_listed_incast(
             && usize::from(counts[counter]) >= MIN_INCAST_SOURCES
         {
             place += 1;
-            let bits = throughput(message).to_bits();
+            let bits = share(message).map_or(NO_SHARE, f64::to_bits);
             candidates.push([dst.into(), start_ns, src.into(), place, bits]);
         }
     })?;
@@ -105,11 +113,15 @@ pub fn for_each_listed_incast(
     let groups = candidates.iter().chunk_by(|&[dst, start_ns, ..]| (dst, start_ns));
     for ((dst, start_ns), group) in &groups {
         let (mut shares, mut shares_of_senders) = (JainSums::default(), JainSums::default());
+        let mut senders = 0;
         for (_, own) in &group.chunk_by(|&[_, _, src, ..]| src) {
-            let throughputs = own.map(|[.., bits]| f64::from_bits(bits));
-            shares_of_senders.add(throughputs.inspect(|&it| shares.add(it)).fold(0.0, f64::max));
+            senders += 1;
+            let own =
+                own.map(|[.., bits]| bits).filter(|&bits| bits != NO_SHARE).map(f64::from_bits);
+            if let Some(fastest) = own.inspect(|&it| shares.add(it)).reduce(f64::max) {
+                shares_of_senders.add(fastest);
+            }
         }
-        let senders = shares_of_senders.count;
         if senders >= MIN_INCAST_SOURCES as u64 {
             visit(ListedIncast {
                 receiver: dst as u32,

@@ -22,7 +22,9 @@ use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 pub(crate) use backgrounds::Backgrounds;
 pub use congestion::{Congestion, LimitReached, PeakBuffer, lossless_queues_at_limit};
 pub(crate) use host_groups::HostGroups;
-pub(crate) use incast::{JainSums, MIN_INCAST_SOURCES, for_each_listed_incast, throughput};
+pub(crate) use incast::{
+    JainSums, MIN_INCAST_SOURCES, NO_SHARE, for_each_listed_incast, share, throughput,
+};
 pub(crate) use jobs::{BINS, IterationTimeline, Lane, Step, StepSample};
 pub use jobs::{CriticalPath, JobIterations, MeanIteration, PathPart, RankTimes};
 pub(crate) use operations::Loads;

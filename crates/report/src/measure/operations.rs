@@ -3,7 +3,7 @@
 use fabric_model::Fabric;
 use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Status, Summary};
 
-use super::incast::{JainSums, throughput};
+use super::incast::{JainSums, share};
 use super::{FirstRanks, elapsed_ns};
 use crate::units::{Fairness, Nanos};
 
@@ -20,8 +20,8 @@ pub struct Operation {
 impl Operation {
     fn add(&mut self, message: &MessageRow) {
         self.messages += 1;
-        if message.uses_network() {
-            self.shares.add(throughput(message));
+        if let Some(share) = share(message).filter(|_| message.uses_network()) {
+            self.shares.add(share);
         }
         match message.start_ns.zip(elapsed_ns(message, message.delivered_ns)) {
             Some((start_ns, elapsed_ns)) => {

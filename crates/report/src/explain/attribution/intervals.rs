@@ -11,8 +11,8 @@ use rustc_hash::FxHashMap;
 use super::costs::sample_by_weight;
 use super::{Context, Miss};
 use crate::measure::{
-    Backgrounds, FirstRanks, HostGroups, JainSums, Loads, SizeClass, blocking_checkpoints,
-    delivered_ns, slowdown, throughput,
+    Backgrounds, FirstRanks, HostGroups, JainSums, Loads, NO_SHARE, SizeClass,
+    blocking_checkpoints, delivered_ns, share, slowdown,
 };
 use crate::{Metric, samples};
 
@@ -451,19 +451,21 @@ pub(super) fn unfair_incast(
         };
         if message.uses_network() && miss.covers(&message.tag) {
             // A throughput is never negative, so its bits sort as it does.
-            members.push([incast[0], incast[1], throughput(message).to_bits(), message.id]);
+            let bits = share(message).map_or(NO_SHARE, f64::to_bits);
+            members.push([incast[0], incast[1], bits, message.id]);
         }
     })?;
     let members = members.sort();
     let mut worst: Option<(f64, Vec<u64>)> = None;
     for ((kind, _), incast) in &members.iter().chunk_by(|&[kind, which, ..]| (kind, which)) {
-        let mut shares = JainSums::default();
-        let ids = Vec::from_iter(incast.map(|[.., bits, id]| {
+        let (mut shares, mut count) = (JainSums::default(), 0);
+        let compared = incast.inspect(|_| count += 1).filter(|&[.., bits, _]| bits != NO_SHARE);
+        let ids = Vec::from_iter(compared.map(|[.., bits, id]| {
             shares.add(f64::from_bits(bits));
             id
         }));
         if let Some(fairness) = shares.fairness()
-            && (kind == u64::MAX || ids.len() >= MIN_INCAST_MESSAGES)
+            && (kind == u64::MAX || count >= MIN_INCAST_MESSAGES)
             && worst.as_ref().is_none_or(|(least, _)| fairness.0 < *least)
         {
             worst = Some((fairness.0, ids));
