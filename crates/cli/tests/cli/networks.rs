@@ -65,3 +65,26 @@ fn a_second_link_at_each_host_does_not_make_a_full_uplink_a_collision() {
     let on_planes = assess(&FABRIC.replace("rail-optimised", "multi-plane"), all_to_all, "");
     assert_eq!(on_planes["cause"], "congestion_control", "{on_planes}");
 }
+
+#[test]
+fn an_incast_is_not_blamed_for_the_queue_of_another_network_or_priority() {
+    let own_network = "servers = { count = 16, gpus = 1 }
+        storage = { hosts = 8, attach = 'own-network' }
+        topology = { kind = 'rail-optimised', servers_per_leaf = 16, rate = '100Gbps' }
+        switch.xoff = '300kB'
+        reads = [{ servers = 'storage', clients = '0', bytes = '60kB', start = '200us' }]
+        training = [{ ranks = '0-2', collective = 'gather', bytes = '64MB' }]";
+    let own_priority = "topology = { kind = 'star', hosts = 32 }
+        priorities.lossless = [3, 4]
+        switch.queue_limit = '1MB'
+        reads = [{ servers = '16-23', clients = '0', bytes = '100kB', priority = 4 }]
+        training = [{ ranks = '0-15', collective = 'gather', bytes = '64MB' }]";
+    let incast = |load: &str| verdict(&["schemes = ['pfc-only']", load])["incasts"][0].clone();
+    for load in [own_network, own_priority] {
+        assert_eq!(incast(load)["answer"], "no_pause_needed", "{load}");
+    }
+    let larger = own_network.replace("60kB", "2MB");
+    assert_eq!(incast(&larger)["answer"], "too_late");
+    let first_to_fill = own_priority.replace("100kB", "1MB").replace("'0-15'", "'0-2'");
+    assert!(incast(&first_to_fill)["queue_full_after_ns"].is_u64());
+}

@@ -141,7 +141,7 @@ impl SwitchSettings {
     pub const MAX_SLICES: u8 = 16;
 
     /// Returns the buffer that a `frame` occupies, which is its size rounded up to whole cells.
-    pub(crate) fn in_cells(&self, frame: Bytes) -> Bytes {
+    pub fn in_cells(&self, frame: Bytes) -> Bytes {
         if self.cell == Bytes(1) { frame } else { Bytes(frame.0.next_multiple_of(self.cell.0)) }
     }
 

@@ -5,9 +5,11 @@
 //! nearly so (`staggered_incasts`). Back-offs are matched to it by message id, so those of other
 //! traffic cannot count, and `incast_pauses` finds the pauses that are its own.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use fabric_records::{DropCause, Error, LoadKind, MessageRow, NodeName, Records};
+use fabric_model::units::Bytes;
+use fabric_records::{DropCause, Error, LoadKind, MessageRow, NodeName, Records, Tier};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -15,7 +17,7 @@ use serde::Serialize;
 use super::Analysis;
 use super::incast_pauses::IncastPauses;
 use super::incast_share::note_minor;
-use super::run_index::{RunIndex, Span};
+use super::run_index::{EgressQueue, PortKey, RunIndex, Span};
 use super::staggered_incasts::StaggeredIncasts;
 use crate::measure::{Loads, delivered_ns, for_each_listed_incast};
 
@@ -43,7 +45,7 @@ pub struct Incast {
     pub duration_ns: u64,
     /// Whether an earlier incast to the same host was still under way when it started.
     pub overlaps_earlier: bool,
-    /// When the queue in front of the receiver reached `switch.queue_limit`. Only the first time
+    /// When its queue in front of the receiver reached `switch.queue_limit`. Only the first time
     /// for each port is recorded, so a later incast to the same host has none.
     pub queue_full_after_ns: Option<u64>,
     /// When a pause that began at one of its queues first took effect. Zero if one was already in
@@ -73,6 +75,9 @@ pub struct Incast {
     /// The lowest and the highest id of its messages.
     #[serde(skip)]
     pub(super) ids: (u64, u64),
+    /// The [networks](RunIndex::network_to) through which its messages can reach the receiver.
+    #[serde(skip)]
+    pub(super) networks: BTreeSet<u16>,
 }
 
 /// Whether an incast's senders backed off in time.
@@ -120,6 +125,21 @@ impl Incast {
         Span { from_ns: self.start_ns, until_ns: self.start_ns + self.duration_ns }
     }
 
+    /// Whether a switch's `queue` has its priority, and is in a network that its messages can take.
+    pub(super) fn may_use(&self, ((node, _), priority): EgressQueue, run_index: &RunIndex) -> bool {
+        priority == self.priority
+            && self.networks.contains(&run_index.network_to(self.receiver, node))
+    }
+
+    /// Widens its times to take in a message with this start and end.
+    fn cover(&mut self, start_ns: u64, end_ns: u64) {
+        let until_ns = self.span().until_ns.max(end_ns);
+        let last_start_ns = start_ns.max(self.start_ns + self.last_start_after_ns);
+        self.start_ns = self.start_ns.min(start_ns);
+        self.last_start_after_ns = last_start_ns - self.start_ns;
+        self.duration_ns = until_ns - self.start_ns;
+    }
+
     /// The time from its start to `at_ns`, if it was under way then.
     fn offset_of(&self, at_ns: u64) -> Option<u64> {
         at_ns.checked_sub(self.start_ns).filter(|&offset| offset <= self.duration_ns)
@@ -150,8 +170,8 @@ pub(super) fn incasts(analysis: &Analysis, loads: &Loads) -> Result<(Vec<Incast>
     }
     let by_receiver = by_receiver(&incasts);
     note_overlaps(&mut incasts, &by_receiver);
-    note_full_queues(&mut incasts, &by_receiver, run_index.records);
-    note_drops_and_trims(&mut incasts, &by_receiver, run_index.records)?;
+    note_full_queues(&mut incasts, &by_receiver, run_index)?;
+    note_drops_and_trims(&mut incasts, &by_receiver, run_index)?;
     let pauses = IncastPauses::of(&incasts, &by_receiver, analysis)?;
     for (incast, first) in incasts.iter_mut().zip(&pauses.first) {
         incast.first_pause_after_ns = first.map(|(at_ns, _)| at_ns - incast.start_ns);
@@ -240,12 +260,9 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
             incasts.len() - 1
         });
         let incast = &mut incasts[position];
-        let until_ns = incast.span().until_ns.max(end_of(message));
-        let last_start_ns = start_ns.max(incast.start_ns + incast.last_start_after_ns);
-        incast.start_ns = incast.start_ns.min(start_ns);
-        incast.last_start_after_ns = last_start_ns - incast.start_ns;
-        incast.duration_ns = until_ns - incast.start_ns;
+        incast.cover(start_ns, end_of(message));
         incast.ids = (incast.ids.0.min(message.id), incast.ids.1.max(message.id));
+        incast.networks.extend(run_index.networks_between(message.src, message.dst));
         incast.bytes = incast.bytes.saturating_add(message.bytes);
         incast.senders = listed_senders.unwrap_or(incast.senders + 1);
         (first_id, last_id) = (first_id.min(message.id), last_id.max(message.id));
@@ -290,38 +307,86 @@ fn note_overlaps(incasts: &mut [Incast], by_receiver: &ByReceiver) {
     }
 }
 
-fn note_full_queues(incasts: &mut [Incast], by_receiver: &ByReceiver, records: &Records) {
-    for port in &records.ports {
+/// For each port that reached `switch.queue_limit`, the priorities whose queues may have been the first to.
+/// The records give the time only for the port, so they are known by their peaks and samples.
+fn first_full_priorities(run_index: &RunIndex) -> Result<FxHashMap<PortKey, Vec<u8>>, Error> {
+    let RunIndex { summary, records, fabric, .. } = run_index;
+    let frame = Bytes(summary.full_frame_bytes);
+    let frame = fabric.map_or(frame, |it| it.settings.switch.in_cells(frame));
+    let is_full =
+        |bytes: u64| summary.queue_limit_bytes.is_some_and(|it| bytes.saturating_add(frame.0) > it);
+    let mut full = FxHashMap::<_, Vec<_>>::default();
+    records.port_priorities.for_each(|queue| {
+        if is_full(queue.peak_queue_bytes) {
+            full.entry((queue.node, queue.port)).or_default().push(queue.priority);
+        }
+    })?;
+    if full.values().any(|priorities| priorities.len() > 1) {
+        let mut first_ns = FxHashMap::default();
+        records.queues.for_each(|it| {
+            if is_full(it.peak_bytes) {
+                let at_ns = first_ns.entry(((it.node, it.port), it.priority)).or_insert(it.at_ns);
+                *at_ns = it.at_ns.min(*at_ns);
+            }
+        })?;
+        for (&port, priorities) in &mut full {
+            let sampled_ns = |&priority: &u8| *first_ns.get(&(port, priority)).unwrap_or(&u64::MAX);
+            *priorities = priorities.iter().copied().min_set_by_key(sampled_ns);
+        }
+    }
+    Ok(full)
+}
+
+fn note_full_queues(
+    incasts: &mut [Incast],
+    by_receiver: &ByReceiver,
+    run_index: &RunIndex,
+) -> Result<(), Error> {
+    let full = first_full_priorities(run_index)?;
+    for port in &run_index.records.ports {
         let Some((at_ns, positions)) = port.limit_reached_ns.zip(by_receiver.get(&port.peer))
         else {
             continue;
         };
         for &position in positions {
             let incast = &mut incasts[position];
-            let times = incast.queue_full_after_ns.into_iter().chain(incast.offset_of(at_ns));
-            incast.queue_full_after_ns = times.min();
+            let port_key = (port.node, port.port);
+            // The run folders of earlier versions have no peaks for each priority.
+            let is_own = full.get(&port_key).is_none_or(|it| it.contains(&incast.priority));
+            if is_own && incast.may_use((port_key, incast.priority), run_index) {
+                let times = incast.queue_full_after_ns.into_iter().chain(incast.offset_of(at_ns));
+                incast.queue_full_after_ns = times.min();
+            }
         }
     }
+    Ok(())
 }
 
 fn note_drops_and_trims(
     incasts: &mut [Incast],
     by_receiver: &ByReceiver,
-    records: &Records,
+    run_index: &RunIndex,
 ) -> Result<(), Error> {
+    let records = run_index.records;
+    let network_at = |port_key: PortKey, dst| {
+        let at_host = run_index.link(port_key).filter(|link| link.port.tier == Tier::Host);
+        run_index.network_to(dst, at_host.map_or(port_key.0, |link| link.port.peer))
+    };
     let (mut drops, mut trims) = (FirstLosses::default(), FirstLosses::default());
     records.drops.for_each(|drop| {
         if matches!(drop.cause, DropCause::Overflow | DropCause::Lossy)
             && let Some(positions) = by_receiver.get(&drop.dst)
         {
-            drops.note(incasts, positions, drop.priority, drop.at_ns);
+            let network = network_at((drop.node, drop.port), drop.dst);
+            drops.note(incasts, positions, (network, drop.priority), drop.at_ns);
         }
     })?;
     records.trims.for_each(|row| {
         if let Some(positions) = by_receiver.get(&row.dst) {
             // An incast may have started between the first and the last trim of a row.
-            trims.note(incasts, positions, row.priority, row.from_ns);
-            trims.note(incasts, positions, row.priority, row.until_ns);
+            let class = (network_at((row.node, row.port), row.dst), row.priority);
+            trims.note(incasts, positions, class, row.from_ns);
+            trims.note(incasts, positions, class, row.until_ns);
         }
     })?;
     for positions in by_receiver.values() {
@@ -333,17 +398,18 @@ fn note_drops_and_trims(
     Ok(())
 }
 
-/// For each incast and priority, the first drop or trim before the next incast to its receiver
+/// For each incast, network and priority, the first drop or trim before the next incast to its receiver
 /// starts.
 #[derive(Default)]
-struct FirstLosses(FxHashMap<(usize, u8), u64>);
+struct FirstLosses(FxHashMap<(usize, (u16, u8)), u64>);
 
 impl FirstLosses {
-    /// Notes a packet for the host whose incasts are at these `positions`.
-    fn note(&mut self, incasts: &[Incast], positions: &[usize], priority: u8, at_ns: u64) {
+    /// Notes a packet for the host whose incasts are at these `positions`. Its `class` is its network
+    /// and its priority.
+    fn note(&mut self, incasts: &[Incast], positions: &[usize], class: (u16, u8), at_ns: u64) {
         let started = positions.partition_point(|&it| incasts[it].start_ns <= at_ns);
         if let Some(&latest) = positions[..started].last() {
-            let first_ns = self.0.entry((latest, priority)).or_insert(at_ns);
+            let first_ns = self.0.entry((latest, class)).or_insert(at_ns);
             *first_ns = at_ns.min(*first_ns);
         }
     }
@@ -354,6 +420,13 @@ impl FirstLosses {
         let incast = &incasts[*positions.first()?];
         let mut overlapping =
             positions.iter().take_while(|&&it| incast.offset_of(incasts[it].start_ns).is_some());
-        incast.offset_of(*overlapping.find_map(|&it| self.0.get(&(it, incast.priority)))?)
+        let first_ns = |&position: &usize| {
+            incast
+                .networks
+                .iter()
+                .filter_map(|&it| self.0.get(&(position, (it, incast.priority))))
+                .min()
+        };
+        incast.offset_of(*overlapping.find_map(first_ns)?)
     }
 }

@@ -14,7 +14,7 @@ use super::Analysis;
 use super::incast::{ByReceiver, Incast};
 use super::pause_trees::{PauseRoot, PauseTree};
 use super::qps::{QpTraffic, Qps};
-use super::run_index::{EgressQueue, Pause, Span};
+use super::run_index::{EgressQueue, Pause, RunIndex, Span};
 
 pub(super) struct IncastPauses {
     /// For each incast, the first moment while it was under way at which one of its own pauses was
@@ -34,6 +34,7 @@ struct Claim {
 struct Matcher<'a> {
     incasts: &'a [Incast],
     by_receiver: &'a ByReceiver,
+    run_index: &'a RunIndex<'a>,
     /// By [`PauseTree::number`], in order and without overlaps.
     pausing: Vec<Vec<Span>>,
 }
@@ -44,8 +45,12 @@ impl IncastPauses {
         by_receiver: &ByReceiver,
         Analysis { run_index, row_source, pause_trees }: &Analysis,
     ) -> Result<Self, Error> {
-        let matcher =
-            Matcher { incasts, by_receiver, pausing: pause_trees.first_hop_spans(run_index) };
+        let matcher = Matcher {
+            incasts,
+            by_receiver,
+            run_index,
+            pausing: pause_trees.first_hop_spans(run_index),
+        };
         let (mut claims, mut upstream) = (Vec::new(), Vec::new());
         for tree in &pause_trees.trees {
             let Some(link) = run_index.link(tree.origin.0) else { continue };
@@ -108,10 +113,11 @@ impl IncastPauses {
 }
 
 impl Matcher<'_> {
-    /// `None` unless the pause tree's origin was pausing the incast's priority while it was under
-    /// way.
+    /// `None` unless the pause tree's origin is a queue that the incast may use, and was pausing
+    /// while it was under way.
     fn claim(&self, position: usize, tree: &PauseTree) -> Option<Claim> {
-        let incast = Some(&self.incasts[position]).filter(|it| it.priority == tree.origin.1)?;
+        let incast =
+            Some(&self.incasts[position]).filter(|it| it.may_use(tree.origin, self.run_index))?;
         let pausing = &self.pausing[tree.number as usize];
         let first = incast.span().among(pausing, |&span| span).first()?;
         let at_ns = first.from_ns.max(incast.start_ns);

@@ -33,7 +33,8 @@ pub(super) fn note_minor(
             for &(at_ns, index) in nearby {
                 let incast = &incasts[index];
                 let last_hops = (run_index.links_of(incast.receiver))
-                    .map(|link| ((link.row.peer, link.row.peer_port), incast.priority));
+                    .map(|link| ((link.row.peer, link.row.peer_port), incast.priority))
+                    .filter(|&queue| incast.may_use(queue, run_index));
                 let origin = pauses.first[index].filter(|&(first_ns, _)| first_ns == at_ns);
                 let queues = last_hops.chain(origin.map(|(_, queue)| queue));
                 let sampled = queues.map(|queue| depths.depth(queue, Span::at(at_ns))).max();
@@ -62,6 +63,7 @@ fn could_build<'a>(
         |it: &Incast| it.bytes.saturating_add(it.senders * run_index.summary.full_frame_bytes);
     let similar = to_same_host.filter(|it| {
         it.priority == incast.priority
+            && !it.networks.is_disjoint(&incast.networks)
             && it.span().touches(Span::at(at_ns))
             && it.bytes / MAX_SIZE_RATIO <= incast.bytes
     });

@@ -1,6 +1,7 @@
 //! A run's links and pauses, by port and time.
 
 use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
 use fabric_records::{
     Error, FaultKind, FaultRow, NodeName, NodeNames, PauseRow, PortRow, Records, Summary, Tier,
 };
@@ -157,6 +158,31 @@ impl<'a> RunIndex<'a> {
     /// The links of `node`, whose ports are numbered from 1.
     pub fn links_of(&self, node: u32) -> impl Iterator<Item = &Link<'a>> {
         (1..=u16::MAX).map_while(move |port| self.link((node, port)))
+    }
+
+    /// The network, such as a plane, through which a `switch` reaches `host`. It is known by the position of
+    /// the host's first link to it. If the scenario could not be read, all are taken for one.
+    pub fn network_to(&self, host: u32, switch: u32) -> u16 {
+        let topology = self.fabric.map(|it| &it.topology);
+        let topology = topology.filter(|it| host.max(switch) < it.node_count() as u32);
+        let position = topology.and_then(|topology| {
+            let mut peers = topology.ports(NodeId(host)).iter().map(|link| link.peer);
+            peers.position(|it| it.0 == switch || topology.in_one_network(it, NodeId(switch)))
+        });
+        position.unwrap_or(0) as u16
+    }
+
+    /// The [networks](Self::network_to) that packets from `src` can take to `dst`.
+    pub fn networks_between(&self, src: u32, dst: u32) -> impl Iterator<Item = u16> {
+        let topology = self.fabric.map(|it| &it.topology);
+        let topology =
+            topology.filter(|it| [src, dst].iter().all(|&host| it.is_host(NodeId(host))));
+        let ports = topology.into_iter().flat_map(move |topology| {
+            let ports = topology.ports_towards(NodeId(dst), NodeId(src));
+            ports
+                .map(move |it| self.network_to(dst, topology.ports(NodeId(dst))[it.index()].peer.0))
+        });
+        ports.chain(topology.is_none().then_some(0))
     }
 
     pub fn pause(&self, position: PauseId) -> &Pause {
