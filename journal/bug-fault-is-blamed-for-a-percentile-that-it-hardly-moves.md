@@ -54,5 +54,6 @@ Where the limit is missed anyway and the fault adds less than half of the gap, i
 
 **But the estimate does not always err towards the fault.** A message that starts on an idle QP after the fault can wait behind the backlog of other QPs, and the estimate keeps that wait. Of the 66 verdicts that gave an estimate, 17 gave over 1.3 times the true figure,
 and in 9 of those the limit is met without the fault. A build from before both attempts names the fault in 10 of the 17. On a star of 32 hosts, a freeze of 100 µs takes the 99th percentile from 5.4 to 16.6. The verdict blamed the scheme, and said that it would still be about 12.3 without faults.
+[That has been fixed since](bug-scheme-is-blamed-for-a-fault-that-the-estimate-keeps.md).
 
 The script of the known issue keeps its first case and its limits, and still fails, on the second. The new test has a fixed seed and depends only on simulated time.

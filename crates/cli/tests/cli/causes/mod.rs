@@ -441,6 +441,19 @@ fn a_short_fault_is_blamed_for_a_percentile_of_background_traffic_only_if_it_mov
 }
 
 #[test]
+fn a_fault_is_blamed_for_the_wait_behind_the_backlog_that_it_left_on_other_qps() {
+    let scenario = "seed = 100124
+        schemes = ['pfc-only']
+        requirements.slowdown_p99 = 'under 8x'
+        topology = { kind = 'star', hosts = 32 }
+        background = [{ hosts = 'all', bytes = '64kB', load = 0.7, duration = '300us' }]";
+    assert_eq!(verdict(scenario, "", "")["standings"][0]["grade"], "passes");
+    let fault = "faults = [{ kind = 'freeze', a = 32, at = '100us', for = '100us' }]";
+    let failed = assert_cause(&verdict(&format!("{scenario}\n{fault}"), "", ""), "fault");
+    assert!(!evidence(&failed).contains("Without faults"), "{failed}");
+}
+
+#[test]
 fn a_load_that_starts_after_the_deadline_is_a_late_start() {
     let loads = [
         "[[reads]]\nservers = 2\nclients = 1\nbytes = '10kB'\nstart = '5ms'\n",

@@ -28,8 +28,6 @@ struct Qp {
     acked_ns: f64,
     /// When that would have been without faults.
     acked_without_faults_ns: f64,
-    /// Whether it has had data to send ever since it met a fault.
-    is_behind: bool,
     /// How long its messages took before the first fault, each from when its turn came.
     sending_ns: f64,
     /// How long the same messages would have taken at line rate.
@@ -82,18 +80,21 @@ fn percentile(cx: &Context, miss: &Miss) -> Result<Option<f64>, Error> {
     let Some(group) = group else { return Ok(None) };
 
     let faults = times_of_faults(cx);
+    let backlogs = backlogs(cx, &faults)?;
     let mut qps = FxHashMap::default();
     let mut slowdowns = Sampler::<f64>::on(records.messages.sorter());
     records.messages.for_each(|message| {
-        let times = delivered_ns(message).and(message.start_ns).zip(message.acked_ns);
-        let Some((start_ns, acked_ns)) = times.filter(|_| message.uses_network()) else { return };
+        let Some(span) = under_way(message) else { return };
         let bytes = cx.cuts.bytes_of(message);
         let qp = qps.entry(message.connection).or_insert_with(|| {
             let alone = Transfer::of(cx, message, Span::at(0));
             Qp { ns_per_byte: alone.serialisation_ns / bytes.max(1.0), ..Qp::default() }
         });
-        let span = Span { from_ns: start_ns, until_ns: acked_ns };
-        let time_ns = qp.time_again(span, bytes, message.ideal_ns as f64, &faults);
+        let is_behind =
+            ends_of(message).iter().any(|end| !span.among(&backlogs[end], |&it| it).is_empty());
+        let is_before_faults = faults.first().is_none_or(|it| span.until_ns < it.from_ns);
+        let time_ns =
+            qp.time_again(span, bytes, message.ideal_ns as f64, is_behind, is_before_faults);
         if group_of(message) == group {
             slowdowns.push(time_ns / message.ideal_ns.max(1) as f64);
         }
@@ -105,30 +106,72 @@ fn percentile(cx: &Context, miss: &Miss) -> Result<Option<f64>, Error> {
 /// The times at which any fault was under way, in order and without overlaps.
 fn times_of_faults(cx: &Context) -> Vec<Span> {
     let spans = cx.run_index.records.faults.iter().map(span_of).sorted_by_key(|it| it.from_ns);
-    spans.coalesce(|a, b| if a.touches(b) { Ok(a.hull(b)) } else { Err((a, b)) }).collect()
+    merged(spans).collect()
+}
+
+/// Joins those of the `spans` that touch. They must be in order of their start.
+fn merged(spans: impl Iterator<Item = Span>) -> impl Iterator<Item = Span> {
+    spans.coalesce(|a, b| if a.touches(b) { Ok(a.hull(b)) } else { Err((a, b)) })
+}
+
+/// From the start of a message that crossed the network until its ACK.
+fn under_way(message: &MessageRow) -> Option<Span> {
+    let (from_ns, until_ns) = delivered_ns(message).and(message.start_ns).zip(message.acked_ns)?;
+    message.uses_network().then_some(Span { from_ns, until_ns })
+}
+
+/// Numbers for the link out of a message's sender, and for the link into its receiver.
+fn ends_of(message: &MessageRow) -> [u64; 2] {
+    [2 * u64::from(message.src), 2 * u64::from(message.dst) + 1]
+}
+
+/// For each of the [ends](ends_of) of messages, the times from the start of each of the `faults` until no
+/// message was under way there. A message on an idle QP can wait behind the backlog of other QPs till then.
+fn backlogs(cx: &Context, faults: &[Span]) -> Result<FxHashMap<u64, Vec<Span>>, Error> {
+    let messages = &cx.run_index.records.messages;
+    let mut spans = messages.sorter();
+    messages.for_each(|message| {
+        if let Some(Span { from_ns, until_ns }) = under_way(message) {
+            ends_of(message).into_iter().for_each(|end| spans.push([end, from_ns, until_ns]));
+        }
+    })?;
+    let (spans, mut backlogs) = (spans.sort(), FxHashMap::default());
+    for (end, own) in &spans.iter().chunk_by(|&[end, ..]| end) {
+        let busy = merged(own.map(|[_, from_ns, until_ns]| Span { from_ns, until_ns }));
+        let after_fault = busy.filter_map(|busy| {
+            let fault = busy.among(faults, |&it| it).first()?;
+            Some(Span { from_ns: busy.from_ns.max(fault.from_ns), ..busy })
+        });
+        backlogs.insert(end, after_fault.collect());
+    }
+    Ok(backlogs)
 }
 
 impl Qp {
     /// Takes the QP's next message, which was under way during `span` and takes `ideal_ns` alone. Returns how
-    /// long it would have taken without the `faults`.
+    /// long it would have taken without faults. It `is_behind` if it met a fault or [its backlog](backlogs).
     ///
-    /// A fault can leave a scheme at a lower rate, or other QPs with backlogs. So from any fault until the QP
-    /// is next idle, it is taken to send at least as fast as before the first fault, or else at line rate.
+    /// A fault can leave a scheme at a lower rate, or other QPs with backlogs. So the QP is then
+    /// taken to send at least as fast as before the first fault, or else at line rate.
     /// That errs towards blaming the fault.
-    fn time_again(&mut self, span: Span, bytes: f64, ideal_ns: f64, faults: &[Span]) -> f64 {
+    fn time_again(
+        &mut self,
+        span: Span,
+        bytes: f64,
+        ideal_ns: f64,
+        is_behind: bool,
+        is_before_faults: bool,
+    ) -> f64 {
         let (start_ns, acked_ns) = (span.from_ns as f64, span.until_ns as f64);
         let serialisation_ns = (bytes * self.ns_per_byte).min(ideal_ns);
         // Times are those of ACKs. This is when the first would come if nothing were in the way.
         let earliest_ns = start_ns + ideal_ns - serialisation_ns;
         let mut sending_ns = (acked_ns - earliest_ns.max(self.acked_ns)).max(0.0);
 
-        let next = faults.partition_point(|it| it.until_ns < span.from_ns);
-        let meets_fault = faults.get(next).is_some_and(|it| it.touches(span));
-        self.is_behind = meets_fault || (self.is_behind && self.acked_ns > earliest_ns);
-        if self.is_behind {
+        if is_behind {
             let pace = (self.sending_ns / self.serialisation_ns).max(1.0);
             sending_ns = sending_ns.min(serialisation_ns * pace);
-        } else if next == 0 {
+        } else if is_before_faults {
             self.sending_ns += sending_ns;
             self.serialisation_ns += serialisation_ns;
         }
