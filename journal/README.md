@@ -421,6 +421,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`--cancel` ended an earlier sweep of the folder that had become somebody else's](bug-cancel-ends-somebody-elses-sweep.md)
 - [A scheme was blamed although the other schemes in its verdict did little better](bug-scheme-is-blamed-although-no-other-does-much-better.md)
 - [Line rate was blamed for the backlog that a fault had left](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md)
+- [An earlier run on other settings decided a verdict without a word](bug-earlier-run-on-other-settings-decides-the-verdict-unannounced.md)
 - [The scheme was blamed for the backlog that a fault left on other QPs](bug-scheme-is-blamed-for-a-fault-that-the-estimate-keeps.md)
 - [An incast was blamed for a queue of another priority or network](bug-incast-is-blamed-for-a-queue-that-it-never-uses.md)
 - [Empty messages that had arrived counted as never finished](bug-empty-messages-that-arrived-count-as-never-finished.md)

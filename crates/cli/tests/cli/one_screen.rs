@@ -138,6 +138,28 @@ fn the_next_commands_lead_from_one_seed_to_a_configuration_with_the_users_flags(
 }
 
 #[test]
+fn an_earlier_run_on_other_settings_is_noted_and_its_own_settings_are_exported() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 17 }
+        reads = [{ servers = 16, clients = 1, bytes = '1MB' }]
+        requirements.peak_queue = 'under 3MB'",
+    );
+    let run =
+        |flags: &str| test_dir.call(&format!("run scenario.toml --threads 1 {flags}")).exits(0);
+    let first_note = |out: &str| {
+        let verdict = std::fs::read(test_dir.path(&format!("{out}/verdict.json"))).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&verdict).unwrap()["notes"][0].to_string()
+    };
+    run(&format!("--out same --scheme {}", test_dir.schemes().join(",")));
+    assert!(!first_note("same").contains("different settings"), "{}", first_note("same"));
+
+    run("--out o --seeds 5 --scheme dcqcn --set switch.xoff=100kB");
+    let mixed = run("--out o --seeds 5 --scheme pfc-only").prints("different settings");
+    assert!(first_note("o").contains("`switch.xoff`"), "{}", first_note("o"));
+    assert_eq!(next_command(&mixed)[..3], ["config", "export", "o/dcqcn/seed-1/scenario.toml"]);
+}
+
+#[test]
 fn json_is_all_that_is_on_standard_output() {
     let test_dir = TestDir::with_scenario(INCAST);
     let ended =

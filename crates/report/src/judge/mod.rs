@@ -1,6 +1,7 @@
 //! The verdict on runs whose records are at hand, which can also say why each scheme fell short.
 
 mod assumptions;
+mod differences;
 
 use fabric_model::Fabric;
 use fabric_scenario::{Metric, MetricKey, Requirement};
@@ -10,6 +11,7 @@ use crate::explain::{Explanation, PauseTrigger, TrafficKind};
 use crate::verdict::{RelativeRank, RunIncast, RunJob, SchemeResult, note_on_domains};
 use crate::{AnalysedRun, RunResult, Setup, Variant, Verdict};
 pub(crate) use assumptions::{assumptions, main_assumptions};
+pub(crate) use differences::differences;
 
 /// Judges the runs by these `requirements`. The order in which they were given changes nothing.
 pub(crate) fn judge(
@@ -24,6 +26,7 @@ pub(crate) fn judge(
     let setups = seeds().filter_map(|seed| seed.setup.as_ref().ok());
     let in_domains = setups.flat_map(|setup| setup.loads_in_domains.clone()).collect();
     verdict.notes.splice(..0, note_on_domains(&in_domains));
+    verdict.notes.splice(..0, differences::note_on_differences(variants));
     if requirements_differ {
         let note = "The runs state different requirements, and all are held to those of the latest \
                     run, unless `--like` names another.";

@@ -1,13 +1,13 @@
 //! What the verdict rests on: every figure, the assumptions, and where the schemes' settings differ.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
 use maud::{Markup, html};
-use serde_json::Value;
 
 use super::document::scheme;
 use super::report::Section;
 use super::scorecard::best_first;
+use crate::judge::differences;
 use crate::phrases::listed;
 use crate::render::scorecard::Scorecard;
 use crate::{Comparison, HeadroomTable, Variant};
@@ -83,35 +83,4 @@ fn headroom(variants: &[Variant]) -> Markup {
             p.caption { (HeadroomTable::CAPTION) }
         }
     }
-}
-
-/// The fabric's settings that are not the same in every column, with each column's value.
-fn differences<'a>(variants: impl Iterator<Item = &'a Variant>) -> BTreeMap<String, Vec<String>> {
-    let of_variant = |variant: &Variant| {
-        let mut flat = BTreeMap::new();
-        let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
-        flatten("", &serde_json::to_value(&setup.fabric.settings).ok()?, &mut flat);
-        Some(flat)
-    };
-    let settings = variants.map(of_variant).collect::<Option<Vec<_>>>().unwrap_or_default();
-    let values = |key: &String| {
-        Vec::from_iter(settings.iter().map(|it| it.get(key).cloned().unwrap_or_default()))
-    };
-    let keys = settings.iter().flat_map(BTreeMap::keys);
-    let rows = keys.map(|key| (key.clone(), values(key)));
-    rows.filter(|(_, values)| values.iter().any(|value| *value != values[0])).collect()
-}
-
-fn flatten(key: &str, value: &Value, flat: &mut BTreeMap<String, String>) {
-    let text = match value {
-        Value::Object(table) => {
-            return table
-                .iter()
-                .for_each(|(name, value)| flatten(&format!("{key}.{name}"), value, flat));
-        }
-        Value::Null => "unset".to_owned(),
-        Value::String(text) => text.clone(),
-        other => other.to_string(),
-    };
-    flat.insert(key.trim_start_matches('.').to_owned(), text);
 }

@@ -57,7 +57,8 @@ pub fn run(args: &Args) -> Outcome {
     if can_resume {
         eprint_line("To go on from where this stopped, repeat the command with --resume.");
     }
-    let with_next = |results| (results, NextStep::after(args, results, can_resume));
+    let with_next =
+        |results| (results, NextStep::after(args, simulated.runs(), results, can_resume));
     output.print(results.as_ref().map(with_next), simulated.missing(), &warnings)?;
     let all_finished = simulated.runs().iter().all(|run| run.summary.status == Status::Finished);
     Ok(if all_finished && simulated.is_complete() { Exit::Done } else { Exit::Incomplete })

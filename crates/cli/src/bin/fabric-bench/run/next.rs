@@ -4,6 +4,7 @@ use std::path::Path;
 
 use fabric_bench::verdict::{Certainty, Grade, RequirementStatus, SchemeResult};
 use fabric_bench::{Results, Verdict};
+use fabric_records::Run;
 use serde::{Serialize, Serializer};
 use serde_json::json;
 
@@ -27,9 +28,9 @@ pub struct NextStep {
 }
 
 impl NextStep {
-    /// Chooses the step after the command with these `args`. It `can_resume` if it was
-    /// stopped on this machine before all its runs had ended.
-    pub fn after(args: &Args, results: &Results, can_resume: bool) -> Self {
+    /// Chooses the step after the command with these `args`, which asked for its `own` runs. It
+    /// `can_resume` if it was stopped on this machine before all its runs had ended.
+    pub fn after(args: &Args, own: &[Run], results: &Results, can_resume: bool) -> Self {
         let (verdict, dir) = (results.verdict(), quoted_path(results.dir()));
         let is_folder = matches!(super::resume::lone_folder(args), Ok(Some(_)));
         if can_resume {
@@ -51,6 +52,9 @@ impl NextStep {
             Vec::from_iter(words.chain(scheme_flags(schemes)).chain(more).chain(resources(args)))
         };
         let schemes = &args.what.schemes;
+        let all_schemes = Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()));
+        // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
+        let is_own = |scheme: &String| own.iter().any(|run| run.summary.scheme == *scheme);
 
         let lifted = unmeasurable(verdict);
         if !lifted.is_empty() {
@@ -60,11 +64,7 @@ impl NextStep {
         if chosen.grade == Grade::Unconfirmed && !is_folder {
             let all = || results.runs().iter().map(|run| run.seed());
             let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
-            let mut words = again(
-                "run",
-                &Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone())),
-                seeds((last - first).saturating_add(1)),
-            );
+            let mut words = again("run", &all_schemes, seeds((last - first).saturating_add(1)));
             words.retain(|word| !word.starts_with("--seed "));
             words.push(format!("--seed {first}"));
             return Self::new("to run every scheme on the same seeds", words);
@@ -84,6 +84,7 @@ impl NextStep {
         }
         if let Some(count) = more_seeds(verdict).filter(|_| !is_folder) {
             let purpose = "to see whether that holds on more seeds";
+            let schemes = if all_schemes.iter().all(is_own) { schemes } else { &all_schemes };
             return Self::new(purpose, again("run", schemes, seeds(count)));
         }
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);
@@ -93,7 +94,8 @@ impl NextStep {
             return Self::new(purpose, again("run", &both, seeds(args.seeds)));
         }
         // The run's own scenario has all the user's flags applied.
-        let is_unchanged = inputs.len() == 1 && args.what.scenario.is_some();
+        let is_unchanged =
+            inputs.len() == 1 && args.what.scenario.is_some() && is_own(&chosen.scheme);
         Self::export(if is_unchanged { &inputs[0] } else { &resolved }, chosen, results.dir())
     }
 

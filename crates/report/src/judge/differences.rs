@@ -1,0 +1,59 @@
+//! The settings in which the schemes of one comparison differ.
+
+use std::collections::BTreeMap;
+
+use itertools::Itertools;
+use serde_json::Value;
+
+use crate::Variant;
+use crate::phrases::{listed, listed_briefly};
+
+/// Says so if built-in schemes ran on different settings, as they can if several commands filled a folder.
+/// Each scheme has its own defaults for ECN, and a variant with a label of its own is meant to differ.
+pub(super) fn note_on_differences(variants: &[Variant]) -> Option<String> {
+    let is_built_in = |variant: &&Variant| {
+        let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok());
+        setup.is_some_and(|setup| setup.fabric.scheme.name() == variant.scheme)
+    };
+    let built_in = variants.iter().filter(is_built_in);
+    let keys =
+        differences(built_in.clone()).into_keys().filter(|key| !key.starts_with("switch.ecn"));
+    let keys = listed_briefly(keys.map(|key| format!("`{key}`")))?;
+    let schemes = listed(built_in.map(|variant| &variant.scheme).sorted())?;
+    Some(format!(
+        "The runs of {schemes} had different settings, of {keys}. The report's appendix has each scheme's values."
+    ))
+}
+
+/// The fabric's settings that are not the same in every column, with each column's value.
+pub(crate) fn differences<'a>(
+    variants: impl Iterator<Item = &'a Variant>,
+) -> BTreeMap<String, Vec<String>> {
+    let of_variant = |variant: &Variant| {
+        let mut flat = BTreeMap::new();
+        let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok())?;
+        flatten("", &serde_json::to_value(&setup.fabric.settings).ok()?, &mut flat);
+        Some(flat)
+    };
+    let settings = variants.map(of_variant).collect::<Option<Vec<_>>>().unwrap_or_default();
+    let values = |key: &String| {
+        Vec::from_iter(settings.iter().map(|it| it.get(key).cloned().unwrap_or_default()))
+    };
+    let keys = settings.iter().flat_map(BTreeMap::keys);
+    let rows = keys.map(|key| (key.clone(), values(key)));
+    rows.filter(|(_, values)| values.iter().any(|value| *value != values[0])).collect()
+}
+
+fn flatten(key: &str, value: &Value, flat: &mut BTreeMap<String, String>) {
+    let text = match value {
+        Value::Object(table) => {
+            return table
+                .iter()
+                .for_each(|(name, value)| flatten(&format!("{key}.{name}"), value, flat));
+        }
+        Value::Null => "unset".to_owned(),
+        Value::String(text) => text.clone(),
+        other => other.to_string(),
+    };
+    flat.insert(key.trim_start_matches('.').to_owned(), text);
+}
