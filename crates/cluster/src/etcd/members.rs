@@ -84,6 +84,11 @@ impl Etcd {
         self.post::<IgnoredAny>("cluster/member/remove", &json!({"ID": id})).await.map(drop)
     }
 
+    pub async fn move_member(&self, id: &str, peer_url: &str) -> Result<()> {
+        let request = json!({"ID": id, "peerURLs": [peer_url]});
+        self.post::<IgnoredAny>("cluster/member/update", &request).await.map(drop)
+    }
+
     /// Only the leader takes this.
     pub async fn hand_leadership_to(&self, id: &str) -> Result<()> {
         let request = json!({"targetID": id});

@@ -1453,6 +1453,23 @@ fn a_last_survivor_that_was_rejoining_keeps_its_queued_runs() {
 }
 
 #[test]
+fn a_last_survivor_on_another_servers_disk_keeps_its_queue_and_is_rejoined() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    cluster.wait_until_every_log_has_it();
+    cluster.kill_server("server-1");
+    cluster.wait_for_marks(&[1, 2]);
+    SERVERS[1..].iter().for_each(|server| cluster.kill_server(server));
+    cluster.swap_in("c/server-2", "server-1");
+    wait_for("its removal", || fs::remove_dir_all(cluster.test_dir.path("c/server-3")).ok());
+
+    let _last = cluster.start_server_with("server-1", "--last-survivor");
+    wait_for("its answer", || cluster.runs_at(0));
+    let _others = ["server-2", "server-3"].map(|name| cluster.start_server(name));
+    cluster.assert_all_list(&[1], State::Queued);
+}
+
+#[test]
 fn a_last_survivor_with_a_damaged_log_founds_a_ledger_that_has_every_result() {
     let cluster = Cluster::with_workers(1);
     let first = cluster.finish_run(7);

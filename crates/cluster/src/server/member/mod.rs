@@ -421,6 +421,9 @@ impl Member {
         self.lock().is_leader = status.as_ref().is_some_and(|status| status.is_leader());
         // A rescue is done once its member answers, which it does only with a quorum.
         let is_rescue_done = status.is_some() && self.lock().is_rescuing;
+        if let Some(status) = status.as_ref().filter(|_| is_rescue_done) {
+            self.take_own_address(status.id()).await?;
+        }
         let change = |marks: &mut Marks| {
             if is_rescue_done {
                 *marks = marks.next_generation(self.folder.latest_generation(), &others);

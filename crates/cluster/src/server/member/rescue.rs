@@ -174,6 +174,17 @@ impl Member {
         Ok(Start { flags, origin: Origin::ForcedLog, catch_up_to: 0 })
     }
 
+    /// A log that is kept names the address that its member had, which is another if the disk was
+    /// another server's or the cluster has moved. The others find and remove members by their addresses.
+    pub(super) async fn take_own_address(&self, id: &str) -> Result<()> {
+        let index = self.file.index();
+        let (etcd, url) = (&self.members[index], &self.file.etcd.peers[index]);
+        if etcd.members().await?.iter().any(|it| it.id == id && !it.peer_urls.contains(url)) {
+            etcd.move_member(id, url).await?;
+        }
+        Ok(())
+    }
+
     async fn found_ledger(&self) -> Result<Start> {
         self.folder.set_data_aside().await?;
         self.folder.end_joining();
