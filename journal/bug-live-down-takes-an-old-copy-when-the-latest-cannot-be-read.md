@@ -20,3 +20,9 @@ Either failure ends `down` with the path and a remedy, after the nodes have been
 ## Cost
 
 One unreadable copy must be mended or moved away before the record is written, even if the others are up to date.
+
+## Review
+
+A second tester reran the first case, and made the look-ups, opens and reads of the latest copies fail in ten ways. `down` either exited with 3 and kept the earlier record, or wrote a right one. One copy that was empty, cut, garbage or missing did not hold it up.
+If all the latest copies are corrupt, or links that lead nowhere, they count as lost disks, and `down` takes the older copy without a word.
+No existing test was changed, and the new one passed 20 of 20 runs on an overloaded machine.

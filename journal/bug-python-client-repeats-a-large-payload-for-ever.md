@@ -19,3 +19,10 @@ After a failed write the client reads what the NIC said last, and raises `Refuse
 ## Cost
 
 None.
+
+## Review
+
+A second tester reran the first case, and tried one byte too many, 200 MiB, and a bad key, host or priority before 8 MiB. Each raised `Refused` at once. Exactly 8 MiB was delivered, and so was a message after the NIC's restart.
+No existing test was changed, and the new one passed 30 of 30 runs on an overloaded machine.
+
+The review found an older fault nearby: once connected, the client ignored `patience` if its NIC was stopped or its machine was off.

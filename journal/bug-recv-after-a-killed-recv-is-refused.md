@@ -19,3 +19,10 @@ A `recv` without a position waits until the NIC has taken the last requests of e
 ## Cost
 
 For each such `recv` the NIC polls its clients' sockets. The `recv` can wait for a quarter of a second if a client has left with its queue of requests full.
+
+## Review
+
+A second tester reran the first case, with no refusal in 24 tries, and for 200 s killed and restarted `recv` while NICs were killed, paused and given empty disks. None was refused.
+With 1,500 other connections closing each second a `recv` waited at most 0.04 s, and behind clients that left with full queues 0.21 s.
+
+No existing test was changed, and the new one passed 30 of 30 runs on an overloaded machine. By reading, it covers only half of the fix: its client's connection has ended before the NIC goes on, so serving those first is enough for it, without the wait.

@@ -23,3 +23,12 @@ To refuse it there would refuse its intended use, which looks the same. To free 
 ## Cost
 
 The protocol has one more `error`. A client that means to discard unread messages must send its `ack` on a connection that has not stepped over them. A NIC keeps a number in memory for each unread message.
+
+## Review
+
+A second tester reran the first case, and for 200 s killed `recv` and carried on with `--after` while NICs were killed, paused and given empty disks. It was never refused, and no position was skipped or repeated.
+No existing test was changed, and the new one passed 20 of 20 runs on an overloaded machine. The review found:
+
+- A new, rare failure. `finish` now says `recv` before its `ack`, so `recv --after 2 --count 0` exited with 2 in 2 of 10,000 calls when a later position had been acknowledged. Nothing is lost.
+- `receive(after=5)` in `examples/client.py` still freed messages that were sent to no client, because it acknowledges on a second connection.
+- `recv --count 1` is sent the later messages too, so a `recv --after 5` that follows it frees four that nobody printed. That is the limit named above.

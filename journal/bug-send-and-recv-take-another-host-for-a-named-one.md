@@ -20,3 +20,8 @@ A node with that name comes first. `host-N` stands for an id only if the topolog
 ## Cost
 
 `fabric.json` gains the field `has_given_names`. With a file that lacks it, a `host-N` that is no node's name still stands for the id N.
+
+## Review
+
+A second tester reran the first case, and gave nine names and ids to `send --to` and `recv --host`, on a fabric with the given names `host-1`, `host-01` and `Host-2` and a switch `host-9`, and on a generated one.
+Each reached its own host or was refused. On the first fabric `host-N` no longer stands for an id, as intended. No existing test was changed, and the new one passed 20 of 20 runs on an overloaded machine.
