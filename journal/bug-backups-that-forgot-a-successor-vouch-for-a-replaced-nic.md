@@ -42,3 +42,4 @@ A NIC with no successor, whose leaf and two backups had been killed, answered wi
 The test that was replaced is stricter than before: it demands the same answer, and silence until then. It fails with the fix taken out.
 `a_process_that_was_replaced_does_not_win_back_a_backup_with_an_old_disk` is unchanged, but shows less, since its leaf is down and that alone now keeps the process silent.
 It used to fail if any two backups were taken for all three, and now passes. `a_leaf_that_knows_only_a_successors_epoch_does_not_vouch_for_the_process_that_it_replaced` still fails then.
+The first of those two has since been given a step in which one leaf answers. Another reviewer found that it keeps every earlier demand, and that it fails again if any two backups are taken for all three.

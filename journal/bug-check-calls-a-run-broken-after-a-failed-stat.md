@@ -19,3 +19,7 @@ The library is given the length that we have asked for already, where a failure 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer failed each `read`, `statx`, `lseek` and `fcntl` on one open table in turn, 24 calls in all. `check` exited with 2 or with 0, and never called the run broken. The first case passes.

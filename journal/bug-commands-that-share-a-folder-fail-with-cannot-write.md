@@ -19,3 +19,7 @@ That removal counts as coming after the write, so the write succeeds. A command 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer started six commands at once in each of 50 folders, each with its own seed and limit. All 300 exited with 0, and each folder was left with the verdict that `report` then gave. The first case passes.

@@ -19,3 +19,8 @@ The loader says whether the system failed to read a file that is there. That is 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer failed, in turn, the openings and reads of a run's scenario under `report`, `explain` and a sweep that measured a leftover folder, and its look-ups under `report`. Each command failed or gave the right answer.
+Folders of commits 95afe40e and d88f3357, whose flow file had been deleted since, are still reported on, explained and resumed. The first case passes.

@@ -19,3 +19,8 @@ A result that is reused gets its note again, if that is absent or empty.
 ## Cost
 
 A sweep reads one more small file for each result that it reuses.
+
+## Review
+
+A reviewer put a link in a note's place. The repeated sweep wrote the note, and left the link's target alone. The first case passes.
+A note that was filled with zero bytes by hand, as some file systems may leave it, was not written again. That affects only listings.

@@ -19,3 +19,10 @@ Such a link is refused if it has the name of a seed. Nothing shows whether anoth
 ## Cost
 
 None.
+
+## Review
+
+A reviewer tried seven links that lead nowhere under `report`, `check` and `run --resume`. Only the one with a seed's name was refused, although it was a user's own shortcut. An editor's lock, a loop and
+other names directly in the folder gave the note. The first case passes.
+
+A link in the place of a scheme's folder still got no mention from `report` on a folder further up, and `check` exited with 0 beside it.

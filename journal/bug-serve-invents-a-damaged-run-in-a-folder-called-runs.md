@@ -19,3 +19,7 @@ Only a file that is named by a job's key counts as one.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer served a folder called `runs` beside a whole sweep and two with `--metrics-only`, one of them made by commit d88f3357. The list had the seven runs and no other. The first case passes.

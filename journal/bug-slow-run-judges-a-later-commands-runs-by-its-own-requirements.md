@@ -19,3 +19,10 @@ If a verdict covers a run that came after the command had planned its own, the l
 ## Cost
 
 None.
+
+## Review
+
+The first case passes, and six commands at once with six limits left the verdict that `report` gives in each of 50 folders.
+
+A reviewer found the fix incomplete. A command's runs were all dated by the last of them to get its folder. So a slow command with a seed still to begin counted as the later one,
+and replaced the miss under 10 µs by a pass under its own 800 ms, which `report` then repeated. That showed in 3 of 3 tries, and before the fix too.

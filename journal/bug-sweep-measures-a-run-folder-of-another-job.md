@@ -19,3 +19,10 @@ Such a folder must be of this build, and have the job's scenario and inputs. Oth
 ## Cost
 
 None.
+
+## Review
+
+A reviewer swapped the folders of two seeds, two rates and two flow files. Each run was done again, and a user's file in the folder was kept. A job's own leftover folder is still measured without a new run. The first case passes.
+
+The fix was incomplete for schemes. In 9 of the 12 ordered pairs of four schemes, one's folder in the other's place was measured and stored as the other's.
+A scenario that differs is resolved again under the job's own scheme, and the scheme in the run's summary was not compared.

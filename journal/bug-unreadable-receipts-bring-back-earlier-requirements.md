@@ -19,3 +19,10 @@ A failed read or look-up is an error while the latest of several runs is sought.
 ## Cost
 
 A user who may read several runs, but not the receipts of their folder, gets no report on them together.
+
+## Review
+
+A reviewer failed, in turn, the openings, reads and look-ups of the receipts under `report`. The verdict never changed. `report .` and a path through a link still work, and the first case passes.
+
+The cost, as reviewed, was wider than is said above. Receipts that another user had written with a umask of 077 also stopped `run --resume`, and a report on a copy of a scheme's folder that only lay beside them.
+Those commands exited with 3, and had worked before the fix.
