@@ -494,3 +494,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`serve` invented a damaged run in a folder called `runs`](bug-serve-invents-a-damaged-run-in-a-folder-called-runs.md)
 - [A power loss emptied the varied values of a sweep's runs for good](bug-power-loss-empties-the-varied-values-of-a-sweeps-runs.md)
 - [The interval between samples of queues changed a frozen run's digest](bug-queue-interval-changes-a-frozen-runs-digest.md)
+- [A flow file that was cut in its last field ran without a warning](bug-flow-file-cut-in-its-last-field-runs-without-a-warning.md)

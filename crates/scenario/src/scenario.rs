@@ -71,7 +71,7 @@ impl Scenario {
         warnings.extend(warnings::implied_profile(&layers, &root));
         file.generators.import(&root, &mut inputs)?;
 
-        let faults = file.faults.import(&root, topology, &mut inputs)?;
+        let faults = file.faults.import(&root, topology, &mut inputs, &mut warnings)?;
         let mut tried = Vec::new();
         for variant in &mut variants {
             if let Some(latency) = switch_latency.filter(|_| !variant.is_given("switch.latency")) {

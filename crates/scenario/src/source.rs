@@ -71,6 +71,13 @@ impl Source {
         self.line_at(self.text.trim_end().len())
     }
 
+    /// A file that is cut inside its last field may still be well formed. The only sign of that is a
+    /// missing last line break, which whole files can lack too, so this returns a warning about it.
+    pub fn warning_if_cut(self: &Arc<Self>) -> Option<String> {
+        let warning = "the last line has no line break; check that it was not cut short";
+        (!self.text.ends_with(['\n', '\r'])).then(|| format!("{}: {warning}", self.last_line()))
+    }
+
     /// All of its text.
     pub fn all(self: &Arc<Self>) -> Token<'_> {
         Token { source: self, text: &self.text }

@@ -89,6 +89,7 @@ impl Faults {
         root: &TomlNode,
         topology: &Topology,
         inputs: &mut Inputs,
+        warnings: &mut Vec<String>,
     ) -> Result<Vec<Fault>, Error> {
         let mut faults = Vec::new();
         for (listed, table) in self.faults.iter().zip(root.items("faults")) {
@@ -102,10 +103,9 @@ impl Faults {
             require_few(faults.len() + drawn).map_err(|error| error.at(&table.location))?;
         }
         if let Some(name) = &mut self.fault_file {
-            faults.extend(csv::read(
-                &inputs.import(name, root.location_of("fault_file"))?,
-                topology,
-            )?);
+            let source = inputs.import(name, root.location_of("fault_file"))?;
+            faults.extend(csv::read(&source, topology)?);
+            warnings.extend(source.warning_if_cut());
         }
         Ok(faults)
     }

@@ -126,7 +126,11 @@ pub(crate) fn import<'a>(
                     (profile == Some("simai"), &mut *collector.warnings);
                 let reader = JobReader { file, table, hosts, imitates_simai, warnings };
                 jobs.push(match format {
-                    JobFormat::SimAi(source) => simai::read(&source, reader)?,
+                    JobFormat::SimAi(source) => {
+                        let job = simai::read(&source, reader)?;
+                        collector.warnings.extend(source.warning_if_cut());
+                        job
+                    }
                     JobFormat::Chakra { traces, groups } => {
                         chakra::read(traces, groups.as_ref(), reader)?
                     }
@@ -139,6 +143,7 @@ pub(crate) fn import<'a>(
             file.start_unit = file.start_unit.or(start_unit);
         }
         read(&source, file, table, &mut collector)?;
+        collector.warnings.extend(source.warning_if_cut());
     }
     if !scale.is_one() {
         for Flow { message, .. } in &mut collector.flows {

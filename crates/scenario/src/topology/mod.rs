@@ -222,6 +222,7 @@ impl Graph {
         let all = LinkOverrides { rate, delay, length, medium, loss };
         all.check("").map_err(locate_error)?;
         let source = inputs.import(&mut self.file, table.location_of("file"))?;
+        warnings.extend(source.warning_if_cut());
         if htsim::recognises(&source) {
             return htsim::read(&source, &all, &self.links, warnings);
         }

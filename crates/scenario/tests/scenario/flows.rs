@@ -128,6 +128,31 @@ fn a_short_file_is_truncated_unless_its_count_has_one_stray_digit() {
 }
 
 #[test]
+fn a_file_that_may_be_cut_in_its_last_field_gets_a_warning() {
+    let workload = "MICRO\n1\nlayer -1 0 NONE 0 0 NONE 0 0 ALLREDUCE 1000 100\n";
+    for (set, whole) in [
+        ("flows=[{file='f'}]", "src,dst,bytes,start_ns\n1,0,1000,300000\n"),
+        ("flows=[{file='f'}]", "1\n1 0 3 100 1000 0.0009\n"),
+        ("flows=[{file='f',ranks=2}]", workload),
+        ("fault_file='f'", "at_ns,kind,a,b,for_ns\n0,crash,1,,5000\n"),
+        ("topology={kind='file',file='f'}", "3 1 2\n2\n0 2 1Gbps 1us 0\n1 2 1Gbps 1us 0.001\n"),
+    ] {
+        for (text, is_cut) in [(whole, false), (&whole[..whole.len() - 2], true)] {
+            let folder = Folder::new();
+            folder.write("f", text);
+            let mut scenario = vec![set, "reads=[{clients='0',servers='1',bytes='1kB'}]"];
+            if !set.starts_with("topology") {
+                scenario.push("topology={kind='star',hosts=2}");
+            }
+            let path = folder.write("s.toml", scenario.join("\n"));
+            let warnings = Scenario::load(&request(path, &[])).unwrap().warnings().join("\n");
+            let warning = format!("/f:{}: the last line has no line break", text.lines().count());
+            assert_eq!(warnings.contains(&warning), is_cut, "{text}: {warnings}");
+        }
+    }
+}
+
+#[test]
 fn a_gzip_file_cut_anywhere_is_refused() {
     let packed = gzip(&chain(3, ""));
     for length in 2..packed.len() {

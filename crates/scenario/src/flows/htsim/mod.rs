@@ -83,10 +83,6 @@ pub(super) fn read(
         let warning = "ignoring `prio`, which is not a PFC priority; `flows.priority` sets that";
         collector.warnings.push(format!("{}: {warning}", prio.location()));
     }
-    if !source.text().ends_with('\n') {
-        let warning = "the last line has no line break; check that it was not cut short";
-        collector.warnings.push(format!("{}: {warning}", source.last_line()));
-    }
     triggers.add_steps(collector)
 }
 
