@@ -495,3 +495,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A power loss emptied the varied values of a sweep's runs for good](bug-power-loss-empties-the-varied-values-of-a-sweeps-runs.md)
 - [The interval between samples of queues changed a frozen run's digest](bug-queue-interval-changes-a-frozen-runs-digest.md)
 - [A flow file that was cut in its last field ran without a warning](bug-flow-file-cut-in-its-last-field-runs-without-a-warning.md)
+- [An archive of traces that was cut between two members ran as a smaller job](bug-truncated-archive-of-traces-runs-as-a-smaller-job.md)

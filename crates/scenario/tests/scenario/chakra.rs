@@ -205,3 +205,18 @@ fn every_cut_of_a_trace_is_refused() {
         assert!(error.contains(".et, byte "), "{length}: {error}");
     }
 }
+
+#[test]
+fn an_archive_that_is_cut_between_two_members_is_refused() {
+    let folder = with_traces(&vec![trace(&[collective(1, 0, &[], &[])]); 4]);
+    let scenario = load(&folder, "t", &[]).unwrap();
+    let (_, whole) = &scenario.resolved(&scenario.labels()[0], 1).files[0];
+    // Each member has a header and one block of data. One block of zeros shows that no member follows.
+    for blocks in 1..=10 {
+        folder.write("job.tar", &whole[..blocks * 512]);
+        match load(&folder, "job.tar", &[]) {
+            loaded if blocks <= 8 => assert_refused(loaded, "s.toml:5", "truncated"),
+            loaded => assert_eq!(programs_of(&first_run(loaded)).ranks.len(), 4),
+        }
+    }
+}

@@ -4,6 +4,7 @@
 //! archive can therefore be read as well.
 
 use std::collections::BTreeMap;
+use std::io::Read;
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
@@ -140,7 +141,12 @@ fn members(path: &Path, contents: &Bytes) -> Result<Vec<TraceFile>, Error> {
         Error::new(problem, "copy or pack it again")
     };
     let mut files = Vec::new();
-    for entry in tar::Archive::new(&archive[..]).entries().map_err(damaged)? {
+    // A whole archive ends with a header of zeros, but the library also takes the end of its input for
+    // the end. So it is given a spare header of zeros, which it reads only if the archive has none.
+    let mut spare = &[0; TAR_HEADER_BYTES][..];
+    for entry in
+        tar::Archive::new(Read::chain(&archive[..], &mut spare)).entries().map_err(damaged)?
+    {
         let entry = entry.map_err(damaged)?;
         let name = entry.path().map_err(damaged)?;
         let path = path.join(name.strip_prefix("/").unwrap_or(&name));
@@ -154,6 +160,9 @@ fn members(path: &Path, contents: &Bytes) -> Result<Vec<TraceFile>, Error> {
             return Err(damaged(std::io::Error::other(problem)));
         }
         files.push(TraceFile { path, contents: archive.slice(start..end) });
+    }
+    if spare.len() < TAR_HEADER_BYTES {
+        return Err(damaged(std::io::Error::other("it lacks the zeros that end an archive")));
     }
     Ok(files)
 }
