@@ -34,3 +34,5 @@ In 25 of the others one did, by up to 4%, and 11 of those had been right in a bu
 Before, the one that was listed first did. Under ECMP and the `ideal` profile, 5,000 B then take 464 ns against an ideal time of 523 ns.
 
 No existing test was changed. The new one has a fixed seed and measures only simulated time.
+
+The case that became worse has [since been fixed](bug-path-with-a-fast-first-cable-hides-a-quicker-one.md).

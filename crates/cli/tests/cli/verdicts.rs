@@ -679,6 +679,34 @@ fn a_message_that_is_sprayed_between_hosts_with_several_links_does_not_beat_its_
     }
 }
 
+#[test]
+fn a_message_does_not_beat_its_ideal_time_on_a_path_that_has_the_same_rates_in_another_order() {
+    // A short last packet arrives sooner if the slow cable comes before a fast one.
+    let ends = ["a", "s", "t", "u", "b"];
+    let other_ends = ["a", "v", "w", "x", "b"];
+    for (slow, other_slow) in [(0, 3), (3, 0), (2, 3), (3, 2)] {
+        let cables = [(ends, slow), (other_ends, other_slow)].map(|(ends, slow)| {
+            let cable = |hop: usize| {
+                let rate = if hop == slow { 100 } else { 400 };
+                format!("{{ a = '{}', b = '{}', rate = '{rate}Gbps' }}", ends[hop], ends[hop + 1])
+            };
+            [0, 1, 2, 3].map(cable).join(", ")
+        });
+        let scenario = format!(
+            "nic.qps = 64
+            [topology]\nkind = 'cables'\nlength = '1m'
+            devices = [
+                {{ role = 'host', names = ['a', 'b'] }},
+                {{ role = 'switch', names = ['s', 't', 'u', 'v', 'w', 'x'] }},
+            ]
+            cables = [{}]",
+            cables.join(", ")
+        );
+        let least = least_slowdown(&scenario, 5_000);
+        assert!((0.999..1.1).contains(&least), "slow hops {slow} and {other_slow}: {least}");
+    }
+}
+
 /// The least slowdown of 64 messages of this size from host 0 to host 1, each of which is alone.
 fn least_slowdown(scenario: &str, bytes: u64) -> f64 {
     let scenario = format!("schemes = ['pfc-only']\nflows = [{{ file = 'f.csv' }}]\n{scenario}");

@@ -17,8 +17,8 @@ use crate::units::Duration;
 struct Tree {
     /// For each other routing node, the previous one on the path, and that one's egress port.
     previous: Vec<Option<(u32, PortId)>>,
-    /// Whether some equal-cost paths differ in their rates, so that which is the quickest can depend
-    /// on the size of a message.
+    /// Whether some equal-cost paths differ in the rate of a hop, so that which is the quickest can
+    /// depend on the size of a message.
     has_unequal_rates: bool,
 }
 
@@ -27,7 +27,7 @@ type Cables = SmallVec<[LinkProperties; 8]>;
 
 /// The most paths to one node that are kept as contenders. Only a topology that was made for the
 /// purpose has more.
-const MAX_CONTENDERS: usize = 64;
+const MAX_CONTENDERS: usize = 256;
 
 /// Finds one representative shortest path for each pair of hosts, and caches the searches.
 ///
@@ -130,12 +130,7 @@ impl<'a> Paths<'a> {
             cables.insert(0, first.cable);
             cables
         });
-        let best = paths.min_by_key(|cables| {
-            let slowest = cables.iter().map(|cable| cable.rate.as_bps() as u64).min();
-            let delay = cables.iter().fold(Duration::ZERO, |sum, cable| sum + cable.delay);
-            (cables.len(), Reverse(slowest), delay)
-        });
-        best.unwrap_or_default()
+        paths.min_by_key(|cables| (cables.len(), rank_of(cables))).unwrap_or_default()
     }
 
     /// Returns those shortest paths from host `src` to host `dst` that may be the quickest for some
@@ -295,17 +290,14 @@ impl<'a> Paths<'a> {
     fn best_paths(&self, from: u32) -> Tree {
         let mut previous = vec![None; self.topology.routing_nodes.len()];
         let mut has_unequal_rates = false;
-        // For each routing node reached so far, the measures of its best path.
-        let mut best = vec![Measures::EMPTY; previous.len()];
+        // For each routing node reached so far, its best path.
+        let mut best = vec![Cables::new(); previous.len()];
         self.topology.walk_shortest_paths(from, |near, far, port| {
             let far = far as usize;
-            let (new, known) = (best[near as usize].with(&self.cable(near, port)), best[far]);
-            let is_better = new.slowest_bps > known.slowest_bps
-                || (new.slowest_bps == known.slowest_bps && new.delay < known.delay);
-            has_unequal_rates |= previous[far].is_some()
-                && (new.first_bps, new.slowest_bps, new.seconds_per_bit)
-                    != (known.first_bps, known.slowest_bps, known.seconds_per_bit);
-            if previous[far].is_none() || is_better {
+            let (mut new, known) = (Cables::from_slice(&best[near as usize]), &best[far]);
+            new.push(self.cable(near, port));
+            has_unequal_rates |= new.iter().zip(known).any(|(new, known)| new.rate != known.rate);
+            if previous[far].is_none() || rank_of(&new) < rank_of(known) {
                 previous[far] = Some((near, port));
                 best[far] = new;
             }
@@ -319,45 +311,25 @@ impl<'a> Paths<'a> {
     }
 }
 
-/// What the time of a message on a path depends on.
-#[derive(Clone, Copy)]
-struct Measures {
-    /// A message whose packets take many paths still keeps to its first cable.
-    first_bps: Option<f64>,
-    slowest_bps: f64,
-    /// The sum over all cables, because each switch stores and forwards.
-    seconds_per_bit: f64,
-    delay: Duration,
+fn delay_of(path: &[LinkProperties]) -> Duration {
+    path.iter().map(|cable| cable.delay).sum()
 }
 
-impl Measures {
-    const EMPTY: Self = Self {
-        first_bps: None,
-        slowest_bps: f64::INFINITY,
-        seconds_per_bit: 0.0,
-        delay: Duration::ZERO,
-    };
-
-    /// The measures of this path with one more `cable`.
-    fn with(self, cable: &LinkProperties) -> Self {
-        Self {
-            first_bps: self.first_bps.or(Some(cable.rate.as_bps())),
-            slowest_bps: self.slowest_bps.min(cable.rate.as_bps()),
-            seconds_per_bit: self.seconds_per_bit + cable.rate.as_bps().recip(),
-            delay: self.delay + cable.delay,
-        }
-    }
+/// Orders equal-cost paths so that the least is their representative.
+fn rank_of(path: &[LinkProperties]) -> (Reverse<Option<u64>>, Duration) {
+    (Reverse(path.iter().map(|cable| cable.rate.as_bps() as u64).min()), delay_of(path))
 }
 
-/// Adds a `path` to the `contenders` unless one of them is as good by every measure, and removes
-/// those that it is as good as.
+/// Adds a `path` to the `contenders` unless one of them is as good, and removes those that it is as
+/// good as.
+///
+/// Rates are compared hop by hop, because their order matters. A short last packet arrives sooner if a
+/// slow cable comes before a fast one, whereas only a fast first cable can fill several paths at once.
 fn add_contender(contenders: &mut Vec<Cables>, path: Cables) {
     let is_as_good = |a: &Cables, b: &Cables| {
-        let [a, b] = [a, b].map(|cables| cables.iter().fold(Measures::EMPTY, Measures::with));
-        a.first_bps >= b.first_bps
-            && a.slowest_bps >= b.slowest_bps
-            && a.seconds_per_bit <= b.seconds_per_bit
-            && a.delay <= b.delay
+        a.len() == b.len()
+            && a.iter().zip(b).all(|(a, b)| a.rate >= b.rate)
+            && delay_of(a) <= delay_of(b)
     };
     if contenders.iter().any(|known| is_as_good(known, &path)) {
         return;
