@@ -721,6 +721,30 @@ fn least_slowdown(scenario: &str, bytes: u64) -> f64 {
 }
 
 #[test]
+fn a_slow_receiver_grants_its_whole_rate_and_no_more_however_many_of_its_links_are_used() {
+    for (scheme, qps) in [("credit", 1), ("credit", 8), ("rccc", 1), ("rccc", 8)] {
+        let scenario = format!(
+            "schemes = ['{scheme}']
+            servers = {{ count = 2, gpus = 1 }}
+            topology = {{ kind = 'multi-plane', planes = 4, rate = '100Gbps' }}
+            nic = {{ qps = {qps}, slow_receivers = [{{ hosts = '0', rate = '40Gbps' }}] }}"
+        );
+        let test_dir =
+            TestDir::with_scenario(&format!("flows = [{{ file = 'f.csv' }}]\n{scenario}"));
+        test_dir.write("f.csv", format!("src,dst,bytes,start_ns\n{}", "1,0,1000000,0\n".repeat(8)));
+        run(&test_dir, "");
+        let run = Run::find(&test_dir.path("o")).unwrap().remove(0);
+        let messages = run.table::<MessageRow>().unwrap();
+        let last_ns = messages.iter().map(|it| it.acked_ns.unwrap()).max().unwrap();
+        // The payload alone takes 1.6 ms.
+        assert!((1_600_000..1_750_000).contains(&last_ns), "{scheme}, {qps} QPs: {last_ns} ns");
+        if scheme == "credit" {
+            assert_eq!(test_dir.run_folder("o", scheme, 1).summary()["pause"]["frames"], 0);
+        }
+    }
+}
+
+#[test]
 fn flows_between_other_hosts_do_not_improve_the_victims_share() {
     let scenario = "schemes = ['pfc-only']
         switch.queue_limit = '200kB'

@@ -46,6 +46,11 @@ pub(super) struct GrantScheduler {
     peers: FxHashMap<Peer, PeerState>,
     /// One pacer for each port of the host.
     pacers: Vec<GrantPacer>,
+    /// If the host is a slow receiver that cannot keep up with all its links, how long it needs for
+    /// each byte of credit. Its links share that rate, so a grant on one holds up the pacers of all.
+    intake_byte_time: Option<ByteTime>,
+    /// The pacer that is first in turn if several that share the host's rate are due.
+    next_pacer: usize,
     /// The most credit that one grant adds.
     quantum: Bytes,
     /// Under RCCC, how far the grants to a QP may go beyond what it has asked for.
@@ -107,12 +112,12 @@ impl GrantScheduler {
         let on_wire = sizes.payload + fabric.data_header + sizes.gap;
         let share = granting.link_share * span.as_f64() / on_wire.as_f64();
         let ports = fabric.topology.ports(id);
-        let receive_rate =
-            fabric.settings.nic.receive_rate(id).map(|all| all * (1.0 / ports.len() as f64));
+        let of_links: f64 = ports.iter().map(|port| port.cable.rate.as_bps()).sum();
+        let receive_rate = fabric.settings.nic.receive_rate(id).filter(|it| it.as_bps() < of_links);
         let usable = |link: Rate| receive_rate.filter(|&slow| slow < link).unwrap_or(link);
         let rates = ports.iter().map(|port| usable(port.cable.rate) * share);
         let quantum = span * granting.packets.into();
-        Some(match granting.rules {
+        let scheduler = match granting.rules {
             CreditRules::StreamOffsets => Self::paced_at(rates, quantum),
             CreditRules::Rccc { queues_repeatedly } => {
                 let ahead = ports.iter().map(|port| port.cable.rate.bytes_in(granting.ahead));
@@ -120,6 +125,10 @@ impl GrantScheduler {
                 let quantum = quantum.rounded_down(CREDIT_UNIT).max(CREDIT_UNIT);
                 Self { max_unasked, queues_repeatedly, ..Self::paced_at(rates, quantum) }
             }
+        };
+        Some(Self {
+            intake_byte_time: receive_rate.map(|it| (it * share).byte_time()),
+            ..scheduler
         })
     }
 
@@ -134,6 +143,8 @@ impl GrantScheduler {
         Self {
             peers: FxHashMap::default(),
             pacers: rates.map(pacer).collect(),
+            intake_byte_time: None,
+            next_pacer: 0,
             quantum,
             max_unasked: None,
             queues_repeatedly: false,
@@ -196,21 +207,23 @@ impl GrantScheduler {
 
     /// Issues the next grant, if one is due by `now`.
     pub fn take_due(&mut self, now: Time) -> Option<Grant> {
-        let pacer = self.pacers.iter_mut().find(|pacer| pacer.next_due() <= now)?;
+        let index = self.choose_pacer(now)?;
+        let pacer = &mut self.pacers[index];
         let Some(peer) = pacer.round_robin.pop_front() else {
             let peer = pacer.satisfied.pop_front()?;
             let least = Bytes(self.max_unasked.unwrap_or_default().0 / MAX_UNASKED_GRANTS);
             let amount = self.quantum.max(least.rounded_down(CREDIT_UNIT));
             pacer.free_at = now + pacer.byte_time.times(self.quantum);
             pacer.unasked_free_at = now + pacer.byte_time.times(amount);
+            self.charge_intake(self.quantum, amount, now);
             return Some(self.grant_unasked(peer, amount, now));
         };
         let state = self.peers.get_mut(&peer).expect("a queued peer has a state");
         let amount = state.wanted.saturating_sub(state.granted).min(self.quantum);
         state.granted += amount;
         let is_empty_turn = self.max_unasked.is_some() && amount == Bytes::ZERO;
-        pacer.free_at =
-            now + pacer.byte_time.times(if is_empty_turn { EMPTY_TURN } else { amount });
+        let charged = if is_empty_turn { EMPTY_TURN } else { amount };
+        pacer.free_at = now + pacer.byte_time.times(charged);
         state.is_queued = state.wanted > state.granted;
         if state.is_queued {
             self.pacers[state.port.index()].enqueue(peer, now);
@@ -221,7 +234,31 @@ impl GrantScheduler {
                 pacer.enqueue_satisfied(peer, now);
             }
         }
+        self.charge_intake(charged, Bytes::ZERO, now);
         Some(self.current_grant(peer))
+    }
+
+    /// Returns the index of a pacer that is due by `now`. Those that share the host's rate take turns,
+    /// and one with a QP that is asking goes before any that would grant unasked.
+    fn choose_pacer(&mut self, now: Time) -> Option<usize> {
+        let in_turn = (self.next_pacer..self.pacers.len()).chain(0..self.next_pacer);
+        let mut due = in_turn.filter(|&index| self.pacers[index].next_due() <= now);
+        if self.intake_byte_time.is_none() {
+            return due.next();
+        }
+        let chosen = due.min_by_key(|&index| self.pacers[index].round_robin.is_empty())?;
+        self.next_pacer = chosen + 1;
+        Some(chosen)
+    }
+
+    /// Holds up the grants on all links of a slow receiver while it takes in so many `bytes`, and its
+    /// unasked grants while it takes in the `unasked` ones.
+    fn charge_intake(&mut self, bytes: Bytes, unasked: Bytes, now: Time) {
+        let Some(byte_time) = self.intake_byte_time else { return };
+        for pacer in &mut self.pacers {
+            pacer.free_at = pacer.free_at.max(now + byte_time.times(bytes));
+            pacer.unasked_free_at = pacer.unasked_free_at.max(now + byte_time.times(unasked));
+        }
     }
 
     /// Grants an `amount` to a QP that has just left the queue of satisfied QPs, and returns it to
@@ -241,8 +278,14 @@ impl GrantScheduler {
     fn current_grant(&self, peer: Peer) -> Grant {
         let PeerState { granted: up_to, port, entropy, .. } = self.peers[&peer];
         let pacer = &self.pacers[port.index()];
-        let next_within =
-            pacer.byte_time.times(self.quantum) * (pacer.round_robin.len() as u64 + 1);
+        let mut turn = pacer.byte_time.times(self.quantum);
+        if let Some(byte_time) = self.intake_byte_time {
+            let is_busy =
+                |index: usize| index == port.index() || !self.pacers[index].round_robin.is_empty();
+            let busy_links = (0..self.pacers.len()).filter(|&index| is_busy(index)).count();
+            turn = turn.max(byte_time.times(self.quantum) * busy_links as u64);
+        }
+        let next_within = turn * (pacer.round_robin.len() as u64 + 1);
         Grant { peer, port, entropy, up_to, next_within }
     }
 }
@@ -368,6 +411,16 @@ mod tests {
         ask(&mut scheduler, 0, (1, 0), 0, 4000);
         ask(&mut scheduler, 0, (2, 1), 0, 4000);
         assert_eq!(drain(&mut scheduler), [(0, 1, 4000), (0, 2, 4000)]);
+    }
+
+    #[test]
+    fn the_links_of_a_slow_receiver_take_turns_and_an_idle_one_leaves_its_turns_to_the_other() {
+        let intake_byte_time = Some(Rate::from_gbps(8.0).byte_time());
+        let mut scheduler = GrantScheduler { intake_byte_time, ..receiver() };
+        ask(&mut scheduler, 0, (1, 0), 0, 12_000);
+        ask(&mut scheduler, 0, (2, 1), 0, 4000);
+        let expected = [(0, 1, 4000), (4, 2, 4000), (8, 1, 8000), (12, 1, 12_000)];
+        assert_eq!(drain(&mut scheduler), expected);
     }
 
     #[test]

@@ -1,0 +1,23 @@
+# `credit` and `rccc` gave a slow receiver with several links only a part of its rate
+
+## How it showed
+
+A tester of the simulator found it. A receiver of 40 Gb/s read 32 MB in 6.6 ms under `credit`. With an idle storage network it took 13.2 ms, and with four planes and one sender 26.4 ms. `rccc` did the same, `dctcp` took 6.5 ms each time, and the verdict changed.
+
+## Cause
+
+Each of the host's links has a pacer for its grants, and each pacer had an equal part of the receive rate, whether or not the other links had senders.
+
+## Fix
+
+Each pacer may use the whole receive rate, up to that of its link, and a grant on one link holds up all pacers for as long as the host needs to take it in. Links that are due take turns, and one with a QP that is asking goes before any that would grant unasked. The time within which a grant promises the next one allows for the other busy links.
+
+Both reads now take 6.6 ms under `credit`.
+
+## Test
+
+`a_slow_receiver_grants_its_whole_rate_and_no_more_however_many_of_its_links_are_used`, in `crates/cli/tests/cli/verdicts.rs`, failed without the fix. A test in `grant_scheduler.rs` checks the turns. The tester's script passes.
+
+## Cost
+
+Digests change under `credit` and `rccc` where a slow receiver has several links. No shipped scenario has a slow receiver.
