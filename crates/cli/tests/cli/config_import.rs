@@ -277,6 +277,43 @@ fn the_export_of_a_single_server_is_imported() {
     }
 }
 
+#[test]
+fn trimming_comes_back_although_nccl_is_on_a_lossless_priority() {
+    assert_comes_back(
+        "topology = { kind = 'star', hosts = 16 }
+        switch.trimming.enabled = true
+        nic.recovery = 'selective-repeat'",
+        "[[reads]]\npriority = 1\nclients = '0'\nservers = '1-15'\nbytes = '1MB'
+        [[training]]\nranks = '0-3'\nbytes = '1MB'\n",
+    );
+}
+
+#[test]
+fn a_host_comes_back_as_storage_only_if_it_was_storage_whatever_its_name() {
+    for (role, name) in [("host", "storage1"), ("host", "storage-1"), ("storage", "nas")] {
+        let cables = ["a", "b", "c", name].map(|it| format!("{{ a = '{it}', b = 'tor' }}"));
+        let topology = format!(
+            "[topology]\nkind = 'cables'\ncables = [{}]
+            devices = [
+                {{ role = 'host', names = ['a', 'b', 'c'] }},
+                {{ role = '{role}', names = ['{name}'] }},
+                {{ role = 'switch', names = ['tor'] }},
+            ]",
+            cables.join(", ")
+        );
+        assert_comes_back(&topology, "[[training]]\nranks = 'all'\nbytes = '1MB'\n");
+    }
+}
+
+#[test]
+fn the_long_timeout_of_an_export_does_not_change_when_its_senders_give_up() {
+    assert_comes_back(
+        "topology = { kind = 'star', hosts = 2 }\nnic.rto = '268ms'",
+        "[[reads]]\nservers = '0'\nclients = '1'\nbytes = '1kB'
+        [[faults]]\nkind = 'link_down'\na = 1\nb = 2\nat = '0s'\nfor = '1500ms'\n",
+    );
+}
+
 const GRAPH: &str = r#"graph rack {
   "tor-a":"swp1" -- "gpu01":"eth2"
   "tor-a":"swp2" -- "gpu02":"eth2"

@@ -8,6 +8,7 @@ use fabric_model::topology::{LinkProperties, Tier, Topology};
 use itertools::Itertools;
 
 use super::{Export, File, Format, ports};
+use crate::import::suggests_storage;
 use crate::names::{self, PortStyle};
 
 /// A cable, by the node and the port at each end.
@@ -157,6 +158,8 @@ fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
             all.push(("scale_up_rate", scale_up.rate.to_string()));
             all.push(("scale_up_latency", scale_up.latency.to_string()));
         }
+    } else if topology.is_storage(node) != suggests_storage(&names::device(topology, node)) {
+        all.push(("storage", topology.is_storage(node).to_string()));
     }
     all
 }

@@ -350,6 +350,11 @@ fn role_in(word: &str) -> Option<Role> {
     }
 }
 
+/// Returns whether a host of this `name` is taken for a storage host, unless the graph says otherwise.
+pub(crate) fn suggests_storage(name: &str) -> bool {
+    role_in(name) == Some(Role::Storage)
+}
+
 /// Returns what the name of a device's `port` suggests that the device is.
 fn role_at(port: &str) -> Option<Role> {
     let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| port.starts_with(prefix));
@@ -362,7 +367,7 @@ fn role_at(port: &str) -> Option<Role> {
 
 fn roles(cabling: &Cabling, switches: &Switches, notes: &mut Notes) -> BTreeMap<String, Role> {
     let neighbours = neighbours(&cabling.cables);
-    let (mut roles, mut guessed) = (BTreeMap::new(), Vec::new());
+    let (mut roles, mut guessed, mut guessed_storage) = (BTreeMap::new(), Vec::new(), Vec::new());
     for (name, cables) in &neighbours {
         let function = cabling.declared.get(name).and_then(|it| it.1.get("function"));
         let stated = (switches.has_own(name).then_some(Role::Switch))
@@ -378,7 +383,12 @@ fn roles(cabling: &Cabling, switches: &Switches, notes: &mut Notes) -> BTreeMap<
                 .or(by_ports.filter(|_| !has_end_point))
                 .unwrap_or(by_shape)
         });
-        let is_storage = role == Role::Host && role_in(name) == Some(Role::Storage);
+        let attribute = cabling.declared.get(name).and_then(|it| it.1.get("storage"));
+        let stated_storage = attribute.and_then(|it| it.parse().ok());
+        let is_storage = role == Role::Host && stated_storage.unwrap_or(suggests_storage(name));
+        if is_storage && stated_storage.is_none() && !is_generated(name) {
+            guessed_storage.push(name);
+        }
         roles.insert(name.clone(), if is_storage { Role::Storage } else { role });
     }
     guessed.retain(|name| !is_generated(name));
@@ -393,6 +403,13 @@ fn roles(cabling: &Cabling, switches: &Switches, notes: &mut Notes) -> BTreeMap<
                 some_of(names)
             ));
         }
+    }
+    if !guessed_storage.is_empty() {
+        notes.assumed(format!(
+            "Going by their names, these are storage hosts: {}. To say otherwise, give a host in the \
+             graph the attribute storage=\"false\".",
+            some_of(guessed_storage)
+        ));
     }
     roles
 }

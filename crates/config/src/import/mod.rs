@@ -32,6 +32,7 @@ use std::path::Path;
 use fabric_model::Experiment;
 use fabric_scenario::{Loader, Request};
 
+pub(crate) use devices::suggests_storage;
 pub use input::{Error, InputFile};
 pub use notes::{Note, NoteKind};
 
@@ -86,8 +87,10 @@ pub fn import(files: &[InputFile], path: &Path) -> Result<Import, Error> {
     switches.note_unread(notes);
 
     let fabric = topology::summary(&devices, &links);
-    let tables = topology::example_load(&devices, &links, classes.data)?
-        + &topology::tables(&devices, &links);
+    // A scenario that trims is refused unless some of its load can be trimmed.
+    let priority = trimming.as_ref().map_or(classes.data, |it| it.priority);
+    let tables =
+        topology::example_load(&devices, &links, priority)? + &topology::tables(&devices, &links);
     if let Some(trimming) = trimming {
         let (experiment, _) = load(path, &(draft.text() + &tables))?;
         trimming.describe_depths(&experiment.fabric, &mut draft, notes);

@@ -305,11 +305,11 @@ impl<'a> Variables<'a> {
                     if !source.is_exported_nccl {
                         let origin = "NCCL_IB_TIMEOUT, since a real NIC only counts its tries";
                         draft.set("nic.waits_while_answered", false, origin);
-                    }
-                    let all_tries = rto * TRIES;
-                    if all_tries > NicSettings::default().give_up_after {
-                        let origin = "NCCL_IB_TIMEOUT, for each of NCCL's eight tries";
-                        draft.set_text("nic.give_up_after", all_tries, origin);
+                        let all_tries = rto * TRIES;
+                        if all_tries > NicSettings::default().give_up_after {
+                            let origin = "NCCL_IB_TIMEOUT, for each of NCCL's eight tries";
+                            draft.set_text("nic.give_up_after", all_tries, origin);
+                        }
                     }
                 }
                 _ => unread.push(quoted()),

@@ -17,6 +17,9 @@ use super::shell_text::Part;
 use super::tally::Tally;
 use crate::{classes, nvidia};
 
+/// The setting of the firmware that turns selective repeat on.
+const SELECTIVE_REPEAT: &str = "RDMA_SELECTIVE_REPEAT_EN";
+
 /// What the names of the firmware's settings for congestion control and RoCE start with.
 const ROCE_PREFIXES: [&str; 12] = [
     "ROCE_",
@@ -411,6 +414,11 @@ impl<'a> Nics<'a> {
         Ok(tally.decide(name, notes))
     }
 
+    /// Returns whether the firmware of most ports has selective repeat turned on.
+    pub fn has_selective_repeat(&self, notes: &mut Notes) -> Result<bool, Error> {
+        Ok(self.number(SELECTIVE_REPEAT, notes)? > Some(0))
+    }
+
     /// Adds the scheme and its parameters to `draft`, for data on this `priority`.
     pub fn describe(
         &self,
@@ -455,8 +463,9 @@ impl<'a> Nics<'a> {
                 "LINK_TYPE says that the NICs' ports are InfiniBand, but RoCE is simulated.",
             );
         }
-        if number("RDMA_SELECTIVE_REPEAT_EN", notes)? > Some(0) {
-            draft.set_text("nic.recovery", "selective-repeat", "RDMA_SELECTIVE_REPEAT_EN");
+        read.insert(SELECTIVE_REPEAT.to_owned());
+        if self.has_selective_repeat(notes)? {
+            draft.set_text("nic.recovery", "selective-repeat", SELECTIVE_REPEAT);
         } else if trims {
             draft.set_text(
                 "nic.recovery",

@@ -693,6 +693,20 @@ fn the_shared_headroom_of_a_spectrum_is_beside_its_pool_and_that_of_a_tomahawk_i
 }
 
 #[test]
+fn a_host_that_is_taken_for_storage_by_its_name_gets_a_note_unless_the_graph_says_what_it_is() {
+    for (attribute, is_storage, is_noted) in
+        [("", true, true), (", storage=true", true, false), (", storage=false", false, false)]
+    {
+        let graph = format!(
+            "graph {{ storage1 [function=host{attribute}]; a -- tor; b -- tor; storage1 -- tor }}"
+        );
+        let import = try_import(&[("topology.dot", &graph)]).unwrap();
+        assert_eq!(import.fabric.contains("1 storage host"), is_storage, "{attribute}");
+        assert_eq!(import.toml.contains("are storage hosts"), is_noted, "{attribute}");
+    }
+}
+
+#[test]
 fn a_long_timeout_leaves_a_sender_the_eight_tries_that_nccl_gives_it() {
     for (exponent, micros) in [(14, 1_000_000), (20, 34_359_738), (31, 70_368_744_177)] {
         let rack = Imported::rack_with("job.sh", &format!("NCCL_IB_TIMEOUT={exponent}"));

@@ -45,7 +45,7 @@ pub(in crate::import) fn queues(
     } else {
         describe_watchdog(ports, classes, draft, notes)?;
     }
-    describe_trimming(ports, classes, schedule.as_ref(), draft, notes)
+    describe_trimming(ports, classes, nics, schedule.as_ref(), draft, notes)
 }
 
 /// Each priority's weight, or `None` if it is strict.
@@ -358,19 +358,54 @@ fn static_limit(port: &SwitchPort, class: Priority) -> Result<Option<Bytes>, Err
     })
 }
 
+/// Returns the priorities whose trimming the model can copy. It trims at every lossy priority or at
+/// none, and only for NICs that use selective repeat.
+fn trimming_classes(
+    ports: &[SwitchPort],
+    classes: &Classes,
+    nics: &Nics,
+    notes: &mut Notes,
+) -> Result<Vec<Priority>, Error> {
+    let mut trimming = Vec::new();
+    let is_data_lossy = !classes.lossless.contains(classes.data);
+    // The trimming of other traffic is no reason to assume that lossless RoCE uses selective repeat.
+    if !is_data_lossy && !nics.has_selective_repeat(notes)? {
+        return Ok(trimming);
+    }
+    let others = all().filter(|&it| it != classes.data);
+    let lossy =
+        [classes.data].into_iter().chain(others).filter(|&it| !classes.lossless.contains(it));
+    for class in lossy {
+        let mut tally = Tally::of("port");
+        for port in ports {
+            tally.add(port, Some(trims(port, class)?));
+        }
+        if tally.decide(&format!("Whether the queue of priority {class} trims"), notes)
+            == Some(true)
+        {
+            trimming.push(class);
+        } else if class == classes.data {
+            break;
+        }
+    }
+    Ok(trimming)
+}
+
 fn describe_trimming(
     ports: &[SwitchPort],
     classes: &Classes,
+    nics: &Nics,
     schedule: Option<&Schedule>,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<Option<TrimmingDepths>, Error> {
-    let mut tally = Tally::of("port");
-    for port in ports.iter().filter(|_| !classes.lossless.contains(classes.data)) {
-        tally.add(port, Some(trims(port, classes.data)?));
-    }
-    if tally.decide("Whether RoCE's queue trims", notes) != Some(true) {
-        return Ok(None);
+    let trimming = trimming_classes(ports, classes, nics, notes)?;
+    let Some(&first) = trimming.first() else { return Ok(None) };
+    if first != classes.data {
+        notes.check(format!(
+            "Priority {first} trims, so the example load is on it. If your load has only lossless \
+             priorities, set switch.trimming.enabled to false."
+        ));
     }
     draft.set("switch.trimming.enabled", true, "BUFFER_PROFILE packet_discard_action");
     let (mut sizes, mut queues, mut depths) =
@@ -385,7 +420,7 @@ fn describe_trimming(
         queues.add(port, by_index.or(by_dscp));
         let kind = (port.faces_host, port.rate.as_bps() as u64);
         let (_, tally) = depths.entry(kind).or_insert((port.rate, Tally::of("port")));
-        tally.add(port, static_limit(port, classes.data)?);
+        tally.add(port, static_limit(port, first)?);
     }
     match sizes.decide("The size of a trimmed packet", notes) {
         Some(size) => draft.set_text("switch.trimming.size", size, "SWITCH_TRIMMING size"),
@@ -403,9 +438,10 @@ fn describe_trimming(
     if let Some(limit) = limits.decide("The limit of the queue of trimmed packets", notes) {
         draft.set_text("switch.trimming.queue_limit", limit, "BUFFER_PROFILE static_th");
     }
-    if let Some((own, data)) =
-        schedule.and_then(|it| it.0[class.index()].zip(it.0[classes.data.index()]))
-    {
+    let weight = |priority: Priority| schedule?.0[priority.index()];
+    let carries_data = |it: &Priority| *it == classes.data || trimming.contains(it);
+    let of_data = all().filter(carries_data).filter_map(weight).reduce(|a, b| a + b);
+    if let Some((own, data)) = weight(class).zip(of_data) {
         let share = f64::from(own) / f64::from(own + data);
         let allowed = share.clamp(0.1, 0.5);
         draft.set(
@@ -420,11 +456,16 @@ fn describe_trimming(
     let decide = |((faces_host, _), (rate, tally)): ((bool, _), (Rate, Tally<_>))| {
         Some((faces_host, rate, tally.decide(&format!("The depth for trimming at {rate}"), notes)?))
     };
-    Ok(Some(TrimmingDepths(depths.into_iter().filter_map(decide).collect())))
+    let by_port = depths.into_iter().filter_map(decide).collect();
+    Ok(Some(TrimmingDepths { priority: first, by_port }))
 }
 
-/// The depth at which each kind of port trims: whether it faces a host, its rate, and the depth.
-pub(in crate::import) struct TrimmingDepths(Vec<(bool, Rate, Bytes)>);
+/// The depths at which the queues of one priority trim.
+pub(in crate::import) struct TrimmingDepths {
+    pub priority: Priority,
+    /// For each kind of port: whether it faces a host, its rate, and the depth.
+    by_port: Vec<(bool, Rate, Bytes)>,
+}
 
 impl TrimmingDepths {
     /// Sets the depths. The model has either one size, or one multiple of what a port sends in the base
@@ -432,7 +473,7 @@ impl TrimmingDepths {
     pub fn describe_depths(&self, fabric: &Fabric, draft: &mut Draft, notes: &mut Notes) {
         const ORIGIN: &str = "BUFFER_PROFILE static_th";
         let sides = [false, true]
-            .map(|side| self.0.iter().filter(move |it| it.0 == side).map(|it| (it.1, it.2)));
+            .map(|side| self.by_port.iter().filter(move |it| it.0 == side).map(|it| (it.1, it.2)));
         let frame = fabric.largest_frame().0.next_multiple_of(fabric.settings.switch.cell.0) as f64;
         // A multiple is rounded up to whole frames, so each depth allows a range of them.
         let multiples = sides.clone().map(|depths| {
