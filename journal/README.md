@@ -499,3 +499,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A path with a fast first cable hid a quicker one, so a message beat its ideal time](bug-path-with-a-fast-first-cable-hides-a-quicker-one.md)
 - [`credit` and `rccc` gave a slow receiver with several links only a part of its rate](bug-credit-gives-a-slow-receiver-with-two-links-half-its-rate.md)
 - [The import of an export lost trimming, took a host for storage, or let senders try for longer](bug-import-of-an-export-loses-trimming-or-a-host.md)
+- [Open: a cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock](bug-locked-cycle-over-parallel-links-is-not-reported.md)

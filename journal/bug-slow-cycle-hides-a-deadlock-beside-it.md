@@ -36,6 +36,6 @@ A reviewer ran 1,027 rings with parallel links and slow receivers, each with and
 Of the 396 that lock without a watchdog, 332 reported a deadlock, and in 63 the cycle closes only after the watchdog has first acted. Six others reported one and do not lock without a watchdog. Theirs had been acting for over 12 ms by then, and they were not judged.
 
 **One run missed a deadlock.** On a ring of six with four doubled links, under `drop`, a cycle closes at 5.09 ms and is flushed at 5.49 ms, and only a slow cycle by the parallel links is reported. Without a watchdog it stays locked, even if the link of the slow receiver is cut at 5.6 ms.
-So it may be one of the two gaps named above, and not [the case of moving traffic](bug-deadlock-that-moving-traffic-holds-is-not-reported.md). The reviewer did not trace it.
+So it may be one of the two gaps named above, and not [the case of moving traffic](bug-deadlock-that-moving-traffic-holds-is-not-reported.md). The reviewer did not trace it. [A later trace](bug-locked-cycle-over-parallel-links-is-not-reported.md) showed that it is neither.
 
 No existing test was changed. The new ones have fixed inputs and depend only on simulated time.
