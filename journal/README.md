@@ -500,3 +500,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`credit` and `rccc` gave a slow receiver with several links only a part of its rate](bug-credit-gives-a-slow-receiver-with-two-links-half-its-rate.md)
 - [The import of an export lost trimming, took a host for storage, or let senders try for longer](bug-import-of-an-export-loses-trimming-or-a-host.md)
 - [Open: a cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock](bug-locked-cycle-over-parallel-links-is-not-reported.md)
+- [A `recv` that was done could exit with 2 after a later `ack`](bug-recv-that-is-done-exits-with-2-after-a-later-ack.md)

@@ -3,7 +3,7 @@
 use std::io::{self, ErrorKind};
 
 use super::{Line, Nic};
-use crate::protocol::{Incoming, Reply, Request};
+use crate::protocol::{Incoming, OVERTAKEN, Reply, Request};
 
 /// Takes each message in a host's inbox once, in order.
 pub struct Receiver {
@@ -56,8 +56,14 @@ impl Receiver {
                 client.request(&Request::Receive { after: Some(position) })?;
             }
             client.request(&Request::Acknowledge { position })?;
-            while client.reply()? != (Reply::Acknowledged { position }) {}
-            Ok(())
+            loop {
+                match client.reply() {
+                    Ok(reply) if reply != (Reply::Acknowledged { position }) => {}
+                    // Another client has freed more than this one was about to.
+                    Err(error) if error.to_string().starts_with(OVERTAKEN) => return Ok(()),
+                    ended => return ended.map(drop),
+                }
+            }
         })
     }
 }

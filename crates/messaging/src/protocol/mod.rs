@@ -9,6 +9,9 @@ use serde::{Deserialize, Serialize};
 
 pub use text::check_key;
 
+/// How the `error` begins that a receiver gets if another client has freed its next message.
+pub(crate) const OVERTAKEN: &str = "the inbox has been acknowledged up to";
+
 /// A message to send.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Outgoing {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{ClientId, Effect, StateMachine, UnconfirmedReply};
 use crate::limits::{CLIENT_BUFFER_BYTES, UNREAD_REPLIES};
-use crate::protocol::{Incoming, Outcome, Outgoing, Reply, Request, State};
+use crate::protocol::{Incoming, OVERTAKEN, Outcome, Outgoing, Reply, Request, State};
 use crate::state::{Entry, Fingerprint, Message, StreamId};
 
 #[derive(Debug, Default)]
@@ -166,7 +166,7 @@ impl StateMachine {
         let (position, freed) = (session.position? + 1, self.state.inbox.acknowledged());
         if position <= freed {
             session.position = None;
-            return Some(Reply::Error(format!("the inbox has been acknowledged up to {freed}")));
+            return Some(Reply::Error(format!("{OVERTAKEN} {freed}")));
         }
         let (StreamId { peer: src, priority }, message) = self.state.inbox.at(position)?.clone();
         session.position = Some(position);

@@ -235,3 +235,19 @@ fn the_python_example_hears_an_error_that_comes_while_it_is_writing() {
     let said = String::from_utf8(output.stderr).unwrap();
     assert!(said.contains("client.Refused: ") && said.contains("at most"), "{said}");
 }
+
+#[test]
+fn a_receiver_that_is_overtaken_as_it_finishes_is_done() {
+    let testbed = Testbed::new(2, PATIENCE);
+    RawClient::greet(&testbed, 0).delivers("a", 1, 0).delivers("b", 1, 1);
+    RawClient::greet(&testbed, 1).says("ack 2\n").hears("acked 2\n");
+    // A NIC gives this error if it takes the `recv` in an earlier round than the `ack`.
+    let error = RawClient::greet(&testbed, 1).says("recv 1\n").hears("receiving 1\n").line();
+    let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let nic = Nic { address: listener.local_addr().unwrap(), ..nic(&testbed, 1) };
+    let finished = thread::spawn(|| Receiver::new(nic, Some(1)).finish());
+    let mut replaying = RawClient(BufReader::new(listener.accept().unwrap().0));
+    replaying.says("welcome 1\n").hears(&format!("hello 1 {TOKEN}\nrecv 1\n"));
+    replaying.says(format!("receiving 1\n{error}"));
+    finished.join().unwrap().unwrap();
+}
