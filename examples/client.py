@@ -72,6 +72,12 @@ class Connection:
             raise ConnectionError("the NIC has gone")
         return payload
 
+    def read_message(self, position, src, priority, sequence, key, crc, length):
+        payload = self.read_payload(int(length))
+        if zlib.crc32(payload) != int(crc, 16):
+            raise ValueError(f"the payload at position {position} is corrupt")
+        return Message(int(position), int(src), int(priority), int(sequence), key, payload)
+
     def close(self):
         self.reader.close()
         self.socket.close()
@@ -114,15 +120,20 @@ class Client:
         while True:
             connection = self._connect()
             try:
-                connection.write("recv" if after is None else f"recv {after}")
+                # The NIC refuses this "ack" if it would free a message that no client has been sent.
+                # No message is yielded before that is known, since its own "ack" would free them too.
+                connection.write("recv" if after is None else f"recv {after}\nack {after}")
+                may_yield, held = after is None, collections.deque()
                 after = int(connection.read()[1])
                 while True:
-                    _, position, src, priority, sequence, key, crc, length = connection.read()
-                    payload = connection.read_payload(int(length))
-                    if zlib.crc32(payload) != int(crc, 16):
-                        raise ValueError(f"the payload at position {position} is corrupt")
-                    after = int(position)
-                    yield Message(after, int(src), int(priority), int(sequence), key, payload)
+                    kind, *words = connection.read()
+                    if kind == "acked":
+                        may_yield = True
+                    else:
+                        held.append(connection.read_message(*words))
+                    while may_yield and held:
+                        after = held[0].position
+                        yield held.popleft()
             except OSError:
                 time.sleep(0.05)
             finally:

@@ -501,3 +501,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The import of an export lost trimming, took a host for storage, or let senders try for longer](bug-import-of-an-export-loses-trimming-or-a-host.md)
 - [Open: a cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock](bug-locked-cycle-over-parallel-links-is-not-reported.md)
 - [A `recv` that was done could exit with 2 after a later `ack`](bug-recv-that-is-done-exits-with-2-after-a-later-ack.md)
+- [The Python client freed messages that had been sent to no client](bug-python-receive-after-frees-messages-sent-to-nobody.md)

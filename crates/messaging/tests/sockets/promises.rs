@@ -1,6 +1,6 @@
 //! What docs/client-protocol.md promises a client that behaves.
 
-use std::process::Command;
+use std::process::{Child, Command, Stdio};
 use std::thread;
 
 use fabric_messaging::client::{Ending, Receiver, Sender};
@@ -220,20 +220,43 @@ fn a_recv_starts_after_the_last_ack_of_a_client_that_has_gone() {
     }
 }
 
-#[test]
-fn the_python_example_hears_an_error_that_comes_while_it_is_writing() {
-    let testbed = Testbed::new(2, PATIENCE);
-    // The alarm ends a client that repeats its request for ever.
+/// Starts a Python `script` in which `nic` is the example's client of host `id`.
+fn start_python(testbed: &Testbed, id: u32, script: &str) -> Child {
+    // The alarm ends a client that would go on for ever.
     let script = format!(
-        "import signal, client; signal.alarm({}); client.Client('{}', '{TOKEN}').send(1, bytes(64 << 20))",
+        "import signal, client; signal.alarm({}); nic = client.Client('{}', '{TOKEN}'); {script}",
         PATIENCE.as_secs(),
-        testbed.address(0)
+        testbed.address(id)
     );
     let mut python = Command::new("python3");
     python.current_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples"));
-    let output = python.args(["-B", "-c", &script]).output().expect("this test needs python3");
-    let said = String::from_utf8(output.stderr).unwrap();
+    python.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped());
+    python.args(["-B", "-c", &script]).spawn().expect("this test needs python3")
+}
+
+/// The last line of what `python` says on standard error.
+fn exception_of(python: Child) -> String {
+    let said = String::from_utf8(python.wait_with_output().unwrap().stderr).unwrap();
+    said.lines().last().unwrap_or_default().to_owned()
+}
+
+#[test]
+fn the_python_example_hears_an_error_that_comes_while_it_is_writing() {
+    let testbed = Testbed::new(2, PATIENCE);
+    let said = exception_of(start_python(&testbed, 0, "nic.send(1, bytes(64 << 20))"));
     assert!(said.contains("client.Refused: ") && said.contains("at most"), "{said}");
+}
+
+#[test]
+fn the_python_example_steps_over_messages_only_if_a_client_has_been_sent_them() {
+    let testbed = Testbed::new(2, PATIENCE);
+    RawClient::greet(&testbed, 0).delivers("a", 1, 0).delivers("b", 1, 1);
+    let script = "assert [message.key for message in nic.receive(1, after=1)] == ['b']";
+    let said = exception_of(start_python(&testbed, 1, script));
+    assert!(said.contains("Refused: no client has been sent position 1"), "{said}");
+    RawClient::greet(&testbed, 1).says("recv\n").hears("receiving 0\n");
+    assert_eq!(exception_of(start_python(&testbed, 1, script)), "");
+    RawClient::greet(&testbed, 1).says("recv\n").hears("receiving 2\n");
 }
 
 #[test]
