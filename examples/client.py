@@ -15,7 +15,9 @@ docs/client-protocol.md describes the protocol.
 """
 
 import collections
+import io
 import os
+import selectors
 import socket
 import sys
 import time
@@ -29,10 +31,44 @@ class Refused(Exception):
     """The NIC said no, and trying again will not help."""
 
 
+class WatchedSocket(io.RawIOBase):
+    """Reads and writes a socket, and calls `on_silence` for each second in which that gets nowhere."""
+
+    def __init__(self, connected):
+        self.socket, self.on_silence = connected, None
+        # When the NIC last gave a sign of life, if a read or a write is waiting for it or has failed.
+        self.heard_at = None
+
+    def readable(self):
+        return True
+
+    def readinto(self, buffer):
+        return self._persist(selectors.EVENT_READ, self.socket.recv_into, buffer)
+
+    def sendall(self, data):
+        rest = memoryview(data)
+        while rest:
+            rest = rest[self._persist(selectors.EVENT_WRITE, self.socket.send, rest) :]
+
+    def _persist(self, event, call, buffer):
+        self.heard_at = time.monotonic()
+        while True:
+            try:
+                count = call(buffer)
+                if count:
+                    self.heard_at = None
+                return count
+            except BlockingIOError:
+                with selectors.DefaultSelector() as selector:
+                    selector.register(self.socket, event)
+                    if not selector.select(1):
+                        self.on_silence(self)
+
+
 class Connection:
     """Lines and payloads. OSError means that the connection is lost."""
 
-    def __init__(self, address, token=None):
+    def __init__(self, address, token=None, on_silence=None):
         host, port = address.rsplit(":", 1)
         self.socket = socket.create_connection((host.strip("[]"), int(port)), timeout=5)
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
@@ -41,15 +77,17 @@ class Connection:
         for option in ("TCP_KEEPIDLE", "TCP_KEEPINTVL"):
             if hasattr(socket, option):
                 self.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), 3)
-        self.reader = self.socket.makefile("rb")
+        self.watched = WatchedSocket(self.socket)
+        self.reader = io.BufferedReader(self.watched)
         self.write(f"hello 1 {token or ''}")
         if self.read()[0] != "welcome":
             raise ConnectionError("that is not a NIC")
-        self.socket.settimeout(None)
+        self.watched.on_silence = on_silence
+        self.socket.setblocking(on_silence is None)
 
     def write(self, line, payload=b""):
         try:
-            self.socket.sendall(line.encode() + b"\n" + payload)
+            self.watched.sendall(line.encode() + b"\n" + payload)
         except ConnectionError:
             # A NIC that says "error" hangs up at once. Reading raises that error, if there is one.
             while True:
@@ -117,8 +155,9 @@ class Client:
             count = count and count - 1
 
     def _messages(self, after):
+        connection = None
         while True:
-            connection = self._connect()
+            connection = self._connect(lost=connection)
             try:
                 # The NIC refuses this "ack" if it would free a message that no client has been sent.
                 # No message is yielded before that is known, since its own "ack" would free them too.
@@ -141,8 +180,9 @@ class Client:
 
     def _ask(self, line, payload=b"", *, answers):
         """Repeats a request, on new connections, until one of `answers` comes."""
+        connection = None
         while True:
-            connection, self.connection = self.connection or self._connect(), None
+            connection, self.connection = self.connection or self._connect(lost=connection), None
             try:
                 connection.write(line, payload)
                 while (words := connection.read())[0] not in answers:
@@ -155,11 +195,24 @@ class Client:
                 if self.connection is None:
                     connection.close()
 
-    def _connect(self):
-        deadline = time.monotonic() + self.patience
+    def _greet(self, silent):
+        """Tells a NIC that has nothing to say from one that is away, by saying hello on a second connection."""
+        try:
+            Connection(self.address, self.token).close()
+        except OSError as error:
+            # A NIC that hangs up, as one with too many connections does, is there.
+            if isinstance(error, ConnectionRefusedError) or not isinstance(error, ConnectionError):
+                if time.monotonic() > silent.heard_at + self.patience:
+                    raise
+                return
+        silent.heard_at = time.monotonic()
+
+    def _connect(self, lost):
+        """The time for which the `lost` connection had heard nothing counts against the patience."""
+        deadline = (lost and lost.watched.heard_at or time.monotonic()) + self.patience
         while True:
             try:
-                return Connection(self.address, self.token)
+                return Connection(self.address, self.token, self._greet)
             except OSError:
                 if time.monotonic() > deadline:
                     raise

@@ -502,3 +502,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Open: a cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock](bug-locked-cycle-over-parallel-links-is-not-reported.md)
 - [A `recv` that was done could exit with 2 after a later `ack`](bug-recv-that-is-done-exits-with-2-after-a-later-ack.md)
 - [The Python client freed messages that had been sent to no client](bug-python-receive-after-frees-messages-sent-to-nobody.md)
+- [The Python client ignored its `patience` once it was connected](bug-python-client-ignores-patience-while-connected.md)

@@ -274,3 +274,16 @@ fn a_receiver_that_is_overtaken_as_it_finishes_is_done() {
     replaying.says(format!("receiving 1\n{error}"));
     finished.join().unwrap().unwrap();
 }
+
+#[test]
+fn the_python_example_gives_up_a_nic_that_is_stuck_after_it_has_connected() {
+    let testbed = Testbed::new(2, PATIENCE);
+    let script = "print(nic.status('a'), flush=True); input(); nic.patience = 0; nic.send(1, b'')";
+    let mut python = start_python(&testbed, 0, script);
+    BufReader::new(python.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    let stuck = testbed.hosts();
+    python.stdin.as_mut().unwrap().write_all(b"\n").unwrap();
+    let said = exception_of(python);
+    drop(stuck);
+    assert!(said.contains("timed out"), "{said}");
+}
