@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind, Read, Write};
 use std::net::{Shutdown, TcpStream};
 use std::time::{Duration, Instant};
 
-use super::{Nic, greet};
+use super::{Client, Nic, greet, is_passing};
 
 /// How long a read or a write may get nowhere before the NIC is greeted.
 const GREET_AFTER: Duration = Duration::from_secs(1);
@@ -20,7 +20,7 @@ pub(super) struct StayedAway;
 
 impl fmt::Display for StayedAway {
     fn fmt(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("it keeps the connection open, but does not answer")
+        formatter.write_str("it does not answer")
     }
 }
 
@@ -41,11 +41,20 @@ impl WatchedSocket {
     /// Repeats a read or a write that times out, for as long as the NIC answers greetings.
     fn persist(&self, mut call: impl FnMut(&TcpStream) -> io::Result<usize>) -> io::Result<usize> {
         let (mut answered_at, mut is_away) = (Instant::now(), false);
+        let mut is_unanswered = false;
         loop {
             match call(&self.socket) {
                 // A socket with a timeout is interrupted when its own process is stopped and woken.
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
+                // A new connection would start with all of the patience, of which some is used up.
+                broken @ (Ok(0) | Err(_)) if is_unanswered => {
+                    let patience = self.nic.patience.saturating_sub(answered_at.elapsed());
+                    match Client::connect(&Nic { patience, ..self.nic.clone() }) {
+                        Err(error) if is_passing(&error) => is_away = true,
+                        _ => return broken,
+                    }
+                }
                 result => return result,
             }
             if is_away {
@@ -53,7 +62,8 @@ impl WatchedSocket {
                 _ = self.socket.shutdown(Shutdown::Both);
                 return Err(io::Error::new(ErrorKind::TimedOut, StayedAway));
             }
-            if greet(&self.nic).is_err_and(|error| !is_an_answer(&error)) {
+            is_unanswered = greet(&self.nic).is_err_and(|error| !is_an_answer(&error));
+            if is_unanswered {
                 is_away = answered_at.elapsed() >= self.nic.patience;
             } else {
                 answered_at = Instant::now();
@@ -113,6 +123,21 @@ mod tests {
             std::thread::spawn(move || sender.send(socket.read(&mut [0])));
             let read = ended.recv_timeout(Duration::from_secs(120)).expect("it waits for ever");
             assert!(read.unwrap_err().get_ref().unwrap().is::<StayedAway>());
+        }
+    }
+
+    #[test]
+    fn the_silence_before_a_connection_breaks_counts_against_the_patience() {
+        let silent = TcpListener::bind("127.0.0.1:0").unwrap();
+        let socket = TcpStream::connect(silent.local_addr().unwrap()).unwrap();
+        let address = "127.0.0.1:0".parse().unwrap();
+        let patience = Duration::from_millis(200);
+        let nic = Nic { address, token: None, fabric_id: None, host: None, patience };
+        let socket = WatchedSocket::new(socket, &nic).unwrap();
+        for end in [Ok(0), Err(ErrorKind::TimedOut.into())] {
+            let mut results = [Err(ErrorKind::WouldBlock.into()), end].into_iter();
+            let error = socket.persist(|_| results.next().unwrap()).unwrap_err();
+            assert!(error.get_ref().is_some_and(|cause| cause.is::<StayedAway>()));
         }
     }
 }
