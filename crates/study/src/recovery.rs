@@ -103,7 +103,9 @@ pub fn ensure_resumable(dir: &Path, job: &Job) -> Result<(), Error> {
 /// The file of a `run` that is not as `job` has it, if there is one. An earlier version could be
 /// killed before it had written the files that a scenario names, so those may be missing.
 pub fn other_input(run: &Run, job: &Job) -> Option<PathBuf> {
-    let has_scenario = read_plain(&run.scenario()).is_ok_and(|it| job.has_scenario(&it));
+    // A scenario can be resolved for any built-in scheme, so it does not show which one was run.
+    let has_scenario = (&run.summary.scheme, run.summary.seed) == (&job.label, job.seed)
+        && read_plain(&run.scenario()).is_ok_and(|it| job.has_scenario(&it));
     let mut files = job.files.iter().map(|(name, file)| (run.dir.join(name), file.contents()));
     let other_file = files.find(|(path, ours)| read_plain(path).is_ok_and(|it| it != *ours));
     other_file.map(|(path, _)| path).or((!has_scenario).then(|| run.scenario()))

@@ -393,6 +393,30 @@ fn a_repeated_sweep_writes_the_varied_values_that_a_power_loss_has_taken() {
 }
 
 #[test]
+fn a_run_folder_of_another_scheme_is_not_taken_for_this_ones() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let swap = |a: &std::path::Path, b: &std::path::Path| {
+        let aside = &*test_dir.path("aside");
+        for (from, to) in [(a, aside), (b, a), (aside, b)] {
+            std::fs::rename(from, to).unwrap();
+        }
+    };
+    let sweep = "sweep scenario.toml --out out --threads 2 --vary topology.rate=100Gbps";
+    test_dir.call(sweep).exits(0);
+    let digests = column(&test_dir, "digest");
+    let runs = test_dir.path("out/runs");
+    let folders = names_in(&runs).into_iter().map(|it| runs.join(it)).filter(|it| it.is_dir());
+    let folders = Vec::from_iter(folders);
+    swap(&folders[0], &folders[1]);
+    test_dir.call(sweep).exits(0);
+    assert_eq!(column(&test_dir, "digest"), digests);
+
+    test_dir.call("run scenario.toml --out o").exits(0);
+    swap(&test_dir.path("o/dcqcn"), &test_dir.path("o/hpcc"));
+    test_dir.call("run scenario.toml --out o --resume").exits(2).complains("other inputs");
+}
+
+#[test]
 fn a_stored_result_that_has_taken_the_name_of_another_is_made_again() {
     for flags in ["", "--metrics-only"] {
         let test_dir = TestDir::with_scenario(INCAST);
