@@ -18,7 +18,7 @@ A failed read or look-up is an error while the latest of several runs is sought.
 
 ## Cost
 
-A user who may read several runs, but not the receipts of their folder, gets no report on them together.
+A user who may read several runs, but not the receipts of their folder, gets no report on them together [if they differ](bug-another-users-private-receipts-stop-resume-and-report.md).
 
 ## Review
 

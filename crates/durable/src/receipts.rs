@@ -88,13 +88,19 @@ impl Receipts {
 pub struct WriteTimes {
     dir: PathBuf,
     receipts: Receipts,
+    /// Whether another user keeps receipts there that we may not read.
+    has_private: bool,
 }
 
 impl WriteTimes {
-    /// Reads those that were recorded in `dir`. Receipts that cannot be read are an error.
+    /// Reads those that were recorded in `dir`. A read that fails is an error, unless it is not permitted.
     pub fn read(dir: &Path) -> io::Result<Self> {
-        let bytes = contents(dir).collect::<io::Result<Vec<_>>>()?.concat();
-        Ok(Self { dir: dir.to_owned(), receipts: Receipts::parse(&bytes) })
+        let (private, others): (Vec<_>, Vec<_>) = contents(dir).partition(|read| {
+            read.as_ref().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
+        });
+        let receipts =
+            Receipts::parse(&others.into_iter().collect::<io::Result<Vec<_>>>()?.concat());
+        Ok(Self { dir: dir.to_owned(), receipts, has_private: !private.is_empty() })
     }
 
     /// Durably records in `dir` that the files with these `names` had been written by `time`.
@@ -103,6 +109,11 @@ impl WriteTimes {
         let nanos = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
         let files = hashes.collect::<io::Result<Vec<_>>>()?;
         Receipts(HashMap::new()).add(dir, &format!("@{nanos}"), &files)
+    }
+
+    /// Whether a file without a time may have one in receipts that we may not read.
+    pub fn has_private(&self) -> bool {
+        self.has_private
     }
 
     /// The time that was recorded last for the file `name`, with the contents that it has now.

@@ -76,7 +76,7 @@ pub fn latest_run(runs: &[Run]) -> Result<Option<&Run>, Error> {
     if runs.len() < 2 {
         return Ok(runs.first());
     }
-    let mut times_by_folder = BTreeMap::new();
+    let (mut times_by_folder, mut folder_in_doubt) = (BTreeMap::new(), None);
     let mut recorded = |run: &Run| {
         // The path that was given may be `.`, or lead through a link.
         let dir = run.dir.canonicalize().map_err(failed_read(&run.dir))?;
@@ -91,6 +91,10 @@ pub fn latest_run(runs: &[Run]) -> Result<Option<&Run>, Error> {
         };
         match times.of(scenario.strip_prefix(out).unwrap_or(&scenario)) {
             Err(error) if error.kind() == io::ErrorKind::NotFound && !run.has_hashes() => Ok(None),
+            Ok(None) if times.has_private() => {
+                folder_in_doubt = Some(out.to_owned());
+                Ok(None)
+            }
             time => time.map_err(failed_read(&scenario)),
         }
     };
@@ -99,7 +103,22 @@ pub fn latest_run(runs: &[Run]) -> Result<Option<&Run>, Error> {
         time => Ok((time, run)),
     });
     let times = times.collect::<Result<Vec<_>, Error>>()?;
+    if let Some(out) = folder_in_doubt.filter(|_| !are_alike(runs)) {
+        let problem =
+            "you may not read its hidden list of outputs, which says which run is the latest";
+        return Err(Error::Read(out, problem.into()));
+    }
     Ok(times.into_iter().max_by_key(|&(time, _)| time).map(|(_, run)| run))
+}
+
+/// Whether it is known not to matter which of the `runs` is the latest, because they are all comparable
+/// and state the same requirements.
+fn are_alike(runs: &[Run]) -> bool {
+    let stated = |run| Some(load_scenario(run).ok()?.requirements().to_vec());
+    let first = runs.first().and_then(stated);
+    first.is_some()
+        && runs.iter().all(|run| stated(run) == first)
+        && comparable_groups(runs.to_vec()).is_ok_and(|groups| groups.len() == 1)
 }
 
 /// When the scenario of a run was written, if no command recorded that.

@@ -92,6 +92,45 @@ fn works(wrapper: &str) -> bool {
     output.is_ok_and(|it| it.status.success())
 }
 
+/// Whether a program that is started under this `wrapper` can read the file at `path`.
+fn is_readable_under(wrapper: &str, path: &std::path::Path) -> bool {
+    let mut words = wrapper.split_whitespace();
+    let output = Command::new(words.next().unwrap()).args(words).arg("cat").arg(path).output();
+    output.is_ok_and(|it| it.status.success())
+}
+
+#[test]
+fn another_users_private_receipts_stop_a_report_only_if_they_could_change_it() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --threads 1 --out o").exits(0);
+    test_dir.write("o/.fabric-bench-outputs-2", "");
+    let hide = |name| {
+        fs::set_permissions(test_dir.path(name), fs::Permissions::from_mode(0o200)).unwrap();
+    };
+    hide("o/.fabric-bench-outputs-2");
+    let without_rights = "setpriv --inh-caps=-all --bounding-set=-dac_override,-dac_read_search";
+    let private = test_dir.path("o/.fabric-bench-outputs-2");
+    let wrapper = if fs::read(&private).is_ok() { without_rights } else { "env" };
+    if !works(wrapper) || is_readable_under(wrapper, &private) {
+        return say_skipped("no file can be made unreadable");
+    }
+    let call = |args| test_dir.start_under(wrapper, args).wait();
+    let add = "run scenario.toml --scheme hpcc --seed 2 --set requirements.read_p99=1us --out o";
+    // These runs are all in the receipts that can be read.
+    call("report o").exits(0);
+
+    // Now none is, but they state the same requirements.
+    test_dir.call("run scenario.toml --scheme hpcc --seed 3 --out o").exits(0);
+    test_dir.call(add).exits(0);
+    let (strict, aside) = (test_dir.path("o/hpcc/seed-2"), test_dir.path("aside"));
+    fs::rename(&strict, &aside).unwrap();
+    hide("o/.fabric-bench-outputs");
+    call("report o/hpcc").exits(0);
+
+    fs::rename(&aside, &strict).unwrap();
+    call("report o/hpcc").exits(3).complains("which run is the latest");
+}
+
 #[test]
 fn run_does_not_pass_over_an_earlier_run_that_it_may_not_read() {
     let test_dir = with_runs();
