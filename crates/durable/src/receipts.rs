@@ -5,7 +5,7 @@
 //! ever appended, so commands that share a folder need no lock. In a folder that several users share,
 //! one who may not write that file keeps receipts in the next, whose name ends in a number.
 //!
-//! In the place of an owner, a receipt may have `@` and the time at which the file was written, in
+//! In the place of an owner, a receipt may have `@` and the time at which the file was asked for, in
 //! nanoseconds since 1970. A copy of the folder keeps that, although its files get new times.
 
 use std::collections::HashMap;
@@ -84,7 +84,7 @@ impl Receipts {
     }
 }
 
-/// When some files below a folder were written, as its receipts say.
+/// When some files below a folder were asked for, as its receipts say.
 pub struct WriteTimes {
     dir: PathBuf,
     receipts: Receipts,
@@ -103,11 +103,13 @@ impl WriteTimes {
         Ok(Self { dir: dir.to_owned(), receipts, has_private: !private.is_empty() })
     }
 
-    /// Durably records in `dir` that the files with these `names` had been written by `time`.
-    pub fn record(dir: &Path, names: &[PathBuf], time: SystemTime) -> io::Result<()> {
-        let hashes = names.iter().map(|name| Ok((name.as_path(), hash_of(&dir.join(name))?)));
+    /// Durably records in `dir` that these `files`, each a name and its contents, were asked for at `time`.
+    /// They need not be there yet.
+    pub fn record(dir: &Path, files: &[(PathBuf, String)], time: SystemTime) -> io::Result<()> {
+        let hashes =
+            files.iter().map(|(name, text)| (name.as_path(), blake3::hash(text.as_bytes())));
         let nanos = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let files = hashes.collect::<io::Result<Vec<_>>>()?;
+        let files = Vec::from_iter(hashes);
         Receipts(HashMap::new()).add(dir, &format!("@{nanos}"), &files)
     }
 

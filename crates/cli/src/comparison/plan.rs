@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use fabric_durable::{OutputError, WriteTimes};
 use fabric_records::{Run, RunWriter, Summary};
@@ -130,10 +131,15 @@ impl ComparisonPlan {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();
         }
         let plan_file = self.plan_file();
-        let folders = backend.fill_folders(&self.runs, &self.options);
         let runs = self.runs.iter().zip(&earlier_stages);
         let new = runs.filter_map(|(run, (existed, _))| (!existed).then_some(run));
-        let recorded = self.record_when_asked(new);
+        let asked_at = SystemTime::now();
+        // One of several runs may begin after those of a later command, which must not take it for later.
+        let has_several = plan_file.is_some();
+        let recorded = has_several.then(|| self.record_when_asked(new.clone(), asked_at));
+        let folders = backend.fill_folders(&self.runs, &self.options);
+        let recorded = recorded
+            .unwrap_or_else(|| self.record_when_asked(new.filter(|it| it.dir.exists()), asked_at));
         // A command that fails before any of its runs has begun leaves the folder as it was.
         let has_begun = self.runs.iter().any(|run| run.dir.exists());
         let is_cut_short = match &folders {
@@ -153,20 +159,22 @@ impl ComparisonPlan {
         Ok(Simulated::new(self, folders))
     }
 
-    /// Records when the last of these `new` runs got its folder. The latest run's requirements hold for
+    /// Records that these `new` runs were asked for at `time`. The latest run's requirements hold for
     /// all, and neither the times of a copy's files nor those of a cluster's results show which that is.
-    fn record_when_asked<'a>(&self, new: impl Iterator<Item = &'a PlannedRun>) -> Result<()> {
+    fn record_when_asked<'a>(
+        &self,
+        new: impl Iterator<Item = &'a PlannedRun>,
+        time: SystemTime,
+    ) -> Result<()> {
         let out = self.out.path();
-        let written = |run: &PlannedRun| {
-            let scenario = Run::open_unverified(&run.dir).ok()?.scenario();
-            let time = scenario.metadata().and_then(|it| it.modified()).ok()?;
-            Some((scenario.strip_prefix(out).ok()?.to_owned(), time))
-        };
-        let (names, times): (Vec<_>, Vec<_>) = new.filter_map(written).unzip();
-        let Some(time) = times.into_iter().max().filter(|_| self.out.is_kept()) else {
+        if !self.out.is_kept() {
             return Ok(());
+        }
+        let scenario = |run: &PlannedRun| {
+            let name = run.dir.strip_prefix(out).ok()?.join("scenario.toml");
+            Some((name, run.scenario.resolved(&run.label, run.seed).toml))
         };
-        let recorded = WriteTimes::record(out, &names, time);
+        let recorded = WriteTimes::record(out, &Vec::from_iter(new.filter_map(scenario)), time);
         Ok(recorded.map_err(|error| OutputError::Failed(out.to_owned(), error))?)
     }
 

@@ -173,3 +173,22 @@ fn a_comparison_that_is_judged_after_a_later_command_goes_by_that_ones_requireme
     simulated.judge().unwrap();
     assert_eq!(requirements_held_to(&test_dir), later);
 }
+
+#[test]
+fn a_run_that_begins_after_a_later_command_does_not_count_as_the_later() {
+    use fabric_bench::{Options, Scenario};
+    let scenario = format!("{INCAST}\n[requirements]\nread_p99 = '8ms'");
+    let test_dir = std::sync::Arc::new(TestDir::with_scenario(&scenario));
+    let scenario = Scenario::load(test_dir.path("scenario.toml")).unwrap();
+    // The later command comes and goes between the first run and the second.
+    let (there, once) = (test_dir.clone(), std::sync::Once::new());
+    let options = Options::new().threads(1).out(test_dir.path("o")).on_progress(move |progress| {
+        if progress.counts.done == 1 {
+            let later = "run scenario.toml --scheme swift --set requirements.read_p99=10us --out o";
+            once.call_once(|| _ = there.call(later).exits(0));
+        }
+    });
+    scenario.with_schemes(["hpcc"]).unwrap().compare(&options.seeds(4)).unwrap();
+    let held_to = requirements_held_to(&test_dir);
+    assert!(held_to.len() == 2 && held_to.iter().all(|it| it.contains("10us")), "{held_to:?}");
+}
