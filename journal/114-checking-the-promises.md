@@ -252,3 +252,65 @@ The reviewer's fuller account was lost before it was saved here.
 - [A copy was judged by earlier requirements](bug-copy-or-old-result-is-judged-by-earlier-requirements.md), and [a slow run replaced a later verdict](bug-slow-run-replaces-a-later-verdict.md).
 - [A sweep reused a result under another's name](bug-stored-result-under-another-key-is-reused.md), and [a store that could not be listed counted as empty](bug-store-that-cannot-be-listed-counts-as-empty.md).
 - `config import` refused our own exports of [one server](bug-export-of-one-server-cannot-be-imported.md) and of [jobs with different channels](bug-export-of-jobs-with-different-channels-cannot-be-imported.md).
+
+## At commit 9569014f
+
+A reviewer who wrote none of the code checked a release build of commit 9569014f against the list of 122 promises. The machine has 32 cores, and its load was up to 354.
+Nothing was run again to make it pass. The fixes that followed that commit are not covered, and nor is what other reviewers found in it.
+
+**The outside check found no broken promise. The campaign and the cases made by hand each found one small bug, and neither loses a result. The eight known issues all still show.**
+
+| Check | Command | Result |
+|---|---|---|
+| The outside check | `check/run --seed 2705051` | 71 promises kept, 0 broken, 0 untried. All 11 controls were caught. It took 8 min 2 s |
+| The campaign | `campaign --first N750000 --count 2000 --jobs 1 --seconds 100`, for each style N from 0 to 12 | 690 scenarios judged, and 41 refused. It flagged 3, which are traced below, and gave 6 leads |
+| The known issues | each `repro` in `known-issues/`, once | All 8 show their bugs |
+
+- **The outside check.** Its live fabric, of two planes under `pfc-only`, met 77 faults while clients sent 30,863 messages. The cluster met 33 faults and `run --processes` 58.
+- **The campaign's** scenarios had 7,611 faults and 1.2 million messages. It made 519 comparisons of placements and resumed 96 runs.
+
+### The bugs
+
+1. **A power loss empties the notes of what a sweep's runs varied** (P7.1). `runs/<key>.varied` is not synced, and is not written again for a result that is reused. So it stays empty when the command is given again.
+   That happened in 3 of 3 directed cases, and to `tune`, `buffer` and `advise` too. Only the listings of `serve` read those notes. No table or verdict is affected.
+2. **The interval between samples of queues changes a frozen run's digest** (the campaign's test of P4.12). Seed 7750001 has no watchdog, and ends as a deadlock at 1.8 ms with samples every 50 µs, but at 1.7 ms with samples every 7 µs or 1 ms.
+   Its counts of pauses differ accordingly. A sample counts as an event when the engine decides that nothing more will happen. Tracing alone changes nothing, and the builds of 95afe40e and d88f3357 do the same.
+
+The known issues break P1.3, P2.2, P2.3 and P5.4 (every disk is rolled back), P6.7 (a leader that skipped its log), P6.9 (a deletion that is away), P6.3 (a rollback with memory, and the ids of an unknown build), P1.6 (a deadlock that moving traffic holds) and P8.7 (two wrong causes).
+
+### The other scenarios that the campaign flagged
+
+- **Seed 12750013 reports five deadlocks, and finishes without a watchdog.** Its bound is 300 µs. The watchdog's releases begin at 0.24 ms, and the first report is at 3.8 ms, so the two runs cannot be compared. Every port of each cycle was paused at its report.
+  With bounds of 600 µs to 10 ms none is reported, and without a watchdog 23 of 30 seeds deadlock. The reports were neither shown to be false nor proved true.
+- **Seed 6750021 stopped the campaign's judge,** as seed 5720006 did before. Under the `drop` watchdog it is refused without a bound that would hold, which docs/faults.md admits and the wording of P3.9 does not.
+
+Of the leads, two took over 2 s of simulated time, two exceeded their CPU time, and in two a message beat its `ideal_ns`. They were not traced.
+
+### Cases made by hand that kept the promises
+
+In the first three, up to six faults overlapped. Besides kills, pauses, partitions and power losses, those were frozen, full and failing disks, reset connections and links of 100 kb/s. Later seeds added a lack of file descriptors, and system calls that failed or were slow.
+
+- **P1.1, P1.3 to P1.5, P2.1 to P2.3, P5.1 to P5.6, P5.8, P5.9, P5.13, P5.16, P5.19, P5.21.** 15 live fabrics of 2 to 5 hosts on 2 to 8 machines (seeds 3, 6 to 11, 20, 24 to 29 and 33) met 524 faults, with 221 old, empty or damaged folders of nodes.
+  Clients sent 94,996 messages, and two clients on each host raced to send different payloads under one key. Seven fabrics gave up after 2 or 4 s, and 487 of their messages failed. Every other message arrived once, whole and in order, and none was told both outcomes.
+  Seven also carried a scenario's load, and their records had the messages of a measuring run, each delivered once.
+- **P2.3, P5.4, P5.8, P5.9.** In 5 more (seeds 44, 45, 47, 52 and 57) a NIC was replaced 65 times while the earlier one was paused or ran on. Their address went to and fro, while switches and backups failed, 33 times with an old or empty disk.
+  Of 63,277 messages, 38 failed under a short time to give up, and the rest arrived once.
+- **P1.7, P6.1 to P6.3, P6.5, P6.6, P6.9 to P6.11, P6.13, P6.14, P6.22, P7.9.** 8 clusters of three or five servers (seeds 1 to 8) met 286 faults, with 48 old, empty or damaged disks. They also lost all power 27 times, and went on from their own disks 13 times by `--trust-this-disk` and 6 times by `--last-survivor`.
+  Runs were saved 2,089 times, asked for 1,693 times and deleted 1,855 times. None of 32,326 answers denied a confirmed result or gave a deleted one. 109 sweeps and searches wrote the tables and scenarios that one machine does.
+- **P4.3, P4.4, P4.11, P7.1.** 120 commands (seeds 300 to 419), 20 each of `run`, `sweep`, `tune`, `advise`, `buffer` and `config export`, met 236 power losses, I/O errors, full disks and signals, some only after they had ended. Each was given again, and then lost power once more.
+  All had an undisturbed command's files, leaving aside bug 1, hidden files and the counts of reused runs. Pages were only checked to be there. Two searches also kept the tables of one run, which they otherwise remove. 84 earlier commands met bug 1, and were not judged further.
+- **P8.1, P8.3, P8.4, P8.7 in part, P9.7 in part.** In 101 drawn comparisons of 2 to 6 schemes (seeds 1 to 41 and 100 to 159), 10,670 figures agreed with the tables, and so did every pass and failure. `UNDELIVERED` was printed in all 12 that lost messages. Captures and Perfetto traces were written, but not decoded.
+- **P5.12, P5.14, P5.15, P5.17, P5.18, P5.20.** A killed host cost no wait, and a stopped one 2 s. A NIC with a full disk said so, and lost none of 30 messages. 4 live fabrics had exactly the messages, pauses and drops of a measuring run.
+  The limits on lines, payloads and connections held. An inbox took 16 messages of 8 MiB, which is 4 KiB over its limit as the protocol counts it, and three more arrived once after its disk was lost. With two backups down a NIC waits, as before.
+- **P6.8, P6.16 to P6.19, P6.21, P6.24.** One case each kept these. The run whose workers were killed failed after 8 attempts, where docs/cluster.md says 6; whether backup attempts account for that was not examined.
+- **P6.12.** With one server killed, a new run took under 2 s. With one paused, it was finished after 6 to 14.7 s in 9 cases, and in one of three others the whole command took 15.5 s, at a load of over 150.
+  The command can wait 5 s for the paused server, and the next server 5 s more. So the 15 s have little room.
+- **P1.9.** `run kestrel` finished under `dcqcn` and `hpcc`, said that no queue overflowed and that senders backed off too late, and passed `check`.
+- **P7.6 to P7.8, P9.4.** `advise` answered 14 drawn scenarios. All 5 `meets` held on their seeds, and no scheme passed in the 9 that were `impossible`. All 14 exports kept their digest through an import.
+- **P3.11, P10.1, P10.4.** Each file of a run was flipped, cut, removed, swapped or made a link, in 90 cases. `check` passed none, and no export or verdict changed. 700 mutated scenarios, flow files and configurations each passed `describe` or `config import`, or got exit code 2.
+- One to four cases each kept P4.12 (tracing and requirements), P7.2 to P7.5, P7.10 (`buffer` only), P11.1, P11.5 (labels only), P11.7 and P11.8.
+
+### Not tried
+
+The audit and the scripts of the reviewed bugs were not run, but for the 16 directed cases of the outside check. P3.13, P3.14, P4.13, P6.23, P8.2, P8.5, P8.6, P8.8, P9.1 to P9.3, P9.5, P9.6, P10.2, P10.3 and P11.6 had no case of their own, and nor did P4.1 on arm64 or the causes in P8.7.
+P6.20 was tried only as a fault of the clusters above. How long a live message had waited before it failed (P5.7) was judged only by the outside check. No cluster here used a team's own etcd, or trusted an old disk.
