@@ -20,3 +20,9 @@ It does so on every try, unless the watchdog ended its etcd or that has failed t
 ## Cost
 
 While the others' databases differ, a server whose disk is broken tries it three times before it rejoins. That it then copies the leader's is [still open](bug-leader-that-skipped-its-log-is-copied-to-an-empty-disk.md).
+
+## Review
+
+A tester who did not write the fix could not break it. The queued run was kept when the third server's etcd was killed once, and when it was sent four kills in a row.
+The earlier test has the same steps and demands as before. The new one shares its timing, and was only read.
+One lead was not tried: with the mark `etcd/joining`, a failed request for the list of members counts as having no vote, so the server would rejoin. On a very busy machine that could also fail the new test.

@@ -20,3 +20,8 @@ Before a rescue counts as done, the server gives its member its own address (`Me
 ## Cost
 
 None was found. A log that ends before the mark which its disk has for the server that it is started as counts as damaged, so a new ledger is founded and sweeps must be submitted again.
+
+## Review
+
+A tester who did not write the fix found no fault in it. Both cases of the bug's script passed. So did a rescue from a copy of server 2's disk while server 2 came back on the original, and one whose server was killed as soon as it had answered.
+A rescue that was killed within 0.5 s of its etcd's start needed `--last-survivor` again, both times. Every result and the queued sweep were kept in each case. By reading, the new test waits for each state that it needs.

@@ -20,3 +20,10 @@ Comparing revisions would not do, since a restored etcd uses them again.
 ## Cost
 
 Each such request writes once to a team's etcd. The time was not measured. Servers that run their own etcd do as before.
+
+## Review
+
+A tester who did not write the fix found no wrong read. The bug's script passed its 10 rounds, and 600 requests from 48 clients at once were all answered.
+**The fix as first made left out `save`.** etcd was replaced by a restored copy while the servers' watches went silent, and a run that had been deleted since the backup was saved again at once.
+That save was confirmed, and the old deletion then took it, 3 times of 3 if the restored etcd's revision had passed the deletion's. The build before the fix did the same. With watches that were closed the result was kept, and a sweep in the same place ended well.
+By reading, the new test cannot fail by chance.

@@ -22,3 +22,10 @@ A record that the ledger has without a result gives way, since the backup may be
 
 In an ordinary upgrade, a file that the earlier build had yet to clear away is taken in too. The result of a run that was deleted while a server was away is then listed as disputed, and an upload that was never committed is listed as disputed or as a result.
 A result is also disputed if too few of the servers that have it are up when the first of them starts.
+
+## Review
+
+A tester who did not write the fix upgraded clusters of commit 95afe40e. The bug's script passed in its first case, and a sweep that the backup had as queued got its four results under their own ids.
+A run that was deleted with every server up stayed deleted, and one that was deleted with one away became disputed.
+**The fix as first made caused a new bug.** With a team's etcd, that build deletes with two of three servers away. If it was upgraded before they had cleared the file, the deleted run was served as finished, with no warning, 3 times of 3. The build before the fix denied it.
+By reading, the new test does not depend on timing.

@@ -20,3 +20,9 @@ The command notes the ledger's revision before it submits, and follows only the 
 ## Cost
 
 Each submission takes one more round trip. A sweep that is cancelled after a restore, and before its waiting command has noticed that, may be submitted again.
+
+## Review
+
+A tester who did not write the fix ran the bug's script, which passed in its first case. A cancelled sweep was not submitted again, even by a command that had been stopped while its runs were also deleted. Repeated and overlapping sweeps ended without a second submission.
+One case is left, which was seen once: the ledger is wiped, the sweep is given again, and then a backup with its cancelled submission is restored. That has higher revisions, so the command ends as not complete, with exit code 3, and says to give it again.
+By reading, the new test waits for each state that it needs.

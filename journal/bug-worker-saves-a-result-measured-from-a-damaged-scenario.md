@@ -22,3 +22,9 @@ Both fail without the fix. The bug's script exits with 0 in all three of its cas
 ## Cost
 
 A worker and `save` hash a run's files once more. The time was not measured.
+
+## Review
+
+A tester who did not write the fix found no fault in it. The bug's script passed in its first case. A worker whose copy of an input was changed or removed during a run gave the attempt back, and the result was sound.
+A local `run` with a changed scenario stopped and named the file. Runs with input files, a frozen run and runs on two workers had the digests of local ones, and four `save`s of one folder at once all succeeded.
+By reading, neither new test can fail by chance, but on a busy machine either can miss the run and so prove nothing.
