@@ -22,5 +22,5 @@ A run that ends as deadlocked or stalled may end later, by at most its quiet per
 
 ## Review
 
-A tester who did not write the fix found no fault in it. Ten variants of two scenarios, seven of which freeze, each ended alike with samples every 7 µs, 50 µs, 100 µs and 3 ms, and as the build before did with 50 µs.
+A tester who did not write the fix found no fault in it. Ten variants of two scenarios, six of which freeze, each ended alike with samples every 7 µs, 50 µs, 100 µs and 3 ms, and as the build before did with 50 µs.
 The frozen run had the same digest on two of a cluster's workers. No run that ends as stalled was tried. The new test uses only simulated time.
