@@ -22,3 +22,13 @@ If the winner is an earlier command's, the export is of that run's resolved scen
 ## Cost
 
 A scenario that gives a built-in scheme settings of its own on purpose gets the note too. Figures, rankings and digests do not change.
+
+## Review
+
+The first case fails before the fix and passes with it. A reviewer changed seven other settings between two commands, one at a time, and each got the note. Three things were found:
+
+- **The fix made the command for more seeds one that can be refused.** It named an earlier variant that the scenario no longer had, or that `--set` had defined.
+- An earlier run of a variant with slow receivers still failed without a note, although the variant's own table had nothing to do with that.
+- One command with all built-in schemes gets the note under the profiles `simai` and `hpcc-ns3`, which give schemes settings of their own on purpose.
+
+No existing test was changed, and the new one has fixed seeds and depends only on simulated time.

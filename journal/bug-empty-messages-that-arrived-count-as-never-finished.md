@@ -20,3 +20,9 @@ An empty message that arrived has no throughput, and is left out of the index. I
 ## Cost
 
 None. Digests do not change.
+
+## Review
+
+The first case fails before the fix and passes with it. A reviewer ran 143 drawn flow files, in which none, some or all of the messages were empty, some with a sender cut off. Nothing panicked.
+In the cases that were read, a load of empty messages that all arrived is `unmeasured` for `fairness` and `throughput`, and one whose empty messages did not all arrive still fails.
+No existing test was changed, and the new one depends only on simulated time.

@@ -23,3 +23,11 @@ Every figure, cause and best possible figure was the same in both, and no run be
 ## Cost
 
 Causes, their evidence and `best_possible` change where hosts have several links. Figures, passes and digests do not.
+
+## Review
+
+The first case fails before the fix and passes with it. In 1,206 drawn scenarios, most with several links at some hosts, nothing panicked and no run beat its `best_possible`.
+Another 265 were run with and without an idle storage network, and had the same causes and bounds in both. In 17 of those the simulated times differed.
+
+Of about ten changed causes that the reviewer read, two are doubtful. Both had two parallel links from each host to its leaf, and now name `path_collisions` for a share of only 21% or 32%.
+No existing test was changed, and the new one depends only on simulated time.

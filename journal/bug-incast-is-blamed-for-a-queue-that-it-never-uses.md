@@ -20,3 +20,9 @@ That is now taken from each priority's peak, and from the samples of the queues 
 ## Cost
 
 None. Metrics, passes and digests do not change.
+
+## Review
+
+The first case fails before the fix and passes with it. A reviewer ran 1,089 drawn scenarios with reads on the builds before and after, with planes, storage networks, several priorities, limits on queues and faults. Nothing panicked.
+An incast's answer, or its time to a full queue or a pause, changed in 7. In each, the read had a priority or a network of its own, and its receiver also trained.
+No existing test was changed, and the new one depends only on simulated time.

@@ -31,3 +31,9 @@ So the estimate can still be too high, but seldom is.
 ## Cost
 
 Fewer verdicts have an estimate, and [a fault is blamed wrongly](bug-fault-is-blamed-for-a-percentile-that-it-hardly-moves.md) a little more often. The estimate takes one more pass over the messages and a sort, which were not timed. Figures, passes and digests do not change.
+
+## Review
+
+The first case fails before the fix and passes with it. A reviewer drew 298 other scenarios on stars, with four schemes and loads of up to 0.98, and ran each with and without its fault. Nothing panicked, and the limit was missed in 283.
+Where the fault was at least half of the gap, it was named in 9 of 23 before and in 11 now. Where it was less, it was named in 1 of 260 before and in 3 now. That agrees with the cost above.
+No existing test was changed, and the new one has a fixed seed and depends only on simulated time.

@@ -21,3 +21,9 @@ The search for the ports that a message or its ACKs can take, in `explain`, leav
 ## Cost
 
 `paused_share`, and so passes and rankings, can change where hosts have several links and the run has spraying, flowlets, entropy values or faults. Digests do not change.
+
+## Review
+
+The first case fails before the fix and passes with it. A reviewer ran 1,206 drawn scenarios on the builds before and after. They had rails, planes, fewer or more NICs than GPUs, each kind of storage, hosts with two links in a topology file, spraying, flowlets and faults.
+Nothing panicked. `paused_share` changed in one, which had a separate storage network and flowlets, so the draw shows that little else changed, and says little about the fix itself.
+No existing test was changed, and the new ones depend only on simulated time.

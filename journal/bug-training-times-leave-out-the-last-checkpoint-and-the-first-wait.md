@@ -26,3 +26,13 @@ Under the profile `simai`, the cause of such a reduce was then `unknown`. In a c
 ## Cost
 
 `iteration_time`, `collective_time` and bus bandwidth are worse for such loads. A job with stragglers and one of those collectives takes further passes over the messages, which were not timed. Digests do not change.
+
+## Review
+
+The first case fails before the fix and passes with it. A reviewer ran 627 drawn scenarios of training on the builds before and after, with stragglers, checkpoints, several sizes, two jobs and faults. Nothing panicked, and no wrong figure was found.
+In the 76 where that could be checked, `iteration_time` agreed with the last delivery to within 2 ns. Two faults were found in the cause of a missed `iteration_time`:
+
+- **The fix made a cause wrong that had been right.** A checkpoint's time ran from its first rank's start, while other ranks were still in the collective. So a checkpoint of 16 kB turned `slow_receiver` or `line_rate` into `straggler`, in a job with no stragglers.
+- With two jobs, the cause was sought in the one with the longer collective, although the other's checkpoint decided the figure. The build before did that too. Once, with two sizes, a checkpoint that never ended got the cause `unknown`.
+
+One existing test passes a new argument, and is as strict as before. The new tests depend only on simulated time.
