@@ -11,7 +11,7 @@ A store without records was looked through only if the earlier build had never u
 
 ## Fix
 
-Such a store is always looked through. With that build's own ledger, a result that most stores have is served, since a deletion would have removed it from them, and any other is disputed.
+Such a store is always looked through. With that build's own ledger, a result that most stores have is served, since a deletion would have removed it from them, and any other is disputed. With a team's etcd, [every store must have it](bug-upgrade-serves-a-result-that-was-deleted-while-two-servers-were-away.md).
 A record that the ledger has without a result gives way, since the backup may be from while the run was queued.
 
 ## Test

@@ -9,9 +9,11 @@ use std::fs::{self, File};
 use std::io::{BufReader, Read};
 use std::path::Path;
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 use fabric_records::Run;
 use fabric_study::{BatchManifest, Job, MeasuredRun};
+use tokio::time::sleep;
 
 use super::Server;
 use crate::api::{FindFiles, FoundFiles, MAX_RUNS};
@@ -28,6 +30,9 @@ const LAST_BUILD_WITHOUT_RECORDS: &str = "cbf128a656fda743";
 const OWNER: &str = "unknown";
 /// Nothing says which stored file is which input of a run, so this many choices are tried.
 const MAX_CHOICES_OF_INPUTS: usize = 1 << 20;
+/// A silent store can make a result disputed, so servers that are started together wait for each other.
+const WAIT_FOR_OTHER_STORES: Duration = Duration::from_secs(5);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
 
 /// What a store holds besides bundles.
 #[derive(Default)]
@@ -86,22 +91,30 @@ impl Server {
         Ok(())
     }
 
-    /// A deletion took a quorum, and left nothing but the copies of the servers that were away. So
-    /// these are the `bundles` that most stores do not have, and that one which is not new lacks. If the
-    /// ledger is that build's own, its silence counts as such a store. It fails if one of the `peers`,
-    /// which have just answered, does not.
+    /// A deletion left nothing but the copies of the servers that were away. It took a quorum, or with
+    /// a team's etcd one server. So these are the `bundles` that so many stores may not have, and that
+    /// one which is not new lacks. If the ledger is that build's own, its silence counts as such a store.
+    /// It fails if one of the `peers`, which have just answered, does not.
     async fn may_have_been_deleted(
         &self,
         bundles: &BTreeSet<Hash>,
         peers: &[usize],
     ) -> Result<BTreeSet<Hash>> {
         let is_own_ledger = self.ledger.is_of_an_earlier_build().await?;
-        let mut in_doubt = BTreeSet::new();
+        let servers = self.server_clients.len();
+        let max_away = if self.file.runs_etcd() { servers / 2 } else { servers - 1 };
+        let (began, mut in_doubt) = (Instant::now(), BTreeSet::new());
         for bundles in Vec::from_iter(bundles.iter().copied()).chunks(MAX_RUNS) {
             let (find, mut stores) =
                 (FindFiles { files: bundles.iter().copied().collect() }, Vec::new());
             for peer in self.other_indices() {
-                match self.server_clients[peer].call_although_unhealthy(&find).await {
+                let ask = || self.server_clients[peer].call_although_unhealthy(&find);
+                let mut found = ask().await;
+                while found.is_err() && is_own_ledger && began.elapsed() < WAIT_FOR_OTHER_STORES {
+                    sleep(RETRY_AFTER).await;
+                    found = ask().await;
+                }
+                match found {
                     Err(_) if !peers.contains(&peer) => {}
                     found => stores.push(found?),
                 }
@@ -109,8 +122,7 @@ impl Server {
             in_doubt.extend(bundles.iter().filter(|bundle| {
                 let holders = 1 + stores.iter().filter(|it| it.files.contains(bundle)).count();
                 let lacks_it = |it: &FoundFiles| !it.is_store_new && !it.files.contains(bundle);
-                holders <= self.server_clients.len() / 2
-                    && (is_own_ledger || stores.iter().any(lacks_it))
+                holders <= max_away && (is_own_ledger || stores.iter().any(lacks_it))
             }));
         }
         Ok(in_doubt)

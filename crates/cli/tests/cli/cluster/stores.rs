@@ -520,19 +520,21 @@ fn results_of_a_build_without_records_are_taken_in_although_its_ledger_has_gone_
     let cluster = Cluster::on_teams_etcd(test_dir, &host, 3);
     let servers = SERVERS.map(|name| cluster.start_server(name));
     cluster.wait_for_servers(3);
-    let [unnamed, unfinished, deleted] = [1, 2, 3].map(|seed| {
+    let runs = [1, 2, 3, 4].map(|seed| {
         let out = format!("local-{seed}");
         let run = format!("run scenario.toml --scheme hpcc --seed {seed} --out {out}");
         cluster.test_dir.call(&run).exits(0);
         cluster.test_dir.run_folder(&out, "hpcc", seed).make_as_before_hashes();
         cluster.save_seed(seed)
     });
-    [&unnamed, &unfinished, &deleted].iter().for_each(|run| cluster.wait_for_every_copy(run));
+    runs.iter().for_each(|run| cluster.wait_for_every_copy(run));
+    let [unnamed, unfinished, deleted, deleted_by_one] = runs;
     drop((servers, etcd));
     cluster.make_as_before_records(&SERVERS);
     for server in &SERVERS[..2] {
         fs::remove_file(cluster.stored(server, bundle(&deleted))).unwrap();
     }
+    fs::remove_file(cluster.stored("server-1", bundle(&deleted_by_one))).unwrap();
     fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
 
     // The backup has a heartbeat of that build, and one of the runs from before it had a result.
@@ -551,8 +553,10 @@ fn results_of_a_build_without_records_are_taken_in_although_its_ledger_has_gone_
             bundle(run)
         );
     }
-    let find = || cluster.remote.call(&FindRun { key: deleted.key.to_string() }).ok();
-    assert_eq!(wait_for("its record", find).state, State::Disputed);
+    for run in [deleted, deleted_by_one] {
+        let find = || cluster.remote.call(&FindRun { key: run.key.to_string() }).ok();
+        assert_eq!(wait_for("its record", find).state, State::Disputed);
+    }
 }
 
 #[test]
