@@ -225,6 +225,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [After a restore, a waiting sweep said that its runs had been deleted or cancelled](bug-waiting-sweep-says-its-runs-were-deleted-after-a-restore.md)
 - [`--last-survivor` on another server's disk, or at a new address, wrecked the cluster](bug-last-survivor-under-another-number-wrecks-its-ledger.md)
 - [An upgrade served a result that had been deleted while two servers were away](bug-upgrade-serves-a-result-that-was-deleted-while-two-servers-were-away.md)
+- [A save just after a restore that the servers had not noticed was confirmed, and then lost](bug-save-after-an-unnoticed-restore-is-confirmed-and-lost.md)
 - [Containers on one host counted as separate machines](bug-containers-on-one-host-count-as-machines.md)
 - [`cluster server` and `cluster up` destroyed other people's files in `--dir`](bug-server-and-up-destroy-files-in-their-dir.md)
 - [`cluster setup` could lose `cluster.toml` in a power loss](bug-setup-files-are-not-flushed.md)

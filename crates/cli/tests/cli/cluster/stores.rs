@@ -11,7 +11,7 @@ use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use fabric_cluster::api::{
-    Call, CancelSweep, DeleteRuns, FindRun, GetStatus, Join, ListRuns, WorkerStatus,
+    Call, CancelSweep, DeleteRuns, FindRun, GetStatus, Join, ListRuns, SaveRun, WorkerStatus,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, RunRecord, State};
 use fabric_study::{BUILD, BatchManifest, Job, JobEntry};
@@ -798,6 +798,18 @@ fn a_server_whose_watch_lags_admits_no_worker_once_its_build_is_outvoted() {
 
 #[test]
 fn a_server_denies_no_result_from_a_teams_etcd_that_its_watch_does_not_follow() {
+    assert_unavailable_from_an_unfollowed_ledger(|run| FindRun { key: run.key.to_string() });
+}
+
+#[test]
+fn a_server_confirms_no_save_in_a_teams_etcd_that_its_watch_does_not_follow() {
+    assert_unavailable_from_an_unfollowed_ledger(|run| SaveRun {
+        owner: run.owner,
+        result: run.result.unwrap(),
+    });
+}
+
+fn assert_unavailable_from_an_unfollowed_ledger<C: Call>(request: impl FnOnce(RunRecord) -> C) {
     let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
     let _etcd = TeamEtcd::start(&test_dir, &host);
     let (etcd, is_stalled) = (format!("{host}:7471"), Arc::new(AtomicBool::new(false)));
@@ -809,14 +821,14 @@ fn a_server_denies_no_result_from_a_teams_etcd_that_its_watch_does_not_follow() 
     let _worker = cluster.start("cluster worker --threads 1 --scratch c");
     cluster.wait_for_servers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
-    let key = cluster.runs()[0].key.to_string();
+    let run = cluster.runs().remove(0);
 
     // So a restored etcd looks to a server that has yet to notice that its watch has broken.
     is_stalled.store(true, SeqCst);
-    cluster.change_etcd(&host, "deleterange", &format!("run/{key}"), json!({}));
+    cluster.change_etcd(&host, "deleterange", &format!("run/{}", run.key), json!({}));
     let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
-    let error = cluster.remote.wait(impatient.call(&FindRun { key })).unwrap_err();
-    assert_eq!(error.kind, Kind::Unavailable);
+    let error = cluster.remote.wait(impatient.call(&request(run))).err();
+    assert_eq!(error.map(|it| it.kind), Some(Kind::Unavailable));
 }
 
 #[test]
