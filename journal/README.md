@@ -424,11 +424,13 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`--cancel` ended an earlier sweep of the folder that had become somebody else's](bug-cancel-ends-somebody-elses-sweep.md)
 - [A scheme was blamed although the other schemes in its verdict did little better](bug-scheme-is-blamed-although-no-other-does-much-better.md)
 - [Line rate was blamed for the backlog that a fault had left](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md)
+- [A tiny checkpoint made a straggler the cause of an iteration time](bug-tiny-checkpoint-makes-a-straggler-the-cause-of-iteration-time.md)
 - [An earlier run on other settings decided a verdict without a word](bug-earlier-run-on-other-settings-decides-the-verdict-unannounced.md)
 - [The scheme was blamed for the backlog that a fault left on other QPs](bug-scheme-is-blamed-for-a-fault-that-the-estimate-keeps.md)
 - [An incast was blamed for a queue of another priority or network](bug-incast-is-blamed-for-a-queue-that-it-never-uses.md)
 - [Empty messages that had arrived counted as never finished](bug-empty-messages-that-arrived-count-as-never-finished.md)
 - [The times of `[[training]]` left out its last checkpoint, and sometimes the wait for a straggler](bug-training-times-leave-out-the-last-checkpoint-and-the-first-wait.md)
+- [An iteration time that a checkpoint decided was blamed on another job](bug-iteration-time-of-a-checkpoint-is-blamed-on-another-job.md)
 - [Where hosts had several links, path collisions were blamed for a full uplink](bug-hosts-with-two-links-get-path-collisions-as-the-cause.md)
 - [A separate storage network hid the pauses of the GPUs' fabric](bug-storage-network-hides-pauses-and-a-paused-scheme-passes.md)
 - [The README quoted only the best mode of the agreement with uet-htsim](bug-readme-quotes-the-best-mode-of-uet-htsim.md)

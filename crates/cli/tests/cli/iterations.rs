@@ -311,3 +311,29 @@ fn a_reduce_includes_the_wait_for_a_straggler_that_sends_first() {
         assert_eq!(missed["cause"], "straggler", "{profile}: {missed}");
     }
 }
+
+/// The cause for which these `[[training]]` tables miss a limit on their `iteration_time`.
+fn cause_of_training(tables: &str) -> Value {
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['pfc-only']
+        topology = {{ kind = 'star', hosts = 18 }}
+        requirements.iteration_time = 'under 500us'
+        training = [{tables}]"
+    ));
+    test_dir.call("run scenario.toml --out o").exits(0);
+    crate::harness::report(&test_dir, "")["standings"][0]["requirements"][0]["cause"].clone()
+}
+
+#[test]
+fn a_checkpoint_is_not_charged_for_the_ranks_that_are_still_in_the_collective() {
+    let tables = "{ ranks = '0-15', collective = 'gather', bytes = '32MB', checkpoint = { servers = '16', bytes = '16kB' } }";
+    assert_eq!(cause_of_training(tables), "line_rate");
+}
+
+#[test]
+fn an_iteration_that_a_checkpoint_decides_is_not_explained_by_another_job() {
+    let tables =
+        "{ ranks = '0-3', bytes = '100kB', checkpoint = { servers = '16', bytes = '25MB' } },
+        { ranks = '4-7', bytes = '100kB', stragglers = { ranks = '1-1', delay = '300us' } }";
+    assert_eq!(cause_of_training(tables), "line_rate");
+}

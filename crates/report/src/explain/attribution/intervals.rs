@@ -12,7 +12,7 @@ use super::costs::sample_by_weight;
 use super::{Context, Miss};
 use crate::measure::{
     Backgrounds, FirstRanks, HostGroups, JainSums, Loads, NO_SHARE, SizeClass,
-    blocking_checkpoints, delivered_ns, share, slowdown,
+    blocking_checkpoints, compute_between, delivered_ns, share, slowdown,
 };
 use crate::{Metric, samples};
 
@@ -235,42 +235,75 @@ pub(super) fn operations<'a>(
     Ok(Some((load, intervals.collect())))
 }
 
-/// The blocking checkpoints that follow iterations of a `[[training]]` load: the time that they take in
-/// all, and a sample of them. If some never end, the sample has only those.
-pub(super) fn checkpoints(
-    cx: &Context,
-    load: &Load,
-) -> Result<(f64, Vec<MeasuredInterval>), Error> {
-    let Some((first_id, numbers)) = blocking_checkpoints(cx.fabric, load) else {
-        return Ok((0.0, Vec::new()));
-    };
+/// A `[[training]]` load at one size, with its blocking checkpoints.
+#[derive(Default)]
+pub(super) struct Training<'a> {
+    pub load: Option<&'a Load>,
+    /// The time that the checkpoints add in all.
+    pub checkpoints_ns: f64,
+    /// A sample of them. If some never end, it has only those.
+    pub checkpoints: Vec<MeasuredInterval>,
+}
+
+/// The load whose iterations take `iteration_ns`, among those whose collectives `miss` covers.
+pub(super) fn training<'a>(
+    cx: &Context<'a>,
+    miss: &Miss,
+    iteration_ns: f64,
+) -> Result<Training<'a>, Error> {
     let loads = Loads::of(cx.run_index.summary);
-    let mut groups = BTreeMap::<_, Group>::new();
+    let by_load = operations_by_load(cx, miss, &loads)?;
+    let mut written = BTreeMap::<_, Group>::new();
     cx.run_index.records.messages.for_each(|message| {
-        if let Some((owner, number)) = loads.owner(message.id)
-            && owner.first_id == first_id
-            && numbers.contains(&(number as usize))
+        if let Some((owner, number)) =
+            loads.owner(message.id).filter(|(it, _)| it.kind == LoadKind::Writes)
+            && cx.is_checkpoint(message.id)
         {
-            groups.entry(number).or_default().add(message);
+            written.entry((owner.first_id, number as usize)).or_default().add(message);
         }
     })?;
-    let total_ns: f64 = groups.values().map(Group::time_ns).sum();
-    let deciding = groups.values().filter(|it| it.time_ns().is_finite() == total_ns.is_finite());
-    let weighted = deciding.map(|it| (it, if total_ns.is_finite() { it.time_ns() } else { 1.0 }));
+    let candidates = by_load.iter().filter_map(|(&first_id, collectives)| {
+        let (load, _) = loads.owner(first_id)?;
+        let (writes, numbers) = blocking_checkpoints(cx.fabric, load).unwrap_or_default();
+        let own = written.range((writes, numbers.start)..(writes, numbers.end));
+        let checkpoints = Vec::from_iter(own.map(|(_, group)| group));
+        let mut whole = Group::default();
+        for group in collectives.iter().chain(checkpoints.iter().copied()) {
+            whole.merge(Group { first_start_ns: group.first_start_ns, last: group.last.clone() });
+        }
+        let time_ns =
+            (whole.time_ns() + compute_between(cx.fabric, load)?) / load.operations as f64;
+        let error_ns = if time_ns == iteration_ns { 0.0 } else { (time_ns - iteration_ns).abs() };
+        Some((error_ns, load, collectives, checkpoints))
+    });
+    let Some((_, load, collectives, checkpoints)) = candidates.min_by(|a, b| a.0.total_cmp(&b.0))
+    else {
+        return Ok(Training::default());
+    };
+
+    // A rank begins to write while others are still in the collective, and that time is the collective's.
+    let end_ns = |group: &Group| group.last.as_ref().and_then(delivered_ns);
+    let ends_ns = Vec::from_iter(collectives.iter().filter_map(end_ns).sorted());
+    let added_ns = |checkpoint: &Group| {
+        let Some(until_ns) = end_ns(checkpoint) else { return f64::INFINITY };
+        let earlier = &ends_ns[..ends_ns.partition_point(|&it| it <= until_ns)];
+        checkpoint.time_ns().min((until_ns - earlier.last().unwrap_or(&0)) as f64)
+    };
+    let total_ns: f64 = checkpoints.iter().map(|it| added_ns(it)).sum();
+    let deciding =
+        checkpoints.into_iter().filter(|it| added_ns(it).is_finite() == total_ns.is_finite());
+    let weighted =
+        deciding.map(|it| (it, if total_ns.is_finite() { added_ns(it).max(1.0) } else { 1.0 }));
     let intervals = sample_by_weight(weighted.collect(), MAX_OPERATIONS).into_iter().filter_map(
         |(group, weight)| {
             let last = group.last.as_ref().filter(|it| it.start_ns.is_some())?;
-            let interval = MeasuredInterval::new(
-                cx,
-                last,
-                IntervalKind::Operation,
-                group.time_ns() as u64,
-                weight,
-            );
+            let time_ns = (added_ns(group) as u64).max(1);
+            let interval =
+                MeasuredInterval::new(cx, last, IntervalKind::Operation, time_ns, weight);
             Some(MeasuredInterval { is_checkpoint: true, ..interval })
         },
     );
-    Ok((total_ns, intervals.collect()))
+    Ok(Training { load: Some(load), checkpoints_ns: total_ns, checkpoints: intervals.collect() })
 }
 
 /// The percentile of reads or writes that `metric` is, if it is one.

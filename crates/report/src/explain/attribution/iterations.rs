@@ -264,17 +264,15 @@ fn of_unfinished(cx: &Context, job: &JobIterations) -> Result<Breakdown, Error> 
 
 /// An iteration of a `[[training]]` load is its computation, its collective and any blocking checkpoint.
 fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
-    let loads = cx.run_index.summary.loads.iter().filter(|load| miss.covers(&load.tag));
-    let computes = loads.filter_map(|load| crate::measure::compute_between(cx.fabric, load));
-    // Loads with one tag may differ, and the one with the figure computes for no longer than that.
-    let compute_ns = computes.filter(|&time_ns| time_ns <= miss.figure).fold(0.0, f64::max);
     let requirement =
         &Requirement { metric: Metric::CollectiveTime, limit: 0.0, ..miss.requirement.clone() };
+    let intervals::Training { load, checkpoints_ns, checkpoints } =
+        intervals::training(cx, &Miss { requirement, ..*miss }, miss.figure)?;
+    let compute_ns = load
+        .and_then(|it| crate::measure::compute_between(cx.fabric, it))
+        .unwrap_or(0.0)
+        .min(miss.figure);
     let figure = miss.figure - compute_ns;
-    let load =
-        intervals::operations(cx, &Miss { requirement, figure, ..*miss })?.map(|(load, _)| load);
-    let checkpoints = load.map(|load| intervals::checkpoints(cx, load)).transpose()?;
-    let (checkpoints_ns, checkpoints) = checkpoints.unwrap_or_default();
     if miss.figure.is_infinite() {
         let collective = of_operations(cx, &Miss { requirement, figure, ..*miss })?;
         if collective.costs.total() == 0.0 && checkpoints_ns.is_infinite() {
