@@ -424,6 +424,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`--cancel` ended an earlier sweep of the folder that had become somebody else's](bug-cancel-ends-somebody-elses-sweep.md)
 - [A scheme was blamed although the other schemes in its verdict did little better](bug-scheme-is-blamed-although-no-other-does-much-better.md)
 - [Line rate was blamed for the backlog that a fault had left](bug-line-rate-is-blamed-for-the-backlog-of-a-fault.md)
+- [The next command named a variant that the scenario no longer had](bug-next-command-names-a-variant-that-the-scenario-no-longer-has.md)
 - [A tiny checkpoint made a straggler the cause of an iteration time](bug-tiny-checkpoint-makes-a-straggler-the-cause-of-iteration-time.md)
 - [An earlier run on other settings decided a verdict without a word](bug-earlier-run-on-other-settings-decides-the-verdict-unannounced.md)
 - [The scheme was blamed for the backlog that a fault left on other QPs](bug-scheme-is-blamed-for-a-fault-that-the-estimate-keeps.md)

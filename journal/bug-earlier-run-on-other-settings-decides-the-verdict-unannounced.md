@@ -13,7 +13,7 @@ Labels may differ in their settings, as variants must, and only the report's app
 
 If schemes that have their built-in names differ in a setting, the verdict's first note names it. ECN is left out, since each scheme has its own defaults for that. A variant with a label of its own is meant to differ, and gets no note.
 
-If the winner is an earlier command's, the export is of that run's resolved scenario. The command for more seeds includes the earlier schemes.
+If the winner is an earlier command's, the export is of that run's resolved scenario. The command for more seeds includes the earlier built-in schemes.
 
 ## Test
 

@@ -160,6 +160,25 @@ fn an_earlier_run_on_other_settings_is_noted_and_its_own_settings_are_exported()
 }
 
 #[test]
+fn the_command_for_more_seeds_leaves_out_an_earlier_variant() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 5 }
+        reads = [{ servers = 4, clients = 1, bytes = '100kB' }]
+        requirements.read_p99 = 'under 1s'",
+    );
+    test_dir
+        .call("run scenario.toml --out o --set scheme.eager.base=dcqcn --scheme eager,pfc-only")
+        .exits(0);
+    let later = test_dir.call("run scenario.toml --out o --scheme dcqcn").exits(0);
+    let next = next_command(&later).join(" ");
+    assert!(
+        next.contains("pfc-only") && next.contains("--seeds") && !next.contains("eager"),
+        "{next}"
+    );
+    follow(&test_dir, &later);
+}
+
+#[test]
 fn json_is_all_that_is_on_standard_output() {
     let test_dir = TestDir::with_scenario(INCAST);
     let ended =

@@ -4,6 +4,7 @@ use std::path::Path;
 
 use fabric_bench::verdict::{Certainty, Grade, RequirementStatus, SchemeResult};
 use fabric_bench::{Results, Verdict};
+use fabric_model::schemes::AnyScheme;
 use fabric_records::Run;
 use serde::{Serialize, Serializer};
 use serde_json::json;
@@ -84,7 +85,10 @@ impl NextStep {
         }
         if let Some(count) = more_seeds(verdict).filter(|_| !is_folder) {
             let purpose = "to see whether that holds on more seeds";
-            let schemes = if all_schemes.iter().all(is_own) { schemes } else { &all_schemes };
+            // These inputs may no longer define an earlier command's variants.
+            let known = all_schemes.iter().filter(|it| is_own(it) || is_built_in(it));
+            let known = Vec::from_iter(known.cloned());
+            let schemes = if known.iter().all(is_own) { schemes } else { &known };
             return Self::new(purpose, again("run", schemes, seeds(count)));
         }
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);
@@ -152,6 +156,10 @@ impl Serialize for NextStep {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         json!({"purpose": self.purpose, "command": self.command()}).serialize(to)
     }
+}
+
+fn is_built_in(label: &str) -> bool {
+    AnyScheme::all().iter().any(|scheme| scheme.name() == label)
 }
 
 fn is_on_sale(result: &SchemeResult) -> bool {
