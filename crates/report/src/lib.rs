@@ -47,7 +47,7 @@ pub use fabric_scenario::{Better, Metric, MetricKey, Requirement, Unit};
 pub use metrics::{Figure, Metrics, show};
 pub use page::{Sweep, SweepRun, SweepSummary, headline_of_page, theme};
 pub use phrases::counted;
-pub use provenance::{Provenance, Provenances, maximum_note, with_note};
+pub use provenance::{LostPieces, Provenance, Provenances, maximum_note, with_note};
 pub use render::buffer::{HeadroomTable, buffer_division, buffer_sentences};
 pub use render::nccl_tests;
 pub use render::text::{WIDTH as TERMINAL_WIDTH, clipped};

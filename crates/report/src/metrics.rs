@@ -9,7 +9,7 @@ use thousands::Separable;
 
 use crate::measure::{
     Backgrounds, Congestion, HostGroups, JobIterations, Traffic, by_load, deadlocks, flows,
-    paused_shares,
+    note_lost_pieces, paused_shares,
 };
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 use crate::{Provenance, Provenances, Setup};
@@ -130,6 +130,7 @@ impl Measures {
             }
         }
         note_unfinished_loads(&metrics, &mut sources);
+        note_lost_pieces(run, messages, &metrics, &mut sources)?;
         Ok(Self { metrics, sources, traffic, congestion, jobs })
     }
 }

@@ -44,6 +44,24 @@ pub struct Provenance {
     /// also count under the tag of each job.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
     pub also_under: BTreeMap<String, u64>,
+    /// If the figure counts undelivered messages, how it depends on the way that collectives were cut up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pieces: Option<LostPieces>,
+}
+
+/// What it takes to count a figure of `undelivered` in [iterations](crate::verdict::LossUnit::Iteration).
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LostPieces {
+    /// How many of the messages are not the first that their iteration lost under their tag.
+    pub further: u64,
+    /// How many of those also count under the tag of each job.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub also_under: BTreeMap<String, u64>,
+    /// If the run lost part of a collective or job, the number of message ids that one iteration of each
+    /// of them takes, in total. Runs that differ in this cut their load differently.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut: Option<u64>,
 }
 
 impl Provenance {

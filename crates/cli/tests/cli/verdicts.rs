@@ -783,3 +783,68 @@ fn a_flow_that_meets_no_other_does_not_pool_a_congested_group_with_an_easy_one()
         assert!(figure("slowdown_p99") > 3.0 && figure("throughput") < 15.0, "{bridge}");
     }
 }
+
+/// The job `b` has a dead host. The job `a` is fast enough only if it splits its slices over four QPs.
+const DEAD_RANK: &str = "schemes = ['dcqcn']
+    topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
+    training = [
+      { ranks = 16, bytes = '16MiB', tag = 'a' },
+      { ranks = '30,31', bytes = '1MiB', tag = 'b' },
+    ]
+    nccl = { ib_split_data_on_qps = true }
+    faults = [{ kind = 'crash', a = 31, at = '0us' }]
+    requirements.a.bus_bandwidth = 'over 7GB/s'\n";
+
+#[test]
+fn losing_the_same_iterations_in_more_pieces_is_not_losing_more() {
+    let scenario = DEAD_RANK.replace("['dcqcn']", "['one', 'four']")
+        + "scheme.one = { base = 'dcqcn' }
+        scheme.four = { base = 'dcqcn', set.nic.qps = 4 }";
+    for flags in ["", "--set requirements.undelivered=1000"] {
+        let verdict = verdict_of(&scenario, flags);
+        let [one, four] = ["one", "four"].map(|it| standing(&verdict, it));
+        assert_eq!([&one["undelivered"], &four["undelivered"]], [8, 32]);
+        assert_eq!(verdict["best"], "four", "{verdict:#}");
+        let gaps = one["gaps"].as_array().unwrap();
+        assert_eq!(gaps.iter().find(|it| it["metric"] == "undelivered").unwrap()["lead"], "level");
+        assert!(verdict.to_string().contains("cut their collectives into different numbers"));
+    }
+}
+
+#[test]
+fn giving_up_on_a_read_is_losing_more_however_collectives_are_cut() {
+    let scenario = "schemes = ['impatient', 'patient']
+        topology = { kind = 'star', hosts = 4 }
+        nic = { rto = '100us', give_up_after = '10ms' }
+        nccl = { ib_split_data_on_qps = true }
+        scheme.impatient = { base = 'dcqcn', set.nic.give_up_after = '2ms' }
+        scheme.patient = { base = 'dcqcn', set.nic.qps = 4 }
+        faults = [
+          { kind = 'crash', a = 0, at = '0us' },
+          { kind = 'link_down', a = 3, b = 4, at = '0us', for = '5ms' },
+        ]
+        training = [{ ranks = '0,1', bytes = '1MiB' }]
+        reads = [{ servers = '2', clients = '3', bytes = '1kB' }]
+        requirements.training.undelivered = 1000";
+    for scenario in [scenario, scenario.rsplit_once('\n').unwrap().0] {
+        let verdict = verdict_of(scenario, "");
+        let lost = ["impatient", "patient"].map(|it| &standing(&verdict, it)["undelivered"]);
+        assert_eq!(lost, [9, 32]);
+        assert_eq!(verdict["best"], "patient", "{verdict:#}");
+    }
+}
+
+#[test]
+fn a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_against_a_point() {
+    let test_dir = TestDir::with_scenario(DEAD_RANK);
+    let call = |command: &str, flags: &str| {
+        let shared = format!("scenario.toml --vary nic.qps=1,4 --threads 2 --out {command}");
+        unwrapped(&test_dir.call(&format!("{command} {shared} {flags}")).exits(0).stdout)
+    };
+    let swept = call("sweep", "");
+    assert!(swept.contains("1 of 2 points meets the requirements: "), "{swept}");
+    let tuned = call("tune", "--budget 8 --seeds 1 --fresh-seeds 2");
+    assert!(tuned.contains("nic.qps=4") && !tuned.contains("nothing beat"), "{tuned}");
+    let advice = call("advise", "--budget 12 --seeds 1 --fresh-seeds 2 --json");
+    assert!(advice.contains("nic.qps=4") && !advice.contains("more message"), "{advice}");
+}

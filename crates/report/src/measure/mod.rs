@@ -8,6 +8,7 @@ pub(crate) mod flows;
 mod host_groups;
 mod incast;
 mod jobs;
+mod lost_pieces;
 mod operations;
 mod pause_history;
 mod paused_paths;
@@ -27,6 +28,7 @@ pub(crate) use incast::{
 };
 pub(crate) use jobs::{BINS, IterationTimeline, Lane, Step, StepSample};
 pub use jobs::{CriticalPath, JobIterations, MeanIteration, PathPart, RankTimes};
+pub(crate) use lost_pieces::note_lost_pieces;
 pub(crate) use operations::Loads;
 pub(crate) use paused_share::paused_shares;
 pub use throughput::Throughput;

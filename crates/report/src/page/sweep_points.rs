@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
 use crate::phrases::{counted, listed};
-use crate::verdict::{Assessment, RequirementStatus, miss_factor, unallowed_losses};
+use crate::verdict::{Assessment, LossUnit, RequirementStatus, miss_factor, unallowed_losses};
 use crate::{Figure, Metric, MetricKey};
 
 /// The most points that the summary names.
@@ -23,7 +23,7 @@ pub(super) struct Point<'a> {
     has_trouble: bool,
     /// Its failed and unfinished messages, over all its runs.
     undelivered: u64,
-    /// Those of them that no requirement allows for.
+    /// Those of them that no requirement allows for, in the [`LossUnit`] of the sweep.
     unallowed_losses: u64,
 }
 
@@ -79,7 +79,9 @@ impl Sweep {
     pub(super) fn points(&self) -> Vec<Point<'_>> {
         let groups = (0..self.runs.len())
             .into_group_map_by(|&index| (&self.runs[index].scheme, &self.runs[index].values));
-        let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs)));
+        let sound = self.runs.iter().filter(|run| run.trouble.is_none());
+        let unit = LossUnit::of(sound.map(|run| (run.seed, &run.metrics, &run.sources)));
+        let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs, unit)));
         points.sort_by(|a, b| {
             let kind = |point: &Point| {
                 (point.has_trouble, point.unallowed_losses, !point.meets_requirements())
@@ -92,7 +94,7 @@ impl Sweep {
         points
     }
 
-    fn point(&self, indices: Vec<usize>) -> Point<'_> {
+    fn point(&self, indices: Vec<usize>, unit: LossUnit) -> Point<'_> {
         let runs = Vec::from_iter(indices.iter().map(|&index| &self.runs[index]));
         let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         // A run that has no result yet does not know its requirements.
@@ -101,7 +103,7 @@ impl Sweep {
         let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
         let assessments = Vec::from_iter(requirements.into_iter().flatten().map(assess));
         Point {
-            unallowed_losses: unallowed_losses(&figures, &assessments),
+            unallowed_losses: unallowed_losses(&figures, &assessments, unit),
             undelivered: undelivered.sum::<f64>() as u64,
             assessments,
             first: runs[0],

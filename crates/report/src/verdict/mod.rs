@@ -6,6 +6,7 @@ mod assessment;
 mod diagnosis;
 mod drawback;
 mod gap;
+mod losses;
 mod on_sale;
 mod other_schemes;
 mod out_of_reach;
@@ -32,8 +33,10 @@ pub(crate) use diagnosis::allowed_share;
 pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, RelativeRank};
+pub use losses::LossUnit;
+pub(crate) use losses::unallowed_losses;
 pub use prediction::predicted_worst;
-pub(crate) use ranking::{miss_factor, unallowed_losses};
+pub(crate) use ranking::miss_factor;
 pub use watchdog::WatchdogActions;
 pub use words::{Statements, note_on_domains};
 
@@ -120,12 +123,11 @@ impl RunResult {
         self.termination == Termination::Stuck || self.metrics.get(Metric::Deadlocks) > Some(0.0)
     }
 
-    /// Counts the messages that it left undelivered, except those that a limit among the `requirements`
-    /// allows for.
-    pub fn unallowed_losses(&self, requirements: &[Requirement]) -> u64 {
+    /// Counts what it left undelivered, except what a limit among the `requirements` allows for.
+    pub fn unallowed_losses(&self, requirements: &[Requirement], unit: LossUnit) -> u64 {
         let figures = [(&self.metrics, &self.sources)];
         let assessments = requirements.iter().map(|it| Assessment::of(it, &figures));
-        unallowed_losses(&figures, &Vec::from_iter(assessments))
+        unallowed_losses(&figures, &Vec::from_iter(assessments), unit)
     }
 
     /// Why it missed this `requirement`, if it did and its records were examined.
@@ -468,6 +470,11 @@ impl<'a> Candidate<'a> {
                 None => run.metrics.get(key),
             };
         self.runs_on(seeds).map(of).collect()
+    }
+
+    /// The same for a `key` of `undelivered`, in this `unit`.
+    fn losses(&self, key: &MetricKey, seeds: &[u64], unit: LossUnit) -> Vec<f64> {
+        self.runs_on(seeds).map(|run| unit.count(key, &run.metrics, &run.sources) as f64).collect()
     }
 
     /// Its run on each of these seeds, all of which it has.

@@ -7,10 +7,11 @@ use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
 use super::{
-    Assessment, Candidate, Certainty, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult,
+    Assessment, Candidate, Certainty, Gap, Grade, LossUnit, RelativeRank, RequirementStatus,
+    SchemeResult, unallowed_losses,
 };
 use crate::phrases::listed;
-use crate::{Better, Figure, Metrics, Provenances, maximum_note};
+use crate::{Better, Figure, Metrics, maximum_note};
 
 /// How a scheme did on the seeds that all ranked schemes finished. A seed that only some of them have
 /// must not count for those that lack it.
@@ -18,26 +19,32 @@ use crate::{Better, Figure, Metrics, Provenances, maximum_note};
 pub(super) struct Compared {
     requirements: Vec<Assessment>,
     has_broken_promises: bool,
-    /// Its failed and unfinished messages.
+    /// How the losses of all ranked schemes are counted.
+    unit: LossUnit,
+    /// Its failed and unfinished messages, in that unit.
     pub undelivered: u64,
     /// Those of them that no requirement allows for.
     pub unallowed_losses: u64,
+    /// What it typically loses on a seed, in that unit.
+    typical_losses: f64,
     /// Its typical figures from what did finish, for the metrics that are infinitely bad under every scheme.
     of_finished: Metrics,
 }
 
 impl Compared {
-    fn of(candidate: &Candidate, seeds: &[u64]) -> Self {
+    fn of(candidate: &Candidate, seeds: &[u64], unit: LossUnit) -> Self {
         let runs = || candidate.runs_on(seeds);
         let figures = Vec::from_iter(runs().map(|run| (&run.metrics, &run.sources)));
         let assess = |it: &Assessment| Assessment::of(&it.requirement, &figures);
-        let undelivered = runs().filter_map(|run| run.metrics.get(Metric::Undelivered));
+        let undelivered = candidate.losses(&Metric::Undelivered.into(), seeds, unit);
         let requirements = Vec::from_iter(candidate.result.requirements.iter().map(assess));
         Self {
-            unallowed_losses: unallowed_losses(&figures, &requirements),
+            unallowed_losses: unallowed_losses(&figures, &requirements, unit),
             requirements,
             has_broken_promises: runs().any(|run| !run.broken_promises.is_empty()),
-            undelivered: undelivered.sum::<f64>() as u64,
+            unit,
+            undelivered: undelivered.iter().sum::<f64>() as u64,
+            typical_losses: typical(Metric::Undelivered, &undelivered),
             of_finished: Metrics::default(),
         }
     }
@@ -45,33 +52,6 @@ impl Compared {
     pub fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
         self.requirements.iter().filter(|it| it.status != RequirementStatus::Pass)
     }
-}
-
-/// Counts the messages that a scheme left undelivered in its `runs`, except those that a limit among its
-/// `requirements` allows for. Giving up is an easy way to have few pauses and short queues, so this decides
-/// a rank first.
-pub(crate) fn unallowed_losses(
-    runs: &[(&Metrics, &Provenances)],
-    requirements: &[Assessment],
-) -> u64 {
-    let lost = |key: MetricKey| runs.iter().filter_map(|(it, _)| it.get(&key)).sum::<f64>() as u64;
-    let limits = || requirements.iter().filter(|it| it.requirement.metric == Metric::Undelivered);
-    let is_kept = |limit: &Assessment| limit.status == RequirementStatus::Pass;
-    // A limit on the whole run does not excuse a load that has a stricter one.
-    let allowances = limits()
-        .filter(|it| is_kept(it) && (it.requirement.load.is_some() || limits().all(is_kept)));
-    // Nor does a limit on a job excuse one kind of its traffic that has a limit of its own.
-    let left_to_parts = |job: &String| {
-        let of_run = |sources: &Provenances, part: &Assessment| {
-            sources.get(&part.requirement.key())?.also_under.get(job).copied()
-        };
-        let counts = runs.iter().flat_map(|(_, it)| limits().filter_map(|part| of_run(it, part)));
-        counts.fold(0, u64::saturating_add)
-    };
-    let allowed = allowances.map(|Assessment { requirement, .. }| {
-        lost(requirement.key()).saturating_sub(requirement.load.as_ref().map_or(0, left_to_parts))
-    });
-    allowed.fold(lost(Metric::Undelivered.into()), u64::saturating_sub)
 }
 
 /// The metrics that stand for fast, fair and free of pauses, with their weights.
@@ -111,7 +91,10 @@ impl Criteria {
     /// What each metric adds to a scheme's score.
     fn points(&self, result: &SchemeResult) -> Vec<f64> {
         let of = |&(metric, weight)| {
-            let figure = result.compared.of_finished.get(metric).or(result.typical.get(metric))?;
+            let figure = match metric {
+                Metric::Undelivered => result.compared.typical_losses,
+                _ => result.compared.of_finished.get(metric).or(result.typical.get(metric))?,
+            };
             Some(weight * log_utility(metric, figure))
         };
         self.0.iter().filter_map(of).collect()
@@ -190,6 +173,8 @@ pub(super) fn log_utility(metric: Metric, figure: f64) -> f64 {
 /// Ranks one or more schemes on their shared seeds. Returns the least sure call against any
 /// rival, if the leader has one.
 pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certainty> {
+    let compared_runs = rankable.iter().flat_map(|candidate| candidate.runs_on(seeds));
+    let unit = LossUnit::of(compared_runs.map(|run| (run.seed, &run.metrics, &run.sources)));
     for candidate in rankable.iter_mut() {
         let required = candidate.result.requirements.iter().map(|it| it.requirement.key());
         let keys = Metric::ALL.iter().copied().map(MetricKey::from).chain(required);
@@ -198,7 +183,7 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
             Some((key, figure))
         };
         candidate.result.typical = keys.filter_map(of).collect();
-        candidate.result.compared = Compared::of(candidate, seeds);
+        candidate.result.compared = Compared::of(candidate, seeds, unit);
     }
     compare_on_what_finished(rankable, seeds);
     let results: Vec<_> = rankable.iter().map(|candidate| &candidate.result).collect();
@@ -212,6 +197,8 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
     }
 
     let runs = Vec::from_iter(rankable.iter().flat_map(|candidate| candidate.runs.clone()));
+    let shortfalls = rankable.iter().flat_map(|candidate| candidate.result.compared.shortfalls());
+    let missed = Vec::from_iter(shortfalls.map(|it| it.requirement.key()));
     let (leader, rivals) = rankable.split_first_mut()?;
     let required = leader.result.requirements.iter().map(|it| it.requirement.key());
     let mut metrics: Vec<_> =
@@ -230,6 +217,14 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
                 return Some(Gap::paired(key, &theirs?, &ours?, family).with_note(note));
             }
             let figures = rival.figures(key, seeds)?;
+            // A limit is on messages, so it takes those to show how surely one is missed.
+            if (key.metric, unit) == (Metric::Undelivered, LossUnit::Iteration)
+                && !missed.contains(key)
+            {
+                let [ours, theirs] = [&*leader, &*rival].map(|it| it.losses(key, seeds, unit));
+                let note = Some(LossUnit::BY_ITERATION.to_owned());
+                return Some(Gap::paired(key, &theirs, &ours, family).with_note(note));
+            }
             let gap = Gap::paired(key, &figures, &leader.figures(key, seeds)?, family);
             Some(gap.with_note(maximum_note(key, runs.iter().map(|run| &run.sources))))
         };
@@ -268,6 +263,17 @@ pub(super) fn note_on_unfinished(results: &[SchemeResult]) -> Option<String> {
     Some(format!(
         "No scheme finished the whole load, so for {titles} they are compared on what did finish."
     ))
+}
+
+/// What must be said if losses were not compared message by message.
+pub(super) fn note_on_losses(results: &[SchemeResult]) -> Option<String> {
+    (results.first()?.compared.unit == LossUnit::Iteration).then(|| {
+        format!(
+            "The schemes cut their collectives into different numbers of messages, so their losses \
+             are compared by {}.",
+            LossUnit::BY_ITERATION
+        )
+    })
 }
 
 /// What schemes are ranked by, in order. More is better.

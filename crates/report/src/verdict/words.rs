@@ -5,7 +5,9 @@ use std::collections::BTreeSet;
 use serde::Serialize;
 
 use super::gap::MIN_SEEDS_IF_SURE;
-use super::ranking::{misses_more_by_less, note_on_pfc, note_on_unfinished, pauses_count};
+use super::ranking::{
+    misses_more_by_less, note_on_losses, note_on_pfc, note_on_unfinished, pauses_count,
+};
 use super::{
     Assessment, CONFIDENCE, Certainty, Grade, RelativeRank, RequirementStatus, RunResult,
     SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
@@ -397,6 +399,7 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
     notes.extend(super::out_of_reach::notes(verdict));
     notes.extend(unmeasurable(verdict));
     notes.extend(note_on_unfinished(&verdict.schemes));
+    notes.extend(note_on_losses(&verdict.schemes));
     notes.extend(freed(verdict, runs));
     notes.extend(watchdog::notes(&verdict.schemes));
     notes.extend(queue_limit::note(&verdict.schemes));

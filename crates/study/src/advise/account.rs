@@ -7,6 +7,7 @@ use fabric_report::advice::{
     NotExported, Outcome, Premises, StressTest, Worth,
 };
 use fabric_report::counted;
+use fabric_report::verdict::LossUnit;
 
 use super::candidate::Candidate;
 use super::driver::{Driver, Reason};
@@ -259,7 +260,8 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
 
 /// Says how many messages an `answer` loses, if it loses any.
 fn losses_note(answer: &Trial) -> Option<String> {
-    let losses = answer.runs.values().map(|run| run.result().unallowed_losses(&[]));
+    let losses =
+        answer.runs.values().map(|run| run.result().unallowed_losses(&[], LossUnit::Message));
     let most = counted(losses.max().filter(|&it| it > 0)?, "message");
     Some(format!("It leaves up to {most} undelivered on a seed."))
 }

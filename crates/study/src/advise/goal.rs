@@ -1,7 +1,7 @@
 //! What a search aims for, and how close a candidate's runs come to it.
 
 use fabric_report::advice::Evaluation;
-use fabric_report::verdict::{Assessment, RequirementStatus};
+use fabric_report::verdict::{Assessment, LossUnit, RequirementStatus};
 use fabric_report::{Better, MetricKey, Requirement};
 
 use crate::MeasuredRun;
@@ -30,19 +30,20 @@ impl Goal {
 
     /// Counts the lost messages that tell against a `run`. A limit on `undelivered` excuses some only if
     /// messages may fail at all.
-    pub fn losses(&self, run: &MeasuredRun) -> u64 {
+    pub fn losses(&self, run: &MeasuredRun, unit: LossUnit) -> u64 {
         let limits = if self.allows_undelivered { &self.requirements[..] } else { &[] };
-        run.result().unallowed_losses(limits)
+        run.result().unallowed_losses(limits, unit)
     }
 
     /// Scores the `runs` of one candidate by their mean, which luck moves less than it does the worst.
-    pub fn score(&self, runs: &[&MeasuredRun]) -> Score {
+    /// Scores can be compared only if they have the same `unit`.
+    pub fn score(&self, runs: &[&MeasuredRun], unit: LossUnit) -> Score {
         let mut score = Score { deadlocks: 0, defects: 0, undelivered: 0, mean: 0.0 };
         for &run in runs {
             let result = self.evaluate([run]);
             score.deadlocks += usize::from(run.result().has_deadlocked());
             score.defects += result.defects.len();
-            score.undelivered += self.losses(run);
+            score.undelivered += self.losses(run, unit);
             let loss = match &self.objective {
                 None => shortfall(&result),
                 Some(key) => {
@@ -65,6 +66,11 @@ impl Goal {
             None => self.requirements.iter().map(Requirement::key).collect(),
         }
     }
+}
+
+/// The unit in which the losses of these `runs` can be compared.
+pub(crate) fn loss_unit<'a>(runs: impl IntoIterator<Item = &'a MeasuredRun>) -> LossUnit {
+    LossUnit::of(runs.into_iter().map(|run| (run.summary.seed, &run.metrics, &run.sources)))
 }
 
 /// How well a candidate does on average. Less is better, and any two can be compared. Dropping packets
@@ -140,7 +146,11 @@ pub(crate) mod tests {
             |&(metric, limit, _): &(Metric, _, _)| Requirement::parse(metric, limit).unwrap();
         let requirements = figures.iter().map(parse).collect();
         let goal = Goal { requirements, objective: None, allows_undelivered: false };
-        goal.score(&[&run_with(1, figures.iter().map(|it| (it.0, it.2)).collect())]).mean
+        goal.score(
+            &[&run_with(1, figures.iter().map(|it| (it.0, it.2)).collect())],
+            LossUnit::Message,
+        )
+        .mean
     }
 
     fn score_at(read_ms: f64, paused_share: f64) -> f64 {
@@ -162,7 +172,7 @@ pub(crate) mod tests {
         let goal = Goal { requirements: Vec::new(), objective, allows_undelivered: false };
         let score = |paused, lost| {
             let metrics = [(Metric::PausedShare, paused), (Metric::Undelivered, lost)];
-            goal.score(&[&run_with(1, metrics.into_iter().collect())])
+            goal.score(&[&run_with(1, metrics.into_iter().collect())], LossUnit::Message)
         };
         assert!(score(0.9, 1.0) < score(0.0, 9.0));
     }

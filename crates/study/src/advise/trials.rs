@@ -5,11 +5,11 @@ use std::ops::Index;
 use std::sync::Arc;
 
 use fabric_report::advice::Evaluation;
-use fabric_report::counted;
-use fabric_report::verdict::note_on_domains;
+use fabric_report::verdict::{LossUnit, note_on_domains};
+use fabric_report::{counted, with_note};
 
 use super::candidate::Candidate;
-use super::goal::{Goal, shortfall};
+use super::goal::{Goal, loss_unit, shortfall};
 use crate::changes::{Catalogue, Change};
 use crate::search_runs::Candidate as JobGroup;
 use crate::{Error, Job, Key, MeasuredRun, Overrides, Planner, SearchRuns};
@@ -28,7 +28,7 @@ pub(crate) struct Trial {
     /// The key of its job on the first seed. Candidates with equal keys have the same effect.
     key: Key,
     pub runs: BTreeMap<u64, MeasuredRun>,
-    /// The [losses](Goal::losses) of those `runs` that have no defect, by seed.
+    /// The [losses](Goal::losses) of those `runs` that have no defect, in messages and by seed.
     pub losses: BTreeMap<u64, u64>,
     /// The result of all the `runs`.
     pub result: Option<Evaluation>,
@@ -184,8 +184,10 @@ impl Trials {
     /// [score](Goal::score) on them to the worst. A tie keeps their order.
     pub fn best_on_average(&self, ids: impl Iterator<Item = TrialId>) -> Vec<TrialId> {
         let runs = |id: TrialId| self[id].runs_on(self.search_seeds.iter().copied());
+        let complete = Vec::from_iter(ids.filter_map(|id| Some((runs(id)?, id))));
+        let unit = loss_unit(complete.iter().flat_map(|(runs, _)| runs).copied());
         let mut scored =
-            Vec::from_iter(ids.filter_map(|id| Some((self.goal.score(&runs(id)?), id))));
+            Vec::from_iter(complete.iter().map(|(runs, id)| (self.goal.score(runs, unit), *id)));
         scored.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("no score is NaN"));
         scored.into_iter().map(|(_, id)| id).collect()
     }
@@ -234,24 +236,37 @@ impl Trials {
     }
 
     /// Judges the `runs` of one configuration, each on another seed. It is a defect if they lost more messages
-    /// than one of the `rivals` did on the seeds that both have. The defect ends in "than" and then `others`.
+    /// than one of the `rivals` did on the seeds that both have. The defect calls them `others`.
     pub fn evaluate_against<'a>(
         &self,
-        runs: &[&MeasuredRun],
+        runs: &[&'a MeasuredRun],
         rivals: impl IntoIterator<Item = &'a Trial>,
         others: &str,
     ) -> Evaluation {
         let mut result = self.goal.evaluate(runs.iter().copied());
-        let losses = runs.iter().filter_map(|run| Some((run.summary.seed, self.losses(run)?)));
+        let losses = runs.iter().filter_map(|run| Some((*run, self.losses(run)?)));
         let losses = Vec::from_iter(losses);
-        let avoided_by = |rival: &Trial| {
-            let of_both = |(seed, ours): &(u64, u64)| Some((*ours, *rival.losses.get(seed)?));
-            let (ours, theirs): (Vec<u64>, Vec<u64>) = losses.iter().filter_map(of_both).unzip();
-            ours.iter().sum::<u64>().saturating_sub(theirs.iter().sum())
+        let avoided_by = |rival: &'a Trial| {
+            let of_both = |&(run, lost): &(&'a MeasuredRun, u64)| {
+                let seed = run.summary.seed;
+                Some(((run, lost), (rival.runs.get(&seed)?, *rival.losses.get(&seed)?)))
+            };
+            let (ours, theirs): (Vec<_>, Vec<_>) = losses.iter().filter_map(of_both).unzip();
+            let unit = loss_unit(ours.iter().chain(&theirs).map(|&(run, _)| run));
+            let count = |&(run, messages): &(&MeasuredRun, u64)| match unit {
+                LossUnit::Message => messages,
+                LossUnit::Iteration => self.goal.losses(run, unit),
+            };
+            let [ours, theirs] = [ours, theirs].map(|it| it.iter().map(count).sum::<u64>());
+            (ours.saturating_sub(theirs), unit)
         };
-        if let Some(avoidable @ 1..) = rivals.into_iter().map(avoided_by).max() {
+        if let Some((avoidable @ 1.., unit)) =
+            rivals.into_iter().map(avoided_by).max_by_key(|it| it.0)
+        {
             let messages = counted(avoidable, "more message");
-            result.defects.push(format!("leaves {messages} undelivered than {others}"));
+            let defect = format!("leaves {messages} undelivered than {others}");
+            let note = (unit == LossUnit::Iteration).then_some(LossUnit::BY_ITERATION);
+            result.defects.push(with_note(defect, note));
             result.passes = false;
         }
         result
@@ -259,7 +274,11 @@ impl Trials {
 
     /// The [losses](Goal::losses) of a `run`, unless it has a defect, which makes them incomparable.
     fn losses(&self, run: &MeasuredRun) -> Option<u64> {
-        self.goal.evaluate([run]).defects.is_empty().then(|| self.goal.losses(run))
+        self.goal
+            .evaluate([run])
+            .defects
+            .is_empty()
+            .then(|| self.goal.losses(run, LossUnit::Message))
     }
 
     /// The runs that have been spent.

@@ -1,0 +1,26 @@
+# Splitting slices over more QPs counted as losing more
+
+## How it showed
+
+A tester of the simulator's core found it. One host of a small job was dead from the start. Two variants lost the same bytes, one in 8 messages and one, which split its slices over four QPs, in 32.
+The second met the requirement on another job with 9 GB/s, but ranked behind the first, which missed it with 4.13 GB/s.
+
+## Cause
+
+Losses decide a rank first, and they were compared as counts of messages. How many messages a collective has depends on `nic.qps` and `[nccl]`. The score, a sweep's best point, `advise` and `tune` used the same counts.
+
+## Fix
+
+A run that loses anything now records how many of its lost messages are only further pieces of an iteration that had failed already, and how many message ids its iterations take.
+If two of the runs that are compared lost part of a collective on the same seed and differ in those ids, all that an iteration lost under one tag counts as one message. Otherwise messages are counted as before.
+Bytes would not do, because the flags of LL and LL128 are part of a message's size.
+
+## Test
+
+In `crates/cli/tests/cli/verdicts.rs`: `losing_the_same_iterations_in_more_pieces_is_not_losing_more`, `giving_up_on_a_read_is_losing_more_however_collectives_are_cut` and
+`a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_against_a_point`.
+
+## Cost
+
+Between different cuts, a failed iteration weighs as much as one lost message of another load, however much of it arrived. The same holds between the points of a sweep that varies a collective's size.
+The messages of a run that lost any are read once more, and its sources gain `pieces`. Stored results that lack them are compared by messages. No digest changes.
