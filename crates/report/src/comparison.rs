@@ -11,7 +11,7 @@ use crate::explain::{Explanation, Incast};
 use crate::judge::{given_fabrics, judge};
 use crate::measure::{Congestion, JobIterations, Traffic, has_records};
 use crate::metrics::Measures;
-use crate::setup::unless_read_failed;
+use crate::setup::{stated_requirements, unless_read_failed};
 use crate::timeline::{self, Timeline};
 use crate::verdict::Diagnoses;
 use crate::{
@@ -110,21 +110,25 @@ impl Comparison {
     ) -> Result<Self, Error> {
         rayon::spawn(page::prepare);
         // Every run is measured and diagnosed against the requirements that it will be judged by.
-        let mut reference = None;
+        let (mut reference, mut stated) = (None, Vec::new());
         for run in judged_by.into_iter().chain(runs) {
             if let Ok(setup) = unless_read_failed(setup_of(run), run)? {
                 reference = Some((run, setup));
                 break;
             }
+            stated = stated_requirements(run)?;
+            if !stated.is_empty() {
+                break;
+            }
         }
-        let requirements = reference.as_ref().map_or(&[][..], |(_, setup)| &setup.requirements);
+        let requirements = reference.as_ref().map_or(&stated, |(_, setup)| &setup.requirements);
         let requirements_differ = AtomicBool::new(false);
         let setup_of = &|run: &Run| {
             let setup = match &reference {
                 Some((known, setup)) if known.dir == run.dir => setup.clone(),
                 _ => setup_of(run)?,
             };
-            requirements_differ.fetch_or(setup.requirements != requirements, Ordering::Relaxed);
+            requirements_differ.fetch_or(setup.requirements != *requirements, Ordering::Relaxed);
             Ok(Setup { requirements: requirements.to_vec(), ..setup })
         };
         let largest = runs.iter().map(|run| run.summary.messages.total).max().unwrap_or(0);

@@ -1,11 +1,12 @@
 //! What a run was given, rebuilt from the resolved scenario in its folder.
 
 use std::collections::BTreeSet;
+use std::io::ErrorKind;
 
 use fabric_model::Fabric;
 use fabric_model::hardware::Hardware;
-use fabric_records::Run;
-use fabric_scenario::{Error, Loader, Request, Requirement, Scenario};
+use fabric_records::{Run, read_plain};
+use fabric_scenario::{Error, Loader, Request, Requirement, Scenario, requirements_in};
 
 use crate::Description;
 
@@ -42,6 +43,16 @@ impl Setup {
     /// The hardware that its scheme and settings need.
     pub fn hardware(&self) -> Hardware {
         self.fabric.hardware()
+    }
+}
+
+/// The requirements of a `run` that has no [`Setup`], as when this version refuses the topology that an earlier
+/// one wrote. There are none if its scenario is missing or they are not understood either.
+pub fn stated_requirements(run: &Run) -> Result<Vec<Requirement>, fabric_records::Error> {
+    match read_plain(&run.scenario()) {
+        Ok(text) => Ok(requirements_in(&String::from_utf8_lossy(&text)).unwrap_or_default()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Err(error) => Err(fabric_records::Error::Read(run.scenario(), error.into())),
     }
 }
 

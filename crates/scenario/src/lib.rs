@@ -45,7 +45,7 @@ pub use earlier_versions::is_resolved_by_earlier_version;
 pub use error::Error;
 pub use loader::Loader;
 pub use request::Request;
-pub use requirements::{Better, Metric, MetricKey, Requirement, Unit};
+pub use requirements::{Better, Metric, MetricKey, Requirement, Unit, requirements_in};
 pub use scenario::{Resolved, Scenario};
 pub use schema::{all_keys, schema, settings_reference};
 pub use shipped::Shipped;

@@ -13,7 +13,7 @@ use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, re
 use fabric_report::explain::diagnose;
 use fabric_report::measure::{has_records, lossless_queues_at_limit};
 use fabric_report::verdict::Diagnoses;
-use fabric_report::{Metrics, Provenances, Requirement, RunResult, Setup};
+use fabric_report::{Metrics, Provenances, Requirement, RunResult, Setup, stated_requirements};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
@@ -144,7 +144,8 @@ impl MeasuredRun {
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
         let at_limit =
             records.as_ref().map(|records| lossless_queues_at_limit(&run.summary, records));
-        let requirements = setup.map(|setup| setup.requirements).unwrap_or_default();
+        let requirements =
+            setup.map_or_else(|| stated_requirements(run), |it| Ok(it.requirements))?;
         Ok(Self {
             summary: run.summary.clone(),
             metrics,

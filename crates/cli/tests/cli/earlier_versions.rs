@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use fabric_records::Run;
+use fabric_study::MeasuredRun;
 use serde_json::json;
 
 use crate::harness::{INCAST, RunFolder, TestDir};
@@ -132,4 +134,21 @@ fn runs_of_another_or_an_unknown_build_do_not_share_a_verdict_with_those_of_this
         assert_eq!(covered(&test_dir), json!({"dcqcn": [1], "hpcc": [1]}));
         assert_eq!(run.summary()["build"], fabric_study::BUILD);
     }
+}
+
+#[test]
+fn a_run_whose_scenario_is_now_refused_is_still_held_to_its_requirements() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call(&format!("{RUN} --scheme dcqcn --set requirements.read_p99=1us")).exits(0);
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    let resolved = fs::read_to_string(run.path("scenario.toml")).unwrap();
+    run.doctor("scenario.toml", resolved.replace("[topology]", "[topology]\nretired_key = 1"));
+
+    test_dir.call("report o").exits(0).prints("taken without its scenario");
+    let verdict = fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
+    let verdict: serde_json::Value = serde_json::from_str(&verdict).unwrap();
+    assert_eq!(verdict["standings"][0]["grade"], "fails");
+    // This is what `save` sends to a cluster.
+    let measured = MeasuredRun::of(&Run::open(&run.path("")).unwrap()).unwrap();
+    assert_eq!(measured.requirements.len(), 1);
 }

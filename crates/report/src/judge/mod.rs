@@ -33,7 +33,12 @@ pub(crate) fn judge(
         verdict.notes.push(note.to_owned());
     }
     if let Some(error) = seeds().find_map(|seed| seed.setup.as_ref().err()) {
-        verdict.notes.push(format!("A run's scenario and requirements cannot be read: {error}."));
+        verdict.notes.push(match requirements {
+            [] => format!("A run's scenario and requirements cannot be read: {error}."),
+            _ => format!(
+                "A run's figures were taken without its scenario, which cannot be read: {error}."
+            ),
+        });
     }
     verdict.assumptions = assumptions(&given_fabrics(variants));
     verdict.incasts = seeds().flat_map(incasts).collect();

@@ -6,12 +6,14 @@ mod metric;
 mod named_loads;
 
 use std::borrow::Cow;
+use std::path::Path;
 
 use schemars::{JsonSchema, Schema, SchemaGenerator, json_schema};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::document::{TomlNode, UNSET, Value};
 use crate::error::Error;
+use crate::source::Source;
 
 pub use key::MetricKey;
 pub use metric::{Better, Metric, Unit};
@@ -116,6 +118,12 @@ impl Requirements {
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()
     }
+}
+
+/// Reads the requirements in the `text` of a resolved scenario, whatever may be wrong with the rest of it.
+pub fn requirements_in(text: &str) -> Result<Vec<Requirement>, Error> {
+    let root = TomlNode::parse(&Source::file(Path::new("scenario.toml"), text.to_owned()))?;
+    Ok(root.get("requirements").map(Requirements::read).transpose()?.unwrap_or_default().0)
 }
 
 /// Reads one line of the table of requirements for the load with this `tag`.
