@@ -496,6 +496,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A sweep measured a run folder that had another job's name](bug-sweep-measures-a-run-folder-of-another-job.md)
 - [Splitting slices over more QPs counted as losing more](bug-splitting-slices-over-qps-counts-as-losing-more.md)
 - [A run whose scenario is now refused lost its requirements](bug-refused-scenario-loses-its-requirements.md)
+- [Resuming a folder above or below a comparison left its verdict stale](bug-resuming-another-folder-leaves-a-stale-verdict.md)
 - [A verdict passed in silence over a link to runs on an absent disk](bug-report-passes-over-a-link-to-runs-on-an-absent-disk.md)
 - [`check` called a sound run broken after a failed `stat`](bug-check-calls-a-run-broken-after-a-failed-stat.md)
 - [`serve` invented a damaged run in a folder called `runs`](bug-serve-invents-a-damaged-run-in-a-folder-called-runs.md)

@@ -120,12 +120,17 @@ impl ComparisonPlan {
             || Vec::from_iter(self.runs.iter().map(|it| (it.dir.exists(), has_result(it))));
         let earlier_stages = stages();
         let adds_results = !earlier_stages.iter().all(|&(_, has_result)| has_result);
-        let are_runs_sound = || {
+        let are_runs_sound = |dir: &Path| {
             let is_sound = |run: &Run| run.summary.can_resume() || run.verify().is_ok();
-            runs_in(out, Error::InvalidInput).is_ok_and(|it| it.runs.iter().all(is_sound))
+            runs_in(dir, Error::InvalidInput).is_ok_and(|it| it.runs.iter().all(is_sound))
         };
-        let withdraw = || reports::Withdrawn::of_comparison(out, are_runs_sound);
-        let earlier_reports = adds_results.then(withdraw).transpose()?;
+        let mut earlier_reports = Vec::new();
+        if adds_results {
+            for dir in std::iter::once(out.to_owned()).chain(self.other_judged_folders()) {
+                earlier_reports
+                    .push(reports::Withdrawn::of_comparison(&dir, || are_runs_sound(&dir))?);
+            }
+        }
         // A run may have been killed between writing its result and removing its checkpoints.
         for run in self.ended_before.iter().flatten() {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();
@@ -148,8 +153,8 @@ impl ComparisonPlan {
         };
         // The runs that a resumption found there are no reason to do without the reports.
         let are_current = || !has_begun || (folders.is_err() && stages() == earlier_stages);
-        if let Some(earlier_reports) = earlier_reports.filter(|_| are_current()) {
-            earlier_reports.restore();
+        if adds_results && are_current() {
+            earlier_reports.into_iter().for_each(reports::Withdrawn::restore);
         }
         if let Some(plan_file) = plan_file.filter(|_| !is_cut_short) {
             plan_file.remove();
@@ -157,6 +162,24 @@ impl ComparisonPlan {
         let folders = folders?;
         recorded?;
         Ok(Simulated::new(self, folders))
+    }
+
+    /// The other folders that have a verdict on a run which is to be resumed. The folder that was given may be
+    /// above that of the run's comparison, or below it.
+    fn other_judged_folders(&self) -> BTreeSet<PathBuf> {
+        let resumed = self.runs.iter().filter(|_| self.ended_before.is_some());
+        let mut folders = BTreeSet::new();
+        for run in resumed.filter_map(|run| run.dir.canonicalize().ok()) {
+            // A run is in COMPARISON/SCHEME/SEED.
+            folders.extend(run.ancestors().take(3).map(Path::to_owned));
+        }
+        let out = self.out.path().canonicalize().ok();
+        folders.retain(|dir| {
+            Some(dir) != out.as_ref()
+                && dir.join(reports::VERDICT).exists()
+                && reports::in_folder(dir).check(&[reports::PAGE, reports::VERDICT]).is_ok()
+        });
+        folders
     }
 
     /// Records that these `new` runs were asked for at `time`. The latest run's requirements hold for

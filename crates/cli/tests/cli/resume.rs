@@ -360,3 +360,23 @@ fn a_run_that_is_killed_as_its_folder_appears_has_its_flow_file() {
     test_dir.call("run --resume o").exits(0);
     assert_eq!(run.summary()["messages"]["delivered"], 1000);
 }
+
+#[test]
+fn resuming_a_folder_above_or_below_a_comparison_leaves_it_no_stale_verdict() {
+    for folder in ["all", "all/o/hpcc", "all/o/hpcc/seed-1"] {
+        let test_dir = TestDir::with_scenario(crate::harness::INCAST);
+        test_dir.call("run scenario.toml --out all/o").exits(0);
+        test_dir.run_folder("all/o", "hpcc", 1).make_interrupted();
+        test_dir.call("report all/o");
+        let reports =
+            || ["all/o/verdict.json", "all/o/report.html"].map(|it| test_dir.path(it).exists());
+        assert_eq!(reports(), [true; 2]);
+
+        test_dir.call(&format!("run --resume {folder}")).exits(0);
+        assert_eq!(reports(), [false; 2], "{folder}");
+        test_dir.call("report all/o").exits(0);
+        // With nothing left to do, the verdict stays true.
+        test_dir.call(&format!("run --resume {folder}")).exits(0);
+        assert_eq!(reports(), [true; 2], "{folder}");
+    }
+}
