@@ -21,3 +21,12 @@ Both reads now take 6.6 ms under `credit`.
 ## Cost
 
 Digests change under `credit` and `rccc` where a slow receiver has several links. No shipped scenario has a slow receiver.
+
+## Review
+
+A reviewer who did not write the fix ran 531 drawn scenarios under both schemes, before and after it. They had receivers of 1 to 450 Gb/s, with one link, 2 to 8 planes or a busy storage network, 1 to 16 QPs, and PFC on or off.
+None was over 5% slower, and `credit` never paused or dropped more. The 153 with one link kept their digests. On four planes, one thread and three gave the same digests.
+
+`rccc` paused or dropped more in 105 of them. In a case that was compared, it now does so about as a receiver with one link does: 118 pause frames on four planes, against 9 before and 111 on one link.
+
+The commit changed no existing test. The new ones have fixed seeds and compare only simulated times.

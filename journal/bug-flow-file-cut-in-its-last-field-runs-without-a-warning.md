@@ -21,3 +21,10 @@ A CSV has no count and no end mark, so one that is cut exactly between two rows 
 ## Cost
 
 A whole file without a last line break gets the warning too.
+
+## Review
+
+A reviewer who did not write the fix found nothing. Four files were cut after every byte, 188 cuts in all, and a third of those were gzipped: a CSV with each kind of line break, a file in HPCC's format and a connection matrix.
+Every cut was refused or warned of once, except those at the end of a CSV's row, which the document names. No whole file got the warning. Workloads, faults and topologies were left to the new test.
+
+The commit changed no existing test. The new one only loads files, so neither chance nor a busy machine can fail it.

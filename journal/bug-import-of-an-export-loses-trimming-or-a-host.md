@@ -25,3 +25,18 @@ The import looked for trimming only at the priority of `NCCL_IB_TC`. It told sto
 ## Cost
 
 A scenario that trims is refused if all its load is lossless. So an import that now has trimming needs `switch.trimming.enabled = false` for such a load, and its note says so. An earlier build's export lacks the attribute, so its hosts are still told by their names.
+
+## Review
+
+A reviewer who did not write the fix found two faults that it brought, and an older one. None was fixed at the time of the review.
+
+- **New: idle queues lower the trimmed packets' share.** Every queue that trims is taken to carry data, which holds only for an export. With lossy RoCE, equal weights and one trimming profile on queues 0 to 3, `link_share` is 0.2, where it was 0.5.
+  A 64-to-1 read then trims 23,602 packets in place of 15,680.
+- **New: some fabrics with lossless RoCE are refused** that were imported without their trimming. In one, the lowest queue that trims is also that of trimmed packets, and the example load is put there although another queue trims. In others, `SWITCH_TRIMMING` names a lossless queue or a size that the model does not allow.
+- **Older: a named host with four cables comes back as a server of four GPUs**, with a note. Otherwise all 54 exports of a host or a storage host, with nine names and one, two or four cables, came back with their digests.
+
+Of 258 drawn exports that trim, 190 came back with their digests, and 11 more once `link_share`, which the export reports as inexpressible, was given again. The other 57 all had data on the priority of trimmed packets: 49 differed and 8 were refused. None of these 68 came back before the fix either.
+
+Timeouts of 268 ms to 4.3 s come back. A `nic.give_up_after` of exactly eight timeouts used to come back too, and must now be given again. The recorded cost also meets `--flows` at the default priority, which is refused with such an import.
+
+The commit changed no existing test. The new ones have fixed seeds and use no real time.

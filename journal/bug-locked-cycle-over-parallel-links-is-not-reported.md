@@ -32,3 +32,12 @@ A run with `watchdog.action = "off"` shows the deadlock.
 ## Cost
 
 Nothing was changed.
+
+## Review
+
+A reviewer who did not write this ran the case again under each action of the watchdog, and the tables agree with the account. Without a watchdog, the pause of the parallel link ends at 10.6207 ms and begins again for good 3.1 µs later, and the run ends as a deadlock.
+The lossless watchdog counts two deadlocks. Under `drop` there is none, and the verdict says only that the scheme finished and dropped lossless packets. The bytes in the queues and the counts for the two patched rules were not checked.
+
+Not keeping those rules is sound, because a false deadlock takes a scheme out of the ranking. But the account shows only that they fail, and not that no fix is possible. The second simulation is still to be tried, and so is a note in the verdict that advises a run without a watchdog after a `slow_cycle` and a flush.
+
+The test exits with 1, has a fixed seed and compares only simulated times.

@@ -19,3 +19,12 @@ A path stands for another only if it is at least as fast on every hop and has no
 ## Cost
 
 `ideal_ns` can fall, and slowdowns rise, where equal-cost paths have different rates. The pinned digests are unchanged.
+
+## Review
+
+A reviewer who did not write the fix drew 400 fabrics of two hosts with one to four layers of switches, mixed rates and lengths, and parallel links, under ECMP or spraying. Each had 384 lone messages of six sizes.
+None beat its `ideal_ns`, whereas the build before the fix did on 5 fabrics, by up to 11%. All digests were the same in both builds.
+
+The fix costs memory where there are very many unequal paths. A mesh of 12 by 12 switches with three rates took 570 MB and 0.5 s, and at most 250 MB and 0.1 s before. Whether a message can beat its ideal time once there are more than 256 such paths was not tried.
+
+The commit changed no existing test. The new one has a fixed seed and compares only simulated times.

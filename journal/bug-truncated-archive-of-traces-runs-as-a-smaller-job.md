@@ -19,3 +19,12 @@ An archive is refused as truncated unless a header of zeros follows its last mem
 ## Cost
 
 An archive from a program that leaves those zeros out must be packed again. Those in run folders have them.
+
+## Review
+
+A reviewer who did not write the fix found no fault in it. Ten whole archives run as before: from GNU tar (plain, gzipped, unpadded, pax, with long names, appended to and joined with `tar -A`), Python's `tarfile` and `git archive`. So does an earlier build's run folder.
+Two archives were cut every 256 bytes, 68 cuts in all, some of them gzipped. Each cut before the end of the first block of zeros was refused, and each later one ran all ranks.
+
+Two archives that are joined with `cat` still run only the first one's ranks, without a warning. `tar` reads such a file in the same way.
+
+The commit changed no existing test. The new one depends on neither chance nor time.
