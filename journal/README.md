@@ -427,6 +427,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The next command named a variant that the scenario no longer had](bug-next-command-names-a-variant-that-the-scenario-no-longer-has.md)
 - [A tiny checkpoint made a straggler the cause of an iteration time](bug-tiny-checkpoint-makes-a-straggler-the-cause-of-iteration-time.md)
 - [An earlier run on other settings decided a verdict without a word](bug-earlier-run-on-other-settings-decides-the-verdict-unannounced.md)
+- [An earlier run of a variant on other settings got no note](bug-earlier-run-of-a-variant-on-other-settings-gets-no-note.md)
 - [The scheme was blamed for the backlog that a fault left on other QPs](bug-scheme-is-blamed-for-a-fault-that-the-estimate-keeps.md)
 - [An incast was blamed for a queue of another priority or network](bug-incast-is-blamed-for-a-queue-that-it-never-uses.md)
 - [Empty messages that had arrived counted as never finished](bug-empty-messages-that-arrived-count-as-never-finished.md)

@@ -11,7 +11,7 @@ Labels may differ in their settings, as variants must, and only the report's app
 
 ## Fix
 
-If schemes that have their built-in names differ in a setting, the verdict's first note names it. ECN is left out, since each scheme has its own defaults for that. A variant with a label of its own is meant to differ, and gets no note.
+If schemes that have their built-in names differ in a setting, the verdict's first note names it. ECN is left out, since each scheme has its own defaults for that. [Variants were added later](bug-earlier-run-of-a-variant-on-other-settings-gets-no-note.md).
 
 If the winner is an earlier command's, the export is of that run's resolved scenario. The command for more seeds includes the earlier built-in schemes.
 

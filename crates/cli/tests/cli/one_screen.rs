@@ -179,6 +179,17 @@ fn the_command_for_more_seeds_leaves_out_an_earlier_variant() {
 }
 
 #[test]
+fn a_variant_that_ran_earlier_on_other_settings_is_noted() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 5 }
+        reads = [{ servers = 4, clients = 1, bytes = '100kB' }]
+        scheme.eager.base = 'dcqcn'",
+    );
+    test_dir.call("run scenario.toml --out o --scheme eager --set switch.xoff=100kB").exits(0);
+    test_dir.call("run scenario.toml --out o --scheme pfc-only").exits(0).prints("`switch.xoff`");
+}
+
+#[test]
 fn json_is_all_that_is_on_standard_output() {
     let test_dir = TestDir::with_scenario(INCAST);
     let ended =

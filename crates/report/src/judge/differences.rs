@@ -6,20 +6,26 @@ use itertools::Itertools;
 use serde_json::Value;
 
 use crate::Variant;
-use crate::phrases::{listed, listed_briefly};
+use crate::phrases::listed_briefly;
 
-/// Says so if built-in schemes ran on different settings, as they can if several commands filled a folder.
-/// Each scheme has its own defaults for ECN, and a variant with a label of its own is meant to differ.
-pub(super) fn note_on_differences(variants: &[Variant]) -> Option<String> {
+/// Adds a note if the schemes ran on different settings, as they can if several commands filled a folder.
+/// It comes first if built-in schemes differ, and otherwise last, since a variant is often meant to.
+pub(super) fn note_differences(variants: &[Variant], notes: &mut Vec<String>) {
     let is_built_in = |variant: &&Variant| {
         let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok());
         setup.is_some_and(|setup| setup.fabric.scheme.name() == variant.scheme)
     };
-    let built_in = variants.iter().filter(is_built_in);
+    let is_unexpected = note(variants.iter().filter(is_built_in)).is_some();
+    let place = if is_unexpected { 0 } else { notes.len() };
+    notes.splice(place..place, note(variants.iter()));
+}
+
+/// Each scheme has its own defaults for ECN, so those are left out.
+fn note<'a>(variants: impl Iterator<Item = &'a Variant> + Clone) -> Option<String> {
     let keys =
-        differences(built_in.clone()).into_keys().filter(|key| !key.starts_with("switch.ecn"));
+        differences(variants.clone()).into_keys().filter(|key| !key.starts_with("switch.ecn"));
     let keys = listed_briefly(keys.map(|key| format!("`{key}`")))?;
-    let schemes = listed(built_in.map(|variant| &variant.scheme).sorted())?;
+    let schemes = listed_briefly(variants.map(|variant| &variant.scheme).sorted())?;
     Some(format!(
         "The runs of {schemes} had different settings, of {keys}. The report's appendix has each scheme's values."
     ))

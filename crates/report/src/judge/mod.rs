@@ -26,7 +26,6 @@ pub(crate) fn judge(
     let setups = seeds().filter_map(|seed| seed.setup.as_ref().ok());
     let in_domains = setups.flat_map(|setup| setup.loads_in_domains.clone()).collect();
     verdict.notes.splice(..0, note_on_domains(&in_domains));
-    verdict.notes.splice(..0, differences::note_on_differences(variants));
     if requirements_differ {
         let note = "The runs state different requirements, and all are held to those of the latest \
                     run, unless `--like` names another.";
@@ -40,6 +39,7 @@ pub(crate) fn judge(
             ),
         });
     }
+    differences::note_differences(variants, &mut verdict.notes);
     verdict.assumptions = assumptions(&given_fabrics(variants));
     verdict.incasts = seeds().flat_map(incasts).collect();
     verdict.jobs = seeds().flat_map(jobs).collect();
