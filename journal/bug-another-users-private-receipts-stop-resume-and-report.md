@@ -19,3 +19,9 @@ Receipts that the user may not read are an error only if some run is not in the 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer who did not write the fix found nothing wrong. The first case passes. Two users ran with different requirements in one folder, and each one's receipts were made private in turn. The other's `report` exited with 3, and the owner's went by the later requirements.
+
+The new test was read, and nothing in it depends on timing.

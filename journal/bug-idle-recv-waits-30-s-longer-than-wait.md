@@ -19,3 +19,9 @@ If a connection breaks while greetings go unanswered, the client waits only for 
 ## Cost
 
 None.
+
+## Review
+
+A reviewer who did not write the fix found nothing wrong. In the first case, `recv --wait 40` now exits after 40 s. `recv` did not give up early after an idle time longer than `--wait`, after three shorter pauses of its NIC, after a pause that ended in a kill and a restart, or after it had itself been stopped.
+
+The new test has no upper limit on time, and passed 30 times of 30, with six copies on one core.

@@ -19,3 +19,9 @@ That error shows that the position is free, so a receiver that is finishing take
 ## Cost
 
 None.
+
+## Review
+
+A reviewer who did not write the fix found nothing wrong. The first case passes. With the inbox acknowledged up to 5, 500 calls of `recv --after 2 --count 0` exited with 0. `--after 2 --count 1` and a position beyond the inbox still exit with 2, and free nothing. A chain of `recv --after` got 667 messages once and in order while NICs and the switch were killed and paused.
+
+The new test passed 30 times of 30, with six copies on one core. Its stand-in for a NIC must answer the hello within 5 s, so only a stall of that length could fail it.

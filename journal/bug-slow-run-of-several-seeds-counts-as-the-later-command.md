@@ -19,3 +19,9 @@ They are dated by the command's start. A command with several runs records that 
 ## Cost
 
 A command with several runs that fails before any has begun leaves the hidden file of receipts in its folder.
+
+## Review
+
+A reviewer who did not write the fix found nothing wrong. The first case passes. The later requirements held for each pairing of commands with one run and with two, in a copy whose later runs had older files. They also held with `--processes`, after a scheme was deleted and run again, and after the later command was killed and resumed. Runs on a cluster were not tried.
+
+The new test was read. It runs the later command inside a callback that the scheduler waits for, so it does not depend on timing.

@@ -19,3 +19,9 @@ A run has a job's inputs only if its summary names the job's scheme and seed. `r
 ## Cost
 
 None.
+
+## Review
+
+A reviewer who did not write the fix found nothing wrong. The first case passes. A sweep of 12 runs, with a variant, two seeds and two rates, still reused its own folders when its stored results were removed, and gave the right digests after every folder had been given another's name. `run --resume` still finishes a variant's killed run with a seed above 2^53, whether this build or one of two earlier ones began it.
+
+The new test was read, and nothing in it depends on timing.
