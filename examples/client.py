@@ -15,6 +15,7 @@ docs/client-protocol.md describes the protocol.
 """
 
 import collections
+import functools
 import io
 import os
 import selectors
@@ -22,6 +23,7 @@ import socket
 import sys
 import time
 import uuid
+import weakref
 import zlib
 
 Message = collections.namedtuple("Message", "position src priority sequence key payload")
@@ -210,9 +212,11 @@ class Client:
     def _connect(self, lost):
         """The time for which the `lost` connection had heard nothing counts against the patience."""
         deadline = (lost and lost.watched.heard_at or time.monotonic()) + self.patience
+        # A connection that kept its client alive would stay open when the caller drops that client.
+        greet = functools.partial(Client._greet, weakref.proxy(self))
         while True:
             try:
-                return Connection(self.address, self.token, self._greet)
+                return Connection(self.address, self.token, greet)
             except OSError:
                 if time.monotonic() > deadline:
                     raise

@@ -276,6 +276,14 @@ fn a_receiver_that_is_overtaken_as_it_finishes_is_done() {
 }
 
 #[test]
+fn the_python_example_closes_the_connection_of_a_client_that_is_dropped() {
+    let testbed = Testbed::new(2, PATIENCE);
+    let script = "import gc, weakref; gc.disable(); nic.status('a'); \
+                  socket = weakref.ref(nic.connection.socket); del nic; assert socket() is None";
+    assert_eq!(exception_of(start_python(&testbed, 0, script)), "");
+}
+
+#[test]
 fn the_python_example_gives_up_a_nic_that_is_stuck_after_it_has_connected() {
     let testbed = Testbed::new(2, PATIENCE);
     let script = "print(nic.status('a'), flush=True); input(); nic.patience = 0; nic.send(1, b'')";
