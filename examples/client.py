@@ -38,8 +38,8 @@ class WatchedSocket(io.RawIOBase):
 
     def __init__(self, connected):
         self.socket, self.on_silence = connected, None
-        # When the NIC last gave a sign of life, if a read or a write is waiting for it or has failed.
-        self.heard_at = None
+        # Since when the NIC has given no sign of life although it was asked for one.
+        self.away_since = None
 
     def readable(self):
         return True
@@ -53,12 +53,11 @@ class WatchedSocket(io.RawIOBase):
             rest = rest[self._persist(selectors.EVENT_WRITE, self.socket.send, rest) :]
 
     def _persist(self, event, call, buffer):
-        self.heard_at = time.monotonic()
         while True:
             try:
                 count = call(buffer)
                 if count:
-                    self.heard_at = None
+                    self.away_since = None
                 return count
             except BlockingIOError:
                 with selectors.DefaultSelector() as selector:
@@ -199,19 +198,22 @@ class Client:
 
     def _greet(self, silent):
         """Tells a NIC that has nothing to say from one that is away, by saying hello on a second connection."""
+        # Only the second of silence just now counts. Before it, this process may have been stopped.
+        silent_since = time.monotonic() - 1
         try:
             Connection(self.address, self.token).close()
         except OSError as error:
             # A NIC that hangs up, as one with too many connections does, is there.
             if isinstance(error, ConnectionRefusedError) or not isinstance(error, ConnectionError):
-                if time.monotonic() > silent.heard_at + self.patience:
+                silent.away_since = silent.away_since or silent_since
+                if time.monotonic() > silent.away_since + self.patience:
                     raise
                 return
-        silent.heard_at = time.monotonic()
+        silent.away_since = None
 
     def _connect(self, lost):
-        """The time for which the `lost` connection had heard nothing counts against the patience."""
-        deadline = (lost and lost.watched.heard_at or time.monotonic()) + self.patience
+        """The time for which the NIC was away before a connection was `lost` counts against the patience."""
+        deadline = (lost and lost.watched.away_since or time.monotonic()) + self.patience
         # A connection that kept its client alive would stay open when the caller drops that client.
         greet = functools.partial(Client._greet, weakref.proxy(self))
         while True:

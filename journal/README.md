@@ -517,3 +517,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Another user's private receipts stopped `report` and `run --resume`](bug-another-users-private-receipts-stop-resume-and-report.md)
 - [A slow command with a run still to begin counted as the later one](bug-slow-run-of-several-seeds-counts-as-the-later-command.md)
 - [Dropped Python clients kept their connections, and locked others out of a NIC](bug-dropped-python-clients-keep-their-connections-and-lock-the-nic.md)
+- [A Python client that had been stopped had no patience left for its NIC](bug-python-client-that-was-stopped-has-no-patience-left.md)

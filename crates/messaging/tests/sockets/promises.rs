@@ -284,6 +284,27 @@ fn the_python_example_closes_the_connection_of_a_client_that_is_dropped() {
 }
 
 #[test]
+fn the_python_example_does_not_count_the_time_that_it_was_stopped_against_its_nic() {
+    let testbed = Testbed::new(2, PATIENCE);
+    // During one read a day passes and the connection is lost. Then one attempt to connect is refused.
+    let script = "
+import socket, time
+nic.status('a')
+clock, connect = time.monotonic, socket.create_connection
+def refuse_once(*args, **options):
+    socket.create_connection = connect
+    raise ConnectionRefusedError
+class Lost:
+    send = nic.connection.socket.send
+    def recv_into(self, buffer):
+        time.monotonic, socket.create_connection = lambda: clock() + 86400, refuse_once
+        return 0
+nic.connection.watched.socket = Lost()
+assert nic.status('a') == 'unknown'";
+    assert_eq!(exception_of(start_python(&testbed, 0, script)), "");
+}
+
+#[test]
 fn the_python_example_gives_up_a_nic_that_is_stuck_after_it_has_connected() {
     let testbed = Testbed::new(2, PATIENCE);
     let script = "print(nic.status('a'), flush=True); input(); nic.patience = 0; nic.send(1, b'')";
