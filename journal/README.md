@@ -518,3 +518,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A slow command with a run still to begin counted as the later one](bug-slow-run-of-several-seeds-counts-as-the-later-command.md)
 - [Dropped Python clients kept their connections, and locked others out of a NIC](bug-dropped-python-clients-keep-their-connections-and-lock-the-nic.md)
 - [A Python client that had been stopped had no patience left for its NIC](bug-python-client-that-was-stopped-has-no-patience-left.md)
+- [`save` measured a run without its scenario after one failed read](bug-save-measures-a-run-without-a-scenario-that-it-fails-to-read.md)

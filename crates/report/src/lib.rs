@@ -52,6 +52,6 @@ pub use render::buffer::{HeadroomTable, buffer_division, buffer_sentences};
 pub use render::nccl_tests;
 pub use render::text::{WIDTH as TERMINAL_WIDTH, clipped};
 pub use samples::Samples;
-pub use setup::{Setup, stated_requirements};
+pub use setup::{Setup, stated_requirements, unless_read_failed};
 pub use vendor_headroom::vendor_headroom;
 pub use verdict::{RunResult, Verdict};

@@ -65,7 +65,7 @@ pub(crate) fn load_scenario(run: &Run) -> Result<Scenario, Error> {
 
 /// Passes on what was `loaded` of a `run`'s scenario, or why that is not understood. A failed read is an error,
 /// because other requirements, or figures that were taken without the scenario, could turn a miss into a pass.
-pub(crate) fn unless_read_failed<T>(
+pub fn unless_read_failed<T>(
     loaded: Result<T, Error>,
     run: &Run,
 ) -> Result<Result<T, Error>, fabric_records::Error> {

@@ -13,7 +13,9 @@ use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, re
 use fabric_report::explain::diagnose;
 use fabric_report::measure::{has_records, lossless_queues_at_limit};
 use fabric_report::verdict::Diagnoses;
-use fabric_report::{Metrics, Provenances, Requirement, RunResult, Setup, stated_requirements};
+use fabric_report::{
+    Metrics, Provenances, Requirement, RunResult, Setup, stated_requirements, unless_read_failed,
+};
 use fabric_scenario::Scenario;
 use serde::{Deserialize, Serialize};
 
@@ -127,7 +129,7 @@ impl MeasuredRun {
     /// Measures and checks a run folder.
     pub fn of(run: &Run) -> Result<Self, Error> {
         let records = has_records(run)?.then(|| Records::read(run)).transpose()?;
-        let setup = Setup::of(run).ok();
+        let setup = unless_read_failed(Setup::of(run), run)?.ok();
         let (metrics, sources, diagnoses, broken_promises) = match &records {
             Some(records) => {
                 let (metrics, sources) = Metrics::of(&run.summary, records, setup.as_ref())?;

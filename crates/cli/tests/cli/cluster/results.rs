@@ -605,3 +605,16 @@ fn a_plain_copy_of_a_saved_folder_is_judged_by_the_latest_commands_requirements(
     }
     assert_eq!(report(test_dir, ""), verdict);
 }
+
+#[test]
+fn no_failed_read_of_a_scenario_has_a_run_saved_with_figures_that_were_taken_without_it() {
+    let cluster = Cluster::with_workers(0);
+    let test_dir = &cluster.test_dir;
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let save = format!("save o {THERE}");
+    test_dir.call_with_each_failed_read("seed-1/scenario.toml", &save, |_| {
+        for listed in cluster.runs() {
+            assert!(listed.result.is_none_or(|it| it.measured.hardware.is_some()));
+        }
+    });
+}
