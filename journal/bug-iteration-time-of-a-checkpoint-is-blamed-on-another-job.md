@@ -20,3 +20,12 @@ The job is chosen by its own iteration time, and its own `compute` is used.
 ## Cost
 
 None. Figures, passes and digests do not change.
+
+## Review
+
+A reviewer reran the first case, which passes, and compared 100 random pairs of jobs on separate hosts with each job alone. No figure differed from that of the build before the fix.
+
+At commit 434f9a38, three of the pairs were still explained by the wrong job, and one of those had been right before. The job was chosen rightly for its computation and checkpoints, but the collective to explain was
+chosen again by its time alone.
+
+No existing test was changed, and the new one does not depend on timing.

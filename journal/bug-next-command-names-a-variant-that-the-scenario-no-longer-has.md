@@ -20,3 +20,11 @@ Of the labels of earlier commands, it takes only those of built-in schemes.
 ## Cost
 
 An earlier variant that the scenario still defines is left out too.
+
+## Review
+
+A reviewer reran the first case, which passes, and followed the offered command after nine pairs of commands into one folder. Every command for more seeds ran.
+
+The review of commit 8a4936fe found that the command "to run every scheme on the same seeds" still named a removed variant, and was refused. And if the earlier variant was the winner, the command for more seeds left out the winner.
+
+No existing test was changed, and the new one does not depend on timing.

@@ -19,3 +19,12 @@ If a run's scenario is refused, its `[requirements]` table is read alone. The ve
 ## Cost
 
 Such a run's misses have no causes, and a requirement whose figure needs the scenario counts as unmeasured.
+
+## Review
+
+A reviewer ran `report` on refused runs of commit 95afe40e, with reads, training and background traffic. Their requirements were applied, and `iteration_time` was unmeasured. `save` was not tried.
+
+The review of commit 59bbd1ca found two faults. If the latest run stated no requirements, those of an earlier run were used. And `collective_time` was still measured without the scenario, so that it could lack the wait
+for a straggler: a reduce on the `ideal` schedule passed a limit of 250 µs with 38 µs, although it took 338 µs.
+
+No existing test was changed, and the new one does not depend on timing.

@@ -24,3 +24,12 @@ In `crates/cli/tests/cli/verdicts.rs`: `losing_the_same_iterations_in_more_piece
 
 Between different cuts, a failed iteration weighs as much as one lost message of another load, however much of it arrived. The same holds between the points of a sweep that varies a collective's size.
 The messages of a run that lost any are read once more, and its sources gain `pieces`. Stored results that lack them are compared by messages. No digest changes.
+
+## Review
+
+A reviewer reran the first case, which passes, and compared five variants that differ in QPs, splitting and patience. More QPs without splitting leave the count in messages, as they should.
+
+The review of commit be2c5544 found a wrong winner that the fix had caused. Two variants with the same cut lost 906 and 2,384 messages of one iteration, the second by giving up early. Beside a third variant with another cut,
+their losses counted as equal, and the one that gave up won. A sweep and `tune` over `nic.qps` and `nic.give_up_after` chose to give up early too, and `advise` did not.
+
+The existing unit tests only gained an argument that keeps them counting messages. The new tests use simulated time alone, and four copies of their sweep and searches at once printed the same.

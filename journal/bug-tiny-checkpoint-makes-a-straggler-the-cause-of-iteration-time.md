@@ -20,3 +20,8 @@ A checkpoint is charged only for the time after the last delivery of the collect
 ## Cost
 
 None. Figures, passes and digests do not change.
+
+## Review
+
+A reviewer reran the first case, which passes, and ran 50 random jobs with and without a checkpoint of 16 kB, with six collectives, stragglers and slow receivers. The checkpoint never changed the cause.
+With a crashed rank or server, 16 of them had the same figure and cause as before the fix. No existing test was changed, and the new one does not depend on timing.
