@@ -19,3 +19,9 @@ That reference is now weak.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer who did not write the fix saw the first case pass, and found nothing wrong. With the cycle collector off, 700 dropped clients (after a status, half a `receive` or a refusal) left no socket open. A `Client(address).receive()` that nothing else referred to outlasted an idle time and a pause of its NIC while cycles were collected. With a new client for each, 386 messages arrived once each and in order through 27 kills and pauses.
+
+The new test passed 30 times of 30 on one core of a loaded machine.

@@ -20,3 +20,11 @@ The note covers all labels. If only variants differ, it comes last.
 ## Cost
 
 The note is also given for differences that a variant's `set` or a profile makes on purpose. Figures, rankings and digests do not change.
+
+## Review
+
+A reviewer who did not write the fix saw the first case pass. One command with all 13 schemes and a variant that changes only a parameter of its scheme got no note. `scenarios/trimming.toml` gets one, as the cost above says.
+
+The review found a small bug that the fix had caused, in 3 tries of 3. A long list is cut to its first two entries, so a variant that sets three things on purpose pushed out both the built-in scheme that had run on other settings and that setting. The note had named them before.
+
+The new test passed 5 times of 5 on two cores of a loaded machine.

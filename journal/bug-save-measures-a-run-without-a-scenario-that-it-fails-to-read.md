@@ -19,3 +19,9 @@ A failed read is an error there too, so that `save` fails and can be repeated.
 ## Cost
 
 None.
+
+## Review
+
+A reviewer who did not write the fix found nothing wrong. On a cluster of three servers, each of the 36 reads and look-ups that `save` makes of a run's scenario and flow file was failed in turn. Each time `save` failed, and a second `save` stored the run with its fabric. The build before the fix saved 16 of the 36 without it. Runs of three earlier builds, with and without a flow file, are still saved.
+
+The new test passed 5 times of 5 on two cores of a loaded machine.
