@@ -288,6 +288,71 @@ fn trimming_comes_back_although_nccl_is_on_a_lossless_priority() {
     );
 }
 
+const TRIMMING_STAR: &str = "topology = { kind = 'star', hosts = 8 }
+    switch.trimming.enabled = true
+    nic.recovery = 'selective-repeat'";
+
+/// Returns a job on the lossless priority, and an incast of reads on each of these `priorities`.
+fn job_and_reads(priorities: &[u8]) -> String {
+    let reads =
+        |it| format!("[[reads]]\npriority = {it}\nclients = '0'\nservers = '1-7'\nbytes = '1MB'\n");
+    String::from_iter(priorities.iter().map(reads)) + "[[training]]\nranks = '0-3'\nbytes = '1MB'\n"
+}
+
+/// Exports the scenario, lets `edit` change its switch's configuration, and returns the import.
+fn import_edited(scenario: &str, edit: impl Fn(&mut serde_json::Value)) -> String {
+    let test_dir = TestDir::with_scenario(scenario);
+    test_dir.call("config export scenario.toml --scheme dcqcn --out files").exits(0);
+    for switch in std::fs::read_dir(test_dir.path("files/sonic")).unwrap() {
+        let path = switch.unwrap().path().join("config_db.json");
+        let Ok(text) = std::fs::read(&path) else { continue };
+        let mut config = serde_json::from_slice(&text).unwrap();
+        edit(&mut config);
+        std::fs::write(path, config.to_string()).unwrap();
+    }
+    test_dir.call("config import files --out imported.toml").exits(0);
+    std::fs::read_to_string(test_dir.path("imported.toml")).unwrap()
+}
+
+#[test]
+fn trimming_comes_back_with_several_lossy_priorities_even_if_one_takes_the_trimmed_packets() {
+    for priority in [5, 1] {
+        let settings = format!("{TRIMMING_STAR}\nswitch.trimming.priority = {priority}");
+        assert_comes_back(&settings, &job_and_reads(&[1, 2]));
+    }
+}
+
+#[test]
+fn idle_queues_that_trim_do_not_lower_the_share_of_trimmed_packets() {
+    let scenario = format!("{TRIMMING_STAR}\npriorities.lossless = []\n{}", job_and_reads(&[]));
+    let imported = import_edited(&scenario, |config| {
+        for scheduler in config["SCHEDULER"].as_object_mut().unwrap().values_mut() {
+            if let Some(weight) = scheduler.get_mut("weight") {
+                *weight = "14".into();
+            }
+        }
+        let queues = config["BUFFER_QUEUE"].as_object_mut().unwrap();
+        for key in Vec::from_iter(queues.keys().cloned()) {
+            if let Some(port) = key.strip_suffix("|0-2") {
+                queues[&key] = queues[&format!("{port}|3")].clone();
+            }
+        }
+    });
+    assert!(imported.contains("link_share = 0.5"), "{imported}");
+    assert!(imported.contains("are taken to be idle"), "{imported}");
+}
+
+#[test]
+fn trimming_beside_lossless_roce_is_left_out_with_a_note_if_it_cannot_be_simulated() {
+    let scenario = format!("{TRIMMING_STAR}\n{}", job_and_reads(&[1]));
+    for (field, value) in [("queue_index", "3"), ("queue_index", "1"), ("size", "8192")] {
+        let imported =
+            import_edited(&scenario, |it| it["SWITCH_TRIMMING"]["GLOBAL"][field] = value.into());
+        assert!(!imported.contains("enabled = true"), "{imported}");
+        assert!(imported.contains("Trimming is left out"), "{imported}");
+    }
+}
+
 #[test]
 fn a_host_comes_back_as_storage_only_if_it_was_storage_whatever_its_name() {
     for (role, name) in [("host", "storage1"), ("host", "storage-1"), ("storage", "nas")] {

@@ -101,7 +101,7 @@ fn unreadable(path: &Path, error: &io::Error) -> Error {
 pub struct Error {
     /// The file and the line, unless the files are wrong only together.
     place: Option<String>,
-    problem: String,
+    pub(super) problem: String,
     remedy: String,
 }
 

@@ -41,6 +41,7 @@ use devices::Devices;
 use draft::Draft;
 use input::{Kind, Source};
 use notes::Notes;
+use sonic::OtherQueues;
 
 /// A scenario that was made from real configuration.
 #[derive(Debug, Clone)]
@@ -58,7 +59,26 @@ pub struct Import {
 /// Makes a scenario from these `files`. Where two give the same field of a switch, the later one wins.
 /// Warnings call the scenario by its `path`, but nothing is written.
 pub fn import(files: &[InputFile], path: &Path) -> Result<Import, Error> {
-    let notes = &mut Notes::default();
+    let is_export = files.iter().any(|file| file.is_exported_nccl);
+    let others = if is_export { OtherQueues::Exported } else { OtherQueues::Real };
+    import_with(files, path, others, &mut Notes::default()).or_else(|error| {
+        // The trimming of other traffic than RoCE is no reason to refuse a fabric. Any other mistake
+        // comes up again.
+        let notes = &mut Notes::default();
+        notes.check(format!(
+            "Trimming is left out for queues other than RoCE's, because of this: {}.",
+            error.problem
+        ));
+        import_with(files, path, OtherQueues::Ignored, notes)
+    })
+}
+
+fn import_with(
+    files: &[InputFile],
+    path: &Path,
+    others: OtherQueues,
+    notes: &mut Notes,
+) -> Result<Import, Error> {
     let sources = input::recognise(files, notes)?;
     let of_kind = |kind| sources.iter().filter(move |source: &&Source| source.kind == kind);
 
@@ -81,7 +101,7 @@ pub fn import(files: &[InputFile], path: &Path) -> Result<Import, Error> {
     let classes = sonic::Classes::of(&ports, &nics, &variables, &mut draft, notes)?;
     let headrooms = sonic::buffers(&ports, &classes, &chip, &mut draft, notes)?;
     links::set_headrooms(&mut links, &headrooms, &mut draft, notes);
-    let trimming = sonic::queues(&ports, &classes, &nics, &mut draft, notes)?;
+    let trimming = sonic::queues(&ports, &classes, &nics, others, &mut draft, notes)?;
     nics.describe(classes.data, trimming.is_some(), &mut draft, notes)?;
     variables.describe(|dscp| classes.priority_of(dscp), &mut draft, notes)?;
     switches.note_unread(notes);

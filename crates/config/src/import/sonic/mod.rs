@@ -21,7 +21,7 @@ pub(super) use classes::Classes;
 pub(super) use config_db::recognises;
 pub(super) use lookup::recognises as recognises_lookup;
 pub(super) use port::SwitchPort;
-pub(super) use queues::queues;
+pub(super) use queues::{OtherQueues, queues};
 
 use super::cabling::{Cable, End, Plan, natural_key};
 use super::input::{Error, Source};

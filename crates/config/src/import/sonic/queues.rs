@@ -29,11 +29,23 @@ const NEVER: Bytes = Bytes(1_000_000_000_000);
 /// The timers of SONiC's watchdog as it ships, in ms.
 const USUAL_WATCHDOG_MILLIS: u64 = 200;
 
+/// How the queues other than RoCE's are read for trimming.
+#[derive(Clone, Copy, PartialEq)]
+pub(in crate::import) enum OtherQueues {
+    /// One that trims may be idle, because queues often share a buffer profile.
+    Real,
+    /// `config export` wrote them, and it lets a queue trim only if it carries data.
+    Exported,
+    /// Their trimming cannot be simulated.
+    Ignored,
+}
+
 /// Adds the settings of the queues to `draft`, and returns the depths at which they trim, if they do.
 pub(in crate::import) fn queues(
     ports: &[SwitchPort],
     classes: &Classes,
     nics: &Nics,
+    others: OtherQueues,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<Option<TrimmingDepths>, Error> {
@@ -45,7 +57,7 @@ pub(in crate::import) fn queues(
     } else {
         describe_watchdog(ports, classes, draft, notes)?;
     }
-    describe_trimming(ports, classes, nics, schedule.as_ref(), draft, notes)
+    describe_trimming(ports, classes, nics, others, schedule.as_ref(), draft, notes)
 }
 
 /// Each priority's weight, or `None` if it is strict.
@@ -364,6 +376,7 @@ fn trimming_classes(
     ports: &[SwitchPort],
     classes: &Classes,
     nics: &Nics,
+    others: OtherQueues,
     notes: &mut Notes,
 ) -> Result<Vec<Priority>, Error> {
     let mut trimming = Vec::new();
@@ -372,7 +385,7 @@ fn trimming_classes(
     if !is_data_lossy && !nics.has_selective_repeat(notes)? {
         return Ok(trimming);
     }
-    let others = all().filter(|&it| it != classes.data);
+    let others = all().filter(|&it| it != classes.data && others != OtherQueues::Ignored);
     let lossy =
         [classes.data].into_iter().chain(others).filter(|&it| !classes.lossless.contains(it));
     for class in lossy {
@@ -391,16 +404,60 @@ fn trimming_classes(
     Ok(trimming)
 }
 
+fn queue_of_trimmed_packets(
+    ports: &[SwitchPort],
+    classes: &Classes,
+    notes: &mut Notes,
+) -> Priority {
+    let mut queues = Tally::of("port");
+    for port in ports {
+        let field = |field| port.db().get("SWITCH_TRIMMING", "GLOBAL", field);
+        let by_dscp = field("dscp_value")
+            .and_then(|it| it.number(0..=63).ok())
+            .map(|it| classes.priority_of(it));
+        let by_index = field("queue_index").and_then(|it| all().nth(it.number(0..=7).ok()?));
+        queues.add(port, by_index.or(by_dscp));
+    }
+    queues.decide("The queue of trimmed packets", notes).unwrap_or_else(|| {
+        notes.assumed(format!("Trimmed packets have priority {}.", Priority::TRIMMED));
+        Priority::TRIMMED
+    })
+}
+
+fn limit_of_trimmed_packets(
+    ports: &[SwitchPort],
+    class: Priority,
+    notes: &mut Notes,
+) -> Result<Option<Bytes>, Error> {
+    let mut limits = Tally::of("port");
+    for port in ports {
+        limits.add(port, static_limit(port, class)?);
+    }
+    Ok(limits.decide("The limit of the queue of trimmed packets", notes))
+}
+
 fn describe_trimming(
     ports: &[SwitchPort],
     classes: &Classes,
     nics: &Nics,
+    others: OtherQueues,
     schedule: Option<&Schedule>,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<Option<TrimmingDepths>, Error> {
-    let trimming = trimming_classes(ports, classes, nics, notes)?;
-    let Some(&first) = trimming.first() else { return Ok(None) };
+    let mut trimming = trimming_classes(ports, classes, nics, others, notes)?;
+    if trimming.is_empty() {
+        return Ok(None);
+    }
+    let class = queue_of_trimmed_packets(ports, classes, notes);
+    trimming.retain(|&it| it != class);
+    let Some(&first) = trimming.first() else {
+        notes.check(format!(
+            "Trimming is left out. Only priority {class} trims, but it is that of trimmed packets, \
+             which the model never trims."
+        ));
+        return Ok(None);
+    };
     if first != classes.data {
         notes.check(format!(
             "Priority {first} trims, so the example load is on it. If your load has only lossless \
@@ -408,16 +465,10 @@ fn describe_trimming(
         ));
     }
     draft.set("switch.trimming.enabled", true, "BUFFER_PROFILE packet_discard_action");
-    let (mut sizes, mut queues, mut depths) =
-        (Tally::of("port"), Tally::of("port"), BTreeMap::new());
+    let (mut sizes, mut depths) = (Tally::of("port"), BTreeMap::new());
     for port in ports {
-        let field = |field| port.db().get("SWITCH_TRIMMING", "GLOBAL", field);
-        sizes.add(port, field("size").map(Value::bytes).transpose()?);
-        let by_dscp = field("dscp_value")
-            .and_then(|it| it.number(0..=63).ok())
-            .map(|it| classes.priority_of(it));
-        let by_index = field("queue_index").and_then(|it| all().nth(it.number(0..=7).ok()?));
-        queues.add(port, by_index.or(by_dscp));
+        let size = port.db().get("SWITCH_TRIMMING", "GLOBAL", "size");
+        sizes.add(port, size.map(Value::bytes).transpose()?);
         let kind = (port.faces_host, port.rate.as_bps() as u64);
         let (_, tally) = depths.entry(kind).or_insert((port.rate, Tally::of("port")));
         tally.add(port, static_limit(port, first)?);
@@ -426,22 +477,27 @@ fn describe_trimming(
         Some(size) => draft.set_text("switch.trimming.size", size, "SWITCH_TRIMMING size"),
         None => notes.assumed("Packets are trimmed to 256 B."),
     }
-    let class = queues.decide("The queue of trimmed packets", notes).unwrap_or_else(|| {
-        notes.assumed(format!("Trimmed packets have priority {}.", Priority::TRIMMED));
-        Priority::TRIMMED
-    });
     draft.set("switch.trimming.priority", class, "SWITCH_TRIMMING queue_index");
-    let mut limits = Tally::of("port");
-    for port in ports {
-        limits.add(port, static_limit(port, class)?);
-    }
-    if let Some(limit) = limits.decide("The limit of the queue of trimmed packets", notes) {
+    if let Some(limit) = limit_of_trimmed_packets(ports, class, notes)? {
         draft.set_text("switch.trimming.queue_limit", limit, "BUFFER_PROFILE static_th");
     }
     let weight = |priority: Priority| schedule?.0[priority.index()];
-    let carries_data = |it: &Priority| *it == classes.data || trimming.contains(it);
-    let of_data = all().filter(carries_data).filter_map(weight).reduce(|a, b| a + b);
-    if let Some((own, data)) = weight(class).zip(of_data) {
+    let beside_roce = |busy: &[Priority]| {
+        let is_busy = |it: &Priority| *it != class && (*it == classes.data || busy.contains(it));
+        all().filter(is_busy).filter_map(weight).reduce(|a, b| a + b)
+    };
+    // Unless they have been edited, an export's weights are percentages for the priorities in use.
+    let total = weight(class).zip(beside_roce(&trimming)).map(|(own, data)| own + data);
+    let are_all_busy = others == OtherQueues::Exported && total == Some(100);
+    let (busy, idle) = trimming.split_at(if are_all_busy { trimming.len() } else { 1 });
+    if let Some((own, data)) = weight(class).zip(beside_roce(busy)) {
+        if !idle.is_empty() {
+            notes.assumed(format!(
+                "Some other priorities that trim are taken to be idle: {}. If they are busy, lower \
+                 switch.trimming.link_share.",
+                some_of(idle)
+            ));
+        }
         let share = f64::from(own) / f64::from(own + data);
         let allowed = share.clamp(0.1, 0.5);
         draft.set(
