@@ -520,3 +520,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A Python client that had been stopped had no patience left for its NIC](bug-python-client-that-was-stopped-has-no-patience-left.md)
 - [`save` measured a run without its scenario after one failed read](bug-save-measures-a-run-without-a-scenario-that-it-fails-to-read.md)
 - [The import counted idle queues against the share of trimmed packets, and refused some fabrics that trim](bug-import-shares-trimmed-packets-with-idle-queues-and-refuses-a-fabric.md)
+- [A named host with four cables came back from an export as a GPU server](bug-exported-host-with-four-cables-comes-back-as-a-gpu-server.md)

@@ -354,6 +354,20 @@ fn trimming_beside_lossless_roce_is_left_out_with_a_note_if_it_cannot_be_simulat
 }
 
 #[test]
+fn a_named_host_with_four_cables_does_not_come_back_as_a_server() {
+    let cables = "abcdddd".chars().map(|it| format!("{{ a = '{it}', b = 'tor' }}"));
+    let topology = format!(
+        "[topology]\nkind = 'cables'\ncables = [{}]
+        devices = [
+            {{ role = 'host', names = ['a', 'b', 'c', 'd'] }},
+            {{ role = 'switch', names = ['tor'] }},
+        ]",
+        Vec::from_iter(cables).join(", ")
+    );
+    assert_comes_back(&topology, "[[training]]\nranks = 'all'\nbytes = '1MB'\n");
+}
+
+#[test]
 fn a_host_comes_back_as_storage_only_if_it_was_storage_whatever_its_name() {
     for (role, name) in [("host", "storage1"), ("host", "storage-1"), ("storage", "nas")] {
         let cables = ["a", "b", "c", name].map(|it| format!("{{ a = '{it}', b = 'tor' }}"));

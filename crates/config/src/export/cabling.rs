@@ -8,7 +8,7 @@ use fabric_model::topology::{LinkProperties, Tier, Topology};
 use itertools::Itertools;
 
 use super::{Export, File, Format, ports};
-use crate::import::suggests_storage;
+use crate::import::{suggests_server, suggests_storage};
 use crate::names::{self, PortStyle};
 
 /// A cable, by the node and the port at each end.
@@ -158,8 +158,14 @@ fn hardware(fabric: &Fabric, node: NodeId) -> Vec<(&'static str, String)> {
             all.push(("scale_up_rate", scale_up.rate.to_string()));
             all.push(("scale_up_latency", scale_up.latency.to_string()));
         }
-    } else if topology.is_storage(node) != suggests_storage(&names::device(topology, node)) {
-        all.push(("storage", topology.is_storage(node).to_string()));
+    } else {
+        let (name, is_storage) = (names::device(topology, node), topology.is_storage(node));
+        if is_storage != suggests_storage(&name) {
+            all.push(("storage", is_storage.to_string()));
+        }
+        if !is_storage && suggests_server(&name, topology.ports(node).len()) {
+            all.push(("server", false.to_string()));
+        }
     }
     all
 }

@@ -130,10 +130,10 @@ impl Devices {
         if !named.is_empty() {
             return named.into_iter().for_each(|server| server.role = Role::Server);
         }
-        // `host-N` is what `config export` calls a plain host, however many ports it has.
         let may_be_server = |host: &Device| {
-            let is_plain = is_generated(&host.name) || host.ports.iter().any(String::is_empty);
-            host.ports.len() >= MIN_SERVER_NICS && !is_plain
+            let is_plain = host.attributes.get("server").is_some_and(|it| it == "false")
+                || host.ports.iter().any(String::is_empty);
+            suggests_server(&host.name, host.ports.len()) && !is_plain
         };
         let counts = others.iter().filter(|it| may_be_server(it)).counts_by(|it| it.ports.len());
         let nics = counts.into_iter().max_by_key(|&(nics, count)| (count, nics)).map(|it| it.0);
@@ -353,6 +353,12 @@ fn role_in(word: &str) -> Option<Role> {
 /// Returns whether a host of this `name` is taken for a storage host, unless the graph says otherwise.
 pub(crate) fn suggests_storage(name: &str) -> bool {
     role_in(name) == Some(Role::Storage)
+}
+
+/// Returns whether a host of this `name` with so many `cables` may be taken for a GPU server, unless the
+/// graph says otherwise. `host-N` is what `config export` calls a plain host, however many ports it has.
+pub(crate) fn suggests_server(name: &str, cables: usize) -> bool {
+    cables >= MIN_SERVER_NICS && !is_generated(name)
 }
 
 /// Returns what the name of a device's `port` suggests that the device is.

@@ -31,7 +31,7 @@ const ORIGIN: &str = "an attribute in the graph";
 
 /// The attributes of devices that are read somewhere, or that only repeat what the cables say.
 const KNOWN: &str = "function chip queue_limit cell slices latency gpus domain scale_up_rate scale_up_latency tier \
-                     ports speeds buffer_bytes storage";
+                     ports speeds buffer_bytes storage server";
 
 /// What is known of the switches' chip.
 pub(super) struct Chip {

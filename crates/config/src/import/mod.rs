@@ -32,7 +32,7 @@ use std::path::Path;
 use fabric_model::Experiment;
 use fabric_scenario::{Loader, Request};
 
-pub(crate) use devices::suggests_storage;
+pub(crate) use devices::{suggests_server, suggests_storage};
 pub use input::{Error, InputFile};
 pub use notes::{Note, NoteKind};
 
