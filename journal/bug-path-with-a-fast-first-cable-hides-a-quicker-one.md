@@ -20,6 +20,8 @@ A path stands for another only if it is at least as fast on every hop and has no
 
 `ideal_ns` can fall, and slowdowns rise, where equal-cost paths have different rates. The pinned digests are unchanged.
 
+Very many unequal paths take more memory and time. In the review below, a mesh of 12 by 12 switches with three rates took 570 MB and 0.5 s, against at most 250 MB and 0.1 s before.
+
 ## Review
 
 A reviewer who did not write the fix drew 400 fabrics of two hosts with one to four layers of switches, mixed rates and lengths, and parallel links, under ECMP or spraying. Each had 384 lone messages of six sizes.
