@@ -16,6 +16,7 @@ Every queue that trims was taken to carry data, which is true only of an export.
 - The share is worked out against RoCE and the priority of the example load, and a note names the queues that are taken to be idle. All queues that trim count only in an export's folder, if their weights and those of RoCE and of trimmed packets add up to 100.
 - The priority of trimmed packets is passed over. If no other trims, trimming is left out, with a note.
 - An import that fails is tried again without the trimming of queues other than RoCE's, and a note gives the reason.
+- The test showed an older fault. If data used the priority of trimmed packets, an export made that queue trim, which the model never does, and its depth came back as `switch.trimming.queue_limit`. The SONiC and NVUE files no longer do so.
 
 ## Test
 

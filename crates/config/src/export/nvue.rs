@@ -229,7 +229,8 @@ impl Script<'_> {
         self.set(format!("{TRIM} size {}", trimming.size.0));
         self.set(format!("{TRIM} switch-priority {}", trimming.priority));
         self.set(format!("{TRIM} remark dscp {}", classes::dscp(trimming.priority)));
-        for class in self.data_priorities.without(self.lossless()).iter() {
+        let lossy = self.data_priorities.without(self.lossless());
+        for class in lossy.iter().filter(|&it| it != trimming.priority) {
             self.set_on_ports(
                 |_| true,
                 &format!("packet-trim egress-eligibility traffic-class {class}"),

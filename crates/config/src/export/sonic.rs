@@ -268,7 +268,10 @@ impl Patch<'_> {
         let within_general = |depth: Bytes| general.map_or(depth, |limit| limit.min(depth));
         let (name, limit, action) =
             match (port.trimming_threshold, switch.trimming.queue_limit, general) {
-                (Some(depth), ..) if self.data_priorities.contains(priority) => {
+                (Some(depth), ..)
+                    if self.data_priorities.contains(priority)
+                        && priority != switch.trimming.priority =>
+                {
                     let side = if port.faces_host { "host" } else { "fabric" };
                     let name = format!("egress_trim_{}_{side}_profile", ports::megabits(port.rate));
                     (name, within_general(depth), "trim")
