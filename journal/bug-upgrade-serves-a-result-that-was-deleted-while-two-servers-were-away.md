@@ -20,3 +20,14 @@ With a team's etcd, one store that lacks the file makes its result disputed. If 
 ## Cost
 
 With a team's etcd, a sound result that the ledger has forgotten is disputed unless every store has it. A first start that finds such files takes 5 s longer if a server is down.
+
+## Review
+
+A tester who did not write the fix upgraded real clusters from commit 95afe40e on a team's etcd. The bug's script passed 2 of 2 times, and so did that of the earlier fix.
+Five more upgrades, with an intact, restored or wiped ledger and a third server on time or late, lost none of their 30 results. Those that were disputed could be fetched, and `save` took back the ones that it was given.
+A result stays disputed even if the late server then turns out to have it. An intact ledger disputed nothing.
+
+One hole was found. A server that is slow in its first start can find the file in every store, because another has disputed the result and the file has been copied back. Its record then replaces the disputed one, and the deleted run is served.
+That showed 3 of 4 times with five servers started over 8 s, and 4 of 4 with one of three paused.
+
+The changed test was read, not run. It keeps every check and adds one. The same race could fail the new check on a loaded machine. As before, it does not check that the two sound results are undisputed.
