@@ -521,3 +521,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`save` measured a run without its scenario after one failed read](bug-save-measures-a-run-without-a-scenario-that-it-fails-to-read.md)
 - [The import counted idle queues against the share of trimmed packets, and refused some fabrics that trim](bug-import-shares-trimmed-packets-with-idle-queues-and-refuses-a-fabric.md)
 - [A named host with four cables came back from an export as a GPU server](bug-exported-host-with-four-cables-comes-back-as-a-gpu-server.md)
+- [A variant's own settings crowded an earlier command's setting out of the note](bug-a-variants-own-settings-crowd-the-stray-one-out-of-the-note.md)

@@ -179,6 +179,17 @@ fn the_command_for_more_seeds_leaves_out_an_earlier_variant() {
 }
 
 #[test]
+fn a_variants_own_settings_do_not_hide_those_that_differ_between_built_in_schemes() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 5 }
+        reads = [{ servers = 4, clients = 1, bytes = '100kB' }]
+        scheme.big = { base = 'dcqcn', set = { nic.qps = 2, nic.rto = '5ms', packet.payload = '2kB' } }",
+    );
+    test_dir.call("run scenario.toml --out o --scheme pfc-only --set switch.xoff=100kB").exits(0);
+    test_dir.call("run scenario.toml --out o --scheme big,dcqcn").exits(0).prints("`switch.xoff`");
+}
+
+#[test]
 fn a_variant_that_ran_earlier_on_other_settings_is_noted() {
     let test_dir = TestDir::with_scenario(
         "topology = { kind = 'star', hosts = 5 }

@@ -9,15 +9,16 @@ use crate::Variant;
 use crate::phrases::listed_briefly;
 
 /// Adds a note if the schemes ran on different settings, as they can if several commands filled a folder.
-/// It comes first if built-in schemes differ, and otherwise last, since a variant is often meant to.
+/// One on the built-in schemes alone comes first. One that covers variants comes last, since they are often meant to differ.
 pub(super) fn note_differences(variants: &[Variant], notes: &mut Vec<String>) {
     let is_built_in = |variant: &&Variant| {
         let setup = variant.seeds.iter().find_map(|seed| seed.setup.as_ref().ok());
         setup.is_some_and(|setup| setup.fabric.scheme.name() == variant.scheme)
     };
-    let is_unexpected = note(variants.iter().filter(is_built_in)).is_some();
-    let place = if is_unexpected { 0 } else { notes.len() };
-    notes.splice(place..place, note(variants.iter()));
+    let of_built_in = note(variants.iter().filter(is_built_in));
+    let are_all_built_in = variants.iter().all(|it| is_built_in(&it));
+    notes.splice(..0, of_built_in);
+    notes.extend(note(variants.iter()).filter(|_| !are_all_built_in));
 }
 
 /// Each scheme has its own defaults for ECN, so those are left out.
