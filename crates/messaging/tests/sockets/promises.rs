@@ -236,7 +236,9 @@ fn start_python(testbed: &Testbed, id: u32, script: &str) -> Child {
 
 /// The last line of what `python` says on standard error.
 fn exception_of(python: Child) -> String {
-    let said = String::from_utf8(python.wait_with_output().unwrap().stderr).unwrap();
+    let ended = python.wait_with_output().unwrap();
+    assert!(ended.status.code().is_some(), "it did not end by itself");
+    let said = String::from_utf8(ended.stderr).unwrap();
     said.lines().last().unwrap_or_default().to_owned()
 }
 
