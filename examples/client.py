@@ -200,15 +200,17 @@ class Client:
         """Tells a NIC that has nothing to say from one that is away, by saying hello on a second connection."""
         # Only the second of silence just now counts. Before it, this process may have been stopped.
         silent_since = time.monotonic() - 1
-        try:
-            Connection(self.address, self.token).close()
-        except OSError as error:
-            # A NIC that hangs up, as one with too many connections does, is there.
-            if isinstance(error, ConnectionRefusedError) or not isinstance(error, ConnectionError):
-                silent.away_since = silent.away_since or silent_since
-                if time.monotonic() > silent.away_since + self.patience:
-                    raise
-                return
+        # A NIC that hangs up, as one with too many connections does, is there. One that is killed does so only once.
+        for _ in range(2):
+            try:
+                Connection(self.address, self.token).close()
+                break
+            except OSError as error:
+                if isinstance(error, ConnectionRefusedError) or not isinstance(error, ConnectionError):
+                    silent.away_since = silent.away_since or silent_since
+                    if time.monotonic() > silent.away_since + self.patience:
+                        raise
+                    return
         silent.away_since = None
 
     def _connect(self, lost):

@@ -522,3 +522,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The import counted idle queues against the share of trimmed packets, and refused some fabrics that trim](bug-import-shares-trimmed-packets-with-idle-queues-and-refuses-a-fabric.md)
 - [A named host with four cables came back from an export as a GPU server](bug-exported-host-with-four-cables-comes-back-as-a-gpu-server.md)
 - [A variant's own settings crowded an earlier command's setting out of the note](bug-a-variants-own-settings-crowd-the-stray-one-out-of-the-note.md)
+- [A client's patience started again when a stopped NIC was killed](bug-python-clients-patience-starts-again-when-a-stopped-nic-is-killed.md)

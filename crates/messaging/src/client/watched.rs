@@ -62,13 +62,22 @@ impl WatchedSocket {
                 _ = self.socket.shutdown(Shutdown::Both);
                 return Err(io::Error::new(ErrorKind::TimedOut, StayedAway));
             }
-            is_unanswered = greet(&self.nic).is_err_and(|error| !is_an_answer(&error));
+            is_unanswered = !is_answered(|| greet(&self.nic));
             if is_unanswered {
                 is_away = answered_at.elapsed() >= self.nic.patience;
             } else {
                 answered_at = Instant::now();
             }
         }
+    }
+}
+
+/// Whether a NIC answers when we `greet` it. One that is killed hangs up on a greeting that was waiting,
+/// so a hang-up counts only if the next greeting is answered too.
+fn is_answered<T>(mut greet: impl FnMut() -> io::Result<T>) -> bool {
+    match greet() {
+        Ok(_) => true,
+        Err(error) => is_an_answer(&error) && greet().err().is_none_or(|it| is_an_answer(&it)),
     }
 }
 
@@ -139,5 +148,15 @@ mod tests {
             let error = socket.persist(|_| results.next().unwrap()).unwrap_err();
             assert!(error.get_ref().is_some_and(|cause| cause.is::<StayedAway>()));
         }
+    }
+
+    #[test]
+    fn the_reset_of_a_nic_that_is_killed_is_no_answer() {
+        let answers = |kinds: [ErrorKind; 2]| {
+            let mut kinds = kinds.into_iter();
+            is_answered(|| Err::<(), _>(kinds.next().unwrap().into()))
+        };
+        assert!(!answers([ErrorKind::ConnectionReset, ErrorKind::ConnectionRefused]));
+        assert!(answers([ErrorKind::ConnectionReset; 2]));
     }
 }

@@ -307,6 +307,23 @@ assert nic.status('a') == 'unknown'";
 }
 
 #[test]
+fn the_python_example_does_not_take_the_reset_of_a_nic_that_is_killed_for_a_sign_of_life() {
+    let testbed = Testbed::new(2, PATIENCE);
+    let script = "
+import socket, time
+nic.status('a')
+errors = [ConnectionResetError, ConnectionRefusedError]
+def fail(*args, **options):
+    raise errors.pop(0)
+socket.create_connection, silent = fail, nic.connection.watched
+silent.away_since = since = time.monotonic()
+nic.patience = 86400
+silent.on_silence(silent)
+assert silent.away_since == since";
+    assert_eq!(exception_of(start_python(&testbed, 0, script)), "");
+}
+
+#[test]
 fn the_python_example_gives_up_a_nic_that_is_stuck_after_it_has_connected() {
     let testbed = Testbed::new(2, PATIENCE);
     let script = "print(nic.status('a'), flush=True); input(); nic.patience = 0; nic.send(1, b'')";
