@@ -523,3 +523,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A named host with four cables came back from an export as a GPU server](bug-exported-host-with-four-cables-comes-back-as-a-gpu-server.md)
 - [A variant's own settings crowded an earlier command's setting out of the note](bug-a-variants-own-settings-crowd-the-stray-one-out-of-the-note.md)
 - [A client's patience started again when a stopped NIC was killed](bug-python-clients-patience-starts-again-when-a-stopped-nic-is-killed.md)
+- [The scrub hid a record that it could not open, and a saved result was then denied](bug-scrub-hides-a-record-that-it-cannot-open.md)

@@ -29,4 +29,4 @@ A reviewer ran three servers as an ordinary user, saved one result and deleted a
 No server denied the saved result or served the deleted one, and all served the result once the permissions were back. In the last case the two had exited, and had to be started again. With only one store's files unreadable, all three answered rightly.
 
 The scrub still renames a result's record that cannot be opened, as if it were damaged, and the server was seen to write it again from the ledger.
-By reading, a store would not list that record if the ledger were lost before it had been written again, and the file still could not be opened at the next start. That was not shown.
+By reading, a store would not list that record if the ledger were lost before it had been written again, and the file still could not be opened at the next start. That was [later shown and fixed](bug-scrub-hides-a-record-that-it-cannot-open.md).

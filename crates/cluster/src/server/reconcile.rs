@@ -234,17 +234,24 @@ impl Server {
             if !due.is_empty() {
                 write(due.into_iter().map(StoredRecord::Deletion).collect()).await?;
             }
-            for runs in lacking.chunks(MAX_RUNS) {
-                let mut records =
-                    Vec::from_iter(self.ledger.read(runs).await?.into_iter().flatten());
-                records.retain(|record| record.result.is_some());
-                write(records.into_iter().map(|it| StoredRecord::Result(it.into())).collect())
-                    .await?;
-            }
-            Ok::<_, crate::Error>(())
+            self.copy_results(&lacking, &write).await
         };
         if let Err(error) = fill.await {
             tracing::warn!("cannot copy the ledger's records to the store: {error}");
         }
+    }
+
+    /// Gives `write` the ledger's records of those `runs` that have a result.
+    pub(super) async fn copy_results<F: Future<Output = Result<()>>>(
+        &self,
+        runs: &[Hash],
+        write: impl Fn(Vec<StoredRecord>) -> F,
+    ) -> Result<()> {
+        for runs in runs.chunks(MAX_RUNS) {
+            let mut records = Vec::from_iter(self.ledger.read(runs).await?.into_iter().flatten());
+            records.retain(|record| record.result.is_some());
+            write(records.into_iter().map(|it| StoredRecord::Result(it.into())).collect()).await?;
+        }
+        Ok(())
     }
 }

@@ -101,14 +101,18 @@ impl Server {
     async fn verify_checksums(&self) -> Result<Duration> {
         let (started, store) = (Instant::now(), self.store.clone());
         let damaged = run_blocking(move || {
-            store.records.set_damaged_results_aside();
-            Ok(Vec::from_iter(store.list().into_iter().filter(|&file| !store.is_intact(file))))
+            let unopened = store.records.set_damaged_results_aside();
+            let damaged = store.list().into_iter().filter(|&file| !store.is_intact(file));
+            Ok((unopened, Vec::from_iter(damaged)))
         });
-        let (damaged, spent) = (damaged.await?, started.elapsed());
+        let ((unopened, damaged), spent) = (damaged.await?, started.elapsed());
         // It stays until there is a better one: most of a result may be more than none.
         for file in damaged.into_iter().filter(|&file| self.store.path(file).exists()) {
             tracing::warn!("file {file} is damaged");
             self.repair(file).await;
+        }
+        if let Err(error) = self.copy_results(&unopened, |it| self.record_here(it)).await {
+            tracing::warn!("cannot replace the records that cannot be opened: {error}");
         }
         Ok(spent * PAUSE_FACTOR)
     }

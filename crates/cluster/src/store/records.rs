@@ -132,15 +132,26 @@ impl Records {
 
     /// Renames the damaged results, so that the next comparison with the ledger writes them again.
     /// A damaged deletion stays, since its name says all that matters.
-    pub fn set_damaged_results_aside(&self) {
-        let names = self.list().unwrap_or_default().into_iter();
-        let results = names.filter(|it| matches!(it, RecordName::Result(_)));
-        let unsound = results.filter(|&name| !matches!(self.read(name), Ok(Some(_))));
-        for path in unsound.map(|name| self.path(name)) {
-            if fs::rename(&path, path.with_extension(DAMAGED)).is_ok() {
-                tracing::warn!("{} is damaged", path.display());
+    ///
+    /// Returns the runs whose results cannot be opened. Those may be sound, and so stay listed.
+    pub fn set_damaged_results_aside(&self) -> Vec<Hash> {
+        let mut unopened = Vec::new();
+        for name in self.list().unwrap_or_default() {
+            let (RecordName::Result(id), path) = (name, self.path(name)) else { continue };
+            match self.read(name) {
+                Ok(Some(_)) => {}
+                Ok(None) => {
+                    if fs::rename(&path, path.with_extension(DAMAGED)).is_ok() {
+                        tracing::warn!("{} is damaged", path.display());
+                    }
+                }
+                Err(error) => {
+                    tracing::warn!("cannot open a record: {error}");
+                    unopened.push(id.key);
+                }
             }
         }
+        unopened
     }
 
     fn write_contents(&self, records: &[StoredRecord]) -> io::Result<()> {
@@ -214,5 +225,18 @@ mod tests {
         fs::remove_file(records.path(name)).unwrap();
         fs::write(records.path(name), [0xff]).unwrap();
         assert!(records.read(name).unwrap().is_none());
+    }
+
+    #[test]
+    fn a_result_that_cannot_be_opened_is_still_listed_after_a_scrub() {
+        let dir = tempfile::tempdir().unwrap();
+        let records = Records::open(dir.path().to_owned());
+        let name =
+            |submitted_us| RecordName::Result(RecordId { key: Hash::of(b"run"), submitted_us });
+        symlink(records.path(name(1)), records.path(name(1))).unwrap();
+        fs::write(records.path(name(2)), [0xff]).unwrap();
+
+        assert_eq!(records.set_damaged_results_aside(), [Hash::of(b"run")]);
+        assert_eq!(records.list().unwrap(), [name(1)].into());
     }
 }

@@ -399,6 +399,24 @@ fn a_damaged_record_is_never_put_back_while_a_sound_one_is() {
 }
 
 #[test]
+fn a_record_that_cannot_be_opened_is_replaced_without_being_set_aside() {
+    let cluster = Cluster::with_workers(0);
+    cluster.save_seed(1);
+    let records = cluster.test_dir.path("c/server-1/store/records");
+    let path = wait_for("the record", || {
+        let mut paths = fs::read_dir(&records).ok()?.map(|file| file.unwrap().path());
+        paths.find(|path| path.extension().is_some_and(|it| it == "result"))
+    });
+    // Not even root can open a link to itself.
+    let link = records.join("link");
+    std::os::unix::fs::symlink(&path, &link).unwrap();
+    fs::rename(link, &path).unwrap();
+
+    wait_for("a record that can be opened", || fs::read(&path).ok());
+    assert!(path.with_extension("damaged").symlink_metadata().is_err());
+}
+
+#[test]
 fn a_sound_record_that_an_earlier_build_set_aside_is_put_back() {
     let cluster = Cluster::with_workers(0);
     let run = cluster.save_seed(1);
