@@ -524,3 +524,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A variant's own settings crowded an earlier command's setting out of the note](bug-a-variants-own-settings-crowd-the-stray-one-out-of-the-note.md)
 - [A client's patience started again when a stopped NIC was killed](bug-python-clients-patience-starts-again-when-a-stopped-nic-is-killed.md)
 - [The scrub hid a record that it could not open, and a saved result was then denied](bug-scrub-hides-a-record-that-it-cannot-open.md)
+- [Archives of traces that were joined ran as a smaller job](bug-joined-archives-of-traces-run-as-a-smaller-job.md)

@@ -220,3 +220,20 @@ fn an_archive_that_is_cut_between_two_members_is_refused() {
         }
     }
 }
+
+#[test]
+fn archives_that_were_joined_give_the_ranks_of_all() {
+    let folder = with_traces(&vec![trace(&[collective(1, 0, &[], &[])]); 4]);
+    let scenario = load(&folder, "t", &[]).unwrap();
+    let (_, whole) = &scenario.resolved(&scenario.labels()[0], 1).files[0];
+    // Each member has a header and one block of data.
+    let (first, second) = whole.split_at(4 * 512);
+    for blocks in [1, 2, 16] {
+        let zeros = &vec![0; blocks * 512][..];
+        folder.write("job.tar", [first, zeros, second, zeros].concat());
+        assert_eq!(programs_of(&first_run(load(&folder, "job.tar", &[]))).ranks.len(), 4);
+
+        folder.write("job.tar", [first, zeros, &second[..2 * 512]].concat());
+        assert_refused(load(&folder, "job.tar", &[]), "s.toml:5", "truncated");
+    }
+}

@@ -50,7 +50,7 @@ fn find(path: &Path, inputs: &Inputs) -> Result<Option<Vec<TraceFile>>, Error> {
         (Some(paths), _) => paths,
         (None, Ok(contents)) => {
             let head = inputs::head(&contents, TAR_HEADER_BYTES);
-            if head.get(TAR_MAGIC.1..).is_some_and(|rest| rest.starts_with(TAR_MAGIC.0)) {
+            if is_archive(&head) {
                 return in_rank_order(path, members(path, &contents)?).map(Some);
             }
             if !is_trace(&head) && prefix_and_rank(path).is_none() {
@@ -133,19 +133,34 @@ fn in_rank_order(place: &Path, files: Vec<TraceFile>) -> Result<Vec<TraceFile>, 
     Ok(by_rank.into_values().collect())
 }
 
-/// Returns the files in a tar archive that are named as traces.
+fn is_archive(head: &[u8]) -> bool {
+    head.get(TAR_MAGIC.1..).is_some_and(|rest| rest.starts_with(TAR_MAGIC.0))
+}
+
+/// Returns the files that are named as traces in a tar archive, or in several that were joined.
 fn members(path: &Path, contents: &Bytes) -> Result<Vec<TraceFile>, Error> {
-    let archive = inputs::unpack(path, contents)?;
+    let (mut rest, mut files) = (inputs::unpack(path, contents)?, Vec::new());
+    loop {
+        let end = add_members(path, &rest, &mut files)?;
+        let zeros = rest[end..].iter().take_while(|&&byte| byte == 0).count();
+        rest = rest.slice(end + zeros..);
+        if !is_archive(&rest) {
+            return Ok(files);
+        }
+    }
+}
+
+/// Adds the traces of the archive with which `archive` begins, and returns where that one ends.
+fn add_members(path: &Path, archive: &Bytes, files: &mut Vec<TraceFile>) -> Result<usize, Error> {
     let damaged = |error: std::io::Error| {
         let problem = format!("the archive {} is truncated or damaged ({error})", path.display());
         Error::new(problem, "copy or pack it again")
     };
-    let mut files = Vec::new();
     // A whole archive ends with a header of zeros, but the library also takes the end of its input for
     // the end. So it is given a spare header of zeros, which it reads only if the archive has none.
-    let mut spare = &[0; TAR_HEADER_BYTES][..];
+    let (mut unread, mut spare) = (&archive[..], &[0; TAR_HEADER_BYTES][..]);
     for entry in
-        tar::Archive::new(Read::chain(&archive[..], &mut spare)).entries().map_err(damaged)?
+        tar::Archive::new(Read::chain(&mut unread, &mut spare)).entries().map_err(damaged)?
     {
         let entry = entry.map_err(damaged)?;
         let name = entry.path().map_err(damaged)?;
@@ -164,7 +179,7 @@ fn members(path: &Path, contents: &Bytes) -> Result<Vec<TraceFile>, Error> {
     if spare.len() < TAR_HEADER_BYTES {
         return Err(damaged(std::io::Error::other("it lacks the zeros that end an archive")));
     }
-    Ok(files)
+    Ok(archive.len() - unread.len())
 }
 
 /// The archive depends on nothing but the contents of the `files`, so that equal traces give equal runs.
