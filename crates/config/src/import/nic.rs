@@ -372,6 +372,12 @@ impl<'a> Nics<'a> {
         let strict = eight("--tsa", |it| {
             ["strict", "ets", "vendor"].contains(&it).then_some((it == "strict").into())
         })?;
+        if let (Some(shares), None) = (&shares, &strict) {
+            notes.left_out(format!(
+                "mlnx_qos --tcbw {}, because no --tsa says which classes share a link.",
+                shares.iter().join(",")
+            ));
+        }
         let by_priority = |by_class: Vec<u16>| match &class_of {
             Some(class_of) => class_of.iter().map(|&class| by_class[usize::from(class)]).collect(),
             None => by_class,

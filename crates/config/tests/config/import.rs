@@ -652,6 +652,13 @@ fn whatever_a_script_may_set_in_a_way_that_is_not_read_is_reported_with_its_line
 }
 
 #[test]
+fn shares_of_a_link_without_their_algorithms_are_said_to_be_left_out() {
+    let script = "mlnx_qos -i eth2 --tcbw 0,0,0,90,10,0,0,0";
+    Imported::of(&[("a", GRAPH), ("s.sh", script)]).notes(NoteKind::LeftOut, "mlnx_qos --tcbw");
+    Imported::rack_with("s.sh", script).notes(NoteKind::LeftOut, "mlnx_qos --tcbw");
+}
+
+#[test]
 fn a_variable_that_is_named_but_cannot_be_read_is_reported_with_its_line() {
     let script = "export NCCL_DEBUG=INFO\necho $NCCL_ALGO\nos.environ['NCCL_IB_TC'] = '138'\n";
     let rack = Imported::rack_with("job.sh", script);
