@@ -155,6 +155,17 @@ fn a_comparison_that_was_cancelled_between_two_runs_is_cut_short_until_it_is_res
 }
 
 #[test]
+fn a_sweeps_page_says_when_it_counts_the_runs_of_an_earlier_one() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for (buffers, has_earlier) in [("8MB,16MB", false), ("32MB", true)] {
+        let vary = format!("--scheme hpcc --vary switch.buffer={buffers}");
+        test_dir.call(&format!("sweep scenario.toml {vary} --out results/s")).exits(0);
+        let page = Site::serve(&test_dir, "").get("/sweep?sweep=s");
+        assert_eq!(page.contains("all the runs in its folder"), has_earlier, "{page}");
+    }
+}
+
+#[test]
 fn many_runs_are_paged_and_searched_and_a_deadlock_is_incomplete() {
     let test_dir = test_dir();
     test_dir.call("run scenario.toml --scheme hpcc --out one").exits(0);

@@ -39,6 +39,8 @@ pub fn sweep(
         let sweep = Some(sweep.id.clone());
         address("/sweep", &Query { sweep, state: state.to_string(), ..Query::default() })
     };
+    let has_other_runs = sweep.state != SweepState::UnderWay
+        && tally.as_ref().is_some_and(|it| it.values().sum::<usize>() > sweep.total);
     let body = html! {
         div #sweep data-live {
             dl {
@@ -50,6 +52,9 @@ pub fn sweep(
                         @if let Some(&runs @ 1..) = tally.as_ref().and_then(|it| it.get(&state)) {
                             a.state.(state) href=(only(state)) { (count(runs)) " " (state) } " "
                         }
+                    }
+                    @if has_other_runs {
+                        span.soft { "These are all the runs in its folder. The state counts only those of the latest command." }
                     }
                 }
                 dt { "From" } dd { (sweep.origin) }
