@@ -527,3 +527,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Archives of traces that were joined ran as a smaller job](bug-joined-archives-of-traces-run-as-a-smaller-job.md)
 - [The import dropped `mlnx_qos --tcbw` without a note](bug-import-drops-shares-without-a-note.md)
 - [A sweep's page gave two counts of its runs, and did not say why](bug-sweeps-page-gives-two-counts-of-its-runs.md)
+- [`save` left out subfolders and hidden files without a word](bug-save-leaves-out-subfolders-without-a-word.md)

@@ -1,8 +1,9 @@
 //! A run folder as one tar file, so that a copy costs one checksum and one fsync.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, BufReader, BufWriter, Write};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use fabric_records::{Run, open_plain};
 
@@ -14,6 +15,23 @@ const SUMMARY: &str = "summary.json";
 /// Whether a name that came from elsewhere stays inside the folder that it is joined to.
 pub(crate) fn is_plain_name(name: &str) -> bool {
     (1..=255).contains(&name.len()) && !name.starts_with('.') && !name.contains(['/', '\\', '\0'])
+}
+
+fn can_hold(entry: &fs::DirEntry) -> io::Result<bool> {
+    Ok(is_plain_name(&entry.file_name().to_string_lossy()) && !entry.file_type()?.is_dir())
+}
+
+/// Returns what a run's folder has and no bundle can hold, apart from the receipts of its reports.
+pub(crate) fn left_out(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
+    let mut paths = BTreeSet::new();
+    for entry in fs::read_dir(dir)? {
+        let entry = entry?;
+        if !can_hold(&entry)? && !entry.file_name().to_string_lossy().starts_with(".fabric-bench-")
+        {
+            paths.insert(entry.path());
+        }
+    }
+    Ok(paths)
 }
 
 /// Packs a run's files, but for those that are `stored_apart`. Equal runs give equal bundles,
@@ -36,8 +54,7 @@ pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) ->
         entries.sort_by_key(fs::DirEntry::file_name);
         for entry in entries {
             let name = entry.file_name().to_string_lossy().into_owned();
-            let is_wanted = is_plain_name(&name) && name != SUMMARY && !stored_apart(&name);
-            if is_wanted && !entry.file_type()?.is_dir() {
+            if can_hold(&entry)? && name != SUMMARY && !stored_apart(&name) {
                 let mut file = open_plain(&entry.path())?;
                 add(&name, file.metadata()?.len(), &mut file)?;
             }

@@ -87,6 +87,12 @@ impl Client {
         }
         let packed = tempfile::NamedTempFile::new().map_err(local)?.into_temp_path();
         let bundle = bundle::pack(run, |_| false, &packed)?;
+        for path in bundle::left_out(&run.dir).at(&run.dir)? {
+            tracing::warn!(
+                "warning: {} is not saved, since a result holds no folders, hidden files or names with a backslash",
+                path.display()
+            );
+        }
         let (result, figures) = RunResult::for_ledger(bundle, measured);
         let save = SaveRun { owner: owner.to_owned(), result };
         let (save, packed, figures) = (&save, &packed, figures.as_deref());

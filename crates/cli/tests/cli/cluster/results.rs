@@ -83,6 +83,23 @@ fn a_local_result_is_saved_later_but_an_interrupted_one_is_not() {
 }
 
 #[test]
+fn saving_names_what_it_leaves_out_of_a_run_folder() {
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let run = cluster.test_dir.run_folder("o", "hpcc", 1);
+    fs::write(run.path("notes.txt"), "kept").unwrap();
+    assert!(!cluster.call("save o").exits(0).stderr.contains("is not saved"));
+
+    fs::create_dir(run.path("plots")).unwrap();
+    fs::write(run.path(".notes"), "left out").unwrap();
+    cluster
+        .call("save o")
+        .exits(0)
+        .complains("plots is not saved")
+        .complains(".notes is not saved");
+}
+
+#[test]
 fn a_damaged_run_is_not_saved() {
     let cluster = Cluster::with_workers(0);
     cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
