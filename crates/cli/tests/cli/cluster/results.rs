@@ -5,8 +5,8 @@ use std::fs;
 use std::net::TcpListener;
 use std::time::{Duration, SystemTime};
 
-use fabric_cluster::State;
-use fabric_cluster::api::{DeleteRuns, ListSweeps, RunPage};
+use fabric_cluster::api::{DeleteRuns, ListSweeps, OpenSweep, RunPage, Sweep};
+use fabric_cluster::{Hash, State};
 
 use fabric_records::Run;
 use rustix::process::Signal;
@@ -97,6 +97,21 @@ fn saving_names_what_it_leaves_out_of_a_run_folder() {
         .exits(0)
         .complains("plots is not saved")
         .complains(".notes is not saved");
+}
+
+#[test]
+fn fetching_a_sweep_that_was_not_submitted_in_full_is_incomplete() {
+    let cluster = Cluster::with_workers(1);
+    cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let whole = cluster.remote.call(&ListSweeps { limit: 1 }).unwrap().remove(0).sweep;
+    cluster.call(&format!("runs fetch --sweep {} --out whole", whole.id)).exits(0);
+
+    // This is all that a client has done if it is killed before it adds the sweep's jobs.
+    let id = Hash::of(b"another");
+    let open = OpenSweep { build: fabric_study::BUILD.into(), sweep: Sweep { id, ..whole } };
+    cluster.remote.call(&open).unwrap();
+    let fetched = cluster.call(&format!("runs fetch --sweep {id} --out part"));
+    fetched.exits(3).complains("has 0 of the sweep's 1 run");
 }
 
 #[test]

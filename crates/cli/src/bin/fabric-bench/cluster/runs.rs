@@ -10,7 +10,7 @@ use fabric_cluster::api::{
 };
 use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
 use fabric_records::{Summary, run_dir};
-use fabric_report::show;
+use fabric_report::{counted, show};
 use serde::Deserialize;
 
 use super::{ClusterArg, local_time, print_json, table};
@@ -99,7 +99,12 @@ pub fn runs(args: &Args) -> Outcome {
             let shown = if *json { print_json(&record) } else { print_line(describe(&record)) }?;
             Ok(if record.state == State::Disputed { Exit::Incomplete } else { shown })
         }
-        Command::Fetch { which, out } => fetch(&remote, &which.records(&remote)?, out),
+        Command::Fetch { which, out } => {
+            let records = which.records(&remote)?;
+            let is_whole = which.is_all_in(&records, &remote)?;
+            let fetched = fetch(&remote, &records, out)?;
+            Ok(if is_whole { fetched } else { Exit::Incomplete })
+        }
         Command::Delete(which) => delete(&remote, which),
     }
 }
@@ -137,6 +142,19 @@ impl Which {
         };
         let query = ListRuns { sweep: Some(sweep), limit: usize::MAX, ..ListRuns::default() };
         Ok(remote.wait(remote.client.list(query))?.runs)
+    }
+
+    /// Returns false, and says why, if a sweep was asked for that has more runs than `records`.
+    fn is_all_in(&self, records: &[RunRecord], remote: &Remote) -> Result<bool, Failure> {
+        let Some(id) = self.sweep.clone() else { return Ok(true) };
+        let (found, wanted) = (records.len(), remote.call(&FindSweep { id })?.runs);
+        if found < wanted {
+            eprint_line(format_args!(
+                "the cluster has {found} of the sweep's {}; the rest were deleted, or have not been submitted",
+                counted(wanted as u64, "run")
+            ));
+        }
+        Ok(found >= wanted)
     }
 }
 
