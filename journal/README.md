@@ -123,6 +123,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What became of each of the reviewers' leads](130-what-became-of-each-lead.md)
 - [The Kestrel study after the fixes](131-the-kestrel-study-after-the-fixes.md)
 - [A second campaign of hostile scenarios](132-a-second-campaign-of-hostile-scenarios.md)
+- [The testers' leads](133-the-testers-leads.md)
 
 ## Bugs
 

@@ -16,6 +16,7 @@ Such a record keeps its name, and the scrub writes the ledger's copy over it in 
 ## Test
 
 `a_result_that_cannot_be_opened_is_still_listed_after_a_scrub` failed without the fix. `a_record_that_cannot_be_opened_is_replaced_without_being_set_aside` shows that a running server still repairs the record.
+In the first case, both servers now replace their records, and the result is served.
 
 ## Cost
 
