@@ -531,3 +531,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [`save` left out subfolders and hidden files without a word](bug-save-leaves-out-subfolders-without-a-word.md)
 - [`runs fetch` succeeded for a sweep that was only partly submitted](bug-fetch-of-a-partly-submitted-sweep-succeeds.md)
 - [Open: a sweep that was only partly submitted is listed as ended](bug-partly-submitted-sweep-is-listed-as-ended.md)
+- [A refused run was judged by requirements that were lifted, and could pass one that it missed](bug-refused-run-is-judged-by-requirements-that-were-lifted.md)

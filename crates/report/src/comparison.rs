@@ -116,8 +116,8 @@ impl Comparison {
                 reference = Some((run, setup));
                 break;
             }
-            stated = stated_requirements(run)?;
-            if !stated.is_empty() {
+            if let Some(requirements) = stated_requirements(run)? {
+                stated = requirements;
                 break;
             }
         }
@@ -126,7 +126,11 @@ impl Comparison {
         let setup_of = &|run: &Run| {
             let setup = match &reference {
                 Some((known, setup)) if known.dir == run.dir => setup.clone(),
-                _ => setup_of(run)?,
+                _ => setup_of(run).inspect_err(|_| {
+                    if let Ok(Some(own)) = stated_requirements(run) {
+                        requirements_differ.fetch_or(own != *requirements, Ordering::Relaxed);
+                    }
+                })?,
             };
             requirements_differ.fetch_or(setup.requirements != *requirements, Ordering::Relaxed);
             Ok(Setup { requirements: requirements.to_vec(), ..setup })

@@ -129,9 +129,27 @@ impl Measures {
                 sources.remove(&metric.into());
             }
         }
+        if setup.is_none() {
+            remove_unknown_times(run, &mut metrics, &mut sources);
+        }
         note_unfinished_loads(&metrics, &mut sources);
         note_lost_pieces(run, messages, &metrics, &mut sources)?;
         Ok(Self { metrics, sources, traffic, congestion, jobs })
+    }
+}
+
+/// Removes the figures of collectives that may lack the wait for a straggler, from a `run` that was measured
+/// without its scenario. Those of collectives that never finished stay, since no wait changes them.
+fn remove_unknown_times(run: &Summary, metrics: &mut Metrics, sources: &mut Provenances) {
+    for load in run.loads.iter().filter(|it| crate::measure::needs_scenario(it)) {
+        for metric in [Metric::CollectiveTime, Metric::BusBandwidth, Metric::BusBandwidthMin] {
+            for key in [metric.into(), MetricKey { load: Some(load.tag.clone()), metric }] {
+                if sources.get(&key).is_none_or(|source| source.never_finished.is_none()) {
+                    metrics.0.remove(&key);
+                    sources.remove(&key);
+                }
+            }
+        }
     }
 }
 

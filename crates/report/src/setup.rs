@@ -47,11 +47,11 @@ impl Setup {
 }
 
 /// The requirements of a `run` that has no [`Setup`], as when this version refuses the topology that an earlier
-/// one wrote. There are none if its scenario is missing or they are not understood either.
-pub fn stated_requirements(run: &Run) -> Result<Vec<Requirement>, fabric_records::Error> {
+/// one wrote. It is `None` if its scenario is missing or they are not understood either.
+pub fn stated_requirements(run: &Run) -> Result<Option<Vec<Requirement>>, fabric_records::Error> {
     match read_plain(&run.scenario()) {
-        Ok(text) => Ok(requirements_in(&String::from_utf8_lossy(&text)).unwrap_or_default()),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        Ok(text) => Ok(requirements_in(&String::from_utf8_lossy(&text)).ok()),
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
         Err(error) => Err(fabric_records::Error::Read(run.scenario(), error.into())),
     }
 }

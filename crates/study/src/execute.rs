@@ -146,8 +146,10 @@ impl MeasuredRun {
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
         let at_limit =
             records.as_ref().map(|records| lossless_queues_at_limit(&run.summary, records));
-        let requirements =
-            setup.map_or_else(|| stated_requirements(run), |it| Ok(it.requirements))?;
+        let requirements = match setup {
+            Some(setup) => setup.requirements,
+            None => stated_requirements(run)?.unwrap_or_default(),
+        };
         Ok(Self {
             summary: run.summary.clone(),
             metrics,

@@ -152,3 +152,42 @@ fn a_run_whose_scenario_is_now_refused_is_still_held_to_its_requirements() {
     let measured = MeasuredRun::of(&Run::open(&run.path("")).unwrap()).unwrap();
     assert_eq!(measured.requirements.len(), 1);
 }
+
+/// Gives the scenario of the run of `scheme` a key that this version refuses.
+fn make_refused(test_dir: &TestDir, scheme: &str) {
+    let run = test_dir.run_folder("o", scheme, 1);
+    let resolved = fs::read_to_string(run.path("scenario.toml")).unwrap();
+    run.doctor("scenario.toml", resolved.replace("[topology]", "[topology]\nretired_key = 1"));
+}
+
+#[test]
+fn requirements_that_a_refused_scenario_lifted_stay_lifted() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 5 }
+        reads = [{ servers = 4, clients = 1, bytes = '100kB' }]",
+    );
+    test_dir.call(&format!("{RUN} --scheme dcqcn --set requirements.read_p99=1us")).exits(0);
+    test_dir.call(&format!("{RUN} --scheme pfc-only")).exits(0);
+    make_refused(&test_dir, "dcqcn");
+    make_refused(&test_dir, "pfc-only");
+
+    let verdict = crate::harness::report(&test_dir, "--like o/pfc-only/seed-1");
+    assert_eq!(verdict["standings"][0]["requirements"], json!([]));
+    assert!(verdict["notes"].to_string().contains("state different requirements"), "{verdict}");
+}
+
+#[test]
+fn a_time_that_may_lack_a_straggler_is_unmeasured_without_the_scenario() {
+    for (collective, mark) in [("reduce", "unmeasured"), ("all-gather", "fail")] {
+        let test_dir = TestDir::with_scenario(&format!(
+            "nccl.schedule = 'ideal'
+            topology = {{ kind = 'star', hosts = 4 }}
+            requirements.collective_time = 'under 250us'
+            training = [{{ ranks = '0-3', collective = '{collective}', bytes = '1MB', stragglers = {{ ranks = '1-1', delay = '300us' }} }}]"
+        ));
+        test_dir.call(&format!("{RUN} --scheme pfc-only")).exits(0);
+        make_refused(&test_dir, "pfc-only");
+        let verdict = crate::harness::report(&test_dir, "");
+        assert_eq!(verdict["standings"][0]["requirements"][0]["mark"], mark, "{collective}");
+    }
+}

@@ -34,7 +34,7 @@ pub(crate) use paused_share::paused_shares;
 pub use throughput::Throughput;
 pub(crate) use traffic::slowdown;
 pub use traffic::{Collective, Series, SizeClass, Traffic};
-pub(crate) use training::{FirstRanks, blocking_checkpoints, compute_between};
+pub(crate) use training::{FirstRanks, blocking_checkpoints, compute_between, needs_scenario};
 
 /// Whether a run lasted to write its records, as a deadlocked one does and an interrupted one does
 /// not. The zeros of a run without them mean "unknown", so it must not be measured.

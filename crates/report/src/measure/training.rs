@@ -12,6 +12,10 @@ use rustc_hash::FxHashMap;
 
 use super::{Loads, delivered_ns};
 
+/// The collectives whose data all goes to or from one rank.
+const ROOTED: [Operation; 4] =
+    [Operation::Broadcast, Operation::Reduce, Operation::Gather, Operation::Send];
+
 /// The job that `load` is one size of, and the job's iterations at that size.
 fn job_of<'a>(
     fabric: &'a Fabric,
@@ -50,12 +54,18 @@ pub(crate) fn blocking_checkpoints(fabric: &Fabric, load: &Load) -> Option<(u64,
 /// Whether a job has stragglers, and ranks that send nothing until they have received. No message may then
 /// show that those ranks were waiting.
 fn can_hide_waits(job: &Collective) -> bool {
-    use Operation::*;
     !job.stragglers.ranks.is_empty()
         && job.plans().iter().any(|plan| {
-            matches!(plan.call().operation, Broadcast | Reduce | Gather | Send)
-                || plan.algorithm() == Algorithm::Tree
+            ROOTED.contains(&plan.call().operation) || plan.algorithm() == Algorithm::Tree
         })
+}
+
+/// Whether `load` [can hide waits](can_hide_waits) if it has stragglers, which only its scenario tells.
+pub(crate) fn needs_scenario(load: &Load) -> bool {
+    let fabric_records::LoadKind::Collective { name, algorithm, .. } = &load.kind else {
+        return false;
+    };
+    ROOTED.iter().any(|it| it.to_string() == *name) || Algorithm::Tree.to_string() == *algorithm
 }
 
 /// When the first rank was ready for each iteration of the jobs that [can hide that](can_hide_waits). An
