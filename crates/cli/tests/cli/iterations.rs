@@ -337,3 +337,19 @@ fn an_iteration_that_a_checkpoint_decides_is_not_explained_by_another_job() {
         { ranks = '4-7', bytes = '100kB', stragglers = { ranks = '1-1', delay = '300us' } }";
     assert_eq!(cause_of_training(tables), "line_rate");
 }
+
+#[test]
+fn the_collectives_of_an_iteration_are_those_of_the_job_that_misses() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 20 }
+        requirements.iteration_time = 'under 1200us'
+        training = [
+            { ranks = '0-3', bytes = '4MB', iterations = 3, stragglers = { ranks = '1-1', delay = '300us' } },
+            { ranks = '4-7', collective = 'gather', bytes = ['100kB', '2MB'], iterations = 3, stragglers = { ranks = '1-1', delay = '600us' }, checkpoint = { servers = '17', bytes = '8MB' } },
+        ]",
+    );
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let missed = &crate::harness::report(&test_dir, "")["standings"][0]["requirements"][0];
+    assert!(missed["evidence"].as_str().unwrap().contains("host-5"), "{missed}");
+}

@@ -165,13 +165,16 @@ fn operations_by_load(
 }
 
 /// The load whose figure the metric reports, and those of its reads or iterations that decide it.
+/// A caller that already knows the load gives it as the `only` one.
 pub(super) fn operations<'a>(
     cx: &Context<'a>,
     miss: &Miss,
+    only: Option<&Load>,
 ) -> Result<Option<(&'a Load, Vec<MeasuredInterval>)>, Error> {
     let metric = miss.requirement.metric;
     let loads = Loads::of(cx.run_index.summary);
-    let by_load = operations_by_load(cx, miss, &loads)?;
+    let mut by_load = operations_by_load(cx, miss, &loads)?;
+    by_load.retain(|&first_id, _| only.is_none_or(|load| load.first_id == first_id));
 
     // Each load is measured alone, so the one that is meant is the one that has the figure.
     let figure_of = |load: &Load, group: &Group| match (metric, &load.kind) {

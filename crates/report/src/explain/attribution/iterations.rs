@@ -274,7 +274,7 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
         .min(miss.figure);
     let figure = miss.figure - compute_ns;
     if miss.figure.is_infinite() {
-        let collective = of_operations(cx, &Miss { requirement, figure, ..*miss })?;
+        let collective = of_operations(cx, &Miss { requirement, figure, ..*miss }, load)?;
         if collective.costs.total() == 0.0 && checkpoints_ns.is_infinite() {
             let whole = time_of(&checkpoints, "a checkpoint");
             return Ok(Breakdown { costs: time_shares(cx, &checkpoints)?, whole, bound: None });
@@ -288,7 +288,10 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
     }
     let figure = figure - writing_ns;
     if figure > 0.0 {
-        costs.add_scaled(&of_operations(cx, &Miss { requirement, figure, ..*miss })?.costs, figure);
+        costs.add_scaled(
+            &of_operations(cx, &Miss { requirement, figure, ..*miss }, load)?.costs,
+            figure,
+        );
     }
     costs.add(Cause::Compute, compute_ns, || {
         format!("Each rank computes for {compute} between its collectives.")

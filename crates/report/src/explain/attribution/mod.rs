@@ -266,7 +266,7 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
     };
     match miss.requirement.metric {
         ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | CollectiveTime
-        | BusBandwidth | BusBandwidthMin => of_operations(cx, miss),
+        | BusBandwidth | BusBandwidthMin => of_operations(cx, miss, None),
         IterationTime | ExposedCommunication | CriticalCollectiveTime => {
             iterations::analyse(cx, miss)
         }
@@ -354,9 +354,13 @@ fn serialisation_share(cx: &Context, intervals: &[MeasuredInterval]) -> f64 {
     intervals.iter().map(weighted).sum::<f64>() / total_weight
 }
 
-fn of_operations(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
+fn of_operations(
+    cx: &Context,
+    miss: &Miss,
+    only: Option<&fabric_records::Load>,
+) -> Result<Breakdown, Error> {
     let metric = miss.requirement.metric;
-    let Some((load, intervals)) = intervals::operations(cx, miss)? else {
+    let Some((load, intervals)) = intervals::operations(cx, miss, only)? else {
         return Ok(Breakdown { costs: Costs::default(), whole: String::new(), bound: None });
     };
     let bound = || match intervals::storage_percentile(metric) {
