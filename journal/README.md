@@ -533,3 +533,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [Open: a sweep that was only partly submitted is listed as ended](bug-partly-submitted-sweep-is-listed-as-ended.md)
 - [A refused run was judged by requirements that were lifted, and could pass one that it missed](bug-refused-run-is-judged-by-requirements-that-were-lifted.md)
 - [An iteration time was still explained by another job's collective](bug-iteration-time-is-still-explained-by-another-jobs-collective.md)
+- [The command for the same seeds named an unknown variant](bug-command-for-the-same-seeds-names-an-unknown-variant.md)

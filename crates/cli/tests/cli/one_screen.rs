@@ -201,6 +201,27 @@ fn a_variant_that_ran_earlier_on_other_settings_is_noted() {
 }
 
 #[test]
+fn no_command_names_an_earlier_variant_or_confirms_it_without_running_it() {
+    let slow = "--set scheme.old.set.nic.receive_latency=500us --seeds 3";
+    for (earlier, later, expected) in [
+        (slow, "", "run scenario.toml --scheme pfc-only --seeds 3"),
+        ("", "--set nic.receive_latency=500us", "config export o/old/seed-1/scenario.toml"),
+    ] {
+        let test_dir = TestDir::with_scenario(
+            "topology = { kind = 'star', hosts = 5 }
+            reads = [{ servers = 4, clients = 1, bytes = '100kB' }]
+            requirements.read_p99 = 'under 400us'",
+        );
+        let run = "run scenario.toml --out o --scheme";
+        test_dir.call(&format!("{run} old --set scheme.old.base=dcqcn {earlier}")).exits(0);
+        let ended = test_dir.call(&format!("{run} pfc-only {later}")).exits(0);
+        let next = next_command(&ended).join(" ");
+        assert!(next.starts_with(expected), "{next}");
+        follow(&test_dir, &ended);
+    }
+}
+
+#[test]
 fn json_is_all_that_is_on_standard_output() {
     let test_dir = TestDir::with_scenario(INCAST);
     let ended =

@@ -53,26 +53,30 @@ impl NextStep {
             Vec::from_iter(words.chain(scheme_flags(schemes)).chain(more).chain(resources(args)))
         };
         let schemes = &args.what.schemes;
-        let all_schemes = Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()));
         // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
         let is_own = |scheme: &String| own.iter().any(|run| run.summary.scheme == *scheme);
+        // These inputs may no longer define an earlier command's variants.
+        let is_known = |scheme: &String| is_own(scheme) || is_built_in(scheme);
+        let known =
+            Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()).filter(is_known));
+        let can_run_chosen = !is_folder && is_known(&chosen.scheme);
 
         let lifted = unmeasurable(verdict);
         if !lifted.is_empty() {
             let purpose = "to judge without the requirements that this load has no figure for";
             return Self::new(purpose, again("run", schemes, [lifted, seeds(args.seeds)].concat()));
         }
-        if chosen.grade == Grade::Unconfirmed && !is_folder {
+        if chosen.grade == Grade::Unconfirmed && can_run_chosen {
             let all = || results.runs().iter().map(|run| run.seed());
             let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
-            let mut words = again("run", &all_schemes, seeds((last - first).saturating_add(1)));
+            let mut words = again("run", &known, seeds((last - first).saturating_add(1)));
             words.retain(|word| !word.starts_with("--seed "));
             words.push(format!("--seed {first}"));
             return Self::new("to run every scheme on the same seeds", words);
         }
         if chosen.grade != Grade::Passes {
             let purpose = "to find the cheapest change that meets the requirements";
-            return match only_those_on_sale(verdict).filter(|_| !is_folder) {
+            return match only_those_on_sale(verdict, &known).filter(|_| !is_folder) {
                 Some(on_sale) => Self::new(
                     &format!("{purpose} with a scheme that is on sale"),
                     again("advise", &on_sale, Vec::new()),
@@ -83,16 +87,13 @@ impl NextStep {
         if chosen.undelivered > 0 {
             return Self::new("to see what held the messages up", [format!("explain {dir}")]);
         }
-        if let Some(count) = more_seeds(verdict).filter(|_| !is_folder) {
+        if let Some(count) = more_seeds(verdict).filter(|_| can_run_chosen) {
             let purpose = "to see whether that holds on more seeds";
-            // These inputs may no longer define an earlier command's variants.
-            let known = all_schemes.iter().filter(|it| is_own(it) || is_built_in(it));
-            let known = Vec::from_iter(known.cloned());
             let schemes = if known.iter().all(is_own) { schemes } else { &known };
             return Self::new(purpose, again("run", schemes, seeds(count)));
         }
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);
-        if !(is_on_sale(chosen) || is_folder || has_usual) {
+        if can_run_chosen && !(is_on_sale(chosen) || has_usual) {
             let both = [chosen.scheme.clone(), USUAL_SCHEME.to_owned()];
             let purpose = "to compare it with a scheme that is on sale";
             return Self::new(purpose, again("run", &both, seeds(args.seeds)));
@@ -166,10 +167,11 @@ fn is_on_sale(result: &SchemeResult) -> bool {
     result.hardware.as_ref().is_none_or(|hardware| hardware.is_on_sale())
 }
 
-/// The schemes that are on sale, if some are and some are not.
-fn only_those_on_sale(verdict: &Verdict) -> Option<Vec<String>> {
+/// The `known` schemes that are on sale, if some are and some are not.
+fn only_those_on_sale(verdict: &Verdict, known: &[String]) -> Option<Vec<String>> {
     let on_sale = verdict.schemes.iter().filter(|it| is_on_sale(it)).map(|it| it.scheme.clone());
-    Some(Vec::from_iter(on_sale)).filter(|it| (1..verdict.schemes.len()).contains(&it.len()))
+    let on_sale = on_sale.filter(|it| known.contains(it));
+    Some(Vec::from_iter(on_sale)).filter(|it| (1..known.len()).contains(&it.len()))
 }
 
 /// The flags that lift each requirement for which no scheme has a figure.
