@@ -124,11 +124,17 @@ impl ComparisonPlan {
             let is_sound = |run: &Run| run.summary.can_resume() || run.verify().is_ok();
             runs_in(dir, Error::InvalidInput).is_ok_and(|it| it.runs.iter().all(is_sound))
         };
-        let mut earlier_reports = Vec::new();
+        let withdraw = |dir: &Path| reports::Withdrawn::of_comparison(dir, || are_runs_sound(dir));
+        let (mut earlier_reports, mut warnings) = (Vec::new(), Vec::new());
         if adds_results {
-            for dir in std::iter::once(out.to_owned()).chain(self.other_judged_folders()) {
-                earlier_reports
-                    .push(reports::Withdrawn::of_comparison(&dir, || are_runs_sound(&dir))?);
+            earlier_reports.push(withdraw(out)?);
+            // These reports may be edited or another user's, which is no reason not to resume.
+            for dir in self.other_judged_folders() {
+                match withdraw(&dir) {
+                    Ok(withdrawn) => earlier_reports.push(withdrawn),
+                    Err(error) => warnings
+                        .push(format!("a report that lacks the resumed runs stays: {error}")),
+                }
             }
         }
         // A run may have been killed between writing its result and removing its checkpoints.
@@ -161,7 +167,7 @@ impl ComparisonPlan {
         }
         let folders = folders?;
         recorded?;
-        Ok(Simulated::new(self, folders))
+        Ok(Simulated::new(self, folders, warnings))
     }
 
     /// The other folders that have a verdict on a run which is to be resumed. The folder that was given may be
@@ -174,11 +180,7 @@ impl ComparisonPlan {
             folders.extend(run.ancestors().take(3).map(Path::to_owned));
         }
         let out = self.out.path().canonicalize().ok();
-        folders.retain(|dir| {
-            Some(dir) != out.as_ref()
-                && dir.join(reports::VERDICT).exists()
-                && reports::in_folder(dir).check(&[reports::PAGE, reports::VERDICT]).is_ok()
-        });
+        folders.retain(|dir| Some(dir) != out.as_ref() && dir.join(reports::VERDICT).exists());
         folders
     }
 

@@ -21,6 +21,7 @@ pub struct Simulated {
     /// The runs of a resumed folder that had ended before, and then those that were just done.
     runs: Vec<Run>,
     missing: Vec<MissingRun>,
+    warnings: Vec<String>,
 }
 
 /// A planned run that left no folder.
@@ -36,9 +37,14 @@ pub struct MissingRun {
 }
 
 impl Simulated {
-    pub(super) fn new(plan: ComparisonPlan, folders: RunFolders) -> Self {
+    pub(super) fn new(plan: ComparisonPlan, folders: RunFolders, warnings: Vec<String>) -> Self {
         let runs = plan.ended_before.iter().flatten().cloned().chain(folders.runs).collect();
-        Self { plan, runs, missing: folders.missing }
+        Self { plan, runs, missing: folders.missing, warnings }
+    }
+
+    /// Names the outdated reports in other folders that could not be removed.
+    pub fn warnings(&self) -> &[String] {
+        &self.warnings
     }
 
     /// The runs that have a folder, including any that were cut short.

@@ -2,6 +2,7 @@
 
 use std::cell::Cell;
 use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -379,4 +380,33 @@ fn resuming_a_folder_above_or_below_a_comparison_leaves_it_no_stale_verdict() {
         test_dir.call(&format!("run --resume {folder}")).exits(0);
         assert_eq!(reports(), [true; 2], "{folder}");
     }
+}
+
+#[test]
+fn a_verdict_above_that_cannot_be_removed_is_named_and_does_not_stop_a_resumption() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    run.make_interrupted();
+    test_dir.call("report o");
+    let without_rights = "setpriv --inh-caps=-all --bounding-set=-dac_override";
+    let wrapper = if rustix::process::geteuid().is_root() { without_rights } else { "env" };
+    let succeeds = |command: &str| {
+        let mut shell = std::process::Command::new("sh");
+        shell.args(["-c", &format!("{wrapper} {command}")]).current_dir(test_dir.path(""));
+        shell.output().unwrap().status.success()
+    };
+    let set_mode =
+        |mode| fs::set_permissions(test_dir.path("o"), fs::Permissions::from_mode(mode)).unwrap();
+
+    set_mode(0o555);
+    let is_protected = succeeds("true") && !succeeds("touch o/probe");
+    let ended =
+        is_protected.then(|| test_dir.start_under(wrapper, "run --resume o/hpcc --json").wait());
+    set_mode(0o755);
+    let Some(ended) = ended else {
+        return crate::harness::say_skipped("no folder can be protected from writing");
+    };
+    ended.exits(0).complains("a report that lacks the resumed runs stays");
+    assert_eq!(run.summary()["status"], "finished");
 }

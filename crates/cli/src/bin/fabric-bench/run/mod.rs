@@ -48,6 +48,8 @@ pub fn run(args: &Args) -> Outcome {
     drop(display);
     crate::memory::release_freed();
     let simulated = simulated?;
+    output.warn(simulated.warnings());
+    warnings.extend_from_slice(simulated.warnings());
 
     if cluster.is_some() {
         output.name_missing(simulated.missing());

@@ -1,0 +1,21 @@
+# `run --resume` was refused for a verdict in a folder above
+
+## How it showed
+
+A reviewer of [the fix for stale verdicts](bug-resuming-another-folder-leaves-a-stale-verdict.md) found it, and that fix had caused it. A user could not resume a scheme's folder of their own, because the comparison's `verdict.json` above it was another user's.
+
+## Cause
+
+A failure to remove the reports of another folder ended the command.
+
+## Fix
+
+Such reports stay, and a warning names the file. So do edited ones, which were passed over in silence.
+
+## Test
+
+`a_verdict_above_that_cannot_be_removed_is_named_and_does_not_stop_a_resumption`, in `crates/cli/tests/cli/resume.rs`.
+
+## Cost
+
+That verdict is outdated until its owner runs `report`. One that `report` wrote further up than the comparison's folder is still not looked for, and also describes the runs as they were.
