@@ -535,3 +535,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [An iteration time was still explained by another job's collective](bug-iteration-time-is-still-explained-by-another-jobs-collective.md)
 - [The command for the same seeds named an unknown variant](bug-command-for-the-same-seeds-names-an-unknown-variant.md)
 - [`run --resume` was refused for a verdict in a folder above](bug-resume-is-refused-for-a-verdict-in-a-folder-above.md)
+- [Open: a verdict far above a resumed folder stays outdated](bug-verdict-far-above-a-resumed-folder-stays-outdated.md)

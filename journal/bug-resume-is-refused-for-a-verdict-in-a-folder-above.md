@@ -18,4 +18,4 @@ Such reports stay, and a warning names the file. So do edited ones, which were p
 
 ## Cost
 
-That verdict is outdated until its owner runs `report`. One that `report` wrote further up than the comparison's folder is still not looked for, and also describes the runs as they were.
+That verdict is outdated until its owner runs `report`. One that `report` wrote further up than the comparison's folder is [still not looked for](bug-verdict-far-above-a-resumed-folder-stays-outdated.md), and also describes the runs as they were.
