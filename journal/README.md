@@ -536,3 +536,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The command for the same seeds named an unknown variant](bug-command-for-the-same-seeds-names-an-unknown-variant.md)
 - [`run --resume` was refused for a verdict in a folder above](bug-resume-is-refused-for-a-verdict-in-a-folder-above.md)
 - [Open: a verdict far above a resumed folder stays outdated](bug-verdict-far-above-a-resumed-folder-stays-outdated.md)
+- [A slow server of an upgrade ended the dispute of a deleted result](bug-slow-server-of-an-upgrade-ends-the-dispute-of-a-deleted-result.md)

@@ -31,3 +31,5 @@ One hole was found. A server that is slow in its first start can find the file i
 That showed 3 of 4 times with five servers started over 8 s, and 4 of 4 with one of three paused.
 
 The changed test was read, not run. It keeps every check and adds one. The same race could fail the new check on a loaded machine. As before, it does not check that the two sound results are undisputed.
+
+That hole, and with it the race, [is now fixed](bug-slow-server-of-an-upgrade-ends-the-dispute-of-a-deleted-result.md).

@@ -63,7 +63,10 @@ impl Server {
         let (bundles, others) = run_blocking(move || Ok(sort_files(&store, &named))).await?;
         let (others, in_doubt) =
             (Arc::new(others), self.may_have_been_deleted(&bundles, peers).await?);
-        for bundle in bundles {
+        // Another server may have taken one in meanwhile. Every store then gets a copy, even one that had
+        // deleted it, so what the stores have said of it shows nothing.
+        let named_since = self.ledger.files_in_use().await?;
+        for bundle in &bundles - &named_since {
             let (store, others) = (self.store.clone(), others.clone());
             let mut record = match run_blocking(move || read_bundle(&store, bundle, &others))
                 .await?

@@ -578,6 +578,38 @@ fn results_of_a_build_without_records_are_taken_in_although_its_ledger_has_gone_
 }
 
 #[test]
+fn a_server_that_is_slow_in_an_upgrade_does_not_end_the_dispute_of_a_deleted_result() {
+    let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let etcd = TeamEtcd::start(&test_dir, &host);
+    let cluster = Cluster::on_teams_etcd(test_dir, &host, 3);
+    let servers = SERVERS.map(|name| cluster.start_server(name));
+    cluster.wait_for_servers(3);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out local-1").exits(0);
+    cluster.test_dir.run_folder("local-1", "hpcc", 1).make_as_before_hashes();
+    let deleted = cluster.save_seed(1);
+    cluster.wait_for_every_copy(&deleted);
+    drop((servers, etcd));
+    cluster.make_as_before_records(&SERVERS);
+    fs::remove_file(cluster.stored("server-1", bundle(&deleted))).unwrap();
+    fs::remove_dir_all(cluster.test_dir.path("etcd")).unwrap();
+    let _etcd = TeamEtcd::start(&cluster.test_dir, &host);
+    cluster.put_in_etcd(&host, "live/machine/9", &json!("a machine"));
+
+    let start = |name| cluster.start_server_with(name, "--trust-this-disk");
+    let (slow, _third) = (start("server-2"), start("server-3"));
+    // Both now wait 5 s for the first server. The result must be disputed wherever the pause falls.
+    std::thread::sleep(Duration::from_secs(3));
+    signal(slow.child.id(), Signal::STOP);
+    let _first = start("server-1");
+    wait_for("its copy", || cluster.holds("server-1", bundle(&deleted)).then_some(()));
+    signal(slow.child.id(), Signal::CONT);
+    let mark = cluster.test_dir.path("c/server-2/store/recorded");
+    wait_for("its store to be taken in", || mark.exists().then_some(()));
+    let find = || cluster.remote.call(&FindRun { key: deleted.key.to_string() }).ok();
+    assert_eq!(wait_for("its record", find).state, State::Disputed);
+}
+
+#[test]
 fn a_waiting_command_does_not_take_an_earlier_submission_in_a_backup_for_its_own() {
     let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
     let etcd = TeamEtcd::start(&test_dir, &host);
