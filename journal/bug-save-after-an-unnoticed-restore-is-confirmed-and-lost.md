@@ -29,3 +29,5 @@ None of 433 saves and 137 runs was lost, none of 556 deletions was undone, and n
 One lesser case was found, which the build before has too. Opening a sweep ends with no probe, so a sweep that was deleted after the backup, and is given again before the servers notice, ends with "the sweep was deleted" (3 of 3). It works when given once more.
 
 The tests were read, not run. The test of reads is as strict as before. Load should not fail the new one, since a server that is slow or notices the break gives the same refusal, but it could then pass without the fix.
+
+The lesser case [is now fixed](bug-sweep-given-after-an-unnoticed-restore-is-taken-by-its-earlier-deletion.md).

@@ -11,7 +11,8 @@ use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use fabric_cluster::api::{
-    Call, CancelSweep, DeleteRuns, FindRun, GetStatus, Join, ListRuns, SaveRun, WorkerStatus,
+    Call, CancelSweep, DeleteRuns, FindRun, FindSweep, GetStatus, Join, ListRuns, OpenSweep,
+    SaveRun, WorkerStatus,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, RunRecord, State};
 use fabric_study::{BUILD, BatchManifest, Job, JobEntry};
@@ -848,18 +849,28 @@ fn a_server_whose_watch_lags_admits_no_worker_once_its_build_is_outvoted() {
 
 #[test]
 fn a_server_denies_no_result_from_a_teams_etcd_that_its_watch_does_not_follow() {
-    assert_unavailable_from_an_unfollowed_ledger(|run| FindRun { key: run.key.to_string() });
+    assert_unavailable_from_an_unfollowed_ledger(|_, run| FindRun { key: run.key.to_string() });
 }
 
 #[test]
 fn a_server_confirms_no_save_in_a_teams_etcd_that_its_watch_does_not_follow() {
-    assert_unavailable_from_an_unfollowed_ledger(|run| SaveRun {
+    assert_unavailable_from_an_unfollowed_ledger(|_, run| SaveRun {
         owner: run.owner,
         result: run.result.unwrap(),
     });
 }
 
-fn assert_unavailable_from_an_unfollowed_ledger<C: Call>(request: impl FnOnce(RunRecord) -> C) {
+#[test]
+fn a_server_opens_no_sweep_in_a_teams_etcd_that_its_watch_does_not_follow() {
+    assert_unavailable_from_an_unfollowed_ledger(|cluster, _| {
+        let sweep = cluster.remote.call(&FindSweep { id: cluster.sweep_of(1).short() }).unwrap();
+        OpenSweep { build: BUILD.into(), sweep }
+    });
+}
+
+fn assert_unavailable_from_an_unfollowed_ledger<C: Call>(
+    request: impl FnOnce(&Cluster, RunRecord) -> C,
+) {
     let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
     let _etcd = TeamEtcd::start(&test_dir, &host);
     let (etcd, is_stalled) = (format!("{host}:7471"), Arc::new(AtomicBool::new(false)));
@@ -872,12 +883,13 @@ fn assert_unavailable_from_an_unfollowed_ledger<C: Call>(request: impl FnOnce(Ru
     cluster.wait_for_servers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
     let run = cluster.runs().remove(0);
+    let request = request(&cluster, run.clone());
 
     // So a restored etcd looks to a server that has yet to notice that its watch has broken.
     is_stalled.store(true, SeqCst);
     cluster.change_etcd(&host, "deleterange", &format!("run/{}", run.key), json!({}));
     let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
-    let error = cluster.remote.wait(impatient.call(&request(run))).err();
+    let error = cluster.remote.wait(impatient.call(&request)).err();
     assert_eq!(error.map(|it| it.kind), Some(Kind::Unavailable));
 }
 
