@@ -497,6 +497,7 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [A slow command judged a later command's runs by its own requirements](bug-slow-run-judges-a-later-commands-runs-by-its-own-requirements.md)
 - [A sweep measured a run folder that had another job's name](bug-sweep-measures-a-run-folder-of-another-job.md)
 - [Splitting slices over more QPs counted as losing more](bug-splitting-slices-over-qps-counts-as-losing-more.md)
+- [A third variant let the one that gives up win](bug-third-variant-lets-the-one-that-gives-up-win.md)
 - [A run whose scenario is now refused lost its requirements](bug-refused-scenario-loses-its-requirements.md)
 - [Resuming a folder above or below a comparison left its verdict stale](bug-resuming-another-folder-leaves-a-stale-verdict.md)
 - [A verdict passed in silence over a link to runs on an absent disk](bug-report-passes-over-a-link-to-runs-on-an-absent-disk.md)

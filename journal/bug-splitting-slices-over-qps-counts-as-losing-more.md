@@ -14,6 +14,7 @@ Losses decide a rank first, and they were compared as counts of messages. How ma
 A run that loses anything now records how many of its lost messages are only further pieces of an iteration that had failed already, and how many message ids its iterations take.
 If two of the runs that are compared lost part of a collective on the same seed and differ in those ids, all that an iteration lost under one tag counts as one message. Otherwise messages are counted as before.
 Bytes would not do, because the flags of LL and LL128 are part of a message's size.
+Counting an iteration as one [let a variant win by giving up](bug-third-variant-lets-the-one-that-gives-up-win.md), so it now counts as the share of it that was lost.
 
 ## Test
 
@@ -22,7 +23,7 @@ In `crates/cli/tests/cli/verdicts.rs`: `losing_the_same_iterations_in_more_piece
 
 ## Cost
 
-Between different cuts, a failed iteration weighs as much as one lost message of another load, however much of it arrived. The same holds between the points of a sweep that varies a collective's size.
+Between different cuts, an iteration that is lost in full weighs as much as one lost message of another load. The same holds between the points of a sweep that varies a collective's size.
 The messages of a run that lost any are read once more, and its sources gain `pieces`. Stored results that lack them are compared by messages. No digest changes.
 
 ## Review

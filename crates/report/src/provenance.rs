@@ -53,11 +53,11 @@ pub struct Provenance {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct LostPieces {
-    /// How many of the messages are not the first that their iteration lost under their tag.
-    pub further: u64,
-    /// How many of those also count under the tag of each job.
+    /// By how much the messages that iterations lost exceed the shares of them that were lost, in thousandths.
+    pub excess: u64,
+    /// How much of that also counts under the tag of each job.
     #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub also_under: BTreeMap<String, u64>,
+    pub excess_under: BTreeMap<String, u64>,
     /// If the run lost part of a collective or job, the number of message ids that one iteration of each
     /// of them takes, in total. Runs that differ in this cut their load differently.
     #[serde(skip_serializing_if = "Option::is_none")]

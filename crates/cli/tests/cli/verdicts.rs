@@ -846,5 +846,58 @@ fn a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_agains
     let tuned = call("tune", "--budget 8 --seeds 1 --fresh-seeds 2");
     assert!(tuned.contains("nic.qps=4") && !tuned.contains("nothing beat"), "{tuned}");
     let advice = call("advise", "--budget 12 --seeds 1 --fresh-seeds 2 --json");
-    assert!(advice.contains("nic.qps=4") && !advice.contains("more message"), "{advice}");
+    assert!(advice.contains("nic.qps=4") && !advice.contains("undelivered than"), "{advice}");
+}
+
+/// The collective fails however patient the NICs are. The read is faster if they have given up on more of it.
+const DEAD_RANK_AND_OUTAGE: &str = "topology = { kind = 'star', hosts = 10 }
+    nic = { rto = '100us', give_up_after = '10ms' }
+    nccl = { ib_split_data_on_qps = true }
+    faults = [
+      { kind = 'crash', a = 0, at = '0us' },
+      { kind = 'link_down', a = 3, b = 10, at = '0us', for = '5ms' },
+    ]
+    training = [{ ranks = '0-7', collective = 'all-to-all', bytes = '64MiB' }]
+    reads = [{ servers = '8', clients = '3', bytes = '20MB', start = '5010us' }]\n";
+
+#[test]
+fn a_third_variant_with_another_cut_does_not_let_the_one_that_gives_up_win() {
+    let scenario = format!(
+        "schemes = ['impatient', 'patient', 'split']
+        scheme.impatient = {{ base = 'dcqcn', set.nic.give_up_after = '2ms' }}
+        scheme.patient = {{ base = 'dcqcn' }}
+        scheme.split = {{ base = 'dcqcn', set.nic.qps = 4 }}
+        {DEAD_RANK_AND_OUTAGE}"
+    );
+    let verdict = verdict_of(&scenario, "");
+    let [impatient, patient] = ["impatient", "patient"].map(|it| standing(&verdict, it));
+    assert!(impatient["undelivered"].as_u64() > patient["undelivered"].as_u64());
+    assert!(impatient["rank"].as_u64() > patient["rank"].as_u64(), "{verdict:#}");
+}
+
+#[test]
+fn giving_up_on_more_of_an_iteration_with_another_cut_is_losing_more() {
+    let scenario = format!(
+        "schemes = ['impatient', 'patient']
+        scheme.impatient = {{ base = 'dcqcn', set.nic = {{ give_up_after = '2ms', qps = 4 }} }}
+        scheme.patient = {{ base = 'dcqcn' }}
+        {DEAD_RANK_AND_OUTAGE}"
+    );
+    assert_eq!(verdict_of(&scenario, "")["best"], "patient");
+}
+
+#[test]
+fn points_with_another_cut_do_not_let_a_sweep_or_tune_pick_one_that_gives_up() {
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['dcqcn']\nrequirements.read_p99 = 'under 3ms'\n{DEAD_RANK_AND_OUTAGE}"
+    ));
+    let call = |command: &str, flags: &str| {
+        let varied = "--vary nic.qps=1,4 --vary nic.give_up_after=2ms,10ms";
+        let call = format!("{command} scenario.toml {varied} --threads 2 --out {command} {flags}");
+        unwrapped(&test_dir.call(&call).exits(0).stdout)
+    };
+    let swept = call("sweep", "");
+    assert!(swept.contains("more messages than others"), "{swept}");
+    let tuned = call("tune", "--budget 12 --seeds 1 --fresh-seeds 2");
+    assert!(!tuned.contains("give_up_after=2ms"), "{tuned}");
 }

@@ -7,7 +7,9 @@ use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
 use crate::phrases::{counted, listed};
-use crate::verdict::{Assessment, LossUnit, RequirementStatus, miss_factor, unallowed_losses};
+use crate::verdict::{
+    Assessment, LossPlace, LossUnit, Losses, RequirementStatus, miss_factor, unallowed_losses,
+};
 use crate::{Figure, Metric, MetricKey};
 
 /// The most points that the summary names.
@@ -23,8 +25,10 @@ pub(super) struct Point<'a> {
     has_trouble: bool,
     /// Its failed and unfinished messages, over all its runs.
     undelivered: u64,
-    /// Those of them that no requirement allows for, in the [`LossUnit`] of the sweep.
-    unallowed_losses: u64,
+    /// Those of them that no requirement allows for.
+    unallowed_losses: Losses,
+    /// Where those put it among the points that are like it in having trouble or not.
+    loss_place: LossPlace,
 }
 
 impl Point<'_> {
@@ -81,11 +85,16 @@ impl Sweep {
             .into_group_map_by(|&index| (&self.runs[index].scheme, &self.runs[index].values));
         let sound = self.runs.iter().filter(|run| run.trouble.is_none());
         let unit = LossUnit::of(sound.map(|run| (run.seed, &run.metrics, &run.sources)));
-        let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs, unit)));
+        let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs)));
+        points.sort_by_key(|point| point.has_trouble);
+        for peers in points.chunk_by_mut(|a, b| a.has_trouble == b.has_trouble) {
+            let losses = Vec::from_iter(peers.iter().map(|point| &point.unallowed_losses));
+            let places = Losses::places(&losses, unit);
+            peers.iter_mut().zip(places).for_each(|(point, place)| point.loss_place = place);
+        }
         points.sort_by(|a, b| {
-            let kind = |point: &Point| {
-                (point.has_trouble, point.unallowed_losses, !point.meets_requirements())
-            };
+            let kind =
+                |point: &Point| (point.has_trouble, point.loss_place, !point.meets_requirements());
             (kind(a).cmp(&kind(b)))
                 .then_with(|| a.distance().total_cmp(&b.distance()))
                 .then_with(|| compare_room(&b.margins(), &a.margins()))
@@ -94,7 +103,7 @@ impl Sweep {
         points
     }
 
-    fn point(&self, indices: Vec<usize>, unit: LossUnit) -> Point<'_> {
+    fn point(&self, indices: Vec<usize>) -> Point<'_> {
         let runs = Vec::from_iter(indices.iter().map(|&index| &self.runs[index]));
         let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         // A run that has no result yet does not know its requirements.
@@ -103,7 +112,10 @@ impl Sweep {
         let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
         let assessments = Vec::from_iter(requirements.into_iter().flatten().map(assess));
         Point {
-            unallowed_losses: unallowed_losses(&figures, &assessments, unit),
+            unallowed_losses: Losses::of(runs.iter().map(|run| (run.seed, &run.sources)), |unit| {
+                unallowed_losses(&figures, &assessments, unit)
+            }),
+            loss_place: LossPlace::default(),
             undelivered: undelivered.sum::<f64>() as u64,
             assessments,
             first: runs[0],
@@ -118,8 +130,7 @@ impl Sweep {
         let (name, all) = (best.name(&self.settings), counted(points.len() as u64, "point"));
         let meeting = || points.iter().filter(|point| point.meets_requirements());
         let passing = meeting().count();
-        let loses_more =
-            |point: &Point| !point.has_trouble && point.unallowed_losses > best.unallowed_losses;
+        let loses_more = |point: &Point| !point.has_trouble && point.loss_place > best.loss_place;
         let the = match points.iter().any(loses_more) {
             true => "Of those that lose the fewest messages, the",
             false => "The",

@@ -33,8 +33,8 @@ pub(crate) use diagnosis::allowed_share;
 pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub(crate) use gap::typical;
 pub use gap::{CONFIDENCE, Gap, RelativeRank};
-pub use losses::LossUnit;
 pub(crate) use losses::unallowed_losses;
+pub use losses::{LossPlace, LossUnit, Losses};
 pub use prediction::predicted_worst;
 pub(crate) use ranking::miss_factor;
 pub use watchdog::WatchdogActions;
@@ -472,9 +472,10 @@ impl<'a> Candidate<'a> {
         self.runs_on(seeds).map(of).collect()
     }
 
-    /// The same for a `key` of `undelivered`, in this `unit`.
+    /// The same for a `key` of `undelivered`, in whole messages or iterations as the `unit` has it.
     fn losses(&self, key: &MetricKey, seeds: &[u64], unit: LossUnit) -> Vec<f64> {
-        self.runs_on(seeds).map(|run| unit.count(key, &run.metrics, &run.sources) as f64).collect()
+        let counts = self.runs_on(seeds).map(|run| unit.count(key, &run.metrics, &run.sources));
+        counts.map(|count| count as f64 / unit.per_message() as f64).collect()
     }
 
     /// Its run on each of these seeds, all of which it has.

@@ -7,8 +7,8 @@ use fabric_scenario::{Metric, MetricKey};
 
 use super::gap::{log, typical};
 use super::{
-    Assessment, Candidate, Certainty, Gap, Grade, LossUnit, RelativeRank, RequirementStatus,
-    SchemeResult, unallowed_losses,
+    Assessment, Candidate, Certainty, Gap, Grade, LossPlace, LossUnit, Losses, RelativeRank,
+    RequirementStatus, SchemeResult, unallowed_losses,
 };
 use crate::phrases::listed;
 use crate::{Better, Figure, Metrics, maximum_note};
@@ -23,10 +23,14 @@ pub(super) struct Compared {
     unit: LossUnit,
     /// Its failed and unfinished messages, in that unit.
     pub undelivered: u64,
+    /// The same, message by message.
+    undelivered_messages: u64,
     /// Those of them that no requirement allows for.
-    pub unallowed_losses: u64,
-    /// What it typically loses on a seed, in that unit.
-    typical_losses: f64,
+    unallowed_losses: Losses,
+    /// Where those put it among the ranked schemes.
+    pub loss_place: LossPlace,
+    /// The [`log_utility`] of what it typically loses on a seed.
+    loss_utility: f64,
     /// Its typical figures from what did finish, for the metrics that are infinitely bad under every scheme.
     of_finished: Metrics,
 }
@@ -36,16 +40,31 @@ impl Compared {
         let runs = || candidate.runs_on(seeds);
         let figures = Vec::from_iter(runs().map(|run| (&run.metrics, &run.sources)));
         let assess = |it: &Assessment| Assessment::of(&it.requirement, &figures);
-        let undelivered = candidate.losses(&Metric::Undelivered.into(), seeds, unit);
+        let lost = |unit: LossUnit| {
+            let key = Metric::Undelivered.into();
+            let counts = figures.iter().map(|(it, sources)| unit.count(&key, it, sources));
+            counts.fold(0, u64::saturating_add)
+        };
         let requirements = Vec::from_iter(candidate.result.requirements.iter().map(assess));
         Self {
-            unallowed_losses: unallowed_losses(&figures, &requirements, unit),
+            unallowed_losses: Losses::of(runs().map(|run| (run.seed, &run.sources)), |unit| {
+                unallowed_losses(&figures, &requirements, unit)
+            }),
             requirements,
             has_broken_promises: runs().any(|run| !run.broken_promises.is_empty()),
             unit,
-            undelivered: undelivered.iter().sum::<f64>() as u64,
-            typical_losses: typical(Metric::Undelivered, &undelivered),
-            of_finished: Metrics::default(),
+            undelivered: lost(unit),
+            undelivered_messages: lost(LossUnit::Message),
+            ..Self::default()
+        }
+    }
+
+    /// Whether it lost less than `other`, allowed or not.
+    pub fn delivers_more_than(&self, other: &Self) -> bool {
+        if self.unallowed_losses.is_comparable_with(&other.unallowed_losses) {
+            self.undelivered_messages < other.undelivered_messages
+        } else {
+            self.undelivered < other.undelivered
         }
     }
 
@@ -91,10 +110,10 @@ impl Criteria {
     /// What each metric adds to a scheme's score.
     fn points(&self, result: &SchemeResult) -> Vec<f64> {
         let of = |&(metric, weight)| {
-            let figure = match metric {
-                Metric::Undelivered => result.compared.typical_losses,
-                _ => result.compared.of_finished.get(metric).or(result.typical.get(metric))?,
-            };
+            if metric == Metric::Undelivered {
+                return Some(weight * result.compared.loss_utility);
+            }
+            let figure = result.compared.of_finished.get(metric).or(result.typical.get(metric))?;
             Some(weight * log_utility(metric, figure))
         };
         self.0.iter().filter_map(of).collect()
@@ -185,6 +204,7 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
         candidate.result.typical = keys.filter_map(of).collect();
         candidate.result.compared = Compared::of(candidate, seeds, unit);
     }
+    compare_losses(rankable, seeds, unit);
     compare_on_what_finished(rankable, seeds);
     let results: Vec<_> = rankable.iter().map(|candidate| &candidate.result).collect();
     let criteria = Criteria::of(&results);
@@ -220,6 +240,8 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
             // A limit is on messages, so it takes those to show how surely one is missed.
             if (key.metric, unit) == (Metric::Undelivered, LossUnit::Iteration)
                 && !missed.contains(key)
+                && !(rival.result.compared.unallowed_losses)
+                    .is_comparable_with(&leader.result.compared.unallowed_losses)
             {
                 let [ours, theirs] = [&*leader, &*rival].map(|it| it.losses(key, seeds, unit));
                 let note = Some(LossUnit::BY_ITERATION.to_owned());
@@ -232,6 +254,34 @@ pub(super) fn rank(rankable: &mut Vec<Candidate>, seeds: &[u64]) -> Option<Certa
         Gap::allow_for_luck(&mut rival.result.gaps, seeds.len());
     }
     rivals.iter().map(|rival| criteria.certainty(&leader.result, &rival.result)).min()
+}
+
+/// Gives each scheme its place by losses, and their term in its score. Of schemes that cut their collectives
+/// alike, the one that loses least is scored in the `unit`, and the others fall behind it by their messages.
+fn compare_losses(rankable: &mut [Candidate], seeds: &[u64], unit: LossUnit) {
+    let utilities = |unit| {
+        let lost = rankable.iter().map(|it| it.losses(&Metric::Undelivered.into(), seeds, unit));
+        let figures = lost.map(|it| typical(Metric::Undelivered, &it));
+        Vec::from_iter(figures.map(|it| log_utility(Metric::Undelivered, it)))
+    };
+    let (by_message, in_unit) = (utilities(LossUnit::Message), utilities(unit));
+    let losses = Vec::from_iter(rankable.iter().map(|it| &it.result.compared.unallowed_losses));
+    let utility = |ours: usize| {
+        let alike = (0..losses.len()).filter(|&it| losses[ours].is_cut_like(losses[it]));
+        let best = alike.max_by(|&a, &b| {
+            by_message[a].total_cmp(&by_message[b]).then(in_unit[a].total_cmp(&in_unit[b]))
+        });
+        match best.filter(|_| unit == LossUnit::Iteration) {
+            Some(best) => in_unit[best] + (by_message[ours] - by_message[best]),
+            None => in_unit[ours],
+        }
+    };
+    let utilities = Vec::from_iter((0..losses.len()).map(utility));
+    let places = Losses::places(&losses, unit);
+    for ((candidate, place), utility) in rankable.iter_mut().zip(places).zip(utilities) {
+        candidate.result.compared.loss_place = place;
+        candidate.result.compared.loss_utility = utility;
+    }
 }
 
 /// One read that fails under every scheme makes a metric infinitely bad for all of them, which would
@@ -270,7 +320,7 @@ pub(super) fn note_on_losses(results: &[SchemeResult]) -> Option<String> {
     (results.first()?.compared.unit == LossUnit::Iteration).then(|| {
         format!(
             "The schemes cut their collectives into different numbers of messages, so their losses \
-             are compared by {}.",
+             are compared by {}. Those that cut them alike are still compared by messages.",
             LossUnit::BY_ITERATION
         )
     })
@@ -282,7 +332,7 @@ pub(super) fn note_on_losses(results: &[SchemeResult]) -> Option<String> {
 /// one that failed there. It must not lack any such seed itself.
 #[derive(PartialEq, PartialOrd)]
 struct RankingKey {
-    unallowed_losses: Reverse<u64>,
+    loss_place: Reverse<LossPlace>,
     passes_every_seed: bool,
     requirements_met: usize,
     keeps_promises_on_every_seed: bool,
@@ -317,7 +367,7 @@ impl RankingKey {
         let runs = all.iter().flat_map(|candidate| &candidate.runs);
         let mut breaches = runs.filter(|run| !run.broken_promises.is_empty());
         Self {
-            unallowed_losses: Reverse(compared.unallowed_losses),
+            loss_place: Reverse(compared.loss_place),
             passes_every_seed: result.grade == Grade::Passes,
             requirements_met: compared.requirements.len() - compared.shortfalls().count(),
             keeps_promises_on_every_seed: breaches

@@ -9,8 +9,8 @@ use super::ranking::{
     misses_more_by_less, note_on_losses, note_on_pfc, note_on_unfinished, pauses_count,
 };
 use super::{
-    Assessment, CONFIDENCE, Certainty, Grade, RelativeRank, RequirementStatus, RunResult,
-    SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
+    Assessment, CONFIDENCE, Certainty, Grade, LossPlace, RelativeRank, RequirementStatus,
+    RunResult, SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
 };
 use crate::phrases::{breach, counted, listed, listed_briefly};
 use crate::{Figure, MetricKey, show};
@@ -91,7 +91,7 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
     let has_missing_seeds = ranked().any(|it| !it.missing_seeds.is_empty());
     let is_chosen = verdict.certainty == Certainty::Clear
-        && ranked().all(|rival| rival.compared.undelivered >= leader.compared.undelivered)
+        && ranked().all(|rival| !rival.compared.delivers_more_than(&leader.compared))
         && ranked().all(|it| it.lossless_queues_at_limit == 0)
         && leader.broken_promises.is_empty()
         && leader.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty());
@@ -171,7 +171,7 @@ fn no_scheme(verdict: &Verdict, leader: &SchemeResult) -> &'static str {
     };
     match verdict.schemes.iter().any(is_behind_for_losses) {
         true if leader.compared.undelivered == 0 => "No scheme that delivers every message",
-        true if leader.compared.unallowed_losses == 0 => {
+        true if leader.compared.loss_place == LossPlace::default() => {
             "No scheme that keeps within the allowed losses"
         }
         true => "No scheme that loses the fewest messages",
@@ -181,7 +181,7 @@ fn no_scheme(verdict: &Verdict, leader: &SchemeResult) -> &'static str {
 
 /// Whether `rival` ranks behind the `leader` for the messages that it lost.
 fn lost_more(rival: &SchemeResult, leader: &SchemeResult) -> bool {
-    rival.compared.unallowed_losses > leader.compared.unallowed_losses
+    rival.compared.loss_place > leader.compared.loss_place
 }
 
 /// The answer if no scheme passes, and some lack a seed on which another failed. The `reservation`

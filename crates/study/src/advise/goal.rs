@@ -1,7 +1,7 @@
 //! What a search aims for, and how close a candidate's runs come to it.
 
 use fabric_report::advice::Evaluation;
-use fabric_report::verdict::{Assessment, LossUnit, RequirementStatus};
+use fabric_report::verdict::{Assessment, LossPlace, LossUnit, Losses, RequirementStatus};
 use fabric_report::{Better, MetricKey, Requirement};
 
 use crate::MeasuredRun;
@@ -35,15 +35,24 @@ impl Goal {
         run.result().unallowed_losses(limits, unit)
     }
 
+    /// Scores the runs of each of some `candidates`. Only scores from the same call can be compared.
+    pub fn scores(&self, candidates: &[&[&MeasuredRun]]) -> Vec<Score> {
+        let unit = loss_unit(candidates.iter().copied().flatten().copied());
+        let losses = Vec::from_iter(candidates.iter().map(|runs| {
+            let count = |unit| runs.iter().map(|run| self.losses(run, unit)).sum();
+            Losses::of(runs.iter().map(|run| (run.summary.seed, &run.sources)), count)
+        }));
+        let places = Losses::places(&Vec::from_iter(&losses), unit);
+        candidates.iter().zip(places).map(|(runs, place)| self.score(runs, place)).collect()
+    }
+
     /// Scores the `runs` of one candidate by their mean, which luck moves less than it does the worst.
-    /// Scores can be compared only if they have the same `unit`.
-    pub fn score(&self, runs: &[&MeasuredRun], unit: LossUnit) -> Score {
-        let mut score = Score { deadlocks: 0, defects: 0, undelivered: 0, mean: 0.0 };
+    fn score(&self, runs: &[&MeasuredRun], undelivered: LossPlace) -> Score {
+        let mut score = Score { deadlocks: 0, defects: 0, undelivered, mean: 0.0 };
         for &run in runs {
             let result = self.evaluate([run]);
             score.deadlocks += usize::from(run.result().has_deadlocked());
             score.defects += result.defects.len();
-            score.undelivered += self.losses(run, unit);
             let loss = match &self.objective {
                 None => shortfall(&result),
                 Some(key) => {
@@ -80,7 +89,7 @@ pub(crate) struct Score {
     deadlocks: usize,
     defects: usize,
     /// See [`Goal::losses`].
-    undelivered: u64,
+    undelivered: LossPlace,
     /// The mean of the runs' [`shortfall`]s, or of their figures for the objective.
     mean: f64,
 }
@@ -146,11 +155,7 @@ pub(crate) mod tests {
             |&(metric, limit, _): &(Metric, _, _)| Requirement::parse(metric, limit).unwrap();
         let requirements = figures.iter().map(parse).collect();
         let goal = Goal { requirements, objective: None, allows_undelivered: false };
-        goal.score(
-            &[&run_with(1, figures.iter().map(|it| (it.0, it.2)).collect())],
-            LossUnit::Message,
-        )
-        .mean
+        goal.scores(&[&[&run_with(1, figures.iter().map(|it| (it.0, it.2)).collect())]])[0].mean
     }
 
     fn score_at(read_ms: f64, paused_share: f64) -> f64 {
@@ -172,7 +177,7 @@ pub(crate) mod tests {
         let goal = Goal { requirements: Vec::new(), objective, allows_undelivered: false };
         let score = |paused, lost| {
             let metrics = [(Metric::PausedShare, paused), (Metric::Undelivered, lost)];
-            goal.score(&[&run_with(1, metrics.into_iter().collect())], LossUnit::Message)
+            goal.scores(&[&[&run_with(1, metrics.into_iter().collect())]])[0]
         };
         assert!(score(0.9, 1.0) < score(0.0, 9.0));
     }

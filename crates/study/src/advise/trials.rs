@@ -181,13 +181,12 @@ impl Trials {
     }
 
     /// Those of the `ids` that have been run on all the search's seeds, from the best
-    /// [score](Goal::score) on them to the worst. A tie keeps their order.
+    /// [score](Goal::scores) on them to the worst. A tie keeps their order.
     pub fn best_on_average(&self, ids: impl Iterator<Item = TrialId>) -> Vec<TrialId> {
         let runs = |id: TrialId| self[id].runs_on(self.search_seeds.iter().copied());
         let complete = Vec::from_iter(ids.filter_map(|id| Some((runs(id)?, id))));
-        let unit = loss_unit(complete.iter().flat_map(|(runs, _)| runs).copied());
-        let mut scored =
-            Vec::from_iter(complete.iter().map(|(runs, id)| (self.goal.score(runs, unit), *id)));
+        let scores = self.goal.scores(&Vec::from_iter(complete.iter().map(|(runs, _)| &runs[..])));
+        let mut scored = Vec::from_iter(scores.into_iter().zip(complete.iter().map(|it| it.1)));
         scored.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("no score is NaN"));
         scored.into_iter().map(|(_, id)| id).collect()
     }
@@ -258,12 +257,15 @@ impl Trials {
                 LossUnit::Iteration => self.goal.losses(run, unit),
             };
             let [ours, theirs] = [ours, theirs].map(|it| it.iter().map(count).sum::<u64>());
-            (ours.saturating_sub(theirs), unit)
+            (ours.saturating_sub(theirs).div_ceil(unit.per_message()), unit)
         };
         if let Some((avoidable @ 1.., unit)) =
             rivals.into_iter().map(avoided_by).max_by_key(|it| it.0)
         {
-            let messages = counted(avoidable, "more message");
+            let messages = match unit {
+                LossUnit::Message => counted(avoidable, "more message"),
+                LossUnit::Iteration => "more".to_owned(),
+            };
             let defect = format!("leaves {messages} undelivered than {others}");
             let note = (unit == LossUnit::Iteration).then_some(LossUnit::BY_ITERATION);
             result.defects.push(with_note(defect, note));

@@ -8,7 +8,6 @@ use serde::Serialize;
 
 use crate::MeasuredRun;
 use crate::advise::Goal;
-use crate::advise::goal::loss_unit;
 
 /// The winner against the defaults, on fresh seeds.
 #[derive(Debug, Clone, Serialize)]
@@ -67,8 +66,8 @@ impl Confirmation {
         };
         let mut gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
         Gap::allow_for_luck(&mut gaps, winner.len());
-        let unit = loss_unit(defaults.iter().chain(winner).copied());
-        if goal.score(winner, unit) >= goal.score(defaults, unit) {
+        let scores = goal.scores(&[winner, defaults]);
+        if scores[0] >= scores[1] {
             return keeping(defaults, Gain::Lost, gaps);
         }
         let before = goal.evaluate(defaults.iter().copied()).requirements;
