@@ -177,7 +177,7 @@ impl Server {
             _ => *lease.insert(etcd.grant_lease(LEASE).await?),
         };
         if self.check_health().is_err() {
-            *self.lacking() = None;
+            self.lacking().forget();
         }
         let peer_status = self.member.peer_status();
         let status = ServerStatus {
@@ -191,7 +191,7 @@ impl Server {
             room_bytes: self.store.room_bytes().unwrap_or(0),
             is_full: self.store.is_full(),
             repaired: self.repaired.load(Relaxed),
-            lacking: *self.lacking(),
+            lacking: self.lacking().count,
             unobtainable: self.unobtainable.load(Relaxed),
             unnamed: self.unnamed.load(Relaxed),
         };
@@ -209,7 +209,7 @@ impl Server {
     pub(super) async fn follow_ledger(&self) {
         loop {
             let watch_error = self.watch().await.err();
-            *self.lacking() = None;
+            self.lacking().forget();
             {
                 let mut mirror = self.mirror();
                 if mirror.last_own_heartbeat.is_some() {
@@ -248,7 +248,11 @@ impl Server {
             for event in events {
                 mirror.apply(&event.entry, event.is_deletion())?;
                 if event.entry.key == own_key && !event.is_deletion() {
-                    mirror.last_own_heartbeat = Some(Instant::now());
+                    // After a pause, a heartbeat from before it can arrive before the next is sent.
+                    let previous = mirror.last_own_heartbeat.replace(Instant::now());
+                    if previous.is_some_and(|seen| seen.elapsed() >= HEARTBEAT_TIMEOUT) {
+                        self.lacking().forget();
+                    }
                     self.has_served.store(true, Relaxed);
                 }
             }

@@ -76,7 +76,7 @@ pub(crate) struct Server {
     gc_lock: RwLock<()>,
     repaired: AtomicU64,
     has_served: AtomicBool,
-    lacking: Mutex<Option<u64>>,
+    lacking: Mutex<scrub::Lacking>,
     unobtainable: AtomicU64,
     /// Files that are in use, and that were found missing or damaged and could not be copied.
     unsound: Mutex<BTreeSet<Hash>>,

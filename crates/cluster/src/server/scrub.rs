@@ -29,17 +29,32 @@ const PAUSE_FACTOR: u32 = 20;
 const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
 const COPIES_AT_ONCE: usize = 8;
 
+/// How many files a store lacks.
+#[derive(Default)]
+pub(super) struct Lacking {
+    /// `None` until a comparison with the ledger that began after the server's last absence.
+    pub count: Option<u64>,
+    absences: u64,
+}
+
+impl Lacking {
+    /// Notes that the server has been away, so that results may have been saved without it.
+    pub fn forget(&mut self) {
+        *self = Self { count: None, absences: self.absences + 1 };
+    }
+}
+
 impl Server {
     /// Names are quick to compare and contents slow, so each goes at its own pace.
     pub(super) async fn scrub(self: &Arc<Self>) {
-        let has_been_away = || self.lacking().is_none();
+        let has_been_away = || self.lacking().count.is_none();
         tokio::join!(
             self.run_periodically(|| self.compare_with_ledger(), has_been_away),
             self.run_periodically(|| self.verify_checksums(), || false)
         );
     }
 
-    pub(super) fn lacking(&self) -> MutexGuard<'_, Option<u64>> {
+    pub(super) fn lacking(&self) -> MutexGuard<'_, Lacking> {
         self.lacking.lock().expect("nothing panics while it is locked")
     }
 
@@ -69,6 +84,7 @@ impl Server {
 
     async fn compare_with_ledger(self: &Arc<Self>) -> Result<Duration> {
         let (store, deleted) = (self.store.clone(), self.be_heard(self.reconcile()).await?);
+        let absences = self.lacking().absences;
         let in_use = self.ledger.files_in_use().await?;
         let pause = PAUSE_PER_FILE * (in_use.len() + deleted.len()) as u32;
         self.unsound().retain(|file| in_use.contains(file));
@@ -82,10 +98,13 @@ impl Server {
         .await?;
         missing.extend(self.unsound().iter());
         self.unnamed.store(unused.difference(&deleted).count() as u64, Relaxed);
-        *self.lacking() = Some(missing.len() as u64);
+        {
+            let mut lacking = self.lacking();
+            lacking.count = (lacking.absences == absences).then_some(missing.len() as u64);
+        }
         let repairs = stream::iter(missing).map(|file| async move {
             let is_made = self.repair(file).await;
-            self.lacking().iter_mut().for_each(|lacking| *lacking -= u64::from(is_made));
+            self.lacking().count.iter_mut().for_each(|lacking| *lacking -= u64::from(is_made));
             is_made
         });
         let failures =

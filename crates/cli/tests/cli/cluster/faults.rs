@@ -8,7 +8,7 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use fabric_cluster::api::{FindSweep, GetStatus, ListRuns, OpenSweep, Sweep};
+use fabric_cluster::api::{FindSweep, GetStatus, ListRuns, OpenSweep, ServerStatus, Sweep};
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, State};
 use fabric_study::BUILD;
 use rustix::process::Signal;
@@ -345,6 +345,37 @@ fn a_server_that_has_been_away_says_that_it_lacks_nothing_only_once_that_is_so()
         servers.into_iter().find(|it| it.name == away.name && it.lacking == Some(0))
     });
     assert!(runs.iter().all(|run| cluster.holds(&away.name, bundle(run))));
+}
+
+#[test]
+fn a_server_does_not_report_what_it_lacked_before_it_was_away() {
+    let cluster = Cluster::with_workers(1);
+    let test_dir = &cluster.test_dir;
+    cluster.kill_server("server-3");
+    let library = test_dir.compile_library("hold_scrub", include_str!("hold_scrub.c"));
+    let preload = format!("env LD_PRELOAD={}", library.display());
+    let away = test_dir.start_under(&preload, "cluster server c/server-3.toml --dir c/server-3");
+    let wait_until_it_lacks = |lacking| {
+        wait_for("its count of files", || {
+            let servers = cluster.remote.call(&GetStatus {}).ok()?.servers;
+            let is_it = |it: &ServerStatus| it.pid == away.child.id() && it.lacking == lacking;
+            servers.into_iter().find(is_it)
+        })
+    };
+    wait_until_it_lacks(Some(0));
+    test_dir.write("hold", "");
+    wait_for("its next comparison", || test_dir.path("held").exists().then_some(()));
+    signal(away.child.id(), Signal::STOP);
+    // Its lease lasts 8 s. After any longer pause it must know that it has been away.
+    std::thread::sleep(Duration::from_secs(10));
+    cluster.call("sweep scenario.toml --seeds 2").exits(0);
+    signal(away.child.id(), Signal::CONT);
+    wait_until_it_lacks(None);
+
+    let runs = cluster.runs();
+    fs::remove_file(test_dir.path("hold")).unwrap();
+    wait_until_it_lacks(Some(0));
+    assert!(runs.iter().all(|run| cluster.holds("server-3", bundle(run))));
 }
 
 #[test]
