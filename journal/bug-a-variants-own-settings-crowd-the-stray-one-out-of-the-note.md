@@ -19,3 +19,9 @@ The built-in schemes again have a note of their own, which comes first. The one 
 ## Cost
 
 Such a verdict has two notes.
+
+## Review
+
+A reviewer reran the first case, and filled seven folders with built-in schemes and variants, on equal and on different settings. Each note was true and in its place, and equal settings got none. Nothing was found.
+
+No existing test was changed, and the new one does not depend on timing.

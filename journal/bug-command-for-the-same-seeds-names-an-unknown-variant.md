@@ -20,3 +20,10 @@ All the commands that repeat the latest inputs leave them out. If such a variant
 ## Cost
 
 No command for more seeds is offered if an earlier command's variant leads.
+
+## Review
+
+A reviewer reran the first case, and tried seven pairs of commands on a scenario that was not edited. Every `run` and `config export` that was offered worked.
+The review of commit 6bab9bdb found that it also left out variants which the scenario still defines. If such a variant led but was unconfirmed, `run` offered `advise` on the loser, where it had offered to run both on the same seeds. The verdict was right.
+
+No existing test was changed, and the new one does not depend on timing.

@@ -19,3 +19,9 @@ An export gives such a host the attribute `server="false"`, and the import obeys
 ## Cost
 
 The graph has one more attribute. An earlier build's export lacks it, so the import still guesses there, with a note.
+
+## Review
+
+A reviewer reran the first case. About half of 90 drawn fabrics had named hosts with one to five cables, some named like GPU servers or storage. Their exports came back with the same digest, unless they had one of the settings that [the review of trimming](bug-import-shares-trimmed-packets-with-idle-queues-and-refuses-a-fabric.md#review) names. Nothing was found in this fix.
+
+No existing test was changed, and the new one does not depend on timing.

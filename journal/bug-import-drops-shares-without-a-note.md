@@ -19,3 +19,9 @@ The shares are listed among what was left out, with the reason. They cannot be u
 ## Cost
 
 None.
+
+## Review
+
+A reviewer tried `--tcbw`, `--tcbw=` and `-t`, which each got the note. With `--tsa` on a later line the shares were used, and the import of an export had no such note. Nothing was found.
+
+No existing test was changed, and the new one does not depend on timing.

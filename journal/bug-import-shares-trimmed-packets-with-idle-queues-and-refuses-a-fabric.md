@@ -25,3 +25,12 @@ Every queue that trims was taken to carry data, which is true only of an export.
 ## Cost
 
 If several queues that trim are really busy, `link_share` is too high, and the note says to lower it. Files with a mistake are parsed twice before they are refused.
+
+## Review
+
+A reviewer reran the first case, read the NVUE files of two exports, and exported and imported 90 drawn fabrics that trim. None was refused, and 71 had the same digest.
+
+- The review of commit 6828f8eb found that six lost all trimming, without the note. In them, lossy RoCE had the priority of trimmed packets, so its queue no longer trimmed, and the import looked at no other. Such an export had been refused before.
+- The other 13 set `nic.ack_priority`, which no file can express. In nine of them `link_share` also came back too high, such as 0.5 for 0.25, because the weight of the ACKs' priority is not counted.
+
+No existing test was changed, and the new ones do not depend on timing. They do not look at the NVUE files.

@@ -20,3 +20,9 @@ Only the collectives of the job that was found are followed.
 ## Cost
 
 None. Figures, passes and digests do not change.
+
+## Review
+
+A reviewer reran the first case, and drew 80 pairs of jobs with stragglers, checkpoints, computation and several sizes. In each, the cause was that of the slower job alone, and the figure was as before the fix. Nothing was found.
+
+No existing test was changed, and the new one does not depend on timing.

@@ -21,3 +21,10 @@ Without its scenario, a run has no `collective_time` or bus bandwidth for a broa
 ## Cost
 
 Requirements on those figures count as unmeasured in such a run, even if it had no stragglers. The tables of its collectives still show the times that the messages took.
+
+## Review
+
+A reviewer reran the first case, and ran `report` on seven loads of commit 95afe40e with stragglers, each with an accepted and a refused scenario, and on runs whose scenario was emptied, cut or removed. No refused run passed a limit that it had missed.
+The cost reaches further than the reduce: beside one, an all-reduce's miss of the whole run's `collective_time` is unmeasured too. The scheme still fails.
+
+No existing test was changed, and the new ones do not depend on timing.

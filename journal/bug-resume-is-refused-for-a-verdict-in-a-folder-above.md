@@ -19,3 +19,9 @@ Such reports stay, and a warning names the file. So do edited ones, which were p
 ## Cost
 
 That verdict is outdated until its owner runs `report`. One that `report` wrote further up than the comparison's folder is [still not looked for](bug-verdict-far-above-a-resumed-folder-stays-outdated.md), and also describes the runs as they were.
+
+## Review
+
+A reviewer reran the first case, and resumed below a verdict that was edited, foreign, in a read-only folder or in a sticky one, and below an edited page. Each resumption went on with a warning, also in the JSON, and the files stayed. Untouched reports were still removed, from above and from below. Nothing was found.
+
+No existing test was changed, and the new one does not depend on timing. It is skipped where no folder can be protected from writing.

@@ -19,3 +19,9 @@ When the folder has more runs than a sweep that is no longer under way, the page
 ## Cost
 
 None.
+
+## Review
+
+A reviewer served nine folders: single and repeated sweeps, comparisons, and the searches of `buffer`, `tune` and `advise`. Only the one with an earlier sweep's runs had the sentence. Nothing was found. A cluster's sweeps were not tried.
+
+No existing test was changed. The new one asks as soon as `serve` has started, and such a request got the sentence in 40 of 40 tries on a busy core.
