@@ -19,3 +19,8 @@ It still fetches those, but says how many of the sweep's runs the cluster has, a
 ## Cost
 
 It makes one more request, and also exits with 3 for a sweep some of whose runs were deleted.
+
+## Review
+
+A tester fetched sweeps that share runs, one whose varied values give the same run three times, and ones whose deleted runs had been given again. Each exited with 0.
+A sweep that had lost two of four runs gave the other two, said so and exited with 3. No existing test was changed, and the new one does not depend on timing.

@@ -19,3 +19,8 @@ In both clients, a hang-up counts only if a second greeting is answered too.
 ## Cost
 
 A NIC with too many connections is greeted twice.
+
+## Review
+
+A tester repeated the first case, and the client gave up after 20 s. `recv --wait 15`, whose NIC was stopped for 11 s and then killed, gave up after 14 s, and after 26 s before the fix.
+Both clients outwaited their patience at a NIC with too many connections, and then received a message. No existing test was changed. By reading, the new ones do not depend on timing.

@@ -20,3 +20,8 @@ A finished run needs none of them, so the result itself is whole, and the exit c
 ## Cost
 
 None.
+
+## Review
+
+A tester saved fetched runs and runs with reports, and got no warning. A subfolder, a hidden file and a name with a backslash were each named, and an added plain file came back with the result.
+A user's own file whose name starts with `.fabric-bench-` is taken for a receipt, and is still left out without a word. No existing test was changed, and the new one does not depend on timing.

@@ -21,3 +21,9 @@ In the first case, both servers now replace their records, and the result is ser
 ## Cost
 
 A record that cannot be opened, and that the ledger lacks, is no longer moved out of the way. Its server logs it at every pass until that is put right.
+
+## Review
+
+A tester made every record on three servers impossible to open, and deleted one run. The other records were replaced, and their results were served after every ledger was removed.
+The tester also found that the fix cost more than is said above. A run that was simulated again leaves an old record, which the scrub does not replace. Once that could not be opened, its server copied no missing file, and still reported `lacking` as 0, without a warning.
+That showed 3 of 3 times, and not before the fix. No result was lost. No existing test was changed, and the new ones showed no way to fail by chance.

@@ -20,3 +20,8 @@ A comparison gives a count only if the server has not been away since it read th
 ## Cost
 
 None.
+
+## Review
+
+A tester paused a server six times, for 5.5 to 12 s, with and without its etcd, and saved results meanwhile. It never reported 0 before it had every file, and always did within 2 s of going on.
+A comparison that keeps failing does leave the old count, as [the review of another fix](bug-scrub-hides-a-record-that-it-cannot-open.md#review) found. No existing test was changed. The new one passed on repeated runs, and a longer pause than its 10 s does it no harm.

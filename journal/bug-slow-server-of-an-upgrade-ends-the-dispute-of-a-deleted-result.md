@@ -19,3 +19,8 @@ After the stores have answered, a server reads the named files again, and leaves
 ## Cost
 
 None.
+
+## Review
+
+A tester repeated the staggered start of five servers, and the pause of one of three. The run stayed disputed. When it was deleted during the pause, the slow server did not bring it back.
+No existing test was changed. The new one passed on repeated runs. By reading, load can make it miss the bug, but not fail.

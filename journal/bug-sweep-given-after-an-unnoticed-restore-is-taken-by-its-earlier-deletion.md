@@ -19,3 +19,8 @@ It now ends with a probe, as a submission does.
 ## Cost
 
 Opening a sweep writes once more to a team's etcd.
+
+## Review
+
+A tester repeated the first case, and the sweep now exits with 0. Two existing tests share a function that was changed: they send the same requests and make the same assertion, so they are as strict as before.
+All three tests passed on repeated runs, and showed no way to fail by chance.
