@@ -24,3 +24,18 @@ In `crates/cli/tests/cli/verdicts.rs`: `a_third_variant_with_another_cut_does_no
 ## Cost
 
 Between different cuts, a thousandth more of an iteration is enough to rank behind, as one more message is between equal cuts. The `pieces` of a figure's source have `excess` and `excess_under` in place of `further` and `also_under`. No digest changes.
+
+## Review
+
+The review of commit ef6d66cf reran this case and that of the earlier fix, which both pass. It found two wrong winners that the commit had caused:
+
+- A ring with a dead rank delivers a fixed number of slices before it stalls, so its lost share follows the cut. With a smaller `nccl.buffsize`, the only variant that met the requirement lost 0.984 of the iteration
+  against 0.969, and ranked behind. LL128 did the same, and a sweep over `nccl.buffsize` held the smaller sizes to lose more.
+- A variant that loses no part of a collective is compared with every other by messages. One that lost 12 reads thus came between two that lost the same iteration in 8 and 32 messages.
+  The one with 32, which alone met the requirement, went from first to last.
+
+It also ran 144 random comparisons of four variants, and none panicked. In the 71 with no faults or with equal cuts, the order, gaps and statements were as before the commit.
+In the other 73, the order in which the variants were given decided nothing. One of their winners lost to a rival when the two were compared alone, but neither had lost a message, and it did so before the commit too.
+
+The existing tests are as strict as before. The unit tests only call `scores` in place of `score`, and the text that the test of `advise` now forbids is in both wordings of the defect.
+The new tests use simulated time and fixed seeds alone. Four copies of their sweep and `tune` at once, on four cores, printed the same.
