@@ -21,6 +21,7 @@ In the first case, both servers now replace their records, and the result is ser
 ## Cost
 
 A record that cannot be opened, and that the ledger lacks, is no longer moved out of the way. Its server logs it at every pass until that is put right.
+It also [stopped that server's repairs](bug-one-record-that-cannot-be-opened-stops-a-servers-repairs.md), which is now fixed, and it can hold up a server that is catching up.
 
 ## Review
 

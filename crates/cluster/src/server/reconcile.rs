@@ -159,7 +159,12 @@ impl Server {
         let overruled = self.overruled(&for_unheard, &stores, compared.as_deref()).await?;
         let (mut restored, mut deletions) = (0, deletions.len());
         for names in results.chunks(MAX_RESTORED_AT_ONCE) {
-            let found = self.read_from_stores(names, peers).await?.into_values().rev();
+            let found = match self.read_from_stores(names, peers).await {
+                // While it serves, the ledger has not gone back, and the scrub logs what cannot be opened.
+                Err(_) if compared.is_none() => self.read_those_that_open(names).await,
+                found => found?,
+            };
+            let found = found.into_values().rev();
             let records = found.filter_map(|stored| match stored {
                 StoredRecord::Result(record) => Some(*record),
                 StoredRecord::Deletion(_) => None,
@@ -195,6 +200,18 @@ impl Server {
             Ok(lost.into_keys().collect())
         })
         .await
+    }
+
+    /// Reads those records of this server's store that can be opened.
+    async fn read_those_that_open(
+        &self,
+        names: &[RecordName],
+    ) -> BTreeMap<RecordName, StoredRecord> {
+        let mut found = BTreeMap::new();
+        for &name in names {
+            found.extend(self.read_from_stores(&[name], &[]).await.unwrap_or_default());
+        }
+        found
     }
 
     /// Reads each record from the first store that has a sound copy of it, if any has.

@@ -418,6 +418,22 @@ fn a_record_that_cannot_be_opened_is_replaced_without_being_set_aside() {
 }
 
 #[test]
+fn an_old_record_that_cannot_be_opened_does_not_stop_a_servers_repairs() {
+    let cluster = Cluster::with_workers(0);
+    let saved = cluster.save_seed(1);
+    cluster.wait_for_every_copy(&saved);
+    // The ledger does not list it, so the scrub has no copy to write over it.
+    let old = cluster.test_dir.path(&format!("c/server-1/store/records/{}.1.result", saved.key));
+    std::os::unix::fs::symlink(&old, &old).unwrap();
+
+    // A comparison that had begun before may make the first repair.
+    for _ in 0..2 {
+        fs::remove_file(cluster.stored("server-1", bundle(&saved))).unwrap();
+        wait_for("the copy", || cluster.holds("server-1", bundle(&saved)).then_some(()));
+    }
+}
+
+#[test]
 fn a_sound_record_that_an_earlier_build_set_aside_is_put_back() {
     let cluster = Cluster::with_workers(0);
     let run = cluster.save_seed(1);
