@@ -323,6 +323,16 @@ fn trimming_comes_back_with_several_lossy_priorities_even_if_one_takes_the_trimm
 }
 
 #[test]
+fn trimming_comes_back_if_lossy_roce_has_the_queue_of_trimmed_packets() {
+    let reads = |it| {
+        format!("[[reads]]\npriority = {it}\nclients = '0'\nservers = '1-7'\nbytes = '300kB'\n")
+    };
+    let settings =
+        format!("{TRIMMING_STAR}\nswitch.trimming.priority = 0\nwatchdog.action = 'off'");
+    assert_comes_back(&settings, &(reads(0) + &reads(4)));
+}
+
+#[test]
 fn idle_queues_that_trim_do_not_lower_the_share_of_trimmed_packets() {
     let scenario = format!("{TRIMMING_STAR}\npriorities.lossless = []\n{}", job_and_reads(&[]));
     let imported = import_edited(&scenario, |config| {

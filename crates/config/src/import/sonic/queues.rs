@@ -397,11 +397,19 @@ fn trimming_classes(
             == Some(true)
         {
             trimming.push(class);
-        } else if class == classes.data {
+        } else if class == classes.data && !takes_trimmed_packets(ports, classes, class) {
             break;
         }
     }
     Ok(trimming)
+}
+
+/// Whether trimmed packets go to the queue of `class`, which then need not trim for others to do so.
+fn takes_trimmed_packets(ports: &[SwitchPort], classes: &Classes, class: Priority) -> bool {
+    let is_set_up =
+        |port: &SwitchPort| port.db().get("SWITCH_TRIMMING", "GLOBAL", "size").is_some();
+    ports.iter().any(is_set_up)
+        && queue_of_trimmed_packets(ports, classes, &mut Notes::default()) == class
 }
 
 fn queue_of_trimmed_packets(
