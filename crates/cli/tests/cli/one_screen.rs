@@ -201,6 +201,22 @@ fn a_variant_that_ran_earlier_on_other_settings_is_noted() {
 }
 
 #[test]
+fn the_command_for_the_same_seeds_has_an_earlier_variant_that_the_scenario_still_defines() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 5 }
+        reads = [{ servers = 4, clients = 1, bytes = '100kB' }]
+        requirements.read_p99 = 'under 400us'
+        scheme.fast.base = 'dcqcn'
+        scheme.slow = { base = 'dcqcn', set.nic.receive_latency = '500us' }",
+    );
+    test_dir.call("run scenario.toml --out o --scheme fast").exits(0);
+    let ended = test_dir.call("run scenario.toml --out o --scheme slow --seeds 3").exits(0);
+    let next = next_command(&ended).join(" ");
+    assert!(next.starts_with("run scenario.toml --scheme fast,slow --seeds 3"), "{next}");
+    follow(&test_dir, &ended);
+}
+
+#[test]
 fn no_command_names_an_earlier_variant_or_confirms_it_without_running_it() {
     let slow = "--set scheme.old.set.nic.receive_latency=500us --seeds 3";
     for (earlier, later, expected) in [

@@ -8,7 +8,7 @@ mod resume;
 use std::mem::ManuallyDrop;
 use std::path::Path;
 
-use fabric_bench::{ComparisonPlan, Options, Status};
+use fabric_bench::{ComparisonPlan, Options, Scenario, Status};
 
 pub use args::Args;
 use next::NextStep;
@@ -33,9 +33,11 @@ pub fn run(args: &Args) -> Outcome {
     let options = options.on_progress(display.callback()).cancellation(interrupts.token());
 
     let (output, mut warnings) = (args.output(), Vec::new());
+    // The process ends next, which frees a million flows sooner than this thread could.
+    let mut scenario = ManuallyDrop::new(None);
     let plan = match resume::lone_folder(args)? {
         Some(folder) => ComparisonPlan::resume(folder, &options).map_err(Failure::from),
-        None => plan(args, options, &mut warnings),
+        None => plan(args, options, &mut scenario, &mut warnings),
     };
     warnings.extend(plan.iter().flat_map(ComparisonPlan::warnings).cloned());
     output.warn(&warnings);
@@ -59,8 +61,9 @@ pub fn run(args: &Args) -> Outcome {
     if can_resume {
         eprint_line("To go on from where this stopped, repeat the command with --resume.");
     }
-    let with_next =
-        |results| (results, NextStep::after(args, simulated.runs(), results, can_resume));
+    let with_next = |results| {
+        (results, NextStep::after(args, scenario.as_ref(), simulated.runs(), results, can_resume))
+    };
     output.print(results.as_ref().map(with_next), simulated.missing(), &warnings)?;
     let all_finished = simulated.runs().iter().all(|run| run.summary.status == Status::Finished);
     Ok(if all_finished && simulated.is_complete() { Exit::Done } else { Exit::Incomplete })
@@ -76,14 +79,14 @@ fn options(args: &Args, cluster: Option<&Path>) -> Result<Options, Failure> {
     Ok(options.checkpointing(checkpointing).resume(args.recovery.resume))
 }
 
-/// Loads the scenario, adds to the `warnings`, and chooses the folder for its results.
+/// Puts the scenario in `loaded`, adds to the `warnings`, and chooses the folder for its results.
 fn plan(
     args: &Args,
     options: Options,
+    loaded: &mut Option<Scenario>,
     warnings: &mut Vec<String>,
 ) -> Result<ComparisonPlan, Failure> {
-    // The process ends next, which frees a million flows sooner than this thread could.
-    let scenario = ManuallyDrop::new(args.what.builder().load()?);
+    let scenario = &*loaded.insert(args.what.builder().load()?);
     warnings.extend_from_slice(scenario.warnings());
     // Seeds that are too large must be refused before a folder is made for them.
     args.what.seeds(args.seeds).of(scenario.as_ref())?;
@@ -93,5 +96,5 @@ fn plan(
         None if args.recovery.resume => latest_folder(&name)?,
         None => fresh_folder(&name)?,
     };
-    Ok(ComparisonPlan::new(&scenario, &options.out(out))?)
+    Ok(ComparisonPlan::new(scenario, &options.out(out))?)
 }

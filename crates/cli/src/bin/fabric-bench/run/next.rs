@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use fabric_bench::verdict::{Certainty, Grade, RequirementStatus, SchemeResult};
-use fabric_bench::{Results, Verdict};
+use fabric_bench::{Results, Scenario, Verdict};
 use fabric_model::schemes::AnyScheme;
 use fabric_records::Run;
 use serde::{Serialize, Serializer};
@@ -29,9 +29,15 @@ pub struct NextStep {
 }
 
 impl NextStep {
-    /// Chooses the step after the command with these `args`, which asked for its `own` runs. It
+    /// Chooses the step after the command with these `args`, which asked for its `own` runs of a `scenario`. It
     /// `can_resume` if it was stopped on this machine before all its runs had ended.
-    pub fn after(args: &Args, own: &[Run], results: &Results, can_resume: bool) -> Self {
+    pub fn after(
+        args: &Args,
+        scenario: Option<&Scenario>,
+        own: &[Run],
+        results: &Results,
+        can_resume: bool,
+    ) -> Self {
         let (verdict, dir) = (results.verdict(), quoted_path(results.dir()));
         let is_folder = matches!(super::resume::lone_folder(args), Ok(Some(_)));
         if can_resume {
@@ -56,7 +62,11 @@ impl NextStep {
         // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
         let is_own = |scheme: &String| own.iter().any(|run| run.summary.scheme == *scheme);
         // These inputs may no longer define an earlier command's variants.
-        let is_known = |scheme: &String| is_own(scheme) || is_built_in(scheme);
+        let is_defined = |scheme: &String| {
+            scenario.is_some_and(|it| it.with_schemes(it.schemes().iter().chain([scheme])).is_ok())
+        };
+        let is_known =
+            |scheme: &String| is_own(scheme) || is_built_in(scheme) || is_defined(scheme);
         let known =
             Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()).filter(is_known));
         let can_run_chosen = !is_folder && is_known(&chosen.scheme);
