@@ -543,3 +543,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [One record that could not be opened stopped a server's repairs](bug-one-record-that-cannot-be-opened-stops-a-servers-repairs.md)
 - [The import of an export dropped trimming if RoCE had the queue of trimmed packets](bug-import-of-an-export-drops-trimming-if-roce-shares-its-queue.md)
 - [The next command dropped a variant that the scenario still had](bug-next-command-drops-a-variant-that-the-scenario-still-has.md)
+- [A variant that lost only reads made more pieces count again](bug-variant-that-loses-only-reads-makes-more-pieces-count-again.md)

@@ -901,3 +901,26 @@ fn points_with_another_cut_do_not_let_a_sweep_or_tune_pick_one_that_gives_up() {
     let tuned = call("tune", "--budget 12 --seeds 1 --fresh-seeds 2");
     assert!(!tuned.contains("give_up_after=2ms"), "{tuned}");
 }
+
+#[test]
+fn a_variant_that_loses_only_reads_does_not_make_more_pieces_count_again() {
+    let scenario = "schemes = ['one', 'four', 'third']
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
+        nic = { rto = '100us', give_up_after = '2ms' }
+        scheme.one.base = 'dcqcn'
+        scheme.four = { base = 'dcqcn', set.nccl = { ib_qps_per_connection = 4, ib_split_data_on_qps = true } }
+        scheme.third = { base = 'dcqcn', set.nic = { give_up_after = '10ms', rto = '6ms' } }
+        training = [{ ranks = 16, bytes = '16MiB', tag = 'a' }, { ranks = '30,31', bytes = '1MiB', tag = 'b' }]
+        reads = [{ servers = '16-27', clients = '28', bytes = '4kB' }]
+        faults = [
+          { kind = 'link_down', a = 31, b = 35, at = '0us', for = '5ms' },
+          { kind = 'link_down', a = 28, b = 35, at = '0us', for = '500us' },
+          { kind = 'link_down', a = 28, b = 35, at = '5ms', for = '20ms' },
+        ]
+        requirements.a.bus_bandwidth = 'over 7GB/s'";
+    let verdict = verdict_of(scenario, "");
+    let lost = ["one", "third", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
+    assert_eq!(lost, [8, 12, 32]);
+    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
+    assert_eq!(Vec::from_iter(order), ["four", "one", "third"]);
+}

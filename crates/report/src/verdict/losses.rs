@@ -108,7 +108,7 @@ impl Losses {
     }
 
     /// The place of each of `all`, whose runs have this `unit`. Messages differ in size, but another
-    /// cut must not change an order. So none goes before, or level with, one that has a comparable cut and lost fewer messages.
+    /// cut must not change an order. So none goes before, or level with, one that is cut like it and lost fewer messages.
     pub fn places(all: &[&Self], unit: LossUnit) -> Vec<LossPlace> {
         let place = |count| LossPlace { count, steps_behind: 0 };
         if unit == LossUnit::Message {
@@ -119,7 +119,7 @@ impl Losses {
         order.sort_by_key(|&index| all[index].messages);
         for &ours in &order {
             let up_to_ours = order.iter().take_while(|&&it| all[it].messages <= all[ours].messages);
-            for &theirs in up_to_ours.filter(|&&it| all[ours].is_comparable_with(all[it])) {
+            for &theirs in up_to_ours.filter(|&&it| all[ours].is_cut_like(all[it])) {
                 let least = if all[theirs].messages == all[ours].messages {
                     place(all[theirs].iterations)
                 } else {
