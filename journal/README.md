@@ -544,3 +544,4 @@ One file for each bug: how it showed, its cause, the fix, the test that shows it
 - [The import of an export dropped trimming if RoCE had the queue of trimmed packets](bug-import-of-an-export-drops-trimming-if-roce-shares-its-queue.md)
 - [The next command dropped a variant that the scenario still had](bug-next-command-drops-a-variant-that-the-scenario-still-has.md)
 - [A variant that lost only reads made more pieces count again](bug-variant-that-loses-only-reads-makes-more-pieces-count-again.md)
+- [Open: smaller slices of a ring with a dead rank count as losing more](bug-smaller-slices-of-a-dead-ring-count-as-losing-more.md)

@@ -14,7 +14,7 @@ pub enum LossUnit {
     #[default]
     Message,
     /// An iteration of a collective or of a job counts, under each tag, as the share of its bytes that it lost.
-    /// That does not depend on how many QPs, channels or slices carry it. Any other message counts as a whole
+    /// That does not depend on how many QPs carry it. Any other message counts as a whole
     /// iteration. Counts are in [`Self::PARTS`].
     Iteration,
 }
