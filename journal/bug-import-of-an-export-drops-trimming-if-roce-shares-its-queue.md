@@ -19,3 +19,8 @@ It goes on to the other queues if that is the queue of trimmed packets.
 ## Cost
 
 None.
+
+## Review
+
+The review of commit 377c9ff4 reran the first case, which passes, and found nothing. It drew 200 stars with one to three lossy priorities, with and without trimming, lossless priorities and a training job, and could export 142.
+Each import ran with the digest of its `rounded.toml`, and none was refused. With the build before, 31 did not. Configurations that were edited by hand were not tried. The test, which was read and not run, does not depend on timing.

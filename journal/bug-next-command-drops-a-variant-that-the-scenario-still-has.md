@@ -19,3 +19,9 @@ It is known if this command's scenario can be loaded with it. No file is read ag
 ## Cost
 
 The scenario is parsed again for each earlier variant in the verdict.
+
+## Review
+
+The review of commit bae8f543 reran the first case, which passes, and found nothing that the commit had caused. It ran ten pairs of commands into one folder, and each command that was offered then ran without an error.
+The earlier variant was kept, removed, redefined or defined by a flag, and it won or lost. One pair used `--resume`. If an unconfirmed leader is no longer defined, `advise` is still offered on the loser.
+The test, which was read and not run, does not depend on timing.

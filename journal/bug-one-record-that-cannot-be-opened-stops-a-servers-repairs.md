@@ -19,3 +19,12 @@ A server that is serving passes over its own records of results that cannot be o
 ## Cost
 
 Until such a record is mended or removed, its server cannot catch up after a restart. Nor can another, if no other store has that record.
+
+## Review
+
+The review of commit 36ea333a reran the first case, which passes, and found no lost result. With such a record in place, a server copied a lost file each of 8 times, in three clusters, and the build before did not in 20 s.
+A peer with an empty disk caught up beside it. After a restart the server itself waited and named the record, as the cost says, while the other two answered a sweep. It served again once the record was mended.
+Until that restart, `status` has no warning of the record. A ledger that goes back while a record cannot be opened was not tried.
+
+The test was read, and its steps were replayed by hand. It has no time limit but the usual 300 s. It takes server 1's folder `records` to exist once every server has the bundle, but a save waits only 200 ms for the third record.
+So a long stall of that server could fail it. The folder was there after each of 60 saves on a loaded machine.

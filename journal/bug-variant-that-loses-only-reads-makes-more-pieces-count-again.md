@@ -19,3 +19,11 @@ Only one that lost part of a collective, and cut it alike, holds it back.
 ## Cost
 
 The three pairs, each taken alone, form a cycle, so one of them must give. A variant that lost only other messages is now compared by iterations when other cuts are present, and by messages when they are not.
+
+## Review
+
+The review of commit ac9ab0e1 reran the first case, which passes. It found a wrong winner that the commit had caused, by letting the third variant lose 2 or 7 reads in place of 12.
+That variant wins against each of the other two alone, so there is no cycle, and it won among all three before the commit. With the commit it is last, even if it alone meets the requirement.
+The verdict then says "No scheme that loses the fewest messages meets the requirement", and puts the one that lost 32 first. Sweeps and `advise` use the same places, and were not tried.
+
+The test, which was read and not run, does not depend on timing.
