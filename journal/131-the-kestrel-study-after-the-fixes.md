@@ -8,5 +8,10 @@ Its wording was corrected meanwhile, so the page was written again from the same
 - With egress queues limited to 8 MB, every figure meets its requirement, but queues reach that limit. A real switch would drop packets there, so this no longer counts as a pass.
 - An uplink that fails while it carries a read gives a read p99 of 67.5 ms, against a limit of 6.85 ms.
 
-The model has changed since that build only where a switch releases another, where a cycle of pauses is found, and for `rccc` with a large `max_credit_bdps`. The watchdog releases a port after about 7 ms,
-and the longest pause in the study's sweeps and searches is 5.9 ms.
+## Made again at commit 9569014f
+
+The model and the causes changed after that build, so the whole study was made again with its one command and a release build of 9569014f. It took 102 minutes on 16 threads of a busy machine.
+**It wrote the same page, picture, advised scenario and summary, byte for byte.**
+
+More fixes followed. Those that change digests concern runs that end as deadlocked or stalled, slow receivers with several links, and joined archives of traces. We did not make the study a third time.
+With a release build of 4a2d25cd, `dcqcn` and `hpcc` on Kestrel and `dcqcn` on the advised scenario have the study's digests on all five seeds, and the same verdict files, byte for byte.
