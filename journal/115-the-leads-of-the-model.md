@@ -52,3 +52,8 @@ A reviewer ran all four with a release build of that commit, on a busy machine, 
 
 The figures on the schemes' pages that no test prints were measured again with a build of c413d341, which has the same model. Those are the incasts of `credit`, `nscc` and `rccc`, the tables of `timely`, `dctcp` and `swift`,
 and `credit` and `nscc` on `kestrel-pinned`. They all stand. One figure of `powertcp` was 84.5 Gb/s and not 84.6, and `swift` with an `additive_increase` of 1 uses 99% of the link at its highest target, which its page had called not full.
+
+## Validation at commit 4a2d25cd
+
+Release builds of 4a2d25cd and 9569014f print the same, byte for byte, for `validate hardware`, `validation`, `simai` and `uet-htsim`. The counts are those of the table above: 61 of 61 and 37 of 42; 195 of 196; 39 of 39, 26 of 26 and 11 of 13; and
+114 of 114 and 135 of 135. `uet-htsim` was run only in its default modes.
