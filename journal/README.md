@@ -128,6 +128,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Bugs
 
 One file for each bug: how it showed, its cause, the fix, the test that shows it, and what the fix cost.
+A section "Review" describes the code as its reviewer found it. Each bug that a review showed with a script has a later file of its own, whose title begins with "Open:" if it is not fixed.
 
 - [Another payload under a known key was told `delivered`](bug-other-payload-under-known-key-called-delivered.md)
 - [Repeating a `send` of over 100,000 messages delivered them all twice](bug-repeated-send-delivers-everything-twice.md)
