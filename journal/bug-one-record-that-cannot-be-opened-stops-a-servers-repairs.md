@@ -28,3 +28,5 @@ Until that restart, `status` has no warning of the record. A ledger that goes ba
 
 The test was read, and its steps were replayed by hand. It has no time limit but the usual 300 s. It takes server 1's folder `records` to exist once every server has the bundle, but a save waits only 200 ms for the third record.
 So a long stall of that server could fail it. The folder was there after each of 60 saves on a loaded machine.
+
+The test now makes the folder of records if the server has not yet, as that review proposed.

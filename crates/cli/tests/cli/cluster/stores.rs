@@ -424,6 +424,7 @@ fn an_old_record_that_cannot_be_opened_does_not_stop_a_servers_repairs() {
     cluster.wait_for_every_copy(&saved);
     // The ledger does not list it, so the scrub has no copy to write over it.
     let old = cluster.test_dir.path(&format!("c/server-1/store/records/{}.1.result", saved.key));
+    fs::create_dir_all(old.parent().unwrap()).unwrap();
     std::os::unix::fs::symlink(&old, &old).unwrap();
 
     // A comparison that had begun before may make the first repair.
