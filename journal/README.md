@@ -546,3 +546,4 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The next command dropped a variant that the scenario still had](bug-next-command-drops-a-variant-that-the-scenario-still-has.md)
 - [A variant that lost only reads made more pieces count again](bug-variant-that-loses-only-reads-makes-more-pieces-count-again.md)
 - [Open: smaller slices of a ring with a dead rank count as losing more](bug-smaller-slices-of-a-dead-ring-count-as-losing-more.md)
+- [A variant that lost two reads ranked behind two that lost an iteration](bug-variant-that-loses-two-reads-ranks-behind-two-that-lose-an-iteration.md)

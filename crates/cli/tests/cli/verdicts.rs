@@ -902,9 +902,8 @@ fn points_with_another_cut_do_not_let_a_sweep_or_tune_pick_one_that_gives_up() {
     assert!(!tuned.contains("give_up_after=2ms"), "{tuned}");
 }
 
-#[test]
-fn a_variant_that_loses_only_reads_does_not_make_more_pieces_count_again() {
-    let scenario = "schemes = ['one', 'four', 'third']
+/// `one` and `four` lose the same iteration, and `third` loses a read from each of its servers.
+const LOSES_ONLY_READS: &str = "schemes = ['one', 'four', 'third']
         topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
         nic = { rto = '100us', give_up_after = '2ms' }
         scheme.one.base = 'dcqcn'
@@ -918,9 +917,21 @@ fn a_variant_that_loses_only_reads_does_not_make_more_pieces_count_again() {
           { kind = 'link_down', a = 28, b = 35, at = '5ms', for = '20ms' },
         ]
         requirements.a.bus_bandwidth = 'over 7GB/s'";
-    let verdict = verdict_of(scenario, "");
+
+#[test]
+fn a_variant_that_loses_only_reads_does_not_make_more_pieces_count_again() {
+    let verdict = verdict_of(LOSES_ONLY_READS, "");
     let lost = ["one", "third", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
     assert_eq!(lost, [8, 12, 32]);
     let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
     assert_eq!(Vec::from_iter(order), ["four", "one", "third"]);
+}
+
+#[test]
+fn a_variant_that_loses_fewer_reads_than_any_other_loses_messages_stays_first() {
+    let verdict = verdict_of(&LOSES_ONLY_READS.replace("'16-27'", "'16-17'"), "");
+    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
+    assert_eq!(lost, [2, 8, 32]);
+    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
+    assert_eq!(Vec::from_iter(order), ["third", "four", "one"]);
 }

@@ -117,9 +117,17 @@ impl Losses {
         let mut places = Vec::from_iter(all.iter().map(|it| place(it.iterations)));
         let mut order = Vec::from_iter(0..all.len());
         order.sort_by_key(|&index| all[index].messages);
+        // One that lost no part of a collective is compared by messages with any single other. If that puts
+        // it before all that did, it stays there.
+        let fewest_with_cut =
+            all.iter().filter(|it| !it.cuts.is_empty()).map(|it| it.messages).min();
+        let holds_back = |ours: &Self, theirs: &Self| {
+            ours.is_cut_like(theirs)
+                || theirs.cuts.is_empty() && Some(theirs.messages) < fewest_with_cut
+        };
         for &ours in &order {
             let up_to_ours = order.iter().take_while(|&&it| all[it].messages <= all[ours].messages);
-            for &theirs in up_to_ours.filter(|&&it| all[ours].is_cut_like(all[it])) {
+            for &theirs in up_to_ours.filter(|&&it| holds_back(all[ours], all[it])) {
                 let least = if all[theirs].messages == all[ours].messages {
                     place(all[theirs].iterations)
                 } else {
