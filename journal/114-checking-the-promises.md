@@ -314,3 +314,32 @@ In the first three, up to six faults overlapped. Besides kills, pauses, partitio
 
 The audit and the scripts of the reviewed bugs were not run, but for the 16 directed cases of the outside check. P3.13, P3.14, P4.13, P6.23, P8.2, P8.5, P8.6, P8.8, P9.1 to P9.3, P9.5, P9.6, P10.2, P10.3 and P11.6 had no case of their own, and nor did P4.1 on arm64 or the causes in P8.7.
 P6.20 was tried only as a fault of the clusters above. How long a live message had waited before it failed (P5.7) was judged only by the outside check. No cluster here used a team's own etcd, or trusted an old disk.
+
+## At commit 4a2d25cd
+
+A reviewer who wrote none of the code checked a release build of commit 4a2d25cd. The three checks ran side by side on a machine of 32 cores, whose load was up to 324.
+Nothing was run again to make it pass. Any fixes that followed that commit are not covered.
+
+**The outside check, the audit and the campaign found no broken promise.** No cases were made by hand, and those found most of the bugs above.
+
+| Check | Command | Result |
+|---|---|---|
+| The outside check | `check/run --seed 2705052` | 71 promises kept, 0 broken, 0 untried. All 11 controls were caught. It took 8 min 12 s |
+| The project's audit | `scripts/audit local --seed 2705053` | 70 of 70 checks kept, and 104 of 104 forgeries caught, in 12 min 28 s |
+| The campaign | `campaign --first N760000 --jobs 1 --seconds 60`, for each style N from 0 to 12 | 539 scenarios judged, and 29 refused. It flagged none, and gave 3 leads, which are traced below |
+
+- **The outside check.** Its live fabric, a Clos of 6 hosts under `credit`, met 82 faults. The cluster met 29 faults and `run --processes` 65.
+- **The audit** injected 50 faults into its main cluster, which confirmed 2,502 results, and 62 into its main live fabric, which delivered all of 25,946 messages. [Its figures](../docs/promises.md#figures) have the rest.
+- **The campaign's** scenarios had 5,397 faults and 1.0 million messages. It made 416 comparisons of placements and resumed 70 runs.
+
+### The campaign's leads
+
+- **Seed 8760059 takes 107 s of simulated time to deliver 88 MB under `swift`,** and 84 s without its fault. It has incasts at a slow receiver, and delivers all of its 971 messages. With `scheme.swift.min_window = 1.0` it takes 122 ms, and under `dcqcn` 152 ms.
+  So the cause is Swift's gap between packets, which [its page](../docs/schemes/swift.md) describes. The build of 95afe40e takes 292 s.
+- **In seed 8760009 one message took 88% of its `ideal_ns`.** Without the scenario's 30 faults, none takes under 90%. That fits [a detour](bug-messages-beat-their-ideal-time.md), but the message's path was not examined.
+- **Seed 3760027 exceeded the campaign's 10 s of CPU time.** Given longer, it delivered all of its 35,729 messages and passed `check`.
+
+### Not tried
+
+The scripts of the known issues and of the reviewed bugs were not run, but for the directed cases of the outside check. So this check says nothing of [the known issues](../README.md#known-issues).
+The 51 promises that the outside check leaves out were tried only as far as the audit and the campaign cover them.
