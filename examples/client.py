@@ -92,7 +92,8 @@ class Connection:
         except ConnectionError:
             # A NIC that says "error" hangs up at once. Reading raises that error, if there is one.
             while True:
-                self.read()
+                if (words := self.read())[0] == "message":
+                    self.read_payload(int(words[-1]))
 
     def read(self):
         """The words of the next reply."""

@@ -547,3 +547,4 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A variant that lost only reads made more pieces count again](bug-variant-that-loses-only-reads-makes-more-pieces-count-again.md)
 - [Open: smaller slices of a ring with a dead rank count as losing more](bug-smaller-slices-of-a-dead-ring-count-as-losing-more.md)
 - [A variant that lost two reads ranked behind two that lost an iteration](bug-variant-that-loses-two-reads-ranks-behind-two-that-lose-an-iteration.md)
+- [The Python client read a payload as a reply after a failed write](bug-python-client-reads-a-payload-as-a-reply-after-a-failed-write.md)

@@ -324,6 +324,23 @@ assert silent.away_since == since";
 }
 
 #[test]
+fn the_python_example_takes_no_payload_for_a_reply_after_a_write_has_failed() {
+    let testbed = Testbed::new(2, PATIENCE);
+    // The NIC has gone, and two of its messages are still unread.
+    let script = r"
+import io
+nic.status('a')
+class Gone:
+    def send(self, data):
+        raise BrokenPipeError
+unread = b'message 1 0 3 0 a 0 8\nerror x\nmessage 2 0 3 1 b 0 2\n\x82\n'
+nic.connection.watched.socket, nic.connection.reader = Gone(), io.BytesIO(unread)
+nic.connection.write('ack 0')";
+    let said = exception_of(start_python(&testbed, 0, script));
+    assert_eq!(said, "ConnectionError: the NIC has gone");
+}
+
+#[test]
 fn the_python_example_gives_up_a_nic_that_is_stuck_after_it_has_connected() {
     let testbed = Testbed::new(2, PATIENCE);
     let script = "print(nic.status('a'), flush=True); input(); nic.patience = 0; nic.send(1, b'')";
