@@ -548,3 +548,5 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Open: smaller slices of a ring with a dead rank count as losing more](bug-smaller-slices-of-a-dead-ring-count-as-losing-more.md)
 - [A variant that lost two reads ranked behind two that lost an iteration](bug-variant-that-loses-two-reads-ranks-behind-two-that-lose-an-iteration.md)
 - [The Python client read a payload as a reply after a failed write](bug-python-client-reads-a-payload-as-a-reply-after-a-failed-write.md)
+- [A variant that lost as many reads as another lost messages ranked last](bug-variant-that-loses-as-many-reads-as-another-loses-messages-ranks-last.md)
+- [A variant that lost only reads levelled one lost iteration with two](bug-variant-that-loses-only-reads-levels-one-lost-iteration-with-two.md)

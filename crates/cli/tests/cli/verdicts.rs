@@ -935,3 +935,31 @@ fn a_variant_that_loses_fewer_reads_than_any_other_loses_messages_stays_first() 
     let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
     assert_eq!(Vec::from_iter(order), ["third", "four", "one"]);
 }
+
+#[test]
+fn a_variant_that_loses_as_many_reads_as_another_loses_messages_is_level_with_it() {
+    let scenario = LOSES_ONLY_READS.replace("'16-27'", "'16-23'");
+    let requirement = "a.bus_bandwidth = 'over 7GB/s'";
+    let verdict =
+        verdict_of(&scenario.replace(requirement, "b.bus_bandwidth = 'over 0.01GB/s'"), "");
+    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
+    assert_eq!(lost, [8, 8, 32]);
+    assert_eq!(verdict["standings"][0]["scheme"], "third");
+}
+
+#[test]
+fn a_variant_that_loses_only_reads_does_not_level_one_lost_iteration_with_two() {
+    let scenario = LOSES_ONLY_READS
+        .replace("'16-27'", "'16-18'")
+        .replace("one.base = 'dcqcn'", "one = { base = 'dcqcn', set.nic.give_up_after = '4ms' }")
+        .replace("tag = 'b' }", "tag = 'b' }, { ranks = '26,27', bytes = '1MiB', tag = 'c' }")
+        .replace(
+            "faults = [",
+            "faults = [{ kind = 'link_down', a = 27, b = 35, at = '0us', for = '3ms' },",
+        );
+    let verdict = verdict_of(&scenario, "");
+    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
+    assert_eq!(lost, [3, 8, 64]);
+    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
+    assert_eq!(Vec::from_iter(order), ["third", "one", "four"]);
+}

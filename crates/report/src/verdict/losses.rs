@@ -110,30 +110,33 @@ impl Losses {
     /// The place of each of `all`, whose runs have this `unit`. Messages differ in size, but another
     /// cut must not change an order. So none goes before, or level with, one that is cut like it and lost fewer messages.
     pub fn places(all: &[&Self], unit: LossUnit) -> Vec<LossPlace> {
-        let place = |count| LossPlace { count, steps_behind: 0 };
+        let place = |count| LossPlace { is_among_cuts: false, count, steps_behind: 0 };
         if unit == LossUnit::Message {
             return all.iter().map(|it| place(it.messages)).collect();
         }
         let mut places = Vec::from_iter(all.iter().map(|it| place(it.iterations)));
         let mut order = Vec::from_iter(0..all.len());
         order.sort_by_key(|&index| all[index].messages);
-        // One that lost no part of a collective is compared by messages with any single other. If that puts
-        // it before all that did, it stays there.
-        let fewest_with_cut =
-            all.iter().filter(|it| !it.cuts.is_empty()).map(|it| it.messages).min();
-        let holds_back = |ours: &Self, theirs: &Self| {
-            ours.is_cut_like(theirs)
-                || theirs.cuts.is_empty() && Some(theirs.messages) < fewest_with_cut
-        };
         for &ours in &order {
             let up_to_ours = order.iter().take_while(|&&it| all[it].messages <= all[ours].messages);
-            for &theirs in up_to_ours.filter(|&&it| holds_back(all[ours], all[it])) {
+            for &theirs in up_to_ours.filter(|&&it| all[ours].is_cut_like(all[it])) {
                 let least = if all[theirs].messages == all[ours].messages {
                     place(all[theirs].iterations)
                 } else {
                     LossPlace { steps_behind: places[theirs].steps_behind + 1, ..places[theirs] }
                 };
                 places[ours] = places[ours].max(least);
+            }
+        }
+        // One that lost no part of a collective is compared by messages with any single other. If that puts
+        // it before all that did, or level with the first of them, it stays there.
+        let with_cut = order.iter().filter(|&&it| !all[it].cuts.is_empty() && all[it].messages > 0);
+        if let Some((fewest, first)) = with_cut.map(|&it| (all[it].messages, places[it])).min() {
+            for (losses, place) in all.iter().zip(&mut places) {
+                if losses.cuts.is_empty() && losses.messages == fewest {
+                    *place = first;
+                }
+                place.is_among_cuts = losses.messages >= fewest;
             }
         }
         places
@@ -143,6 +146,8 @@ impl Losses {
 /// Where a configuration's [`Losses`] put it among others. Less is better, and the default is for none.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct LossPlace {
+    /// Whether it lost no fewer messages than one that lost part of a collective, if their cuts differ.
+    is_among_cuts: bool,
     /// Its losses in the unit of the comparison, or more if it must stay behind another.
     count: u64,
     steps_behind: usize,
