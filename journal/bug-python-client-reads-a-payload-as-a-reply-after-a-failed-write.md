@@ -19,3 +19,9 @@ It steps over each message's payload.
 ## Cost
 
 None.
+
+## Review
+
+The review of commit 2e271e80 killed a real NIC while eight connections had messages unread, and wrote `ack` on each. The payloads were empty, blank, not UTF-8, 20 kB of random bytes,
+or looked like `error`, `refused` and `message` lines. All eight raised `ConnectionError`. The client before the fix raised `UnicodeDecodeError`, `IndexError` or a false `Refused` on all eight.
+A real `error` behind unread messages, and the one for a payload of 9 MiB, still raise `Refused`. It found nothing. It did not try a restart of the NIC under load.

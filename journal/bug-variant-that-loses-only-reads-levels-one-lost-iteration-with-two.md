@@ -19,3 +19,11 @@ The third is put before them, and they keep their places among themselves.
 ## Cost
 
 None.
+
+## Review
+
+The review of commit ce57da2b reran the first case, which passes. It let the third variant lose 7, 8, 9, 15 and 17 reads, beside two that lose one and two iterations, with either cut losing the two.
+One lost iteration ranked before two every time.
+
+With 9 reads, beside 8 and 64 messages, the third is last, although it beats the one that lost 64 alone and the pairs form no cycle. The winner is right.
+That is the [recorded cost](bug-variant-that-loses-only-reads-makes-more-pieces-count-again.md#cost) of counting by iterations. Sweeps, `advise` and several seeds were not tried.
