@@ -40,6 +40,8 @@ We found no account of these. None has a test, and any may be a bug. "Seen" mean
 - Seen: `path_collisions` was named with a share of 21% and of 32% where hosts have parallel links to a leaf, and the cause was `unknown` with a checkpoint that never ends.
 - Seen: the fault was not named in 57 of 351 misses whose limit is met without it.
 - `verdict.json` may cover an older run that the terminal leaves out, if later runs were interrupted.
+- Seen: two variants that lose nothing swapped places when rivals that lose messages joined them, probably because `undelivered` then takes a share of the score.
+- Seen: a run of an earlier build whose `scenario.toml` has been emptied or removed has no requirements, and passes with a note.
 - A requirement on `fairness` for a load of writes may be refused, although the metric exists.
 - `advise` was not run after the fixes to `paused_share` and to the causes of hosts with two links. Neither it nor `tune` was given another job's run folder.
 
@@ -49,5 +51,7 @@ We found no account of these. None has a test, and any may be a bug. "Seen" mean
 - Seen: `check` exits with 2, where its document says 1, for a run with both a changed scenario and an unreadable table. It passes over a scheme's folder that is a dangling link, as does `report` on a folder further up.
 - Seen: `--detach` calls a link to standard input empty. A copy of a folder without its hidden receipts can get earlier requirements. A note of varied values that holds only zeros is not written again.
 - Seen: a capture lacks frames that were sent but had not arrived when the run ended, and shows empty packets that the documents do not mention.
-- Seen: 57 of 258 exports, all with data on the priority of trimmed packets, came back different or were refused. [One cause has been fixed](bug-import-shares-trimmed-packets-with-idle-queues-and-refuses-a-fabric.md), and we did not try them again.
+- Seen: 57 of 258 exports, all with data on the priority of trimmed packets, came back different or were refused. [One cause has been fixed](bug-import-shares-trimmed-packets-with-idle-queues-and-refuses-a-fabric.md), and so has [another](bug-import-of-an-export-drops-trimming-if-roce-shares-its-queue.md), after which 142 of 142 other drawn fabrics came back with their digests.
+- Seen: a plain archive of traces with a gzipped one joined to it runs as the first alone. With `nic.ack_priority`, which no file can express, `link_share` came back too high from 9 of 90 exports.
+- Seen: `save` does not name a user's file whose name begins with `.fabric-bench-`.
 - `serve` ignores errors in listing a folder. An export does not round headroom by cable to cells.

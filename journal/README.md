@@ -124,6 +124,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The Kestrel study after the fixes](131-the-kestrel-study-after-the-fixes.md)
 - [A second campaign of hostile scenarios](132-a-second-campaign-of-hostile-scenarios.md)
 - [The testers' leads](133-the-testers-leads.md)
+- [The whole suite under load, and on two cores](134-the-whole-suite-under-load.md)
 
 ## Bugs
 
