@@ -963,3 +963,21 @@ fn a_variant_that_loses_only_reads_does_not_level_one_lost_iteration_with_two() 
     let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
     assert_eq!(Vec::from_iter(order), ["third", "one", "four"]);
 }
+
+#[test]
+fn a_variant_that_ties_in_reads_with_two_lost_iterations_is_level_with_one() {
+    let scenario = LOSES_ONLY_READS
+        .replace("'16-27'", "'0-15'")
+        .replace("ranks = 16, bytes = '16MiB'", "ranks = '0-15', bytes = '1MiB'")
+        .replace("set.nccl =", "set.nic.give_up_after = '4ms', set.nccl =")
+        .replace("tag = 'b' }", "tag = 'b' }, { ranks = '26,27', bytes = '1MiB', tag = 'c' }")
+        .replace(
+            "faults = [",
+            "faults = [{ kind = 'link_down', a = 27, b = 35, at = '0us', for = '3ms' },",
+        )
+        .replace("a.bus_bandwidth = 'over 7GB/s'", "b.bus_bandwidth = 'over 0.01GB/s'");
+    let verdict = verdict_of(&scenario, "");
+    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
+    assert_eq!(lost, [16, 16, 32]);
+    assert_eq!(verdict["standings"][0]["scheme"], "third");
+}

@@ -131,7 +131,8 @@ impl Losses {
         // One that lost no part of a collective is compared by messages with any single other. If that puts
         // it before all that did, or level with the first of them, it stays there.
         let with_cut = order.iter().filter(|&&it| !all[it].cuts.is_empty() && all[it].messages > 0);
-        if let Some((fewest, first)) = with_cut.map(|&it| (all[it].messages, places[it])).min() {
+        let fewest = with_cut.clone().map(|&it| all[it].messages).min();
+        if let Some((fewest, first)) = fewest.zip(with_cut.map(|&it| places[it]).min()) {
             for (losses, place) in all.iter().zip(&mut places) {
                 if losses.cuts.is_empty() && losses.messages == fewest {
                     *place = first;
