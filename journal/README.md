@@ -552,3 +552,4 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A variant that lost as many reads as another lost messages ranked last](bug-variant-that-loses-as-many-reads-as-another-loses-messages-ranks-last.md)
 - [A variant that lost only reads levelled one lost iteration with two](bug-variant-that-loses-only-reads-levels-one-lost-iteration-with-two.md)
 - [A variant that tied in reads with two lost iterations ranked behind one](bug-variant-that-ties-in-reads-with-two-lost-iterations-ranks-behind-one.md)
+- [Open: a variant that ties in lost reads loses to one that it beats alone](bug-variant-that-ties-in-reads-loses-to-one-that-it-beats-alone.md)
