@@ -343,3 +343,7 @@ Nothing was run again to make it pass. Any fixes that followed that commit are n
 
 The scripts of the known issues and of the reviewed bugs were not run, but for the directed cases of the outside check. So this check says nothing of [the known issues](../README.md#known-issues).
 The 51 promises that the outside check leaves out were tried only as far as the audit and the campaign cover them.
+
+## At commit 2e271e80
+
+A developer ran the scripts of the 155 reviewed bugs on a release build, and all passed. The product's code changed after that only in how losses rank variants that cut their collectives differently.

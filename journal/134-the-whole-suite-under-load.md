@@ -13,6 +13,7 @@ A test that fails now and then hides bugs and blocks changes. So we ran the whol
 | c4390d30 | Held to two cores, at a raised priority | All 3,367 tests passed, in 88 minutes |
 | d717ba67 | A load of up to 300 | One failure, which was [a bug of the servers](bug-server-reports-what-it-lacked-before-it-was-away.md) |
 | ab562641 | A load of up to 324 | One failure, which was [a bug of the Python client](bug-python-client-reads-a-payload-as-a-reply-after-a-failed-write.md) |
+| ce57da2b | At first beside the scripts of the reviewed bugs | Passed |
 
 **The run at a load of 700 to 960 was not fully traced.** Four tests in `cluster/splits.rs` ran out of their 300 s of patience. They take a checkpoint at every stop, and the disk was slow.
 Seven more failed in the test program `ideal`, four in `cluster/ledgers.rs` and three in `cluster/faults.rs`. Their messages had not been printed when the machine was shut down, so we do not know that they only ran out of time. All eleven passed in each later run of this table.
