@@ -171,7 +171,7 @@ impl Source for Cluster {
     }
 
     fn sweeps(&self) -> Result<Vec<SweepEntry>> {
-        let entry = |SweepStatus { sweep, queued, running }| SweepEntry {
+        let entry = |SweepStatus { sweep, queued, running, .. }| SweepEntry {
             state: match queued + running {
                 0 if sweep.is_cancelled => SweepState::CutShort,
                 0 => SweepState::Ended,

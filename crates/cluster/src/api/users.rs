@@ -168,6 +168,10 @@ pub struct SweepStatus {
     pub queued: usize,
     /// Those under way.
     pub running: usize,
+    /// A number that changes whenever any run of the cluster is deleted. While it stays the same,
+    /// the results that a reader has seen are still there.
+    #[serde(default)]
+    pub deletion_mark: i64,
 }
 
 /// The sweeps that have runs left, and then the newest of the rest.

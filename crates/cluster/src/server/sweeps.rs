@@ -83,7 +83,7 @@ impl Server {
 
     fn sweep_status(&self, sweep: Sweep) -> SweepStatus {
         let (queued, running) = self.mirror().queue.counts_of(sweep.id);
-        SweepStatus { sweep, queued, running }
+        SweepStatus { sweep, queued, running, deletion_mark: self.mirror().gc_revision.0 }
     }
 }
 

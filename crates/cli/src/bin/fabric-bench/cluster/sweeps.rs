@@ -84,7 +84,7 @@ fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
     Ok(if progress.done == progress.total { Exit::Done } else { Exit::Incomplete })
 }
 
-fn row(SweepStatus { sweep, queued, running }: &SweepStatus) -> [String; 6] {
+fn row(SweepStatus { sweep, queued, running, .. }: &SweepStatus) -> [String; 6] {
     let state = match queued + running {
         0 if sweep.is_cancelled => "cancelled".into(),
         0 => "ended".into(),
