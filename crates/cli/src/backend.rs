@@ -54,8 +54,13 @@ impl Backend {
         })
     }
 
-    /// Fills the folders of the `planned` runs.
-    pub fn fill_folders(self, planned: &[PlannedRun], options: &Options) -> Result<RunFolders> {
+    /// Fills the folders of the `planned` runs. Each new one records when it was asked for.
+    pub fn fill_folders(
+        self,
+        planned: &[PlannedRun],
+        options: &Options,
+        asked_unix_micros: u64,
+    ) -> Result<RunFolders> {
         let should_stop = options.cancellation.stop_flag();
         let control = BatchControl {
             on_progress: &|progress| options.report(progress),
@@ -64,13 +69,25 @@ impl Backend {
         match self {
             Self::Local(scheduler) => {
                 // Threads that the caller asked for are used, even on a fabric too small to gain.
-                let scheduler = Scheduler { fills_cores: options.threads.is_some(), ..scheduler };
+                let scheduler = Scheduler {
+                    fills_cores: options.threads.is_some(),
+                    asked_unix_micros: Some(asked_unix_micros),
+                    ..scheduler
+                };
                 let runs = scheduler.run(planned, &control)?;
                 let not_started = planned[runs.len()..].iter();
                 let missing = not_started.map(|run| MissingRun::of(run, None)).collect();
                 Ok(RunFolders { runs, missing })
             }
-            Self::Cluster(remote) => run_and_fetch(&remote, planned, &control),
+            Self::Cluster(remote) => {
+                let mut folders = run_and_fetch(&remote, planned, &control)?;
+                // A cluster may answer with a result that it made long ago, for somebody else.
+                for run in &mut folders.runs {
+                    run.summary.asked_unix_micros = Some(asked_unix_micros);
+                    run.write_summary().map_err(Error::incomplete)?;
+                }
+                Ok(folders)
+            }
         }
     }
 }

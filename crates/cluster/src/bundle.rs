@@ -26,8 +26,7 @@ pub(crate) fn left_out(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
     let mut paths = BTreeSet::new();
     for entry in fs::read_dir(dir)? {
         let entry = entry?;
-        if !can_hold(&entry)? && !entry.file_name().to_string_lossy().starts_with(".fabric-bench-")
-        {
+        if !can_hold(&entry)? && !fabric_durable::is_receipts(&entry.file_name()) {
             paths.insert(entry.path());
         }
     }
@@ -47,6 +46,7 @@ pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) ->
         };
         let mut unsaved = run.clone();
         (unsaved.summary.saved, unsaved.summary.copies) = (false, 1);
+        unsaved.summary.asked_unix_micros = None;
         let json = unsaved.summary_json();
         add(SUMMARY, json.len() as u64, &mut &json[..])?;
 

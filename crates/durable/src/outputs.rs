@@ -186,8 +186,7 @@ impl Outputs {
         };
         let names = entries.map_err(failed(self.dir()))?.into_iter().map(|it| it.file_name());
         let names = names.filter(|name| {
-            let name = name.to_string_lossy();
-            !name.starts_with(receipts::FILE) && !name.starts_with(STAGING_PREFIX)
+            !receipts::is_receipts(name) && !name.to_string_lossy().starts_with(STAGING_PREFIX)
         });
         Ok(Vec::from_iter(BTreeSet::from_iter(names.map(PathBuf::from))))
     }

@@ -9,6 +9,7 @@
 //! nanoseconds since 1970. A copy of the folder keeps that, although its files get new times.
 
 use std::collections::HashMap;
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Write};
 use std::path::{Path, PathBuf};
@@ -21,6 +22,13 @@ use crate::sync;
 use crate::syncing::sync_open;
 
 pub(crate) const FILE: &str = ".fabric-bench-outputs";
+
+/// Whether a file with this `name` holds a folder's receipts.
+pub fn is_receipts(name: &OsStr) -> bool {
+    let is_number = |text: &str| text.parse::<u32>().is_ok();
+    let ending = name.to_str().and_then(|name| name.strip_prefix(FILE));
+    ending.is_some_and(|it| it.is_empty() || it.strip_prefix('-').is_some_and(is_number))
+}
 
 /// The hashes and the owners of all that has had each name.
 pub(crate) struct Receipts(HashMap<String, Vec<(Hash, String)>>);

@@ -57,6 +57,10 @@ pub struct Summary {
     pub simulated_time_ns: u64,
     /// How long that took.
     pub wall_seconds: f64,
+    /// When `run` was asked for it, in microseconds since 1970. This orders the runs of a comparison,
+    /// and a copy of the folder keeps it. A sweep's runs and those of earlier versions have none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_unix_micros: Option<u64>,
     /// When the last attempt had made its nodes, and simulated time began to pass.
     pub began_unix_seconds: Option<f64>,
     /// How the nodes were spread over processes and threads.

@@ -30,6 +30,7 @@ pub struct PreparedRun<'a> {
     seed: u64,
     experiment: Experiment,
     recovery: Recovery<'a>,
+    asked_unix_micros: Option<u64>,
 }
 
 /// The summary and metrics of a run that has ended. Unlike its tables, they are small enough to keep
@@ -67,7 +68,14 @@ impl<'a> PreparedRun<'a> {
     /// Builds the run for one of the `scenario`'s labels.
     pub fn new(scenario: &'a Scenario, label: &'a str, seed: u64) -> Result<Self, Error> {
         let experiment = scenario.build(label, seed)?;
-        Ok(Self { scenario, label, seed, experiment, recovery: Recovery::default() })
+        Ok(Self {
+            scenario,
+            label,
+            seed,
+            experiment,
+            recovery: Recovery::default(),
+            asked_unix_micros: None,
+        })
     }
 
     /// The most threads that are likely to make the run faster.
@@ -80,6 +88,11 @@ impl<'a> PreparedRun<'a> {
         Self { recovery, ..self }
     }
 
+    /// Sets when the run was asked for. A run that is resumed keeps its first such time.
+    pub(crate) fn asked_at(self, asked_unix_micros: Option<u64>) -> Self {
+        Self { asked_unix_micros, ..self }
+    }
+
     /// Simulates the run into `dir`, which must not exist yet unless its [`Recovery`] says so.
     pub fn run(
         self,
@@ -87,9 +100,10 @@ impl<'a> PreparedRun<'a> {
         placement: &Placement,
         control: &RunControl<'_>,
     ) -> Result<Run, Error> {
-        let Self { scenario, label, seed, experiment, recovery } = self;
+        let Self { scenario, label, seed, experiment, recovery, asked_unix_micros } = self;
         let summary = Summary {
             build: Some(BUILD.to_owned()),
+            asked_unix_micros,
             ..fabric_engine::initial_summary(&experiment, scenario.name(), label)
         };
         let job = JobFactory::default().job(scenario, label, seed);

@@ -32,10 +32,15 @@ impl Recovery<'_> {
     /// that its folder has.
     pub const NEVER: Duration = Duration::MAX;
 
-    pub(crate) fn open(&self, dir: &Path, job: &Job, summary: Summary) -> Result<Opened, Error> {
+    pub(crate) fn open(
+        &self,
+        dir: &Path,
+        job: &Job,
+        mut summary: Summary,
+    ) -> Result<Opened, Error> {
         let inputs = Vec::from_iter(job.files.iter().map(|(name, it)| (&**name, it.contents())));
         let (writer, attempts) = if self.may_resume && dir.exists() {
-            ensure_resumable(dir, job)?;
+            summary.asked_unix_micros = ensure_resumable(dir, job)?.summary.asked_unix_micros;
             if self.interval == Some(Self::NEVER) {
                 // Earlier checkpoints may have taken the room that the tables need.
                 RunWriter::ensure_idle(dir).map_err(Error::Folder)?;
@@ -76,11 +81,11 @@ pub(crate) fn with_remedy_for_full_disk(error: Error, dir: &Path) -> Error {
     Error::Runner(message.into())
 }
 
-/// Refuses the run in `dir` unless it can stand for `job`, or be resumed as that. It changes nothing.
+/// Opens the run in `dir`, if it can stand for `job` or be resumed as that. It changes nothing.
 ///
 /// A result stands only if this build made it. A run that was cut short may be of any build, because
 /// another build's checkpoints are passed over.
-pub fn ensure_resumable(dir: &Path, job: &Job) -> Result<(), Error> {
+pub fn ensure_resumable(dir: &Path, job: &Job) -> Result<Run, Error> {
     ensure_plain_folder(dir).map_err(Error::Folder)?;
     let run = Run::open(dir).map_err(Error::Folder)?;
     if let Some(path) = other_input(&run, job) {
@@ -97,7 +102,7 @@ pub fn ensure_resumable(dir: &Path, job: &Job) -> Result<(), Error> {
             dir.display()
         )));
     }
-    Ok(())
+    Ok(run)
 }
 
 /// The file of a `run` that is not as `job` has it, if there is one. An earlier version could be

@@ -40,6 +40,8 @@ pub struct Scheduler {
     pub subprocesses: Option<Subprocesses>,
     /// How each run takes checkpoints, and whether it may resume.
     pub recovery: Recovery<'static>,
+    /// What the summary of each new run gives as the time at which it was asked for.
+    pub asked_unix_micros: Option<u64>,
 }
 
 /// The processes that hold a run's nodes.
@@ -100,7 +102,13 @@ struct BatchState {
 impl Scheduler {
     /// Runs on threads, on so many `cores`, with the usual checkpoints.
     pub fn new(cores: usize) -> Self {
-        Self { cores, fills_cores: false, subprocesses: None, recovery: Recovery::default() }
+        Self {
+            cores,
+            fills_cores: false,
+            subprocesses: None,
+            recovery: Recovery::default(),
+            asked_unix_micros: None,
+        }
     }
 
     /// Does the `runs`, and returns their folders in order. If it is stopped, the runs that were
@@ -184,8 +192,9 @@ impl Slot<'_, '_> {
         seed: u64,
         dir: &Path,
     ) -> Result<Run, Error> {
-        let Scheduler { cores, subprocesses, recovery, .. } = self.scheduler;
-        let prepared = PreparedRun::new(scenario, label, seed)?.with(*recovery);
+        let Scheduler { cores, subprocesses, recovery, asked_unix_micros, .. } = self.scheduler;
+        let prepared =
+            PreparedRun::new(scenario, label, seed)?.with(*recovery).asked_at(*asked_unix_micros);
         let placement = match subprocesses.clone() {
             Some(Subprocesses { count, command }) => {
                 Placement::Processes { count, command, dir: dir.join("processes") }

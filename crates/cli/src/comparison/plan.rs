@@ -148,7 +148,11 @@ impl ComparisonPlan {
         // One of several runs may begin after those of a later command, which must not take it for later.
         let has_several = plan_file.is_some();
         let recorded = has_several.then(|| self.record_when_asked(new.clone(), asked_at));
-        let folders = backend.fill_folders(&self.runs, &self.options);
+        let folders = backend.fill_folders(
+            &self.runs,
+            &self.options,
+            asked_at.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_micros() as u64,
+        );
         let recorded = recorded
             .unwrap_or_else(|| self.record_when_asked(new.filter(|it| it.dir.exists()), asked_at));
         // A command that fails before any of its runs has begun leaves the folder as it was.

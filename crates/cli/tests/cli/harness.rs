@@ -371,9 +371,14 @@ impl RunFolder<'_> {
         let names = format!("{} and {}", self.dir, other.dir);
         let [ours, theirs] = [self, other].map(|run| {
             let mut summary = run.summary();
-            for field in
-                ["placement", "wall_seconds", "began_unix_seconds", "attempts", "resumed_from_ns"]
-            {
+            for field in [
+                "placement",
+                "wall_seconds",
+                "began_unix_seconds",
+                "asked_unix_micros",
+                "attempts",
+                "resumed_from_ns",
+            ] {
                 summary[field].take();
             }
             // These are hashes of bytes, and what the bytes say is compared here.

@@ -92,11 +92,13 @@ fn saving_names_what_it_leaves_out_of_a_run_folder() {
 
     fs::create_dir(run.path("plots")).unwrap();
     fs::write(run.path(".notes"), "left out").unwrap();
+    fs::write(run.path(".fabric-bench-notes"), "left out").unwrap();
     cluster
         .call("save o")
         .exits(0)
         .complains("plots is not saved")
-        .complains(".notes is not saved");
+        .complains(".notes is not saved")
+        .complains(".fabric-bench-notes is not saved");
 }
 
 #[test]
