@@ -4,7 +4,7 @@
 use std::path::Path;
 
 /// Relative to the workspace. The lock file stands for the libraries.
-const DECISIVE: [&str; 12] = [
+const DECISIVE: [&str; 14] = [
     "Cargo.lock",
     "Cargo.toml",
     "crates/model/src",
@@ -14,7 +14,9 @@ const DECISIVE: [&str; 12] = [
     "crates/scenario/profiles",
     "crates/engine/src",
     "crates/check/src",
-    "crates/report/src",
+    "crates/measure/src",
+    "crates/explain/src",
+    "crates/verdict/src",
     "crates/study/src",
     // A cluster admits only its own build, and so only its own protocol.
     "crates/cluster/src",

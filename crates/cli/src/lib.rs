@@ -47,11 +47,13 @@ pub use options::{Checkpointing, Options, Processes};
 pub use scenario::{Scenario, ScenarioBuilder};
 pub use sweep::{Sweep, SweepHandle, SweepPlan, SweepResults, SweepRun, SweepStatus};
 
+pub use fabric_measure::{Description, Metric, MetricKey, Metrics, Requirement};
 pub use fabric_records::{Run, Status, Summary};
-pub use fabric_report::{Description, Metric, MetricKey, Metrics, Requirement, Verdict, verdict};
 pub use fabric_scenario::Error as ScenarioError;
 pub use fabric_study::sweep::PointVerdict;
 pub use fabric_study::{Axis, BUILD, Progress, RunCounts, RunProgress, RunStage};
+pub use fabric_verdict as verdict;
+pub use fabric_verdict::Verdict;
 
 /// The rows of a run's tables, for [`RunResult::rows`]. `docs/records.md` describes every column.
 pub mod tables {

@@ -15,15 +15,15 @@
 
 use std::path::Path;
 
-use fabric_report::counted;
+use fabric_measure::phrases::counted;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{BatchControl, Question, Retention, SearchKind, SearchRuns, reports};
 
 pub use fabric_model::units::Bytes;
-pub use fabric_report::advice;
 pub use fabric_study::advise::{Advised, Advising};
 pub use fabric_study::buffer::{BufferSizes, SizedScheme, Sizing};
 pub use fabric_study::tune::{Confirmation, Gain, Tuned, TunedScheme, Tuning};
+pub use fabric_verdict::advice;
 
 use crate::backend::Backend;
 use crate::output::OutputDir;
@@ -80,7 +80,7 @@ pub fn rewrite_advice_report(dir: &Path) -> Result<advice::Advice> {
     let advice: advice::Advice = json
         .and_then(|json| serde_json::from_slice(&json).map_err(|error| error.to_string()))
         .map_err(|why| Error::InvalidInput(format!("cannot read {}: {why}", source.display())))?;
-    reports::in_folder(dir).write(&[(reports::PAGE, advice.html())])?;
+    reports::in_folder(dir).write(&[(reports::PAGE, fabric_report::advice_html(&advice))])?;
     Ok(advice)
 }
 

@@ -7,16 +7,16 @@ use fabric_check::check_records;
 use fabric_engine::{
     CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput, run_with_checkpoints,
 };
+use fabric_explain::{Diagnoses, diagnose};
+use fabric_measure::{
+    Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
+    stated_requirements, unless_read_failed,
+};
 use fabric_model::Experiment;
 use fabric_model::hardware::Hardware;
 use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, read_plain};
-use fabric_report::explain::diagnose;
-use fabric_report::measure::{has_records, lossless_queues_at_limit};
-use fabric_report::verdict::Diagnoses;
-use fabric_report::{
-    Metrics, Provenances, Requirement, RunResult, Setup, stated_requirements, unless_read_failed,
-};
 use fabric_scenario::Scenario;
+use fabric_verdict::RunResult;
 use serde::{Deserialize, Serialize};
 
 use crate::error::At;

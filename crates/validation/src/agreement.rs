@@ -1,6 +1,6 @@
 //! The figures that must agree, and how closely.
 
-use fabric_report::Samples;
+use fabric_measure::Samples;
 
 use crate::reference::{Noise, Reference};
 use crate::results::RunResults;

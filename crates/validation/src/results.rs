@@ -1,6 +1,6 @@
 //! What either simulator made of a case, in the terms in which they are compared.
 
-use fabric_report::Samples;
+use fabric_measure::Samples;
 
 const SECOND_NS: f64 = 1e9;
 

@@ -10,8 +10,8 @@ use fabric_cluster::api::{
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
 use fabric_records::Run;
-use fabric_report::{Comparison, Verdict};
 use fabric_study::sweep::Table;
+use fabric_verdict::{Comparison, Verdict};
 use tokio::runtime::Handle;
 
 use crate::highlights::Highlights;
@@ -214,7 +214,7 @@ impl Source for Cluster {
         if outline.varied.is_empty() && is_whole && outcomes.len() <= MAX_RUNS_IN_A_REPORT {
             let keys = outline.jobs.iter().map(|job| job.key.into());
             return self.with_runs(keys, |runs| {
-                Ok(Comparison::of(&runs).map_err(Error::unavailable)?.html())
+                Ok(fabric_report::html(&Comparison::of(&runs).map_err(Error::unavailable)?))
             });
         }
         Ok(Table { manifest: &outline, outcomes: &outcomes }.page().html())

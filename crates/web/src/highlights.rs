@@ -1,7 +1,7 @@
 //! The little of a run's result that a row of a list has room for.
 
+use fabric_measure::{Metric, MetricKey, show};
 use fabric_records::Status;
-use fabric_report::{Metric, MetricKey, show};
 use fabric_study::MeasuredRun;
 
 const MAX_FIGURES: usize = 3;

@@ -5,9 +5,10 @@ use std::fmt::Display;
 
 use fabric_cluster::api::ClusterStatus;
 use fabric_cluster::{Attempt, State};
+use fabric_measure::comparable_groups;
 use fabric_records::{Run, Summary};
-use fabric_report::{Comparison, comparable_groups};
 use fabric_study::MeasuredRun;
+use fabric_verdict::Comparison;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
@@ -65,7 +66,7 @@ impl Error {
 /// The report on some runs, unless they differ in a way that would make its verdict meaningless.
 pub fn report_on(runs: Vec<Run>) -> Result<String> {
     match &comparable_groups(runs).map_err(Error::unavailable)?[..] {
-        [runs] => Ok(Comparison::of(runs).map_err(Error::unavailable)?.html()),
+        [runs] => Ok(fabric_report::html(&Comparison::of(runs).map_err(Error::unavailable)?)),
         _ => Err(Error::Refused(
             "These runs cannot share a verdict. They must have the same build, fabric and load, and \
              a scheme must have the same settings in all its runs and each seed only once."

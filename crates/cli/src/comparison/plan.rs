@@ -6,8 +6,8 @@ use std::sync::Arc;
 use std::time::SystemTime;
 
 use fabric_durable::{OutputError, WriteTimes};
+use fabric_measure::has_fabric_and_load;
 use fabric_records::{Run, RunWriter, Summary};
-use fabric_report::has_fabric_and_load;
 use fabric_scenario::{Loader, Request};
 use fabric_study::{
     JobFactory, Plan, PlanFile, PlannedRun, ensure_resumable, other_input, reports,

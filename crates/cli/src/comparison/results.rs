@@ -5,9 +5,10 @@ use std::collections::HashMap;
 use std::path::{Path, PathBuf};
 use std::{fmt, io};
 
+use fabric_measure::{Description, Metrics, Setup};
 use fabric_records::{Row, Run, Summary};
-use fabric_report::{Comparison, Description, Metrics, Setup, SetupOf, Verdict};
 use fabric_study::reports;
+use fabric_verdict::{Comparison, SetupOf, Verdict};
 
 use super::find_runs;
 use super::selection::Selection;
@@ -95,6 +96,7 @@ impl Results {
         setup_of: &SetupOf<'_>,
     ) -> Result<Self> {
         let Selection { runs, judged_by, left_out, notes } = selection;
+        rayon::spawn(fabric_report::prepare);
         let mut comparison = Comparison::with_setups(&runs, judged_by.as_ref(), setup_of)
             .map_err(|error| unreadable(&error, &runs))?;
         comparison.verdict.notes.splice(..0, notes);
@@ -133,12 +135,12 @@ impl Results {
     /// The verdict and the little that it rests on, as `fabric-bench run` prints them. There are at
     /// most `max_lines` lines of 100 characters, if that allows 20 or more.
     pub fn brief(&self, max_lines: usize) -> String {
-        self.comparison.brief(max_lines)
+        fabric_report::brief(&self.comparison, max_lines)
     }
 
     /// A sentence on whether the results are on one machine or saved on two.
     pub fn where_kept(&self) -> &'static str {
-        self.comparison.where_kept()
+        fabric_report::where_kept(&self.comparison)
     }
 
     /// Every run that the verdict covers.
@@ -158,7 +160,7 @@ impl Results {
 
     /// The report, as a web page that needs no other file.
     pub fn html(&self) -> String {
-        self.comparison.html()
+        fabric_report::html(&self.comparison)
     }
 
     /// Writes `report.html` and `verdict.json` into `dir`, over any earlier ones. It refuses to
@@ -199,11 +201,11 @@ impl Results {
 
 impl fmt::Display for Results {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}\n\n", self.comparison.table())?;
-        if let Some(collectives) = self.comparison.collectives() {
+        write!(f, "{}\n\n", fabric_report::table(&self.comparison))?;
+        if let Some(collectives) = fabric_report::collectives(&self.comparison) {
             write!(f, "{collectives}\n\n")?;
         }
-        write!(f, "{}\n\n{}", self.comparison.answers(), self.verdict().text())
+        write!(f, "{}\n\n{}", fabric_report::answers(&self.comparison), self.verdict().text())
     }
 }
 

@@ -3,8 +3,8 @@
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
+use fabric_measure::{comparable_groups, latest_run};
 use fabric_records::Run;
-use fabric_report::{comparable_groups, latest_run};
 
 use crate::{Error, Result};
 

@@ -5,9 +5,9 @@ use std::fmt;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fabric_measure::Setup;
+use fabric_measure::units::Nanos;
 use fabric_records::Run;
-use fabric_report::Setup;
-use fabric_report::units::Nanos;
 use fabric_study::PlannedRun;
 
 use super::selection::Selection;

@@ -1,8 +1,8 @@
 //! "Did senders back off in time?" is answered for each incast, from its own senders and pauses.
 
+use fabric_explain::{BackoffTiming, Incast};
 use fabric_records::Run;
-use fabric_report::Comparison;
-use fabric_report::explain::{BackoffTiming, Incast};
+use fabric_verdict::Comparison;
 use serde_json::Value;
 
 use crate::harness::{TestDir, latency_ns};
@@ -41,7 +41,7 @@ fn run(scenario: &str, rows: &str, args: &str) -> (Vec<Incast>, String) {
     let test_dir = test_dir(scenario, rows);
     test_dir.call(&format!("run scenario.toml --out out --threads 2 {args}")).exits(0);
     let comparison = Comparison::of(&Run::find(&test_dir.path("out")).unwrap()).unwrap();
-    (comparison.variants[0].seeds[0].incasts().to_vec(), comparison.answers())
+    (comparison.variants[0].seeds[0].incasts().to_vec(), fabric_report::answers(&comparison))
 }
 
 #[test]

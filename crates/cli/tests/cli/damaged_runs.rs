@@ -167,12 +167,12 @@ fn run_does_not_pass_over_an_earlier_run_that_it_may_not_read() {
 fn a_run_whose_inputs_cannot_be_read_again_is_not_taken_to_have_other_inputs() {
     let test_dir = with_runs();
     let runs = fabric_records::Run::find(&test_dir.path("o")).unwrap();
-    assert_eq!(fabric_report::comparable_groups(runs.clone()).unwrap().len(), 1);
+    assert_eq!(fabric_measure::comparable_groups(runs.clone()).unwrap().len(), 1);
     for name in ["scenario.toml", "input-1.csv"] {
         let path = test_dir.run_folder("o", "hpcc", 1).path(name);
         fs::rename(&path, test_dir.path("aside")).unwrap();
         fs::create_dir(&path).unwrap();
-        let error = fabric_report::comparable_groups(runs.clone()).unwrap_err().to_string();
+        let error = fabric_measure::comparable_groups(runs.clone()).unwrap_err().to_string();
         assert!(error.contains(&format!("hpcc/seed-1/{name}")), "{error}");
         fs::remove_dir(&path).unwrap();
         fs::rename(test_dir.path("aside"), &path).unwrap();

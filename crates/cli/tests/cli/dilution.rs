@@ -1,7 +1,7 @@
 //! No metric may improve because traffic was added that has nothing to do with what it measured.
 
+use fabric_measure::{Metric, MetricKey, Metrics};
 use fabric_records::Run;
-use fabric_report::{Metric, MetricKey, Metrics};
 use fabric_study::MeasuredRun;
 
 use crate::harness::TestDir;

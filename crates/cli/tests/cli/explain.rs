@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
-use fabric_records::{PortRow, Records, Run};
-use fabric_report::explain::{
+use fabric_explain::{
     Episode, Explanation, InactivityReason, MessageTrace, PauseTrigger, TrafficKind,
 };
-use fabric_report::measure::Traffic;
-use fabric_report::{Comparison, Setup};
+use fabric_measure::{Setup, Traffic};
+use fabric_records::{PortRow, Records, Run};
+use fabric_verdict::Comparison;
 use serde_json::Value;
 
 use crate::harness::{INCAST, TestDir};
@@ -207,9 +207,9 @@ fn the_report_is_the_same_when_every_table_is_streamed_and_sorted_on_disk() {
 
     let runs = Run::find(&test_dir.path("out")).unwrap();
     let [held, on_disk] = [usize::MAX, 8_000].map(|it| Comparison::within(&runs, it).unwrap());
-    assert_eq!(held.table(), on_disk.table());
-    assert_eq!(held.explanations(), on_disk.explanations());
-    assert!(held.html() == on_disk.html(), "the pages differ");
+    assert_eq!(fabric_report::table(&held), fabric_report::table(&on_disk));
+    assert_eq!(fabric_report::explanations(&held), fabric_report::explanations(&on_disk));
+    assert!(fabric_report::html(&held) == fabric_report::html(&on_disk), "the pages differ");
 }
 
 #[test]

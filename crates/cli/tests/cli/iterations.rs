@@ -1,7 +1,7 @@
 //! The metrics of iterations, on jobs that are small enough to work out by hand.
 
 use fabric_records::Run;
-use fabric_report::Comparison;
+use fabric_verdict::Comparison;
 use serde_json::Value;
 
 use crate::harness::TestDir;
@@ -76,7 +76,7 @@ fn only_the_collective_that_computation_does_not_hide_is_exposed_and_on_the_crit
     assert_eq!([&iteration["cause"], &critical["mark"]], ["line_rate", "pass"], "{iteration}");
     assert_ms(&iteration["best_possible"]["figure"], 5.99..=6.0);
     assert_eq!(exposed["cause"], "line_rate");
-    let figure = fabric_report::units::Nanos(exposed["worst"].as_f64().unwrap());
+    let figure = fabric_measure::units::Nanos(exposed["worst"].as_f64().unwrap());
     assert!(exposed["evidence"].as_str().unwrap().contains(&format!("the {figure} of exposed")));
     let page = std::fs::read_to_string(test_dir.path("o/report.html")).unwrap();
     assert!(page.contains("The slowest message of a training job"));

@@ -6,11 +6,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{Placement, RunControl};
+use fabric_explain::{Explanation, MessageTrace};
 use fabric_records::{MessageRow, PathRow, PortRow, Records, Run, Tier};
-use fabric_report::Comparison;
-use fabric_report::explain::{Explanation, MessageTrace};
 use fabric_scenario::{Request, Scenario};
 use fabric_study::{PreparedRun, Recovery};
+use fabric_verdict::Comparison;
 
 use crate::harness::TestDir;
 use crate::placement::same_everywhere;
@@ -246,8 +246,8 @@ fn paths_and_explanations_are_the_same_however_the_run_is_placed_resumed_or_read
         let runs = [Run::open(&calm.path("")).unwrap()];
         assert!(Records::read_within(&runs[0], 8_000).unwrap().paths.held().is_none());
         let [held, on_disk] = [usize::MAX, 8_000].map(|it| Comparison::within(&runs, it).unwrap());
-        assert_eq!(held.explanations(), on_disk.explanations());
-        assert!(held.html() == on_disk.html(), "the pages differ");
+        assert_eq!(fabric_report::explanations(&held), fabric_report::explanations(&on_disk));
+        assert!(fabric_report::html(&held) == fabric_report::html(&on_disk), "the pages differ");
     }
 }
 

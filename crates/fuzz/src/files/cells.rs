@@ -170,7 +170,7 @@ mod tests {
         let dir = folder::good_folder();
         let mut run = Run::open(dir.path()).unwrap();
         run.summary.loads[0].operations = 1 << 50;
-        let error = fabric_report::Comparison::of(&[run]).unwrap_err();
+        let error = fabric_verdict::Comparison::of(&[run]).unwrap_err();
         assert!(error.to_string().contains("too few rows"));
     }
 

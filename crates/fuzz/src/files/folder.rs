@@ -6,11 +6,11 @@ use std::sync::LazyLock;
 use std::time::Duration;
 use std::{fs, io};
 
+use fabric_explain::MessageTrace;
 use fabric_export::Timeline;
 use fabric_records::{Run, Summary, renew_hashes};
-use fabric_report::Comparison;
-use fabric_report::explain::MessageTrace;
 use fabric_validation::Export;
+use fabric_verdict::Comparison;
 
 use super::{EDGES, trial};
 use crate::{Target, words};

@@ -6,12 +6,13 @@ use std::time::{Duration as WallTime, Instant};
 
 use bytes::Bytes;
 use fabric_engine::{Placement, RunControl};
+use fabric_measure::Setup;
 use fabric_model::Experiment;
 use fabric_model::units::Duration;
 use fabric_records::Run;
-use fabric_report::{Comparison, Setup};
 use fabric_scenario::{Error, Loader, Request, Scenario};
 use fabric_study::{PreparedRun, Recovery};
+use fabric_verdict::Comparison;
 use include_dir::{Dir, include_dir};
 
 /// Small files of every kind, which fit together.
@@ -79,8 +80,14 @@ pub fn run_for(scenario: &Scenario, dir: &Path, patience: WallTime) -> Run {
 }
 
 pub fn report(it: &Comparison) {
-    let texts = [it.table(), it.answers(), it.explanations(), it.verdict.text(), it.verdict.json()];
-    std::hint::black_box((texts, it.collectives(), it.html()));
+    let texts = [
+        fabric_report::table(it),
+        fabric_report::answers(it),
+        fabric_report::explanations(it),
+        it.verdict.text(),
+        it.verdict.json(),
+    ];
+    std::hint::black_box((texts, fabric_report::collectives(it), fabric_report::html(it)));
 }
 
 /// Whether it honestly has little to do before its first chance to stop, at 100 µs.

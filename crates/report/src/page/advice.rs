@@ -1,52 +1,50 @@
 //! The report of `advise`. Its first page has the decision, and what was tried follows.
 
+use fabric_measure::phrases::{capitalised, counted};
+use fabric_measure::show;
+use fabric_verdict::advice::{
+    Advice, AdvisedChange, ChangeClass, Configuration, Evaluation, Outcome, name_seeds,
+};
+use fabric_verdict::requirement_title;
 use maud::{Markup, html};
 use thousands::Separable;
 
 use super::document::text_document;
 use super::sheet::{self, prose};
 use super::theme;
-use crate::advice::{
-    Advice, AdvisedChange, ChangeClass, Configuration, Evaluation, Outcome, name_seeds,
-};
-use crate::phrases::{capitalised, counted};
-use crate::show;
-use crate::verdict::requirement_title;
 
 /// `advice.json` has any further trials.
 const MAX_TRIALS: usize = 1_000;
 
-impl Advice {
-    /// The advice as a web page that needs no other file.
-    pub fn html(&self) -> String {
-        let of_settings = match self.outcome {
-            Outcome::Meets => "The settings to change",
-            _ => "The settings that came closest",
-        };
-        let sections = [
-            ("about-settings", "Settings", of_settings, settings(self)),
-            ("about-export", "Export", "What no exported file can set", not_exported(self)),
-            ("about-trials", "Search", "What was tried", trials(self)),
-            ("about-assumptions", "Assumptions", "What the advice assumes", assumptions(self)),
-        ];
-        let sections = Vec::from_iter(sections.iter().filter(|(.., content)| content.is_some()));
-        let body = html! {
-            nav {
-                div.links {
-                    a href="#top" { "Advice" }
-                    @for (id, link, ..) in &sections { a href={ "#" (id) } { (link) } }
-                }
-                (theme::button())
+/// The advice as a web page that needs no other file.
+pub fn advice_html(advice: &Advice) -> String {
+    let of_settings = match advice.outcome {
+        Outcome::Meets => "The settings to change",
+        _ => "The settings that came closest",
+    };
+    let sections = [
+        ("about-settings", "Settings", of_settings, settings(advice)),
+        ("about-export", "Export", "What no exported file can set", not_exported(advice)),
+        ("about-trials", "Search", "What was tried", trials(advice)),
+        ("about-assumptions", "Assumptions", "What the advice assumes", assumptions(advice)),
+    ];
+    let sections = Vec::from_iter(sections.iter().filter(|(.., content)| content.is_some()));
+    let body = html! {
+        nav {
+            div.links {
+                a href="#top" { "Advice" }
+                @for (id, link, ..) in &sections { a href={ "#" (id) } { (link) } }
             }
-            main {
-                (first_page(self))
-                @for (id, _, heading, content) in &sections {
-                    section id=(id) { h2 { (heading) } @if let Some(content) = content { (content) } }
-                }
+            (theme::button())
+        }
+        main {
+            (first_page(advice))
+            @for (id, _, heading, content) in &sections {
+                section id=(id) { h2 { (heading) } @if let Some(content) = content { (content) } }
             }
-        };
-        text_document(&format!("{}: advice", self.scenario), &self.headline, &body)
-    }
+        }
+    };
+    text_document(&format!("{}: advice", advice.scenario), &advice.headline, &body)
 }
 
 fn first_page(advice: &Advice) -> Markup {

@@ -2,15 +2,16 @@
 
 use std::collections::BTreeSet;
 
+use fabric_measure::HeadroomTable;
+use fabric_measure::phrases::listed;
+use fabric_verdict::judge::differences;
+use fabric_verdict::{Comparison, Variant};
 use maud::{Markup, html};
 
 use super::document::scheme;
 use super::report::Section;
 use super::scorecard::best_first;
-use crate::judge::differences;
-use crate::phrases::listed;
 use crate::render::scorecard::Scorecard;
-use crate::{Comparison, HeadroomTable, Variant};
 
 /// More than this would not fit on paper.
 const MAX_COLUMNS: usize = 6;

@@ -1,14 +1,14 @@
 //! Whether senders backed off in time, with a row for each incast.
 
+use fabric_explain::Incast;
+use fabric_measure::phrases::counted;
+use fabric_verdict::{Comparison, Variant};
 use maud::{Markup, html};
 
 use super::document::scheme;
 use super::report::Section;
 use super::scorecard::best_first;
-use crate::explain::Incast;
-use crate::phrases::counted;
 use crate::render::backoffs::{HEADINGS, cells};
-use crate::{Comparison, Variant};
 
 /// A longer table would make the page slow to open. `verdict.json` has every incast.
 const MAX_ROWS: usize = 1_000;

@@ -2,12 +2,12 @@
 
 use std::collections::BTreeMap;
 
+use fabric_verdict::Comparison;
 use maud::html;
 use thousands::Separable;
 
 use super::document::scheme;
 use super::report::Section;
-use crate::Comparison;
 
 /// More than this would not fit on paper.
 const MAX_COLUMNS: usize = 3;

@@ -1,10 +1,8 @@
 //! A scheme's reads, messages and collectives over all its seeds, cut down for plotting.
 
+use fabric_measure::timeline::rounded;
+use fabric_measure::{Collective, Figure, Samples, Traffic};
 use serde::Serialize;
-
-use crate::measure::{Collective, Traffic};
-use crate::timeline::rounded;
-use crate::{Figure, Samples};
 
 const MAX_STEPS: usize = 300;
 /// The slowest reads decide a verdict, so each of them keeps a step of its own.

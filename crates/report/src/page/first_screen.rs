@@ -3,17 +3,17 @@
 
 use std::collections::BTreeSet;
 
+use fabric_measure::phrases::counted;
+use fabric_measure::text::first_sentence;
+use fabric_measure::{MetricKey, show};
+use fabric_verdict::judge::{given_fabrics, main_assumptions};
+use fabric_verdict::{Certainty, Comparison, RelativeRank, Statements, Verdict};
 use maud::{Markup, html};
 
 use super::document::scheme;
 use super::scorecard::{Entry, best_first, headlines, noted, standing};
 use super::sheet::{self, prose};
-use crate::judge::{given_fabrics, main_assumptions};
-use crate::phrases::counted;
-use crate::render::text::first_sentence;
 use crate::render::{alerts, backoff_cell, overflow_cell};
-use crate::verdict::{Certainty, RelativeRank, Statements};
-use crate::{Comparison, MetricKey, Verdict, show};
 
 /// With more schemes than this, each has a row and not a column.
 pub const MAX_COLUMNS: usize = 4;

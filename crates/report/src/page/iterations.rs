@@ -3,15 +3,14 @@
 use std::collections::BTreeSet;
 use std::fmt::Write;
 
+use fabric_measure::units::Nanos;
+use fabric_measure::{BINS, IterationTimeline, Lane, Metric};
+use fabric_verdict::{Assessment, Comparison};
 use itertools::Itertools;
 use maud::{Markup, html};
 
 use super::document::scheme;
 use super::report::Section;
-use crate::measure::{BINS, IterationTimeline, Lane};
-use crate::units::Nanos;
-use crate::verdict::Assessment;
-use crate::{Comparison, Metric};
 
 /// The plot's geometry, in the units of its view box.
 const LABEL_WIDTH: f64 = 90.0;

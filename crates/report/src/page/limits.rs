@@ -1,13 +1,12 @@
 //! The lines that plots are read against: what the scenario requires, and what its links can carry.
 
+use fabric_measure::Series;
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::workload::LoadKind;
 use fabric_records::Summary;
+use fabric_verdict::Comparison;
 use serde::Serialize;
-
-use crate::Comparison;
-use crate::measure::Series;
 
 #[derive(Serialize)]
 pub struct Limits {

@@ -21,8 +21,8 @@ mod sweep_points;
 pub mod theme;
 mod why;
 
-pub use document::headline_of_page;
-pub(crate) use document::prepare;
+pub use advice::advice_html;
+pub use document::{headline_of_page, prepare};
 pub use report::html;
 pub use sweep::{Sweep, SweepRun};
 pub use sweep_points::SweepSummary;

@@ -4,18 +4,18 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use fabric_explain::{Branch, Episode, Explanation, PauseTrigger, PausedPort, Port};
+use fabric_measure::phrases::{counted, percent};
+use fabric_measure::timeline::{Timeline, rounded};
+use fabric_measure::units::Bytes;
 use fabric_records::{NodeName, Summary, Tier};
+use fabric_verdict::{Comparison, Variant};
 use itertools::Itertools;
 use maud::html;
 use serde::Serialize;
 
 use super::plots::which_seed;
 use super::report::Section;
-use crate::explain::{Branch, Episode, Explanation, PauseTrigger, PausedPort, Port};
-use crate::phrases::{counted, percent};
-use crate::timeline::{Timeline, rounded};
-use crate::units::Bytes;
-use crate::{Comparison, Variant};
 
 /// A branch shows only so many of its nodes, which are the most paused.
 const MAX_NODES_SHOWN: usize = 256;

@@ -3,14 +3,14 @@
 
 use std::collections::BTreeSet;
 
+use fabric_measure::Traffic;
+use fabric_measure::phrases::listed;
+use fabric_measure::timeline::Timeline;
+use fabric_measure::units::{Bytes, Nanos};
+use fabric_verdict::Comparison;
 use maud::{Markup, html};
 
 use super::report::Section;
-use crate::Comparison;
-use crate::measure::Traffic;
-use crate::phrases::listed;
-use crate::timeline::Timeline;
-use crate::units::{Bytes, Nanos};
 
 /// With more schemes than this, a plot of them all needs the whole width.
 const MAX_SCHEMES_IN_HALF: usize = 6;
@@ -53,7 +53,7 @@ pub fn speed(comparison: &Comparison) -> Option<Section> {
                 fewer than 100 messages, p99 is the maximum. Failed \
                 and unfinished messages count as infinitely slow."))
         }
-        @if let Some(rows) = comparison.collectives() {
+        @if let Some(rows) = crate::render::collectives(comparison) {
             h3 { "Collectives" }
             div.panels #bandwidth {}
             p.caption {

@@ -2,6 +2,9 @@
 
 use std::collections::BTreeMap;
 
+use fabric_measure::SizeClass;
+use fabric_measure::timeline::Timeline;
+use fabric_verdict::{Comparison, Variant};
 use maud::{Markup, html};
 use serde::Serialize;
 
@@ -10,9 +13,6 @@ use super::document::{document, navigation};
 use super::limits::Limits;
 use super::pause_map::{self, PauseMap};
 use super::{appendix, backoffs, first_screen, iterations, plots, scorecard, why};
-use crate::measure::SizeClass;
-use crate::timeline::Timeline;
-use crate::{Comparison, Variant};
 
 const SCRIPTS: &[&str] = &[
     include_str!("../../web/distributions.js"),
@@ -49,6 +49,7 @@ struct Scheme<'a> {
     distributions: Distributions,
 }
 
+/// The report, as a page that needs no other file.
 pub fn html(comparison: &Comparison) -> String {
     let schemes = comparison.variants.iter().map(|variant| Scheme {
         label: &variant.scheme,

@@ -5,6 +5,11 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fabric_check::{Finding, Promise};
+use fabric_measure::{Metric, MetricKey, Unit, maximum_note, show, with_note};
+use fabric_verdict::{
+    CONFIDENCE, Comparison, Grade, RelativeRank, RequirementStatus, SchemeResult, Variant, Verdict,
+    gap_word, typical,
+};
 use maud::{Markup, html};
 
 use super::document::scheme;
@@ -12,9 +17,7 @@ use super::first_screen::MAX_COLUMNS;
 use super::report::Section;
 use super::sheet::prose;
 use crate::render::answers::where_kept;
-use crate::render::{gap_word, why_incomplete};
-use crate::verdict::{CONFIDENCE, Grade, RelativeRank, RequirementStatus, SchemeResult, typical};
-use crate::{Comparison, Metric, MetricKey, Unit, Variant, Verdict, maximum_note, show, with_note};
+use crate::render::why_incomplete;
 
 /// What the scorecard shows when there is no contest whose metrics it could show.
 const HEADLINES: [Metric; 7] = [

@@ -1,10 +1,9 @@
 //! The parts that the first page of a report shares with that of advice. Each prints on one sheet.
 
+use fabric_measure::show;
 use fabric_model::hardware::Availability;
+use fabric_verdict::{Assessment, RequirementStatus};
 use maud::{Markup, html};
-
-use crate::show;
-use crate::verdict::{Assessment, RequirementStatus};
 
 pub const WHAT_A_SEED_IS: &str =
     "A seed is one random draw of where the load runs, when it starts and which paths it takes.";

@@ -3,17 +3,17 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use fabric_measure::phrases::counted;
+use fabric_measure::{
+    Better, Figure, Metric, MetricKey, Metrics, Provenances, Requirement, Unit, maximum_note,
+};
 use fabric_model::units::{Bytes, Duration, Rate};
+use fabric_verdict::WatchdogActions;
 use maud::{Markup, html};
 use serde::Serialize;
 
 use super::document::{document, navigation};
 use super::sweep_points::{Point, SweepSummary, decisive_metrics};
-use crate::phrases::counted;
-use crate::verdict::WatchdogActions;
-use crate::{
-    Better, Figure, Metric, MetricKey, Metrics, Provenances, Requirement, Unit, maximum_note,
-};
 
 /// The runs of a sweep or a search.
 #[derive(Clone, Debug, Default)]
@@ -66,7 +66,7 @@ impl Sweep {
                 "A real switch with this queue limit would have dropped packets in {limited} of {}, \
                  where the model pauses the senders. `--set switch.queue_limit=none` shows a real \
                  switch.",
-                crate::counted(self.runs.len() as u64, "run")
+                fabric_measure::phrases::counted(self.runs.len() as u64, "run")
             )
         })
     }
@@ -78,7 +78,7 @@ impl Sweep {
             format!(
                 "The lossless watchdog acted in {helped} of {}, which no switch on sale would do. \
                  The column `watchdog_actions` of sweep.csv says in which.",
-                crate::counted(self.runs.len() as u64, "run")
+                fabric_measure::phrases::counted(self.runs.len() as u64, "run")
             )
         })
     }

@@ -3,14 +3,14 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
+use fabric_measure::phrases::{counted, listed};
+use fabric_measure::{Figure, Metric, MetricKey};
+use fabric_verdict::{
+    Assessment, LossPlace, LossUnit, Losses, RequirementStatus, miss_factor, unallowed_losses,
+};
 use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
-use crate::phrases::{counted, listed};
-use crate::verdict::{
-    Assessment, LossPlace, LossUnit, Losses, RequirementStatus, miss_factor, unallowed_losses,
-};
-use crate::{Figure, Metric, MetricKey};
 
 /// The most points that the summary names.
 const MAX_POINTS_LISTED: usize = 5;

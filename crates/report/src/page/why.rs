@@ -1,16 +1,17 @@
 //! Why each scheme stands where it does, in words.
 
+use fabric_measure::phrases::capitalised;
+use fabric_measure::text::first_sentence;
+use fabric_measure::{Unit, show};
+use fabric_verdict::{Comparison, Variant};
 use maud::{Markup, html};
 
 use super::document::scheme;
 use super::report::Section;
 use super::scorecard::best_first;
 use super::sheet::prose;
-use crate::phrases::capitalised;
 use crate::render::answers::answer;
-use crate::render::text::first_sentence;
 use crate::render::{backoff_cell, overflow_cell, why_incomplete};
-use crate::{Comparison, Unit, Variant, show};
 
 pub fn section(comparison: &Comparison) -> Option<Section> {
     let content = html! {

@@ -2,11 +2,11 @@
 //! failed, and messages that never arrived.
 
 use fabric_check::Promise;
+use fabric_measure::phrases::{breach, counted, listed_briefly};
+use fabric_measure::text::{MAX_NAME_WIDTH, shortened};
+use fabric_verdict::Comparison;
 use itertools::Itertools;
 
-use crate::Comparison;
-use crate::phrases::{breach, counted, listed_briefly};
-use crate::render::text::{MAX_NAME_WIDTH, shortened};
 use crate::render::why_incomplete;
 
 /// One kind of trouble.

@@ -1,14 +1,14 @@
 //! The plain answer for each scheme. A sentence claims only what the records show: that one thing
 //! came before another, never that it was the cause.
 
+use fabric_explain::Explanation;
+use fabric_measure::Congestion;
+use fabric_measure::phrases::counted;
+use fabric_measure::units::{Bytes, Nanos};
 use fabric_records::Summary;
+use fabric_verdict::{Comparison, Variant};
 
 use super::{backoffs, why_incomplete};
-use crate::explain::Explanation;
-use crate::measure::Congestion;
-use crate::phrases::counted;
-use crate::units::{Bytes, Nanos};
-use crate::{Comparison, Variant};
 
 pub const QUESTION: &str =
     "Did any queue overflow, and did senders back off before pauses were needed?";

@@ -3,14 +3,12 @@
 
 use std::cmp::Reverse;
 
+use fabric_explain::{BackoffTiming, Explanation, Incast};
+use fabric_measure::phrases::{counted, listed};
+use fabric_measure::units::{Nanos, Timestamp};
+use fabric_measure::{Congestion, Unit, show};
 use fabric_records::Summary;
 use thousands::Separable;
-
-use crate::explain::{BackoffTiming, Explanation, Incast};
-use crate::measure::Congestion;
-use crate::phrases::{counted, listed};
-use crate::units::{Nanos, Timestamp};
-use crate::{Unit, show};
 
 /// The part of a run's answer that is about back-offs and pauses.
 pub fn sentences(run: &Summary, congestion: &Congestion, explanation: &Explanation) -> Vec<String> {

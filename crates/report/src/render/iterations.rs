@@ -1,12 +1,12 @@
 //! The rows of the side-by-side table that say where the time of an iteration goes.
 
+use fabric_measure::phrases::percent;
+use fabric_measure::units::Nanos;
+use fabric_measure::{JobIterations, MeanIteration, Metric};
+use fabric_verdict::Variant;
 use itertools::Itertools;
 
 use super::scorecard::Section;
-use crate::measure::{JobIterations, MeanIteration};
-use crate::phrases::percent;
-use crate::units::Nanos;
-use crate::{Metric, Variant};
 
 /// The table has rows for so many jobs, which are the slowest. `verdict.json` has them all.
 const MAX_JOBS: usize = 3;
@@ -92,6 +92,6 @@ fn computes_between_collectives(variant: &Variant) -> bool {
     variant.seeds.iter().any(|seed| {
         let Ok(setup) = &seed.setup else { return false };
         let mut loads = seed.summary.loads.iter();
-        loads.any(|load| crate::measure::compute_between(&setup.fabric, load) > Some(0.0))
+        loads.any(|load| fabric_measure::compute_between(&setup.fabric, load) > Some(0.0))
     })
 }

@@ -5,15 +5,10 @@ mod alerts;
 pub mod answers;
 pub mod backoffs;
 mod brief;
-pub mod buffer;
-mod explanation;
 mod iterations;
-mod message_trace;
 mod nccl_tests;
 pub mod scorecard;
 mod terminal;
-pub mod text;
-mod verdict;
 
 use fabric_records::{Status, Summary};
 
@@ -21,8 +16,7 @@ pub use alerts::alerts;
 pub use brief::brief;
 pub use brief::schemes::{backoff_cell, overflow_cell};
 pub use nccl_tests::{compared as collectives, nccl_tests};
-pub use terminal::{answers, explanations, table};
-pub use verdict::gap_word;
+pub use terminal::{answers as answers_text, explanations, table};
 
 /// Why a run is incomplete, or `None` if it finished.
 pub(crate) fn why_incomplete(summary: &Summary) -> Option<&str> {

@@ -5,12 +5,11 @@
 
 use std::collections::BTreeMap;
 
+use fabric_measure::text::printable;
+use fabric_measure::units::Nanos;
+use fabric_measure::{Collective, Series, Traffic};
+use fabric_verdict::Comparison;
 use itertools::Itertools;
-
-use super::text::printable;
-use crate::Comparison;
-use crate::measure::{Collective, Series, Traffic};
-use crate::units::Nanos;
 
 const HEADER: &str = "\
 #                                                    out-of-place                  in-place
@@ -18,6 +17,7 @@ const HEADER: &str = "\
 #        (B)  (elements)                          (us)  (GB/s)  (GB/s)         (us) (GB/s) (GB/s)";
 const FLOAT_BYTES: u64 = 4;
 
+/// Each scheme's collectives in the layout of nccl-tests, if there are any, with no final newline.
 pub fn compared(comparison: &Comparison) -> Option<String> {
     let mut lines = Vec::new();
     for variant in &comparison.variants {

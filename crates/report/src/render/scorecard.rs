@@ -3,14 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
+use fabric_measure::phrases::counted;
+use fabric_measure::samples::is_maximum;
+use fabric_measure::units::{Bytes, Nanos, Timestamp};
+use fabric_measure::{Metric, Samples, show};
 use fabric_records::{DropCause, Summary};
+use fabric_verdict::{Comparison, Variant};
 use thousands::Separable;
 
 use super::{iterations, why_incomplete};
-use crate::phrases::counted;
-use crate::samples::is_maximum;
-use crate::units::{Bytes, Nanos, Timestamp};
-use crate::{Comparison, Metric, Samples, Variant, show};
 
 /// A flow file may have a tag for every message, so only the tags with the most bytes get a row.
 const MAX_TAGS_SHOWN: usize = 6;

@@ -1,16 +1,17 @@
 //! The comparison as plain text.
 
-use comfy_table::{CellAlignment, ContentArrangement, Table, presets};
+use comfy_table::CellAlignment;
+use fabric_measure::text::{WIDTH, bullets, printable, table_of};
+use fabric_verdict::Comparison;
 
 use super::answers::{QUESTION, answer, notes};
 use super::scorecard::Scorecard;
-use super::text::{WIDTH, printable, wrapped};
-use crate::Comparison;
 
 /// This many schemes fit in a terminal's width. Each further one widens the table.
 const SCHEMES_IN_WIDTH: usize = 3;
 const WIDTH_PER_FURTHER_SCHEME: usize = 22;
 
+/// A table for a terminal, with a column for each scheme and no final newline.
 pub fn table(comparison: &Comparison) -> String {
     let scorecard = Scorecard::of(comparison);
     let further_schemes = scorecard.headings.len().saturating_sub(SCHEMES_IN_WIDTH);
@@ -36,6 +37,7 @@ pub fn table(comparison: &Comparison) -> String {
     table.to_string()
 }
 
+/// Whether each scheme overflowed a queue or backed off in time, and what holds up incomplete runs.
 pub fn answers(comparison: &Comparison) -> String {
     let mut lines = vec![QUESTION.to_owned()];
     for variant in &comparison.variants {
@@ -57,26 +59,4 @@ pub fn explanations(comparison: &Comparison) -> String {
         Some(seed.explanation.as_ref()?.text(&heading) + &stuck.unwrap_or_default())
     });
     Vec::from_iter(runs.chain([comparison.verdict.text()])).join("\n\n")
-}
-
-pub(super) fn table_of(headings: impl IntoIterator<Item: ToString>) -> Table {
-    let mut table = Table::new();
-    table
-        .load_style(presets::UTF8_BORDERS_ONLY)
-        .set_content_arrangement(ContentArrangement::Dynamic)
-        .set_width(WIDTH as u16)
-        .set_header(headings.into_iter().map(|heading| heading.to_string()));
-    table
-}
-
-/// A heading and its points, unless there are none.
-pub(super) fn bullets(heading: &str, points: &[String]) -> Option<String> {
-    let lines = points.iter().map(|point| wrapped(point, "  - ", "    ").join("\n"));
-    let lines: Vec<_> = [printable(heading)].into_iter().chain(lines).collect();
-    (!points.is_empty()).then(|| lines.join("\n"))
-}
-
-/// Indented, and left on one line so that it can be searched for and pasted.
-pub(super) fn paragraph(text: &str) -> String {
-    format!("  {}", printable(text))
 }

@@ -6,7 +6,7 @@ fn run() -> Folder {
 
 /// Everything under the question.
 fn answer<const N: usize>(seeds: [Folder; N]) -> String {
-    compare(seeds).answers().split_once("\n\ncc: ").unwrap().1.to_owned()
+    fabric_report::answers(&compare(seeds)).split_once("\n\ncc: ").unwrap().1.to_owned()
 }
 
 #[test]

@@ -1,7 +1,7 @@
 //! Run folders made by hand, with the dull fields filled in.
 
 use fabric_records::*;
-use fabric_report::{Comparison, Variant};
+use fabric_verdict::{Comparison, Variant};
 
 pub const HOST: u32 = 0;
 pub const LEAF: u32 = 100;

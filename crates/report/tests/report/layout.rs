@@ -31,22 +31,23 @@ fn schemes_stand_side_by_side_and_incomplete_ones_are_marked() {
         stuck.paused(LEAF, 3_300, 96_700).incomplete("deadlock"),
     ]);
 
-    insta::assert_snapshot!(comparison.table());
+    insta::assert_snapshot!(fabric_report::table(&comparison));
 }
 
 #[test]
 fn rows_that_do_not_apply_are_left_out() {
     let folder = Folder::new("hpcc").with(|run| run.queue_limit_bytes = None);
-    insta::assert_snapshot!(
-        compare([folder, Folder::new("dcqcn").incomplete("interrupted")]).table()
-    );
+    insta::assert_snapshot!(fabric_report::table(&compare([
+        folder,
+        Folder::new("dcqcn").incomplete("interrupted")
+    ])));
 }
 
 #[test]
 fn three_schemes_fit_in_100_columns_whatever_their_names() {
     let long =
         |letter: &str| Folder::new(&letter.repeat(60)).messages([tagged(&"t".repeat(200), 1)]);
-    let table = compare(["a", "b", "c"].map(long)).table();
+    let table = fabric_report::table(&compare(["a", "b", "c"].map(long)));
 
     assert!(table.lines().all(|line| line.chars().count() <= 100), "{table}");
 }
@@ -54,7 +55,7 @@ fn three_schemes_fit_in_100_columns_whatever_their_names() {
 #[test]
 fn only_the_tags_with_the_most_bytes_get_a_row() {
     let messages = (1..=9).map(|bytes| tagged(&format!("tag-{bytes}"), bytes));
-    let table = compare([Folder::new("a").messages(messages)]).table();
+    let table = fabric_report::table(&compare([Folder::new("a").messages(messages)]));
 
     assert!(table.contains("tag-4") && !table.contains("tag-3"), "{table}");
     assert!(table.contains("3 more tags"), "{table}");
@@ -68,5 +69,8 @@ fn hostile_names_send_the_terminal_no_commands() {
         compare([folder
             .with(|run| (run.scenario, run.diagnosis) = (hostile.into(), vec![hostile.into()]))]);
 
-    assert!(!(comparison.table() + &comparison.answers()).contains('\x1b'));
+    assert!(
+        !(fabric_report::table(&comparison) + &fabric_report::answers(&comparison))
+            .contains('\x1b')
+    );
 }

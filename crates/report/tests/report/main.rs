@@ -6,4 +6,3 @@ mod layout;
 mod measures;
 mod page;
 mod sweep_page;
-mod verdicts;

@@ -1,7 +1,6 @@
+use fabric_measure::units::*;
+use fabric_measure::{Metric, SizeClass};
 use fabric_records::{LoadKind, MessageRow, Outcome, Tier};
-use fabric_report::Metric;
-use fabric_report::measure::SizeClass;
-use fabric_report::units::*;
 
 use crate::folders::*;
 

@@ -19,7 +19,7 @@ fn reads(scheme: &str, times_ns: &[Option<u64>]) -> Folder {
 #[test]
 fn reads_that_never_finished_keep_their_curve_under_100_percent() {
     let folder = reads("dcqcn", &[Some(2_000), None, Some(5_000), None]);
-    let browser = Browser::showing(&compare([folder]).html());
+    let browser = Browser::showing(&fabric_report::html(&compare([folder])));
 
     let curve = browser.eval("(({x, y}) => [x, y])(byId('read-times').data[0])");
     assert_eq!(curve, json!([[2, 2, 5, 5], [0, 25, 50, 50]]));
@@ -31,7 +31,9 @@ fn reads_that_never_finished_keep_their_curve_under_100_percent() {
 
 #[test]
 fn an_interrupted_run_has_no_plots_and_its_promises_are_not_called_kept() {
-    let browser = Browser::showing(&compare([Folder::new("a").incomplete("interrupted")]).html());
+    let browser = Browser::showing(&fabric_report::html(&compare([
+        Folder::new("a").incomplete("interrupted")
+    ])));
 
     assert_eq!(browser.texts(".promises td")[..3], ["not judged"; 3]);
     assert!(browser.text(".sheet .alert").starts_with("Incomplete: 1 of 1 run did not finish"));
@@ -45,7 +47,8 @@ fn hostile_labels_and_reasons_are_shown_as_text() {
     let folder = reads(HOSTILE, &[Some(2_000)]).messages([tagged]).incomplete(HOSTILE);
     let folder =
         folder.with(|run| (run.scenario, run.diagnosis) = (HOSTILE.into(), vec![HOSTILE.into()]));
-    let browser = Browser::showing(&compare([folder, reads("b", &[Some(1_000)])]).html());
+    let browser =
+        Browser::showing(&fabric_report::html(&compare([folder, reads("b", &[Some(1_000)])])));
     browser.eval("Plotly.Fx.hover('read-times', [{curveNumber: 0, pointNumber: 1}])");
     browser.eval("Plotly.Fx.hover('slowdown', [{curveNumber: 1, pointNumber: 0}])");
     browser.wait_until("document.querySelectorAll('.hovertext').length === 2");
@@ -63,7 +66,7 @@ fn hostile_labels_and_reasons_are_shown_as_text() {
 fn a_dozen_schemes_get_a_row_each_on_the_first_screen_and_a_colour_each() {
     let folders =
         (0..12).map(|place| reads(&format!("scheme-{place}"), &[Some(9_000 - 500 * place)]));
-    let browser = Browser::showing(&compare(folders).html());
+    let browser = Browser::showing(&fabric_report::html(&compare(folders)));
 
     assert_eq!(browser.texts(".league .scheme")[0], "scheme-11");
     let fits = "(it => it.bottom < 750 && it.right < innerWidth)";
@@ -76,7 +79,8 @@ fn a_dozen_schemes_get_a_row_each_on_the_first_screen_and_a_colour_each() {
 
 #[test]
 fn the_page_and_its_plots_follow_the_system_and_the_button_but_print_light() {
-    let browser = Browser::showing(&compare([reads("dcqcn", &[Some(2_000)])]).html());
+    let browser =
+        Browser::showing(&fabric_report::html(&compare([reads("dcqcn", &[Some(2_000)])])));
     let page = "getComputedStyle(document.body).backgroundColor";
     let plot = "byId('read-times').querySelector('.main-svg').style.background";
     let both = format!("[{page}, {plot}]");

@@ -1,5 +1,6 @@
 use fabric_browser::{Browser, HOSTILE};
-use fabric_report::{Metric, Requirement, Sweep, SweepRun};
+use fabric_measure::{Metric, Requirement};
+use fabric_report::{Sweep, SweepRun};
 use serde_json::json;
 
 fn run(scheme: &str, buffer: &str, read_p99_ms: f64, paused_share: f64) -> SweepRun {

@@ -1,4 +1,4 @@
-//! The catalogue of metrics: the figures by which runs are judged. `fabric-report` measures them,
+//! The catalogue of metrics: the figures by which runs are judged. `fabric-measure` measures them,
 //! and `docs/metrics.md` defines them.
 
 use std::fmt;

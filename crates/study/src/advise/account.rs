@@ -2,12 +2,12 @@
 
 use fabric_config::export::{Omission, omissions};
 use fabric_config::rounding::Rounding;
-use fabric_report::advice::{
+use fabric_measure::phrases::counted;
+use fabric_verdict::LossUnit;
+use fabric_verdict::advice::{
     self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Impossibility,
     NotExported, Outcome, Premises, StressTest, Worth,
 };
-use fabric_report::counted;
-use fabric_report::verdict::LossUnit;
 
 use super::candidate::Candidate;
 use super::driver::{Driver, Reason};

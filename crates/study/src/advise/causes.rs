@@ -3,7 +3,7 @@
 
 use std::collections::VecDeque;
 
-use fabric_report::advice::Evaluation;
+use fabric_verdict::advice::Evaluation;
 
 use super::proposer::{Proposer, Scope};
 use super::trials::{MIN_GAIN, TrialId, Trials};

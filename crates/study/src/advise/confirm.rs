@@ -6,9 +6,10 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use fabric_report::advice::Confirmation;
-use fabric_report::verdict::predicted_worst;
-use fabric_report::{Figure, counted};
+use fabric_measure::Figure;
+use fabric_measure::phrases::counted;
+use fabric_verdict::advice::Confirmation;
+use fabric_verdict::predicted_worst;
 
 use super::trials::{Trial, TrialId, Trials};
 use crate::{Error, MeasuredRun, SearchRuns};

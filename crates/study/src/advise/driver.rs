@@ -14,8 +14,8 @@
 //! A search that compares schemes must treat all alike, whichever passes first. It therefore takes
 //! [`Driver::survey`] as its step, and confirms each scheme's result at the end.
 
-use fabric_report::advice::Confirmation;
-use fabric_report::counted;
+use fabric_measure::phrases::counted;
+use fabric_verdict::advice::Confirmation;
 
 use super::candidate::Expense;
 use super::confirm::{Confirmer, FIRST_SEEDS, Finding, MIN_SEEDS};

@@ -1,8 +1,8 @@
 //! What a search aims for, and how close a candidate's runs come to it.
 
-use fabric_report::advice::Evaluation;
-use fabric_report::verdict::{Assessment, LossPlace, LossUnit, Losses, RequirementStatus};
-use fabric_report::{Better, MetricKey, Requirement};
+use fabric_measure::{Better, MetricKey, Requirement};
+use fabric_verdict::advice::Evaluation;
+use fabric_verdict::{Assessment, LossPlace, LossUnit, Losses, RequirementStatus};
 
 use crate::MeasuredRun;
 
@@ -129,8 +129,8 @@ fn miss(assessment: &Assessment) -> f64 {
 
 #[cfg(test)]
 pub(crate) mod tests {
+    use fabric_measure::{Metric, Metrics, Provenances};
     use fabric_records::{Status, Summary};
-    use fabric_report::{Metric, Metrics, Provenances};
 
     use super::*;
 

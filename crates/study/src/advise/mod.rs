@@ -40,7 +40,7 @@ mod trials;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
-use fabric_report::advice::Advice;
+use fabric_verdict::advice::Advice;
 
 use crate::changes::{self, Catalogue, Choices};
 use crate::{Axis, Error, InputFile, Planner, SearchKind, SearchRuns, Seeds, reports};
@@ -190,7 +190,8 @@ impl Advised {
         files
             .extend([("advised.toml", self.scenario.as_bytes()), ("advice.json", json.as_bytes())]);
         outputs.check_contents(&files)?;
-        reports::in_folder(dir).write(&[(reports::PAGE, self.advice.html())])?;
+        reports::in_folder(dir)
+            .write(&[(reports::PAGE, fabric_report::advice_html(&self.advice))])?;
         Ok(outputs.write(&files)?)
     }
 }

@@ -6,7 +6,7 @@
 use fabric_config::export::{Fate, accounts};
 use fabric_model::ids::NodeId;
 use fabric_model::topology::Topology;
-use fabric_report::advice::{Stress, StressTest};
+use fabric_verdict::advice::{Stress, StressTest};
 use toml::{Table, Value};
 
 use super::trials::{TrialId, Trials};

@@ -4,9 +4,10 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Index;
 use std::sync::Arc;
 
-use fabric_report::advice::Evaluation;
-use fabric_report::verdict::{LossUnit, note_on_domains};
-use fabric_report::{counted, with_note};
+use fabric_measure::phrases::counted;
+use fabric_measure::with_note;
+use fabric_verdict::advice::Evaluation;
+use fabric_verdict::{LossUnit, note_on_domains};
 
 use super::candidate::Candidate;
 use super::goal::{Goal, loss_unit, shortfall};

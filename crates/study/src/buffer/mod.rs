@@ -9,8 +9,8 @@ mod size_search;
 
 use std::ops::Range;
 
+use fabric_measure::{Metric, Requirement};
 use fabric_model::units::Bytes;
-use fabric_report::{Metric, Requirement};
 use fabric_scenario::Scenario;
 
 pub use size_search::SizeSearch;

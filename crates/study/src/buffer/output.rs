@@ -2,8 +2,9 @@
 
 use std::path::Path;
 
+use fabric_measure::phrases::counted;
+use fabric_measure::{Unit, show};
 use fabric_model::units::Bytes;
-use fabric_report::{Unit, counted, show};
 use serde_json::{Value, json};
 
 use super::{BufferSizes, SizedScheme};

@@ -2,8 +2,8 @@
 //!
 //! `journal/099-what-to-change-for-each-cause.md` describes the problems. Each change was made alone.
 
-use fabric_report::Metric;
-use fabric_report::verdict::Cause;
+use fabric_explain::Cause;
+use fabric_measure::Metric;
 
 use super::offers::Remedy::{self, *};
 

@@ -5,13 +5,12 @@
 //! packet size and NCCL's settings. So a requirement is impossible only if the bound rules it out
 //! under every combination of those changes.
 
+use fabric_explain::{Bound, best_possible};
+use fabric_measure::Requirement;
 use fabric_model::settings::Protocol;
 use fabric_model::workload::LoadKind;
 use fabric_model::{Experiment, Fabric};
-use fabric_report::Requirement;
-use fabric_report::advice::Impossibility;
-use fabric_report::explain::best_possible;
-use fabric_report::verdict::Bound;
+use fabric_verdict::advice::Impossibility;
 
 use super::key_path::KeyPath;
 use super::{Catalogue, Change, Class, offers};

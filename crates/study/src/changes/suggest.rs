@@ -1,6 +1,7 @@
 //! Orders the changes by how likely each is to cure what a run missed.
 
-use fabric_report::verdict::{Assessment, Cause, RequirementStatus};
+use fabric_explain::Cause;
+use fabric_verdict::{Assessment, RequirementStatus};
 
 use super::cures::expected_gain;
 use super::offers::Remedy;

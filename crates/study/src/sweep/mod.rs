@@ -10,8 +10,8 @@ mod verdicts;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
-use fabric_report::Requirement;
-use fabric_report::verdict::note_on_domains;
+use fabric_measure::Requirement;
+use fabric_verdict::note_on_domains;
 
 pub use file::SweepFile;
 pub use folder::{SweepFolder, SweepLock};

@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use fabric_report::verdict::WatchdogActions;
-use fabric_report::{Metric, MetricKey, Requirement, SweepRun, maximum_note, show};
+use fabric_measure::{Metric, MetricKey, Requirement, maximum_note, show};
+use fabric_report::SweepRun;
+use fabric_verdict::WatchdogActions;
 
 use super::parquet;
 use crate::error::{At, Error};

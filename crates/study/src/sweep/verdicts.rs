@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::path::Path;
 
-use fabric_report::Verdict;
+use fabric_verdict::Verdict;
 use serde::Serialize;
 
 use super::Plan;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use fabric_report::verdict::{Assessment, Gap, RelativeRank, RequirementStatus};
-use fabric_report::{MetricKey, maximum_note};
+use fabric_measure::{MetricKey, maximum_note};
+use fabric_verdict::{Assessment, Gap, RelativeRank, RequirementStatus};
 use serde::Serialize;
 
 use crate::MeasuredRun;
@@ -87,7 +87,7 @@ impl Confirmation {
 
 #[cfg(test)]
 mod tests {
-    use fabric_report::Metric;
+    use fabric_measure::Metric;
 
     use super::*;
     use crate::advise::goal::tests::run_with;

@@ -12,9 +12,10 @@ mod scenario;
 
 use std::ops::Range;
 
+use fabric_measure::MetricKey;
 use fabric_records::EcnThresholds;
-use fabric_report::{MetricKey, Verdict};
 use fabric_scenario::Scenario;
+use fabric_verdict::Verdict;
 use serde::Serialize;
 
 pub use crate::changes::{Change, Space, for_label};

@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use fabric_report::verdict::{RelativeRank, RequirementStatus};
+use fabric_verdict::{RelativeRank, RequirementStatus};
 
 use super::{Gain, Tuned, TunedScheme, scenario};
 use crate::error::At;

@@ -2,11 +2,10 @@
 
 use std::sync::Arc;
 
-use fabric_report::verdict::{Assessment, RequirementStatus};
-use fabric_report::{RunResult, Verdict};
 use fabric_scenario::{Request, Scenario};
 use fabric_study::changes::{Catalogue, Change, Choices, Class, Cost, KeyClass};
 use fabric_study::{Batch, Error, JobFactory, MeasuredRun, Outcome, Planner, Retention};
+use fabric_verdict::{Assessment, RequirementStatus, RunResult, Verdict};
 
 use crate::{TestDir, run};
 

@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use fabric_report::advice::Impossibility;
-use fabric_report::explain::best_possible;
+use fabric_explain::best_possible;
 use fabric_scenario::{Metric, Request};
 use fabric_study::changes::{impossible, is_ruled_out};
 use fabric_study::{Batch, Outcome, Planner, Retention};
+use fabric_verdict::advice::Impossibility;
 use fastrand::Rng;
 
 use crate::changes::catalogues;

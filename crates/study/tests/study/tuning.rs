@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
+use fabric_measure::Metric;
 use fabric_model::schemes::AnyScheme;
-use fabric_report::Metric;
 use fabric_study::tune::{Gain, Space, Tuned, Tuning, for_label};
 use fabric_study::{Error, Key, Planner, SearchRuns, Seeds};
 

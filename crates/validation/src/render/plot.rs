@@ -1,6 +1,6 @@
 //! Both simulators' slowdowns by percentile, with a panel for each scheme.
 
-use fabric_report::Samples;
+use fabric_measure::Samples;
 use plotters::coord::Shift;
 use plotters::prelude::*;
 

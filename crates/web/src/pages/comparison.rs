@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use fabric_report::{MetricKey, show};
+use fabric_measure::{MetricKey, show};
 use maud::html;
 
 use super::runs::{name, outcome, state};

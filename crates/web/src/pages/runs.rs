@@ -1,8 +1,8 @@
 //! The list of runs, and the page of one.
 
 use fabric_cluster::{Attempt, State};
+use fabric_measure::show;
 use fabric_records::{Status, Summary};
-use fabric_report::show;
 use fabric_study::MeasuredRun;
 use maud::{Markup, html};
 

@@ -8,16 +8,15 @@ mod servers;
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeMap;
 
+use fabric_measure::phrases::counted;
+use fabric_measure::units::{Bytes, Nanos, Plain};
+use fabric_measure::{HeadroomTable, buffer_division, buffer_sentences, collective_choices};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::settings::{CnpScope, PathSelection};
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Rate;
-use fabric_report::units::{Bytes, Nanos, Plain};
-use fabric_report::{
-    HeadroomTable, buffer_division, buffer_sentences, collective_choices, counted,
-};
 
 use crate::exit::{Exit, Outcome, print_line};
 use crate::study::ScenarioArgs;

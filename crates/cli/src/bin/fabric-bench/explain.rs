@@ -3,9 +3,11 @@
 use std::path::PathBuf;
 
 use fabric_bench::find_runs;
+use fabric_explain::MessageTrace;
+use fabric_measure as measure;
+use fabric_measure::comparable_groups;
 use fabric_records::{Run, run_dir};
-use fabric_report::explain::MessageTrace;
-use fabric_report::{Comparison, comparable_groups, measure};
+use fabric_verdict::Comparison;
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
 
@@ -46,7 +48,9 @@ fn explain_runs(mut runs: Vec<Run>) -> Outcome {
     let together = runs.chunk_by(|a, b| home(a) == home(b));
     let groups: Result<Vec<_>, _> = together.map(|runs| comparable_groups(runs.to_vec())).collect();
     for runs in groups.map_err(Failure::bad_input)?.into_iter().flatten() {
-        print_line(Comparison::of(&runs).map_err(Failure::bad_input)?.explanations() + "\n")?;
+        print_line(
+            fabric_report::explanations(&Comparison::of(&runs).map_err(Failure::bad_input)?) + "\n",
+        )?;
     }
     Ok(Exit::Done)
 }

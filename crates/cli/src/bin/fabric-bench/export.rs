@@ -7,10 +7,9 @@ use std::path::PathBuf;
 
 use fabric_durable::Outputs;
 use fabric_export::{Capture, Span, Timeline, find_nodes};
+use fabric_measure::{Counters, Traffic};
 use fabric_model::units::Duration;
 use fabric_records::{Error, PortPriorityRow, Records as Tables, Run};
-use fabric_report::Counters;
-use fabric_report::measure::Traffic;
 use fabric_study::usable_cores;
 use fabric_validation::{Error::Records, Export};
 
@@ -174,7 +173,7 @@ fn counters(run: &Run) -> Outcome {
 }
 
 fn nccl_tests(run: &Run) -> Outcome {
-    let fabric = fabric_report::Setup::of(run).ok().map(|setup| setup.fabric);
+    let fabric = fabric_measure::Setup::of(run).ok().map(|setup| setup.fabric);
     let measure = |all: Tables| Traffic::of(&run.summary, &all.messages, fabric.as_ref());
     let traffic = Tables::read(run).and_then(measure).map_err(Failure::bad_input)?;
     let text = fabric_report::nccl_tests(&traffic);

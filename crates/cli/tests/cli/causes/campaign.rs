@@ -12,7 +12,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Mutex;
 
-use fabric_report::verdict::Cause;
+use fabric_explain::Cause;
 use fastrand::Rng;
 
 use super::outcome::{Outcome, for_each_seed, requirement_between};

@@ -7,8 +7,8 @@
 use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use fabric_report::Metric;
-use fabric_report::verdict::Cause;
+use fabric_explain::Cause;
+use fabric_measure::Metric;
 use fastrand::Rng;
 
 use super::outcome::{Outcome, for_each_seed, requirement_between};

@@ -9,7 +9,7 @@ mod plants;
 mod routing;
 
 use fabric_records::Run;
-use fabric_report::Comparison;
+use fabric_verdict::Comparison;
 use serde_json::Value;
 
 use crate::harness::{TestDir, latency_ns, profile_flags};

@@ -3,10 +3,9 @@
 use std::ops::Range;
 use std::sync::Mutex;
 
+use fabric_explain::{Diagnoses, diagnose};
+use fabric_measure::{Better, Metric, Metrics, Provenances, Requirement, Setup};
 use fabric_records::{Records, Run};
-use fabric_report::explain::diagnose;
-use fabric_report::verdict::Diagnoses;
-use fabric_report::{Better, Metric, Metrics, Provenances, Requirement, Setup};
 use fastrand::Rng;
 
 use crate::harness::TestDir;

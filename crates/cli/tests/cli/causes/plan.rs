@@ -2,8 +2,8 @@
 
 use std::fmt::Write;
 
-use fabric_report::Metric;
-use fabric_report::verdict::Cause;
+use fabric_explain::Cause;
+use fabric_measure::Metric;
 use fabric_scenario::{Request, Scenario};
 use fastrand::Rng;
 

@@ -2,8 +2,8 @@
 
 use std::fmt::Write;
 
-use fabric_report::Metric;
-use fabric_report::verdict::Cause;
+use fabric_explain::Cause;
+use fabric_measure::Metric;
 use fastrand::Rng;
 
 use super::plan::{FIRST_AGGREGATION, FIRST_LEAF, Plan, RECEIVER, Shape, Work, pick};

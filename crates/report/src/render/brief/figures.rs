@@ -2,14 +2,15 @@
 
 use std::cmp::Ordering;
 
+use fabric_explain::Cause;
+use fabric_measure::phrases::{counted, listed};
+use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened, width};
+use fabric_measure::{Figure, show};
 use fabric_scenario::{Metric, MetricKey, Requirement, Unit};
+use fabric_verdict::{Assessment, Comparison, Grade, RequirementStatus, SchemeResult};
 use itertools::Itertools;
 
 use super::Detail;
-use crate::phrases::{counted, listed};
-use crate::render::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened, width};
-use crate::verdict::{Assessment, Cause, Grade, RequirementStatus, SchemeResult};
-use crate::{Comparison, Figure, show};
 
 const MAX_LABEL_WIDTH: usize = 45;
 const MIN_SUBJECT_WIDTH: usize = 16;

@@ -7,11 +7,11 @@
 mod figures;
 pub(super) mod schemes;
 
+use fabric_measure::phrases::counted;
+use fabric_measure::text::{WIDTH, clipped, first_sentence};
+use fabric_verdict::{Comparison, Statements};
+
 use super::alerts::Alert;
-use super::text::{WIDTH, clipped, first_sentence};
-use crate::Comparison;
-use crate::phrases::counted;
-use crate::verdict::Statements;
 
 /// How much of each part is shown.
 #[derive(Clone, Copy)]
@@ -120,8 +120,9 @@ fn alerts(comparison: &Comparison) -> Vec<String> {
 }
 
 fn tested(comparison: &Comparison, detail: Detail) -> Vec<String> {
-    let lines =
-        |it: &crate::Description| clipped("Tested: ", &it.to_string(), detail.paragraph_lines);
+    let lines = |it: &fabric_measure::Description| {
+        clipped("Tested: ", &it.to_string(), detail.paragraph_lines)
+    };
     comparison.description().map(lines).unwrap_or_default()
 }
 

@@ -1,18 +1,17 @@
 //! For each scheme, whether any queue overflowed and whether senders backed off in time. A few
 //! schemes get sentences, and more of them get a row each.
 
+use fabric_explain::{BackoffTiming, Incast};
+use fabric_measure::phrases::{counted, listed};
+use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened};
+use fabric_measure::units::Nanos;
+use fabric_verdict::{Comparison, Grade, RequirementStatus, SchemeResult, Variant};
 use itertools::Itertools;
 use thousands::Separable;
 
 use super::Detail;
-use crate::explain::{BackoffTiming, Incast};
-use crate::phrases::{counted, listed};
 use crate::render::answers::QUESTION;
 use crate::render::backoffs;
-use crate::render::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened};
-use crate::units::Nanos;
-use crate::verdict::{Grade, RequirementStatus, SchemeResult};
-use crate::{Comparison, Variant};
 
 /// With more schemes than this, not all have a column of figures, so each needs a row that says
 /// how it fared.

@@ -1,9 +1,9 @@
 //! Case 6: automatic headroom beside the range that vendors ship. Ours is measured as what a port
 //! keeps between its XOFF and its first drop.
 
+use fabric_measure::vendor_headroom;
 use fabric_model::ids::PortId;
 use fabric_model::units::Rate;
-use fabric_report::vendor_headroom;
 
 use super::Case;
 use super::sonic_switch::{BufferTest, one_switch};

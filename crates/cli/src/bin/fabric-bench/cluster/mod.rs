@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use fabric_cluster::local::{Folder, UpOptions};
 use fabric_cluster::{ClusterFile, Remote, ServerFile, process, server, worker};
-use fabric_report::counted;
+use fabric_measure::phrases::counted;
 use fabric_study::usable_cores;
 use serde::Serialize;
 use tracing_subscriber::filter::{LevelFilter, Targets};

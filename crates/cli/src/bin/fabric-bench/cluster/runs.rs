@@ -9,8 +9,9 @@ use fabric_cluster::api::{
     DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MAX_RUNS, VerifyRun,
 };
 use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
+use fabric_measure::phrases::counted;
+use fabric_measure::show;
 use fabric_records::{Summary, run_dir};
-use fabric_report::{counted, show};
 use serde::Deserialize;
 
 use super::{ClusterArg, local_time, print_json, table};

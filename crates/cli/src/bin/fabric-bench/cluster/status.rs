@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use fabric_cluster::api::{ClusterStatus, GetStatus};
 use fabric_cluster::local::Folder;
 use fabric_cluster::slurm::Task;
-use fabric_report::counted;
+use fabric_measure::phrases::counted;
 use indicatif::DecimalBytes;
 
 use super::{ClusterArg, USUAL_DIR, print_json, table};

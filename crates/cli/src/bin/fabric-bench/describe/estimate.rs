@@ -4,9 +4,9 @@
 //! except for the memory of ranks and of threads, which was fitted to reduced copies of `llama-70b`.
 //! `journal/096-estimating-a-run.md` has their errors.
 
+use fabric_measure::units::{Bytes, Plain};
 use fabric_model::workload::LoadKind;
 use fabric_model::{Census, Experiment};
-use fabric_report::units::{Bytes, Plain};
 
 use crate::table::table;
 

@@ -1,10 +1,10 @@
 //! What the ranks of each job compute and send.
 
+use fabric_measure::phrases::counted;
+use fabric_measure::units::{Bytes, Nanos};
 use fabric_model::Experiment;
 use fabric_model::workload::job::{Job, OpKind, Program};
 use fabric_model::workload::{Load, LoadKind};
-use fabric_report::counted;
-use fabric_report::units::{Bytes, Nanos};
 
 use crate::table::table;
 

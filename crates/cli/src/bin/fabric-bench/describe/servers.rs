@@ -1,9 +1,9 @@
 //! What the hosts of a fabric are: GPU servers, scale-up domains and storage hosts.
 
+use fabric_measure::phrases::counted;
+use fabric_measure::units::Plain;
 use fabric_model::ids::NodeId;
 use fabric_model::topology::Topology;
-use fabric_report::counted;
-use fabric_report::units::Plain;
 
 /// Returns a sentence about each of these that the fabric has.
 pub(super) fn sentences(topology: &Topology) -> Vec<String> {

@@ -1,7 +1,8 @@
 //! What `run` prints: one screen by default, everything with `--verbose`, or data with `--json`.
 
 use fabric_bench::{MissingRun, Results};
-use fabric_report::{TERMINAL_WIDTH, clipped, counted};
+use fabric_measure::phrases::counted;
+use fabric_measure::text::{WIDTH as TERMINAL_WIDTH, clipped};
 use serde_json::{Value, json};
 
 use super::next::NextStep;

@@ -1,0 +1,155 @@
+//! Figures that no run of the same load on the same hosts and links can beat, from a run's records.
+
+use fabric_measure::Loads;
+use fabric_measure::units::{Bytes, GigabitsPerSecond, Nanos};
+use fabric_model::workload::{self, WriteStarts, Writes};
+use fabric_records::{Error, Load, LoadKind, MessageRow};
+use itertools::Itertools;
+use rustc_hash::FxHashSet;
+
+use super::Context;
+use super::demand::{
+    DeliveryDemand, Demand, IterationDemand, MinTime, StorageDemand, Transfer, throughput_bound,
+};
+
+/// For any iteration of `load`. They all send the same. A late rank is sure to hold up only a
+/// job's very first iteration, so it counts only if the metric `needs_first_alone`.
+pub(super) fn iteration(
+    cx: &Context,
+    load: &Load,
+    needs_first_alone: bool,
+) -> Result<MinTime, Error> {
+    let mut demand = IterationDemand::default();
+    cx.run_index.records.messages.for_each(|message| {
+        if load.operation_of(message.id) == Some(0) {
+            demand.add(&cx.cuts, Transfer::of_row(message));
+        }
+    })?;
+    Ok(match (cx.job_of(load.first_id), &load.kind) {
+        (Some((given, _, iteration)), LoadKind::Collective { .. }) => {
+            demand.min_time_of_collective(&cx.cuts, given, iteration, needs_first_alone)
+        }
+        _ => demand.min_time(&cx.cuts),
+    })
+}
+
+/// The time that a cut needs for the traffic of several jobs.
+pub(super) struct SharedCut {
+    pub time_ns: f64,
+    /// A sentence that says how much of the traffic is the other jobs'.
+    pub reason: String,
+}
+
+/// Of the cuts that `load` shares with other jobs of its tag, the one that needs longest for one
+/// iteration of each, at each job's largest size. That time is no bound, because the jobs need not
+/// run at the same time.
+pub(super) fn iteration_among_jobs(cx: &Context, load: &Load) -> Result<Option<SharedCut>, Error> {
+    let size = |it: &Load| match it.kind {
+        LoadKind::Collective { bytes, .. } => Some(bytes),
+        _ => None,
+    };
+    let others =
+        cx.run_index.summary.loads.iter().filter(|it| it.tag == load.tag && it.job != load.job);
+    let largest = others
+        .filter(|it| size(it).is_some())
+        .into_grouping_map_by(|it| it.job)
+        .max_by_key(|_, it| size(it));
+    let others = FxHashSet::from_iter(largest.into_values().map(|it| it.first_id));
+    if others.is_empty() {
+        return Ok(None);
+    }
+    let loads = Loads::of(cx.run_index.summary);
+    let (mut own, mut shared) = (Demand::default(), Demand::default());
+    cx.run_index.records.messages.for_each(|message| match loads.owner(message.id) {
+        Some((owner, 0)) if owner.first_id == load.first_id => {
+            own.add(&cx.cuts, Transfer::of_row(message))
+        }
+        Some((owner, 0)) if others.contains(&owner.first_id) => {
+            shared.add(&cx.cuts, Transfer::of_row(message))
+        }
+        _ => {}
+    })?;
+    let cuts = own.0.iter().filter_map(|(&cut, &own_bytes)| {
+        let other_bytes = *shared.0.get(&cut)?;
+        Some(((own_bytes + other_bytes) / cx.cuts.bytes_per_ns(cut), cut, own_bytes, other_bytes))
+    });
+    let fullest = cuts.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
+    Ok(fullest.map(|(time_ns, cut, own_bytes, other_bytes)| SharedCut {
+        time_ns,
+        reason: format!(
+            "In each iteration, this job puts {} on {} and the other jobs of `{}` put {} there, \
+             which together takes {} at {}.",
+            Bytes(own_bytes),
+            cx.cuts.name(cut),
+            load.tag,
+            Bytes(other_bytes),
+            Nanos(time_ns),
+            GigabitsPerSecond(8.0 * cx.cuts.bytes_per_ns(cut))
+        ),
+    }))
+}
+
+/// For a percentile of the reads or writes of `load`.
+pub(super) fn storage(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, Error> {
+    let mut demand = StorageDemand::new(load.kind == LoadKind::Reads);
+    cx.run_index.records.messages.for_each(|message| {
+        // The checkpoints of a job of programs share their range of ids with its other messages.
+        let is_own = *message.tag == *load.tag;
+        if let Some(number) = load.operation_of(message.id).filter(|_| is_own) {
+            // An operation is timed from when it does start, which a crash of its host can put off.
+            let start_ns = message.start_ns.filter(|_| fixed_start_ns(cx, message).is_some());
+            demand.add(&cx.cuts, number, start_ns, Transfer::of_row(message));
+        }
+    })?;
+    Ok(demand.min_time(&cx.cuts, percent))
+}
+
+/// For the last delivery of the messages with this `tag`, or of all.
+pub(super) fn last_delivery(cx: &Context, tag: Option<&str>) -> Result<MinTime, Error> {
+    let mut demand = DeliveryDemand::default();
+    cx.run_index.records.messages.for_each(|message| {
+        if !cx.is_under(&message.tag, tag) {
+            return;
+        }
+        demand.add(&cx.cuts, fixed_start_ns(cx, message).unwrap_or(0), Transfer::of_row(message));
+    })?;
+    Ok(demand.min_time(&cx.cuts))
+}
+
+/// The time before which the scenario lets no run start `message`, if it fixes one. When a message
+/// starts that waits for another depends on the scheme, so a bound must not rest on that.
+fn fixed_start_ns(cx: &Context, message: &MessageRow) -> Option<u64> {
+    let Some(load) = cx.owner(message.id) else {
+        return message.start_ns.filter(|_| !cx.fabric.has_dependencies);
+    };
+    match &load.kind {
+        workload::LoadKind::Reads(_) | workload::LoadKind::Background(_) => message.start_ns,
+        // A write's later blocks wait for the ACKs of its earlier ones.
+        workload::LoadKind::Writes(Writes { starts: WriteStarts::Planned(writes), .. }) => {
+            let (_, ids_of_each) = load.operations()?;
+            let number = (message.id - load.first_id.0).checked_div(ids_of_each)?;
+            Some(writes.get(number as usize)?.at.as_nanos())
+        }
+        workload::LoadKind::Writes(_)
+        | workload::LoadKind::Collective(_)
+        | workload::LoadKind::Job(_) => None,
+    }
+}
+
+/// The highest throughput, in Gb/s, of any QP of the messages with this `tag`, and what
+/// sets it.
+pub(super) fn connection_rate(
+    cx: &Context,
+    tag: Option<&str>,
+) -> Result<Option<(f64, String)>, Error> {
+    let mut highest = (0.0, 0.0);
+    cx.run_index.records.messages.for_each(|message| {
+        if message.uses_network() && tag.is_none_or(|tag| *message.tag == *tag) {
+            let rates = Transfer::of_row(message).highest_rate(&cx.cuts);
+            if rates.0 > highest.0 {
+                highest = rates;
+            }
+        }
+    })?;
+    Ok(throughput_bound(highest))
+}

@@ -1,0 +1,84 @@
+//! The faults of a run, and the harm that no episode of pauses and no slow message shows.
+
+use fabric_measure::delivered_ns;
+use fabric_records::{DropCause, Error, FaultRow, NodeNames};
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+use super::run_index::{RunIndex, Span};
+
+/// What failed during a run, and what that cost.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct FaultEffects {
+    /// The faults that began before the run ended. The `faults` table has them too.
+    #[serde(skip)]
+    pub faults: Vec<FaultRow>,
+    /// The packets that were lost on failed links or nodes, or in the loops that followed.
+    pub lost_packets: u64,
+    /// The messages that were not delivered, for whatever reason.
+    pub undelivered: u64,
+    /// The longest wait for a clear-to-send during which its two hosts lost a packet to a fault.
+    pub clear_to_send_wait: Option<ClearToSendWait>,
+    /// The retransmission timeout, if the run's scenario could be read.
+    pub timeout_ns: Option<u64>,
+    /// The names of the run's nodes.
+    #[serde(skip)]
+    pub names: NodeNames,
+}
+
+/// The time for which a slice of a collective was ready, but had not been cleared to send.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+pub struct ClearToSendWait {
+    /// From when both its sender and its receiver were ready, until it started.
+    pub wait_ns: u64,
+    /// The id of the slice's message.
+    pub message: u64,
+    /// The host that sent the slice.
+    pub src: u32,
+    /// The host that received it.
+    pub dst: u32,
+}
+
+impl FaultEffects {
+    /// Returns `None` if the run had no fault.
+    pub fn of(run_index: &RunIndex) -> Result<Option<Self>, Error> {
+        let run = Span { from_ns: 0, until_ns: run_index.summary.simulated_time_ns };
+        let faults = Vec::from_iter(run_index.faults_during(run).cloned());
+        if faults.is_empty() {
+            return Ok(None);
+        }
+        // For each source and destination, the time from its first loss to its last.
+        let (mut lost_packets, mut losing) = (0, FxHashMap::<_, Span>::default());
+        run_index.records.drops.for_each(|drop| {
+            if matches!(drop.cause, DropCause::CrashedOrCut | DropCause::Ttl) {
+                lost_packets += 1;
+                let at = Span::at(drop.at_ns);
+                let span = losing.entry((drop.src, drop.dst)).or_insert(at);
+                *span = span.hull(at);
+            }
+        })?;
+        let (mut undelivered, mut clear_to_send_wait) = (0, None);
+        run_index.records.messages.for_each(|row| {
+            undelivered += u64::from(delivered_ns(row).is_none());
+            if let Some((from_ns, until_ns)) = row.cleared_ns.zip(row.start_ns)
+                && let Some(losses) = losing.get(&(row.dst, row.src))
+                && losses.touches(Span { from_ns, until_ns })
+            {
+                let wait_ns = until_ns.saturating_sub(from_ns.max(row.ready_ns.unwrap_or(0)));
+                let wait = ClearToSendWait { wait_ns, message: row.id, src: row.src, dst: row.dst };
+                // A slice that started within a few times its time alone was not noticeably held up.
+                if wait_ns > 4 * row.ideal_ns {
+                    clear_to_send_wait = clear_to_send_wait.max(Some(wait));
+                }
+            }
+        })?;
+        Ok(Some(Self {
+            faults,
+            lost_packets,
+            undelivered,
+            clear_to_send_wait,
+            timeout_ns: run_index.fabric.map(|fabric| fabric.settings.nic.rto.as_nanos()),
+            names: run_index.names.clone(),
+        }))
+    }
+}

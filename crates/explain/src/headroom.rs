@@ -1,0 +1,119 @@
+//! Recognises the drops that are due to too little PFC headroom.
+//!
+//! With enough headroom, a lossless priority drops nothing however its senders behave. So a switch
+//! that has less, and drops such a packet for want of room, does so because of its headroom.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::OnceLock;
+
+use fabric_measure::phrases::counted;
+use fabric_measure::units::Bytes;
+use fabric_model::ids::{NodeId, PortId};
+use fabric_model::{Fabric, PortShortfalls, Shortfall};
+use fabric_records::{DropCause, DropRow, Error};
+
+use super::run_index::{Port, RunIndex, Span};
+
+/// The shortfalls of every switch port of one run.
+pub(super) struct HeadroomShortfalls<'a> {
+    run_index: &'a RunIndex<'a>,
+    fabric: &'a Fabric,
+    /// By node and then by port. Most runs have no overflow, so this is filled at the first one.
+    by_port: OnceLock<Vec<Vec<PortShortfalls>>>,
+}
+
+/// An ingress port that has less headroom than can arrive after it has sent XOFF, or that takes its
+/// headroom from a pool which can run out, or both.
+#[derive(Clone, Copy)]
+pub(super) struct HeadroomShortfall {
+    port: Port,
+    /// The port's slice, counted from 1, if the buffer is sliced.
+    slice: Option<usize>,
+    shortfalls: PortShortfalls,
+}
+
+impl<'a> HeadroomShortfalls<'a> {
+    pub fn new(run_index: &'a RunIndex<'a>, fabric: &'a Fabric) -> Self {
+        Self { run_index, fabric, by_port: OnceLock::new() }
+    }
+
+    /// The shortfall that explains `drop`, if one does. The record of an overflow names the port
+    /// that the packet came in by.
+    pub fn behind(&self, drop: &DropRow) -> Option<HeadroomShortfall> {
+        if drop.cause != DropCause::Overflow
+            || self.run_index.hang_of(drop.node, Span::at(drop.at_ns)).is_some()
+        {
+            return None;
+        }
+        let (topology, settings) = (&self.fabric.topology, &self.fabric.settings.switch);
+        let of_node = |node: NodeId| match topology.is_host(node) {
+            true => Vec::new(),
+            false => self.fabric.headroom_shortfalls(node),
+        };
+        let by_port = self.by_port.get_or_init(|| topology.nodes().map(of_node).collect());
+        let port_id = PortId(drop.port.checked_sub(1)?);
+        let mut shortfalls = *by_port.get(drop.node as usize)?.get(port_id.index())?;
+        // A port cannot reach its own limit if the whole pool is smaller than that.
+        if let (Some(own), Some(pool)) = (shortfalls.own, shortfalls.pool)
+            && pool.given < own.given
+        {
+            shortfalls.own = None;
+        }
+        let port = self.run_index.link((drop.node, drop.port))?.port;
+        let slice = (settings.slices > 1).then(|| settings.slice_of(port_id) + 1);
+        let is_short = shortfalls != PortShortfalls::default();
+        is_short.then_some(HeadroomShortfall { port, slice, shortfalls })
+    }
+
+    /// Says where headroom dropped the most packets and why, if it dropped any.
+    pub fn worst(&self) -> Result<Option<String>, Error> {
+        if self.run_index.summary.drops.overflow == 0 {
+            return Ok(None);
+        }
+        let mut by_port = BTreeMap::new();
+        self.run_index.records.drops.for_each(|drop| {
+            if let Some(shortfall) = self.behind(drop) {
+                by_port.entry((drop.node, drop.port)).or_insert((0, shortfall)).0 += 1;
+            }
+        })?;
+        let ports = counted(by_port.len() as u64, "ingress port");
+        let worst = by_port.into_values().rev().max_by_key(|&(drops, _)| drops);
+        Ok(worst.map(|(_, shortfall)| format!("Headroom ran out at {ports}. {shortfall}")))
+    }
+}
+
+impl fmt::Display for HeadroomShortfall {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Self { port, slice, shortfalls } = *self;
+        let sizes = |it: Shortfall| (Bytes::from(it.given.0), Bytes::from(it.needed.0));
+        if let Some((given, needed)) = shortfalls.own.map(sizes) {
+            write!(
+                formatter,
+                "`switch.headroom` gives {port} only {given}, but up to {needed} can arrive there \
+                 after it has sent XOFF. "
+            )?;
+        }
+        let Some((given, needed)) = shortfalls.pool.map(sizes) else {
+            return formatter.write_str("The setting `auto` provides that much.");
+        };
+        let slice = slice.map(|number| format!("slice {number} of ")).unwrap_or_default();
+        let pool = format!("The shared headroom pool of {slice}{}", port.node_name);
+        let size = format!(
+            "`switch.shared_headroom` gives it {given}, but its ports can take {needed} if they \
+             pause together"
+        );
+        match shortfalls.own {
+            None => write!(
+                formatter,
+                "{pool} was exhausted: {size}. The setting `auto` provides that much."
+            ),
+            // The record of a drop does not say which of the two limits it met.
+            Some(_) => write!(
+                formatter,
+                "{pool} may have been exhausted too: {size}. With `auto` for both settings, neither \
+                 runs out."
+            ),
+        }
+    }
+}

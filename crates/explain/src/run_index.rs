@@ -1,0 +1,211 @@
+//! A run's links and pauses, by port and time.
+
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use fabric_records::{
+    Error, FaultKind, FaultRow, NodeName, NodeNames, PauseRow, PortRow, Records, Summary, Tier,
+};
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+use serde::Serialize;
+
+/// A node and one of its ports.
+pub(super) type PortKey = (u32, u16);
+
+/// One priority of a port: what has a queue, and can be paused.
+pub(super) type EgressQueue = (PortKey, u8);
+
+/// A pause's position in [`RunIndex::pauses`]. All of a run's pauses are in memory, so what is kept
+/// for each is small.
+pub(super) type PauseId = u32;
+
+/// A port, with enough to name it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+pub struct Port {
+    /// Its node.
+    pub node: u32,
+    /// That node's level.
+    pub tier: Tier,
+    /// Its number on the node.
+    pub port: u16,
+    /// The node that it sends to.
+    pub peer: u32,
+    /// That node's level.
+    pub peer_tier: Tier,
+    /// The name of its node.
+    pub node_name: NodeName,
+    /// The name of the node that it sends to.
+    pub peer_name: NodeName,
+}
+
+/// A span of simulated time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Span {
+    pub from_ns: u64,
+    pub until_ns: u64,
+}
+
+impl Span {
+    pub fn at(at_ns: u64) -> Self {
+        Self { from_ns: at_ns, until_ns: at_ns }
+    }
+
+    pub fn length_ns(self) -> u64 {
+        self.until_ns.saturating_sub(self.from_ns)
+    }
+
+    pub fn overlap_ns(self, other: Self) -> u64 {
+        self.until_ns.min(other.until_ns).saturating_sub(self.from_ns.max(other.from_ns))
+    }
+
+    pub fn touches(self, other: Self) -> bool {
+        self.from_ns <= other.until_ns && other.from_ns <= self.until_ns
+    }
+
+    /// The least span that holds both.
+    pub fn hull(self, other: Self) -> Self {
+        let from_ns = self.from_ns.min(other.from_ns);
+        Self { from_ns, until_ns: self.until_ns.max(other.until_ns) }
+    }
+
+    /// The same, begun earlier.
+    pub fn with_lead(self, lead_ns: u64) -> Self {
+        Self { from_ns: self.from_ns.saturating_sub(lead_ns), ..self }
+    }
+
+    /// Those of `items` that touch this span. They must be in order, at both their ends.
+    pub fn among<T>(self, items: &[T], span_of: impl Fn(&T) -> Self) -> &[T] {
+        let rest = &items[items.partition_point(|it| span_of(it).until_ns < self.from_ns)..];
+        &rest[..rest.partition_point(|it| span_of(it).from_ns <= self.until_ns)]
+    }
+}
+
+pub struct Link<'a> {
+    pub port: Port,
+    pub row: &'a PortRow,
+}
+
+impl Link<'_> {
+    pub fn time_for(&self, bytes: u64) -> u64 {
+        (bytes as f64 * 8e9 / self.row.rate_bps.max(1) as f64) as u64
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Pause {
+    pub egress: EgressQueue,
+    pub span: Span,
+}
+
+pub struct RunIndex<'a> {
+    pub summary: &'a Summary,
+    pub records: &'a Records,
+    pub names: NodeNames,
+    /// `None` if the run's scenario could not be read.
+    pub fabric: Option<&'a Fabric>,
+    /// In order of their start.
+    pub pauses: Vec<Pause>,
+    /// The hosts that take in less than their links carry.
+    pub slow_receivers: Vec<u32>,
+    links: FxHashMap<PortKey, Link<'a>>,
+    /// Each egress queue's positions in `pauses`.
+    pauses_by_queue: FxHashMap<EgressQueue, Vec<PauseId>>,
+}
+
+impl<'a> RunIndex<'a> {
+    pub fn of(
+        summary: &'a Summary,
+        records: &'a Records,
+        fabric: Option<&'a Fabric>,
+    ) -> Result<Self, Error> {
+        let tiers: FxHashMap<_, _> = records.nodes.iter().map(|it| (it.node, it.tier)).collect();
+        let names = NodeNames::from_rows(&records.nodes);
+        let links = records.ports.iter().filter_map(|row| {
+            let PortRow { node, port, peer, .. } = *row;
+            let (tier, peer_tier) = (*tiers.get(&node)?, *tiers.get(&peer)?);
+            let (node_name, peer_name) = (names.of(node), names.of(peer));
+            let named = Port { node, tier, port, peer, peer_tier, node_name, peer_name };
+            Some(((node, port), Link { port: named, row }))
+        });
+        let mut pauses = Vec::with_capacity(records.pauses.len());
+        records.pauses.for_each(|&PauseRow { node, port, priority, from_ns, until_ns }| {
+            pauses
+                .push(Pause { egress: ((node, port), priority), span: Span { from_ns, until_ns } });
+        })?;
+        pauses.par_sort_unstable_by_key(|pause| (pause.span.from_ns, pause.egress));
+        let mut pauses_by_queue = FxHashMap::<_, Vec<_>>::default();
+        for (position, pause) in (0..).zip(&pauses) {
+            pauses_by_queue.entry(pause.egress).or_default().push(position);
+        }
+        pauses_by_queue.values_mut().for_each(Vec::shrink_to_fit);
+        let slow = fabric.iter().flat_map(|fabric| &fabric.settings.nic.slow_receivers);
+        Ok(Self {
+            summary,
+            records,
+            fabric,
+            pauses,
+            slow_receivers: slow.flat_map(|slow| slow.hosts.iter()).map(|host| host.0).collect(),
+            links: links.collect(),
+            names,
+            pauses_by_queue,
+        })
+    }
+
+    pub fn link(&self, port_key: PortKey) -> Option<&Link<'a>> {
+        self.links.get(&port_key)
+    }
+
+    /// The links of `node`, whose ports are numbered from 1.
+    pub fn links_of(&self, node: u32) -> impl Iterator<Item = &Link<'a>> {
+        (1..=u16::MAX).map_while(move |port| self.link((node, port)))
+    }
+
+    /// The network, such as a plane, through which a `switch` reaches `host`. It is known by the position of
+    /// the host's first link to it. If the scenario could not be read, all are taken for one.
+    pub fn network_to(&self, host: u32, switch: u32) -> u16 {
+        let topology = self.fabric.map(|it| &it.topology);
+        let topology = topology.filter(|it| host.max(switch) < it.node_count() as u32);
+        let position = topology.and_then(|topology| {
+            let mut peers = topology.ports(NodeId(host)).iter().map(|link| link.peer);
+            peers.position(|it| it.0 == switch || topology.in_one_network(it, NodeId(switch)))
+        });
+        position.unwrap_or(0) as u16
+    }
+
+    /// The [networks](Self::network_to) that packets from `src` can take to `dst`.
+    pub fn networks_between(&self, src: u32, dst: u32) -> impl Iterator<Item = u16> {
+        let topology = self.fabric.map(|it| &it.topology);
+        let topology =
+            topology.filter(|it| [src, dst].iter().all(|&host| it.is_host(NodeId(host))));
+        let ports = topology.into_iter().flat_map(move |topology| {
+            let ports = topology.ports_towards(NodeId(dst), NodeId(src));
+            ports
+                .map(move |it| self.network_to(dst, topology.ports(NodeId(dst))[it.index()].peer.0))
+        });
+        ports.chain(topology.is_none().then_some(0))
+    }
+
+    pub fn pause(&self, position: PauseId) -> &Pause {
+        &self.pauses[position as usize]
+    }
+
+    /// The positions in [`Self::pauses`] of an egress queue's pauses that touch `span`.
+    pub fn pauses_during(&self, egress: EgressQueue, span: Span) -> &[PauseId] {
+        let positions = self.pauses_by_queue.get(&egress).map_or(&[][..], Vec::as_slice);
+        span.among(positions, |&position| self.pause(position).span)
+    }
+
+    /// The faults that are in force at some time in `span`.
+    pub fn faults_during(&self, span: Span) -> impl Iterator<Item = &'a FaultRow> {
+        self.records.faults.iter().filter(move |fault| {
+            fault.from_ns <= span.until_ns && fault.until_ns.is_none_or(|it| it >= span.from_ns)
+        })
+    }
+
+    /// The fault that makes `node` pause its peers whatever its queues hold.
+    pub fn hang_of(&self, node: u32, span: Span) -> Option<&'a FaultRow> {
+        self.faults_during(span).find(|fault| {
+            fault.a == node && matches!(fault.kind, FaultKind::PauseStorm | FaultKind::Freeze)
+        })
+    }
+}

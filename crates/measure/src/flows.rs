@@ -1,0 +1,231 @@
+//! The metrics of the messages outside reads and collectives: throughput, the fairness of their
+//! incasts, and the victims' share. Each is offered for every part of the load on its own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use fabric_records::{Error, LoadKind, LongTable, MessageRow, NodeNames, Summary};
+
+use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
+use super::worst::WorstLoads;
+use super::{
+    Backgrounds, HostGroups, JainSums, Loads, Throughput, Traffic, for_each_listed_incast,
+    throughput,
+};
+use crate::{Metric, Provenance};
+
+/// A part of the load that is measured on its own.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Part {
+    /// The tag of its messages.
+    pub tag: Arc<str>,
+    /// The first id of the job or other generated load, if the messages belong to one.
+    first_id: Option<u64>,
+    /// For the messages of flow files, their group of hosts, if their tag has several.
+    host_group: Option<u32>,
+}
+
+impl Part {
+    /// The part that `message` belongs to.
+    pub fn of(
+        message: &MessageRow,
+        loads: &Loads,
+        backgrounds: &Backgrounds,
+        host_groups: &HostGroups,
+    ) -> Self {
+        let owner = loads.owner(message.id).map(|(load, _)| load.first_id);
+        let first_id = owner.or_else(|| backgrounds.owner(message.id));
+        let host_group = match first_id {
+            Some(_) => None,
+            None => host_groups.group_of(Some(&message.tag), message.src),
+        };
+        Self { tag: message.tag.clone(), first_id, host_group }
+    }
+
+    /// The tag of the job, if the part is one kind of traffic of a job of programs and has another tag.
+    pub fn job_tag<'a>(&self, loads: &Loads<'a>) -> Option<&'a str> {
+        let (load, _) = loads.owner(self.first_id?)?;
+        (matches!(load.kind, LoadKind::Job { .. }) && *load.tag != *self.tag).then_some(&load.tag)
+    }
+
+    /// Describes the part. `names` says what to call generated loads, by their first ids.
+    pub fn source(&self, names: &BTreeMap<u64, String>, nodes: &NodeNames) -> Provenance {
+        let name = self.first_id.and_then(|id| names.get(&id)).map_or(&*self.tag, String::as_str);
+        source_of(Some(&self.tag), name, self.host_group, nodes)
+    }
+}
+
+fn source_of(
+    tag: Option<&str>,
+    name: &str,
+    host_group: Option<u32>,
+    nodes: &NodeNames,
+) -> Provenance {
+    let part = match host_group {
+        Some(host) => format!("{name} among the hosts that communicate with {}", nodes.of(host)),
+        None => name.to_owned(),
+    };
+    Provenance {
+        load: tag.map(str::to_owned),
+        part: Some(part),
+        host_group,
+        ..Provenance::default()
+    }
+}
+
+/// Offers the throughput of each background load, and of each group of hosts in the flow files, and
+/// the victims' share that follows from those.
+pub fn offer_throughputs(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &Traffic,
+    backgrounds: &Backgrounds,
+    host_groups: &HostGroups,
+) -> Result<(), Error> {
+    let tags_of = |kind| summary.loads.iter().filter(move |it| it.kind == kind).map(|it| &it.tag);
+    let names = backgrounds_that_share_tags(summary);
+    let is_each_tag_one_part = names.is_empty()
+        && !host_groups.is_any_tag_split()
+        && !tags_of(LoadKind::Background).any(|tag| tags_of(LoadKind::Flows).any(|it| it == tag));
+    let whole = |tag: &Arc<str>| Part { tag: tag.clone(), first_id: None, host_group: None };
+    let loads = Loads::of(summary);
+    let part_of = |message: &MessageRow| {
+        loads.owner(message.id).is_none().then(|| match is_each_tag_one_part {
+            true => whole(&message.tag),
+            false => Part::of(message, &loads, backgrounds, host_groups),
+        })
+    };
+    let parts = if is_each_tag_one_part {
+        // `traffic` has measured each tag already, which saves a pass over the messages.
+        traffic.throughput.iter().map(|(tag, &throughput)| (whole(tag), throughput)).collect()
+    } else {
+        throughput::by_key(messages, part_of, summary.simulated_time_ns)?
+    };
+    offer_victim_share(worst, &parts, messages, part_of, |part| {
+        part.source(&names, &host_groups.names)
+    })?;
+    for (part, throughput) in parts {
+        let source = part.source(&names, &host_groups.names);
+        if throughput.undelivered > 0 {
+            worst.offer_never_finished(&[Metric::Throughput], throughput.undelivered, &source);
+        } else if throughput.offered.0 > 0.0 {
+            let rate = throughput.rate().0;
+            worst.offer_from(Metric::Throughput, Some(&part.tag), rate, || source.clone());
+        }
+    }
+    Ok(())
+}
+
+/// Offers the fairness of the incasts in the flow files, for each group of hosts.
+pub fn offer_fairnesses(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &Traffic,
+    host_groups: &HostGroups,
+    reported_tags: &BTreeSet<&str>,
+) -> Result<(), Error> {
+    let loads = Loads::of(summary);
+    let incasts_by_group = |tag: Option<&str>| {
+        let mut groups = BTreeMap::<_, Vec<JainSums>>::new();
+        let is_own = |message: &MessageRow| {
+            tag.is_none_or(|tag| *message.tag == *tag) && loads.owner(message.id).is_none()
+        };
+        for_each_listed_incast(messages, is_own, |incast| {
+            let group = host_groups.group_of(tag, incast.receiver);
+            groups.entry(group).or_default().push(incast.shares);
+        })?;
+        Ok::<_, Error>(groups)
+    };
+    // The senders of one incast may have different tags, so incasts are also sought across tags.
+    let of_all_tags = incasts_by_group(None)?;
+    if of_all_tags.is_empty() {
+        return Ok(());
+    }
+    for &tag in reported_tags.iter().filter(|&&tag| traffic.throughput.contains_key(tag)) {
+        for (group, incasts) in incasts_by_group(Some(tag))? {
+            offer_incasts(worst, &incasts, &source_of(Some(tag), tag, group, &host_groups.names));
+        }
+    }
+    for (group, incasts) in of_all_tags {
+        offer_incasts(
+            worst,
+            &incasts,
+            &source_of(None, "the incasts of the flow files", group, &host_groups.names),
+        );
+    }
+    Ok(())
+}
+
+/// Offers the fairness of the incasts in each load of writes or checkpoints, and adds it to `traffic`.
+/// A writer's blocks wait behind each other whatever the scheme, so only its fastest counts.
+pub fn offer_write_fairnesses(
+    worst: &mut WorstLoads,
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    traffic: &mut Traffic,
+) -> Result<(), Error> {
+    let loads = Loads::of(summary);
+    let all = summary.loads.iter().map(|load| load.checkpoints().map_or(load, |it| &it.writes));
+    for load in all.filter(|load| load.kind == LoadKind::Writes) {
+        let is_own =
+            |it: &MessageRow| loads.writes_of(it).is_some_and(|it| it.first_id == load.first_id);
+        let mut incasts = Vec::new();
+        for_each_listed_incast(messages, is_own, |it| incasts.push(it.shares_of_senders))?;
+        traffic.fairness.add(incasts.iter().filter_map(JainSums::fairness));
+        offer_incasts(
+            worst,
+            &incasts,
+            &Provenance {
+                load: Some(load.tag.clone()),
+                part: Some(load.tag.clone()),
+                ..Provenance::default()
+            },
+        );
+    }
+    Ok(())
+}
+
+fn offer_incasts(worst: &mut WorstLoads, incasts: &[JainSums], source: &Provenance) {
+    let finished = incasts.iter().filter(|incast| !incast.has_undelivered());
+    let fairness = finished.clone().filter_map(JainSums::fairness).collect();
+    match incasts.len() - finished.count() {
+        0 => offer_fairness(worst, &fairness, source),
+        count => {
+            worst.offer_never_finished(&FAIRNESS_METRICS, count as u64, source);
+            worst.offer_remainder(|worst| offer_fairness(worst, &fairness, source));
+        }
+    }
+}
+
+/// Offers the throughput of each of the `parts` with the tag `victim`, over that of the best with the tag
+/// `control`, if there are both. Added traffic can thus neither hide a victim nor lower its control.
+///
+/// Small messages are slow even alone, so a control counts for no more than the victim could get on an
+/// empty fabric.
+fn offer_victim_share(
+    worst: &mut WorstLoads,
+    parts: &BTreeMap<Part, Throughput>,
+    messages: &LongTable<MessageRow>,
+    part_of: impl Fn(&MessageRow) -> Option<Part>,
+    source_of: impl Fn(&Part) -> Provenance,
+) -> Result<(), Error> {
+    let tagged = |tag: &'static str| parts.iter().filter(move |(part, _)| *part.tag == *tag);
+    let best = tagged("control").map(|(_, it)| it.rate().0).reduce(f64::max);
+    let Some(control) = best.filter(|_| tagged("victim").next().is_some()) else { return Ok(()) };
+    let undelivered = tagged("victim").chain(tagged("control")).map(|(_, it)| it.undelivered).sum();
+    if undelivered > 0 {
+        worst.offer_never_finished(&[Metric::VictimShare], undelivered, &Provenance::default());
+    }
+    let victim_of = |message: &MessageRow| (*message.tag == *"victim").then(|| part_of(message))?;
+    let ideals = throughput::ideal_by_key(messages, victim_of)?;
+    for (part, victim) in tagged("victim").filter(|(_, it)| it.undelivered == 0) {
+        let control = ideals.get(part).map_or(control, |ideal| control.min(ideal.rate().0));
+        if control > 0.0 {
+            let source = || Provenance { load: None, ..source_of(part) };
+            worst.offer_from(Metric::VictimShare, None, victim.rate().0 / control, source);
+        }
+    }
+    Ok(())
+}

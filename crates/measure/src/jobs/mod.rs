@@ -1,0 +1,217 @@
+//! The iterations of jobs whose ranks run programs, from the `operations` table. `docs/metrics.md`
+//! defines the figures.
+//!
+//! The table can have tens of millions of rows, so it is streamed, twice:
+//!
+//! 1. `survey` finds when each job ended, and which rank was the last to begin each collective.
+//! 2. `exposure` divides each rank's time into computation, communication and waiting. At the same
+//!    time the operations are sorted on disk, and `critical_path` then follows them back from the end.
+
+mod critical_path;
+mod exposure;
+mod steps;
+mod survey;
+mod timeline;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use fabric_records::{Error, Load, LoadKind, LongTable, OperationKind, OperationRow, Summary};
+use itertools::{Itertools, izip};
+use serde::Serialize;
+
+use super::worst::WorstLoads;
+use crate::{Figure, Metric, Provenance};
+pub use critical_path::{CriticalPath, PathPart};
+pub use exposure::RankTimes;
+use exposure::{ExposedSteps, Exposures};
+pub use steps::{Step, StepSample};
+use survey::{JobSurvey, Survey};
+pub use timeline::{BINS, IterationTimeline, Lane};
+
+/// Only the first so many jobs of a run get a timeline.
+const MAX_TIMELINES: usize = 4;
+
+const METRICS: [Metric; 3] =
+    [Metric::IterationTime, Metric::ExposedCommunication, Metric::CriticalCollectiveTime];
+
+/// How the iterations of one job went.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct JobIterations {
+    /// The job's tag, and its number if other jobs have that tag too.
+    pub job: String,
+    /// How many ranks it has.
+    pub ranks: u32,
+    /// How many iterations it should run.
+    pub iterations: u64,
+    /// How many of them failed or did not end.
+    pub unfinished: u64,
+    /// The longest that any rank took to write its part of a checkpoint, if the job has one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub checkpoint_time_ns: Option<Figure>,
+    /// The mean iteration. There is none if any is unfinished.
+    #[serde(flatten)]
+    pub mean: Option<MeanIteration>,
+    /// The job, as the run's summary describes it.
+    #[serde(skip)]
+    pub load: Load,
+}
+
+/// A job's times, divided by its number of iterations.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct MeanIteration {
+    /// From the job's start until its last rank ends.
+    pub iteration_time_ns: f64,
+    /// The times of the rank with the most communication that computation does not hide.
+    pub most_exposed_rank: RankTimes,
+    /// The chain of operations that the iteration's end waited for.
+    pub critical_path: CriticalPath,
+    /// A sample of the most exposed rank's communication, weighted by how much of it is exposed.
+    #[serde(skip)]
+    pub exposed_steps: StepSample,
+    /// One iteration over time, for the page.
+    #[serde(skip)]
+    pub timeline: Option<IterationTimeline>,
+}
+
+/// A kind of communication: the tag of its messages, and what the operation is, such as `all-reduce`.
+type Kind = (Arc<str>, Arc<str>);
+
+/// Numbers the kinds of communication, so that the sorted operations need no text.
+#[derive(Default)]
+struct Kinds {
+    numbers: BTreeMap<Kind, u32>,
+    kinds: Vec<Kind>,
+}
+
+impl Kinds {
+    /// Returns the number of the kind of `row`, unless it is a computation.
+    fn number_of(&mut self, row: &OperationRow, send: &Arc<str>) -> Option<u32> {
+        let operation = match row.kind {
+            OperationKind::Compute => return None,
+            OperationKind::Send | OperationKind::Receive => send.clone(),
+            kind => row.collective.clone().unwrap_or_else(|| kind.name().into()),
+        };
+        let kind = (row.tag.clone().unwrap_or_default(), operation);
+        Some(*self.numbers.entry(kind).or_insert_with_key(|kind| {
+            self.kinds.push(kind.clone());
+            self.kinds.len() as u32 - 1
+        }))
+    }
+}
+
+impl JobIterations {
+    /// Measures each job of a run, in the order of the summary.
+    pub fn all(summary: &Summary, table: &LongTable<OperationRow>) -> Result<Vec<Self>, Error> {
+        let is_job = |load: &&Load| matches!(load.kind, LoadKind::Job { .. });
+        let loads = Vec::from_iter(summary.loads.iter().filter(is_job));
+        if loads.is_empty() {
+            return Ok(Vec::new());
+        }
+        let survey = Survey::of(&loads, summary.status, table)?;
+        let means = mean_iterations(&survey, table)?;
+        let counts = loads.iter().counts_by(|load| &load.tag);
+        let mut numbers = BTreeMap::<_, usize>::new();
+        let jobs = loads.iter().zip(&survey.jobs).zip(means).map(|((&load, job), mean)| {
+            let number = numbers.entry(&load.tag).or_default();
+            *number += 1;
+            let name = match counts[&load.tag] {
+                1 => load.tag.clone(),
+                _ => format!("job {number} of {}", load.tag),
+            };
+            let JobSurvey { ranks, iterations, unfinished, checkpoint_ns, .. } = *job;
+            let checkpoint_time_ns = checkpoint_ns.map(Figure);
+            Self {
+                job: name,
+                ranks,
+                iterations,
+                unfinished,
+                checkpoint_time_ns,
+                mean,
+                load: load.clone(),
+            }
+        });
+        Ok(jobs.collect())
+    }
+
+    /// The tags of the job's messages, one for each kind of traffic.
+    pub fn traffic_tags(&self) -> BTreeSet<&str> {
+        let LoadKind::Job { tags, .. } = &self.load.kind else { return BTreeSet::new() };
+        tags.iter().map(String::as_str).collect()
+    }
+
+    /// Offers the job's figures. Each kind of its traffic also has a time on the critical path.
+    pub(crate) fn offer(&self, worst: &mut WorstLoads) {
+        let source = |tag: &str, part: &str| Provenance {
+            load: Some(tag.to_owned()),
+            part: Some(part.to_owned()),
+            ..Provenance::default()
+        };
+        let (own_tag, critical) = (self.load.tag.as_str(), Metric::CriticalCollectiveTime);
+        let Some(mean) = &self.mean else {
+            worst.offer_never_finished(&METRICS, self.unfinished, &source(own_tag, &self.job));
+            for tag in self.traffic_tags() {
+                worst.offer_never_finished(&[critical], self.unfinished, &source(tag, &self.job));
+            }
+            return;
+        };
+        for (metric, figure) in [
+            (Metric::IterationTime, mean.iteration_time_ns),
+            (Metric::ExposedCommunication, mean.most_exposed_rank.exposed_communication_ns),
+        ] {
+            worst.offer_from(metric, Some(own_tag), figure, || source(own_tag, &self.job));
+        }
+        for tag in self.traffic_tags() {
+            let (time_ns, name) = (mean.critical_path.time_ns(tag), mean.critical_path.name(tag));
+            worst.offer_from(critical, Some(own_tag), time_ns, || source(own_tag, &name));
+            worst.offer_from(critical, Some(tag), time_ns, || source(tag, &name));
+        }
+    }
+}
+
+/// Makes the second pass over the table. Returns the mean iteration of each job that has finished.
+fn mean_iterations(
+    survey: &Survey,
+    table: &LongTable<OperationRow>,
+) -> Result<Vec<Option<MeanIteration>>, Error> {
+    let (mut kinds, send) = (Kinds::default(), Arc::from("send"));
+    let mut exposures = Vec::from_iter(survey.jobs.iter().map(|_| Exposures::default()));
+    let timeline = |(place, job): (usize, &JobSurvey)| {
+        (place < MAX_TIMELINES).then(|| IterationTimeline::of_slowest(job))
+    };
+    let mut timelines = Vec::from_iter(survey.jobs.iter().enumerate().map(timeline));
+    let mut sorter = table.sorter();
+    table.for_each(|row| {
+        let Some(activity) = survey.activity(row) else { return };
+        let kind = kinds.number_of(row, &send);
+        exposures[activity.job].add(row, activity.span);
+        sorter.push(steps::encode(row, &activity, kind));
+        if let Some(timeline) = &mut timelines[activity.job] {
+            timeline.add_to_rank(row.rank, kind, activity.span);
+        }
+    })?;
+    let most_exposed = |(job, exposures): (&JobSurvey, Exposures)| {
+        exposures.most_exposed(job.iterations, job.iteration_time_ns()?)
+    };
+    let ranks = Vec::from_iter(survey.jobs.iter().zip(exposures).map(most_exposed));
+    let mut exposed = Vec::from_iter(survey.jobs.iter().map(|_| ExposedSteps::default()));
+    let sorted = sorter.sort();
+    let operations = sorted.iter().inspect(|packed| {
+        let (job, rank, _) = steps::job_rank_and_end(packed);
+        if ranks[job].is_some_and(|times| times.rank == rank) {
+            exposed[job].add(steps::decode(*packed), survey.jobs[job].iterations);
+        }
+    });
+    let paths = critical_path::follow(survey, operations, &kinds.kinds, &mut timelines);
+    let parts = izip!(&survey.jobs, ranks, exposed, paths, timelines);
+    let means = parts.map(|(job, most_exposed_rank, exposed, critical_path, timeline)| {
+        Some(MeanIteration {
+            iteration_time_ns: job.iteration_time_ns()?,
+            most_exposed_rank: most_exposed_rank?,
+            critical_path,
+            exposed_steps: exposed.finish(job.iterations),
+            timeline: timeline.map(|timeline| timeline.named(&kinds.kinds)),
+        })
+    });
+    Ok(means.collect())
+}

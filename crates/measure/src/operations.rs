@@ -1,0 +1,202 @@
+//! Gathers messages into the reads and collective iterations that they belong to.
+
+use fabric_model::Fabric;
+use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Status, Summary};
+
+use super::incast::{JainSums, share};
+use super::{FirstRanks, elapsed_ns};
+use crate::units::{Fairness, Nanos};
+
+/// One read, or one iteration of a collective.
+#[derive(Clone, Copy, Default)]
+pub struct Operation {
+    /// When work on the first of its delivered messages began, and when the last was delivered.
+    span_ns: Option<(u64, u64)>,
+    has_undelivered: bool,
+    messages: u64,
+    shares: JainSums,
+}
+
+impl Operation {
+    fn add(&mut self, message: &MessageRow) {
+        self.messages += 1;
+        if let Some(share) = share(message).filter(|_| message.uses_network()) {
+            self.shares.add(share);
+        }
+        match message.start_ns.zip(elapsed_ns(message, message.delivered_ns)) {
+            Some((start_ns, elapsed_ns)) => {
+                let (first_ns, last_ns) = self.span_ns.unwrap_or((u64::MAX, 0));
+                let began_ns = message.began_ns().unwrap_or(start_ns);
+                self.span_ns = Some((first_ns.min(began_ns), last_ns.max(start_ns + elapsed_ns)));
+            }
+            None => self.has_undelivered = true,
+        }
+    }
+
+    /// From when its first host was ready to its last delivery. One without messages was never reached if the run is
+    /// incomplete, and otherwise had nothing to send and has no time.
+    pub fn time(&self, status: Status) -> Option<Nanos> {
+        match self.span_ns {
+            _ if self.has_undelivered => Some(Nanos::NEVER),
+            Some((first_ns, last_ns)) => Some((last_ns - first_ns).into()),
+            None => (status == Status::Incomplete).then_some(Nanos::NEVER),
+        }
+    }
+
+    /// From the first start of any of these `operations` to the last delivery of any.
+    pub fn span_of<'a>(operations: impl Iterator<Item = &'a Self>) -> Option<Nanos> {
+        let spans = operations.filter_map(|operation| operation.span_ns);
+        let (first_ns, last_ns) = spans.reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))?;
+        Some((last_ns - first_ns).into())
+    }
+
+    /// Whether the operation has several messages, so that they can be compared for fairness.
+    pub fn is_incast(&self) -> bool {
+        self.shares.count > 1
+    }
+
+    pub fn fairness(&self) -> Option<Fairness> {
+        self.shares.fairness()
+    }
+}
+
+/// The loads that have operations, in order of first id.
+pub struct Loads<'a>(Vec<&'a Load>);
+
+impl<'a> Loads<'a> {
+    /// The loads that a run's summary lists.
+    pub fn of(summary: &'a Summary) -> Self {
+        let has_any = |load: &&Load| load.operations > 0 && load.ids_per_operation > 0;
+        let mut loads: Vec<_> = summary.loads.iter().filter(has_any).collect();
+        loads.sort_by_key(|load| load.first_id);
+        Self(loads)
+    }
+
+    /// The load and the operation that a message belongs to.
+    pub fn owner(&self, id: u64) -> Option<(&'a Load, u64)> {
+        self.locate(id).map(|(place, operation)| (self.0[place], operation))
+    }
+
+    /// The checkpoints of a job of programs, as a load of writes, and the one that `message` belongs to.
+    pub fn checkpoint_of(&self, message: &MessageRow) -> Option<(&'a Load, u64)> {
+        let (job, _) = self.owner(message.id)?;
+        Some((&job.checkpoints()?.writes, checkpoint_number(job, message)?))
+    }
+
+    /// The [checkpoint](Self::checkpoint_of) that `message` belongs to, or else its [owner](Self::owner).
+    pub fn checkpoint_or_owner(&self, message: &MessageRow) -> Option<(&'a Load, u64)> {
+        self.checkpoint_of(message).or_else(|| self.owner(message.id))
+    }
+
+    /// The load of writes or checkpoints that `message` belongs to, if any.
+    pub fn writes_of(&self, message: &MessageRow) -> Option<&'a Load> {
+        let (load, _) = self.checkpoint_or_owner(message)?;
+        (load.kind == LoadKind::Writes).then_some(load)
+    }
+
+    /// Whether `message` is in no read or collective, so that only its receiver and its start can make
+    /// it part of an incast.
+    pub fn may_be_in_listed_incast(&self, message: &MessageRow) -> bool {
+        self.owner(message.id).is_none() || self.writes_of(message).is_some()
+    }
+
+    /// For each load, how many of its operations and of its checkpoints there are, up to the last
+    /// of which a message has started.
+    fn begun(&self, messages: &LongTable<MessageRow>) -> Result<Vec<[u64; 2]>, Error> {
+        let mut begun = vec![[0; 2]; self.0.len()];
+        messages.for_each(|message| {
+            if let Some((load, operation)) = message.start_ns.and(self.locate(message.id)) {
+                let numbers = [Some(operation), checkpoint_number(self.0[load], message)];
+                for (begun, number) in begun[load].iter_mut().zip(numbers) {
+                    *begun = number.map_or(0, |it| it + 1).max(*begun);
+                }
+            }
+        })?;
+        Ok(begun)
+    }
+
+    /// Like [`Self::owner`], with the load's place.
+    fn locate(&self, id: u64) -> Option<(usize, u64)> {
+        let place = self.0.partition_point(|load| load.first_id <= id).checked_sub(1)?;
+        Some((place, self.0[place].operation_of(id)?))
+    }
+}
+
+/// Which checkpoint of `job` a message belongs to, if any.
+fn checkpoint_number(job: &Load, message: &MessageRow) -> Option<u64> {
+    let writes = &job.checkpoints()?.writes;
+    writes.operation_of(message.id).filter(|_| *message.tag == *writes.tag)
+}
+
+/// The operations of every load that has any.
+pub struct Operations<'a> {
+    loads: Loads<'a>,
+    by_load: Vec<Vec<Operation>>,
+    /// For each load, its checkpoints if it is a job of programs.
+    checkpoints: Vec<Vec<Operation>>,
+    first_ranks: FirstRanks,
+}
+
+impl<'a> Operations<'a> {
+    /// Refuses a summary that would have it make room for far more than there are `messages`. Of a
+    /// long run that ended early, it keeps only the first of the operations that never began.
+    pub fn of(
+        summary: &'a Summary,
+        messages: &LongTable<MessageRow>,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
+        const MAX_WITHOUT_MESSAGES: u64 = 1 << 20;
+        let loads = Loads::of(summary);
+        let checkpoints_of = |load: &Load| load.checkpoints().map_or(0, |it| it.writes.operations);
+        let mut kept = Vec::from_iter(loads.0.iter().map(|it| [it.operations, checkpoints_of(it)]));
+        let sum = |kept: &[[u64; 2]]| kept.iter().flatten().copied().fold(0, u64::saturating_add);
+        let most = messages.len() as u64 + MAX_WITHOUT_MESSAGES;
+        if sum(&kept) > most && summary.status == Status::Incomplete {
+            let (begun, kept) = (loads.begun(messages)?, kept.as_flattened_mut());
+            let spare = (MAX_WITHOUT_MESSAGES / kept.len() as u64).max(1);
+            for (kept, begun) in kept.iter_mut().zip(begun.as_flattened()) {
+                *kept = begun.saturating_add(spare).min(*kept);
+            }
+        }
+        if sum(&kept) > most {
+            let problem = format!("it has too few rows for {} reads and iterations", sum(&kept));
+            return Err(messages.inconsistency(problem));
+        }
+        let empty = |count: u64| vec![Operation::default(); count as usize];
+        let by_load = kept.iter().map(|&[operations, _]| empty(operations)).collect();
+        let checkpoints = kept.iter().map(|&[_, checkpoints]| empty(checkpoints)).collect();
+        let first_ranks = FirstRanks::of(summary, messages, fabric)?;
+        Ok(Self { loads, by_load, checkpoints, first_ranks })
+    }
+
+    /// Adds a message to its operation, if it has one and that is kept.
+    pub fn add(&mut self, message: &MessageRow) {
+        if let Some((load, operation)) = self.loads.locate(message.id) {
+            let checkpoint = checkpoint_number(self.loads.0[load], message);
+            let checkpoint = checkpoint.and_then(|it| self.checkpoints[load].get_mut(it as usize));
+            let operation = self.by_load[load].get_mut(operation as usize);
+            operation.into_iter().chain(checkpoint).for_each(|it| it.add(message));
+        }
+    }
+
+    /// The checkpoints of jobs of programs come last, as loads of writes.
+    pub fn by_load(mut self) -> impl Iterator<Item = (&'a Load, Vec<Operation>)> {
+        for (load, operations) in self.loads.0.iter().zip(&mut self.by_load) {
+            for (number, operation) in (0..).zip(operations) {
+                if let Some((first_ns, _)) = &mut operation.span_ns {
+                    *first_ns = self.first_ranks.began_ns((load.first_id, number), *first_ns);
+                }
+            }
+        }
+        let jobs = self.loads.0.clone().into_iter().zip(self.checkpoints);
+        let checkpoints = jobs.filter_map(|(job, mut operations)| {
+            let checkpoints = job.checkpoints()?;
+            // If the run ended before a rank could begin its shard, that shard's messages have no rows.
+            for operation in &mut operations {
+                operation.has_undelivered |= operation.messages < checkpoints.messages;
+            }
+            Some((&checkpoints.writes, operations))
+        });
+        self.loads.0.into_iter().zip(self.by_load).chain(checkpoints)
+    }
+}

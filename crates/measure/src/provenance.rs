@@ -1,0 +1,128 @@
+//! What a figure was taken from, so that it can be shown without misleading.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::phrases::counted;
+use crate::{Figure, Metric, MetricKey};
+
+/// The sources of one run's figures. A figure that needs no remark has no entry.
+pub type Provenances = BTreeMap<MetricKey, Provenance>;
+
+/// What one figure of one run was taken from.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Provenance {
+    /// The tag of the load that has this figure.
+    pub load: Option<String>,
+    /// If the figure is the worst of several, the job, load or port that has it, in words.
+    pub part: Option<String>,
+    /// If the figure is that of one port, its node and its number.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub port: Option<(u32, u16)>,
+    /// If the figure is that of one priority of that port, the priority.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub priority: Option<u8>,
+    /// If the figure is a share of one operation's time, when that time begins and ends.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub during_ns: Option<(u64, u64)>,
+    /// If the figure is that of flows whose hosts exchange nothing with the tag's other flows, the
+    /// lowest-numbered of those hosts.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host_group: Option<u32>,
+    /// If reads, iterations or messages of its load never finished, their number. The figure then
+    /// meets no requirement, and unless it is a share of time paused it is the worst possible.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub never_finished: Option<u64>,
+    /// If some never finished, the figure that the others have alone.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub of_finished: Option<Figure>,
+    /// If the figure is a percentile of so few samples that it is their maximum, their number.
+    pub maximum_of: Option<u64>,
+    /// If the figure counts the undelivered messages of one kind of a job's traffic, how many of them
+    /// also count under the tag of each job.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub also_under: BTreeMap<String, u64>,
+    /// If the figure counts undelivered messages, how it depends on the way that collectives were cut up.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub pieces: Option<LostPieces>,
+}
+
+/// What it takes to count a figure of `undelivered` in iterations.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct LostPieces {
+    /// By how much the messages that iterations lost exceed the shares of them that were lost, in thousandths.
+    pub excess: u64,
+    /// How much of that also counts under the tag of each job.
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    pub excess_under: BTreeMap<String, u64>,
+    /// If the run lost part of a collective or job, the number of message ids that one iteration of each
+    /// of them takes, in total. Runs that differ in this cut their load differently.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub cut: Option<u64>,
+}
+
+impl LostPieces {
+    /// The parts of an iteration in which losses are counted.
+    pub const PARTS: u64 = 1000;
+}
+
+impl Provenance {
+    /// The words that follow the figure, as in ", the maximum of 16 reads, for storage". They are
+    /// empty if there is nothing to say.
+    pub fn remark(&self, metric: Metric) -> String {
+        let maximum = self.maximum_of.map(|count| format!(", {}", maximum_phrase(metric, count)));
+        // Without these words, a share of one transfer's time would read as a share of the run's.
+        let is_paused_share = matches!(metric, Metric::PausedShare | Metric::PausedShareMax);
+        let during = if is_paused_share { " during the worst transfer" } else { "" };
+        let part = self.part.as_ref().map(|part| format!(", for {part}{during}"));
+        let never_finished = self.never_finished.map(|count| match is_paused_share {
+            true => ", but the load never finished".to_owned(),
+            false => format!(", because {} never finished", counted(count, sample_noun(metric))),
+        });
+        maximum.into_iter().chain(part).chain(never_finished).collect()
+    }
+}
+
+/// If a percentile is the maximum of its samples in any of these runs, says so, as in "the maximum
+/// of 16 reads".
+pub fn maximum_note<'a>(
+    key: &MetricKey,
+    runs: impl IntoIterator<Item = &'a Provenances>,
+) -> Option<String> {
+    let counts = runs.into_iter().filter_map(|sources| Some(sources.get(key)?.maximum_of));
+    let counts = Vec::from_iter(counts);
+    let most = counts.iter().flatten().copied().max()?;
+    let samples = counted(most, sample_noun(key.metric));
+    Some(if counts.iter().all(|&count| count == Some(most)) {
+        maximum_phrase(key.metric, most)
+    } else if counts.contains(&None) {
+        format!("in some runs the maximum of at most {samples}")
+    } else {
+        format!("the maximum of at most {samples}")
+    })
+}
+
+/// A `name` with a `note` from [`maximum_note`] after it in brackets, if there is one.
+pub fn with_note(name: impl std::fmt::Display, note: Option<&str>) -> String {
+    note.map_or_else(|| name.to_string(), |note| format!("{name} ({note})"))
+}
+
+fn maximum_phrase(metric: Metric, count: u64) -> String {
+    format!("the maximum of {}", counted(count, sample_noun(metric)))
+}
+
+fn sample_noun(metric: Metric) -> &'static str {
+    match metric {
+        Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax => "read",
+        Metric::WriteP50 | Metric::WriteP99 | Metric::WriteMax => "write",
+        Metric::CollectiveTime | Metric::BusBandwidth | Metric::BusBandwidthMin => "iteration",
+        Metric::IterationTime | Metric::ExposedCommunication | Metric::CriticalCollectiveTime => {
+            "iteration"
+        }
+        Metric::Fairness | Metric::FairnessMin => "incast",
+        _ => "message",
+    }
+}

@@ -1,0 +1,230 @@
+//! How the load fared, from the `messages` table.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+use std::sync::Arc;
+
+use fabric_model::Fabric;
+use fabric_records::{Error, LoadKind, LongTable, MessageRow, Status, Summary};
+
+use super::elapsed_ns;
+use super::incast::fairnesses;
+use super::operations::{Loads, Operation, Operations};
+use super::throughput::{self, Throughput};
+use crate::Samples;
+use crate::phrases::counted;
+use crate::samples::Sampler;
+use crate::units::{Fairness, GigabytesPerSecond, Nanos, Slowdown};
+
+/// How the load fared, in one run or pooled over several.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Traffic {
+    /// The time of each whole read.
+    pub read_time: Samples<Nanos>,
+    /// The time of each whole write or checkpoint.
+    pub write_time: Samples<Nanos>,
+    /// The collectives, by series and then by the size of their buffer.
+    pub collectives: BTreeMap<Series, BTreeMap<u64, Collective>>,
+    /// The slowdown of each message, by size.
+    pub slowdown: BTreeMap<SizeClass, Samples<Slowdown>>,
+    /// The fairness within each incast.
+    pub fairness: Samples<Fairness>,
+    /// The messages outside reads and collectives, by tag.
+    pub throughput: BTreeMap<Arc<str>, Throughput>,
+}
+
+/// What one run of nccl-tests would measure, at one size or several.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Series {
+    /// Such as `all-reduce`.
+    pub name: String,
+    /// Such as `ring`.
+    pub algorithm: String,
+    /// How many hosts each job has.
+    pub ranks: u32,
+}
+
+impl Series {
+    /// The series that a load belongs to, if it is a collective.
+    pub fn of(kind: &LoadKind) -> Option<Self> {
+        let LoadKind::Collective { name, algorithm, ranks, nccl, .. } = kind else { return None };
+        // The sizes of one job belong together, whichever algorithm NCCL chose for each.
+        let varies = nccl.as_ref().is_some_and(|it| it.algorithm_varies);
+        let algorithm = if varies { "tree or ring" } else { algorithm };
+        Some(Self { name: name.clone(), algorithm: algorithm.to_owned(), ranks: *ranks })
+    }
+}
+
+impl fmt::Display for Series {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {} on {} ranks", self.algorithm, self.name, self.ranks)
+    }
+}
+
+/// Every iteration of every job of one series, at one size.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Collective {
+    /// The time of each.
+    pub time: Samples<Nanos>,
+    /// The bus bandwidth of each; zero for one that never finished.
+    pub bus_bandwidth: Samples<GigabytesPerSecond>,
+    /// Bus bandwidth over algorithm bandwidth.
+    pub bus_factor: f64,
+    /// What NCCL chose, such as `ring, Simple, 16 channels`. Jobs on different hosts may differ in this.
+    pub choices: BTreeSet<String>,
+}
+
+/// Messages of like size. Each is in the first class that fits it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum SizeClass {
+    /// Up to 10 kB.
+    UpTo10kB,
+    /// Up to 100 kB.
+    UpTo100kB,
+    /// Up to 1 MB.
+    UpTo1MB,
+    /// Larger.
+    Over1MB,
+}
+
+impl fmt::Display for SizeClass {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::UpTo10kB => "up to 10 kB",
+            Self::UpTo100kB => "10-100 kB",
+            Self::UpTo1MB => "0.1-1 MB",
+            Self::Over1MB => "over 1 MB",
+        })
+    }
+}
+
+impl SizeClass {
+    /// Every class, smallest first.
+    pub const ALL: [Self; 4] = [Self::UpTo10kB, Self::UpTo100kB, Self::UpTo1MB, Self::Over1MB];
+
+    /// The class of a message of this size.
+    pub fn of(bytes: u64) -> Self {
+        match bytes {
+            0..=10_000 => Self::UpTo10kB,
+            10_001..=100_000 => Self::UpTo100kB,
+            100_001..=1_000_000 => Self::UpTo1MB,
+            _ => Self::Over1MB,
+        }
+    }
+}
+
+impl Traffic {
+    /// Measures one run. Its `fabric` is `None` if its scenario could not be read.
+    pub fn of(
+        summary: &Summary,
+        messages: &LongTable<MessageRow>,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
+        let loads = Loads::of(summary);
+        let is_standalone = |message: &MessageRow| loads.owner(message.id).is_none();
+        let tag_of = |message: &MessageRow| is_standalone(message).then(|| message.tag.clone());
+        let throughput = || throughput::by_key(messages, tag_of, summary.simulated_time_ns);
+        let incasts = || fairnesses(messages, is_standalone);
+        let operations = || Self::of_operations(summary, messages, fabric);
+        let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
+            || rayon::join(throughput, incasts),
+            || rayon::join(operations, || slowdowns(messages)),
+        );
+        let mut traffic = Self { throughput: throughput?, slowdown: slowdown?, ..traffic? };
+        traffic.fairness.add(incasts?.iter());
+        Ok(traffic)
+    }
+
+    /// The figures of reads and collectives.
+    fn of_operations(
+        summary: &Summary,
+        messages: &LongTable<MessageRow>,
+        fabric: Option<&Fabric>,
+    ) -> Result<Self, Error> {
+        let mut operations = Operations::of(summary, messages, fabric)?;
+        messages.for_each(|message| operations.add(message))?;
+        let mut traffic = Self::default();
+        for (load, operations) in operations.by_load() {
+            traffic.add_operations(&load.kind, &operations, summary.status);
+        }
+        Ok(traffic)
+    }
+
+    /// Takes in another run's figures.
+    pub fn pool(&mut self, other: Self) {
+        self.read_time.add(other.read_time.iter());
+        self.write_time.add(other.write_time.iter());
+        self.fairness.add(other.fairness.iter());
+        for (class, slowdowns) in other.slowdown {
+            self.slowdown.entry(class).or_default().pool(slowdowns);
+        }
+        for (tag, throughput) in other.throughput {
+            let pooled = self.throughput.entry(tag).or_default();
+            *pooled = pooled.plus(throughput);
+        }
+        for (series, sizes) in other.collectives {
+            let pooled = self.collectives.entry(series).or_default();
+            for (bytes, collective) in sizes {
+                let pooled = pooled.entry(bytes).or_default();
+                pooled.bus_factor = collective.bus_factor;
+                pooled.choices.extend(collective.choices);
+                pooled.time.add(collective.time.iter());
+                pooled.bus_bandwidth.add(collective.bus_bandwidth.iter());
+            }
+        }
+    }
+
+    /// The throughput of the messages tagged `victim` over that of those tagged `control`.
+    pub fn victim_share(&self) -> Option<f64> {
+        let rate = |tag| Some(self.throughput.get(tag)?.rate().0);
+        Some(rate("victim")? / rate("control").filter(|&rate| rate > 0.0)?)
+    }
+
+    fn add_operations(&mut self, kind: &LoadKind, operations: &[Operation], status: Status) {
+        let times = operations.iter().filter_map(|operation| operation.time(status));
+        match kind {
+            LoadKind::Reads => {
+                self.read_time.add(times);
+                self.fairness.add(operations.iter().filter_map(Operation::fairness));
+            }
+            LoadKind::Writes => self.write_time.add(times),
+            LoadKind::Collective { algorithm, bytes, bus_factor, nccl, .. } => {
+                let bus_bytes = *bytes as f64 * bus_factor;
+                let bandwidth = |time: Nanos| GigabytesPerSecond(bus_bytes / time.0.max(1.0));
+                let Some(series) = Series::of(kind) else { return };
+                let sizes = self.collectives.entry(series).or_default();
+                let collective = sizes.entry(*bytes).or_default();
+                collective.bus_factor = *bus_factor;
+                collective.choices.extend(nccl.as_ref().map(|it| {
+                    format!(
+                        "{algorithm}, {}, {}",
+                        it.protocol,
+                        counted(it.channels.into(), "channel")
+                    )
+                }));
+                collective.bus_bandwidth.add(times.clone().map(bandwidth));
+                collective.time.add(times);
+            }
+            LoadKind::Job { .. } | LoadKind::Background | LoadKind::Flows => {}
+        }
+    }
+}
+
+fn slowdowns(
+    messages: &LongTable<MessageRow>,
+) -> Result<BTreeMap<SizeClass, Samples<Slowdown>>, Error> {
+    let mut by_size = BTreeMap::new();
+    messages.for_each(|message| {
+        if message.uses_network() {
+            let class = by_size.entry(SizeClass::of(message.bytes));
+            class.or_insert_with(|| Sampler::on(messages.sorter())).push(slowdown(message));
+        }
+    })?;
+    Ok(by_size.into_iter().map(|(class, sampler)| (class, sampler.finish())).collect())
+}
+
+/// A message's time until its ACK, over its ideal time.
+pub fn slowdown(message: &MessageRow) -> Slowdown {
+    let elapsed = elapsed_ns(message, message.acked_ns).map_or(Nanos::NEVER, Nanos::from);
+    Slowdown(elapsed.0 / message.ideal_ns.max(1) as f64)
+}

@@ -1,0 +1,201 @@
+//! One scheme against one requirement.
+
+use fabric_measure::metrics::show_difference;
+use fabric_measure::{Figure, Metrics, Provenance, Provenances, show};
+use fabric_scenario::{Better, Requirement};
+use serde::{Deserialize, Serialize};
+
+use super::{Bound, Cause, Diagnosis, RunResult, other_schemes};
+
+/// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
+/// hash that their fabric draws.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Assessment {
+    /// What was asked.
+    pub requirement: Requirement,
+    /// The answer.
+    #[serde(rename = "mark")]
+    pub status: RequirementStatus,
+    /// The worst figure of any seed.
+    pub worst: Option<Figure>,
+    /// What that figure was taken from, such as the job that has it.
+    pub source: Provenance,
+    /// The room that this leaves. See [`Requirement::margin`].
+    pub margin: Option<Figure>,
+    /// On how many seeds it was met.
+    pub seeds_met: usize,
+    /// Of how many.
+    pub seeds: usize,
+    /// Why it does not pass, from its worst seed. The bound is the tightest of any seed, since all
+    /// of them must pass.
+    #[serde(flatten)]
+    pub diagnosis: Option<Diagnosis>,
+}
+
+/// Whether a requirement is met.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RequirementStatus {
+    /// On every seed.
+    Pass,
+    /// Not on every seed.
+    Fail,
+    /// Some seed has no such figure, so it does not pass.
+    Unmeasured,
+}
+
+/// One run against one requirement.
+struct Judged<'a> {
+    figure: f64,
+    is_met: bool,
+    margin: f64,
+    source: Option<&'a Provenance>,
+}
+
+impl Assessment {
+    /// Judges the figures of one run for each seed.
+    pub fn of<'a>(requirement: &Requirement, runs: &[(&Metrics, &'a Provenances)]) -> Self {
+        let key = requirement.key();
+        let judge = |&(metrics, sources): &(&Metrics, &'a Provenances)| {
+            let (figure, is_met) = (metrics.get(&key)?, metrics.meets(requirement, sources)?);
+            // A load that never finished misses by as much as it can, whatever its figure.
+            let source = sources.get(&key);
+            let is_unfinished = source.is_some_and(|it| it.never_finished.is_some());
+            let margin = match key.metric.better() {
+                Better::Lower if is_unfinished => f64::NEG_INFINITY,
+                _ if requirement.is_met_by(figure) && !is_met => f64::NEG_INFINITY,
+                _ => requirement.margin(figure),
+            };
+            Some(Judged { figure, is_met, margin, source })
+        };
+        let figures = Vec::from_iter(runs.iter().filter_map(judge));
+        let seeds_met = figures.iter().filter(|it| it.is_met).count();
+        let worst = figures.iter().min_by(|a, b| {
+            let [ours, theirs] = [a, b].map(|it| requirement.margin(it.figure));
+            a.margin.total_cmp(&b.margin).then(ours.total_cmp(&theirs))
+        });
+        let status = if seeds_met < figures.len() {
+            RequirementStatus::Fail
+        } else if figures.is_empty() || figures.len() < runs.len() {
+            RequirementStatus::Unmeasured
+        } else {
+            RequirementStatus::Pass
+        };
+        Self {
+            requirement: requirement.clone(),
+            status,
+            worst: worst.map(|it| Figure(it.figure)),
+            source: worst.and_then(|it| it.source).cloned().unwrap_or_else(|| Provenance {
+                load: requirement.load.clone(),
+                ..Provenance::default()
+            }),
+            margin: worst.map(|it| Figure(it.margin)),
+            seeds_met,
+            seeds: runs.len(),
+            diagnosis: None,
+        }
+    }
+
+    /// Adds the reason why it does not pass, from the `runs` that it was assessed on and from
+    /// those of `all` schemes.
+    pub(super) fn with_diagnosis(self, runs: &[&RunResult], all: &[RunResult]) -> Self {
+        let key = self.requirement.key();
+        let worst = runs.iter().find(|run| {
+            let never_finished = run.sources.get(&key).and_then(|source| source.never_finished);
+            run.metrics.get(&key).map(Figure) == self.worst
+                && never_finished == self.source.never_finished
+        });
+        let diagnosis = match (self.status, worst) {
+            (RequirementStatus::Pass, _) => None,
+            (RequirementStatus::Fail, Some(worst)) => {
+                Some(diagnose(&self.requirement, worst, runs, all))
+            }
+            _ => Some(Diagnosis::unknown("Not every run has this figure.")),
+        };
+        Self { diagnosis, ..self }
+    }
+
+    /// The main reason why it does not pass.
+    pub fn cause(&self) -> Option<Cause> {
+        self.diagnosis.as_ref().map(|diagnosis| diagnosis.cause)
+    }
+
+    /// Whether it fails only because the load never finished, with a figure that would pass.
+    pub fn fails_as_unfinished(&self) -> bool {
+        self.status == RequirementStatus::Fail
+            && self.worst.is_some_and(|worst| self.requirement.is_met_by(worst.0))
+    }
+
+    /// What was asked: "read p99 under 8 ms", "no overflow".
+    pub fn title(&self) -> String {
+        requirement_title(&self.requirement)
+    }
+
+    /// What was measured: "6 ms, 2 ms to spare", "9 ms, 1 ms over; met on 3 of 5 seeds".
+    pub fn finding(&self) -> String {
+        let metric = self.requirement.metric;
+        let (Some(Figure(worst)), RequirementStatus::Pass | RequirementStatus::Fail) =
+            (self.worst, self.status)
+        else {
+            return "could not be measured".to_owned();
+        };
+        let mut text = show(metric.unit(), worst);
+        if let Some(margin) = self.margin_in_words() {
+            text += &format!(", {margin}");
+        }
+        if let Some(remark) = self.source.remark(metric).strip_prefix(", ") {
+            text += &format!(" ({remark})");
+        }
+        if self.status == RequirementStatus::Fail && self.seeds > 1 {
+            text += &format!("; met on {} of {} seeds", self.seeds_met, self.seeds);
+        }
+        text
+    }
+
+    /// "2 ms to spare", "1 ms over" or "3 GB/s short". A limit of 0 leaves nothing to add to the figure.
+    pub fn margin_in_words(&self) -> Option<String> {
+        let Requirement { metric, limit, .. } = self.requirement;
+        let worst = self.worst.filter(|worst| limit > 0.0 && worst.0.is_finite())?.0;
+        let side = match (self.status, metric.better()) {
+            (RequirementStatus::Unmeasured, _) => return None,
+            _ if self.fails_as_unfinished() => return None,
+            (RequirementStatus::Pass, _) => "to spare",
+            (_, Better::Lower) => "over",
+            (_, Better::Higher) => "short",
+        };
+        Some(format!("{} {side}", show_difference(metric.unit(), (worst - limit).abs())))
+    }
+}
+
+/// A requirement in words: "read p99 under 8 ms", "no overflow".
+pub fn requirement_title(requirement: &Requirement) -> String {
+    let Requirement { metric, limit, is_strict, .. } = *requirement;
+    let subject = requirement.key().title();
+    let comparison = match (metric.better(), is_strict) {
+        (Better::Lower, _) if limit == 0.0 => return format!("no {subject}"),
+        (Better::Lower, true) => "under",
+        (Better::Lower, false) => "at most",
+        (Better::Higher, true) => "over",
+        (Better::Higher, false) => "at least",
+    };
+    format!("{subject} {comparison} {}", show(metric.unit(), limit))
+}
+
+fn diagnose(
+    requirement: &Requirement,
+    worst: &RunResult,
+    runs: &[&RunResult],
+    all: &[RunResult],
+) -> Diagnosis {
+    let Some(own) = worst.diagnosis(requirement) else {
+        return Diagnosis::unknown("The run's records were not examined for this requirement.");
+    };
+    let mut diagnosis = other_schemes::reconsider(own.clone(), requirement, worst, all);
+    if runs.len() > 1 {
+        diagnosis.evidence = format!("Seed {}: {}", worst.seed, diagnosis.evidence);
+    }
+    let margin = |bound: &Bound| requirement.margin(bound.figure.0);
+    let bounds = runs.iter().filter_map(|run| run.diagnosis(requirement)?.best_possible.clone());
+    diagnosis.best_possible = bounds.min_by(|a, b| margin(a).total_cmp(&margin(b)));
+    diagnosis
+}

@@ -1,0 +1,243 @@
+//! Two schemes on one metric, seed by seed. `journal/023-paired-intervals.md` has the methods that
+//! were tried.
+
+use fabric_measure::{Figure, show, with_note};
+use fabric_scenario::{Better, Metric, MetricKey, Unit};
+use serde::Serialize;
+use statrs::distribution::{ContinuousCDF, StudentsT};
+use statrs::statistics::Statistics;
+
+use super::ranking::log_utility;
+
+/// The chance that all of a verdict's intervals hold at once.
+pub const CONFIDENCE: f64 = 0.95;
+
+/// Figures whose ratio is closer to 1 than this are tied: nobody buys a fabric for that.
+const TIE_TOLERANCE: f64 = 0.01;
+
+/// With few seeds Student's t is very large, and its exponential can reach any size. An interval that
+/// reaches beyond this many times the larger figure only shows that the seeds set no upper limit.
+const MAX_INTERVAL_FACTOR: f64 = 10.0;
+
+/// On fewer seeds no lead is sure, however large: one of two equal schemes can have the only collision of
+/// paths on both of two seeds one time in eight, and the figures are then those of a scheme that is slower.
+pub(super) const MIN_SEEDS_IF_SURE: usize = 3;
+
+/// From this many seeds on, Student's t alone decides. One scheme has the only collision on all of them at
+/// most one time in 512, which leaves room for 25 metrics.
+const AMPLE_SEEDS: usize = 5;
+
+/// A scheme against the leader, on one metric.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Gap {
+    /// What is compared.
+    pub metric: Metric,
+    /// The tag of the load on which it is compared, or `None` for the whole run.
+    pub load: Option<String>,
+    /// If the metric is a percentile of too few samples, words that say so, such as "the maximum of
+    /// 16 reads".
+    pub note: Option<String>,
+    /// The scheme's typical figure.
+    pub figure: Figure,
+    /// The leader's.
+    pub leader: Figure,
+    /// The confidence interval of the first less the second. One seed gives none, and nor do
+    /// figures that are infinite, or a lead that a few seeds may have repeated by luck. Its upper end is infinite if the seeds are too few to set one.
+    pub interval: Option<[Figure; 2]>,
+    /// Where the scheme stands.
+    pub lead: RelativeRank,
+    /// Whether it is ahead or behind by more than luck.
+    pub is_sure: bool,
+    /// The largest difference on any seed, as the ranking values it, if the seeds disagree about the lead.
+    #[serde(skip)]
+    luck: f64,
+}
+
+/// Where one scheme stands against another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RelativeRank {
+    /// It is better.
+    Ahead,
+    /// They are within 1%.
+    #[serde(rename = "level")]
+    Tied,
+    /// It is worse.
+    Behind,
+}
+
+impl RelativeRank {
+    /// Where `figure` stands against `other`.
+    pub fn of(metric: Metric, figure: f64, other: f64) -> Self {
+        match metric.better().lead(log(metric, figure), log(metric, other)) {
+            lead if lead > TIE_TOLERANCE => Self::Ahead,
+            lead if lead < -TIE_TOLERANCE => Self::Behind,
+            _ => Self::Tied,
+        }
+    }
+}
+
+impl Gap {
+    /// Compares figures that are paired by seed, with Student's t on their log ratios. The interval
+    /// is widened for being one of `family` that are read together (Bonferroni).
+    pub fn paired(key: &MetricKey, figures: &[f64], leaders: &[f64], family: usize) -> Self {
+        let MetricKey { metric, load } = key.clone();
+        let (figure, leader) = (typical(metric, figures), typical(metric, leaders));
+        let lead = RelativeRank::of(metric, figure, leader);
+        let pairs = figures.iter().zip(leaders);
+        let ratios: Vec<_> =
+            pairs.clone().map(|(&a, &b)| log(metric, a) - log(metric, b)).collect();
+        // A mishap that befalls the same scheme on every seed, such as a read that never finishes or one
+        // lost message, leaves no spread for Student's t. Only the number of seeds can rule out luck.
+        let is_mishap = ratios.iter().all(|&ratio| ratio == ratios[0] && ratio != 0.0)
+            && (ratios[0].is_infinite() || metric.unit() == Unit::Count);
+        let may_be_luck = is_mishap && chance_of_mishaps(ratios.len()) > allowed_error(family);
+        let is_believable = |&[low, high]: &[f64; 2]| {
+            !may_be_luck && (ratios.len() >= MIN_SEEDS_IF_SURE || (low..=high).contains(&0.0))
+        };
+        let interval = student_interval(&ratios, family).filter(is_believable);
+        let (interval, is_one_sided) = match interval {
+            Some([low, high]) => {
+                let [least, most] = [low, high]
+                    .map(|ratio| (leader + (leader + floor(metric)) * ratio.exp_m1()).max(0.0));
+                // No message is faster than it is alone.
+                let least = match metric.unit() {
+                    Unit::Times => least.max(figure.min(1.0)),
+                    _ => least,
+                };
+                let most = match ceiling(metric) {
+                    Some(ceiling) => most.min(ceiling),
+                    None if most > MAX_INTERVAL_FACTOR * figure.max(leader) => f64::INFINITY,
+                    None => most,
+                };
+                (Some([least, most].map(|end| Figure(end - leader))), low > 0.0 || high < 0.0)
+            }
+            None => (None, is_mishap && !may_be_luck),
+        };
+        let is_sure = is_one_sided && lead != RelativeRank::Tied;
+        let luck = match pairs.clone().all(|(&a, &b)| RelativeRank::of(metric, a, b) == lead) {
+            true => 0.0,
+            false => pairs.map(|(&a, &b)| distance(metric, a, b)).fold(0.0, f64::max),
+        };
+        let (figure, leader) = (Figure(figure), Figure(leader));
+        Self { metric, load, note: None, figure, leader, interval, lead, is_sure, luck }
+    }
+
+    /// Takes back the leads among two schemes' `gaps` that may be luck, if there are few `seeds`.
+    ///
+    /// A collision of paths that befalls one scheme on every seed leaves no spread for Student's t, and with
+    /// several metrics that is not rare. But the other metrics then show how much luck can do, so some
+    /// lead must be larger than that. All leads stand or fall together, lest a trade-off become a clear call.
+    pub fn allow_for_luck(gaps: &mut [Self], seeds: usize) {
+        if seeds >= AMPLE_SEEDS || chance_of_mishaps(seeds) <= allowed_error(gaps.len()) {
+            return;
+        }
+        let luck = gaps.iter().filter(|it| !it.is_sure).map(|it| it.luck).fold(0.0, f64::max);
+        let exceeds_luck = |gap: &Self| gap.is_sure && gap.size() >= luck + TIE_TOLERANCE;
+        if luck > 0.0 && !gaps.iter().any(exceeds_luck) {
+            for gap in gaps.iter_mut().filter(|it| it.is_sure) {
+                (gap.is_sure, gap.interval) = (false, None);
+            }
+        }
+    }
+
+    /// The logarithm of the factor between the two figures, as the ranking values it.
+    pub(super) fn size(&self) -> f64 {
+        distance(self.metric, self.figure.0, self.leader.0)
+    }
+
+    /// The same gap with this `note`.
+    pub fn with_note(self, note: Option<String>) -> Self {
+        Self { note, ..self }
+    }
+
+    /// The figure that is compared.
+    pub fn key(&self) -> MetricKey {
+        MetricKey { load: self.load.clone(), metric: self.metric }
+    }
+
+    /// What to call it beside its figures: "read p99 (the maximum of 16 reads)".
+    pub fn title(&self) -> String {
+        with_note(self.key().title(), self.note.as_deref())
+    }
+
+    /// "9 ms against 6 ms (by +2.1 ms to +3.8 ms)".
+    pub fn finding(&self) -> String {
+        let show = |Figure(figure)| show(self.metric.unit(), figure);
+        format!("{} against {}{}", show(self.figure), show(self.leader), self.by())
+    }
+
+    /// " (by +2.1 ms to +3.8 ms)", or nothing if there is no interval.
+    pub fn by(&self) -> String {
+        let show = |Figure(figure)| show(self.metric.unit(), figure);
+        let signed = |it: Figure| match it.0 {
+            ..0.0 => show(it),
+            // A zero may be negative.
+            figure => format!("+{}", show(Figure(figure.abs()))),
+        };
+        if let Some([low, Figure(f64::INFINITY)]) = self.interval {
+            return match low.0 > 0.0 {
+                true => format!(" (by {} or more)", signed(low)),
+                false => " (too few seeds for an interval)".to_owned(),
+            };
+        }
+        match self.interval.map(|ends| ends.map(signed)) {
+            Some([low, high]) if low == high => format!(" (by {low})"),
+            Some([low, high]) => format!(" (by {low} to {high})"),
+            None => String::new(),
+        }
+    }
+}
+
+fn distance(metric: Metric, figure: f64, other: f64) -> f64 {
+    (log_utility(metric, figure) - log_utility(metric, other)).abs()
+}
+
+/// The chance of being wrong that each of a `family` of comparisons may have.
+fn allowed_error(family: usize) -> f64 {
+    (1.0 - CONFIDENCE) / family.max(1) as f64
+}
+
+/// The most that the chance can be that one of two equal schemes has a mishap on all of so many `seeds`,
+/// and the other on none. It is greatest if each has one on half of all seeds.
+fn chance_of_mishaps(seeds: usize) -> f64 {
+    2.0 * 0.25_f64.powf(seeds as f64)
+}
+
+fn student_interval(samples: &[f64], family: usize) -> Option<[f64; 2]> {
+    let count = samples.len() as f64;
+    let t = StudentsT::new(0.0, 1.0, count - 1.0).ok()?;
+    let tail = allowed_error(family) / 2.0;
+    let (mean, error) = (samples.mean(), samples.std_dev() / count.sqrt());
+    let reach = t.inverse_cdf(1.0 - tail) * error;
+    samples.iter().all(|sample| sample.is_finite()).then_some([mean - reach, mean + reach])
+}
+
+/// The geometric mean of one or more figures.
+pub fn typical(metric: Metric, figures: &[f64]) -> f64 {
+    if figures.iter().all(|&figure| figure == figures[0]) {
+        return figures[0];
+    }
+    let logs: f64 = figures.iter().map(|&figure| log(metric, figure)).sum();
+    ((logs / figures.len() as f64).exp() - floor(metric)).max(0.0)
+}
+
+pub(super) fn log(metric: Metric, figure: f64) -> f64 {
+    (figure + floor(metric)).ln()
+}
+
+/// The most that a metric can be, if it has such a limit.
+fn ceiling(metric: Metric) -> Option<f64> {
+    use Metric::*;
+    matches!(metric, PausedShare | PausedShareMax | Fairness | FairnessMin).then_some(1.0)
+}
+
+/// An amount too small to matter, which is added before logarithms to a metric whose ideal is
+/// zero. Where zero means that nothing got through, it stays infinitely bad.
+fn floor(metric: Metric) -> f64 {
+    match (metric.better(), metric.unit()) {
+        (Better::Higher, _) => 0.0,
+        (Better::Lower, Unit::Share | Unit::Times) => 0.001,
+        (Better::Lower, _) => 1.0,
+    }
+}

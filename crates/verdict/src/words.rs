@@ -1,0 +1,477 @@
+//! The verdict in plain words.
+
+use std::collections::BTreeSet;
+
+use fabric_measure::phrases::{breach, counted, listed, listed_briefly};
+use fabric_measure::{Figure, MetricKey, show};
+use serde::Serialize;
+
+use super::gap::MIN_SEEDS_IF_SURE;
+use super::ranking::{
+    misses_more_by_less, note_on_losses, note_on_pfc, note_on_unfinished, pauses_count,
+};
+use super::{
+    Assessment, CONFIDENCE, Certainty, Grade, LossPlace, RelativeRank, RequirementStatus,
+    RunResult, SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
+};
+
+/// The verdict's words, divided by what they are about. Each is one or two short sentences.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Statements {
+    /// Which scheme comes first, and whether it meets the requirements.
+    pub answer: String,
+    /// What the leader loses to a rival, if that outweighs what it gains.
+    pub drawback: Option<String>,
+    /// Whether the leader can be bought, and if not, the best scheme that can.
+    pub on_sale: Option<String>,
+    /// A warning that the figures were shaped by a queue limit at which real switches drop packets.
+    pub queue_limit: Option<String>,
+    /// How sure the first place is.
+    pub certainty: String,
+    /// A warning that the figures were shaped by a watchdog which no switch has.
+    pub caution: Option<String>,
+}
+
+pub(super) fn fill_in(verdict: &mut Verdict, runs: &[RunResult]) {
+    let [answer, certainty] = match verdict.leader() {
+        Some(leader) => [who_leads(verdict, leader), how_sure(verdict, leader)],
+        None => no_ranking(verdict),
+    };
+    let drawback = verdict.leader().and_then(|leader| drawback::sentence(verdict, leader));
+    let on_sale = on_sale::statement(verdict, runs);
+    let queue_limit = queue_limit::statement(&verdict.schemes);
+    let caution = watchdog::caution(&verdict.schemes);
+    let paragraph = |first: &String, more: &[&Option<String>]| {
+        more.iter().copied().flatten().fold(first.clone(), |text, next| text + " " + next)
+    };
+    verdict.sentences = [
+        paragraph(&answer, &[&drawback, &on_sale, &queue_limit]),
+        paragraph(&certainty, &[&caution]),
+    ];
+    verdict.statements = Statements { answer, drawback, on_sale, queue_limit, certainty, caution };
+    verdict.notes = notes(verdict, runs);
+    let leader = verdict.leader().map(|leader| leader.scheme.clone()).unwrap_or_default();
+    for result in &mut verdict.schemes {
+        result.why = why(result, &leader, runs);
+    }
+}
+
+fn no_ranking(verdict: &Verdict) -> [String; 2] {
+    let reasons = [
+        (Grade::Deadlocked, "deadlocked, and a scheme that deadlocks fails"),
+        (
+            Grade::Refused,
+            "could not be run within `watchdog.bound`, which is too tight for this load",
+        ),
+        (
+            Grade::InvariantViolated,
+            "broke an invariant of the model, which is a bug of the simulator",
+        ),
+        (Grade::Interrupted, "did not run to the end, and an interrupted run is never ranked"),
+    ];
+    let mut reasons: Vec<_> = (reasons.iter())
+        .filter_map(|(grade, what)| Some(format!("{} {what}", graded(verdict, *grade)?)))
+        .collect();
+    if verdict.schemes.iter().any(|result| result.grade <= Grade::Fails) {
+        reasons.insert(0, "the schemes finished no seed in common, so nothing is paired".into());
+    }
+    let reasons = if reasons.is_empty() { "nothing was run".into() } else { reasons.join("; ") };
+    ["No scheme can be recommended.".to_owned(), format!("No scheme is ranked, because {reasons}.")]
+}
+
+fn graded(verdict: &Verdict, grade: Grade) -> Option<String> {
+    let schemes = verdict.schemes.iter().filter(|result| result.grade == grade);
+    listed_briefly(schemes.map(|result| &result.scheme))
+}
+
+fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
+    let scheme = &leader.scheme;
+    let all = all_requirements(leader.requirements.len());
+    let passing = verdict.schemes.iter().filter(|it| it.grade == Grade::Passes).count();
+    let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
+    let has_missing_seeds = ranked().any(|it| !it.missing_seeds.is_empty());
+    let is_chosen = verdict.certainty == Certainty::Clear
+        && ranked().all(|rival| !rival.compared.delivers_more_than(&leader.compared))
+        && ranked().all(|it| it.lossless_queues_at_limit == 0)
+        && leader.broken_promises.is_empty()
+        && leader.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty());
+    let subject = if is_chosen { format!("Choose {scheme}: it") } else { scheme.clone() };
+    let none = no_scheme(verdict, leader);
+    let is_alone = verdict.certainty == Certainty::Unopposed;
+    let is_tied = |rival: &&SchemeResult| {
+        (rival.rank, rival.grade) == (Some(2), Grade::Passes)
+            && rival.broken_promises == leader.broken_promises
+            && !lost_more(rival, leader)
+            && rival.gaps.iter().all(|gap| gap.lead == RelativeRank::Tied)
+    };
+    let first = match verdict.schemes.iter().find(is_tied) {
+        Some(rival) => format!("ties with {} for first", rival.scheme),
+        None => "ranks first".to_owned(),
+    };
+    let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
+        (None, _) if leader.grade == Grade::Unconfirmed => {
+            not_on_every_seed(none, leader, &lacks(leader))
+        }
+        (Some(missed), _) if is_alone && leader.shortfalls().count() > 2 => {
+            format!("{scheme} fails {missed} requirements")
+        }
+        (Some(missed), _) if is_alone => format!("{scheme} fails {missed}"),
+        (Some(missed), _) if has_missing_seeds => {
+            not_on_every_seed(none, leader, &format!("fails {missed}"))
+        }
+        (Some(missed), _) => match nearer_rivals(verdict, leader) {
+            Some(rivals) => {
+                format!("{none} meets {all}. {scheme} meets the most, but fails {missed}. {rivals}")
+            }
+            None => format!("{none} meets {all}. {scheme} comes closest, but fails {missed}"),
+        },
+        (None, true) if is_alone => format!("{scheme} finished, and no requirements are stated"),
+        (None, true) if passing == 1 && has_missing_seeds => {
+            format!(
+                "{scheme} is the only ranked scheme that finished each seed on which one failed"
+            )
+        }
+        (None, true) if passing == 1 => format!("{subject} alone finished without a deadlock"),
+        (None, true) => {
+            format!("{subject} {first} of {}", field_and_rule(verdict, leader, passing))
+        }
+        (None, false) if is_alone => format!("{scheme} meets {all}"),
+        (None, false) if passing == 1 && graded(verdict, Grade::Unconfirmed).is_some() => {
+            format!("{scheme} is the only scheme that is known to meet {all}")
+        }
+        (None, false) if passing == 1 => format!("{subject} alone meets {all}"),
+        (None, false) => format!("{subject} {first} of the {passing} schemes that meet {all}"),
+    };
+    match caveats(leader) {
+        Some(caveats) => format!("{claim}. Note that {scheme} {caveats}."),
+        None => format!("{claim}."),
+    }
+}
+
+/// Among which of the `passing` schemes the `leader` is first and by what, if there are no requirements.
+fn field_and_rule(verdict: &Verdict, leader: &SchemeResult, passing: usize) -> String {
+    let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
+    let aspects =
+        if pauses_count(ranked()) { "fast, fair and free of pauses" } else { "fast and fair" };
+    match ranked().filter(|rival| !lost_more(rival, leader)).count() {
+        all if all == ranked().count() => format!("{passing} schemes when {aspects} count equally"),
+        1 => format!("{passing} schemes, because it lost the fewest messages"),
+        count => format!(
+            "the {count} schemes that lost the fewest messages, when {aspects} count equally"
+        ),
+    }
+}
+
+/// The subject of a sentence that says that no scheme passes. It leaves out those that rank behind the
+/// `leader` because they lost messages.
+fn no_scheme(verdict: &Verdict, leader: &SchemeResult) -> &'static str {
+    let is_behind_for_losses = |rival: &SchemeResult| {
+        lost_more(rival, leader)
+            && rival.compared.shortfalls().count() <= leader.compared.shortfalls().count()
+    };
+    match verdict.schemes.iter().any(is_behind_for_losses) {
+        true if leader.compared.undelivered == 0 => "No scheme that delivers every message",
+        true if leader.compared.loss_place == LossPlace::default() => {
+            "No scheme that keeps within the allowed losses"
+        }
+        true => "No scheme that loses the fewest messages",
+        false => "No scheme",
+    }
+}
+
+/// Whether `rival` ranks behind the `leader` for the messages that it lost.
+fn lost_more(rival: &SchemeResult, leader: &SchemeResult) -> bool {
+    rival.compared.loss_place > leader.compared.loss_place
+}
+
+/// The answer if no scheme passes, and some lack a seed on which another failed. The `reservation`
+/// says why the leader does not pass, and `none` is the subject of the first sentence.
+fn not_on_every_seed(none: &str, leader: &SchemeResult, reservation: &str) -> String {
+    let goal = match leader.requirements.len() {
+        0 => "finish".to_owned(),
+        count => format!("meet {}", all_requirements(count)),
+    };
+    format!(
+        "{none} is known to {goal} on every seed. {} ranks first on the seeds that all finished, \
+         but {reservation}",
+        leader.scheme
+    )
+}
+
+/// Names a scheme's [missing seeds](SchemeResult::missing_seeds), in words that follow "it".
+fn lacks(result: &SchemeResult) -> String {
+    let seeds = name_seeds(result.missing_seeds.iter().copied()).unwrap_or_default();
+    format!("did not finish {seeds}, on which another scheme failed")
+}
+
+/// "meets all 5 requirements" or "meets 3 of the 5 requirements", if there are any.
+pub(super) fn requirements_met(result: &SchemeResult) -> Option<String> {
+    if result.grade == Grade::Unconfirmed {
+        return Some(lacks(result));
+    }
+    let count = result.requirements.len();
+    Some(match (count, count - result.shortfalls().count()) {
+        (0, _) => return None,
+        (1, 0) => "fails the requirement".to_owned(),
+        (_, 0) => format!("fails {}", all_requirements(count)),
+        (_, met) if met == count => format!("meets {}", all_requirements(count)),
+        (_, met) => format!("meets {met} of the {count} requirements"),
+    })
+}
+
+fn all_requirements(count: usize) -> String {
+    match count {
+        1 => "the requirement".to_owned(),
+        2 => "both requirements".to_owned(),
+        count => format!("all {count} requirements"),
+    }
+}
+
+/// Counting requirements can put first a scheme that misses one of them by far.
+fn nearer_rivals(verdict: &Verdict, leader: &SchemeResult) -> Option<String> {
+    let ranked = verdict.schemes.iter().filter(|result| result.rank.is_some());
+    let rivals = Vec::from_iter(ranked.filter(|rival| misses_more_by_less(rival, leader)));
+    let verb = if rivals.len() == 1 { "fails" } else { "fail" };
+    let names = listed_briefly(rivals.iter().map(|rival| &rival.scheme))?;
+    Some(format!("{names} {verb} more of them, but by less in total"))
+}
+
+/// One requirement with its figure, two by their names, or else their number. The scheme's `why`
+/// has them all in full.
+fn shortfalls(result: &SchemeResult) -> Option<String> {
+    match &Vec::from_iter(result.shortfalls())[..] {
+        [] => None,
+        [only] => Some(missed(only)),
+        both @ [_, _] => listed(both.iter().map(|it| it.requirement.key().title())),
+        many => Some(format!("{} of the {}", many.len(), result.requirements.len())),
+    }
+}
+
+fn missed(assessment: &Assessment) -> String {
+    let metric = assessment.requirement.metric;
+    let figure = match (assessment.status, assessment.worst) {
+        (RequirementStatus::Fail, Some(Figure(worst))) => {
+            show(metric.unit(), worst) + &assessment.source.remark(metric)
+        }
+        _ => "not measured".to_owned(),
+    };
+    format!("{} ({figure})", assessment.title())
+}
+
+/// The promises that it broke and the messages that it lost, in words that follow "it".
+pub(super) fn caveats(result: &SchemeResult) -> Option<String> {
+    let broke = result.broken_promises.iter().map(|name| breach(name));
+    let left = (result.undelivered > 0)
+        .then(|| format!("left {} undelivered", counted(result.undelivered, "message")));
+    listed(broke.chain(left))
+}
+
+fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
+    let (scheme, seeds) = (&leader.scheme, counted(verdict.seeds.len() as u64, "seed"));
+    let rivals = verdict.rivals();
+    let is_quick = verdict.seeds.len() == 1;
+    let decisive =
+        rivals.iter().find(|&&(_, certainty)| is_quick || certainty == verdict.certainty);
+    let evidence = match (decisive, graded(verdict, Grade::Deadlocked)) {
+        (Some((rival, _)), _) => against(leader, rival, is_quick),
+        (None, Some(deadlocked)) => format!("{deadlocked} deadlocked"),
+        (None, None) => "there is no other scheme to compare it with".to_owned(),
+    };
+    let confidence = format!("Over {seeds}, with {:.0}% confidence", 100.0 * CONFIDENCE);
+    match verdict.certainty {
+        Certainty::Unopposed if is_quick => {
+            "This is one seed: a quick look, and there is no other scheme to compare it with."
+                .to_owned()
+        }
+        _ if is_quick => format!("This is one seed: a quick look, in which {evidence}."),
+        Certainty::TooClose => {
+            let close = rivals.iter().filter(|(_, certainty)| *certainty == Certainty::TooClose);
+            let close = [scheme].into_iter().chain(close.map(|(rival, _)| &rival.scheme));
+            let reason = match verdict.seeds.len() {
+                ..MIN_SEEDS_IF_SURE => {
+                    format!(": no lead is sure on fewer than {MIN_SEEDS_IF_SURE}")
+                }
+                _ => String::new(),
+            };
+            format!(
+                "Over {seeds}, {} are too close to call{reason}.",
+                listed_briefly(close).unwrap_or_default()
+            )
+        }
+        Certainty::TradeOff => format!("{confidence}, it is a trade-off: {evidence}."),
+        Certainty::Clear
+            if decisive.is_some_and(|(it, _)| it.gaps.iter().any(|gap| gap.is_sure)) =>
+        {
+            format!("{confidence}, {evidence}.")
+        }
+        _ => format!("That is over {seeds}, and {evidence}."),
+    }
+}
+
+/// What sets two schemes apart. With several seeds, only what is sure.
+fn against(leader: &SchemeResult, rival: &SchemeResult, is_quick: bool) -> String {
+    let metrics = |lead| {
+        let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead && (gap.is_sure || is_quick));
+        listed_briefly(gaps.map(|gap| gap.key().title()))
+    };
+    let (one, other) = (&leader.scheme, &rival.scheme);
+    let figures = match (metrics(RelativeRank::Behind), metrics(RelativeRank::Ahead)) {
+        (Some(won), Some(lost)) => {
+            Some(format!("{one} beats {other} on {won}, but loses on {lost}"))
+        }
+        (Some(won), None) => Some(format!("{one} beats {other} on {won}")),
+        (None, Some(lost)) => Some(format!("{one} loses to {other} on {lost}")),
+        (None, None) => None,
+    };
+    let broke =
+        listed(rival.broken_promises.difference(&leader.broken_promises).map(|it| breach(it)));
+    match (figures, broke) {
+        (Some(figures), Some(broke)) => format!("{figures}, and {other} {broke}"),
+        (None, Some(broke)) => format!("{other} {broke}"),
+        (Some(figures), None) => figures,
+        (None, None) => format!("no figure sets {one} apart from {other}"),
+    }
+}
+
+fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
+    if result.grade == Grade::Interrupted {
+        return vec!["It did not run to the end, so it is not ranked.".to_owned()];
+    }
+    let mut why = Vec::new();
+    let own = || runs.iter().filter(|run| run.scheme == result.scheme);
+    let refused = own().filter(|run| run.termination == Termination::Refused);
+    if let Some(seeds) = name_seeds(refused.map(|run| run.seed)) {
+        return vec![format!(
+            "On {seeds} a pause exceeded `watchdog.bound`, which is too tight for this load, so it \
+             is not ranked. `describe` names a bound that holds under the lossless watchdog."
+        )];
+    }
+    let violated = own().filter(|run| run.termination == Termination::InvariantViolated);
+    if let Some(seeds) = name_seeds(violated.map(|run| run.seed)) {
+        return vec![format!(
+            "On {seeds} it broke an invariant of the model, so it is not ranked. That is a bug of the \
+             simulator."
+        )];
+    }
+    if !result.missing_seeds.is_empty() {
+        why.push(format!("It {}.", lacks(result)));
+    }
+    let deadlocks = [
+        (Termination::Stuck, "The fabric stopped for good"),
+        (Termination::Finished, "A watchdog had to break a deadlock"),
+    ];
+    for (termination, what) in deadlocks {
+        let struck = own().filter(|run| run.termination == termination && run.has_deadlocked());
+        let seeds = name_seeds(struck.map(|run| run.seed));
+        why.extend(seeds.map(|seeds| format!("{what} on {seeds}, so it fails.")));
+    }
+    why.extend(listed(result.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
+    why.extend(caveats(result).map(|caveats| format!("It {caveats}.")));
+    for (lead, side) in [(RelativeRank::Behind, "behind"), (RelativeRank::Ahead, "ahead of")] {
+        let gaps = result.gaps.iter().filter(|gap| gap.lead == lead);
+        let (sure, unsure): (Vec<_>, Vec<_>) = gaps.partition(|gap| gap.is_sure);
+        for (gaps, verb) in [(sure, "is"), (unsure, "may be")] {
+            let metrics = listed(gaps.iter().map(|gap| gap.key().title()));
+            why.extend(metrics.map(|metrics| format!("It {verb} {side} {leader} on {metrics}.")));
+        }
+    }
+    why
+}
+
+fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
+    let mut notes = Vec::new();
+    for result in &verdict.schemes {
+        let scheme = &result.scheme;
+        let own = runs.iter().filter(|run| run.scheme == *scheme);
+        let stopped =
+            own.filter(|run| run.termination == Termination::Interrupted).map(|it| it.seed);
+        notes.extend(name_seeds(stopped).map(|seeds| {
+            format!("{scheme} did not run to the end on {seeds}, which counts for nothing here.")
+        }));
+        let unshared = result.seeds.iter().filter(|seed| !verdict.seeds.contains(seed));
+        notes.extend(result.rank.and(name_seeds(unshared.copied())).map(|seeds| {
+            format!(
+                "Not every scheme finished {seeds}, so there {scheme} is held to the \
+                 requirements but not compared."
+            )
+        }));
+    }
+    notes.extend(super::out_of_reach::notes(verdict));
+    notes.extend(unmeasurable(verdict));
+    notes.extend(note_on_unfinished(&verdict.schemes));
+    notes.extend(note_on_losses(&verdict.schemes));
+    notes.extend(freed(verdict, runs));
+    notes.extend(watchdog::notes(&verdict.schemes));
+    notes.extend(queue_limit::note(&verdict.schemes));
+    notes.extend(note_on_pfc(&verdict.schemes));
+    notes.extend(sameness(verdict, runs));
+    notes
+}
+
+/// Says that the loads with these `tags` have hosts in one scale-up domain, lest their passes be credited to a scheme.
+/// A read or a write may use only some of its load's servers, so those hosts need not have sent each other anything.
+pub fn note_on_domains(tags: &BTreeSet<String>) -> Option<String> {
+    let loads = listed_briefly(tags.iter().map(|tag| format!("`{tag}`")))?;
+    Some(format!(
+        "Between hosts that share a scale-up domain, any messages of {loads} stay off the network, \
+         and so do not test it or the scheme."
+    ))
+}
+
+/// A scenario keeps its requirements when `--flows` replaces the loads that they were about.
+fn unmeasurable(verdict: &Verdict) -> Option<String> {
+    let assessments = || verdict.schemes.iter().flat_map(|result| &result.requirements);
+    let metrics = verdict.leader()?.requirements.iter().map(|it| it.requirement.key());
+    let is_absent = |key: &MetricKey| {
+        assessments().all(|it| it.requirement.key() != *key || it.worst.is_none())
+    };
+    let absent: Vec<_> = metrics.filter(is_absent).collect();
+    let titles = listed(absent.iter().map(MetricKey::title))?;
+    let flags = absent.iter().map(|key| format!("--set requirements.{key}=any"));
+    let flags = Vec::from_iter(flags).join(" ");
+    Some(format!("No run of this load has a figure for {titles}. To judge without, add `{flags}`."))
+}
+
+/// Lest "deadlocked" be read as a run that never ended.
+fn freed(verdict: &Verdict, runs: &[RunResult]) -> Option<String> {
+    let was_freed = |result: &&SchemeResult| {
+        let mut own = runs.iter().filter(|run| run.scheme == result.scheme);
+        result.grade == Grade::Deadlocked && own.all(|run| run.termination != Termination::Stuck)
+    };
+    let schemes = listed(verdict.schemes.iter().filter(was_freed).map(|it| &it.scheme))?;
+    Some(format!(
+        "A watchdog broke every deadlock of {schemes}, and the runs finished. That still fails, \
+         because switches that can be bought break a deadlock by dropping packets."
+    ))
+}
+
+fn sameness(verdict: &Verdict, runs: &[RunResult]) -> Option<String> {
+    let is_alike = |result: &SchemeResult| {
+        let own = runs.iter().filter(|run| run.scheme == result.scheme);
+        let compared = Vec::from_iter(own.filter(|run| verdict.seeds.contains(&run.seed)));
+        let metrics = verdict.schemes.iter().flat_map(|it| &it.gaps).map(|gap| gap.key());
+        let figures =
+            |run: &RunResult| Vec::from_iter(metrics.clone().map(|it| run.metrics.get(it)));
+        compared.array_windows().all(|[a, b]| figures(a) == figures(b))
+    };
+    let ranked = || verdict.schemes.iter().filter(|result| result.rank.is_some());
+    (verdict.seeds.len() > 1 && ranked().count() > 1 && ranked().all(is_alike)).then(|| {
+        format!(
+            "These {} all gave the same figures, so they say no more than one seed does. Another \
+             seed may still differ, as when two hashes collide.",
+            counted(verdict.seeds.len() as u64, "seed")
+        )
+    })
+}
+
+/// "seed 3", "seeds 1, 2 and 5", or a count if there are many.
+fn name_seeds(seeds: impl Iterator<Item = u64>) -> Option<String> {
+    const MAX_NAMED: usize = 8;
+    let mut seeds: Vec<_> = seeds.collect();
+    seeds.sort_unstable();
+    match seeds[..] {
+        [only] => Some(format!("seed {only}")),
+        _ if seeds.len() > MAX_NAMED => Some(counted(seeds.len() as u64, "seed")),
+        _ => Some(format!("seeds {}", listed(seeds)?)),
+    }
+}

@@ -1,0 +1,625 @@
+//! Verdicts on figures that are made up to tell one story each.
+
+use fabric_explain::{Cause, Diagnosis};
+use fabric_measure::{Figure, Metric, MetricKey, Provenances, Requirement};
+use fabric_model::hardware::Hardware;
+use fabric_model::schemes::AnyScheme;
+use fabric_model::settings::Settings;
+use fabric_records::{Status, Summary};
+use fabric_verdict::{
+    Certainty, Gap, Grade, RelativeRank, RequirementStatus, RunResult, SchemeResult, Termination,
+    Verdict, WatchdogActions,
+};
+
+/// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
+fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
+    let run = |(seed, time): (u64, &f64)| RunResult {
+        scheme: scheme.into(),
+        seed,
+        termination: Termination::Finished,
+        diagnoses: Vec::new(),
+        metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),
+        sources: Provenances::new(),
+        broken_promises: Vec::new(),
+        is_pfc_off: false,
+        hardware: None,
+        lossless_queues_at_limit: 0,
+        watchdog: WatchdogActions::default(),
+    };
+    (1..).zip(milliseconds).map(run).collect()
+}
+
+fn with(mut runs: Vec<RunResult>, metric: Metric, figure: f64) -> Vec<RunResult> {
+    for run in &mut runs {
+        run.metrics = run.metrics.iter().chain([(&metric.into(), figure)]).collect();
+    }
+    runs
+}
+
+fn judge<const N: usize>(schemes: [Vec<RunResult>; N], asked: &[(Metric, &str)]) -> Verdict {
+    let parse = |&(metric, text)| Requirement::parse(metric, text).unwrap();
+    Verdict::of(&schemes.concat(), &Vec::from_iter(asked.iter().map(parse)))
+}
+
+const UNDER_8_MS: (Metric, &str) = (Metric::ReadP99, "under 8ms");
+
+fn result<'a>(verdict: &'a Verdict, scheme: &str) -> &'a SchemeResult {
+    verdict.schemes.iter().find(|result| result.scheme == scheme).unwrap()
+}
+
+#[test]
+fn the_headline_does_not_claim_to_count_pauses_when_a_scheme_has_no_pfc() {
+    let mut lossy = reads("lossy", &[5.0, 5.0, 5.0]);
+    for run in &mut lossy {
+        run.is_pfc_off = true;
+    }
+    let verdict = judge([lossy, reads("lossless", &[9.0, 9.0, 9.0])], &[]);
+    assert!(verdict.sentences[0].ends_with("when fast and fair count equally."));
+}
+
+#[test]
+fn pairing_sees_a_small_steady_lead_through_large_hash_luck() {
+    let slow = reads("slow", &[5.5, 11.1, 21.8, 7.7, 33.2]);
+    let verdict = judge([slow, reads("fast", &[5.0, 10.0, 20.0, 7.0, 30.0])], &[]);
+    assert_eq!(
+        verdict.sentences,
+        [
+            "Choose fast: it ranks first of 2 schemes when fast, fair and free of pauses count \
+             equally.",
+            "Over 5 seeds, with 95% confidence, fast beats slow on read p99."
+        ]
+    );
+}
+
+#[test]
+fn the_interval_is_students_on_the_log_ratios() {
+    // The log ratios are 0.1, 0.2 and 0.3, and the tables give t = 4.303 for 2 degrees of freedom.
+    let slow = reads("slow", &[0.1, 0.2, 0.3].map(f64::exp));
+    let verdict = judge([reads("fast", &[1.0; 3]), slow], &[]);
+    let [Figure(low), Figure(high)] = verdict.schemes[1].gaps[0].interval.unwrap();
+    let reach = 4.303 * 0.1 / 3_f64.sqrt();
+    assert!((low / 1e6 - (0.2 - reach).exp_m1()).abs() < 1e-3, "{low}");
+    assert!((high / 1e6 - (0.2 + reach).exp_m1()).abs() < 1e-3, "{high}");
+}
+
+#[test]
+fn a_lead_that_changes_sides_with_the_seed_is_too_close_to_call() {
+    let verdict = judge([reads("a", &[5.0, 7.0, 5.0]), reads("b", &[6.0, 6.0, 6.0])], &[]);
+    assert_eq!(verdict.certainty, Certainty::TooClose);
+    assert_eq!(verdict.sentences[1], "Over 3 seeds, a and b are too close to call.");
+    assert!(!verdict.sentences[0].contains("Choose"));
+}
+
+#[test]
+fn more_rivals_need_more_evidence() {
+    let (best, next) = (reads("best", &[5.0; 4]), reads("next", &[5.4, 5.9, 5.5, 6.0]));
+    assert_eq!(judge([best.clone(), next.clone()], &[]).certainty, Certainty::Clear);
+    let far = (0..8).flat_map(|it| reads(&format!("far-{it}"), &[50.0; 4])).collect();
+    assert_eq!(judge([best, next, far], &[]).certainty, Certainty::TooClose);
+}
+
+#[test]
+fn one_seed_is_a_quick_look_however_large_the_lead() {
+    let verdict = judge([reads("a", &[1.0]), reads("b", &[100.0])], &[]);
+    assert_eq!(verdict.certainty, Certainty::QuickLook);
+    assert!(verdict.sentences[1].contains("one seed: a quick look"));
+    assert_eq!(verdict.schemes[1].gaps[0].interval, None);
+}
+
+#[test]
+fn faster_against_fairer_is_a_trade_off_until_a_requirement_settles_it() {
+    let fast = with(reads("fast", &[5.0, 5.1, 5.2]), Metric::Fairness, 0.5);
+    let fair = with(reads("fair", &[7.0, 7.1, 7.3]), Metric::Fairness, 0.99);
+    let verdict = judge([fast.clone(), fair.clone()], &[]);
+    assert_eq!(verdict.certainty, Certainty::TradeOff);
+    assert!(verdict.sentences[1].ends_with("on incast fairness, but loses on read p99."));
+
+    let verdict = judge([fast, fair], &[UNDER_8_MS, (Metric::Fairness, "over 0.9")]);
+    assert_eq!(verdict.sentences[0], "Choose fair: it alone meets both requirements.");
+}
+
+#[test]
+fn the_worst_seed_decides_a_requirement_and_gives_its_margin() {
+    let (steady, unlucky) = (reads("steady", &[6.0, 5.9, 6.0]), reads("unlucky", &[2.0, 2.0, 9.0]));
+    let verdict = judge([unlucky, steady], &[UNDER_8_MS]);
+    let [steady, unlucky] = [0, 1].map(|rank| &verdict.schemes[rank].requirements[0]);
+    assert_eq!((steady.status, steady.margin), (RequirementStatus::Pass, Some(Figure(0.25))));
+    assert_eq!(unlucky.finding(), "9 ms, 1 ms over; met on 2 of 3 seeds");
+    assert_eq!(verdict.certainty, Certainty::TooClose, "one bad seed may be luck");
+}
+
+#[test]
+fn a_requirement_that_could_not_be_measured_never_passes() {
+    let verdict = judge([reads("a", &[1.0, 1.0])], &[(Metric::BusBandwidth, "over 10GB/s")]);
+    assert_eq!(verdict.schemes[0].grade, Grade::Fails);
+    assert_eq!(verdict.sentences[0], "a fails bus bandwidth over 10 GB/s (not measured).");
+    assert!(verdict.notes[0].contains("--set requirements.bus_bandwidth=any"));
+}
+
+#[test]
+fn when_all_fail_the_nearest_is_named_but_not_chosen() {
+    let verdict = judge([reads("far", &[30.0, 30.0]), reads("near", &[9.0, 9.0])], &[UNDER_8_MS]);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme meets the requirement. near comes closest, but fails read p99 under 8 ms (9 ms)."
+    );
+}
+
+#[test]
+fn a_scheme_that_meets_the_most_but_misses_by_far_is_not_called_the_closest() {
+    let timid = with(reads("timid", &[80.0, 80.0]), Metric::PausedShare, 0.0);
+    let near = with(reads("near", &[9.0, 9.0]), Metric::PausedShare, 0.02);
+    let verdict = judge([near, timid], &[UNDER_8_MS, (Metric::PausedShare, "under 1%")]);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme meets both requirements. timid meets the most, but fails read p99 under 8 ms \
+         (80 ms). near fails more of them, but by less in total. That has a price: against near, \
+         timid is better on time paused (0% against 2%), but 8.9 times worse on read p99 (80 ms \
+         against 9 ms)."
+    );
+}
+
+#[test]
+fn an_interval_that_stops_at_a_leaders_zero_has_one_sign() {
+    let paused = |scheme, shares: [f64; 3]| {
+        let runs = reads(scheme, &[5.0; 3]).into_iter().zip(shares);
+        runs.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
+    };
+    let text = judge([paused("a", [0.0; 3]), paused("b", [0.0, 0.001, 0.1])], &[]).text();
+    assert!(text.contains("by +0% to"), "{text}");
+}
+
+#[test]
+fn a_read_that_never_finished_loses_and_is_shown() {
+    let lossy = with(reads("lossy", &[f64::INFINITY; 4]), Metric::Undelivered, 3.0);
+    let sound = with(reads("sound", &[7.0; 4]), Metric::Undelivered, 0.0);
+    let verdict = judge([lossy, sound], &[UNDER_8_MS]);
+    assert_eq!(verdict.certainty, Certainty::Clear);
+    let why = ["It fails read p99 under 8 ms (never).", "It left 12 messages undelivered."];
+    assert_eq!(result(&verdict, "lossy").why[..2], why);
+    assert!(verdict.json().contains(r#""worst": "inf""#));
+}
+
+#[test]
+fn a_scheme_that_deadlocks_on_any_seed_fails_even_if_a_watchdog_freed_it() {
+    let mut frozen = reads("frozen", &[1.0, 1.0]);
+    frozen[1].termination = Termination::Stuck;
+    let freed = with(reads("freed", &[1.0, 1.0]), Metric::Deadlocks, 1.0);
+    let verdict = judge([frozen.clone(), freed, reads("slow", &[7.0, 7.0])], &[]);
+    assert_eq!(verdict.sentences[0], "Choose slow: it alone finished without a deadlock.");
+    assert!(verdict.schemes[1..].iter().all(|it| (it.grade, it.rank) == (Grade::Deadlocked, None)));
+    assert!(verdict.notes[0].starts_with("A watchdog broke every deadlock of freed, and"));
+    assert_eq!(judge([frozen], &[]).sentences[0], "No scheme can be recommended.");
+}
+
+#[test]
+fn the_reason_why_no_scheme_is_ranked_does_not_seem_to_explain_the_queue_limit() {
+    let mut frozen = reads("frozen", &[1.0]);
+    (frozen[0].termination, frozen[0].lossless_queues_at_limit) = (Termination::Stuck, 1);
+    let [answer, reason] = judge([frozen], &[]).sentences;
+    assert!(answer.ends_with("where the model pauses the senders."), "{answer}");
+    assert!(reason.starts_with("No scheme is ranked, because frozen deadlocked"), "{reason}");
+}
+
+#[test]
+fn an_interrupted_run_is_never_ranked_and_takes_its_seed_out_of_the_pairs() {
+    let (mut cut, mut stopped) = (reads("cut", &[6.0, 6.1, 0.1]), reads("stopped", &[0.1]));
+    (cut[2].termination, stopped[0].termination) =
+        (Termination::Interrupted, Termination::Interrupted);
+    let verdict = judge([stopped, cut, reads("whole", &[5.0, 5.0, 7.9])], &[UNDER_8_MS]);
+    assert_eq!(verdict.seeds, [1, 2]);
+    assert_eq!(verdict.leader().unwrap().scheme, "whole");
+    let stopped = result(&verdict, "stopped");
+    assert_eq!(
+        (stopped.rank, stopped.requirements[0].status),
+        (None, RequirementStatus::Unmeasured)
+    );
+    assert_eq!(verdict.notes.len(), 3, "{:?}", verdict.notes);
+}
+
+#[test]
+fn schemes_with_no_seed_in_common_are_not_ranked() {
+    let other = reads("b", &[9.0; 4]).split_off(2);
+    let verdict = judge([reads("a", &[1.0, 1.0]), other], &[]);
+    assert_eq!((verdict.certainty, verdict.leader()), (Certainty::NoRanking, None));
+}
+
+#[test]
+fn a_scheme_that_broke_a_promise_ranks_lower_and_is_never_chosen() {
+    let mut careless = reads("careless", &[1.0, 1.0]);
+    careless[0].broken_promises.push("promise 1".into());
+    let verdict = judge([careless.clone(), reads("careful", &[2.0, 2.0])], &[]);
+    assert_eq!(verdict.leader().unwrap().scheme, "careful");
+    assert!(verdict.sentences[1].contains("careless broke promise 1"));
+
+    let verdict = judge([careless, reads("careful", &[9.0, 9.0])], &[UNDER_8_MS]);
+    assert_eq!(
+        verdict.sentences[0],
+        "careless alone meets the requirement. Note that careless broke promise 1."
+    );
+}
+
+#[test]
+fn slight_leads_in_speed_and_fairness_do_not_outweigh_pausing_half_the_time() {
+    let scheme = |name, read_ms, fairness, paused| {
+        with(with(reads(name, &[read_ms]), Metric::Fairness, fairness), Metric::PausedShare, paused)
+    };
+    let (pausing, gentle) = (scheme("pausing", 5.5, 1.0, 0.5), scheme("gentle", 6.0, 0.97, 0.05));
+    assert_eq!(judge([pausing.clone(), gentle], &[]).leader().unwrap().scheme, "gentle");
+    let crawling = scheme("crawling", 55.0, 1.0, 0.0);
+    assert_eq!(judge([crawling, pausing], &[]).leader().unwrap().scheme, "pausing");
+}
+
+#[test]
+fn every_miss_counts_towards_who_comes_closest() {
+    let narrow = with(reads("narrow", &[25.0]), Metric::BusBandwidth, 1.0);
+    let wide = with(reads("wide", &[25.1]), Metric::BusBandwidth, 3.0);
+    let verdict = judge([narrow, wide], &[UNDER_8_MS, (Metric::BusBandwidth, "over 10GB/s")]);
+    assert_eq!(verdict.leader().unwrap().scheme, "wide");
+}
+
+#[test]
+fn seeds_that_change_nothing_are_not_passed_off_as_evidence() {
+    let same = judge([reads("a", &[5.0; 3]), reads("b", &[6.0; 3])], &[]);
+    assert!(same.notes[0].starts_with("These 3 seeds all gave the same figures"));
+    assert_eq!(same.schemes[1].gaps[0].finding(), "6 ms against 5 ms (by +1 ms)");
+    assert_eq!(judge([reads("a", &[5.0; 3]), reads("b", &[6.0, 6.0, 6.1])], &[]).notes, [""; 0]);
+}
+
+#[test]
+fn two_seeds_give_no_interval_beyond_what_is_possible_or_means_anything() {
+    let paused = |runs: Vec<RunResult>, shares: [f64; 2]| {
+        let pairs = runs.into_iter().zip(shares);
+        pairs.flat_map(|(it, share)| with(vec![it], Metric::PausedShare, share)).collect()
+    };
+    let steady = paused(reads("steady", &[5.0, 5.0]), [0.0, 0.0]);
+    let verdict = judge([steady, paused(reads("erratic", &[6.0, 20.0]), [0.002, 0.3])], &[]);
+
+    let [reads, pauses] = &verdict.schemes[1].gaps[..] else { panic!("two metrics are compared") };
+    assert_eq!(reads.finding(), "11 ms against 5 ms (too few seeds for an interval)");
+    assert_eq!(reads.interval.unwrap()[1], Figure(f64::INFINITY));
+    assert_eq!(pauses.interval, Some([Figure(0.0), Figure(1.0)]));
+}
+
+#[test]
+fn a_first_place_that_costs_far_more_than_it_gains_says_so() {
+    let asked = [UNDER_8_MS, (Metric::BusBandwidth, "over 35GB/s")];
+    let first_sentence = |read_ms| {
+        let wide = with(reads("wide", &[read_ms]), Metric::BusBandwidth, 26.0);
+        let quick = with(reads("quick", &[3.8]), Metric::BusBandwidth, 25.0);
+        judge([wide, quick], &asked).sentences[0].clone()
+    };
+    assert_eq!(
+        first_sentence(7.959),
+        "No scheme meets both requirements. wide comes closest, but fails bus bandwidth over 35 \
+         GB/s (26 GB/s). That has a price: against quick, wide is 4% better on bus bandwidth (26 \
+         GB/s against 25 GB/s), but 2.1 times worse on read p99 (7.96 ms against 3.8 ms), where it \
+         meets the limit with only 41 µs to spare."
+    );
+    assert!(!first_sentence(3.9).contains("price"));
+}
+
+#[test]
+fn slowdowns_are_compared_by_their_ratio_and_no_interval_goes_under_one() {
+    let gap = |figures: [f64; 2]| Gap::paired(&Metric::SlowdownP99.into(), &figures, &[1.25; 2], 1);
+    assert_eq!(gap([1.27, 1.27]).lead, RelativeRank::Behind);
+    assert_eq!(gap([1.2, 1.5]).interval.unwrap()[0], Figure(-0.25));
+}
+
+#[test]
+fn a_scheme_that_is_refused_on_one_seed_is_not_ranked_on_its_others() {
+    let mut tight = reads("tight", &[1.0, 1.0, 1.0]);
+    tight[1].termination = Termination::Refused;
+    let verdict = judge([tight, reads("slow", &[9.0, 9.0, 9.0])], &[]);
+    assert_eq!(verdict.leader().unwrap().scheme, "slow");
+    let tight = &verdict.schemes[1];
+    assert_eq!((tight.rank, tight.grade), (None, Grade::Refused));
+    assert!(tight.why[0].starts_with("On seed 2 a pause exceeded"), "{:?}", tight.why);
+}
+
+/// The `runs`, as those of the scheme called `base` on default settings.
+fn on_hardware(base: &str, mut runs: Vec<RunResult>) -> Vec<RunResult> {
+    let hardware = Hardware::of(AnyScheme::named(base).unwrap().hardware(), &Settings::default());
+    runs.iter_mut().for_each(|run| run.hardware = Some(hardware.clone()));
+    runs
+}
+
+#[test]
+fn a_leader_that_cannot_be_bought_is_not_chosen_and_the_best_on_sale_is_named() {
+    let fast = || on_hardware("hpcc", reads("fast", &[1.0, 1.1, 1.2]));
+    let usual = || on_hardware("dcqcn", reads("usual", &[9.0, 9.9, 10.8]));
+    let verdict = judge([usual(), fast()], &[UNDER_8_MS]);
+    assert_eq!(verdict.certainty, Certainty::Clear);
+    assert_eq!(
+        [&verdict.best, &verdict.best_on_sale].map(Option::as_deref),
+        [Some("fast"), Some("usual")]
+    );
+    assert_eq!(
+        verdict.sentences[0],
+        "fast alone meets the requirement. fast cannot be bought: it needs custom NICs and per-hop \
+         telemetry in switches. The best that can be bought is usual, which fails the requirement."
+    );
+
+    let close = on_hardware("timely", reads("close", &[8.5, 10.5, 10.5]));
+    let on_sale = judge([usual(), close, fast()], &[]).statements.on_sale.unwrap();
+    assert!(on_sale.contains("is not surely ahead of the others on sale."), "{on_sale}");
+    let special = on_hardware("dctcp", reads("special", &[9.0, 9.9, 10.8]));
+    let on_sale = judge([special, fast()], &[UNDER_8_MS]).statements.on_sale.unwrap();
+    let ending = "which fails the requirement. It needs special hardware: NICs that run DCTCP.";
+    assert!(on_sale.ends_with(ending), "{on_sale}");
+    assert_eq!(judge([fast()], &[]).best_on_sale, None);
+}
+
+#[test]
+fn a_scheme_does_not_lead_because_it_lacks_the_seed_that_a_rival_failed_on() {
+    let whole = || reads("whole", &[5.0, 5.0, 9.0]);
+    let verdict = judge([reads("cut", &[6.0, 6.0]), whole()], &[UNDER_8_MS]);
+    assert_eq!(verdict.best.as_deref(), Some("whole"));
+    assert_eq!(result(&verdict, "whole").grade, Grade::Fails);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme is known to meet the requirement on every seed. whole ranks first on the seeds \
+         that all finished, but fails read p99 under 8 ms (9 ms)."
+    );
+
+    // Nor is it nearer to a limit that both miss.
+    let verdict = judge([reads("cut", &[10.0]), reads("whole", &[9.0, 30.0])], &[UNDER_8_MS]);
+    assert_eq!(verdict.best.as_deref(), Some("whole"));
+
+    // A scheme that passes on that seed is ahead of both, although it is slower on the others.
+    let steady = reads("steady", &[7.0; 3]);
+    let verdict = judge([reads("cut", &[4.0, 4.0]), whole(), steady], &[UNDER_8_MS]);
+    assert_eq!(
+        verdict.sentences[0],
+        "steady is the only scheme that is known to meet the requirement."
+    );
+}
+
+#[test]
+fn a_leader_that_lacks_the_seed_that_a_rival_failed_on_neither_passes_nor_is_chosen() {
+    let cut = || reads("cut", &[4.0, 4.0]);
+    let verdict = judge([cut(), reads("whole", &[5.0, 5.0, 9.0])], &[UNDER_8_MS]);
+    assert_ne!(verdict.leader().unwrap().grade, Grade::Passes);
+    assert_eq!(
+        verdict.sentences[0],
+        "No scheme is known to meet the requirement on every seed. cut ranks first on the seeds \
+         that all finished, but did not finish seed 3, on which another scheme failed."
+    );
+
+    let mut frozen = reads("frozen", &[5.0; 3]);
+    frozen[2].termination = Termination::Stuck;
+    let answer = judge([cut(), frozen], &[]).statements.answer;
+    assert!(!answer.contains("Choose") && !answer.contains("alone"), "{answer}");
+}
+
+#[test]
+fn a_scheme_that_broke_an_invariant_on_one_seed_is_not_ranked_on_its_others() {
+    let mut broken = reads("broken", &[1.0, 1.0]);
+    let summary = Summary {
+        scheme: "broken".into(),
+        seed: 3,
+        status: Status::Incomplete,
+        reason: Some(Summary::INVARIANT_VIOLATED.into()),
+        ..Summary::default()
+    };
+    broken.push(RunResult::new(&summary, Default::default(), Default::default(), vec![], vec![]));
+    let verdict = judge([broken, reads("slow", &[7.0; 3])], &[UNDER_8_MS]);
+    assert_eq!((verdict.best.as_deref(), &verdict.seeds[..]), (Some("slow"), &[1, 2, 3][..]));
+    assert_eq!(result(&verdict, "broken").rank, None);
+}
+
+#[test]
+fn a_scheme_is_not_chosen_over_one_that_delivered_what_it_lost() {
+    let scheme = |name, frames, lost| {
+        with(with(reads(name, &[5.0; 3]), Metric::PauseFrames, frames), Metric::Undelivered, lost)
+    };
+    let schemes = [scheme("impatient", 0.0, 9.0), scheme("patient", 50.0, 0.0)];
+    let no_pauses = (Metric::PauseFrames, "none");
+    let verdict = judge(schemes.clone(), &[no_pauses]);
+    assert_eq!(verdict.best.as_deref(), Some("patient"));
+    assert_eq!(
+        verdict.statements.answer,
+        "No scheme that delivers every message meets the requirement. patient comes closest, but \
+         fails no pause frames (50)."
+    );
+
+    // A scenario can allow for losses, and then the requirements decide.
+    let answer = judge(schemes, &[no_pauses, (Metric::Undelivered, "at most 9")]).statements.answer;
+    assert!(answer.starts_with("impatient alone meets both requirements. Note that"), "{answer}");
+}
+
+#[test]
+fn if_every_scheme_loses_a_message_the_one_that_is_paused_more_does_not_come_closest() {
+    let scheme = |name, paused| {
+        let mut runs = with(reads(name, &[5.0; 3]), Metric::PausedShare, paused);
+        for run in &mut runs {
+            run.sources.entry(Metric::PausedShare.into()).or_default().never_finished = Some(1);
+        }
+        with(runs, Metric::Undelivered, 1.0)
+    };
+    let schemes = [scheme("calm", 0.0), scheme("blocked", 0.9)];
+    assert_eq!(judge(schemes, &[(Metric::PausedShare, "under 1%")]).best.as_deref(), Some("calm"));
+}
+
+#[test]
+fn no_scheme_is_chosen_on_figures_that_a_queue_limit_has_shaped() {
+    for limited in 0..2 {
+        let mut schemes = [reads("fast", &[5.0; 3]), reads("slow", &[9.0; 3])];
+        schemes[limited][0].lossless_queues_at_limit = 1;
+        let statements = judge(schemes, &[UNDER_8_MS]).statements;
+        assert_eq!(statements.answer, "fast alone meets the requirement.");
+        assert!(statements.queue_limit.is_some());
+    }
+}
+
+#[test]
+fn a_lead_is_not_clear_if_speed_could_not_be_compared() {
+    let scheme = |name, paused| with(reads(name, &[f64::INFINITY; 3]), Metric::PausedShare, paused);
+    let verdict = judge([scheme("a", 0.1), scheme("b", 0.9)], &[]);
+    assert_eq!(verdict.certainty, Certainty::TooClose);
+}
+
+#[test]
+fn of_schemes_that_all_lose_messages_the_one_that_lost_more_ranks_lower() {
+    let scheme = |name, paused, lost| {
+        with(with(reads(name, &[5.0; 5]), Metric::PausedShare, paused), Metric::Undelivered, lost)
+    };
+    let schemes = || [scheme("impatient", 0.0, 9.0), scheme("patient", 0.9, 8.0)];
+    let calm = (Metric::PausedShare, "under 1%");
+    assert_eq!(
+        judge(schemes(), &[calm]).statements.answer,
+        "No scheme that loses the fewest messages meets the requirement. patient comes closest, \
+         but fails time paused under 1% (90%). Note that patient left 40 messages undelivered."
+    );
+    assert_eq!(
+        judge(schemes(), &[]).statements.answer,
+        "patient ranks first of 2 schemes, because it lost the fewest messages. Note that patient \
+         left 40 messages undelivered."
+    );
+
+    // An allowance excuses only the losses that stay within it.
+    let best = |limit| judge(schemes(), &[calm, (Metric::Undelivered, limit)]).best.unwrap();
+    assert_eq!(
+        ["at most 7", "at most 8", "at most 9"].map(best),
+        ["patient", "patient", "impatient"]
+    );
+}
+
+#[test]
+fn a_limit_on_the_losses_of_one_load_excuses_those_of_no_other() {
+    let key = MetricKey::of_load("bulk", Metric::Undelivered);
+    let scheme = |name, time, of_bulk, in_all| {
+        let mut runs = with(reads(name, &[time; 5]), Metric::Undelivered, in_all);
+        for run in &mut runs {
+            run.metrics = run.metrics.iter().chain([(&key, of_bulk)]).collect();
+        }
+        runs
+    };
+    let limit = Requirement::parse(Metric::Undelivered, "at most 10").unwrap();
+    let limit = [Requirement { load: key.load.clone(), ..limit }];
+    let best = |of_bulk| {
+        let runs = [scheme("impatient", 1.0, of_bulk, 9.0), scheme("patient", 9.0, 8.0, 8.0)];
+        Verdict::of(&runs.concat(), &limit).best.unwrap()
+    };
+    assert_eq!([9.0, 2.0].map(best), ["impatient", "patient"]);
+}
+
+#[test]
+fn on_two_seeds_a_read_that_never_finished_loses_but_not_surely() {
+    let lossy = with(reads("lossy", &[f64::INFINITY; 2]), Metric::Undelivered, 3.0);
+    let sound = with(reads("sound", &[7.0, 7.0]), Metric::Undelivered, 0.0);
+    let verdict = judge([lossy, sound], &[UNDER_8_MS]);
+    assert_eq!(verdict.statements.answer, "sound alone meets the requirement.");
+    assert_eq!(verdict.certainty, Certainty::TooClose);
+    let why = ["It fails read p99 under 8 ms (never).", "It left 6 messages undelivered."];
+    assert_eq!(result(&verdict, "lossy").why[..2], why);
+    assert!(verdict.json().contains(r#""worst": "inf""#));
+}
+
+#[test]
+fn among_twelve_equal_schemes_some_gap_is_sure_at_most_one_time_in_twenty() {
+    let mut random = fabric_model::random::Random::new(1, "equal schemes", 0);
+    // The sum of twelve uniform draws is close to normal.
+    let mut time = || (0..12).map(|_| random.unit() / 10.0).sum::<f64>().exp();
+    let has_sure_gap = |_: &u32| {
+        let runs = (0..12).flat_map(|it| reads(&format!("copy-{it}"), &[(); 5].map(|()| time())));
+        let verdict = Verdict::of(&Vec::from_iter(runs), &[]);
+        verdict.schemes.iter().flat_map(|it| &it.gaps).any(|gap| gap.is_sure)
+    };
+    let wrong = (0..2000).filter(has_sure_gap).count();
+    assert!(wrong <= 100, "{wrong} of 2,000");
+}
+
+#[test]
+fn a_mishap_on_each_of_a_few_seeds_may_be_luck() {
+    for (metric, bad, good) in
+        [(Metric::ReadP99, f64::INFINITY, 5e6), (Metric::Undelivered, 1.0, 0.0)]
+    {
+        let is_sure = |(seeds, family)| {
+            Gap::paired(&metric.into(), &vec![bad; seeds], &vec![good; seeds], family).is_sure
+        };
+        assert_eq!([(2, 1), (3, 1), (3, 2), (4, 2)].map(is_sure), [false, true, false, true]);
+    }
+}
+
+#[test]
+fn another_schemes_cause_is_taken_only_if_its_run_shows_that_a_change_of_scheme_is_no_cure() {
+    use Cause::{CongestionControl, Fault, PathCollisions, Pauses};
+    let diagnosed = |scheme, seed, milliseconds, cause| {
+        let shares = [(CongestionControl, 0.6), (PathCollisions, 0.2), (Pauses, 0.2)];
+        let (evidence, cause_shares) = (String::new(), shares.into());
+        let diagnosis = Diagnosis { cause, evidence, cause_shares, best_possible: None };
+        let requirement = Requirement::parse(UNDER_8_MS.0, UNDER_8_MS.1).unwrap();
+        let run = reads(scheme, &[milliseconds]).remove(0);
+        vec![RunResult { seed, diagnoses: vec![(requirement, diagnosis)], ..run }]
+    };
+    let cause_beside = |others: Vec<RunResult>| {
+        let verdict = judge([diagnosed("own", 1, 20.0, CongestionControl), others], &[UNDER_8_MS]);
+        result(&verdict, "own").requirements[0].cause().unwrap()
+    };
+    let collided = || diagnosed("other", 1, 17.0, PathCollisions);
+    assert_eq!(cause_beside(collided()), PathCollisions);
+
+    for (what, others) in [
+        ("nearly closes the gap", diagnosed("other", 1, 10.0, PathCollisions)),
+        ("is worse", diagnosed("other", 1, 25.0, PathCollisions)),
+        ("is on another seed", diagnosed("other", 2, 17.0, PathCollisions)),
+        ("has trouble of its own making", diagnosed("other", 1, 17.0, Pauses)),
+        ("has trouble that this run has not", diagnosed("other", 1, 17.0, Fault)),
+        ("is beside one that passes", [collided(), reads("best", &[7.0])].concat()),
+    ] {
+        assert_eq!(cause_beside(others), CongestionControl, "another scheme {what}");
+    }
+}
+
+/// The share of `clear` calls between two equal schemes, if a collision of paths doubles each of the
+/// `metrics` on half of all seeds. Every such outcome is judged once.
+fn share_of_clear_calls(seeds: usize, metrics: &[Metric], jitter: f64) -> f64 {
+    let outcomes = 1_u32 << (2 * seeds * metrics.len());
+    let is_clear = |&outcome: &u32| {
+        let mut times = (0..).map(|bit| f64::from(1 + (outcome >> bit & 1)) + jitter * bit as f64);
+        let mut runs = [reads("a", &vec![0.0; seeds]), reads("b", &vec![0.0; seeds])].concat();
+        for run in &mut runs {
+            run.metrics = metrics.iter().map(|&it| (it, times.next().unwrap() * 1e6)).collect();
+        }
+        Verdict::of(&runs, &[]).certainty == Certainty::Clear
+    };
+    (0..outcomes).filter(is_clear).count() as f64 / f64::from(outcomes)
+}
+
+#[test]
+fn collisions_that_happen_to_repeat_choose_between_equal_schemes_at_most_one_time_in_twenty() {
+    let (one, two) = (&[Metric::ReadP99][..], &[Metric::ReadP99, Metric::WriteP99][..]);
+    let mut too_often = Vec::new();
+    for (seeds, metrics) in [(2, one), (2, two), (3, one), (3, two), (4, one), (5, one)] {
+        for jitter in [0.0, 0.0005] {
+            let share = share_of_clear_calls(seeds, metrics, jitter);
+            too_often.extend((share > 0.05).then_some((seeds, metrics, jitter, share)));
+        }
+    }
+    assert_eq!(too_often, []);
+}
+
+#[test]
+fn a_steady_lead_is_named_on_two_seeds_and_is_sure_on_three() {
+    let on = |seeds| judge([reads("a", &vec![5.0; seeds]), reads("b", &vec![6.0; seeds])], &[]);
+    assert_eq!(on(2).best.as_deref(), Some("a"));
+    assert_eq!(on(2).schemes[1].gaps[0].finding(), "6 ms against 5 ms");
+    assert_eq!(
+        on(2).sentences[1],
+        "Over 2 seeds, a and b are too close to call: no lead is sure on fewer than 3."
+    );
+    assert_eq!(on(3).certainty, Certainty::Clear);
+}
+
+#[test]
+fn on_three_seeds_a_lead_must_exceed_the_luck_that_another_metric_shows() {
+    let call = |seeds, read_ms, first_write_ms: f64| {
+        let steady = with(reads("steady", &vec![1.0; seeds]), Metric::WriteP99, 1e6);
+        let mut other = with(reads("other", &vec![read_ms; seeds]), Metric::WriteP99, 1e6);
+        other[0] = with(vec![other[0].clone()], Metric::WriteP99, first_write_ms * 1e6).remove(0);
+        judge([steady, other], &[]).certainty
+    };
+    assert_eq!(call(3, 1.5, 2.0), Certainty::TooClose);
+    assert_eq!([call(3, 1.5, 1.0), call(3, 3.0, 2.0), call(5, 1.5, 2.0)], [Certainty::Clear; 3]);
+}
