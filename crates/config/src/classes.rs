@@ -5,9 +5,14 @@
 
 use std::ops::Range;
 
-use fabric_model::Experiment;
 use fabric_model::ids::{Priority, PrioritySet};
-use fabric_model::workload::Load;
+use fabric_model::workload::{Load, LoadKind};
+use fabric_model::{Experiment, Fabric};
+
+/// Iterates over the loads that NCCL would carry.
+pub(crate) fn jobs(fabric: &Fabric) -> impl Iterator<Item = &Load> {
+    fabric.loads.iter().filter(|it| matches!(it.kind, LoadKind::Collective(_) | LoadKind::Job(_)))
+}
 
 /// Returns the DSCP value with which NICs send packets of this `priority`.
 ///

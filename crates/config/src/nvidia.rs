@@ -6,6 +6,11 @@ use fabric_model::schemes::AnyScheme;
 use fabric_model::schemes::dcqcn::Dcqcn;
 use fabric_model::units::{Bytes, Duration, Rate};
 
+/// The settings of the firmware that choose between DCQCN and a program, each with its value for DCQCN.
+/// With the other value, DCQCN's parameters may have no effect.
+pub(crate) const DCQCN_SWITCHES: [(&str, u32); 2] =
+    [("ROCE_CC_LEGACY_DCQCN", 1), ("USER_PROGRAMMABLE_CC", 0)];
+
 /// One of the parameters of DCQCN that a NIC stores as a whole number.
 #[derive(Debug, Clone, PartialEq)]
 pub struct Parameter {

@@ -7,7 +7,8 @@ use std::fmt::{self, Display};
 use std::ops::RangeInclusive;
 
 use fabric_model::settings::{
-    EcnSettings, Headroom, SharedHeadroom, SwitchSettings, TimeoutAction, WatchdogAction,
+    CollectiveSchedule, EcnSettings, Headroom, NcclSettings, NicSettings, Settings, SharedHeadroom,
+    SwitchSettings, TimeoutAction, WatchdogAction,
 };
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::{Experiment, Fabric};
@@ -23,6 +24,7 @@ const ALPHA_EXPONENTS: RangeInclusive<f64> = -7.0..=6.0;
 
 /// The unit of a QP's retransmission timeout, which the verbs API multiplies by a power of two.
 const TIMEOUT_UNIT: Duration = Duration::from_nanos(4096);
+const POWER_OF_TWO: &str = "a QP's timeout is 4.096 µs times a power of two";
 
 /// One value that hardware does not accept, and the nearest one that it does.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -74,6 +76,7 @@ impl Roundings {
         roundings.round_weights(experiment);
         roundings.round_trimming(&fabric.settings.switch);
         roundings.round_timeout(fabric);
+        roundings.round_timers_of_jobs(fabric);
         roundings
     }
 
@@ -278,13 +281,35 @@ impl Roundings {
         let nic = &fabric.settings.nic;
         // A NIC that sends loss probes is not configured through the verbs API.
         if nic.timeout_action == TimeoutAction::Resend {
-            let mut rto = TIMEOUT_UNIT * (1 << timeout_exponent(nic.rto));
-            if nic.reorder_window.is_some_and(|window| window >= rto) {
-                rto = rto * 2;
-            }
-            self.change("nic.rto", nic.rto, rto, "a QP's timeout is 4.096 µs times a power of two");
+            self.change("nic.rto", nic.rto, nearest_timeout(nic.rto, nic), POWER_OF_TWO);
         }
     }
+
+    /// Gives jobs timers that NCCL's variables can express, which are a timeout and a count of retries.
+    fn round_timers_of_jobs(&mut self, fabric: &Fabric) {
+        let Settings { nccl, nic, .. } = &fabric.settings;
+        let timers = fabric.settings.job_timers();
+        let rto = nearest_timeout(timers.rto, nic);
+        if timers.counts_tries {
+            return self.change("nccl.rto", timers.rto, rto, POWER_OF_TWO);
+        }
+        if nccl.schedule == CollectiveSchedule::Nccl && classes::jobs(fabric).next().is_some() {
+            let reason = format!(
+                "NCCL's QPs count their tries, and so give up after {} and not after the {} of \
+                 `nic.give_up_after`",
+                rto * u64::from(1 + NcclSettings::MAX_RETRIES),
+                nic.give_up_after
+            );
+            self.change("nccl.rto", "none", rto, &reason);
+        }
+    }
+}
+
+/// Returns the timeout of the verbs API that is nearest to `rto`, and longer than the reorder window.
+fn nearest_timeout(rto: Duration, nic: &NicSettings) -> Duration {
+    let nearest = TIMEOUT_UNIT * (1 << timeout_exponent(rto));
+    let is_too_short = nic.reorder_window.is_some_and(|window| (nearest..rto).contains(&window));
+    if is_too_short { nearest * 2 } else { nearest }
 }
 
 /// Returns the `timeout` of the verbs API that is nearest to `rto`.

@@ -102,8 +102,8 @@ impl Fabric {
     }
 
     /// Returns a time before which no host sends an out-of-band event. If no message depends on
-    /// another, such events only report failures, and a message fails only after
-    /// `nic.give_up_after`. The exception is a job's computation, which fails without that wait if
+    /// another, such events only report failures, and a message fails only when its
+    /// QP gives up. The exception is a job's computation, which fails without that wait if
     /// its host goes down for ever, and takes the messages that follow it along.
     pub fn earliest_out_of_band_event(&self) -> Time {
         let loses_a_host = |fault: &Fault| {
@@ -116,7 +116,7 @@ impl Fabric {
         if self.has_dependencies || self.receivers_learn_at_ack() || can_fail_at_once {
             Time::ZERO
         } else {
-            Time::ZERO + self.settings.nic.give_up_after
+            Time::ZERO + self.settings.earliest_give_up()
         }
     }
 

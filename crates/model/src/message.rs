@@ -26,7 +26,7 @@ pub(crate) const MAX_CHANNELS: u8 = 64;
 
 /// What a channel carries. Messages on different channels never share a QP, and each kind has a range
 /// of the NIC's channel numbers to itself.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum ChannelKind {
     Plain,
     /// The slices of NCCL's collectives.

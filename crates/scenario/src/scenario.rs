@@ -81,6 +81,7 @@ impl Scenario {
             if qps == QpCount::PerPair(1) && !variant.is_given("nic.qps") {
                 variant.settings.nic.qps = qp_for_each_port(topology);
             }
+            variant.give_jobs_nccls_timeout();
             variant.check_nccl()?;
             let settings = &variant.settings;
             // Of all settings, only NCCL's decide which hosts send to each other.

@@ -12,7 +12,7 @@ const MAX_TABLES_SUGGESTED: usize = 3;
 
 /// Hints for keys, and kinds of topology, that engineers try and that a search by spelling would miss
 /// or would answer wrongly.
-const HINTS: [(&[&str], &str); 12] = [
+const HINTS: [(&[&str], &str); 13] = [
     (&["spines"], "`topology.spines` is a key of a topology whose `kind` is \"clos\""),
     (&["tors"], "top-of-rack switches are `topology.leaves`"),
     (&["leaf-spine", "fat-tree", "fattree"], "that is a `clos`; `core` gives it a third tier"),
@@ -30,6 +30,7 @@ const HINTS: [(&[&str], &str); 12] = [
         "the number of queue pairs between two hosts is `nic.qps`",
     ),
     (&["timeout", "ack_timeout"], "the retransmission timeout is `nic.rto`"),
+    (&["ib_timeout"], "set `nccl.rto`, which is 4.096 µs × 2 to the power of `NCCL_IB_TIMEOUT`"),
     (&["cnp_dscp", "cnp_802p_prio"], "the priority of CNPs is `nic.cnp_priority`"),
 ];
 

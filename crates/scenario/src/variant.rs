@@ -7,7 +7,7 @@ use fabric_model::ecn::EcnTable;
 use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
 use fabric_model::schemes::AnyScheme;
-use fabric_model::settings::Settings;
+use fabric_model::settings::{CollectiveSchedule, NcclSettings, Settings};
 use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
@@ -160,6 +160,17 @@ impl Variant {
                 "set `switch.trimming.priority` to a priority that no data uses",
             ),
         }))
+    }
+
+    /// Gives NCCL's QPs its default timeout, unless the scenario has timers of its own for all QPs.
+    pub fn give_jobs_nccls_timeout(&mut self) {
+        let has_own_timers = ["nic.rto", "nic.give_up_after", "nic.waits_while_answered"]
+            .into_iter()
+            .any(|key| self.is_given(key));
+        let nccl = &mut self.settings.nccl;
+        if nccl.schedule == CollectiveSchedule::Nccl && !has_own_timers {
+            nccl.rto.get_or_insert(NcclSettings::DEFAULT_RTO);
+        }
     }
 
     /// Checks the `[nccl]` table, which is needed to plan the load before there is an experiment.

@@ -129,9 +129,8 @@ fn inexpressible(test_dir: &TestDir, scheme: &str) -> Vec<String> {
     let mut accounts = export.accounts();
     accounts
         .retain(|it| it.gaps.iter().any(|gap| gap.formats.iter().any(|it| FORMATS.contains(it))));
-    // The applications of other loads must be given these by hand, but the import applies them to all.
-    accounts
-        .retain(|it| !["nic.rto", "nic.recovery", "switch.trimming.enabled"].contains(&&*it.key));
+    // The files carry these two, although hardware may need more than they say.
+    accounts.retain(|it| !["nic.recovery", "switch.trimming.enabled"].contains(&&*it.key));
     let mut sets = Vec::from_iter(accounts.iter().map(|it| format!("{}={}", it.key, it.value)));
     if sets.contains(&"watchdog.action=lossless".to_owned()) {
         sets.extend(["detection", "restoration"].map(|it| format!("watchdog.{it}_time=none")));

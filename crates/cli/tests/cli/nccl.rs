@@ -188,3 +188,54 @@ fn an_idle_storage_network_changes_no_message_between_gpus() {
     let beside = messages("beside", "--set storage.hosts=2 --set storage.attach=own-network");
     assert_eq!(beside, messages("alone", ""));
 }
+
+/// Returns the outcomes of a collective and a flow whose link is down for this long, with the time of
+/// the collective's last delivery in ms.
+fn flap(test_dir: &TestDir, scenario: &str, outage: &str) -> (bool, bool, u64) {
+    let fault = format!("faults=[{{kind='link_down',a=1,b=2,at='0s',for='{outage}'}}]");
+    let request = Request {
+        scenario: Some(test_dir.path(scenario)),
+        sets: vec![fault],
+        ..Request::default()
+    };
+    let resolved = Scenario::load(&request).unwrap().resolved("dcqcn", 1);
+    test_dir.write("flap.toml", resolved.toml);
+    test_dir.call(&format!("run flap.toml --threads 1 --out {scenario}-{outage}")).exits(0);
+    let messages =
+        test_dir.run_folder(&format!("{scenario}-{outage}"), "dcqcn", 1).rows("messages");
+    let of = |tag: &'static str| messages.iter().filter(move |row| row["tag"] == tag);
+    let is_delivered = |tag| of(tag).all(|row| row["outcome"] == "delivered");
+    let last_ns = of("job").filter_map(|row| row["delivered_ns"].parse::<u64>().ok()).max();
+    (is_delivered("job"), is_delivered("read"), last_ns.unwrap_or_default() / 1_000_000)
+}
+
+const JOB_AND_READ: &str = "schemes = ['dcqcn']
+topology = { kind = 'star', hosts = 2 }
+training = [{ ranks = 'all', bytes = '8kB', tag = 'job' }]
+reads = [{ servers = '0', clients = '1', bytes = '1kB', tag = 'read' }]
+";
+
+#[test]
+fn a_job_has_nccls_eight_tries_of_4_seconds_while_other_senders_retry_for_one() {
+    let test_dir = TestDir::with_scenario(JOB_AND_READ);
+    assert_eq!(flap(&test_dir, "scenario.toml", "2ms"), (true, true, 4_294));
+    assert_eq!(flap(&test_dir, "scenario.toml", "30s"), (true, false, 30_064));
+    // The eighth try has gone unanswered, and a NIC makes no ninth.
+    assert_eq!(flap(&test_dir, "scenario.toml", "31s"), (false, false, 0));
+
+    test_dir.write("own.toml", format!("{JOB_AND_READ}nic.rto = '10ms'"));
+    assert_eq!(flap(&test_dir, "own.toml", "2ms"), (true, true, 10));
+    assert_eq!(flap(&test_dir, "own.toml", "2s"), (false, false, 0));
+}
+
+#[test]
+fn an_exported_job_gives_up_when_the_rounded_one_does() {
+    for (timers, exponent, survives) in [("", 20, true), ("nic.rto = '67ms'", 14, false)] {
+        let test_dir = TestDir::with_scenario(&format!("{JOB_AND_READ}{timers}"));
+        let export = test_dir.call("config export scenario.toml --out .").exits(0);
+        assert_eq!(export.stdout.contains("nccl.rto: none becomes"), !survives);
+        let variables = std::fs::read_to_string(test_dir.path("nccl.env")).unwrap();
+        assert!(variables.contains(&format!("IB_TIMEOUT={exponent}\nNCCL_IB_RETRY_CNT=7\n")));
+        assert_eq!(flap(&test_dir, "rounded.toml", "800ms").0, survives);
+    }
+}

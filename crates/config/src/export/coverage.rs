@@ -169,7 +169,7 @@ struct Facts<'a> {
 /// Returns the account of the scheme, of each of its parameters, of the links and of every setting.
 pub fn accounts(experiment: &Experiment, label: &str) -> Vec<Account> {
     let fabric = &experiment.fabric;
-    let (settings, jobs) = (&fabric.settings, nccl::jobs(fabric).count());
+    let (settings, jobs) = (&fabric.settings, classes::jobs(fabric).count());
     let facts = Facts {
         fabric,
         settings,
@@ -227,7 +227,7 @@ fn choices_of_jobs(fabric: &Fabric) -> Vec<(&'static str, String, Outcome)> {
     if fabric.settings.nccl.schedule != CollectiveSchedule::Nccl {
         return Vec::new();
     }
-    let priorities = nccl::jobs(fabric).map(|job| job.priority).unique();
+    let priorities = classes::jobs(fabric).map(|job| job.priority).unique();
     let exported =
         BTreeMap::from_iter(priorities.map(|it| (it, nccl::with_choices_of_jobs(fabric, it))));
     // Each gives a call's value, if it has one, and whether the variables make NCCL choose that.
@@ -534,14 +534,7 @@ impl Facts<'_> {
                     &[Nccl],
                     "NCCL has at most 128 QPs for each connection and port, so it is given 128.",
                 ),
-            "rto" if nic.timeout_action == TimeoutAction::Probe => {
-                written(&[Nccl]).but(&[Nccl], "NCCL is given the nearest timeout that it can have.")
-            }
-            "rto" => written(&[Nccl]).but_if(
-                self.has_other_traffic && nic.rto != usual.rto,
-                ALL,
-                BY_APPLICATION,
-            ),
+            "rto" => missing_unless(!self.has_other_traffic || nic.rto == usual.rto, BY_APPLICATION),
             "timeout_action" => missing_unless(
                 nic.timeout_action == TimeoutAction::Resend,
                 "A RoCE NIC sends no loss probes. It resends everything when its timer expires.",
@@ -575,13 +568,15 @@ impl Facts<'_> {
         Some(match key {
             "schedule" => missing_unless(
                 follows_nccl,
-                "The collectives were not simulated as NCCL runs them, and no variable changes that.",
+                "The collectives were not simulated as NCCL runs them, and no variable changes that. \
+                 NCCL is given its default timeout and retries, in place of the simulated timers.",
             )
             .only_if(self.has_jobs),
             "pxn_disable" => written(&[Nccl]),
             "algo" | "proto" | "min_nchannels" | "max_nchannels" | "buffsize" | "ll_buffsize"
             | "ll128_buffsize" | "p2p_net_chunksize" | "nchannels_per_net_peer"
-            | "ib_qps_per_connection" | "ib_split_data_on_qps" | "ib_fifo_priority" => {
+            | "ib_qps_per_connection" | "ib_split_data_on_qps" | "ib_fifo_priority" | "rto"
+            | "ib_retry_cnt" => {
                 written(&[Nccl]).only_if(follows_nccl)
             }
             "start_latency" | "network_step_latency" | "scale_up_step_latency" | "wire_latency"

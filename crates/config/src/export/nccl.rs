@@ -2,21 +2,16 @@
 
 use fabric_model::Fabric;
 use fabric_model::ids::Priority;
-use fabric_model::settings::{Balance, CollectiveSchedule, NcclAlgorithm, NcclSettings};
-use fabric_model::workload::{Algorithm, Call, Load, LoadKind, Operation};
+use fabric_model::settings::{Balance, CollectiveSchedule, NcclAlgorithm, NcclSettings, QpTimers};
+use fabric_model::workload::{Algorithm, Call, LoadKind, Operation};
 use itertools::Itertools;
 
 use super::{Export, File, cabling, nic};
-use crate::classes;
+use crate::classes::{self, jobs};
 use crate::rounding::timeout_exponent;
 
 /// The most that `NCCL_IB_QPS_PER_CONNECTION` may be.
 pub(super) const MAX_QPS: usize = 128;
-
-/// Iterates over the loads that NCCL would carry.
-pub(super) fn jobs(fabric: &Fabric) -> impl Iterator<Item = &Load> {
-    fabric.loads.iter().filter(|it| matches!(it.kind, LoadKind::Collective(_) | LoadKind::Job(_)))
-}
 
 /// Returns how many QPs a connection has on each port of a NIC.
 pub(super) fn qps_per_port(fabric: &Fabric) -> usize {
@@ -52,11 +47,17 @@ fn variables(fabric: &Fabric, priority: Priority) -> Vec<(&'static str, String)>
     let follows_nccl = nccl.schedule == CollectiveSchedule::Nccl;
     // The other schedules split every transfer among all its QPs.
     let splits = nccl.ib_split_data_on_qps || !follows_nccl;
+    // Rounding has given every job that follows NCCL a count of tries. Any other gets NCCL's defaults.
+    let (rto, retries) = match settings.job_timers() {
+        QpTimers { rto, counts_tries: true, .. } => (rto, nccl.ib_retry_cnt),
+        _ => (NcclSettings::DEFAULT_RTO, None),
+    };
     let mut all = vec![
         ("IB_TC", classes::traffic_class_byte(priority).to_string()),
         ("IB_QPS_PER_CONNECTION", qps_per_port(fabric).min(MAX_QPS).to_string()),
         ("IB_SPLIT_DATA_ON_QPS", u8::from(splits).to_string()),
-        ("IB_TIMEOUT", timeout_exponent(settings.nic.rto).to_string()),
+        ("IB_TIMEOUT", timeout_exponent(rto).to_string()),
+        ("IB_RETRY_CNT", retries.unwrap_or(NcclSettings::MAX_RETRIES).to_string()),
         ("PXN_DISABLE", u8::from(nccl.pxn_disable).to_string()),
     ];
     if settings.routing.balance == Balance::AdaptivePacket {

@@ -58,11 +58,15 @@ fn firmware(export: &Export) -> File {
     lines.push(r#"device=${1:?"name the NIC, as in mlx5_0"}"#.to_owned());
     lines
         .push(format!("mlxconfig -y -d \"$device\" set \\\n    {}", assignments.join(" \\\n    ")));
-    for (name, _) in features.iter().filter(|it| !it.1) {
+    let mut optional = Vec::from_iter(features.iter().filter(|it| !it.1).map(|it| (it.0, 0)));
+    if nvidia::dcqcn_of(&fabric.scheme).is_some() {
+        optional.extend(nvidia::DCQCN_SWITCHES);
+    }
+    for (name, value) in optional {
         lines.extend([
             "# An older NIC does not have this setting.".to_owned(),
             format!(r#"if mlxconfig -d "$device" query | grep -q {name}; then"#),
-            format!(r#"    mlxconfig -y -d "$device" set {name}=0"#),
+            format!(r#"    mlxconfig -y -d "$device" set {name}={value}"#),
             "fi".to_owned(),
         ]);
     }

@@ -9,7 +9,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::workload::{Load, LoadKind};
 use itertools::Itertools;
 
-use super::{Export, File, Format, cabling, nccl};
+use super::{Export, File, Format, cabling};
 
 /// Returns the hosts of a `load` with their roles, or none if it is a job.
 fn roles(load: &Load) -> Vec<(&'static str, NodeId)> {
@@ -44,10 +44,11 @@ pub(super) fn file(export: &Export) -> Option<File> {
 /// Says which files have the loads' hosts, when these `formats` are exported.
 pub(super) fn sentence(export: &Export, formats: &[Format]) -> Option<String> {
     let fabric = &export.experiment.fabric;
-    let of_jobs = nccl::jobs(fabric).next().map(|_| match formats.contains(&Format::Nccl) {
-        true => "ranks.csv",
-        false => "the ranks.csv of `--format nccl`",
-    });
+    let of_jobs =
+        crate::classes::jobs(fabric).next().map(|_| match formats.contains(&Format::Nccl) {
+            true => "ranks.csv",
+            false => "the ranks.csv of `--format nccl`",
+        });
     let has_others = fabric.loads.iter().any(|load| !roles(load).is_empty());
     let files = of_jobs.into_iter().chain(has_others.then_some("placement.csv")).join(" and ");
     (!files.is_empty()).then(|| {

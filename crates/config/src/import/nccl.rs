@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use fabric_model::ids::Priority;
-use fabric_model::settings::{NcclSettings, NicSettings};
+use fabric_model::settings::NcclSettings;
 use fabric_model::units::{Bytes, Duration};
 
 use super::draft::Draft;
@@ -17,8 +17,6 @@ const COUNTS: [&str; 4] =
     ["IB_QPS_PER_CONNECTION", "MIN_NCHANNELS", "MAX_NCHANNELS", "NCHANNELS_PER_NET_PEER"];
 const SIZES: [&str; 4] = ["BUFFSIZE", "LL_BUFFSIZE", "LL128_BUFFSIZE", "P2P_NET_CHUNKSIZE"];
 const FLAGS: [&str; 2] = ["IB_SPLIT_DATA_ON_QPS", "PXN_DISABLE"];
-/// How often a NIC sends a packet before it gives up, with NCCL's default of seven retries.
-const TRIES: u64 = 8;
 
 /// What may come directly before a variable's name in a word: an option, the prefix with which Apptainer or
 /// Singularity hands a variable to a container, or the line break of a `printf`.
@@ -64,8 +62,8 @@ impl Value<'_> {
 /// The numbers that can be simulated for the variable `name`.
 fn range_of(name: &str) -> RangeInclusive<u64> {
     match name {
-        "IB_TC" | "IB_FIFO_TC" => 0..=255,
-        "IB_TIMEOUT" => 0..=31,
+        "IB_TC" | "IB_FIFO_TC" | "IB_TIMEOUT" => 0..=255,
+        "IB_RETRY_CNT" => 0..=NcclSettings::MAX_RETRIES.into(),
         "IB_QPS_PER_CONNECTION" => 1..=NcclSettings::MAX_QPS.into(),
         _ if COUNTS.contains(&name) => 1..=NcclSettings::default().max_nchannels.into(),
         _ if SIZES.contains(&name) => NcclSettings::SIZES,
@@ -268,6 +266,9 @@ impl<'a> Variables<'a> {
         draft: &mut Draft,
         notes: &mut Notes,
     ) -> Result<(), Error> {
+        if !self.0.is_empty() {
+            draft.set_text("nccl.rto", NcclSettings::DEFAULT_RTO, "NCCL's default timeout");
+        }
         let mut unread = Vec::new();
         for (&name, &value) in &self.0 {
             let Value { text, source, line, .. } = value;
@@ -294,24 +295,20 @@ impl<'a> Variables<'a> {
                         &origin,
                     );
                 }
-                ("IB_TIMEOUT", _) if number(31)? > 0 => {
-                    let rto = Duration::from_nanos(4096 << number(31)?);
-                    draft.set_text(
-                        "nic.rto",
-                        rto,
-                        "NCCL_IB_TIMEOUT, which is applied to every load",
-                    );
-                    // Every export has a timeout, and its import must repeat the exported run.
-                    if !source.is_exported_nccl {
-                        let origin = "NCCL_IB_TIMEOUT, since a real NIC only counts its tries";
-                        draft.set("nic.waits_while_answered", false, origin);
-                        let all_tries = rto * TRIES;
-                        if all_tries > NicSettings::default().give_up_after {
-                            let origin = "NCCL_IB_TIMEOUT, for each of NCCL's eight tries";
-                            draft.set_text("nic.give_up_after", all_tries, origin);
-                        }
+                ("IB_TIMEOUT", _) => match number(255)? {
+                    exponent @ 1..=31 => {
+                        draft.set_text("nccl.rto", Duration::from_nanos(4096 << exponent), &origin);
                     }
-                }
+                    _ => {
+                        draft.set_text("nccl.rto", NcclSettings::MAX_RTO, &origin);
+                        notes.assumed(format!(
+                            "{} means that QPs never time out. They are given the longest timeout, \
+                             which is over two hours.",
+                            quoted()
+                        ));
+                    }
+                },
+                ("IB_RETRY_CNT", _) => draft.set(&key, number(7)?, &origin),
                 _ => unread.push(quoted()),
             }
         }

@@ -461,8 +461,13 @@ impl<'a> Nics<'a> {
                 notes.left_out(format!("{name} is {value}, but in the model {behaviour}."));
             }
         }
-        if number("USER_PROGRAMMABLE_CC", notes)? > Some(0) {
-            notes.check("USER_PROGRAMMABLE_CC is on, so the NICs may be running a program in place of DCQCN.");
+        for (name, for_dcqcn) in nvidia::DCQCN_SWITCHES {
+            if number(name, notes)?.is_some_and(|value| (value > 0) != (for_dcqcn > 0)) {
+                let state = if for_dcqcn > 0 { "off" } else { "on" };
+                notes.check(format!(
+                    "{name} is {state}, so the NICs may be running a program in place of DCQCN."
+                ));
+            }
         }
         if number("LINK_TYPE", notes)? == Some(1) {
             notes.check(

@@ -123,7 +123,8 @@ const CHANGES: &[(&[&str], &str)] = &[
     (&["watchdog.action=drop"], "watchdog.detection_time=350ms"),
     (&["watchdog.action=drop"], "watchdog.restoration_time=350ms"),
     (&[], "nic.qps=4"),
-    (&[], "nic.rto=1ms"),
+    (&[], "nccl.rto=1ms"),
+    (&[], "nccl.ib_retry_cnt=3"),
     (&[], "nic.cnp_priority=7"),
     (&[], "nic.recovery=selective-repeat"),
     (&[], "nccl.algo=tree"),
@@ -388,4 +389,11 @@ fn firmware_features_that_were_not_simulated_are_turned_off() {
     assert!(plain.contains("set ROCE_ADAPTIVE_ROUTING_EN=0"), "{plain}");
     let selective = text(&export("dcqcn", &["nic.recovery=selective-repeat"]), "mlxconfig.sh");
     assert!(selective.contains("REPEAT_EN=1") && !selective.contains("REPEAT_EN=0"), "{selective}");
+}
+
+#[test]
+fn nics_are_told_to_run_the_dcqcn_whose_parameters_they_are_given() {
+    let commands = text(&export("dcqcn", &[]), "mlxconfig.sh").to_owned();
+    assert!(commands.contains("set ROCE_CC_LEGACY_DCQCN=1"), "{commands}");
+    assert!(commands.contains("set USER_PROGRAMMABLE_CC=0"), "{commands}");
 }

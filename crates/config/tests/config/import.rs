@@ -574,7 +574,8 @@ fn a_logged_command_with_a_variable_is_no_reason_to_refuse_a_script() {
 #[test]
 fn a_logged_number_that_is_out_of_range_is_no_reason_to_refuse_a_script() {
     for variable in [
-        "NCCL_IB_TIMEOUT=40",
+        "NCCL_IB_TIMEOUT=400",
+        "NCCL_IB_RETRY_CNT=8",
         "NCCL_IB_TC=999",
         "NCCL_IB_FIFO_TC=256",
         "NCCL_MIN_NCHANNELS=1000",
@@ -591,7 +592,7 @@ fn a_logged_number_that_is_out_of_range_is_no_reason_to_refuse_a_script() {
 
 #[test]
 fn nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base() {
-    let rto = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nic.rto;
+    let rto = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nccl.rto;
     assert_eq!(rto("export NCCL_IB_TIMEOUT=+020"), rto("export NCCL_IB_TIMEOUT=16"));
     assert_eq!(rto("export NCCL_IB_TIMEOUT=16 NCCL_IB_TIMEOUT="), rto("export NCCL_DEBUG=INFO"));
     assert!(try_import(&[("a", GRAPH), ("s.sh", "export NCCL_IB_TIMEOUT=0x+10")]).is_err());
@@ -714,11 +715,26 @@ fn a_host_that_is_taken_for_storage_by_its_name_gets_a_note_unless_the_graph_say
 }
 
 #[test]
-fn a_long_timeout_leaves_a_sender_the_eight_tries_that_nccl_gives_it() {
-    for (exponent, micros) in [(14, 1_000_000), (20, 34_359_738), (31, 70_368_744_177)] {
-        let rack = Imported::rack_with("job.sh", &format!("NCCL_IB_TIMEOUT={exponent}"));
-        assert_eq!(rack.fabric.settings.nic.give_up_after.as_nanos() / 1000, micros);
-        assert!(!rack.fabric.settings.nic.waits_while_answered);
+fn nccls_timeout_and_retries_apply_to_jobs_alone() {
+    for (variables, micros) in [
+        ("NCCL_IB_TC=106", 34_359_738),
+        ("NCCL_IB_TIMEOUT=14", 536_870),
+        ("NCCL_IB_TIMEOUT=14 NCCL_IB_RETRY_CNT=1", 134_217),
+        ("NCCL_IB_TIMEOUT=31", 70_368_744_177),
+        ("NCCL_IB_TIMEOUT=0", 70_368_744_177),
+    ] {
+        let settings = Imported::rack_with("job.sh", variables).fabric.settings;
+        assert_eq!(settings.job_timers().give_up_after.as_nanos() / 1000, micros, "{variables}");
+        assert!(settings.job_timers().counts_tries);
+        assert_eq!(settings.plain_timers().give_up_after, Duration::from_millis(1000));
+    }
+}
+
+#[test]
+fn a_nic_that_is_told_not_to_run_dcqcn_is_reported() {
+    for setting in ["ROCE_CC_LEGACY_DCQCN=0", "USER_PROGRAMMABLE_CC=1"] {
+        Imported::of(&[("s.sh", &format!("mlxconfig -d mlx5_0 set {setting}"))])
+            .notes(NoteKind::Check, "in place of DCQCN");
     }
 }
 

@@ -15,6 +15,7 @@ use crate::fabric::Fabric;
 use crate::ids::{NodeId, QpId};
 use crate::packet::{CreditDemand, Kind, Packet};
 use crate::schemes::CreditRules;
+use crate::settings::QpTimers;
 use crate::units::{Bytes, Duration, Rate, Time};
 
 /// The wait between unanswered requests grows to at most this share of `nic.give_up_after`, so that
@@ -64,18 +65,17 @@ pub(super) struct Backlog<'a> {
 
 impl CreditRequester {
     /// Returns the state for a new QP, or `None` if the scheme does not use credit.
-    pub fn new(line_rate: Rate, fabric: &Fabric) -> Option<Self> {
+    pub fn new(line_rate: Rate, timers: QpTimers, fabric: &Fabric) -> Option<Self> {
         let granting = fabric.needs.granting?;
-        let nic = &fabric.settings.nic;
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let in_whole_packets =
             |span| Bytes((line_rate.bytes_in(span).ceil() as u64).next_multiple_of(packet.0));
         // Under RCCC the RTO brings a request of its own, so it need not limit this wait.
         let longest = match granting.rules {
-            CreditRules::StreamOffsets => nic.rto,
-            CreditRules::Rccc { .. } => nic.rto.max(granting.retry_after),
+            CreditRules::StreamOffsets => timers.rto,
+            CreditRules::Rccc { .. } => timers.rto.max(granting.retry_after),
         };
-        let max_timeout = nic.give_up_after.scaled(MAX_TIMEOUT_SHARE).min(longest);
+        let max_timeout = timers.give_up_after.scaled(MAX_TIMEOUT_SHARE).min(longest);
         let max_timeout = max_timeout.max(Duration::from_micros(1));
         let min_timeout = granting.retry_after.min(max_timeout);
         let in_bytes = |span| Bytes(line_rate.bytes_in(span) as u64);
@@ -104,8 +104,8 @@ impl CreditRequester {
     }
 
     /// Scales how much the QP asks for to another `line_rate`. It keeps the credit that it has.
-    pub fn set_line_rate(&mut self, line_rate: Rate, fabric: &Fabric) {
-        let Some(new) = Self::new(line_rate, fabric) else { return };
+    pub fn set_line_rate(&mut self, line_rate: Rate, timers: QpTimers, fabric: &Fabric) {
+        let Some(new) = Self::new(line_rate, timers, fabric) else { return };
         self.speculative_bytes = new.speculative_bytes;
         self.request_ahead_bytes = new.request_ahead_bytes;
         self.grant_time = new.grant_time;
@@ -153,10 +153,10 @@ impl CreditRequester {
     }
 
     /// Notes a grant, in which the receiver said that the next one will come within `next_within`.
-    pub fn on_grant(&mut self, next_within: Duration, cx: &Context<'_>) {
+    pub fn on_grant(&mut self, next_within: Duration, timers: QpTimers, cx: &Context<'_>) {
         // However many senders the receiver serves, the QP must hear from it again before its
         // message would fail, so the wait is capped.
-        let at_most = cx.fabric.settings.nic.give_up_after.scaled(0.5);
+        let at_most = timers.give_up_after.scaled(0.5);
         self.timeout = self.min_timeout + (next_within * 2).min(at_most);
         self.last_contact = cx.now;
         self.retry_timeout = self.min_timeout;

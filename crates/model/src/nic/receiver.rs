@@ -347,7 +347,7 @@ impl ReceiveState {
     fn defer_ack(&mut self, packet: &Packet, cx: &Context<'_>) -> bool {
         let may_wait = !packet.ack_request
             && self.unacknowledged + 1 < cx.fabric.ack_interval
-            && cx.now - self.acknowledged_at < cx.fabric.settings.nic.max_ack_silence();
+            && cx.now - self.acknowledged_at < cx.fabric.settings.max_ack_silence();
         self.unacknowledged += u16::from(may_wait);
         may_wait
     }

@@ -364,13 +364,15 @@ impl Sender {
         cx: &Context<'_>,
     ) -> QpId {
         let (id, dst, priority) = (self.next_id(), message.dst, message.priority);
-        let path = match ChannelKind::of(channel) {
+        let kind = ChannelKind::of(channel);
+        let path = match kind {
             ChannelKind::ClearToSend => self.entropy_picker.pick_apart(dst, identity, cx.fabric),
             _ => self.entropy_picker.pick(dst, identity, self.routes.as_deref(), cx.fabric),
         };
         let QpPath { port, entropy } = path.expect("a message's hosts are connected");
-        let mut qp = QueuePair::new(QpAttrs { id, dst, priority, port, entropy, is_urgent }, cx);
-        let carries_data = !matches!(ChannelKind::of(channel), ChannelKind::ClearToSend);
+        let attrs = QpAttrs { id, dst, priority, port, entropy, is_urgent, kind };
+        let mut qp = QueuePair::new(attrs, cx);
+        let carries_data = kind != ChannelKind::ClearToSend;
         if carries_data && cx.fabric.traces(cx.node, dst, &self.traced) {
             self.traced.push(dst);
             qp.start_trace(cx.now);

@@ -16,6 +16,7 @@ mod priorities;
 mod routing;
 mod shared_headroom;
 mod switch;
+mod timers;
 mod trimming;
 mod watchdog;
 
@@ -37,6 +38,7 @@ pub use priorities::{PfcSettings, PrioritySettings};
 pub use routing::{AdaptiveSettings, Balance, Hash, RoutingSettings};
 pub use shared_headroom::SharedHeadroom;
 pub use switch::{SwitchSettings, XonOffsetCounts};
+pub use timers::QpTimers;
 pub use trimming::{TrimSelection, TrimmingSettings};
 pub use watchdog::{WatchdogAction, WatchdogSettings};
 

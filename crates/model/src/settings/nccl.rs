@@ -53,6 +53,13 @@ pub struct NcclSettings {
     // queue pairs closed 74% of the gap that collisions caused, instead of 51%, before the fixes in
     // CHANGELOG.md. See journal/099-what-to-change-for-each-cause.md.
     pub ib_split_data_on_qps: bool,
+    /// The retransmission timeout of NCCL's queue pairs, which is 4.096 µs × 2 to the power of
+    /// `NCCL_IB_TIMEOUT`. Unset, it is NCCL's default of 4.29 s. But if the scenario sets `nic.rto`,
+    /// `nic.give_up_after` or `nic.waits_while_answered`, those three apply to collectives too.
+    pub rto: Option<Duration>,
+    /// How many times one of NCCL's queue pairs retries after a timeout before its message fails
+    /// (`NCCL_IB_RETRY_CNT`), from 0 to 7. Unset, it is 7 wherever `rto` applies.
+    pub ib_retry_cnt: Option<u8>,
     /// The priority of clear-to-send messages, which NCCL sets with the traffic class
     /// `NCCL_IB_FIFO_TC`. Unset, it is that of the data.
     // Off by default, as it is something that operators tune. Set it if clear-to-send messages wait
@@ -136,6 +143,8 @@ impl Default for NcclSettings {
             nchannels_per_net_peer: 2,
             ib_qps_per_connection: None,
             ib_split_data_on_qps: false,
+            rto: None,
+            ib_retry_cnt: None,
             ib_fifo_priority: None,
             pxn_disable: false,
             start_latency: None,
@@ -152,6 +161,12 @@ impl NcclSettings {
     pub const SIZES: RangeInclusive<u64> = 4 << 10..=1 << 30;
     /// The most QPs of one connection.
     pub const MAX_QPS: u16 = 128;
+    /// The timeout that NCCL gives its QPs by default, which is an `NCCL_IB_TIMEOUT` of 20.
+    pub const DEFAULT_RTO: Duration = Duration::from_nanos(4096 << 20);
+    /// The longest timeout of the verbs API.
+    pub const MAX_RTO: Duration = Duration::from_nanos(4096 << 31);
+    /// The most retries of the verbs API, which is also NCCL's default.
+    pub const MAX_RETRIES: u8 = 7;
 
     /// Returns how many queue pairs a connection has on all the `ports` of a NIC together.
     pub fn qps(&self, nic: &NicSettings, ports: usize) -> usize {
@@ -195,6 +210,9 @@ impl NcclSettings {
         let has_qps =
             self.ib_qps_per_connection.is_none_or(|count| (1..=Self::MAX_QPS).contains(&count));
         require(has_qps, "nccl.ib_qps_per_connection", "from 1 to 128")?;
+        let timeouts = Duration::from_micros(1)..=Self::MAX_RTO;
+        require(self.rto.is_none_or(|it| timeouts.contains(&it)), "nccl.rto", "from 1us to 8796s")?;
+        require(self.ib_retry_cnt <= Some(Self::MAX_RETRIES), "nccl.ib_retry_cnt", "from 0 to 7")?;
         for (latency, key) in [
             (self.start_latency, "nccl.start_latency"),
             (self.network_step_latency, "nccl.network_step_latency"),

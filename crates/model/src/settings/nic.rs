@@ -89,7 +89,7 @@ pub struct NicSettings {
     pub reorder_window: Option<Duration>,
     /// The retransmission timeout: how long a sender waits for an ACK before it takes
     /// `timeout_action`. The default is 4.096 µs × 2¹⁴, which is a `timeout` of 14 in the verbs
-    /// API.
+    /// API. Collectives have `nccl.rto` instead, if that is set.
     pub rto: Duration,
     /// What a sender does when its `rto` expires.
     // Probing is off by default, because RoCEv2 NICs lack it. Turn it on if packets wait in queues
@@ -276,12 +276,6 @@ impl NicSettings {
     /// Returns the rate at which `host` drains its receive buffer, if it is a slow receiver.
     pub fn receive_rate(&self, host: NodeId) -> Option<Rate> {
         self.slow_receivers.iter().find(|slow| slow.hosts.contains(host)).map(|slow| slow.rate)
-    }
-
-    /// Returns how long ACK coalescing may leave a busy QP without an ACK. It is a quarter of the
-    /// time after which the sender would resend or give up.
-    pub(crate) fn max_ack_silence(&self) -> Duration {
-        Duration::from_picos(self.rto.min(self.give_up_after).as_picos() / 4)
     }
 
     pub(super) fn validate(&self) -> Result<(), Invalid> {

@@ -73,9 +73,9 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         SETTING,
         "nccl",
-        "algo buffsize ib_fifo_priority ib_qps_per_connection ib_split_data_on_qps ll128_buffsize \
-         ll_buffsize max_nchannels min_nchannels nchannels_per_net_peer p2p_net_chunksize proto \
-         pxn_disable",
+        "algo buffsize ib_fifo_priority ib_qps_per_connection ib_retry_cnt ib_split_data_on_qps \
+         ll128_buffsize ll_buffsize max_nchannels min_nchannels nchannels_per_net_peer \
+         p2p_net_chunksize proto pxn_disable rto",
     ),
     (
         KeyClass::Assumption,

@@ -19,7 +19,7 @@ use super::{Catalogue, Change, Class, offers};
 const MAX_COMBINATIONS: usize = 2_000;
 
 /// The keys and tables that no bound depends on.
-const WITHOUT_EFFECT: [&str; 22] = [
+const WITHOUT_EFFECT: [&str; 24] = [
     "scheme",
     "pfc",
     "priorities",
@@ -35,6 +35,8 @@ const WITHOUT_EFFECT: [&str; 22] = [
     "switch.trimming",
     "switch.xoff",
     "switch.xon_offset",
+    "nccl.ib_retry_cnt",
+    "nccl.rto",
     "nic.ack_every",
     "nic.entropy_values",
     "nic.path_selection",

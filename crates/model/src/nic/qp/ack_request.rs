@@ -86,7 +86,7 @@ impl QueuePair {
 
         // A slowly paced QP must still notice a dead path.
         let silence = cx.now - requests.requested_at.max(self.snd_una_moved_at);
-        let is_overdue = silence >= cx.fabric.settings.nic.max_ack_silence();
+        let is_overdue = silence >= cx.fabric.settings.max_ack_silence();
 
         // The first packet asks so that the scheme has a sample of the round trip early.
         let is_first = offset == Bytes::ZERO;

@@ -24,9 +24,9 @@ const PATIENCE: f64 = 34.0;
 impl QueuePair {
     /// Returns how long the QP may be stalled before it asks whether its receiver answers, if it does.
     pub(super) fn time_until_running_out(&self, cx: &Context<'_>) -> Option<Duration> {
-        let nic = &cx.fabric.settings.nic;
-        (nic.waits_while_answered && !self.has_work_requests)
-            .then(|| nic.give_up_after.scaled(RUNNING_OUT_AFTER))
+        let timers = self.timers(cx);
+        (timers.waits_while_answered && !self.has_work_requests)
+            .then(|| timers.give_up_after.scaled(RUNNING_OUT_AFTER))
     }
 
     /// Returns when the time of the oldest message begins to run out, if the QP then sends keepalives.
@@ -44,7 +44,7 @@ impl QueuePair {
         let Some(oldest) = self.send_queue.oldest() else { return false };
         let stalled_for = cx.now - oldest.posted_at.max(self.last_progress_at);
         let may_deadlock = cx.is_lossless(self.attrs.priority) && !is_waiting_bounded(cx);
-        let patience = cx.fabric.settings.nic.give_up_after.scaled(PATIENCE);
+        let patience = self.timers(cx).give_up_after.scaled(PATIENCE);
         self.running_out_at(cx).is_some_and(|at| at <= cx.now)
             && ((stalled_for < patience.min(Duration::MAX_INPUT) && !may_deadlock)
                 || stalled_for < cx.fabric.time_to_drain_buffers().min(Duration::MAX_INPUT))
@@ -53,7 +53,7 @@ impl QueuePair {
     /// Sends a keepalive if the QP's time is running out and one is due, and returns when the next is.
     pub(super) fn ask_for_more_time(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> Time {
         let Some(running_out_at) = self.running_out_at(cx) else { return Time::NEVER };
-        let period = cx.fabric.settings.nic.give_up_after.scaled(KEEPALIVE_EVERY);
+        let period = self.timers(cx).give_up_after.scaled(KEEPALIVE_EVERY);
         let due_at = running_out_at.max(self.keepalive_sent_at + period);
         if due_at > cx.now {
             return due_at;

@@ -111,9 +111,10 @@ impl QueuePair {
         if !self.awaits_ack() {
             self.last_progress_at = cx.now;
         }
+        let timers = self.timers(cx);
         if let Some(credit_requester) = &mut self.credit_requester {
             let next_within = Duration::from_nanos(grant.stamp.into());
-            credit_requester.on_grant(next_within, cx);
+            credit_requester.on_grant(next_within, timers, cx);
             if let Some(account) = &mut credit_requester.account {
                 account.on_grant(grant.offset);
             }

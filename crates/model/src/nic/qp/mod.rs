@@ -30,11 +30,12 @@ use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::message::ChannelKind;
 use crate::packet::{Kind, OutOfBandEvent, Packet, PacketExt, QpProbe};
 
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, CcEvent};
-use crate::settings::Recovery;
+use crate::settings::{QpTimers, Recovery};
 use crate::units::{Bytes, Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::{CompletionStatus, ReadyMessage};
@@ -56,6 +57,8 @@ pub(super) struct QpAttrs {
     pub entropy: u16,
     /// Whether the QP carries urgent work requests, so that all its packets are urgent.
     pub is_urgent: bool,
+    /// What the QP carries, which decides its timers.
+    pub kind: ChannelKind,
 }
 
 /// The sender's state for one QP.
@@ -127,6 +130,7 @@ impl QueuePair {
     pub fn new(attrs: QpAttrs, cx: &Context<'_>) -> Self {
         let line_rate = cx.fabric.topology.ports(cx.node)[attrs.port.index()].cable.rate;
         let is_selective = cx.fabric.settings.nic.recovery == Recovery::SelectiveRepeat;
+        let timers = cx.fabric.settings.timers_of(attrs.kind);
         let mut rate_limiter = RateLimiter::new(line_rate, attrs.priority, cx.fabric);
         // Requests and grants may wait behind data, so an urgent QP has all its credit at once.
         if attrs.is_urgent {
@@ -137,7 +141,7 @@ impl QueuePair {
             send_queue: SendQueue::default(),
             rate_limiter,
             scoreboard: is_selective.then(|| Box::new(Scoreboard::new(attrs.priority, cx.fabric))),
-            credit_requester: CreditRequester::new(line_rate, cx.fabric)
+            credit_requester: CreditRequester::new(line_rate, timers, cx.fabric)
                 .filter(|_| !attrs.is_urgent)
                 .map(Box::new),
             ack_requests: AckRequests::new(cx.fabric).map(Box::new),
@@ -182,6 +186,10 @@ impl QueuePair {
         if self.is_grant_limited || self.rate_limiter.is_backed_off(self.last_rtt) {
             self.record_backoff(cx);
         }
+    }
+
+    fn timers(&self, cx: &Context<'_>) -> QpTimers {
+        cx.fabric.settings.timers_of(self.attrs.kind)
     }
 
     pub fn send_queue(&self) -> &SendQueue {

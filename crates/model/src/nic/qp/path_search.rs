@@ -134,6 +134,6 @@ impl QueuePair {
     fn is_stalled_for_long(&self, cx: &Context<'_>) -> bool {
         let backlog = self.send_queue.tail_offset() - self.send_queue.snd_una();
         let rtos = if backlog > cx.fabric.full_span() { 2 } else { 3 };
-        cx.now - self.last_progress_at >= cx.fabric.settings.nic.rto * rtos
+        cx.now - self.last_progress_at >= self.timers(cx).rto * rtos
     }
 }

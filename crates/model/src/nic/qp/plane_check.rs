@@ -7,7 +7,6 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::retry::last_try_margin;
 use super::{QpAttrs, QueuePair};
 use crate::context::Context;
 use crate::ids::PortId;
@@ -40,11 +39,11 @@ impl PlaneCheck {
 impl QueuePair {
     /// Returns how long after a message is posted the QP's RTO timer should first fire.
     pub fn first_timer_delay(&self, cx: &Context<'_>) -> Duration {
-        let settings = &cx.fabric.settings.nic;
-        let delay = if self.plane_check.is_some() { self.check_delay(cx) } else { settings.rto };
+        let timers = self.timers(cx);
+        let delay = if self.plane_check.is_some() { self.check_delay(cx) } else { timers.rto };
         let until_keepalive = self.keepalive_period(cx).or(self.time_until_running_out(cx));
         let delay = until_keepalive.map_or(delay, |it| delay.min(it));
-        delay.min(settings.give_up_after - last_try_margin(cx))
+        delay.min(timers.give_up_after - self.last_try_margin(cx))
     }
 
     /// Sends a keepalive if a check is due. Returns when the next check is due, which is never if

@@ -38,7 +38,7 @@ impl QueuePair {
             return false;
         }
         let stalled_for = cx.now - self.stalled_since();
-        let give_up_after = settings.nic.give_up_after;
+        let give_up_after = self.timers(cx).give_up_after;
         let is_due = stalled_for >= give_up_after.scaled(KEEPALIVE_AFTER);
         if is_due && is_waiting_bounded(cx) && !self.has_work_requests {
             tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));

@@ -21,14 +21,14 @@ const LAST_TRY_ROUND_TRIPS: u64 = 6;
 /// That time is at least the first of these shares of `nic.give_up_after`, and at most the second.
 const LAST_TRY_SHARES: [f64; 2] = [1.0 / 256.0, 1.0 / 16.0];
 
-/// Returns how long before a message's time is up its QP makes the last try. It is 3.9 ms by
-/// default, and does not depend on `nic.rto`, which may be longer than all the time that there is.
-pub(super) fn last_try_margin(cx: &Context<'_>) -> Duration {
-    let [least, most] = LAST_TRY_SHARES.map(|it| cx.fabric.settings.nic.give_up_after.scaled(it));
-    (cx.fabric.base_rtt * LAST_TRY_ROUND_TRIPS).clamp(least, most)
-}
-
 impl QueuePair {
+    /// Returns how long before a message's time is up its QP makes the last try. It is 3.9 ms by
+    /// default, and does not depend on the RTO, which may be longer than all the time that there is.
+    pub(super) fn last_try_margin(&self, cx: &Context<'_>) -> Duration {
+        let [least, most] = LAST_TRY_SHARES.map(|it| self.timers(cx).give_up_after.scaled(it));
+        (cx.fabric.base_rtt * LAST_TRY_ROUND_TRIPS).clamp(least, most)
+    }
+
     /// Runs when the QP's RTO timer fires. If the RTO has expired, the QP sends probes or goes back
     /// to `snd_una`. Messages that have made no progress for `nic.give_up_after` fail, and are
     /// added to `cq`. Returns when the timer should fire next, which is never if no message is
@@ -111,11 +111,15 @@ impl QueuePair {
 
     /// Returns when a QP that makes no progress cuts its RTO short for a last try, just before it gives
     /// up. Without that try, an outage could make a message fail although it ended almost a whole RTO
-    /// before the message's time was up. Returns never once the try has been made.
+    /// before the message's time was up. Returns never once the try has been made, or if the QP counts
+    /// its tries.
     fn last_try_at(&self, cx: &Context<'_>) -> Time {
+        if self.timers(cx).counts_tries {
+            return Time::NEVER;
+        }
         let Some(oldest) = self.send_queue.oldest() else { return Time::NEVER };
         let deadline = self.deadline_of(oldest, cx);
-        let margin = last_try_margin(cx);
+        let margin = self.last_try_margin(cx);
         // A try that no answer could follow in time would only disturb what is in flight.
         if margin < cx.fabric.base_rtt && !self.has_retried_repeatedly() {
             return Time::NEVER;
@@ -129,7 +133,7 @@ impl QueuePair {
 
     /// Returns when the message `wqe` fails, unless the QP makes progress first.
     fn deadline_of(&self, wqe: &Wqe, cx: &Context<'_>) -> Time {
-        wqe.posted_at.max(self.stalled_since()) + cx.fabric.settings.nic.give_up_after
+        wqe.posted_at.max(self.stalled_since()) + self.timers(cx).give_up_after
     }
 
     /// Returns whether the QP's RTO expired at `time`, when its data or its repeated requests for
@@ -155,8 +159,9 @@ impl QueuePair {
         let line_rate = rate_of(port);
         if line_rate != rate_of(self.attrs.port) {
             self.rate_limiter.restart(line_rate, cx.now, cx.fabric);
+            let timers = self.timers(cx);
             if let Some(credit_requester) = &mut self.credit_requester {
-                credit_requester.set_line_rate(line_rate, cx.fabric);
+                credit_requester.set_line_rate(line_rate, timers, cx.fabric);
             }
         }
         self.attrs.port = port;
@@ -194,7 +199,7 @@ impl QueuePair {
         if reply.kind == Kind::Cnp || reply.offset < snd_una {
             return;
         }
-        let rto = cx.fabric.settings.nic.rto;
+        let rto = self.timers(cx).rto;
         let has_waited = rtt >= rto && cx.is_lossless(self.attrs.priority);
         let span_at = |offset| queue.resend_segment(offset, cx.fabric).span;
         let early = reply.ext.as_ref().and_then(|ext| ext.early);

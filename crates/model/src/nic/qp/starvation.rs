@@ -8,6 +8,7 @@
 
 use super::QueuePair;
 use crate::context::Context;
+use crate::settings::QpTimers;
 use crate::units::Duration;
 
 /// A QP is starved once it has retried without progress for this share of `nic.give_up_after`.
@@ -22,8 +23,10 @@ impl QueuePair {
     /// Returns whether the QP was starved when its RTO was last restarted. Lossless queues drop
     /// nothing, and selective repeat has tail loss probes, so neither can starve a QP in this way.
     pub(super) fn is_starved(&self, cx: &Context<'_>) -> bool {
-        let starved_after = cx.fabric.settings.nic.give_up_after.scaled(STARVED_AFTER);
+        let timers = self.timers(cx);
+        let starved_after = timers.give_up_after.scaled(STARVED_AFTER);
         self.retry_count > 0
+            && !timers.counts_tries
             && self.scoreboard.is_none()
             && !cx.is_lossless(self.attrs.priority)
             && self.rto_started_at >= self.stalled_since() + starved_after
@@ -31,12 +34,12 @@ impl QueuePair {
 
     /// Returns the RTO that now applies to the QP.
     pub(super) fn rto(&self, cx: &Context<'_>) -> Duration {
-        if self.is_starved(cx) { short_rto(cx) } else { cx.fabric.settings.nic.rto }
+        let timers = self.timers(cx);
+        if self.is_starved(cx) { short_rto(timers) } else { timers.rto }
     }
 }
 
 /// Returns the RTO of a QP that is running out of time. It is 4.2 ms by default.
-fn short_rto(cx: &Context<'_>) -> Duration {
-    let nic = &cx.fabric.settings.nic;
-    nic.give_up_after.scaled(SHORT_RTO_SHARE).clamp(nic.rto.scaled(MIN_SHARE_OF_RTO), nic.rto)
+fn short_rto(QpTimers { rto, give_up_after, .. }: QpTimers) -> Duration {
+    give_up_after.scaled(SHORT_RTO_SHARE).clamp(rto.scaled(MIN_SHARE_OF_RTO), rto)
 }

@@ -10,6 +10,7 @@ use super::{Outages, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
+use crate::message::ChannelKind;
 use crate::nic::completion_queue::{CompletionQueue, Cqe};
 use crate::packet::{MessageTrailer, OutOfBandEvent, TransferStep};
 use crate::record::{Ending, Event, Posting, Waiting};
@@ -29,7 +30,7 @@ pub(super) struct Egress {
     by_destination: FxHashMap<(NodeId, Priority, u8), QpId>,
     connections_opened: u32,
     unfinished_messages: usize,
-    /// When to look for messages that have been suspended for `nic.give_up_after`.
+    /// When to look for messages that have been suspended for too long.
     give_up_timers: TimerQueue<QpId>,
 }
 
@@ -37,6 +38,8 @@ pub(super) struct Egress {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct Connection {
     dst: NodeId,
+    /// How long a message may be suspended, which is as long as a QP on its channel would retry.
+    give_up_after: Duration,
     /// The messages that have not been acknowledged, oldest first.
     messages: VecDeque<Posted>,
     /// How many of `messages` have been sent in full. The one after those is the current message.
@@ -91,6 +94,7 @@ impl Egress {
         self.connections_opened += u32::from(qp == unused);
         let connection = self.connections.entry(qp).or_insert_with(|| Connection {
             dst: message.dst,
+            give_up_after: cx.fabric.settings.timers_of(ChannelKind::of(channel)).give_up_after,
             messages: VecDeque::with_capacity(1),
             sent: 0,
             has_begun: false,
@@ -103,7 +107,7 @@ impl Egress {
         connection.messages.push_back(Posted { message, subscribers, posting });
         self.unfinished_messages += 1;
         if connection.suspended_since.is_some() {
-            self.give_up_timers.add(cx.now + cx.fabric.settings.nic.give_up_after, qp);
+            self.give_up_timers.add(cx.now + connection.give_up_after, qp);
         } else if !connection.has_begun {
             connection.send_current(&mut self.link, cx);
         }
@@ -149,7 +153,7 @@ impl Egress {
                 connection.suspended_since = Some(cx.now);
                 connection.work_left = self.link.remove(cx.now, qp);
                 if !connection.messages.is_empty() {
-                    self.give_up_timers.add(cx.now + cx.fabric.settings.nic.give_up_after, qp);
+                    self.give_up_timers.add(cx.now + connection.give_up_after, qp);
                 }
             } else if !is_separated && connection.suspended_since.take().is_some() {
                 connection.send_current(&mut self.link, cx);
@@ -166,13 +170,13 @@ impl Egress {
         }
     }
 
-    /// Fails the messages that have been suspended for `nic.give_up_after`, and tells their receivers.
+    /// Fails the messages that have been suspended for too long, and tells their receivers.
     pub fn give_up(&mut self, cq: &mut CompletionQueue, cx: &mut Context<'_>) {
         while let Some(qp) = self.give_up_timers.take_due(cx.now) {
             while let Some(connection) = self.connections.get(&qp)
                 && let Some(since) = connection.suspended_since
                 && let Some(oldest) = connection.messages.front()
-                && oldest.posting.start.max(since) + cx.fabric.settings.nic.give_up_after <= cx.now
+                && oldest.posting.start.max(since) + connection.give_up_after <= cx.now
             {
                 let has_begun = connection.sent > 0 || connection.has_begun;
                 let step = TransferStep::Abandon { trailer: oldest.trailer(), has_begun };

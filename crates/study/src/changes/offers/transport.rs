@@ -40,12 +40,15 @@ fn qps(baseline: &Baseline) -> Vec<Change> {
     QP_COUNTS.into_iter().filter(|&count| count != present).map(change).collect()
 }
 
+fn uses_nccl(baseline: &Baseline) -> bool {
+    let loads = &baseline.experiment.fabric.loads;
+    let mut launches = loads.iter().flat_map(|load| load.launches(0));
+    launches.any(|launch| launch.plan.protocol().is_some())
+}
+
 /// NCCL's QPs take slices in turn, and so few of them are busy at once, unless each slice is split.
 fn split_transfers(baseline: &Baseline) -> Vec<Change> {
-    let loads = &baseline.experiment.fabric.loads;
-    let launches = loads.iter().flat_map(|load| load.launches(0));
-    let uses_nccl = launches.into_iter().any(|launch| launch.plan.protocol().is_some());
-    if !uses_nccl || baseline.settings().nccl.ib_split_data_on_qps {
+    if !uses_nccl(baseline) || baseline.settings().nccl.ib_split_data_on_qps {
         return Vec::new();
     }
     let split = Change {
@@ -111,12 +114,16 @@ fn recovery(baseline: &Baseline) -> Vec<Change> {
         return Vec::new();
     }
     let mut changes = Vec::new();
+    let of_jobs = settings.nccl.rto.filter(|_| uses_nccl(baseline));
     for (step, exponent) in (1..).zip(TIMEOUT_EXPONENTS) {
         let timeout = Duration::from_picos(4_096_000 << exponent);
-        if timeout < settings.nic.rto {
+        if timeout < of_jobs.unwrap_or_default().max(settings.nic.rto) {
             let title =
                 format!("a retransmission timeout of {timeout} (a `timeout` of {exponent})");
-            changes.push(Change { title, step, ..setting(&Remedy::Recovery, "nic.rto", timeout) });
+            let mut change = setting(&Remedy::Recovery, "nic.rto", timeout.min(settings.nic.rto));
+            let for_jobs = of_jobs.map(|rto| ("nccl.rto".into(), timeout.min(rto).to_string()));
+            change.overrides.extend(for_jobs);
+            changes.push(Change { title, step, ..change });
         }
     }
     let repeat = setting(&Remedy::Recovery, "nic.recovery", "selective-repeat");
