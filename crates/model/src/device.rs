@@ -8,6 +8,7 @@ use crate::fabric::Fabric;
 use crate::fault::FaultEvent;
 use crate::ids::PortId;
 use crate::packet::{Frame, Packet};
+use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
 
 /// A switch or a NIC: a state machine that is driven by arriving frames and by its own timers.
@@ -23,7 +24,8 @@ pub(crate) trait Device {
     /// Handles at least one of the timers that expire at `cx.now`, which equals
     /// [`Self::next_timer`].
     fn on_timer(&mut self, cx: &mut Context<'_>);
-    fn schedule(&mut self, at: Time, change: FaultEvent);
+    /// Changes the fault events that are still to come.
+    fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>));
     fn progress(&self, fabric: &Fabric) -> ProgressCounters;
     /// Ends the run: records the device's totals, and any work that it has not finished.
     fn finish(self, cx: &mut Context<'_>);

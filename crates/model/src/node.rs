@@ -5,15 +5,16 @@ use serde::{Deserialize, Serialize};
 use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
-use crate::fault::FaultEvent;
+use crate::fault::{self, FaultEvent};
 use crate::ids::{MessageId, NodeId, PortId};
 use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
 use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
 use crate::port::Port;
-use crate::record::{PauseUnderWay, Record};
+use crate::record::{Blockage, PauseUnderWay, Record};
 use crate::switch::Switch;
+use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 use crate::verbs::WorkRequest;
 use crate::workload::Workload;
@@ -162,9 +163,23 @@ impl Node {
     /// Injects a fault event, as one of the scenario's faults would. The node must not yet have
     /// advanced beyond `at`.
     pub fn schedule(&mut self, at: Time, change: FaultEvent) {
+        self.edit_faults(|changes| changes.add(at, change));
+    }
+
+    /// Replaces the fault events that are still to come with those that the faults of `fabric` cause
+    /// from `now` on. The node must have advanced to `now`.
+    pub fn replace_faults(&mut self, fabric: &Fabric, now: Time) {
+        let mut remaining = fault::changes(&fabric.faults, self.id, &fabric.topology);
+        while remaining.next_time() < now {
+            remaining.take_due(now);
+        }
+        self.edit_faults(|changes| *changes = remaining);
+    }
+
+    fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
         match &mut self.device {
-            AnyDevice::Nic(nic) => nic.schedule(at, change),
-            AnyDevice::Switch(switch) => switch.schedule(at, change),
+            AnyDevice::Nic(nic) => nic.edit_faults(edit),
+            AnyDevice::Switch(switch) => switch.edit_faults(edit),
         }
     }
 
@@ -190,6 +205,14 @@ impl Node {
         match &self.device {
             AnyDevice::Nic(nic) => nic.links().flat_map(Port::pauses_under_way).collect(),
             AnyDevice::Switch(switch) => switch.links().flat_map(Port::pauses_under_way).collect(),
+        }
+    }
+
+    /// Returns this node's edges of the wait-for graph of paused queues. A host has none.
+    pub fn blockages(&self) -> Vec<Blockage> {
+        match &self.device {
+            AnyDevice::Nic(_) => Vec::new(),
+            AnyDevice::Switch(switch) => switch.blockages(),
         }
     }
 

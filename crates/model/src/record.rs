@@ -89,6 +89,15 @@ pub struct PauseUnderWay {
     pub since: Time,
 }
 
+/// An ingress port that keeps its peer paused, and has packets in a queue that is itself paused.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Blockage {
+    /// The port that pauses its peer.
+    pub ingress: PortId,
+    /// The pause of the queue.
+    pub egress: PauseUnderWay,
+}
+
 /// The rate, the window and the congestion-control state of a traced QP at one time.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct QpSample {
@@ -265,10 +274,10 @@ pub enum DropCause {
 /// What a watchdog reports.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Incident {
-    /// Paused queues wait for each other in a cycle, and their pauses cannot end by themselves.
+    /// Paused queues wait for each other in a cycle. A switch cannot know whether they would free
+    /// themselves, so it reports every cycle as this, and the engine tests that after the run.
     Deadlock,
-    /// Paused queues have waited for each other in a cycle for long, but also wait for
-    /// something that drains, such as a slow receiver.
+    /// A cycle of pauses that is not known to lead to a deadlock.
     SlowCycle,
     /// A peer keeps a port paused indefinitely.
     Storm,

@@ -47,12 +47,7 @@ impl Nic {
             Some(WatchdogRequest::AnswerCreditRequest) => {
                 self.answer_link_credit_request(timer.port, timer.priority, cx)
             }
-            Some(
-                WatchdogRequest::Flush
-                | WatchdogRequest::SendLastProbes
-                | WatchdogRequest::RememberWaits,
-            )
-            | None => {}
+            _ => {}
         }
     }
 

@@ -332,8 +332,8 @@ impl Device for Nic {
         self.schedule_tx(cx);
     }
 
-    fn schedule(&mut self, at: Time, change: FaultEvent) {
-        self.changes.add(at, change);
+    fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
+        edit(&mut self.changes);
         self.update_slow_path_timer();
     }
 

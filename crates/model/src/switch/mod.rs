@@ -44,7 +44,7 @@ use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::random::Random;
-use crate::record::Event;
+use crate::record::{Blockage, Event};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
 use buffer::SharedBuffer;
@@ -319,20 +319,18 @@ impl Switch {
         }
     }
 
-    /// Records which paused ingress ports hold packets for this `egress` port, if it is paused too.
-    /// From those records a run that ends in a deadlock names the cycle.
-    fn record_blockages(&self, egress: PortId, cx: &mut Context<'_>) {
-        let link = &self.ports[egress.index()].link;
-        for priority in
-            link.backlog.iter().filter(|&priority| link.paused_since(priority).is_some())
-        {
-            let waiting = self.queues.iter((egress, priority)).map(|queued| queued.ingress);
+    /// See [`crate::Node::blockages`].
+    pub fn blockages(&self) -> Vec<Blockage> {
+        let mut blockages = Vec::new();
+        for egress in self.links().flat_map(Port::pauses_under_way) {
+            let waiting = self.queues.iter((egress.port, egress.priority)).map(|it| it.ingress);
             for ingress in waiting.collect::<BTreeSet<_>>() {
-                if self.ports[ingress.index()].link.is_pausing(priority) {
-                    cx.record(Event::Blocked { ingress, egress, priority });
+                if self.ports[ingress.index()].link.is_pausing(egress.priority) {
+                    blockages.push(Blockage { ingress, egress });
                 }
             }
         }
+        blockages
     }
 }
 
@@ -434,8 +432,8 @@ impl Device for Switch {
         }
     }
 
-    fn schedule(&mut self, at: Time, change: FaultEvent) {
-        self.changes.add(at, change);
+    fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
+        edit(&mut self.changes);
     }
 
     fn progress(&self, _: &Fabric) -> ProgressCounters {
@@ -458,8 +456,10 @@ impl Device for Switch {
         if let Some(trimmer) = &mut self.trimmer {
             trimmer.flush(cx);
         }
+        for Blockage { ingress, egress } in self.blockages() {
+            cx.record(Event::Blocked { ingress, egress: egress.port, priority: egress.priority });
+        }
         for port in self.port_ids() {
-            self.record_blockages(port, cx);
             let mut totals = Box::new(self.ports[port.index()].link.finish(cx));
             totals.marked_packets = totals.by_priority.iter().map(|it| it.marked_packets).sum();
             self.buffer.complete(port, &mut totals);
