@@ -8,16 +8,16 @@ function bestCell(_, point, isBest) {
   return point.meets ? "★" : "nearest miss";
 }
 
-function requirementsCell(_, point) {
-  const title = point.misses.map((metric) => titles[metric]).join(", ");
-  return element("b", { className: point.meets ? "good" : "bad", title }, point.meets ? "✓ pass" : "✗ fail");
+function requirementsCell({ meets }) {
+  if (meets === null) return "";
+  return element("b", { className: meets ? "good" : "bad" }, meets ? "✓ pass" : "✗ fail");
 }
 
 // A column has a heading, what a run shows in it, and the number by which that sorts. Both are also
 // given the run's point, and whether that is among the best.
 const columns = [
-  { heading: "best", cell: bestCell, rank: (_, point, isBest) => (isBest ? 0 : point.meets ? 1 : 2) },
-  ...(hasRequirements ? [{ heading: "requirements", cell: requirementsCell, rank: (_, point) => (point.meets ? 0 : 1 + point.misses.length) }] : []),
+  { heading: "best point", cell: bestCell, rank: (_, point, isBest) => (isBest ? 0 : point.meets ? 1 : 2) },
+  ...(hasRequirements ? [{ heading: "requirements", cell: requirementsCell, rank: ({ meets }) => [true, false, null].indexOf(meets) }] : []),
   { heading: "scheme", cell: (run) => schemeLabel(run.scheme, data.schemes[run.scheme]), rank: (run) => run.scheme },
   ...data.settings.map(({ key, values }, i) => ({ heading: key, cell: (run) => values[run.values[i]], rank: (run) => run.values[i] })),
   { heading: "seed", cell: (run) => run.seed, rank: (run) => Number(run.seed) },

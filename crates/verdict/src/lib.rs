@@ -15,6 +15,7 @@ mod out_of_reach;
 mod prediction;
 mod queue_limit;
 mod ranking;
+mod scope;
 mod text;
 mod watchdog;
 mod words;
@@ -39,6 +40,7 @@ pub use losses::unallowed_losses;
 pub use losses::{LossPlace, LossUnit, Losses};
 pub use prediction::predicted_worst;
 pub use ranking::miss_factor;
+pub use scope::{NamedRun, Scope, shortfall};
 pub use text::gap_word;
 pub use watchdog::WatchdogActions;
 pub use words::{Statements, note_on_domains};
@@ -50,6 +52,8 @@ pub struct RunResult {
     pub scheme: String,
     /// The seed.
     pub seed: u64,
+    /// Its digest, if it has one.
+    pub digest: Option<String>,
     /// How it ended.
     pub termination: Termination,
     /// Its figures.
@@ -109,6 +113,7 @@ impl RunResult {
         Self {
             scheme,
             seed,
+            digest: summary.digest.clone(),
             termination,
             metrics,
             sources,
@@ -188,6 +193,8 @@ pub struct Verdict {
     /// Where the time of an iteration goes, for each job of each run. It is empty in a verdict that
     /// was made from metrics alone.
     pub jobs: Vec<RunJob>,
+    /// The runs and the requirements that it judged, and the runs that it lacks.
+    pub scope: Scope,
 }
 
 /// A job's iterations, and the run that it was in.
@@ -342,6 +349,7 @@ impl Verdict {
             assumptions: Vec::new(),
             incasts: Vec::new(),
             jobs: Vec::new(),
+            scope: scope_of(runs, requirements),
         }
     }
 
@@ -369,13 +377,14 @@ impl Verdict {
         })
     }
 
-    /// The answer for a listing, with the reservation that one seed calls for.
+    /// The answer for a listing, with the reservations that missing runs or one seed call for.
     pub fn headline(&self) -> String {
-        let answer = &self.statements.answer;
+        let parts = self.scope.shortfall().into_iter().chain([self.statements.answer.clone()]);
+        let answer = Vec::from_iter(parts).join(" ");
         match self.certainty {
             Certainty::QuickLook => format!("{answer} That is on one seed."),
             Certainty::TooClose => format!("{answer} First place is too close to call."),
-            _ => answer.clone(),
+            _ => answer,
         }
     }
 
@@ -485,6 +494,24 @@ impl<'a> Candidate<'a> {
     fn runs_on(&self, seeds: &[u64]) -> impl Iterator<Item = &'a RunResult> {
         seeds.iter().filter_map(|&seed| self.runs.iter().copied().find(|run| run.seed == seed))
     }
+}
+
+/// Names the `runs`, of which those that were interrupted are missing.
+fn scope_of(runs: &[RunResult], requirements: &[Requirement]) -> Scope {
+    let mut scope = Scope { requirements: requirements.to_vec(), ..Scope::default() };
+    for run in runs {
+        let (scheme, digest) = (run.scheme.clone(), run.digest.clone());
+        let named = NamedRun { scheme, seed: run.seed, digest, ..NamedRun::default() };
+        let is_met = |it: &&Requirement| run.metrics.meets(it, &run.sources) == Some(true);
+        let met = Some(requirements.iter().filter(is_met).count());
+        match run.termination {
+            Termination::Interrupted => scope.missing.push(named),
+            _ => scope.runs.push(NamedRun { met, ..named }),
+        }
+    }
+    scope.runs.sort();
+    scope.missing.sort();
+    scope
 }
 
 fn shared_seeds(rankable: &[Candidate]) -> Vec<u64> {

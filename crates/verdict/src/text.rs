@@ -23,6 +23,7 @@ impl Verdict {
             parts.extend(bullets(&heading(result), &result.why));
         }
         parts.extend(bullets("Notes", &self.notes));
+        parts.extend(self.scope.shortfall());
         let [first, second] = &self.sentences;
         parts.push(format!("Verdict\n{}\n{}", paragraph(first), paragraph(second)));
         parts.join("\n\n")

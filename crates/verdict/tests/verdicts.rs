@@ -16,6 +16,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
     let run = |(seed, time): (u64, &f64)| RunResult {
         scheme: scheme.into(),
         seed,
+        digest: None,
         termination: Termination::Finished,
         diagnoses: Vec::new(),
         metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),

@@ -8,7 +8,7 @@ use fabric_measure::{
     Better, Figure, Metric, MetricKey, Metrics, Provenances, Requirement, Unit, maximum_note,
 };
 use fabric_model::units::{Bytes, Duration, Rate};
-use fabric_verdict::WatchdogActions;
+use fabric_verdict::{WatchdogActions, shortfall};
 use maud::{Markup, html};
 use serde::Serialize;
 
@@ -40,6 +40,8 @@ pub struct SweepRun {
     pub values: Vec<String>,
     /// Why it did not finish, or that it deadlocked or broke a promise. Its point is then never among the best.
     pub trouble: Option<String>,
+    /// Whether it has no result, as when it has not run yet. Its `trouble` then says why.
+    pub is_missing: bool,
     /// Its figures, if it has any.
     pub metrics: Metrics,
     /// What those figures were taken from.
@@ -52,7 +54,21 @@ pub struct SweepRun {
     pub lossless_queues_at_limit: u64,
 }
 
+impl SweepRun {
+    /// Whether this one run meets its requirements, if it has a result and any requirements.
+    pub fn meets_requirements(&self) -> Option<bool> {
+        let is_met = |it| self.metrics.meets(it, &self.sources) == Some(true);
+        let passes = self.trouble.is_none() && self.requirements.iter().all(is_met);
+        (!self.is_missing && !self.requirements.is_empty()).then_some(passes)
+    }
+}
+
 impl Sweep {
+    /// A sentence that counts the runs without a result, if there are any.
+    pub fn shortfall(&self) -> Option<String> {
+        shortfall(self.runs.iter().filter(|run| run.is_missing).count(), self.runs.len())
+    }
+
     /// Says where the model did what no switch on sale would do.
     pub fn hardware_notes(&self) -> impl Iterator<Item = String> {
         [self.queue_limit_note(), self.watchdog_note()].into_iter().flatten()
@@ -131,6 +147,7 @@ struct Row<'a> {
     seed: String,
     values: Vec<usize>,
     trouble: Option<&'a str>,
+    meets: Option<bool>,
     figures: Vec<Option<Figure>>,
 }
 
@@ -183,7 +200,8 @@ impl Sweep {
         let scripts =
             [include_str!("../../web/sweep.js"), include_str!("../../web/sweep-table.js")];
         let summary = self.summary_of(&points);
-        let headline = summary.as_ref().map(|it| it.headline.clone()).unwrap_or_default();
+        let headline = summary.as_ref().map(|it| it.headline.clone());
+        let headline = headline.or_else(|| self.shortfall()).unwrap_or_default();
         document(&self.title, &headline, &data.schemes, &self.body(&data, summary), &data, &scripts)
     }
 
@@ -205,6 +223,7 @@ impl Sweep {
                 seed: run.seed.to_string(),
                 values: values.iter_mut().zip(written).map(|(all, one)| all.place(one)).collect(),
                 trouble: run.trouble.as_deref(),
+                meets: run.meets_requirements(),
                 figures: metrics.iter().map(|key| run.metrics.get(key).map(rounded)).collect(),
             });
         }
@@ -239,7 +258,8 @@ impl Sweep {
     }
 
     fn body(&self, data: &Data, summary: Option<SweepSummary>) -> Markup {
-        let troubled = self.runs.iter().filter(|run| run.trouble.is_some()).count() as u64;
+        let is_troubled = |run: &&SweepRun| run.trouble.is_some() && !run.is_missing;
+        let troubled = self.runs.iter().filter(is_troubled).count() as u64;
         let sections = [("trade-offs", "Trade-offs"), ("metrics", "Metrics"), ("runs", "Runs")];
         html! {
             (navigation(&sections, &data.schemes))
@@ -255,6 +275,7 @@ impl Sweep {
                         }
                     }
                     @if let Some(summary) = &summary { (requirements(summary)) }
+                    @else if let Some(shortfall) = self.shortfall() { p.headline { (shortfall) } }
                     @for note in self.hardware_notes() { p.caption { (note) } }
                     @if troubled > 0 {
                         aside {

@@ -136,6 +136,9 @@ impl Sweep {
             false => "The",
         };
         let headline = match passing {
+            _ if best.has_trouble && self.shortfall().is_some() => {
+                "No point has a sound result on all its seeds yet.".to_owned()
+            }
             _ if best.has_trouble => {
                 "No point meets the requirements, because each has a run that \
                                       is incomplete, deadlocked or broke a promise."
@@ -155,6 +158,7 @@ impl Sweep {
                  tightest limit is {name}."
             ),
         };
+        let headline = self.shortfall().into_iter().chain([headline]).join(" ");
         let finding = |it: &Assessment| {
             let verb = if it.status == RequirementStatus::Pass { "meets" } else { "fails" };
             format!("It {verb} {}: {}.", it.title(), it.finding())

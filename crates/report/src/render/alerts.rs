@@ -1,6 +1,8 @@
 //! What the reader must know before trusting any figure: runs that did not finish, checks that
 //! failed, and messages that never arrived.
 
+use std::collections::BTreeSet;
+
 use fabric_check::Promise;
 use fabric_measure::phrases::{breach, counted, listed_briefly};
 use fabric_measure::text::{MAX_NAME_WIDTH, shortened};
@@ -21,11 +23,15 @@ pub fn alerts(comparison: &Comparison) -> Vec<Alert> {
     let runs = || comparison.variants.iter().flat_map(|variant| &variant.seeds);
     let mut alerts = Vec::new();
 
-    let incomplete =
-        Vec::from_iter(comparison.summaries().filter(|it| why_incomplete(it).is_some()));
-    if let Some(schemes) = names(incomplete.iter().map(|run| &run.scheme)) {
-        let reasons = incomplete.iter().filter_map(|run| why_incomplete(run)).unique().join(", ");
-        let all = counted(runs().count() as u64, "run");
+    let scope = &comparison.verdict.scope;
+    let begun = BTreeSet::from_iter(comparison.summaries().map(|run| (&run.scheme, run.seed)));
+    let absent = scope.missing.iter().filter(|run| !begun.contains(&(&run.scheme, run.seed)));
+    let stopped =
+        comparison.summaries().filter_map(|run| Some((&run.scheme, why_incomplete(run)?)));
+    let incomplete = Vec::from_iter(stopped.chain(absent.map(|run| (&run.scheme, "no result"))));
+    if let Some(schemes) = names(incomplete.iter().map(|&(scheme, _)| scheme)) {
+        let reasons = incomplete.iter().map(|(_, reason)| reason).unique().join(", ");
+        let all = counted((scope.runs.len() + scope.missing.len()) as u64, "run");
         let text =
             format!("{} of {all} did not finish ({reasons}), under {schemes}.", incomplete.len());
         alerts.push(Alert { label: "Incomplete", text });

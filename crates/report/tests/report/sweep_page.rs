@@ -197,3 +197,36 @@ fn when_no_point_meets_the_requirements_the_nearest_miss_is_called_that() {
     assert!(!browser.text("#run-rows").contains('★'));
     browser.assert_is_quiet();
 }
+
+#[test]
+fn a_row_has_the_mark_of_its_own_run_and_not_of_its_point() {
+    let requirements = vec![Requirement::parse(Metric::ReadP99, "under 5ms").unwrap()];
+    let runs = [(1, 4.0), (2, 6.0)].map(|(seed, ms)| SweepRun {
+        seed,
+        requirements: requirements.clone(),
+        ..run("hpcc", "16MB", ms, 0.0)
+    });
+    let browser = Browser::showing(&sweep(runs).html());
+    assert_eq!(browser.texts("#run-rows td:nth-child(2)"), ["✓ pass", "✗ fail"]);
+}
+
+#[test]
+fn runs_without_a_result_make_a_sweep_partial_and_count_as_no_failure() {
+    let limit = Requirement::parse(Metric::ReadP99, "under 5ms").unwrap();
+    for requirements in [vec![limit], Vec::new()] {
+        let queued = SweepRun {
+            trouble: Some("not done".into()),
+            is_missing: true,
+            metrics: Default::default(),
+            ..run("hpcc", "32MB", 0.0, 0.0)
+        };
+        let page = sweep([SweepRun { requirements, ..run("hpcc", "16MB", 4.0, 0.0) }, queued]);
+        let browser = Browser::showing(&page.html());
+        assert!(
+            browser.text(".headline").starts_with("This is partial: 1 of 2 runs has no result")
+        );
+        assert!(
+            browser.texts("header aside").is_empty() && !browser.text("#run-rows").contains('✗')
+        );
+    }
+}

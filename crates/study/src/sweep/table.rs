@@ -91,12 +91,25 @@ impl Row<'_> {
 
     /// Whether this one run meets its requirements, if it has any.
     fn mark(&self) -> Option<String> {
-        let is_met = |it: &Requirement| {
-            self.outcome.measured().and_then(|run| run.metrics.meets(it, &run.sources))
-                == Some(true)
-        };
-        let passes = self.warning().is_none() && self.requirements().iter().all(is_met);
-        (!self.requirements().is_empty()).then(|| if passes { "pass" } else { "fail" }.to_owned())
+        let passes = self.on_page().meets_requirements()?;
+        Some(if passes { "pass" } else { "fail" }.to_owned())
+    }
+
+    fn on_page(&self) -> SweepRun {
+        let measured = self.outcome.measured();
+        SweepRun {
+            scheme: self.job.label.clone(),
+            seed: self.job.seed,
+            ecn: self.ecn(),
+            values: self.job.values.to_vec(),
+            trouble: self.warning(),
+            is_missing: measured.is_none(),
+            metrics: measured.map(|it| it.metrics.clone()).unwrap_or_default(),
+            sources: measured.map(|it| it.sources.clone()).unwrap_or_default(),
+            requirements: self.requirements().to_vec(),
+            watchdog: self.watchdog(),
+            lossless_queues_at_limit: measured.map_or(0, |it| it.lossless_queues_at_limit),
+        }
     }
 
     fn ecn(&self) -> Option<String> {
@@ -268,21 +281,7 @@ impl Table<'_> {
 
     /// What its page shows.
     pub fn page(&self) -> fabric_report::Sweep {
-        let runs = self.rows().map(|row| SweepRun {
-            scheme: row.job.label.clone(),
-            seed: row.job.seed,
-            ecn: row.ecn(),
-            values: row.job.values.to_vec(),
-            trouble: row.warning(),
-            metrics: row.outcome.measured().map(|it| it.metrics.clone()).unwrap_or_default(),
-            sources: row.outcome.measured().map(|it| it.sources.clone()).unwrap_or_default(),
-            requirements: row.requirements().to_vec(),
-            watchdog: row.watchdog(),
-            lossless_queues_at_limit: row
-                .outcome
-                .measured()
-                .map_or(0, |it| it.lossless_queues_at_limit),
-        });
+        let runs = self.rows().map(|row| row.on_page());
         let BatchManifest { name, varied, .. } = self.manifest;
         fabric_report::Sweep { title: name.clone(), settings: varied.clone(), runs: runs.collect() }
     }
