@@ -10,7 +10,6 @@ const INCAST: &str = r#"
 schemes = ["dcqcn", "hpcc"]
 topology = { kind = "star", hosts = 17 }
 reads = [{ servers = 16, clients = 1, bytes = "256KiB", count = 4, within = "2ms" }]
-switch = { queue_limit = "1MB" }
 requirements = { read_p99 = "2ms" }
 "#;
 

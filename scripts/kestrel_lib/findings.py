@@ -13,10 +13,6 @@ def chip(results):
     return results["chip"].replace("-", " ").title()
 
 
-def limit(results):
-    return f"{results['queue_limit_bytes'] / 1e6:g} MB" if results["queue_limit_bytes"] else "none"
-
-
 def lead(verdict):
     """Says which scheme a verdict ranks first, and whether the seeds bear that out."""
     if not verdict.get("best"):
@@ -79,12 +75,12 @@ def trimming(results):
     lossless, trimmed = (only(results, f"fabric with {it}") for it in ["PFC", "trimming"])
     if not (lossless and trimmed):
         return "The two could not be compared."
-    text = f"With `{study.TRANSPORT_SCHEME}`, spraying NICs and no queue limit, trimming {outcome(trimmed)}, "
+    text = f"With `{study.TRANSPORT_SCHEME}` and spraying NICs, trimming {outcome(trimmed)}, "
     text += f"and PFC {outcome(lossless)}."
     tuned = searched(results, "trimming")
     if tuned and results["searches"]["trimming"]["best"]["changes"]:
         text += f" After a search of its own, trimming {outcome(tuned)}."
-    if study.is_confirmed(results["searches"][study.best_standard(results["searches"])]):
+    if study.is_confirmed(results["searches"][study.STANDARD]):
         text += " A lossless fabric can meet the requirements, so trimming is not needed."
     return text
 
@@ -127,11 +123,6 @@ def _unconfirmed(standing):
 def purchase(results):
     """Says what must be bought for the answer, and what standard hardware does if that is not enough."""
     best = results["searches"][results["answer"]]["best"]
-    if searched(results, results["answer"])["lossless_queues_at_limit"]:
-        return (
-            f"It cannot be bought as it was simulated. It needs {listed(best['hardware']['needs'])}, but its queues reach their limit, "
-            "where the model pauses the senders and a real switch drops packets."
-        )
     if best["hardware"]["availability"] == "standard":
         return f"It needs only standard RoCEv2 NICs and switches, so Kestrel can buy it with the {chip(results)}."
     text = f"It needs {listed(best['hardware']['needs'])}. "
@@ -141,18 +132,9 @@ def purchase(results):
         text += f"We have no source that says a {chip(results)} does that, so Kestrel may need other switches."
     else:
         text += f"That is special hardware, but Kestrel can keep the {chip(results)}."
-    if standard := searched(results, study.best_standard(results["searches"])):
+    if standard := searched(results, study.STANDARD):
         text += f" The best that a search found for standard hardware {_unconfirmed(standard)}."
     return text
-
-
-def queue_limit(results):
-    """If the answer lifts the scenario's limit on an egress queue, says how near a search came without doing so."""
-    kept = searched(results, study.STANDARD)
-    if not kept or not set(study.NO_QUEUE_LIMIT) <= set(results["searches"][results["answer"]]["given"]):
-        return ""
-    text = f"If queues keep the scenario's limit of {limit(results)}, "
-    return text + f"the best that a search found on standard hardware {_unconfirmed(kept)}."
 
 
 def varied(results):
@@ -179,7 +161,7 @@ def summary(results):
         "DCQCN or HPCC?": pair(results),
         "Another scheme?": f"{schemes(results)} {others_with_answer(results)}".strip(),
         "Lossless or trimming?": trimming(results),
-        "What should Kestrel run?": f"{capital(answer(results))} {queue_limit(results)}".strip(),
+        "What should Kestrel run?": capital(answer(results)),
     }
     if results["searches"][results["answer"]]["outcome"] != "impossible":
         found["Can that be bought?"] = purchase(results)

@@ -42,10 +42,7 @@ def _opening(results):
     yield "![Each configuration against the requirements](kestrel.svg)"
     yield (
         f"Every table gives the worst of seeds 1 to {results['seeds']}, and a figure in bold meets its requirement. "
-        "The column Hardware says [whether a configuration can be bought](schemes/hardware.md). "
-        f"The scenario has a *queue limit* of {findings.limit(results)}: once an egress queue is that deep, it pauses the "
-        "ports that feed it. A real switch drops packets at such a limit instead, so a configuration that reaches it never counts as passing. "
-        "Without that limit, the switch's dynamic thresholds alone decide when to pause."
+        "The column Hardware says [whether a configuration can be bought](schemes/hardware.md)."
     )
 
 
@@ -71,7 +68,7 @@ def _pair(results):
     yield _table(results, "Configuration", rows)
     yield _bullets(_fairness_to_hpcc(results))
 
-    yield "### Do senders back off before a queue fills?"
+    yield "### Do senders back off before pauses are needed?"
     yield _bullets(_incasts(verdict, scheme) for scheme in study.PAIR)
     causes = [
         f"`{standing['scheme']}`, {standings.worst(it)}. {it['evidence']}"
@@ -89,7 +86,7 @@ def _fairness_to_hpcc(results):
     alone = [f"`{it['scheme']}` {outcome(it)}" for it in verdicts["tiny reads"]["standings"]]
     yield f"Reads of one byte remove the incasts, and leave every job where it was. Then {', and '.join(alone)}."
     if verdicts.get("same changes", {}).get("standings"):
-        changes = findings.changes_in_words(results, study.best_standard(results["searches"]))
+        changes = findings.changes_in_words(results, study.STANDARD)
         yield (
             f"The same changes are the best that a search found for `dcqcn` on standard hardware: {changes}. "
             f"With them, {findings.lead(verdicts['same changes'])}."
@@ -106,14 +103,12 @@ def _fairness_to_hpcc(results):
 
 def _incasts(verdict, scheme):
     incasts = [it for it in verdict["incasts"] if it["scheme"] == scheme and not it["is_minor"]]
-    filled = [it for it in incasts if it["queue_full_after_ns"] is not None]
-    text = f"Under `{scheme}`, {len(filled)} of {counted(len(incasts), 'incast')} filled their queue"
-    if filled:
-        after = statistics.median(it["queue_full_after_ns"] for it in filled) / 1000
-        in_time, senders = (sum(it[key] for it in filled) for key in ["backed_off_in_time", "senders"])
+    pausing = [it for it in incasts if it["first_pause_after_ns"] is not None]
+    text = f"Under `{scheme}`, {len(pausing)} of {counted(len(incasts), 'incast')} led to pauses"
+    if pausing:
+        after = statistics.median(it["first_pause_after_ns"] for it in pausing) / 1000
+        in_time, senders = (sum(it[key] for it in pausing) for key in ["backed_off_in_time", "senders"])
         text += f", after a median of {after:.3g} µs. By then {in_time:,} of their {senders:,} senders had backed off"
-    if paused := sum(it["answer"] == "already_paused" and it not in filled for it in incasts):
-        text += f". Another {paused} began while their senders were already paused"
     return text + "."
 
 
@@ -140,8 +135,7 @@ def _trimming(results):
     yield (
         "[Trimming](trimming.md) needs NICs that resend single packets, and is designed for NSCC with spraying. "
         f"So each fabric here runs `{study.TRANSPORT_SCHEME}` with {_code(study.TRANSPORT)}, and only the switches differ. "
-        "A fabric without PFC cannot pause, so it always meets the requirements on pauses. A dropped packet counts as overflow, and a trimmed one does not. "
-        "The scenario's limit on an egress queue would drop trimmed headers too, so a row has it only where it says so."
+        "A fabric without PFC cannot pause, so it always meets the requirements on pauses. A dropped packet counts as overflow, and a trimmed one does not."
     )
     yield findings.trimming(results)
     rows = [(capital(name), only(results, f"fabric with {name}")) for name in study.FABRICS]
@@ -181,7 +175,7 @@ def _answer(results):
     kept = results["searches"][study.STANDARD]
     if results["answer"] != study.STANDARD and kept["standing"]:
         yield (
-            f"{findings.queue_limit(results)} Its changes: {findings.changes_in_words(results, study.STANDARD)}. "
+            f"The search on standard hardware ended with: {findings.changes_in_words(results, study.STANDARD)}. "
             f"That search made {counted(kept['runs'], 'run')} and did not try every combination, so a better one may exist."
         )
     if best["hardware"]["availability"] != "standard":

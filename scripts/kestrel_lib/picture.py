@@ -19,7 +19,7 @@ def rows(results):
     groups = {
         "Default settings": [(it, of(verdicts["pair"], it)) for it in study.PAIR]
         + [(it, of(ranking, it)) for it in others],
-        f"{study.TRANSPORT_SCHEME} with spraying, no queue limit": [
+        f"{study.TRANSPORT_SCHEME} with spraying": [
             (it, only(results, f"fabric with {it}")) for it in ["PFC", "trimming"]
         ],
         "The best settings that we found": [

@@ -32,9 +32,6 @@ def defects(standing):
         found.append("breaks [a promise](check.md)")
     if standing["undelivered"]:
         found.append(f"leaves {figures.counted(standing['undelivered'], 'message')} undelivered")
-    # The model pauses the senders at that limit, so a pass there says nothing of a real switch.
-    if standing["lossless_queues_at_limit"] and not misses(standing):
-        found.append("passes only with queues at a limit where a real switch drops packets")
     return found
 
 
@@ -43,9 +40,8 @@ def passes(standing):
 
 
 def distance(standing):
-    """Orders configurations from the nearest to passing. Reaching the queue limit counts even beside a miss."""
-    misses_at_limit = bool(standing["lossless_queues_at_limit"] and misses(standing))
-    return (len(defects(standing)) + misses_at_limit, len(misses(standing)))
+    """Orders configurations from the nearest to passing."""
+    return (len(defects(standing)), len(misses(standing)))
 
 
 def worst(assessment):

@@ -19,22 +19,12 @@ TINY_READS = ["reads.bytes=1B"]
 # These keys turn on what docs/schemes/hardware.md lists as special hardware.
 OF_SPECIAL = ["routing.balance", "switch.trimming", "nic.path_selection", "nic.recovery", "nic.ack_priority"]
 
-# The scenario limits each egress queue. `advise` counts that as hardware, and so never lifts it unasked.
-NO_QUEUE_LIMIT = ["switch.queue_limit=none"]
-
 # Trimming needs selective repeat, and is meant for NSCC with spraying. Its rivals get the same NICs.
 TRANSPORT_SCHEME = "nscc"
 TRANSPORT = ["nic.recovery=selective-repeat", "nic.path_selection=reps"]
 DROPS = ["priorities.lossless=[]"]
 TRIMMING = [*DROPS, "switch.trimming.enabled=true"]
-# The limit on a queue also applies to trimmed headers, so the fabrics are compared both with it and without.
-FABRICS = {
-    "PFC": NO_QUEUE_LIMIT,
-    "trimming": TRIMMING + NO_QUEUE_LIMIT,
-    "PFC, with the queue limit": [],
-    "trimming, with the queue limit": TRIMMING,
-    "drops, with the queue limit": DROPS,
-}
+FABRICS = {"PFC": [], "trimming": TRIMMING, "drops": DROPS}
 
 
 @dataclasses.dataclass
@@ -58,21 +48,18 @@ FEW_QPS = [
 ]
 
 # The searches, in the order in which their answers are preferred. That is by how little Kestrel must buy or give up.
-STANDARD, UNLIMITED, SPECIAL = "standard", "unlimited", "special"
-_ONLY_STANDARD = ["--pin", ",".join(OF_SPECIAL)]
-_LIFTED = "no limit on an egress queue"
+STANDARD, SPECIAL = "standard", "special"
 SEARCHES = {
-    STANDARD: Search("dcqcn", "on standard hardware", flags=_ONLY_STANDARD),
-    UNLIMITED: Search("dcqcn", "on standard hardware, no queue limit", NO_QUEUE_LIMIT, [_LIFTED], _ONLY_STANDARD),
-    SPECIAL: Search("dcqcn", "on any hardware, no queue limit", NO_QUEUE_LIMIT, [_LIFTED]),
+    STANDARD: Search("dcqcn", "on standard hardware", flags=["--pin", ",".join(OF_SPECIAL)]),
+    SPECIAL: Search("dcqcn", "on any hardware"),
     "trimming": Search(
         TRANSPORT_SCHEME,
-        "with trimming, no queue limit",
-        TRANSPORT + FABRICS["trimming"],
-        ["spraying NICs with selective repeat", "trimming in place of PFC", _LIFTED],
+        "with trimming",
+        TRANSPORT + TRIMMING,
+        ["spraying NICs with selective repeat", "trimming in place of PFC"],
         ["--vary", "switch.trimming.threshold_bdps=1,2,4,8"],
     ),
-    "hpcc": Search("hpcc", "with no queue limit", NO_QUEUE_LIMIT, [_LIFTED]),
+    "hpcc": Search("hpcc", "on any hardware"),
 }
 
 
@@ -91,9 +78,6 @@ CUT = Assumption("an uplink that fails in the middle of the run", [])
 
 ASSUMPTIONS = [
     Assumption("the watchdog of real switches", ["watchdog.action=drop", "watchdog.detection_time=200ms"], True),
-    Assumption(_LIFTED, NO_QUEUE_LIMIT, True),
-    Assumption("egress queues limited to 2 MB", ["switch.queue_limit=2MB"]),
-    Assumption("egress queues limited to 8 MB", ["switch.queue_limit=8MB"]),
     Assumption("one CNP interval for a whole port", ["nic.cnp_interval_scope=port"], True),
     Assumption(
         "switches and NICs that take 1.4 µs each",
@@ -128,7 +112,7 @@ def run(program, base):
 
     comparisons = {}
     # HPCC cannot spray, so the changes that both of the pair can be given are those of standard hardware.
-    if shared := sets_of(searches[best_standard(searches)]):
+    if shared := sets_of(searches[STANDARD]):
         comparisons["same changes"] = (KESTREL, PAIR, base[KESTREL] + shared)
         comparisons["hpcc with both"] = (KESTREL, ["hpcc"], base[KESTREL] + sets_of(searches["hpcc"]) + shared)
     if searches[answer]["standing"]:
@@ -158,10 +142,6 @@ def choose(searches):
         return (not is_confirmed(searches[name]), not standing, faults)
 
     return min(searches, key=distance)
-
-
-def best_standard(searches):
-    return choose({name: searches[name] for name in [STANDARD, UNLIMITED]})
 
 
 def sets_of(search):
@@ -195,11 +175,10 @@ def _run_scenario(program, base, schemes):
         }
     )
     searches = done["searches"]
-    if not is_confirmed(searches[best_standard(searches)]):
+    if not is_confirmed(searches[STANDARD]):
         searches[SPECIAL] = _search(program, SPECIAL, sets)
     return {
         "tested": done["pair"]["tested"],
-        "queue_limit_bytes": done["pair"]["runs"][0]["summary"]["queue_limit_bytes"],
         "searches": {name: searches[name] for name in SEARCHES if name in searches},
         "verdicts": {"pair": done["pair"]["verdict"]} | done["verdicts"],
     }

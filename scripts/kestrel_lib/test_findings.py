@@ -15,7 +15,6 @@ def standing(read_ms, scheme="dcqcn", **fields):
         "requirements": [{"requirement": READS, "mark": mark, "worst": read_ms * 1e6}],
         "broken_promises": [],
         "undelivered": 0,
-        "lossless_queues_at_limit": 0,
     } | fields
 
 
@@ -30,7 +29,7 @@ def search(outcome, read_ms, sets=(), availability="standard"):
 
 
 def results(standard, special=None, **fields):
-    searches = {study.STANDARD: standard, study.UNLIMITED: standard} | ({study.SPECIAL: special} if special else {})
+    searches = {study.STANDARD: standard} | ({study.SPECIAL: special} if special else {})
     return {"searches": searches, "answer": study.choose(searches), "seeds": 2, "chip": "tomahawk-3"} | fields
 
 
@@ -59,22 +58,6 @@ class Findings(unittest.TestCase):
         text = findings.assumptions(results(search("meets", 4), verdicts=verdicts))
         self.assertIn("still passes under 1 of 4", text)
         self.assertEqual([it.title in text for it in study.ASSUMPTIONS[:4]], [False, True, True, True])
-
-    def test_a_pass_that_rests_on_the_queue_limit_is_not_the_answer_and_cannot_be_bought(self):
-        limited = search("meets", 4)
-        limited["standing"]["lossless_queues_at_limit"] = 3
-        self.assertEqual(study.choose({study.STANDARD: limited, study.UNLIMITED: search("meets", 4)}), study.UNLIMITED)
-        self.assertIn("a real switch drops packets", findings.answer(results(limited)))
-        self.assertIn("cannot be bought as it was simulated", findings.purchase(results(limited)))
-
-    def test_missing_a_requirement_does_not_excuse_reaching_the_queue_limit(self):
-        def at_limit(found):
-            found["standing"]["lossless_queues_at_limit"] = 3
-            return found
-
-        missing = at_limit(search("not_found", 7))
-        for rival in [search("not_found", 7), at_limit(search("meets", 4))]:
-            self.assertEqual(study.choose({study.STANDARD: missing, study.UNLIMITED: rival}), study.UNLIMITED)
 
     def test_the_summary_says_if_no_cut_struck_traffic(self):
         text = findings.assumptions(results(search("meets", 4), verdicts={}))

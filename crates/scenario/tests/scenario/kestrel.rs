@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use fabric_model::hardware::features::pausing_queue_limit;
 use fabric_model::ids::NodeId;
 use fabric_model::workload::{LoadKind, Reads};
 use fabric_model::{Census, Experiment};
@@ -52,4 +53,28 @@ fn the_lean_kestrel_has_the_same_load() {
     let [kestrel, lean] = ["kestrel", "kestrel-lean"].map(|name| first_run(shipped(name, &[])));
     assert_eq!(kestrel.expected_payload(), lean.expected_payload());
     assert_eq!(kestrel.fabric.loads.len(), lean.fabric.loads.len());
+}
+
+#[test]
+fn no_scenario_that_states_requirements_pauses_at_a_queue_limit() {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
+    let files = files.map(|it| it.unwrap().path());
+    let mut checked = 0;
+    for file in files.filter(|it| it.extension().is_some_and(|it| it == "toml")) {
+        let name = file.file_stem().unwrap().to_str().unwrap();
+        // The pinned benchmark never changes, and `live` has no load.
+        if ["kestrel-pinned", "live"].contains(&name) {
+            continue;
+        }
+        let scenario = shipped(name, &[]).unwrap();
+        if scenario.requirements().is_empty() {
+            continue;
+        }
+        for label in scenario.labels() {
+            let settings = scenario.build(label, 1).unwrap().fabric.settings;
+            assert_eq!(pausing_queue_limit(&settings), None, "{name} under {label}");
+        }
+        checked += 1;
+    }
+    assert!(checked >= 4, "{checked}");
 }
