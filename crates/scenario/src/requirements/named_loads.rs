@@ -28,13 +28,14 @@ pub(crate) fn check_named_loads(
             generated.loads.iter().any(|load| load.tag == id && is_kind(&load.kind))
         };
         let has_reads = has(|kind| matches!(kind, LoadKind::Reads(_)));
+        let has_writes = has(|kind| matches!(kind, LoadKind::Writes(_)))
+            || generated.loads.iter().any(|load| is_checkpoint_of_job(load, id));
         let is_job = has(|kind| matches!(kind, LoadKind::Job(_)));
         let has_flows = listed.flows.totals().has_tag(id);
         let (is_measurable, needed) = match requirement.metric {
             Metric::ReadP50 | Metric::ReadP99 | Metric::ReadMax => (has_reads, "[[reads]]"),
             Metric::WriteP50 | Metric::WriteP99 | Metric::WriteMax => (
-                has(|kind| matches!(kind, LoadKind::Writes(_)))
-                    || generated.loads.iter().any(|load| is_checkpoint_of_job(load, id)),
+                has_writes,
                 "[[writes]] and the checkpoints of jobs, whose tags end in `-checkpoint`,",
             ),
             Metric::CollectiveTime | Metric::BusBandwidth | Metric::BusBandwidthMin => {
@@ -49,9 +50,10 @@ pub(crate) fn check_named_loads(
                 is_job || generated.loads.iter().any(|load| is_traffic_of_job(load, id)),
                 "[[jobs]], imported jobs and their kinds of traffic",
             ),
-            Metric::Fairness | Metric::FairnessMin => {
-                (has_reads || has_flows, "[[reads]] and flow files")
-            }
+            Metric::Fairness | Metric::FairnessMin => (
+                has_reads || has_writes || has_flows,
+                "[[reads]], [[writes]], checkpoints and flow files",
+            ),
             Metric::Throughput => (
                 has_flows || has(|kind| matches!(kind, LoadKind::Background(_))),
                 "[[background]] and flow files",

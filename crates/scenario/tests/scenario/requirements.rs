@@ -97,3 +97,11 @@ fn a_requirement_on_a_load_that_cannot_have_it_is_refused_with_a_remedy() {
         assert!(error.remedy().contains(remedy), "{}", error.remedy());
     }
 }
+
+#[test]
+fn a_load_of_writes_can_be_held_to_a_fairness() {
+    let text = "topology = { kind = 'star', hosts = 4 }
+        writes = [{ tag = 'backup', servers = 1, clients = 2, bytes = '1MiB' }]
+        requirements.backup.fairness = 0.9";
+    assert_eq!(load(text, &[]).unwrap().requirements()[0].key().to_string(), "backup.fairness");
+}
