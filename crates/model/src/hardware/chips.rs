@@ -41,6 +41,26 @@ const CHIP_FEATURES: [ChipFeature; 3] = [
     },
 ];
 
+/// The packet memory of each preset's chip. The presets' files give the sources.
+const CHIP_BUFFERS: [(&str, u64); 7] = [
+    ("tomahawk-2", 42 << 20),
+    ("tomahawk-3", 64 << 20),
+    ("tomahawk-4", 119_179_848),
+    ("tomahawk-5", 173_268_640),
+    ("spectrum-2", 42 << 20),
+    ("spectrum-3", 64 << 20),
+    ("spectrum-4", 160_000_000),
+];
+
+/// Returns a clause that says so, if `switch.buffer` is more than the chip of `switch.preset` has. A
+/// chip can always be configured to use less.
+pub(super) fn excess_buffer(settings: &Settings) -> Option<String> {
+    let (chip, given) = (settings.switch.preset.as_deref()?, settings.switch.buffer);
+    let &(_, own) = CHIP_BUFFERS.iter().find(|(name, _)| *name == chip)?;
+    (given.0 > own)
+        .then(|| format!("{chip} has a buffer of {:.1}MB, and not {given}", own as f64 / 1e6))
+}
+
 /// Whether the chip that a fabric names meets a need.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum ChipSupport {

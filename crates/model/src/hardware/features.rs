@@ -1,6 +1,6 @@
 //! What the settings of a fabric need beyond standard RoCEv2 hardware.
 //!
-//! The lossless watchdog and the [`pausing_queue_limit`] are not listed. Neither changes anything
+//! The [`LOSSLESS_WATCHDOG`] and the [`pausing_queue_limit`] are not in [`ALL`]. Neither changes anything
 //! unless it acts, and a verdict says so whenever one has.
 
 use super::{Availability, Evidence, Need, NicFamily};
@@ -84,6 +84,16 @@ pub const LOSS_PROBES: Need = Need {
     source: "the Ultra Ethernet specification 1.0, from memory",
     evidence: Evidence::SecondHand,
     nics: &[NicFamily::UltraEthernet],
+};
+
+/// The need of a run in which the lossless watchdog acted.
+pub const LOSSLESS_WATCHDOG: Need = Need {
+    needs: "switches with a lossless watchdog",
+    availability: Availability::NotOnSale,
+    products: "We found no switch whose PFC watchdog ends a long pause without dropping packets.",
+    source: "the published design of SONiC's PFC watchdog",
+    evidence: Evidence::NoneFound,
+    nics: NicFamily::ALL,
 };
 
 /// Every need of a setting, with the settings that have it.

@@ -94,6 +94,10 @@ impl Need {
             nics: &[],
         }
     }
+
+    fn products_and_source(&self) -> String {
+        format!("{} Source: {}.", self.products, self.source)
+    }
 }
 
 /// What a whole fabric needs for its scheme and its settings together.
@@ -115,8 +119,7 @@ impl Hardware {
     /// [`Fabric::hardware`](crate::Fabric::hardware) takes the preset into account.
     pub fn of(scheme: Need, settings: &Settings) -> Self {
         let all = Vec::from_iter([scheme].into_iter().chain(features::of(settings)));
-        let sources = all.iter().map(|it| format!("{} Source: {}.", it.products, it.source));
-        let sources = sources.collect();
+        let sources = all.iter().map(Need::products_and_source).collect();
         let hardest = all.iter().map(|it| it.availability).max().expect("the scheme is listed");
         let has_all = |family| all.iter().all(|need| need.nics.contains(family));
         if hardest != Availability::NotOnSale && !NicFamily::ALL.iter().any(has_all) {
@@ -140,9 +143,23 @@ impl Hardware {
         for need in features::of(settings) {
             if let ChipSupport::NotKnown(clause) = ChipSupport::of(need, settings, topology) {
                 self.beyond_chip.push(clause);
-                self.availability = self.availability.max(Availability::OtherSwitches);
             }
         }
+        self.beyond_chip.extend(chips::excess_buffer(settings));
+        if !self.beyond_chip.is_empty() {
+            self.availability = self.availability.max(Availability::OtherSwitches);
+        }
+        self
+    }
+
+    /// Adds the [lossless watchdog](features::LOSSLESS_WATCHDOG), for a result that it has shaped.
+    pub fn with_lossless_watchdog(mut self) -> Self {
+        let need = features::LOSSLESS_WATCHDOG;
+        if self.availability != need.availability {
+            (self.availability, self.needs) = (need.availability, Vec::new());
+        }
+        self.needs.push(need.needs.to_owned());
+        self.sources.push(need.products_and_source());
         self
     }
 

@@ -1,5 +1,6 @@
 //! Switch presets, and what they give way to.
 
+use fabric_model::hardware::Availability;
 use fabric_model::units::Bytes;
 
 use crate::{SMALL, assert_refused, first_run, load, shipped};
@@ -129,5 +130,21 @@ fn impossible_slices_and_shared_headroom_are_refused() {
             &format!("--set {set}"),
             "lower `switch.shared_headroom`",
         );
+    }
+}
+
+#[test]
+fn a_chip_is_standard_hardware_with_its_own_buffer_and_not_with_a_byte_more() {
+    let presets = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/presets")).unwrap();
+    for file in presets.map(|it| it.unwrap().path()) {
+        let chip = format!("switch.preset={}", file.file_stem().unwrap().display());
+        let own = memory("", &[&chip]).0;
+        let availability = |bytes: u64| {
+            let run = first_run(load(SMALL, &[&chip, &format!("switch.buffer={bytes}B")]));
+            run.fabric.hardware().availability
+        };
+        let expected =
+            [Availability::Standard, Availability::Standard, Availability::OtherSwitches];
+        assert_eq!([own / 2, own, own + 1].map(availability), expected, "{chip}");
     }
 }
