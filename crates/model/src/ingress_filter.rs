@@ -67,5 +67,6 @@ fn capture(arrival: &Arrival, fabric: &Fabric) -> Option<CapturedFrame> {
         ttl: packet.ttl,
         is_marked: packet.is_marked,
         ack_request: packet.ack_request,
+        is_probe: packet.probe().is_some(),
     }))
 }

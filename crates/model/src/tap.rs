@@ -50,4 +50,6 @@ pub struct Headers {
     pub is_marked: bool,
     /// In a data packet, the AckReq bit.
     pub ack_request: bool,
+    /// Whether it is a loss probe or a keepalive, which has no payload, or the reply to one.
+    pub is_probe: bool,
 }

@@ -173,6 +173,21 @@ fn packets_have_the_opcodes_and_numbers_of_their_messages_under_any_scheme() {
 }
 
 #[test]
+fn a_probe_is_not_shown_as_a_packet_of_a_message() {
+    let test_dir = test_dir_with_messages(MESSAGES);
+    let probing = "--set nic.timeout_action=probe --set nic.rto=100us --faults faults.csv";
+    test_dir.write("faults.csv", "at_ns,kind,a,b,for_ns\n0,freeze,1,,250000\n");
+    test_dir
+        .call(&format!("run scenario.toml --flows flows.csv {probing} --scheme dcqcn --out o"))
+        .exits(0);
+    let frames = decode(&test_dir, &test_dir.run_folder("o", "dcqcn", 1), "--port 0");
+    let sent = matching(&frames, &[("src", "10.0.0.0")]);
+    let (probes, data): (Vec<_>, Vec<_>) = sent.into_iter().partition(|it| it["opcode"] == "196");
+    assert!(!probes.is_empty());
+    assert_eq!(Vec::from_iter(data.iter().map(|it| number(it, "psn"))), [0, 1, 2, 3, 4, 5]);
+}
+
+#[test]
 fn a_nak_names_the_lost_packet_and_the_sender_goes_back_to_it() {
     let test_dir = test_dir_with_messages("src,dst,bytes,start_ns\n0,1,2000000,0\n");
     let lossy = "--flows flows.csv --set topology.loss=0.01 --scheme pfc-only";

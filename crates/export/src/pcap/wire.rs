@@ -39,6 +39,8 @@ mod opcode {
     /// RoCE has no trimming either, so a trimmed packet and its NACK are from that range too.
     pub const TRIMMED: u8 = 0xc2;
     pub const TRIM_NACK: u8 = 0xc3;
+    /// A loss probe or a keepalive takes no PSN, so as a SEND it would pass for a second copy of the next one.
+    pub const PROBE: u8 = 0xc4;
 }
 
 /// The syndromes of an acknowledgement: all is well and credits are not used, or a packet is
@@ -125,6 +127,7 @@ fn roce(packet: &Headers, position: &StreamPosition) -> Vec<u8> {
 fn transport_headers(packet: &Headers, position: &StreamPosition) -> Vec<u8> {
     let psn = position.packets_before;
     let (opcode, psn, syndrome) = match packet.kind {
+        Kind::Data if packet.is_probe => (opcode::PROBE, psn, None),
         Kind::Data if position.is_first && position.is_last => (opcode::SEND_ONLY, psn, None),
         Kind::Data if position.is_first => (opcode::SEND_FIRST, psn, None),
         Kind::Data if position.is_last => (opcode::SEND_LAST, psn, None),
