@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
 use fabric_model::units::{Duration, Length, Rate};
+use itertools::Itertools;
 
 use super::input::{Error, Source};
 use super::notes::{Notes, counted, some_of};
@@ -253,6 +254,29 @@ impl Cabling {
             }
         }
     }
+}
+
+/// Gives each of the `switches` a label, which it shares with all those that `cables` between switches join
+/// it to.
+pub(super) fn networks<'a>(
+    cables: &[Cable],
+    switches: &'a BTreeSet<String>,
+) -> BTreeMap<&'a String, &'a String> {
+    let pairs = cables.iter().filter_map(|Cable { ends: [a, b], .. }| {
+        switches.get(&a.device).zip(switches.get(&b.device))
+    });
+    let neighbours = pairs.flat_map(|(a, b)| [(a, b), (b, a)]).into_group_map();
+    let mut labels = BTreeMap::new();
+    for first in switches {
+        let mut waiting = vec![first];
+        while let Some(name) = waiting.pop() {
+            if !labels.contains_key(name) {
+                labels.insert(name, first);
+                waiting.extend(neighbours.get(name).into_iter().flatten());
+            }
+        }
+    }
+    labels
 }
 
 /// Returns a key that sorts names as people do, with `Ethernet8` before `Ethernet16`.

@@ -7,8 +7,9 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use fabric_model::topology::DeviceName;
 use itertools::Itertools;
 
-use super::cabling::{Attributes, Cable, Cabling, End, natural_key};
+use super::cabling::{Attributes, Cable, Cabling, End, natural_key, networks};
 use super::input::Error;
+use super::management;
 use super::notes::{Notes, counted, some_of};
 use super::sonic::Switches;
 
@@ -102,7 +103,7 @@ impl Devices {
         };
         let mut devices = Self { all: neighbours.iter().map(device).collect(), order: Vec::new() };
         devices.find_servers(notes);
-        devices.find_networks(&neighbours);
+        devices.find_networks(&cabling.cables, &neighbours);
         devices.choose_order(&neighbours, cabling);
         devices.choose_names(notes);
         Ok(devices)
@@ -160,16 +161,10 @@ impl Devices {
     }
 
     /// Groups the switches into networks, and finds a separate storage network if there is one.
-    fn find_networks(&mut self, neighbours: &Neighbours) {
-        for first in neighbours.keys() {
-            let mut waiting = vec![first];
-            while let Some(name) = waiting.pop() {
-                let device = self.all.get_mut(name).expect("it has a cable");
-                if device.role.is_switch() && device.network.is_empty() {
-                    device.network = format!("network of {first}");
-                    waiting.extend(neighbours[name].iter().map(|(_, far)| far));
-                }
-            }
+    fn find_networks(&mut self, cables: &[Cable], neighbours: &Neighbours) {
+        let switches = self.all.iter().filter(|it| it.1.role.is_switch()).map(|it| it.0.clone());
+        for (name, first) in networks(cables, &switches.collect()) {
+            self.all.get_mut(name).expect("it has a cable").network = format!("network of {first}");
         }
         let mut networks_of = BTreeMap::<(Role, String), BTreeSet<String>>::new();
         for (name, host) in self.all.iter().filter(|(_, it)| !it.role.is_switch()) {
@@ -298,26 +293,12 @@ fn remove_unused_cables(
     switches: &Switches,
     notes: &mut Notes,
 ) -> Result<(), Error> {
-    let Cabling { cables, declared, .. } = cabling;
-    let is_outside = |end: &End| {
-        let function = declared.get(&end.device).and_then(|it| it.1.get("function"));
-        let kind =
-            function.map(String::as_str).or(switches.type_of(&end.device)).unwrap_or(&end.device);
-        let kind = kind.to_lowercase();
-        ["oob", "mgmt", "management", "internet", "fake"].iter().any(|word| kind.contains(word))
-    };
-    let mut outside = BTreeSet::new();
-    cables.retain(|cable| {
-        let ends = Vec::from_iter(cable.ends.iter().filter(|end| is_outside(end)));
-        outside.extend(ends.iter().map(|end| end.device.clone()));
-        ends.is_empty()
-    });
-    if !outside.is_empty() {
-        declared.retain(|name, _| !outside.contains(name));
-        notes.left_out(format!("The management network and its cables: {}.", some_of(outside)));
-    }
+    let roles_in = |cabling: &Cabling| roles(cabling, switches, &mut Notes::default());
+    let mut all_switches = roles_in(cabling);
+    all_switches.retain(|_, role| role.is_switch());
+    management::remove(cabling, &all_switches.into_keys().collect(), switches, notes);
     // A file for all switches says nothing of a host's port that has the name of one of theirs.
-    let roles = roles(cabling, switches, &mut Notes::default());
+    let roles = roles_in(cabling);
     let (cables, mut down) = (&mut cabling.cables, Vec::new());
     for cable in std::mem::take(cables) {
         let mut is_down = false;

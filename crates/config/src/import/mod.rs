@@ -2,8 +2,8 @@
 //!
 //! 1. `input` tells what each file is by its contents, and the readers parse it: `sonic`, `dot`, `lists`,
 //!    `nic` and `nccl`. The last two both read every script, through `shell`.
-//! 2. `cabling` merges what the files say about cables, `devices` decides what each device is, and
-//!    `links` gives each cable its rate and length.
+//! 2. `cabling` merges what the files say about cables, `management` removes the management network,
+//!    `devices` decides what each device is, and `links` gives each cable its rate and length.
 //! 3. The model has one set of settings for all switches and one for all NICs, so each setting takes the
 //!    value that most ports have (`tally`).
 //! 4. `draft` writes the scenario, which is then loaded to check it.
@@ -18,6 +18,7 @@ mod hardware;
 mod input;
 mod links;
 mod lists;
+mod management;
 mod nccl;
 mod nic;
 mod notes;

@@ -66,9 +66,7 @@ impl LosslessProfile {
             port.get_for("BUFFER_PG", port.group_of(class)?, "profile"),
             "BUFFER_PROFILE",
         )?;
-        let is_lossless = |name: &&str| {
-            db.fields("BUFFER_PROFILE", name).any(|it| ["xoff", "headroom_type"].contains(&it))
-        };
+        let is_lossless = |name: &&str| has_headroom(db, name);
         let (megabits, cable) =
             ((port.rate.as_bps() / 1e6).round() as u64, port.cable_as_written());
         let usual = format!("pg_lossless_{megabits}_{cable}_profile");
@@ -118,13 +116,15 @@ fn dynamic_parameter<'a>(db: &'a ConfigDb, name: &str) -> Option<Value<'a>> {
     db.keys(TABLE).find_map(|key| db.get(TABLE, key, name))
 }
 
-/// Returns whether `BUFFER_PG` gives `class` headroom at `port`, or leaves that to the switch.
-pub(super) fn has_lossless_group(port: &SwitchPort, class: Priority) -> bool {
-    port.get_for("BUFFER_PG", class.into(), "profile").map(Value::name).is_some_and(|name| {
-        name == "NULL"
-            || name.starts_with("pg_lossless_")
-            || port.db().fields("BUFFER_PROFILE", name).contains(&"xoff")
+/// Returns whether `BUFFER_PG` gives this priority `group` headroom at `port`, or leaves that to the switch.
+pub(super) fn is_lossless_group(port: &SwitchPort, group: u8) -> bool {
+    port.get_for("BUFFER_PG", group, "profile").map(Value::name).is_some_and(|name| {
+        name == "NULL" || name.starts_with("pg_lossless_") || has_headroom(port.db(), name)
     })
+}
+
+fn has_headroom(db: &ConfigDb, profile: &str) -> bool {
+    db.fields("BUFFER_PROFILE", profile).any(|it| ["xoff", "headroom_type"].contains(&it))
 }
 
 /// A switch's ingress pool.

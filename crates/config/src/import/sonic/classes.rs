@@ -7,7 +7,7 @@ use fabric_model::ids::{Priority, PrioritySet};
 use fabric_model::units::Bytes;
 use itertools::Itertools;
 
-use super::buffers::has_lossless_group;
+use super::buffers::is_lossless_group;
 use super::port::SwitchPort;
 use super::queues::trims;
 use crate::classes::{all, dscp};
@@ -49,18 +49,20 @@ impl Classes {
         draft: &mut Draft,
         notes: &mut Notes,
     ) -> Result<Self, Error> {
-        let lossless = lossless(ports, nics, draft, notes)?;
+        let (with_pfc, origin) = with_pfc(ports, nics, notes)?;
+        let lossless = with_headroom(ports, with_pfc, notes)?;
+        draft.set("priorities.lossless", list(lossless.iter()), origin);
         let by_dscp = dscp_map(ports, notes)?;
         let of = |dscp: u8| by_dscp[usize::from(dscp)];
         let data = match variables.dscp()? {
             Some(dscp) => {
-                if !lossless.is_empty() && !lossless.contains(of(dscp)) {
+                if !with_pfc.is_empty() && !with_pfc.contains(of(dscp)) {
                     let priority = of(dscp);
                     notes.check(format!("NCCL_IB_TC means DSCP {dscp} and so priority {priority}, which PFC does not protect."));
                 }
                 of(dscp)
             }
-            None => usual_data_priority(ports, lossless, &by_dscp, notes)?,
+            None => usual_data_priority(ports, with_pfc, &by_dscp, notes)?,
         };
         if data != Priority::ROCE {
             notes.check(format!(
@@ -130,18 +132,18 @@ pub(super) fn listed(port: &SwitchPort, field: &str) -> Result<Option<PrioritySe
         .ok_or_else(|| value.error("list priorities from 0 to 7, as in 3,4"))
 }
 
-fn lossless(
+/// Returns the priorities that have PFC, and where the files say so.
+fn with_pfc(
     ports: &[SwitchPort],
     nics: &Nics,
-    draft: &mut Draft,
     notes: &mut Notes,
-) -> Result<PrioritySet, Error> {
+) -> Result<(PrioritySet, &'static str), Error> {
     let mut tally = Tally::of("port");
     let mut origin = "PORT_QOS_MAP pfc_enable";
     for port in ports {
         let mut set = listed(port, "pfc_enable")?;
         if set.is_none() && !port.db().has_table("PORT_QOS_MAP") {
-            let groups = Vec::from_iter(all().filter(|&it| has_lossless_group(port, it)));
+            let groups = Vec::from_iter(all().filter(|&it| is_lossless_group(port, it.into())));
             if !groups.is_empty() {
                 origin = "the lossless profiles in BUFFER_PG";
                 set = Some(groups.into());
@@ -151,7 +153,7 @@ fn lossless(
         tally.add(port, set.or(is_off.then(PrioritySet::default)));
     }
     let of_switches = tally.decide_showing("The list of priorities with PFC", show, notes);
-    let lossless = match (of_switches, nics.pfc) {
+    let with_pfc = match (of_switches, nics.pfc) {
         (Some(set), Some(of_nics)) if set != of_nics => {
             let (of_nics, set_shown) = (show(&of_nics), show(&set));
             notes.check(format!("The NICs have PFC on priorities {of_nics}, but the switches on {set_shown}. The latter is used."));
@@ -168,10 +170,40 @@ fn lossless(
             PrioritySet::only(Priority::ROCE)
         }
     };
-    if lossless.is_empty() {
+    if with_pfc.is_empty() {
         notes.check("PFC is off, so a full queue drops packets.");
     }
-    draft.set("priorities.lossless", list(lossless.iter()), origin);
+    Ok((with_pfc, origin))
+}
+
+/// Returns those of the classes `with_pfc` whose packets enter a priority group that has headroom. A switch
+/// sends pauses only for such a group. SONiC gives headroom to each group whose number is in `pfc_enable`.
+fn with_headroom(
+    ports: &[SwitchPort],
+    with_pfc: PrioritySet,
+    notes: &mut Notes,
+) -> Result<PrioritySet, Error> {
+    let mut lossless = with_pfc;
+    for class in with_pfc.iter() {
+        let mut tally = Tally::of("port");
+        for port in ports {
+            let group = port.group_of(class)?;
+            let has_headroom = is_lossless_group(port, group)
+                || priority(group).is_some_and(|it| with_pfc.contains(it));
+            tally.add(port, Some((!has_headroom).then_some(group)));
+        }
+        let show = |lossy: &Option<u8>| {
+            lossy.map_or("a lossless group".to_owned(), |group| format!("the lossy group {group}"))
+        };
+        let what = format!("The priority group of class {class}");
+        if let Some(group) = tally.decide_showing(&what, show, notes).flatten() {
+            lossless.set(class, false);
+            notes.check(format!(
+                "Priority {class} has PFC but is lossy, because TC_TO_PRIORITY_GROUP_MAP puts it in group \
+                 {group}, which has no headroom."
+            ));
+        }
+    }
     Ok(lossless)
 }
 
@@ -179,12 +211,7 @@ fn lossless(
 fn dscp_map(ports: &[SwitchPort], notes: &mut Notes) -> Result<Vec<Priority>, Error> {
     let (mut tally, mut seen) = (Tally::of("switch"), Vec::new());
     for port in ports {
-        let reference = port.get("PORT_QOS_MAP", "dscp_to_tc_map").or(port.db().get(
-            "PORT_QOS_MAP",
-            "global",
-            "dscp_to_tc_map",
-        ));
-        let Some(map) = port.db().follow(reference, "DSCP_TO_TC_MAP")? else { continue };
+        let Some(map) = port.map_in("dscp_to_tc_map", "DSCP_TO_TC_MAP")? else { continue };
         if seen.contains(&(&port.end.device, map)) {
             continue;
         }
@@ -208,18 +235,18 @@ fn dscp_map(ports: &[SwitchPort], notes: &mut Notes) -> Result<Vec<Priority>, Er
 /// Returns the priority that RoCE most likely has, if nothing says which DSCP value the hosts send.
 fn usual_data_priority(
     ports: &[SwitchPort],
-    lossless: PrioritySet,
+    with_pfc: PrioritySet,
     by_dscp: &[Priority],
     notes: &mut Notes,
 ) -> Result<Priority, Error> {
     let mut candidates = PrioritySet::default();
     for (port, class) in ports.first().into_iter().cartesian_product(all()) {
         let is_marked = || port.of_queue(class, ["QUEUE", "wred_profile", "WRED_PROFILE"]);
-        if trims(port, class)? || (lossless.is_empty() && is_marked()?.is_some()) {
+        if trims(port, class)? || (with_pfc.is_empty() && is_marked()?.is_some()) {
             candidates.insert(class);
         }
     }
-    let candidates = if candidates.is_empty() { lossless } else { candidates };
+    let candidates = if candidates.is_empty() { with_pfc } else { candidates };
     let other = candidates.iter().next().filter(|_| !candidates.contains(Priority::ROCE));
     let data = other.unwrap_or(Priority::ROCE);
     let values = Vec::from_iter((0..64_u8).filter(|&it| by_dscp[usize::from(it)] == data));

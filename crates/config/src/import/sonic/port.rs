@@ -177,11 +177,16 @@ impl<'a> SwitchPort<'a> {
         Ok(Some(length).filter(|it| it.as_millimetres() > 0))
     }
 
-    /// Returns what `key` maps to in the `table` of maps, from which the port's `field` chooses one.
-    pub(super) fn mapped(&self, field: &str, table: &str, key: u8) -> Result<Option<u8>, Error> {
+    /// Returns the name of the map that the port's `field` chooses from this `table`.
+    pub(super) fn map_in(&self, field: &str, table: &str) -> Result<Option<&'a str>, Error> {
         let reference =
             self.get("PORT_QOS_MAP", field).or(self.db().get("PORT_QOS_MAP", "global", field));
-        let Some(map) = self.db().follow(reference, table)? else { return Ok(None) };
+        self.db().follow(reference, table)
+    }
+
+    /// Returns what `key` maps to in the `table` of maps, from which the port's `field` chooses one.
+    pub(super) fn mapped(&self, field: &str, table: &str, key: u8) -> Result<Option<u8>, Error> {
+        let Some(map) = self.map_in(field, table)? else { return Ok(None) };
         self.db().get(table, map, &key.to_string()).map(|it| it.number(0..=31)).transpose()
     }
 
@@ -190,11 +195,11 @@ impl<'a> SwitchPort<'a> {
         Ok(self.mapped("tc_to_queue_map", "TC_TO_QUEUE_MAP", class.into())?.unwrap_or(class.into()))
     }
 
-    /// Returns the ingress priority group of a traffic class.
+    /// Returns the ingress priority group of a traffic class. A class that a map leaves out is in group 0.
     pub(super) fn group_of(&self, class: Priority) -> Result<u8, Error> {
-        Ok(self
-            .mapped("tc_to_pg_map", "TC_TO_PRIORITY_GROUP_MAP", class.into())?
-            .unwrap_or(class.into()))
+        let (field, table) = ("tc_to_pg_map", "TC_TO_PRIORITY_GROUP_MAP");
+        let unlisted = if self.map_in(field, table)?.is_some() { 0 } else { class.into() };
+        Ok(self.mapped(field, table, class.into())?.unwrap_or(unlisted))
     }
 
     /// Returns the row of `table` that `field` names for the egress queue of `class`, in `queue_table`.

@@ -173,7 +173,12 @@ fn marking(
         notes.check(format!("The WRED profile {name} drops green packets and does not mark them. The model does neither."));
     }
     let thresholds = field("green_min_threshold").zip(field("green_max_threshold"));
-    let Some((min, max)) = thresholds.filter(|_| marks && is_enabled != Some("false")) else {
+    if marks && thresholds.is_some() && is_enabled.is_none() {
+        notes.check(format!(
+            "The WRED profile {name} lacks wred_green_enable, whose default is false, so it does not mark."
+        ));
+    }
+    let Some((min, max)) = thresholds.filter(|_| marks && is_enabled == Some("true")) else {
         return Ok(Some(Marking::Off));
     };
     let (kmin, kmax) = (min.bytes()?, max.bytes()?);
