@@ -6,7 +6,7 @@
 
 use std::path::Path;
 
-use crate::document::TomlNode;
+use crate::document::{TomlNode, Value};
 use crate::error::Error;
 use crate::source::{Location, Source};
 
@@ -43,7 +43,23 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     if !resolved(file) && has_textbook_collectives(file) {
         file.merge(&TomlNode::text(&location, SCHEDULE).under("schedule").under("nccl"))?;
     }
+    keep_ranks_on_one_host(file);
     Ok(needs_profile.then_some(location))
+}
+
+/// A resolved scenario gives `hosts_per_rank` for a GOAL schedule that names several NICs. One that
+/// lacks it is from a version in which a rank's NICs shared one host.
+fn keep_ranks_on_one_host(file: &mut TomlNode) {
+    if ALWAYS_WRITTEN.iter().all(|key| file.get(key).is_some())
+        && let Some(TomlNode { value: Value::Array(tables), .. }) = file.get_mut("flows")
+    {
+        for TomlNode { location, value } in tables {
+            if let Value::Table(keys) = value {
+                keys.entry("hosts_per_rank".into())
+                    .or_insert_with(|| TomlNode::new(location, Value::Integer(1)));
+            }
+        }
+    }
 }
 
 /// Whether an earlier version resolved this scenario `file`.

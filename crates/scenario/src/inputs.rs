@@ -178,6 +178,11 @@ impl Inputs {
         self.by_path.entry(path).or_insert((local_name, contents)).0.clone()
     }
 
+    /// Whether these are the files in a run's folder, with which that run has been simulated already.
+    pub fn are_of_stored_run(&self) -> bool {
+        matches!(self.cache.reach, DiskAccess::Within(_))
+    }
+
     /// Returns a file as it is on the disk. That does not make it an input of the run.
     pub fn contents(&self, path: &Path) -> Result<Bytes, Error> {
         self.cache.cached(path).map(|cached| cached.contents)

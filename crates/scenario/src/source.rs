@@ -223,3 +223,18 @@ pub(crate) fn whole<T: FromStr>(text: &str, what: &str) -> Result<T, Error> {
         Error::not_a(text, what, remedy)
     })
 }
+
+/// Returns a warning about the well-formed `records` that follow those which their file counts, if there
+/// are any. Some files keep spare records there on purpose, and others have a wrong count.
+pub(crate) fn warning_of_uncounted<'a>(
+    mut records: impl Iterator<Item = Token<'a>>,
+    noun: &str,
+) -> Option<String> {
+    let place = records.next()?.location();
+    let count = 1 + records.count();
+    let ending = if count == 1 { "" } else { "s" };
+    Some(format!(
+        "{place}: the count on the first line leaves out {count} {noun}{ending} from here on; raise \
+         that count to simulate all"
+    ))
+}

@@ -168,3 +168,32 @@ fn hosts_that_only_wait_for_slow_out_of_band_events_about_failures_have_not_stal
         (Status::Finished, 8)
     );
 }
+
+#[test]
+fn the_nics_of_a_rank_work_side_by_side_and_each_as_fast_as_a_lone_one() {
+    let request = |n: u32| {
+        format!(
+            "w{n}: calc 700 cpu 1{n}; s{n}: send 1000000b to 1 tag {n} cpu {n} nic {n}
+             t{n}: send 1b to 1 tag 9 cpu {n} nic {n}; s{n} requires w{n}; t{n} requires s{n}"
+        )
+    };
+    let reply = |n: u32| {
+        format!(
+            "r{n}: recv 1b from 0 tag {n} cpu {n} nic {n}; s{n}: send 1b to 0 cpu {n} nic {n}
+             s{n} requires r{n}"
+        )
+    };
+    let alone = starts(&goal(&[&request(0), &reply(0)]).deliver().messages());
+    let both = [request(0) + ";" + &request(1), reply(0) + ";" + &reply(1)];
+    let both = starts(&goal(&[&both[0], &both[1]]).deliver().messages());
+    assert_eq!(both, [0, 1, 0, 1, 2, 2].map(|message| alone[message]));
+}
+
+#[test]
+fn a_rank_may_wait_at_one_nic_for_what_happens_at_another() {
+    let sender = "a: send 1000b to 1 cpu 1 nic 1; b: send 1b to 1; b requires a";
+    let receiver = "r: recv 1b from -1 cpu 1 nic 1; s: send 1b to 0; s requires r";
+    let messages = goal(&[sender, receiver]).deliver().messages();
+    assert!(messages[1].start_ns > messages[0].acked_ns);
+    assert!(messages[2].start_ns > messages[0].delivered_ns);
+}

@@ -52,6 +52,8 @@ pub(crate) struct FlowFile {
     priority: Priority,
     /// The hosts of a job's or a schedule's ranks, or of a matrix's nodes. By default, all hosts in order.
     pub hosts: Option<HostList>,
+    /// How many hosts each rank of a GOAL schedule has. Its `nic` numbers take them in turn. By default, one for each NIC.
+    hosts_per_rank: Option<NonZeroU32>,
     /// The unit of `start` in a connection matrix. Under the profile "uet-htsim" it is "us" by default.
     start_unit: Option<StartUnit>,
     /// How many ranks run a SimAI workload, in place of its `all_gpus`, or run a single rank's Chakra trace.
@@ -120,6 +122,7 @@ pub(crate) fn import<'a>(
         let source = match open(file, table, inputs)? {
             Contents::Messages(source) => source,
             Contents::Job(format) => {
+                file.keep_to_one_host_per_rank(table)?;
                 refuse_key(file.start_unit.is_some(), "start_unit", "connection matrices", table)?;
                 let hosts = Ranks::of_job(file, table, topology)?;
                 let (imitates_simai, warnings) =
@@ -142,7 +145,7 @@ pub(crate) fn import<'a>(
         if htsim::recognises(&source) {
             file.start_unit = file.start_unit.or(start_unit);
         }
-        read(&source, file, table, &mut collector)?;
+        read(&source, file, table, inputs, &mut collector)?;
         collector.warnings.extend(source.warning_if_cut());
     }
     if !scale.is_one() {
@@ -189,24 +192,36 @@ fn refuse_key(is_given: bool, key: &str, formats: &str, table: &TomlNode) -> Res
 /// Tells the format by how the file starts, since a pipe or a copy may have any name.
 fn read(
     source: &Arc<Source>,
-    file: &FlowFile,
+    file: &mut FlowFile,
     table: &TomlNode,
+    inputs: &Inputs,
     collector: &mut FlowCollector,
 ) -> Result<(), Error> {
     let ranks = Ranks::of(file, table, collector.topology)?;
-    if htsim::recognises(source) {
-        return htsim::read(source, file, &ranks, collector);
-    }
-    refuse_key(file.start_unit.is_some(), "start_unit", "connection matrices", table)?;
+    let is_matrix = htsim::recognises(source);
+    let has_unit = file.start_unit.is_some();
+    refuse_key(has_unit && !is_matrix, "start_unit", "connection matrices", table)?;
     if goal::recognises(source) {
         return goal::read(source, file, &ranks, collector);
+    }
+    file.keep_to_one_host_per_rank(table)?;
+    if is_matrix {
+        return htsim::read(source, file, &ranks, collector);
     }
     let formats = "connection matrices, GOAL schedules, SimAI workloads and Chakra traces";
     refuse_key(file.hosts.is_some(), "hosts", formats, table)?;
     if is_csv(source) {
         csv::read(source, file, collector)
     } else {
-        hpcc::read(source, file, collector)
+        hpcc::read(source, file, inputs.are_of_stored_run(), collector)
+    }
+}
+
+impl FlowFile {
+    /// Refuses several hosts for a rank in a format without NICs. One host goes without saying.
+    fn keep_to_one_host_per_rank(&mut self, table: &TomlNode) -> Result<(), Error> {
+        let has_several = self.hosts_per_rank.take().is_some_and(|hosts| hosts.get() > 1);
+        refuse_key(has_several, "hosts_per_rank", "GOAL schedules", table)
     }
 }
 

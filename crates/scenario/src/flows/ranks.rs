@@ -34,16 +34,34 @@ impl Ranks {
 
     /// Reads one of the `count` ranks that the file declares, and finds its host.
     pub fn read(&self, word: Token, count: u32) -> Result<(u32, NodeId), Error> {
+        self.read_with_hosts(word, count, 1).map(|(rank, hosts)| (rank, hosts[0]))
+    }
+
+    /// Reads one of the `count` ranks that the file declares, and finds its `each` hosts.
+    pub fn read_with_hosts(
+        &self,
+        word: Token,
+        count: u32,
+        each: u32,
+    ) -> Result<(u32, &[NodeId]), Error> {
         let rank: u32 = word.whole("a rank or node number")?;
         let refuse = |problem, remedy| Error::new(problem, remedy).at(&word.location());
         if rank >= count {
             let problem = format!("{rank} is not among the {count} that the file declares");
             return Err(refuse(problem, "count from 0, or raise the number in the header"));
         }
-        let host = self.0.get(rank as usize).ok_or_else(|| {
-            let problem = format!("there are only {} hosts, so {rank} has none", self.0.len());
-            refuse(problem, "enlarge the topology, or list more in `flows.hosts`")
+        let hosts = self.0.chunks_exact(each as usize).nth(rank as usize).ok_or_else(|| {
+            let total = self.0.len();
+            if each == 1 {
+                let problem = format!("there are only {total} hosts, so {rank} has none");
+                return refuse(problem, "enlarge the topology, or list more in `flows.hosts`");
+            }
+            let problem =
+                format!("there are only {total} hosts, so {rank} lacks one for each of {each} NICs");
+            let remedy = "enlarge the topology, or list more in `flows.hosts`; to let a rank's NICs \
+                          share one link, set `flows.hosts_per_rank` to 1";
+            refuse(problem, remedy)
         })?;
-        Ok((rank, *host))
+        Ok((rank, hosts))
     }
 }

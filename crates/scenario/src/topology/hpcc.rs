@@ -8,13 +8,14 @@ use fabric_model::topology::{Link, LinkProperties, Topology};
 use super::cables::checked_cable;
 use super::check_size;
 use crate::error::Error;
-use crate::source::{Source, Token};
+use crate::source::{Source, Token, warning_of_uncounted};
 
-/// Whatever follows the declared links is ignored, as it is by ns-3. `change` applies the
+/// Whatever follows the declared links is left out, as it is by ns-3. `change` applies the
 /// scenario's overrides to the links.
 pub(super) fn read(
     source: &Arc<Source>,
     change: impl FnOnce(&mut [Link]) -> Result<(), Error>,
+    warnings: &mut Vec<String>,
 ) -> Result<Topology, Error> {
     let mut words = Words::new(source, "<nodes> <switches> <links>");
     let first = words.next("counts")?;
@@ -28,6 +29,7 @@ pub(super) fn read(
         words.switch(&mut is_switch)?;
     }
     let mut links = Vec::from_iter(words.links(link_count, nodes)?.into_iter().map(|it| it.1));
+    warnings.extend(words.warning_of_further_links(nodes));
     change(&mut links)?;
     let topology = Topology::new(&is_switch, &links);
     first.read(|_| check_routes(&topology)).map(|()| topology)
@@ -75,8 +77,7 @@ impl<'a> Words<'a> {
     pub fn links(&mut self, count: u64, nodes: u64) -> Result<Vec<(Token<'a>, Link)>, Error> {
         let (mut links, mut ports) = (Vec::new(), vec![0; nodes as usize]);
         for _ in 0..count {
-            let mut next = || self.next("links");
-            let record = [next()?, next()?, next()?, next()?, next()?];
+            let record = self.record()?;
             let link = link(record, nodes)?;
             for end in [link.a, link.b] {
                 ports[end.index()] += 1;
@@ -89,6 +90,18 @@ impl<'a> Words<'a> {
             links.push((record[0], link));
         }
         Ok(links)
+    }
+
+    /// Returns a warning if the rest of the file begins with links between some of its `nodes`.
+    pub fn warning_of_further_links(mut self, nodes: u64) -> Option<String> {
+        let records = std::iter::from_fn(|| self.record().ok());
+        let links = records.take_while(|&record| link(record, nodes).is_ok());
+        warning_of_uncounted(links.map(|record| record[0]), "link")
+    }
+
+    fn record(&mut self) -> Result<[Token<'a>; 5], Error> {
+        let mut next = || self.next("links");
+        Ok([next()?, next()?, next()?, next()?, next()?])
     }
 }
 

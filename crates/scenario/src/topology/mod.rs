@@ -230,9 +230,9 @@ impl Graph {
             apply_overrides(links, |index, _| (&all, index), &self.links).map_err(locate_error)
         };
         let topology = if simai::recognises(&source) {
-            simai::read(&source, change)?
+            simai::read(&source, change, warnings)?
         } else {
-            hpcc::read(&source, change)?
+            hpcc::read(&source, change, warnings)?
         };
         Ok(BuiltTopology { topology, switch_latency: None })
     }

@@ -30,11 +30,12 @@ pub(super) fn recognises(source: &Arc<Source>) -> bool {
         && starts_with(&fields[5], char::is_alphabetic)
 }
 
-/// Whatever follows the declared links is ignored, as it is by SimAI. `change` applies the scenario's
+/// Whatever follows the declared links is left out, as it is by SimAI. `change` applies the scenario's
 /// overrides to the links of the network.
 pub(super) fn read(
     source: &Arc<Source>,
     change: impl FnOnce(&mut [Link]) -> Result<(), Error>,
+    warnings: &mut Vec<String>,
 ) -> Result<Topology, Error> {
     let mut words = Words::new(source, FIRST_LINE);
     let first = words.next("counts")?;
@@ -86,6 +87,7 @@ pub(super) fn read(
             }
         }
     }
+    warnings.extend(words.warning_of_further_links(nodes));
 
     let mut kept = 0;
     let renumber = |&is_removed: &bool| {

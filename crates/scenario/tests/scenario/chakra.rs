@@ -233,6 +233,15 @@ fn archives_that_were_joined_give_the_ranks_of_all() {
         folder.write("job.tar", [first, zeros, second, zeros].concat());
         assert_eq!(programs_of(&first_run(load(&folder, "job.tar", &[]))).ranks.len(), 4);
 
+        let mut packed = Vec::new();
+        let mut encoder = flate2::read::GzEncoder::new(second, Default::default());
+        std::io::copy(&mut encoder, &mut packed).unwrap();
+        folder.write("job.tar", [first, zeros, &packed].concat());
+        assert_eq!(programs_of(&first_run(load(&folder, "job.tar", &[]))).ranks.len(), 4);
+
+        folder.write("job.tar", [first, zeros, b"BZh91AY"].concat());
+        assert_refused(load(&folder, "job.tar", &[]), "s.toml:5", "7 bytes that are no archive");
+
         folder.write("job.tar", [first, zeros, &second[..2 * 512]].concat());
         assert_refused(load(&folder, "job.tar", &[]), "s.toml:5", "truncated");
     }

@@ -179,3 +179,32 @@ fn later_files_and_generated_loads_take_ids_after_the_largest() {
     folder.write("a.csv", format!("{HEADER}{},0,1,1,0,,,\n", i64::MAX - 2));
     assert_refused(folder.load(&toml, &[]), "s.toml:4", "2^63");
 }
+
+#[test]
+fn flows_beyond_the_count_get_a_warning_and_prose_does_not() {
+    let flows = "1\n0 1 3 100 2000 2\n";
+    let scenario = import(format!("{flows}2 1 3 100 2000 2\n3 1 3 100 2000 2\nsrc dst\n")).unwrap();
+    let [warning] = scenario.warnings() else { panic!("{:?}", scenario.warnings()) };
+    assert!(warning.contains("f:3: the count on the first line leaves out 2 flows"), "{warning}");
+    assert!(import(format!("{flows}First line: flow #\n")).unwrap().warnings().is_empty());
+}
+
+#[test]
+fn the_flows_of_ns3_rdma_are_not_taken_for_tiny_flows_of_hpcc() {
+    for certain in ["500000 2 10", "1000 2.0 9.5"] {
+        assert_refused(import(format!("1\n1 0 3 {certain}\n")), "f:2", "ns3-rdma");
+    }
+    let ambiguous = import("1\n1 0 3 1000 2 10\n").unwrap();
+    assert!(ambiguous.warnings()[0].contains("may be ns3-rdma's"));
+    let of_hpcc = import("2\n1 0 3 70000 1 2\n2 0 3 70001 1000 2\n").unwrap();
+    assert!(of_hpcc.warnings().is_empty());
+}
+
+#[test]
+fn a_stored_run_of_the_flows_of_ns3_rdma_still_opens() {
+    let folder = Folder::new();
+    folder.write("f", "1\n1 0 3 500000 2 10\n");
+    let path = folder.write("s.toml", format!("{SMALL}[[flows]]\nfile = 'f'"));
+    let loaded = fabric_scenario::Loader::within(folder.0.path()).load(&request(path, &[]));
+    assert!(loaded.unwrap().warnings()[0].contains("ns3-rdma"));
+}

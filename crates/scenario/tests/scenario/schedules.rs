@@ -137,3 +137,34 @@ fn a_flow_that_never_ends_in_htsim_is_refused() {
     let endless = "Nodes 2\nConnections 1\n0->1 start 0 size 0\n";
     assert_refused(import(endless, &[]), "f:3", "never ends");
 }
+
+const TWO_NICS: &str = "num_ranks 2
+rank 0 {\nsend 8b to 1 nic 0\nsend 8b to 1 cpu 1 nic 1\n}
+rank 1 {\nsend 8b to 0 nic 1\n}
+";
+
+fn ends_of_flows(scenario: Result<Scenario, Error>) -> Vec<(u32, u32)> {
+    first_run(scenario).flows.iter().map(|it| (it.src.0, it.message.dst.0)).collect()
+}
+
+#[test]
+fn each_nic_of_a_rank_has_a_host_unless_the_scenario_lets_them_share_one() {
+    assert_eq!(ends_of_flows(import(TWO_NICS, &[])), [(0, 2), (1, 3), (3, 1)]);
+    let spread = import(TWO_NICS, &["flows.hosts_per_rank=4"]);
+    assert_eq!(ends_of_flows(spread), [(0, 4), (1, 5), (5, 1)]);
+    let shared = import(TWO_NICS, &["flows.hosts_per_rank=1"]);
+    assert_eq!(ends_of_flows(shared), [(0, 1), (0, 1), (1, 0)]);
+
+    assert_refused(import(TWO_NICS, &["flows.hosts=0-2"]), "f:3", "`flows.hosts_per_rank` to 1");
+    assert_refused(import(MATRIX, &["flows.hosts_per_rank=2"]), "rank=2", "applies only");
+}
+
+#[test]
+fn a_resolved_scenario_without_hosts_per_rank_keeps_each_rank_on_one_host() {
+    let scenario = import(TWO_NICS, &[]).unwrap();
+    let (resolved, folder) = (scenario.resolved(&scenario.labels()[0], 1), Folder::new());
+    folder.write(&resolved.files[0].0, TWO_NICS);
+    assert_eq!(ends_of_flows(folder.load(&resolved.toml, &[]))[1], (1, 3));
+    let earlier = resolved.toml.replace("hosts_per_rank = 2\n", "");
+    assert_eq!(ends_of_flows(folder.load(&earlier, &[]))[1], (0, 1));
+}

@@ -67,3 +67,22 @@ fn what_is_malformed_or_unsupported_is_refused_at_its_line() {
         );
     }
 }
+
+#[test]
+fn links_beyond_the_count_get_a_warning_in_simais_format_and_in_hpccs() {
+    let warnings = |text: &str| {
+        let folder = Folder::new();
+        let topology = Some(folder.write("t.txt", text));
+        let load = folder.write("s.toml", "reads = [{ servers = 1, clients = 1, bytes = '1kB' }]");
+        let scenario = Scenario::load(&Request { topology, ..request(load, &[]) }).unwrap();
+        Vec::from_iter(scenario.warnings().iter().filter(|it| it.contains("the count")).cloned())
+    };
+    let star = "3 1 2\n2\n0 2 100Gbps 1us 0\n1 2 100Gbps 1us 0\n";
+    for (text, switch, line) in [(TWO_SERVERS, 7, 13), (star, 2, 5)] {
+        let further = format!("0 {switch} 100Gbps 1us 0\n1 {switch} 100Gbps 1us 0\n");
+        let expected = format!("t.txt:{line}: the count on the first line leaves out 2 links");
+        assert!(warnings(&format!("{text}{further}"))[0].contains(&expected));
+        // HPCC's own file ends in links to nodes that it does not have, and in prose.
+        assert!(warnings(&format!("{text}0 9 100Gbps 1us 0\nFirst line: nodes\n")).is_empty());
+    }
+}

@@ -139,15 +139,22 @@ fn is_archive(head: &[u8]) -> bool {
 
 /// Returns the files that are named as traces in a tar archive, or in several that were joined.
 fn members(path: &Path, contents: &Bytes) -> Result<Vec<TraceFile>, Error> {
-    let (mut rest, mut files) = (inputs::unpack(path, contents)?, Vec::new());
-    loop {
+    let (mut rest, mut files, mut is_unpacked) = (contents.clone(), Vec::new(), false);
+    while !rest.is_empty() {
+        // Only one layer is unpacked, so that the limit on unpacked bytes holds for the whole file.
+        if inputs::is_packed(&rest) && !std::mem::replace(&mut is_unpacked, true) {
+            rest = inputs::unpack(path, &rest)?;
+        }
+        if !is_archive(&rest) {
+            let (path, bytes) = (path.display(), rest.len());
+            let problem = format!("{bytes} bytes that are no archive follow the archive in {path}");
+            return Err(Error::new(problem, "pack all the traces into one archive"));
+        }
         let end = add_members(path, &rest, &mut files)?;
         let zeros = rest[end..].iter().take_while(|&&byte| byte == 0).count();
         rest = rest.slice(end + zeros..);
-        if !is_archive(&rest) {
-            return Ok(files);
-        }
     }
+    Ok(files)
 }
 
 /// Adds the traces of the archive with which `archive` begins, and returns where that one ends.

@@ -26,6 +26,8 @@ pub(super) struct Operation<'a> {
     pub verb: Token<'a>,
     pub label: Option<Token<'a>>,
     pub cpu: u32,
+    /// It is 0 for a `calc`, which uses no NIC.
+    pub nic: u32,
     pub kind: Kind<'a>,
 }
 
@@ -102,25 +104,31 @@ fn operation<'a>(words: &[Token<'a>]) -> Result<Operation<'a>, Error> {
         [label, Token { text: ":", .. }, rest @ ..] => (Some(*label), rest),
         _ => (None, words),
     };
-    let (kind, cpu) = match *words {
+    let (kind, cpu, nic) = match *words {
         [Token { text: "send", .. }, size, Token { text: "to", .. }, to, ref rest @ ..] => {
-            let [tag, cpu, _] = fields::read(rest, ["tag", "cpu", "nic"])?;
-            (Kind::Send { bytes: size.read(bytes)?, to, tag: number(tag)? }, cpu)
+            let [tag, cpu, nic] = fields::read(rest, ["tag", "cpu", "nic"])?;
+            (Kind::Send { bytes: size.read(bytes)?, to, tag: number(tag)? }, cpu, nic)
         }
         [Token { text: "recv", .. }, size, Token { text: "from", .. }, from, ref rest @ ..] => {
             size.read(bytes)?;
-            let [tag, cpu, _] = fields::read(rest, ["tag", "cpu", "nic"])?;
+            let [tag, cpu, nic] = fields::read(rest, ["tag", "cpu", "nic"])?;
             let is_any = tag.is_some_and(|tag| tag.text == ANY);
-            (Kind::Recv { from, tag: (!is_any).then(|| number(tag)).transpose()? }, cpu)
+            (Kind::Recv { from, tag: (!is_any).then(|| number(tag)).transpose()? }, cpu, nic)
         }
         [Token { text: "calc", .. }, time, ref rest @ ..] => {
             let [cpu, _] = fields::read(rest, ["cpu", "nic"])?;
             let nanos: u64 = time.whole("a number of nanoseconds")?;
-            (Kind::Calc(time.read(|_| Ok(format!("{nanos}ns").parse()?))?), cpu)
+            (Kind::Calc(time.read(|_| Ok(format!("{nanos}ns").parse()?))?), cpu, None)
         }
         _ => return Err(Error::new("this is not a GOAL statement", FORMS)),
     };
-    Ok(Operation { verb: words[0], label, cpu: number(cpu)?, kind })
+    Ok(Operation {
+        verb: words[0],
+        label,
+        cpu: number(cpu)?,
+        nic: number::<u16>(nic)?.into(),
+        kind,
+    })
 }
 
 fn bytes(text: &str) -> Result<Bytes, Error> {
@@ -129,7 +137,7 @@ fn bytes(text: &str) -> Result<Bytes, Error> {
     whole(digits, "a number of bytes").map(Bytes)
 }
 
-/// A `tag` or `cpu`, which is 0 if it is left out.
+/// A `tag`, `cpu` or `nic`, which is 0 if it is left out.
 fn number<T: std::str::FromStr + Default>(word: Option<Token>) -> Result<T, Error> {
-    word.map_or(Ok(T::default()), |word| word.whole("a tag or cpu number"))
+    word.map_or(Ok(T::default()), |word| word.whole("a tag, cpu or nic number"))
 }
