@@ -942,3 +942,58 @@ fn a_file_for_all_switches_shuts_down_no_port_of_a_host() {
                            "leaf1":"Ethernet12" -- "gpu03":"eth0" }"#;
     assert_eq!(Imported::of(&[("a", graph), ("e", down)]).ports("leaf1").len(), 3);
 }
+
+/// The example's graph, with some more `cables`.
+fn rack_with_cables(cables: &str) -> Imported {
+    Imported::of(&[("a", &GRAPH.replace("\n}", &format!("\n{cables}\n}}")))])
+}
+
+#[test]
+fn the_network_at_the_management_ports_of_switches_is_left_out_whatever_it_is_called() {
+    let rack = rack_with_cables(
+        r#""tor-a":eth0 -- ipmi1:swp1; ipmi1:swp2 -- "tor-b":eth0; spine1:Management1 -- ipmi1:swp3
+        ipmi1:swp9 -- ipmi2:swp9; gpu01:eth0 -- ipmi2:swp1; gpu03:eth0 -- ipmi2:swp2"#,
+    );
+    assert_eq!(rack.import.fabric, "4 hosts, 3 switches and 6 cables");
+    rack.notes(NoteKind::LeftOut, "The management network and its cables: ipmi1 and ipmi2.");
+}
+
+#[test]
+fn a_switch_of_the_fabric_that_serves_a_management_port_stays_and_only_that_cable_goes() {
+    let rack = rack_with_cables(r#""tor-a":eth0 -- "tor-b":Ethernet12"#);
+    assert_eq!(rack.import.fabric, "4 hosts, 3 switches and 6 cables");
+    rack.notes(NoteKind::Check, "so they carry RoCE: tor-b.");
+}
+
+#[test]
+fn a_switch_that_counts_its_ports_from_eth0_keeps_that_cable() {
+    let graph = "graph { h1:eth0 -- leaf:eth0; h2:eth0 -- leaf:eth1 }";
+    assert_eq!(Imported::of(&[("a", graph)]).import.fabric, "2 hosts, 1 switch and 2 cables");
+}
+
+#[test]
+fn a_class_with_pfc_is_lossy_if_its_priority_group_has_no_headroom() {
+    let with_map = |map: &str| {
+        let tables = format!(
+            r#"{{"TC_TO_PRIORITY_GROUP_MAP": {{"m": {{{map}}}}},
+            "PORT_QOS_MAP": {{"Ethernet0,Ethernet4,Ethernet8": {{"tc_to_pg_map": "m"}}}}}}"#
+        );
+        Imported::rack_with("groups.json", &tables)
+    };
+    let lossless = |it: &Imported| it.fabric.settings.priorities.lossless.iter().join(",");
+    for map in [r#""3": "0", "4": "4""#, r#""4": "4""#] {
+        let rack = with_map(map);
+        assert_eq!(lossless(&rack), "4");
+        rack.notes(NoteKind::Check, "Priority 3 has PFC but is lossy");
+        rack.notes(NoteKind::Assumed, "Hosts send RoCE with DSCP 26, on priority 3");
+    }
+    assert_eq!(lossless(&with_map(r#""3": "4", "4": "4""#)), "3,4");
+}
+
+#[test]
+fn a_wred_profile_that_is_never_enabled_does_not_mark() {
+    let config = CONFIG.replace(r#""wred_green_enable": "true","#, "");
+    let rack = Imported::of(&[("a", GRAPH), ("b", &config)]);
+    assert!(rack.fabric.ecn.by_rate()[0].kmin > rack.fabric.settings.switch.buffer);
+    rack.notes(NoteKind::Check, "lacks wred_green_enable");
+}
