@@ -4,7 +4,9 @@
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::message::Message;
-use crate::packet::{Arrival, Frame, OutOfBandEvent, Packet, TransferEvent, TransferStep};
+use crate::packet::{
+    Arrival, Frame, MessageTrailer, OutOfBandEvent, Packet, TransferEvent, TransferStep,
+};
 use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};
 use crate::units::{Duration, Time};
@@ -79,6 +81,15 @@ impl Context<'_> {
     /// Sends `event` to another host. It crosses no link, and arrives after a fixed delay.
     pub fn send_out_of_band(&mut self, host: NodeId, event: OutOfBandEvent) {
         self.send_event(host, self.fabric.out_of_band_delay, event);
+    }
+
+    /// Tells a receiver that the last ACK of a message is back, if its workload waits for that news.
+    /// `acked` returns the receiver and the message.
+    pub fn announce_ack(&mut self, acked: impl FnOnce() -> (NodeId, MessageTrailer)) {
+        if self.fabric.receivers_learn_at_ack() {
+            let (host, trailer) = acked();
+            self.send_out_of_band(host, OutOfBandEvent::MessageAcked(trailer));
+        }
     }
 
     /// Tells `host`, which is in this host's scale-up domain, of a step in the transfer of a message.

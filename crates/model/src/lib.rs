@@ -61,6 +61,9 @@
 //! # Ok::<(), fabric_model::invalid::Invalid>(())
 //! ```
 //!
+//! An engine that does not simulate packets needs no nodes. It drives each host's workload through a
+//! [`WorkloadRunner`].
+//!
 //! # Determinism
 //!
 //! A run must give the same result however its nodes are divided among threads and machines. So this
@@ -86,7 +89,7 @@
 //!    `link_credit_sizes` and [`pause_bound`].
 //! 6. What switches and NICs share: `context`, `device` (their common trait), [`ecmp`], `port` (one
 //!    end of a link, with PFC), `link_errors` and `ingress_filter`.
-//! 7. The devices: `switch` and `nic`.
+//! 7. The devices: `switch`, and `nic` and `runner` (a running workload), which together are a `host`.
 //! 8. What an engine calls: `node`, and `validation` for whatever comes from another process.
 //! 9. What measures one switch from outside: `switch_tester`.
 
@@ -103,6 +106,7 @@ mod fabric;
 pub mod fault;
 pub mod hardware;
 mod headroom_shortfall;
+mod host;
 pub mod ids;
 mod ingress_filter;
 pub mod invalid;
@@ -123,6 +127,7 @@ mod port;
 mod prefetch;
 pub mod random;
 pub mod record;
+mod runner;
 pub mod schemes;
 pub mod settings;
 mod switch;
@@ -147,6 +152,7 @@ pub use invariants::CheckDepth;
 pub use latency::Latency;
 pub use node::Node;
 pub use prefetch::prefetch;
+pub use runner::WorkloadRunner;
 pub use switch_tester::SwitchTester;
 
 #[cfg(doctest)]

@@ -6,18 +6,19 @@ use crate::context::{Context, Outbox};
 use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
+use crate::host::Host;
 use crate::ids::{MessageId, NodeId, PortId};
 use crate::ingress_filter::IngressFilter;
 use crate::invariants::CheckDepth;
-use crate::nic::Nic;
 use crate::packet::{Arrival, Frame};
 use crate::port::Port;
 use crate::record::{Blockage, PauseUnderWay, Record};
+use crate::runner::WorkloadRunner;
 use crate::switch::Switch;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 use crate::verbs::WorkRequest;
-use crate::workload::Workload;
+use crate::workload::{ReadyMessage, Workload};
 
 /// A switch, or a host with its NIC.
 ///
@@ -33,7 +34,7 @@ pub struct Node {
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 enum AnyDevice {
-    Nic(Box<Nic>),
+    Host(Box<Host>),
     Switch(Box<Switch>),
 }
 
@@ -44,7 +45,7 @@ impl Node {
     /// Creates node `id` as it is at the start of a run. A switch ignores `workload`.
     pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
         let device = if fabric.topology.is_host(id) {
-            AnyDevice::Nic(Box::new(Nic::new(fabric, id, workload)))
+            AnyDevice::Host(Box::new(Host::new(fabric, id, workload)))
         } else {
             AnyDevice::Switch(Box::new(Switch::new(fabric, id)))
         };
@@ -60,8 +61,8 @@ impl Node {
     pub fn restarted(fabric: &Fabric, id: NodeId, random: u32) -> Self {
         assert!(fabric.nics_can_restart, "the fabric does not allow for restarts");
         let mut node = Self::new(fabric, id, Workload::default());
-        if let AnyDevice::Nic(nic) = &mut node.device {
-            nic.mark_restarted(random);
+        if let AnyDevice::Host(host) = &mut node.device {
+            host.nic.mark_restarted(random);
         }
         node
     }
@@ -81,16 +82,37 @@ impl Node {
         history: &[Record],
         out: &mut Outbox,
     ) -> Vec<(MessageId, Time)> {
-        let AnyDevice::Nic(nic) = &mut self.device else { panic!("only hosts have workloads") };
-        nic.resume(workload, history, &mut Context { fabric, node: self.id, now, out })
+        let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
+        host.resume(workload, history, &mut Context { fabric, node: self.id, now, out })
+    }
+
+    /// Gives a host the `runner` of its workload, which another engine has driven up to `now`. The
+    /// node must have been made without a workload, and must have advanced to `now`.
+    ///
+    /// The NIC sends the messages that were `under_way` from their first bytes, so the other engine
+    /// should take what has arrived off their sizes. It must have ended those that it has delivered.
+    ///
+    /// # Panics
+    /// If this node is a switch, or if `runner` is another host's.
+    pub fn take_over(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        runner: WorkloadRunner,
+        under_way: Vec<ReadyMessage>,
+        out: &mut Outbox,
+    ) {
+        let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
+        assert_eq!(runner.host(), self.id, "a workload stays on its host");
+        host.take_over(runner, under_way, &mut Context { fabric, node: self.id, now, out });
     }
 
     /// Tells this node that whoever drives it will never deliver an out-of-band event. A host then
     /// does not remember which messages were skipped, which it needs only to interpret such events.
     /// That list would otherwise grow without bound in a run that has no end.
     pub fn expect_no_out_of_band_events(&mut self) {
-        if let AnyDevice::Nic(nic) = &mut self.device {
-            nic.expect_no_out_of_band_events();
+        if let AnyDevice::Host(host) = &mut self.device {
+            host.nic.expect_no_out_of_band_events();
         }
     }
 
@@ -106,8 +128,8 @@ impl Node {
         request: WorkRequest,
         out: &mut Outbox,
     ) {
-        let AnyDevice::Nic(nic) = &mut self.device else { panic!("only hosts send messages") };
-        nic.post_send(request, &mut Context { fabric, node: self.id, now, out });
+        let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts send messages") };
+        host.nic.post_send(request, &mut Context { fabric, node: self.id, now, out });
     }
 
     /// Returns this node's id.
@@ -118,7 +140,7 @@ impl Node {
     /// Returns when the node will next act if nothing arrives, or [`Time::NEVER`].
     pub fn next_timer(&self) -> Time {
         match &self.device {
-            AnyDevice::Nic(nic) => nic.next_timer(),
+            AnyDevice::Host(host) => host.next_timer(),
             AnyDevice::Switch(switch) => switch.next_timer(),
         }
     }
@@ -128,8 +150,8 @@ impl Node {
     /// that the previous step loaded. This affects only speed, and does nothing for a switch.
     #[inline]
     pub fn prefetch(&self, step: usize) {
-        if let AnyDevice::Nic(nic) = &self.device {
-            nic.prefetch(step);
+        if let AnyDevice::Host(host) = &self.device {
+            host.nic.prefetch(step);
         }
     }
 
@@ -155,7 +177,7 @@ impl Node {
         let cx = &mut Context { fabric, node: self.id, now: Time::ZERO, out };
         let filter = self.filter.as_deref_mut();
         match &mut self.device {
-            AnyDevice::Nic(nic) => advance(nic.as_mut(), filter, arrivals, until, cx),
+            AnyDevice::Host(host) => advance(host.as_mut(), filter, arrivals, until, cx),
             AnyDevice::Switch(switch) => advance(switch.as_mut(), filter, arrivals, until, cx),
         }
     }
@@ -178,7 +200,7 @@ impl Node {
 
     fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
         match &mut self.device {
-            AnyDevice::Nic(nic) => nic.edit_faults(edit),
+            AnyDevice::Host(host) => host.edit_faults(edit),
             AnyDevice::Switch(switch) => switch.edit_faults(edit),
         }
     }
@@ -187,15 +209,15 @@ impl Node {
     /// due. This node must be that host, and must have advanced to `now`. The engine calls this at the
     /// end of every `epoch` in which anything has happened.
     pub fn read_meter(&mut self, fabric: &Fabric, now: Time, epoch: Duration, out: &mut Outbox) {
-        if let AnyDevice::Nic(nic) = &mut self.device {
-            nic.read_meter(epoch, &mut Context { fabric, node: self.id, now, out });
+        if let AnyDevice::Host(host) = &mut self.device {
+            host.nic.read_meter(epoch, &mut Context { fabric, node: self.id, now, out });
         }
     }
 
     /// Returns this node's contribution to the run's progress counters.
     pub fn progress(&self, fabric: &Fabric) -> ProgressCounters {
         match &self.device {
-            AnyDevice::Nic(nic) => nic.progress(fabric),
+            AnyDevice::Host(host) => host.progress(fabric),
             AnyDevice::Switch(switch) => switch.progress(fabric),
         }
     }
@@ -203,7 +225,7 @@ impl Node {
     /// Returns the pauses that this node's ports are obeying, none of which has a record yet.
     pub fn pauses_under_way(&self) -> Vec<PauseUnderWay> {
         match &self.device {
-            AnyDevice::Nic(nic) => nic.links().flat_map(Port::pauses_under_way).collect(),
+            AnyDevice::Host(host) => host.nic.links().flat_map(Port::pauses_under_way).collect(),
             AnyDevice::Switch(switch) => switch.links().flat_map(Port::pauses_under_way).collect(),
         }
     }
@@ -211,7 +233,7 @@ impl Node {
     /// Returns this node's edges of the wait-for graph of paused queues. A host has none.
     pub fn blockages(&self) -> Vec<Blockage> {
         match &self.device {
-            AnyDevice::Nic(_) => Vec::new(),
+            AnyDevice::Host(_) => Vec::new(),
             AnyDevice::Switch(switch) => switch.blockages(),
         }
     }
@@ -221,7 +243,7 @@ impl Node {
     #[inline]
     pub fn check_invariants(&mut self, fabric: &Fabric, depth: CheckDepth) -> Result<(), String> {
         match &mut self.device {
-            AnyDevice::Nic(nic) => nic.check_invariants(fabric, self.id, depth),
+            AnyDevice::Host(host) => host.check_invariants(fabric, self.id, depth),
             AnyDevice::Switch(switch) => switch.check_invariants(fabric, self.id, depth),
         }
     }
@@ -230,7 +252,7 @@ impl Node {
     pub fn finish(self, fabric: &Fabric, now: Time, out: &mut Outbox) {
         let cx = &mut Context { fabric, node: self.id, now, out };
         match self.device {
-            AnyDevice::Nic(nic) => nic.finish(cx),
+            AnyDevice::Host(host) => host.finish(cx),
             AnyDevice::Switch(switch) => switch.finish(cx),
         }
     }
@@ -244,9 +266,9 @@ impl Node {
         switch
     }
 
-    pub(crate) fn as_nic(&mut self) -> &mut Nic {
-        let AnyDevice::Nic(nic) = &mut self.device else { panic!("it is a switch") };
-        nic
+    pub(crate) fn as_nic(&mut self) -> &mut crate::nic::Nic {
+        let AnyDevice::Host(host) = &mut self.device else { panic!("it is a switch") };
+        &mut host.nic
     }
 }
 

@@ -177,7 +177,7 @@ pub(crate) enum QpProbe {
     /// `nic/qp/path_search.rs`.
     Path,
     /// Is never asked. It marks the answer to the last packet of a message that the receiver cannot
-    /// take yet, like RDMA's RNR NAK. See `nic/resumption.rs`.
+    /// take yet, like RDMA's RNR NAK. See `runner/resumption.rs`.
     NotReady,
 }
 

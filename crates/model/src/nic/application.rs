@@ -3,6 +3,7 @@
 use super::Nic;
 use crate::context::Context;
 use crate::ids::TagId;
+use crate::record::{Event, Record};
 use crate::units::Bytes;
 use crate::verbs::WorkRequest;
 use crate::workload::{CompletionStatus, Message, ReadyMessage, Role, Subscribers};
@@ -29,6 +30,17 @@ impl Nic {
         // start between 2^30 and 2^31: far from the first NIC's numbers, and from overflowing.
         self.sender.first_id = 1 << 30 | random >> 2;
         self.receiver.await_history(true);
+    }
+
+    /// Tells a restarted NIC what its predecessors have recorded, so that it can complete the
+    /// workload's messages without delivering any twice.
+    pub fn learn_deliveries(&mut self, history: &[Record]) {
+        for record in history {
+            if let Event::Delivered { id, .. } = record.event {
+                self.receiver.note_delivery(id);
+            }
+        }
+        self.receiver.await_history(false);
     }
 
     /// See [`crate::Node::expect_no_out_of_band_events`].

@@ -28,19 +28,13 @@ impl Nic {
             "its ports are not those of the topology"
         );
         invariant!(
-            self.changes.is_consistent()
-                && self.pfc_timers.is_consistent()
-                && self.out_of_band_events.is_consistent(),
+            self.changes.is_consistent() && self.pfc_timers.is_consistent(),
             "its timers are out of order"
         );
         invariant!(
             self.pfc_timers.iter().all(|timer| timer.port.index() < ports),
             "it has a timer for a port that does not exist"
         );
-        invariant!(
-            self.scale_up.is_some() == fabric.topology.domain_of(id).is_some(),
-            "its scale-up link is not that of the topology"
-        );
-        self.scale_up.as_ref().map_or(Ok(()), |link| link.check_invariants(id, fabric))
+        Ok(())
     }
 }

@@ -1,14 +1,13 @@
-//! A host: its workload, and the RoCEv2 NIC that carries the workload's messages.
+//! A RoCEv2 NIC, which carries the messages that its host posts.
 //!
 //! To send a message, the `sender` posts it to the `send_queue` of a queue pair (`qp`). Whenever
 //! the QP's `rate_limiter` allows, the QP waits for its turn at a `tx_port`, and then sends one
 //! packet. At the other host the packet follows the `rx_path` to the `receiver`, which answers with
 //! an ACK, a NAK or a CNP. When the last ACK is back, the message goes to the `completion_queue`,
-//! and the messages that waited for it can start (`dependencies`).
+//! which the host polls.
 //!
 //! The other modules are used only when a run needs them:
 //!
-//! - messages to other GPUs of the same scale-up domain, which bypass all of this: `scale_up`;
 //! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
 //! - ACK coalescing: `qp/ack_request`;
 //! - an entropy value for each packet: `path_selector`;
@@ -26,7 +25,6 @@ mod cnp_timer;
 mod completion_queue;
 mod credit_account;
 mod credit_requester;
-mod dependencies;
 mod faults;
 mod grant_scheduler;
 mod invariants;
@@ -42,9 +40,7 @@ mod reassembler;
 mod receiver;
 mod recent_map;
 mod reorder_buffer;
-mod resumption;
 mod rx_buffer;
-mod scale_up;
 mod scoreboard;
 mod send_queue;
 mod sender;
@@ -59,26 +55,26 @@ use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::control::Control;
-use crate::device::{Device, ProgressCounters, Timers};
+use crate::device::ProgressCounters;
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Frame, OutOfBandEvent, Packet};
+use crate::packet::{MessageTrailer, Packet, PfcFrame};
 use crate::port::{PfcTimer, Port};
-use crate::record::{Ending, Event};
+use crate::record::Event;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::{Dependency, Workload};
+use crate::workload::ReadyMessage;
+pub(crate) use completion_queue::Cqe;
 use grant_scheduler::GrantScheduler;
 use reassembler::Reassembler;
-use receiver::Receiver;
+use receiver::{Receiver, RemoteQp};
 use rx_buffer::RxBuffer;
-use scale_up::ScaleUpLink;
 use sender::Sender;
 use throughput_meter::ThroughputMeter;
 use tx_port::{NextToSend, TxPort};
 
-/// The state of one host.
+/// The state of one NIC.
 ///
 /// The fields that every packet touches come first, and `repr(C)` keeps that order, so that they
 /// fill as few cache lines as possible.
@@ -86,8 +82,8 @@ use tx_port::{NextToSend, TxPort};
 #[repr(C, align(64))]
 pub(crate) struct Nic {
     tx_ports: SmallVec<[TxPort; 1]>,
-    /// The earliest time at which `changes`, `pfc_timers`, `out_of_band_events`, `workload`,
-    /// `rx_buffer`, `grant_scheduler`, `delayed_replies` or `scale_up` needs attention. Few packets
+    /// The earliest time at which `changes`, `pfc_timers`, `host_timer`,
+    /// `rx_buffer`, `grant_scheduler` or `delayed_replies` needs attention. Few packets
     /// affect those, so caching the minimum saves reading them all after each packet.
     next_slow_path_timer: Time,
     /// Present if the NIC is a slow receiver, or has ever been frozen.
@@ -101,23 +97,18 @@ pub(crate) struct Nic {
     /// The faults and repairs that are still to happen to this host or its links.
     changes: TimerQueue<FaultEvent>,
     pfc_timers: TimerQueue<PfcTimer>,
-    /// Out-of-band events with equal timestamps arrive in an order that depends on how the nodes
-    /// are partitioned. They wait here and are handled sorted by content, which keeps runs
-    /// deterministic.
-    out_of_band_events: TimerQueue<Box<OutOfBandEvent>>,
-    workload: Workload,
+    /// When the host next has something to do. The NIC keeps this only so that one comparison covers
+    /// the rare timers of both.
+    host_timer: Time,
     /// Present only at [`Fabric::metered_host`].
     meter: Option<Box<ThroughputMeter>>,
     /// Replies that may not be sent yet, because of the NIC's reaction time or the minimum interval
     /// between CNPs. They are sorted by the time at which they become due.
     delayed_replies: VecDeque<(Time, PortId, Box<Packet>)>,
-    out_of_band_events_handled: u64,
-    /// Present if the host is in a scale-up domain.
-    scale_up: Option<Box<ScaleUpLink>>,
 }
 
 impl Nic {
-    pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
+    pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let ports = (0..).map(PortId).zip(fabric.topology.ports(id));
         let is_slow = fabric.settings.nic.receive_rate(id).is_some();
         let changes = fault::changes(&fabric.faults, id, &fabric.topology);
@@ -130,15 +121,12 @@ impl Nic {
                 .collect(),
             changes,
             pfc_timers: TimerQueue::default(),
-            out_of_band_events: TimerQueue::default(),
-            workload,
+            host_timer: Time::NEVER,
             rx_buffer: is_slow.then(|| Box::new(RxBuffer::new(fabric, id))),
             grant_scheduler: GrantScheduler::new(fabric, id).map(Box::new),
             reassembler: None,
             meter: (fabric.metered_host == Some(id)).then(Box::default),
             delayed_replies: VecDeque::new(),
-            out_of_band_events_handled: 0,
-            scale_up: ScaleUpLink::of(id, fabric).map(Box::new),
         };
         nic.update_slow_path_timer();
         nic
@@ -168,26 +156,64 @@ impl Nic {
         self.sender.prefetch(step);
     }
 
-    /// Does everything that is due among the things that `next_slow_path_timer` covers. The order
-    /// decides ties, so changing it changes results.
-    #[inline(never)]
-    fn run_slow_path_timers(&mut self, cx: &mut Context<'_>) {
+    /// Posts a message of the workload. [`Self::schedule_tx`] must follow.
+    pub fn post(&mut self, message: ReadyMessage, cx: &mut Context<'_>) {
+        self.sender.post(message, None, &mut self.tx_ports, cx);
+    }
+
+    #[inline(always)]
+    pub fn has_completions(&self) -> bool {
+        !self.sender.completion_queue.is_empty()
+    }
+
+    pub fn take_completions(&mut self) -> impl Iterator<Item = Cqe> {
+        self.sender.completion_queue.drain(..)
+    }
+
+    /// See [`Receiver::accept_failure`].
+    pub fn accept_failure(&mut self, trailer: &MessageTrailer, qp: RemoteQp) -> bool {
+        self.receiver.accept_failure(trailer, qp)
+    }
+
+    /// Makes the slow path due `at` this time, in place of the time that was set before.
+    pub fn set_host_timer(&mut self, at: Time) {
+        self.host_timer = at;
+        self.update_slow_path_timer();
+    }
+
+    /// Returns whether the host's timer is due, or any of [`Self::run_link_timers`],
+    /// [`Self::handle_buffered_packet`] and [`Self::send_due_replies`]. If so, the host must call
+    /// those, and then set its timer.
+    #[inline(always)]
+    pub fn is_slow_path_due(&self, now: Time) -> bool {
+        self.next_slow_path_timer <= now
+    }
+
+    /// Applies the faults and runs the PFC timers that are due.
+    pub fn run_link_timers(&mut self, cx: &mut Context<'_>) {
         while let Some(change) = self.changes.take_due(cx.now) {
             self.undergo(change, cx);
-        }
-        if let Some(link) = &mut self.scale_up {
-            link.apply_changes(cx);
         }
         while let Some(timer) = self.pfc_timers.take_due(cx.now) {
             self.on_pfc_timer(timer, cx);
         }
-        while let Some(rx_buffer) = &mut self.rx_buffer
+    }
+
+    /// Handles the first packet of the receive buffer if its turn has come, and returns whether it has.
+    pub fn handle_buffered_packet(&mut self, cx: &mut Context<'_>) -> bool {
+        if let Some(rx_buffer) = &mut self.rx_buffer
             && rx_buffer.is_done_with_first(&self.receiver, cx)
             && let Some((port, packet)) = rx_buffer.take(cx)
         {
             self.resume_or_give_link_credit(port, packet.priority, cx);
             self.handle_packet(port, packet, cx);
+            return true;
         }
+        false
+    }
+
+    /// Queues the grants and the delayed replies that are due.
+    pub fn send_due_replies(&mut self, cx: &mut Context<'_>) {
         while let Some(grant) = self.grant_scheduler.as_mut().and_then(|it| it.take_due(cx.now)) {
             self.queue_reply(cx.now, grant.port, Box::new(grant.into_packet(cx)), cx);
         }
@@ -196,38 +222,22 @@ impl Nic {
         {
             self.tx_ports[port.index()].add_reply(reply, cx);
         }
-        while let Some(event) = self.out_of_band_events.take_due(cx.now) {
-            self.handle_out_of_band_event(*event, cx);
-        }
-        self.run_scale_up_timers(cx);
-        let mut due = Vec::new();
-        self.workload.take_due(cx.now, &cx.fabric.loads, &mut due);
-        for (host, step, status) in self.workload.take_completed_steps() {
-            cx.send_out_of_band(
-                host,
-                OutOfBandEvent::DependencyResolved(Dependency::Done(step), status),
-            );
-        }
-        self.post_due_messages(due, cx);
-        self.update_slow_path_timer();
     }
 
     /// Recomputes `next_slow_path_timer`, after any change to one of the things that it covers.
     fn update_slow_path_timer(&mut self) {
         self.next_slow_path_timer = (self.pfc_timers.next_time())
             .min(self.changes.next_time())
-            .min(self.out_of_band_events.next_time())
-            .min(self.workload.next_start())
+            .min(self.host_timer)
             .min(self.rx_buffer.as_ref().map_or(Time::NEVER, |it| it.next_done()))
             .min(self.grant_scheduler.as_ref().map_or(Time::NEVER, |it| it.next_due()))
-            .min(self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()))
             .min(self.delayed_replies.front().map_or(Time::NEVER, |&(at, ..)| at));
     }
 
     /// Starts a frame on each idle port that has one ready, and sets a timer on each busy port that
     /// has more to send.
     #[inline(always)]
-    fn schedule_tx(&mut self, cx: &mut Context<'_>) {
+    pub fn schedule_tx(&mut self, cx: &mut Context<'_>) {
         if self.tx_ports.iter().any(TxPort::needs_scheduling) {
             self.transmit_on_idle_ports(cx);
         }
@@ -259,41 +269,31 @@ impl Nic {
             self.update_slow_path_timer();
         }
     }
-}
 
-impl Device for Nic {
-    fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>) {
-        match frame {
-            Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
-            Frame::Pfc(frame) => {
-                self.tx_ports[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
+    pub fn receive_pfc(&mut self, port: PortId, frame: PfcFrame, cx: &mut Context<'_>) {
+        self.tx_ports[port.index()].link.receive_pfc(frame, &mut self.pfc_timers, cx);
+        self.update_slow_path_timer();
+    }
+
+    pub fn receive_control(&mut self, port: PortId, control: &Control, cx: &mut Context<'_>) {
+        let link = &mut self.tx_ports[port.index()].link;
+        if link.is_arrival_intact(cx.now) {
+            let was_usable = link.is_usable();
+            link.receive_control(control, &mut self.pfc_timers, cx);
+            if !was_usable {
+                self.leave_dead_ports(cx);
             }
-            Frame::Control(control) => {
-                let link = &mut self.tx_ports[port.index()].link;
-                if link.is_arrival_intact(cx.now) {
-                    let was_usable = link.is_usable();
-                    link.receive_control(&control, &mut self.pfc_timers, cx);
-                    if !was_usable {
-                        self.leave_dead_ports(cx);
-                    }
-                    if matches!(*control, Control::CreditReturn { .. } | Control::Hello { .. }) {
-                        self.on_link_credits_settled(port, cx);
-                    }
-                    self.schedule_tx(cx);
-                }
+            if matches!(control, Control::CreditReturn { .. } | Control::Hello { .. }) {
+                self.on_link_credits_settled(port, cx);
             }
-            Frame::OutOfBand(event) => self.out_of_band_events.add(cx.now, event),
+            self.schedule_tx(cx);
         }
         self.update_slow_path_timer();
     }
 
+    /// Handles a packet that has arrived on `port`. [`Self::schedule_tx`] must follow.
     #[inline(always)]
-    fn receive_packet(
-        &mut self,
-        port: PortId,
-        packet: Box<Packet>,
-        cx: &mut Context<'_>,
-    ) -> Timers {
+    pub fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
         let link = &mut self.tx_ports[port.index()].link;
         if link.accept_packet(&packet, cx) {
             match &mut self.rx_buffer {
@@ -304,13 +304,10 @@ impl Device for Nic {
                 _ => self.handle_packet(port, packet, cx),
             }
         }
-        self.poll_completion_queue(cx);
-        self.schedule_tx(cx);
-        Timers::MayHaveChanged
     }
 
     #[inline(always)]
-    fn next_timer(&self) -> Time {
+    pub fn next_timer(&self) -> Time {
         let others = self.next_slow_path_timer.min(self.sender.next_timer());
         match &self.tx_ports[..] {
             [only] => others.min(only.link.wake_time()),
@@ -318,13 +315,15 @@ impl Device for Nic {
         }
     }
 
+    /// Runs the pacing timers and the RTO timers that are due.
     #[inline(always)]
-    fn on_timer(&mut self, cx: &mut Context<'_>) {
-        if self.next_slow_path_timer <= cx.now {
-            self.run_slow_path_timers(cx);
-        }
+    pub fn run_qp_timers(&mut self, cx: &mut Context<'_>) {
         self.sender.on_timer(&mut self.tx_ports, cx);
-        self.poll_completion_queue(cx);
+    }
+
+    /// Starts the next frame on each port that has become free.
+    #[inline(always)]
+    pub fn wake_ports(&mut self, cx: &mut Context<'_>) {
         for tx_port in self.tx_ports.iter_mut().filter(|tx_port| tx_port.link.wake_time() <= cx.now)
         {
             tx_port.link.wake();
@@ -332,50 +331,35 @@ impl Device for Nic {
         self.schedule_tx(cx);
     }
 
-    fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
+    pub fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
         edit(&mut self.changes);
         self.update_slow_path_timer();
     }
 
-    fn progress(&self, fabric: &Fabric) -> ProgressCounters {
+    /// Returns whether a message that has been posted has not yet ended.
+    pub fn is_sending(&self) -> bool {
+        self.sender.is_busy()
+    }
+
+    /// Returns the NIC's part of its host's progress counters.
+    pub fn progress(&self) -> ProgressCounters {
         let is_draining = self.rx_buffer.as_ref().is_some_and(|it| it.next_done() != Time::NEVER);
-        let scale_up = self.scale_up.as_deref();
-        let is_sending = self.sender.is_busy() || scale_up.is_some_and(ScaleUpLink::is_busy);
-        let has_more = !self.workload.is_done(&fabric.loads);
-        let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;
         ProgressCounters {
-            busy_hosts: u64::from(is_sending || has_more),
-            waiting_hosts: u64::from(is_waiting),
-            out_of_band_events: self.out_of_band_events_handled,
-            draining_hosts: u64::from(
-                is_draining || scale_up.is_some_and(ScaleUpLink::is_transferring),
-            ),
+            draining_hosts: u64::from(is_draining),
             nodes_with_pending_faults: u64::from(self.changes.next_time() != Time::NEVER),
-            buffered: Bytes::ZERO,
             transmissions: self.tx_ports.iter().map(TxPort::transmissions).sum(),
-            work: self.sender.counters.new_payload + scale_up.map_or(Bytes::ZERO, |it| it.work),
+            work: self.sender.counters.new_payload,
+            ..ProgressCounters::default()
         }
     }
 
-    fn finish(mut self, cx: &mut Context<'_>) {
+    /// Ends the run: records the messages that have not ended, and the NIC's totals.
+    pub fn finish(mut self, cx: &mut Context<'_>) {
         if let Some(meter) = &mut self.meter {
             meter.finish(&self.receiver, cx);
         }
         let resent_packets = self.sender.counters.resent_packets;
         self.sender.finish(&self.tx_ports, cx);
-        if let Some(link) = self.scale_up {
-            link.finish(cx);
-        }
-        for operation in self.workload.unfinished_operations(&cx.fabric.loads) {
-            cx.record(Event::OperationEnded(Box::new(operation)));
-        }
-        let unsent = self.workload.into_remaining(&cx.fabric.loads);
-        for (message, waiting) in unsent.listed {
-            cx.record(Event::Ended { message, posting: None, ending: Ending::Unfinished(waiting) });
-        }
-        for (tag, messages) in unsent.unlisted {
-            cx.record(Event::Unlisted { tag, messages });
-        }
         for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
             let totals = Box::new(tx_port.link.finish(cx));
             cx.record(Event::PortTotals { port, totals });

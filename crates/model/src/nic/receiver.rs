@@ -16,7 +16,7 @@ use crate::settings::{CnpScope, Recovery};
 use crate::units::{Bytes, Time};
 
 /// The sending end of a QP, as its receiver knows it: the host, and the number that it gave the QP.
-pub(super) type RemoteQp = (NodeId, QpId);
+pub(crate) type RemoteQp = (NodeId, QpId);
 
 /// The most packets that one ACK reports selectively. Ultra Ethernet's ACK has a map of 64 bits.
 const MAX_SELECTIVE_ACKS: usize = 64;
@@ -133,9 +133,9 @@ impl Receiver {
         self.cold.awaits_history = awaits;
     }
 
-    /// Notes that this NIC's predecessor delivered a message, and returns whether that is news.
-    pub fn note_delivery(&mut self, id: MessageId) -> bool {
-        self.cold.delivered.insert(id)
+    /// Notes that this NIC's predecessor delivered a message.
+    pub fn note_delivery(&mut self, id: MessageId) {
+        self.cold.delivered.insert(id);
     }
 
     /// Handles the common case of a data packet that is in order, has no ECN mark and no extension,

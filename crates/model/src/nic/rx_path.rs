@@ -1,8 +1,8 @@
 //! The receive path of a NIC, which passes each packet to the sender or the receiver, and queues
 //! the replies.
 
-use super::Nic;
 use super::receiver::{FastPath, ReceiveOutcome, turn_into_nack};
+use super::{Cqe, Nic};
 use crate::context::Context;
 use crate::ids::PortId;
 use crate::packet::{Detour, Kind, Packet, QpProbe};
@@ -76,7 +76,7 @@ impl Nic {
     }
 
     /// Handles a data packet that [`super::receiver::Receiver::try_fast_path`] has declined, and
-    /// delivers the messages that it completes.
+    /// reports the messages that it completes.
     #[inline(never)]
     fn receive_data(&mut self, port: PortId, mut data: Box<Packet>, cx: &mut Context<'_>) {
         let qp = (data.src, data.qp);
@@ -109,8 +109,7 @@ impl Nic {
             {
                 cx.out.completions.push(Completion::Received { src: qp.0, payload });
             }
-            self.on_delivery(&trailer, cx);
-            self.update_slow_path_timer();
+            self.sender.completion_queue.push(Cqe::Received(trailer));
         }
     }
 

@@ -65,14 +65,15 @@ use writes::StorageClient;
 /// A message that is ready to be posted, because its start time has come and its dependencies are
 /// resolved.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct ReadyMessage {
+pub struct ReadyMessage {
+    /// What to send.
     pub message: Message,
-    pub subscribers: Subscribers,
+    pub(crate) subscribers: Subscribers,
     /// `Failed` if any dependency failed. The message is then not sent, and fails too.
-    pub status: CompletionStatus,
+    pub(crate) status: CompletionStatus,
     /// The collective's channel. Each channel has its own QPs to the destination.
     pub channel: u8,
-    pub role: Role,
+    pub(crate) role: Role,
 }
 
 /// What the records must say about a message when it is posted, beyond what they say about all.
@@ -104,7 +105,7 @@ pub struct Workload {
     /// When each of the `memberships`, identified by its index, next starts a message or an
     /// iteration.
     next_starts: TimerQueue<u32>,
-    /// The operations of jobs that have ended, until the NIC records them.
+    /// The operations of jobs that have ended, until they are recorded.
     ended_operations: Vec<OperationRecord>,
     /// Whether the host is in a scale-up domain, and so may have to forward for other GPUs.
     can_forward: bool,

@@ -31,7 +31,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::message::ChannelKind;
-use crate::packet::{Kind, OutOfBandEvent, Packet, PacketExt, QpProbe};
+use crate::packet::{Kind, Packet, PacketExt, QpProbe};
 
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, CcEvent};
@@ -486,10 +486,14 @@ impl QueuePair {
             CompletionStatus::Failed => Ending::Failed,
         };
         record_ending(self.attrs, wqe, ending, cx);
-        if ending == Ending::Acked && cx.fabric.receivers_learn_at_ack() {
-            cx.send_out_of_band(self.attrs.dst, OutOfBandEvent::MessageAcked(wqe.trailer()));
+        if ending == Ending::Acked {
+            cx.announce_ack(|| (self.attrs.dst, wqe.trailer()));
         }
-        cq.push(Cqe { id: wqe.message.id, status, is_work_request: wqe.work_request.is_some() });
+        cq.push(Cqe::Sent {
+            id: wqe.message.id,
+            status,
+            is_work_request: wqe.work_request.is_some(),
+        });
     }
 
     /// Tells the application that the oldest message is getting through, if it is a work request.

@@ -11,9 +11,9 @@ use crate::context::Context;
 use crate::ids::{NodeId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::message::ChannelKind;
-use crate::nic::completion_queue::{CompletionQueue, Cqe};
-use crate::packet::{MessageTrailer, OutOfBandEvent, TransferStep};
+use crate::packet::{MessageTrailer, TransferStep};
 use crate::record::{Ending, Event, Posting, Waiting};
+use crate::runner::Endings;
 use crate::settings::QpCount;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
@@ -126,21 +126,15 @@ impl Egress {
     }
 
     /// Handles an acknowledgement. One for a message that has been given up is ignored.
-    pub fn on_ack(
-        &mut self,
-        qp: QpId,
-        sequence: u64,
-        cq: &mut CompletionQueue,
-        cx: &mut Context<'_>,
-    ) {
+    pub fn on_ack(&mut self, qp: QpId, sequence: u64, endings: &mut Endings, cx: &mut Context<'_>) {
         let is_oldest =
             |it: &Connection| it.sent > 0 && it.messages[0].posting.sequence == sequence;
         if self.connections.get(&qp).is_some_and(is_oldest) {
-            if cx.fabric.receivers_learn_at_ack() {
+            cx.announce_ack(|| {
                 let Connection { dst, messages, .. } = &self.connections[&qp];
-                cx.send_out_of_band(*dst, OutOfBandEvent::MessageAcked(messages[0].trailer()));
-            }
-            self.end_oldest(qp, CompletionStatus::Succeeded, cq, cx);
+                (*dst, messages[0].trailer())
+            });
+            self.end_oldest(qp, CompletionStatus::Succeeded, endings, cx);
         }
     }
 
@@ -171,7 +165,7 @@ impl Egress {
     }
 
     /// Fails the messages that have been suspended for too long, and tells their receivers.
-    pub fn give_up(&mut self, cq: &mut CompletionQueue, cx: &mut Context<'_>) {
+    pub fn give_up(&mut self, endings: &mut Endings, cx: &mut Context<'_>) {
         while let Some(qp) = self.give_up_timers.take_due(cx.now) {
             while let Some(connection) = self.connections.get(&qp)
                 && let Some(since) = connection.suspended_since
@@ -181,7 +175,7 @@ impl Egress {
                 let has_begun = connection.sent > 0 || connection.has_begun;
                 let step = TransferStep::Abandon { trailer: oldest.trailer(), has_begun };
                 cx.send_in_domain(connection.dst, qp, oldest.posting.sequence, step);
-                self.end_oldest(qp, CompletionStatus::Failed, cq, cx);
+                self.end_oldest(qp, CompletionStatus::Failed, endings, cx);
             }
         }
     }
@@ -190,7 +184,7 @@ impl Egress {
         &mut self,
         qp: QpId,
         status: CompletionStatus,
-        cq: &mut CompletionQueue,
+        endings: &mut Endings,
         cx: &mut Context<'_>,
     ) {
         let connection = self.connections.get_mut(&qp).expect("the connection is open");
@@ -211,7 +205,7 @@ impl Egress {
             CompletionStatus::Failed => Ending::Failed,
         };
         cx.record(Event::Ended { message, posting: Some(posting), ending });
-        cq.push(Cqe { id: message.id, status, is_work_request: false });
+        endings.push((message.id, status));
     }
 
     /// Records the messages that are still unfinished at the end of the run.

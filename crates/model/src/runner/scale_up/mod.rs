@@ -25,7 +25,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::Nic;
+use super::WorkloadRunner;
 use crate::census::MAX_WORK_OF_SCALE_UP_TRANSFER;
 use crate::context::Context;
 use crate::fabric::Fabric;
@@ -139,16 +139,16 @@ impl ScaleUpLink {
     }
 }
 
-impl Nic {
+impl WorkloadRunner {
     /// Ends the transfers that are complete now, and fails those that have been suspended too long.
     pub(super) fn run_scale_up_timers(&mut self, cx: &mut Context<'_>) {
         let Some(link) = &mut self.scale_up else { return };
         link.egress.finish_transfers(cx);
-        link.egress.give_up(&mut self.sender.completion_queue, cx);
+        link.egress.give_up(&mut self.endings, cx);
         while let Some(trailer) =
             self.scale_up.as_mut().and_then(|it| it.ingress.take_delivered(cx))
         {
-            self.on_delivery(&trailer, cx);
+            self.deliver(&trailer, cx);
         }
     }
 
@@ -161,7 +161,7 @@ impl Nic {
             }
             TransferStep::End => {
                 if let Some(trailer) = link.ingress.end((from, qp), cx) {
-                    self.on_delivery(&trailer, cx);
+                    self.deliver(&trailer, cx);
                 }
             }
             TransferStep::Abandon { trailer, has_begun } => {
@@ -169,7 +169,7 @@ impl Nic {
                 self.on_abandonment(&trailer, was_delivered, cx);
             }
             TransferStep::Ack => {
-                link.egress.on_ack(qp, sequence, &mut self.sender.completion_queue, cx);
+                link.egress.on_ack(qp, sequence, &mut self.endings, cx);
             }
         }
     }

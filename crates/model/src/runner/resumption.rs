@@ -1,4 +1,4 @@
-//! How a NIC that replaces another takes up its predecessor's workload.
+//! How a host that replaces another takes up its predecessor's workload.
 //!
 //! A workload depends only on the time, and on which messages have arrived and have ended. So the
 //! predecessor's records are enough to bring a fresh one to where it was. The messages that it had
@@ -11,7 +11,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::Nic;
+use super::WorkloadRunner;
 use crate::context::Context;
 use crate::ids::MessageId;
 use crate::record::{Ending, Event, Record};
@@ -45,9 +45,9 @@ impl Outcomes {
     }
 }
 
-impl Nic {
+impl WorkloadRunner {
     /// See [`crate::Node::resume`].
-    pub fn resume(
+    pub(crate) fn resume(
         &mut self,
         mut workload: Workload,
         history: &[Record],
@@ -55,10 +55,11 @@ impl Nic {
     ) -> Vec<(MessageId, Time)> {
         let mut outcomes = Outcomes::default();
         let (mut endings, mut ended_operations) = (BTreeMap::new(), BTreeSet::new());
+        let mut delivered = BTreeSet::new();
         for record in history {
             let at = record.at.min(cx.now);
             match &record.event {
-                &Event::Delivered { id, .. } if self.receiver.note_delivery(id) => {
+                &Event::Delivered { id, .. } if delivered.insert(id) => {
                     outcomes.add(at, Outcome::Delivered(id));
                 }
                 Event::Ended { message, ending: Ending::Acked, .. } => {
@@ -114,11 +115,7 @@ impl Nic {
             }
         }
         self.workload = workload;
-        self.receiver.await_history(false);
-        self.post_due_messages(unended, cx);
-        self.poll_completion_queue(cx);
-        self.update_slow_path_timer();
-        self.schedule_tx(cx);
+        self.dispatch(unended, cx);
         starts
     }
 }

@@ -1,0 +1,183 @@
+//! A host of the packet-level model: a workload and a NIC, side by side.
+//!
+//! Neither knows of the other. The host posts the workload's messages to the NIC when they are due, and
+//! passes the NIC's completions to the workload. It does so only if there is a completion or a timer of
+//! the workload, so other packets never touch the workload's state.
+
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::device::{Device, ProgressCounters, Timers};
+use crate::fabric::Fabric;
+use crate::fault::FaultEvent;
+use crate::ids::{MessageId, NodeId, PortId};
+use crate::invariants::{CheckDepth, Checked};
+use crate::nic::{Cqe, Nic};
+use crate::packet::{Frame, Packet};
+use crate::record::Record;
+use crate::runner::WorkloadRunner;
+use crate::timer_queue::TimerQueue;
+use crate::units::Time;
+use crate::verbs::Completion;
+use crate::workload::{CompletionStatus, ReadyMessage, Workload};
+
+/// The state of one host. The NIC comes first, because every packet touches it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
+pub(crate) struct Host {
+    pub nic: Nic,
+    runner: WorkloadRunner,
+}
+
+impl Host {
+    pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {
+        let runner = WorkloadRunner::new(fabric, id, workload);
+        let mut nic = Nic::new(fabric, id);
+        nic.set_host_timer(runner.next_timer());
+        Self { nic, runner }
+    }
+
+    /// See [`crate::Node::resume`].
+    pub fn resume(
+        &mut self,
+        workload: Workload,
+        history: &[Record],
+        cx: &mut Context<'_>,
+    ) -> Vec<(MessageId, Time)> {
+        self.nic.learn_deliveries(history);
+        let starts = self.runner.resume(workload, history, cx);
+        self.post_due(cx);
+        self.settle(cx);
+        self.nic.schedule_tx(cx);
+        starts
+    }
+
+    /// See [`crate::Node::take_over`].
+    pub fn take_over(
+        &mut self,
+        runner: WorkloadRunner,
+        under_way: Vec<ReadyMessage>,
+        cx: &mut Context<'_>,
+    ) {
+        self.runner = runner;
+        for message in under_way {
+            self.nic.post(message, cx);
+        }
+        self.settle(cx);
+        self.nic.schedule_tx(cx);
+    }
+
+    #[inline]
+    pub fn check_invariants(&mut self, fabric: &Fabric, id: NodeId, depth: CheckDepth) -> Checked {
+        self.nic.check_invariants(fabric, id, depth)?;
+        if depth == CheckDepth::Full { self.runner.check_invariants(fabric, id) } else { Ok(()) }
+    }
+
+    /// Does what is due among the things that few packets affect. The order decides ties, so changing
+    /// it changes results.
+    #[inline(never)]
+    fn run_slow_path_timers(&mut self, cx: &mut Context<'_>) {
+        self.nic.run_link_timers(cx);
+        self.runner.apply_faults(cx);
+        while self.nic.handle_buffered_packet(cx) {
+            self.pass_completions(cx);
+        }
+        self.nic.send_due_replies(cx);
+        let nic = &mut self.nic;
+        self.runner.run_timers(|trailer, qp| !nic.accept_failure(trailer, qp), cx);
+        self.post_due(cx);
+    }
+
+    /// Passes each of the NIC's completions to the workload, or to the application that awaits it.
+    fn pass_completions(&mut self, cx: &mut Context<'_>) {
+        for completion in self.nic.take_completions() {
+            match completion {
+                Cqe::Received(trailer) => self.runner.deliver(&trailer, cx),
+                Cqe::Sent { id, status, is_work_request: false } => self.runner.end(id, status),
+                Cqe::Sent { id, status, is_work_request: true } => {
+                    let is_acked = status == CompletionStatus::Succeeded;
+                    cx.out.completions.push(Completion::Sent { id, is_acked });
+                }
+            }
+        }
+        self.post_due(cx);
+    }
+
+    fn post_due(&mut self, cx: &mut Context<'_>) {
+        for message in self.runner.take_due() {
+            self.nic.post(message, cx);
+        }
+    }
+
+    /// Lets the workload act on all that has happened, and sets the timer for its next step.
+    #[inline(never)]
+    fn settle(&mut self, cx: &mut Context<'_>) {
+        self.pass_completions(cx);
+        self.runner.report_endings(cx);
+        self.post_due(cx);
+        self.nic.set_host_timer(self.runner.next_timer());
+    }
+}
+
+impl Device for Host {
+    fn receive(&mut self, port: PortId, frame: Frame, cx: &mut Context<'_>) {
+        match frame {
+            Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
+            Frame::Pfc(frame) => self.nic.receive_pfc(port, *frame, cx),
+            Frame::Control(control) => self.nic.receive_control(port, &control, cx),
+            Frame::OutOfBand(event) => {
+                self.runner.add_event(cx.now, event);
+                self.nic.set_host_timer(self.runner.next_timer());
+            }
+        }
+    }
+
+    #[inline(always)]
+    fn receive_packet(
+        &mut self,
+        port: PortId,
+        packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) -> Timers {
+        self.nic.receive_packet(port, packet, cx);
+        if self.nic.has_completions() {
+            self.settle(cx);
+        }
+        self.nic.schedule_tx(cx);
+        Timers::MayHaveChanged
+    }
+
+    #[inline(always)]
+    fn next_timer(&self) -> Time {
+        self.nic.next_timer()
+    }
+
+    #[inline(always)]
+    fn on_timer(&mut self, cx: &mut Context<'_>) {
+        let is_slow_path_due = self.nic.is_slow_path_due(cx.now);
+        if is_slow_path_due {
+            self.run_slow_path_timers(cx);
+        }
+        self.nic.run_qp_timers(cx);
+        if is_slow_path_due || self.nic.has_completions() {
+            self.settle(cx);
+        }
+        self.nic.wake_ports(cx);
+    }
+
+    fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {
+        self.nic.edit_faults(edit);
+    }
+
+    fn progress(&self, fabric: &Fabric) -> ProgressCounters {
+        let (of_nic, of_workload) =
+            (self.nic.progress(), self.runner.progress(fabric, self.nic.is_sending()));
+        let draining_hosts = of_nic.draining_hosts.max(of_workload.draining_hosts);
+        ProgressCounters { draining_hosts, ..of_nic + of_workload }
+    }
+
+    fn finish(self, cx: &mut Context<'_>) {
+        self.nic.finish(cx);
+        self.runner.finish(cx.fabric, cx.now, cx.out);
+    }
+}

@@ -1,0 +1,123 @@
+//! Messages that depend on other messages. The workload decides what may start, and this file
+//! passes it the outcomes that it waits for, whether they happen at this host or come from another as
+//! out-of-band events.
+
+use super::WorkloadRunner;
+use crate::context::Context;
+use crate::fabric::Fabric;
+use crate::ids::{NodeId, QpId};
+use crate::packet::{MessageTrailer, OutOfBandEvent};
+use crate::record::{Ending, Event};
+use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Role};
+
+/// Returns whether a receiver's workload still waits for a message on which the sender has given up,
+/// and which `was_delivered` or not.
+pub(super) fn receiver_awaits_news(was_delivered: bool, fabric: &Fabric) -> bool {
+    !was_delivered || fabric.receivers_learn_at_ack()
+}
+
+impl WorkloadRunner {
+    /// Handles the delivery of a message to this host.
+    pub(crate) fn deliver(&mut self, trailer: &MessageTrailer, cx: &mut Context<'_>) {
+        if !cx.fabric.receivers_learn_at_ack() {
+            self.resolve_incoming_message(trailer, CompletionStatus::Succeeded, cx);
+        }
+    }
+
+    /// Handles a sender's report that it has given up on a message, which `was_delivered` or not.
+    pub(super) fn on_abandonment(
+        &mut self,
+        trailer: &MessageTrailer,
+        was_delivered: bool,
+        cx: &mut Context<'_>,
+    ) {
+        if receiver_awaits_news(was_delivered, cx.fabric) {
+            self.resolve_incoming_message(trailer, CompletionStatus::Failed, cx);
+        }
+    }
+
+    /// Announces that a message to this host has been delivered or has failed. Other hosts that
+    /// wait for the message get an out-of-band event, and this host starts its own messages that
+    /// waited.
+    fn resolve_incoming_message(
+        &mut self,
+        trailer: &MessageTrailer,
+        status: CompletionStatus,
+        cx: &mut Context<'_>,
+    ) {
+        for &host in &trailer.subscribers {
+            cx.send_out_of_band(
+                host,
+                OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
+            );
+        }
+        let mut ready = Vec::new();
+        let loads = &cx.fabric.loads;
+        self.workload.on_message_completed(cx.now, trailer.id, status, loads, &mut ready);
+        self.dispatch(ready, cx);
+    }
+
+    pub(super) fn handle_out_of_band_event(
+        &mut self,
+        event: OutOfBandEvent,
+        was_delivered: &mut impl FnMut(&MessageTrailer, (NodeId, QpId)) -> bool,
+        cx: &mut Context<'_>,
+    ) {
+        self.out_of_band_events_handled += 1;
+        match event {
+            OutOfBandEvent::DependencyResolved(dependency, status) => {
+                self.workload.on_dependency_resolved(cx.now, dependency, status)
+            }
+            OutOfBandEvent::Transfer(event) => self.handle_transfer_event(event, cx),
+            OutOfBandEvent::MessageAbandoned(trailer, qp) => {
+                let was_delivered = qp.is_some_and(|qp| was_delivered(&trailer, qp));
+                self.on_abandonment(&trailer, was_delivered, cx);
+            }
+            OutOfBandEvent::MessageAcked(trailer) => {
+                self.resolve_incoming_message(&trailer, CompletionStatus::Succeeded, cx);
+            }
+        }
+    }
+
+    /// Gives each of these `messages` to the scale-up domain or makes it due. A message that depended on
+    /// a failed one fails too, without being sent, and its destination is told so out of band. Every
+    /// call of the workload is followed by this, so it also records the operations of jobs that have ended.
+    pub(super) fn dispatch(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
+        for operation in self.workload.take_ended_operations() {
+            cx.record(Event::OperationEnded(Box::new(operation)));
+        }
+        for ready in messages {
+            let message = ready.message;
+            if ready.status == CompletionStatus::Failed {
+                cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
+                self.end(message.id, CompletionStatus::Failed);
+                announce_failure(&ready, cx);
+                continue;
+            }
+            match ready.role {
+                Role::Plain => {}
+                Role::Held { since } => cx.record(Event::Held { id: message.id, since }),
+                Role::ClearToSend { first, messages } => {
+                    cx.record(Event::Cleared { first, messages });
+                }
+            }
+            match &mut self.scale_up {
+                Some(link) if cx.fabric.topology.share_domain(cx.node, message.dst) => {
+                    link.post(ready, cx);
+                }
+                _ => self.due.push(ready),
+            }
+        }
+    }
+}
+
+/// Tells the destination of a `message` that its workload must stop waiting for it.
+pub(super) fn announce_failure(message: &ReadyMessage, cx: &mut Context<'_>) {
+    let event = OutOfBandEvent::MessageAbandoned(trailer_of(message), None);
+    cx.send_out_of_band(message.message.dst, event);
+}
+
+/// Returns what the receiver must know of a `message` that is on no QP.
+pub(super) fn trailer_of(message: &ReadyMessage) -> MessageTrailer {
+    MessageTrailer { id: message.message.id, sequence: 0, subscribers: message.subscribers.clone() }
+}

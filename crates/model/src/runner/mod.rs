@@ -1,0 +1,263 @@
+//! Runs one host's workload, apart from the network that carries its messages.
+//!
+//! A [`WorkloadRunner`] says when a message is due, and is told when a message is done. It does all
+//! the rest itself: it passes outcomes to the messages that wait for them (`dependencies`), carries
+//! the messages that stay inside a scale-up domain (`scale_up`), and takes up the work of a host that
+//! has been replaced (`resumption`). A packet-level host joins a runner to a NIC. Any other model of
+//! the network can drive the same runner.
+
+mod dependencies;
+mod resumption;
+mod scale_up;
+
+use serde::{Deserialize, Serialize};
+
+use crate::context::{Context, Outbox};
+use crate::device::ProgressCounters;
+use crate::fabric::Fabric;
+use crate::ids::{MessageId, NodeId, QpId};
+use crate::invariants::{Checked, invariant};
+use crate::packet::{Arrival, Frame, MessageTrailer, OutOfBandEvent};
+use crate::record::{Ending, Event};
+use crate::timer_queue::TimerQueue;
+use crate::units::{Bytes, Time};
+use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Workload};
+use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
+use scale_up::ScaleUpLink;
+
+/// The messages of this host that have ended, and of which its workload has not yet been told.
+type Endings = Vec<(MessageId, CompletionStatus)>;
+
+/// One host's workload while it runs.
+///
+/// An engine that models the network in its own way drives one runner for each host:
+///
+/// 1. It calls [`Self::on_timer`] at [`Self::next_timer`].
+/// 2. After every call, it sends the messages of [`Self::take_due`], and gives each of
+///    [`Outbox::arrivals`] to [`Self::receive`] of the host that it is for.
+/// 3. It calls [`Self::on_delivered`] at a message's destination when the last byte arrives. It ends
+///    each message at its source, once, with [`Self::on_acked`] or [`Self::on_given_up`].
+/// 4. It ends the run with [`Self::finish`], or hands the runner to [`crate::Node::take_over`].
+///
+/// The times that one runner is given must never decrease, and must not pass its next timer. The runner
+/// records the operations of jobs, and the messages that never reach the network. The records of all
+/// other messages are the engine's to make. A fault stops computation and scale-up transfers by itself.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WorkloadRunner {
+    host: NodeId,
+    workload: Workload,
+    /// The messages that the network has yet to take.
+    due: Vec<ReadyMessage>,
+    endings: Endings,
+    /// Out-of-band events with equal timestamps arrive in an order that depends on how the nodes
+    /// are partitioned. They wait here and are handled sorted by content, which keeps runs
+    /// deterministic.
+    out_of_band_events: TimerQueue<Box<OutOfBandEvent>>,
+    out_of_band_events_handled: u64,
+    /// Present if the host is in a scale-up domain.
+    scale_up: Option<Box<ScaleUpLink>>,
+}
+
+impl WorkloadRunner {
+    /// Creates the runner of `host` as it is at the start of a run.
+    pub fn new(fabric: &Fabric, host: NodeId, workload: Workload) -> Self {
+        Self {
+            host,
+            workload,
+            due: Vec::new(),
+            endings: Endings::new(),
+            out_of_band_events: TimerQueue::default(),
+            out_of_band_events_handled: 0,
+            scale_up: ScaleUpLink::of(host, fabric).map(Box::new),
+        }
+    }
+
+    /// Returns the host whose workload this is.
+    pub fn host(&self) -> NodeId {
+        self.host
+    }
+
+    /// Returns when the runner next acts by itself, or [`Time::NEVER`].
+    pub fn next_timer(&self) -> Time {
+        (self.out_of_band_events.next_time())
+            .min(self.workload.next_start())
+            .min(self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()))
+    }
+
+    /// Does what is due at `now`, which must be [`Self::next_timer`].
+    pub fn on_timer(&mut self, fabric: &Fabric, now: Time, out: &mut Outbox) {
+        self.act(fabric, now, out, |runner, cx| {
+            runner.apply_faults(cx);
+            runner.run_timers(|_, _| false, cx);
+        });
+    }
+
+    /// Removes and returns the messages that are due, in the order in which they are to be posted.
+    pub fn take_due(&mut self) -> impl Iterator<Item = ReadyMessage> {
+        self.due.drain(..)
+    }
+
+    /// Takes an event that another host's runner has sent. It is handled at its own time, which must
+    /// not have passed.
+    ///
+    /// # Panics
+    /// If `arrival` is a frame of a link.
+    pub fn receive(&mut self, arrival: Arrival) {
+        let Frame::OutOfBand(event) = arrival.frame else { panic!("a workload has no links") };
+        self.out_of_band_events.add(arrival.at, event);
+    }
+
+    /// Tells the runner that all of a `message` to its host has arrived.
+    pub fn on_delivered(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        message: &ReadyMessage,
+        out: &mut Outbox,
+    ) {
+        self.act(fabric, now, out, |runner, cx| runner.deliver(&trailer_of(message), cx));
+    }
+
+    /// Tells the runner that the last ACK of its own `message` has arrived.
+    pub fn on_acked(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        message: &ReadyMessage,
+        out: &mut Outbox,
+    ) {
+        self.act(fabric, now, out, |runner, cx| {
+            cx.announce_ack(|| (message.message.dst, trailer_of(message)));
+            runner.end(message.message.id, CompletionStatus::Succeeded);
+        });
+    }
+
+    /// Tells the runner that the network has given up on its own `message`. If only the ACKs were
+    /// lost, the message `was_delivered`. Otherwise it must never be delivered.
+    pub fn on_given_up(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        message: &ReadyMessage,
+        was_delivered: bool,
+        out: &mut Outbox,
+    ) {
+        self.act(fabric, now, out, |runner, cx| {
+            if receiver_awaits_news(was_delivered, fabric) {
+                announce_failure(message, cx);
+            }
+            runner.end(message.message.id, CompletionStatus::Failed);
+        });
+    }
+
+    /// Returns this host's contribution to the run's progress counters, without what the network
+    /// counts. The host `is_sending` if the network has unfinished messages of it.
+    pub fn progress(&self, fabric: &Fabric, is_sending: bool) -> ProgressCounters {
+        let scale_up = self.scale_up.as_deref();
+        let is_sending = is_sending || scale_up.is_some_and(ScaleUpLink::is_busy);
+        let has_more = !self.workload.is_done(&fabric.loads);
+        let is_waiting = has_more && !is_sending && self.workload.next_start() == Time::NEVER;
+        ProgressCounters {
+            busy_hosts: u64::from(is_sending || has_more),
+            waiting_hosts: u64::from(is_waiting),
+            out_of_band_events: self.out_of_band_events_handled,
+            draining_hosts: u64::from(scale_up.is_some_and(ScaleUpLink::is_transferring)),
+            work: scale_up.map_or(Bytes::ZERO, |it| it.work),
+            ..ProgressCounters::default()
+        }
+    }
+
+    /// Ends the run: records the operations, transfers and messages that have not ended, except the
+    /// messages that the network has taken.
+    pub fn finish(self, fabric: &Fabric, now: Time, out: &mut Outbox) {
+        let cx = &mut Context { fabric, node: self.host, now, out };
+        if let Some(link) = self.scale_up {
+            link.finish(cx);
+        }
+        for operation in self.workload.unfinished_operations(&fabric.loads) {
+            cx.record(Event::OperationEnded(Box::new(operation)));
+        }
+        let unsent = self.workload.into_remaining(&fabric.loads);
+        for (message, waiting) in unsent.listed {
+            cx.record(Event::Ended { message, posting: None, ending: Ending::Unfinished(waiting) });
+        }
+        for (tag, messages) in unsent.unlisted {
+            cx.record(Event::Unlisted { tag, messages });
+        }
+    }
+
+    /// Takes a `step`, and then tells the workload of every message that has ended.
+    fn act(
+        &mut self,
+        fabric: &Fabric,
+        now: Time,
+        out: &mut Outbox,
+        step: impl FnOnce(&mut Self, &mut Context<'_>),
+    ) {
+        let cx = &mut Context { fabric, node: self.host, now, out };
+        step(self, cx);
+        self.report_endings(cx);
+    }
+}
+
+/// The steps of which the public methods are made. A packet-level host takes them one by one, between
+/// those of its NIC.
+impl WorkloadRunner {
+    pub(crate) fn add_event(&mut self, at: Time, event: Box<OutOfBandEvent>) {
+        self.out_of_band_events.add(at, event);
+    }
+
+    /// Applies the faults and repairs that are due in the host's scale-up domain.
+    pub(crate) fn apply_faults(&mut self, cx: &mut Context<'_>) {
+        if let Some(link) = &mut self.scale_up {
+            link.apply_changes(cx);
+        }
+    }
+
+    /// Does all else that is due. If a sender's NIC has given up on a message, only the receiver's NIC
+    /// knows whether it `was_delivered`, which is asked with the message and the sender's QP.
+    pub(crate) fn run_timers(
+        &mut self,
+        mut was_delivered: impl FnMut(&MessageTrailer, (NodeId, QpId)) -> bool,
+        cx: &mut Context<'_>,
+    ) {
+        while let Some(event) = self.out_of_band_events.take_due(cx.now) {
+            self.handle_out_of_band_event(*event, &mut was_delivered, cx);
+        }
+        self.run_scale_up_timers(cx);
+        let mut ready = Vec::new();
+        self.workload.take_due(cx.now, &cx.fabric.loads, &mut ready);
+        for (host, step, status) in self.workload.take_completed_steps() {
+            let event = OutOfBandEvent::DependencyResolved(Dependency::Done(step), status);
+            cx.send_out_of_band(host, event);
+        }
+        self.dispatch(ready, cx);
+    }
+
+    /// Notes that a message of this host has ended. [`Self::report_endings`] must follow.
+    pub(crate) fn end(&mut self, id: MessageId, status: CompletionStatus) {
+        self.endings.push((id, status));
+    }
+
+    /// Tells the workload of the messages that have ended.
+    pub(crate) fn report_endings(&mut self, cx: &mut Context<'_>) {
+        // A message that becomes ready here may fail at once, which adds another ending.
+        while !self.endings.is_empty() {
+            let mut ready = Vec::new();
+            for (id, status) in self.endings.drain(..) {
+                self.workload.on_message_acked(cx.now, id, status, &cx.fabric.loads, &mut ready);
+            }
+            self.dispatch(ready, cx);
+        }
+    }
+
+    pub(crate) fn check_invariants(&self, fabric: &Fabric, host: NodeId) -> Checked {
+        invariant!(self.host == host, "its workload is that of another host");
+        invariant!(self.out_of_band_events.is_consistent(), "its timers are out of order");
+        invariant!(
+            self.scale_up.is_some() == fabric.topology.domain_of(host).is_some(),
+            "its scale-up link is not that of the topology"
+        );
+        self.scale_up.as_ref().map_or(Ok(()), |link| link.check_invariants(host, fabric))
+    }
+}
