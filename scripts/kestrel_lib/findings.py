@@ -20,6 +20,7 @@ def lead(verdict):
     how = {
         "clear": "is clearly ahead",
         "trade_off": "ranks first, but it is a trade-off",
+        "unsure": "ranks first, but the seeds do not make that sure",
         "too_close": "ranks first, but the seeds leave that too close to call",
     }
     return f"`{verdict['best']}` {how.get(verdict['call'], 'ranks first')}"

@@ -101,12 +101,12 @@ pub fn of_messages<'a>(
             worst.offer_again(|worst| offer_slowdowns(worst, &percentiles, counts, &source));
         }
     }
-    offer_deliveries(&mut worst, &groups, &loads, |part| [Some(&part.tag), None]);
+    offer_deliveries(&mut worst, &groups, |part| [Some(&part.tag), None]);
     let job_tags =
         BTreeSet::from_iter(groups.iter().filter_map(|(group, _)| group.part.job_tag(&loads)));
     // Another load, or a part of another job, may have the job's own tag, and then counts with it.
     worst.offer_again(|worst| {
-        offer_deliveries(worst, &groups, &loads, |part| {
+        offer_deliveries(worst, &groups, |part| {
             [part.job_tag(&loads), job_tags.get(&*part.tag).copied()]
         });
     });
@@ -316,30 +316,22 @@ pub(super) fn offer_fairness(
 fn offer_deliveries<'a>(
     worst: &mut WorstLoads,
     groups: &'a [(Group, DeliveryCounts)],
-    loads: &Loads,
     tags_of: impl Fn(&'a Part) -> [Option<&'a str>; 2],
 ) {
-    let mut by_tag = BTreeMap::<&str, (DeliveryCounts, BTreeMap<String, u64>)>::new();
+    let mut by_tag = BTreeMap::<&str, DeliveryCounts>::new();
     let tagged = groups.iter().flat_map(|(group, counts)| {
-        tags_of(&group.part).into_iter().flatten().map(move |tag| (tag, group, counts))
+        tags_of(&group.part).into_iter().flatten().map(move |tag| (tag, counts))
     });
-    for (tag, group, counts) in tagged {
-        let (total, also_under) = by_tag.entry(tag).or_default();
+    for (tag, counts) in tagged {
+        let total = by_tag.entry(tag).or_default();
         total.undelivered = total.undelivered.saturating_add(counts.undelivered);
         total.last_delivery_ns = total.last_delivery_ns.max(counts.last_delivery_ns);
-        if let Some(job) = group.part.job_tag(loads).filter(|&job| job != tag)
-            && counts.undelivered > 0
-        {
-            let shared = also_under.entry(job.to_owned()).or_default();
-            *shared = shared.saturating_add(counts.undelivered);
-        }
     }
-    for (tag, (DeliveryCounts { undelivered, last_delivery_ns, .. }, also_under)) in by_tag {
+    for (tag, DeliveryCounts { undelivered, last_delivery_ns, .. }) in by_tag {
         let last = last_delivery_ns.filter(|_| undelivered == 0).map_or(Nanos::NEVER, Nanos::from);
         let part = || Some(tag.to_owned());
         worst.offer(Metric::LastDelivery, Some(tag), last.0, None, part);
-        let source = Provenance { load: part(), part: part(), also_under, ..Provenance::default() };
-        worst.offer_from(Metric::Undelivered, Some(tag), undelivered as f64, || source.clone());
+        worst.offer(Metric::Undelivered, Some(tag), undelivered as f64, None, part);
     }
 }
 

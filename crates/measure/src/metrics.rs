@@ -7,10 +7,11 @@ use fabric_scenario::{Metric, MetricKey, Requirement, Unit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
+use crate::lost_operations::note_lost_operations;
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 use crate::{
     Backgrounds, Congestion, HostGroups, JobIterations, Provenance, Provenances, Setup, Traffic,
-    by_load, deadlocks, flows, note_lost_pieces, paused_shares,
+    by_load, deadlocks, flows, paused_shares,
 };
 
 /// A flow file may have a tag for every message. In a run with more tags than this, only the loads
@@ -56,11 +57,11 @@ impl Metrics {
     }
 
     /// Whether these figures, which have these `sources`, meet a `requirement`. It is `None` if there
-    /// is no figure for it. What never finished meets no requirement, whatever its figure.
+    /// is no figure for it. Some figures [meet no requirement](Provenance::fails_every_limit).
     pub fn meets(&self, requirement: &Requirement, sources: &Provenances) -> Option<bool> {
         let key = requirement.key();
-        let has_finished = sources.get(&key).is_none_or(|source| source.never_finished.is_none());
-        Some(requirement.is_met_by(self.get(key)?) && has_finished)
+        let always_fails = sources.get(&key).is_some_and(Provenance::fails_every_limit);
+        Some(requirement.is_met_by(self.get(key)?) && !always_fails)
     }
 
     /// Every figure: those of the whole run in the catalogue's order, and then those of each load.
@@ -138,7 +139,13 @@ impl Measures {
             remove_unknown_times(run, &mut metrics, &mut sources);
         }
         note_unfinished_loads(&metrics, &mut sources);
-        note_lost_pieces(run, messages, &metrics, &mut sources)?;
+        note_lost_operations(run, messages, &metrics, &mut sources)?;
+        if congestion.lossless_queues_at_limit > 0 {
+            for metric in [Metric::Overflow, Metric::Drops] {
+                sources.entry(metric.into()).or_default().queues_at_limit =
+                    Some(congestion.lossless_queues_at_limit);
+            }
+        }
         Ok(Self { metrics, sources, traffic, congestion, jobs })
     }
 }

@@ -40,36 +40,22 @@ pub struct Provenance {
     pub of_finished: Option<Figure>,
     /// If the figure is a percentile of so few samples that it is their maximum, their number.
     pub maximum_of: Option<u64>,
-    /// If the figure counts the undelivered messages of one kind of a job's traffic, how many of them
-    /// also count under the tag of each job.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub also_under: BTreeMap<String, u64>,
-    /// If the figure counts undelivered messages, how it depends on the way that collectives were cut up.
+    /// If the figure counts undelivered messages, how many reads, writes, iterations and flows were
+    /// lost with them. A job's iterations count under its own tag, and not under those of its traffic.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub pieces: Option<LostPieces>,
-}
-
-/// What it takes to count a figure of `undelivered` in iterations.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-#[serde(default)]
-pub struct LostPieces {
-    /// By how much the messages that iterations lost exceed the shares of them that were lost, in thousandths.
-    pub excess: u64,
-    /// How much of that also counts under the tag of each job.
-    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
-    pub excess_under: BTreeMap<String, u64>,
-    /// If the run lost part of a collective or job, the number of message ids that one iteration of each
-    /// of them takes, in total. Runs that differ in this cut their load differently.
+    pub lost_operations: Option<u64>,
+    /// If the figure counts drops, how many lossless queues reached `switch.queue_limit`. A real switch
+    /// drops packets there, where the model pauses, so the figure then meets no requirement.
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub cut: Option<u64>,
-}
-
-impl LostPieces {
-    /// The parts of an iteration in which losses are counted.
-    pub const PARTS: u64 = 1000;
+    pub queues_at_limit: Option<u64>,
 }
 
 impl Provenance {
+    /// Whether the figure meets no requirement, whatever it is.
+    pub fn fails_every_limit(&self) -> bool {
+        self.never_finished.is_some() || self.queues_at_limit.is_some()
+    }
+
     /// The words that follow the figure, as in ", the maximum of 16 reads, for storage". They are
     /// empty if there is nothing to say.
     pub fn remark(&self, metric: Metric) -> String {
@@ -82,7 +68,13 @@ impl Provenance {
             true => ", but the load never finished".to_owned(),
             false => format!(", because {} never finished", counted(count, sample_noun(metric))),
         });
-        maximum.into_iter().chain(part).chain(never_finished).collect()
+        let at_limit = self.queues_at_limit.map(|count| {
+            let queues = counted(count, "lossless queue");
+            format!(
+                ", but {queues} reached `switch.queue_limit`, where a real switch drops packets"
+            )
+        });
+        maximum.into_iter().chain(part).chain(never_finished).chain(at_limit).collect()
     }
 }
 

@@ -120,10 +120,11 @@ impl Assessment {
         self.diagnosis.as_ref().map(|diagnosis| diagnosis.cause)
     }
 
-    /// Whether it fails only because the load never finished, with a figure that would pass.
-    pub fn fails_as_unfinished(&self) -> bool {
-        self.status == RequirementStatus::Fail
-            && self.worst.is_some_and(|worst| self.requirement.is_met_by(worst.0))
+    /// If it fails although its figure would pass, the words to show in place of that figure.
+    pub fn objection(&self) -> Option<&'static str> {
+        let would_pass = self.worst.is_some_and(|worst| self.requirement.is_met_by(worst.0));
+        let words = if self.source.queues_at_limit.is_some() { "at limit" } else { "unfinished" };
+        (self.status == RequirementStatus::Fail && would_pass).then_some(words)
     }
 
     /// What was asked: "read p99 under 8 ms", "no overflow".
@@ -158,7 +159,7 @@ impl Assessment {
         let worst = self.worst.filter(|worst| limit > 0.0 && worst.0.is_finite())?.0;
         let side = match (self.status, metric.better()) {
             (RequirementStatus::Unmeasured, _) => return None,
-            _ if self.fails_as_unfinished() => return None,
+            _ if self.objection().is_some() => return None,
             (RequirementStatus::Pass, _) => "to spare",
             (_, Better::Lower) => "over",
             (_, Better::Higher) => "short",

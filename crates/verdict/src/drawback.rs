@@ -6,26 +6,24 @@
 use fabric_measure::metrics::show_difference;
 use fabric_measure::{Figure, Unit, show};
 
-use super::gap::MIN_SEEDS_IF_SURE;
+use super::gap::{MIN_SEEDS_IF_SURE, WIDE_FACTOR};
 use super::{Gap, RelativeRank, RequirementStatus, SchemeResult, Verdict};
 
-/// A loss by a smaller factor than this is not worth a sentence.
-const MIN_LOSS_FACTOR: f64 = 1.2;
 /// A requirement is only just met if it leaves less than this share of its limit to spare.
 const MAX_NARROW_MARGIN: f64 = 0.1;
 
 /// A sentence about the leader's largest loss to a rival, if that exceeds all that it gains over
 /// the same rival. With three seeds or more, only losses that are more than luck count.
 pub(super) fn sentence(verdict: &Verdict, leader: &SchemeResult) -> Option<String> {
-    let is_quick = verdict.seeds.len() < MIN_SEEDS_IF_SURE;
     let drawbacks = verdict.schemes.iter().filter_map(|rival| {
+        let is_quick = rival.lead.as_ref()?.seeds < MIN_SEEDS_IF_SURE;
         let largest = |lead| {
             let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead);
             let gaps = gaps.filter(|gap| lead == RelativeRank::Behind || gap.is_sure || is_quick);
             gaps.max_by(|a, b| a.size().total_cmp(&b.size()))
         };
         let (gain, loss) = (largest(RelativeRank::Behind)?, largest(RelativeRank::Ahead)?);
-        (loss.size() > gain.size() && loss.size() >= MIN_LOSS_FACTOR.ln())
+        (loss.size() > gain.size() && loss.size() >= WIDE_FACTOR.ln())
             .then_some((rival, gain, loss))
     });
     let (rival, gain, loss) = drawbacks.max_by(|a, b| a.2.size().total_cmp(&b.2.size()))?;

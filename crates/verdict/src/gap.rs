@@ -7,13 +7,14 @@ use serde::Serialize;
 use statrs::distribution::{ContinuousCDF, StudentsT};
 use statrs::statistics::Statistics;
 
-use super::ranking::log_utility;
-
-/// The chance that all of a verdict's intervals hold at once.
+/// The chance that all the intervals between two schemes hold at once.
 pub const CONFIDENCE: f64 = 0.95;
 
 /// Figures whose ratio is closer to 1 than this are tied: nobody buys a fabric for that.
 const TIE_TOLERANCE: f64 = 0.01;
+
+/// Figures that differ by this factor are far apart.
+pub(super) const WIDE_FACTOR: f64 = 1.2;
 
 /// With few seeds Student's t is very large, and its exponential can reach any size. An interval that
 /// reaches beyond this many times the larger figure only shows that the seeds set no upper limit.
@@ -48,6 +49,8 @@ pub struct Gap {
     pub lead: RelativeRank,
     /// Whether it is ahead or behind by more than luck.
     pub is_sure: bool,
+    /// Whether it is ahead, or behind, by 20% or more on every seed. With few seeds that may not be sure.
+    pub is_wide_on_every_seed: bool,
     /// The largest difference on any seed, as the ranking values it, if the seeds disagree about the lead.
     #[serde(skip)]
     luck: f64,
@@ -115,12 +118,26 @@ impl Gap {
             None => (None, is_mishap && !may_be_luck),
         };
         let is_sure = is_one_sided && lead != RelativeRank::Tied;
+        let is_wide_on_every_seed = [1.0, -1.0]
+            .iter()
+            .any(|side| ratios.iter().all(|ratio| side * ratio >= WIDE_FACTOR.ln()));
         let luck = match pairs.clone().all(|(&a, &b)| RelativeRank::of(metric, a, b) == lead) {
             true => 0.0,
             false => pairs.map(|(&a, &b)| distance(metric, a, b)).fold(0.0, f64::max),
         };
         let (figure, leader) = (Figure(figure), Figure(leader));
-        Self { metric, load, note: None, figure, leader, interval, lead, is_sure, luck }
+        Self {
+            metric,
+            load,
+            note: None,
+            figure,
+            leader,
+            interval,
+            lead,
+            is_sure,
+            is_wide_on_every_seed,
+            luck,
+        }
     }
 
     /// Takes back the leads among two schemes' `gaps` that may be luck, if there are few `seeds`.
@@ -186,6 +203,17 @@ impl Gap {
             Some([low, high]) => format!(" (by {low} to {high})"),
             None => String::new(),
         }
+    }
+}
+
+/// The logarithm of how good a figure is, so that being twice as fast and twice as fair are worth
+/// the same. The paused share is that of the worst port, which often comes near 100%, so a port that
+/// is always paused is set to cost a factor of two, and not everything.
+pub(super) fn log_utility(metric: Metric, figure: f64) -> f64 {
+    match (metric, metric.better()) {
+        (Metric::PausedShare | Metric::PausedShareMax, _) => (1.0 - figure / 2.0).max(0.0).ln(),
+        (_, Better::Higher) => log(metric, figure),
+        (_, Better::Lower) => -log(metric, figure),
     }
 }
 

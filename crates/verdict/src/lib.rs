@@ -8,14 +8,17 @@ mod comparison;
 mod drawback;
 mod gap;
 pub mod judge;
-mod losses;
+mod lead;
 mod on_sale;
 mod other_schemes;
 mod out_of_reach;
 mod prediction;
 mod queue_limit;
+mod rank_key;
 mod ranking;
+mod run_result;
 mod scope;
+mod score;
 mod text;
 mod watchdog;
 mod words;
@@ -23,145 +26,27 @@ mod words;
 use std::collections::BTreeSet;
 
 use fabric_explain::{BackoffTiming, Incast};
-use fabric_measure::{JobIterations, Metrics, Provenances};
+use fabric_measure::{JobIterations, Metrics};
 use fabric_model::hardware::Hardware;
-use fabric_records::{Status, Summary};
 use fabric_scenario::{Metric, MetricKey, Requirement};
 use serde::Serialize;
 
-use ranking::Criteria;
+use lead::Lead;
+use ranking::Entrant;
 
 pub use assessment::{Assessment, RequirementStatus, requirement_title};
 pub use comparison::{AnalysedRun, Comparison, SetupOf, Variant};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
 pub use gap::typical;
 pub use gap::{CONFIDENCE, Gap, RelativeRank};
-pub use losses::unallowed_losses;
-pub use losses::{LossPlace, LossUnit, Losses};
+pub use lead::Certainty;
 pub use prediction::predicted_worst;
-pub use ranking::miss_factor;
+pub use rank_key::{RankKey, lost_operations, unexcused_losses};
+pub use run_result::{RunResult, Termination};
 pub use scope::{NamedRun, Scope, shortfall};
 pub use text::gap_word;
 pub use watchdog::WatchdogActions;
-pub use words::{Statements, note_on_domains};
-
-/// One run, as far as a verdict needs it.
-#[derive(Clone, Debug, PartialEq)]
-pub struct RunResult {
-    /// The scheme's label.
-    pub scheme: String,
-    /// The seed.
-    pub seed: u64,
-    /// Its digest, if it has one.
-    pub digest: Option<String>,
-    /// How it ended.
-    pub termination: Termination,
-    /// Its figures.
-    pub metrics: Metrics,
-    /// What those figures were taken from.
-    pub sources: Provenances,
-    /// Why it missed each requirement that it missed.
-    pub diagnoses: Diagnoses,
-    /// The promises that it broke, by name.
-    pub broken_promises: Vec<String>,
-    /// What the watchdog did.
-    pub watchdog: WatchdogActions,
-    /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
-    pub lossless_queues_at_limit: u64,
-    /// Whether no priority was lossless, so that nothing could be paused.
-    pub is_pfc_off: bool,
-    /// The hardware that its scheme and settings need, if its scenario could be read.
-    pub hardware: Option<Hardware>,
-}
-
-/// How a run ended.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Termination {
-    /// Every message was delivered or failed.
-    Finished,
-    /// The fabric stopped for good. That is a result, and the scheme fails.
-    Stuck,
-    /// A pause exceeded a bound that the load makes impossible to promise, and the run was stopped.
-    Refused,
-    /// The model broke one of its own invariants, as it would again, so the run has no figures.
-    InvariantViolated,
-    /// It was stopped from outside, which says nothing about the scheme.
-    Interrupted,
-}
-
-impl RunResult {
-    /// A run that has been measured and checked.
-    pub fn new(
-        summary: &Summary,
-        metrics: Metrics,
-        sources: Provenances,
-        diagnoses: Diagnoses,
-        broken_promises: Vec<String>,
-    ) -> Self {
-        let termination = match (summary.status, summary.reason.as_deref()) {
-            (Status::Finished, _) => Termination::Finished,
-            (Status::Incomplete, Some("deadlock" | "stalled")) => Termination::Stuck,
-            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Termination::Refused,
-            (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => {
-                Termination::InvariantViolated
-            }
-            (Status::Incomplete, _) => Termination::Interrupted,
-        };
-        let (scheme, seed) = (summary.scheme.clone(), summary.seed);
-        let watchdog = WatchdogActions::of(summary);
-        let is_pfc_off = summary.lossless_priorities.is_empty();
-        Self {
-            scheme,
-            seed,
-            digest: summary.digest.clone(),
-            termination,
-            metrics,
-            sources,
-            diagnoses,
-            broken_promises,
-            watchdog,
-            lossless_queues_at_limit: 0,
-            is_pfc_off,
-            hardware: None,
-        }
-    }
-
-    /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
-    pub fn has_deadlocked(&self) -> bool {
-        self.termination == Termination::Stuck || self.metrics.get(Metric::Deadlocks) > Some(0.0)
-    }
-
-    /// Counts what it left undelivered, except what a limit among the `requirements` allows for.
-    pub fn unallowed_losses(&self, requirements: &[Requirement], unit: LossUnit) -> u64 {
-        let figures = [(&self.metrics, &self.sources)];
-        let assessments = requirements.iter().map(|it| Assessment::of(it, &figures));
-        unallowed_losses(&figures, &Vec::from_iter(assessments), unit)
-    }
-
-    /// Why it missed this `requirement`, if it did and its records were examined.
-    fn diagnosis(&self, requirement: &Requirement) -> Option<&Diagnosis> {
-        let found = self.diagnoses.iter().find(|(missed, _)| {
-            missed.key() == requirement.key() && missed.written == requirement.written
-        });
-        found.map(|(_, diagnosis)| diagnosis)
-    }
-
-    /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
-    /// to its end. An interrupted run has not failed.
-    fn has_failed(&self, requirements: &[Requirement]) -> bool {
-        let misses = |requirement| self.metrics.meets(requirement, &self.sources) == Some(false);
-        match self.termination {
-            Termination::Interrupted => false,
-            Termination::Stuck | Termination::Refused | Termination::InvariantViolated => true,
-            Termination::Finished => {
-                self.has_deadlocked()
-                    || !self.broken_promises.is_empty()
-                    || self.metrics.get(Metric::Undelivered) > Some(0.0)
-                    || requirements.iter().any(misses)
-            }
-        }
-    }
-}
+pub use words::{LOSSES, Statements, note_on_domains};
 
 /// Which scheme to choose, how sure that is, and why the others lost.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -178,7 +63,7 @@ pub struct Verdict {
     /// How sure the first place is.
     #[serde(rename = "call")]
     pub certainty: Certainty,
-    /// The seeds that every ranked scheme finished. Only these are compared.
+    /// The seeds that every scheme with results finished. Two schemes are compared on all that they share.
     pub seeds: Vec<u64>,
     /// Every scheme, best first. Those that are not ranked come last.
     #[serde(rename = "standings")]
@@ -223,24 +108,6 @@ pub struct RunIncast {
     pub incast: Incast,
 }
 
-/// How sure the first place is, from least to most.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Certainty {
-    /// No scheme could be ranked.
-    NoRanking,
-    /// There is only one seed to compare on.
-    QuickLook,
-    /// The leader's lead over some rival could be luck.
-    TooClose,
-    /// A rival that meets as many requirements is surely better at something.
-    TradeOff,
-    /// The leader surely beats every rival.
-    Clear,
-    /// No other scheme has results.
-    Unopposed,
-}
-
 /// How one scheme fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]
 pub struct SchemeResult {
@@ -256,10 +123,10 @@ pub struct SchemeResult {
     pub missing_seeds: Vec<u64>,
     /// How it did against each requirement, on all of its own seeds.
     pub requirements: Vec<Assessment>,
-    /// How it did on the seeds that are compared. Empty if it is not ranked.
+    /// The leader's lead over it, if it is ranked behind the leader.
     #[serde(skip)]
-    compared: ranking::Compared,
-    /// Its geometric means over the seeds that are compared. Empty if it is not ranked.
+    lead: Option<Lead>,
+    /// Its geometric means over the [verdict's seeds](Verdict::seeds). Empty if it is not ranked.
     pub typical: Metrics,
     /// Against the leader, on each metric that counts. Empty for the leader.
     pub gaps: Vec<Gap>,
@@ -267,6 +134,8 @@ pub struct SchemeResult {
     pub broken_promises: BTreeSet<String>,
     /// Its failed and unfinished messages, over all its seeds.
     pub undelivered: u64,
+    /// The reads, writes, iterations and flows that were lost with those messages.
+    pub lost_operations: u64,
     /// What the watchdog did, over all its seeds.
     pub watchdog: WatchdogActions,
     /// How many lossless queues reached `switch.queue_limit`, over all its seeds.
@@ -326,15 +195,17 @@ impl Verdict {
         others.sort_by_key(|candidate| candidate.result.grade);
 
         let seeds = shared_seeds(&rankable);
-        let certainty = if seeds.is_empty() {
-            Certainty::NoRanking
-        } else {
-            let has_deadlocked = others.iter().any(|it| it.result.grade == Grade::Deadlocked);
-            match ranking::rank(&mut rankable, &seeds) {
-                None if !has_deadlocked => Certainty::Unopposed,
-                _ if seeds.len() == 1 => Certainty::QuickLook,
-                certainty => certainty.unwrap_or(Certainty::Clear),
-            }
+        if !seeds.is_empty() {
+            rank(&mut rankable, &seeds, requirements);
+        }
+        let has_deadlocked = others.iter().any(|it| it.result.grade == Grade::Deadlocked);
+        let leads = rankable.iter().filter_map(|it| it.result.lead.as_ref());
+        let certainty = match leads.map(|lead| lead.certainty).min() {
+            Some(least) => least,
+            None if seeds.is_empty() => Certainty::NoRanking,
+            None if !has_deadlocked => Certainty::Unopposed,
+            None if seeds.len() == 1 => Certainty::QuickLook,
+            None => Certainty::Clear,
         };
         let results = rankable.into_iter().chain(others).map(|it| it.result).collect();
         Self {
@@ -384,6 +255,7 @@ impl Verdict {
         match self.certainty {
             Certainty::QuickLook => format!("{answer} That is on one seed."),
             Certainty::TooClose => format!("{answer} First place is too close to call."),
+            Certainty::Unsure => format!("{answer} First place is not sure."),
             _ => answer,
         }
     }
@@ -393,11 +265,9 @@ impl Verdict {
         serde_json::to_string_pretty(self).expect("a verdict is plain data") + "\n"
     }
 
-    /// The ranked schemes behind the leader, and how sure its lead over each is.
-    fn rivals(&self) -> Vec<(&SchemeResult, Certainty)> {
-        let ranked: Vec<_> = self.schemes.iter().filter(|it| it.rank.is_some()).collect();
-        let criteria = Criteria::of(&ranked);
-        ranked.iter().skip(1).map(|&rival| (rival, criteria.certainty(ranked[0], rival))).collect()
+    /// The ranked schemes behind the leader, and its lead over each.
+    fn rivals(&self) -> impl Iterator<Item = (&SchemeResult, &Lead)> + Clone {
+        self.schemes.iter().filter_map(|rival| Some((rival, rival.lead.as_ref()?)))
     }
 }
 
@@ -448,6 +318,8 @@ impl<'a> Candidate<'a> {
             Grade::Unconfirmed
         };
         let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
+        let lost = figures.iter().map(|&run| lost_operations(run, None));
+        let watchdog = WatchdogActions::sum(runs.iter().map(|run| run.watchdog));
         let result = SchemeResult {
             scheme: scheme.to_owned(),
             rank: None,
@@ -455,45 +327,73 @@ impl<'a> Candidate<'a> {
             seeds: BTreeSet::from_iter(runs.iter().map(|it| it.seed)).into_iter().collect(),
             missing_seeds,
             requirements,
-            compared: ranking::Compared::default(),
+            lead: None,
             typical: Metrics::default(),
             gaps: Vec::new(),
             broken_promises: runs.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
             undelivered: undelivered.sum::<f64>() as u64,
-            watchdog: WatchdogActions::sum(runs.iter().map(|run| run.watchdog)),
+            lost_operations: lost.fold(0, u64::saturating_add),
+            watchdog,
             lossless_queues_at_limit: runs.iter().map(|run| run.lossless_queues_at_limit).sum(),
             is_pfc_off: own().all(|run| run.is_pfc_off),
-            hardware: own().find_map(|run| run.hardware.clone()),
+            hardware: own().find_map(|run| run.hardware.clone()).map(|it| watchdog.added_to(it)),
             why: Vec::new(),
         };
         Self { result, runs }
     }
 
-    /// A metric on each of these seeds, unless one lacks it.
-    fn figures(&self, key: &MetricKey, seeds: &[u64]) -> Option<Vec<f64>> {
-        self.runs_on(seeds).map(|run| run.metrics.get(key)).collect()
+    fn entrant(&self) -> Entrant<'_> {
+        let mut runs = self.runs.clone();
+        runs.dedup_by_key(|run| run.seed);
+        let availability = self.result.hardware.as_ref().map(|it| it.availability);
+        Entrant { label: &self.result.scheme, availability, runs }
     }
 
-    /// The same, but from only the reads, iterations or messages that finished.
-    fn figures_of_finished(&self, key: &MetricKey, seeds: &[u64]) -> Option<Vec<f64>> {
-        let of =
-            |run: &RunResult| match run.sources.get(key).filter(|it| it.never_finished.is_some()) {
-                Some(source) => Some(source.of_finished?.0),
-                None => run.metrics.get(key),
-            };
-        self.runs_on(seeds).map(of).collect()
+    /// Its geometric means over these `seeds`, for every metric and for the keys of its requirements.
+    fn typical(&self, seeds: &[u64]) -> Metrics {
+        let runs = self.entrant().runs.into_iter().filter(|run| seeds.contains(&run.seed));
+        let runs = Vec::from_iter(runs.map(|run| (&run.metrics, &run.sources)));
+        let required = self.result.requirements.iter().map(|it| it.requirement.key());
+        let keys = Metric::ALL.iter().copied().map(MetricKey::from).chain(required);
+        let of = |key: MetricKey| {
+            let figure = typical(key.metric, &score::figures(&runs, &key)?);
+            Some((key, figure))
+        };
+        keys.filter_map(of).collect()
     }
+}
 
-    /// The same for a `key` of `undelivered`, in whole messages or iterations as the `unit` has it.
-    fn losses(&self, key: &MetricKey, seeds: &[u64], unit: LossUnit) -> Vec<f64> {
-        let counts = self.runs_on(seeds).map(|run| unit.count(key, &run.metrics, &run.sources));
-        counts.map(|count| count as f64 / unit.per_message() as f64).collect()
+/// Sorts the `candidates`, which all have these `seeds`, and compares each with the leader.
+fn rank(candidates: &mut [Candidate], seeds: &[u64], requirements: &[Requirement]) {
+    let entrants = Vec::from_iter(candidates.iter().map(Candidate::entrant));
+    let order = ranking::rank(&entrants, requirements);
+    let lead_over = |position: usize| {
+        let (leader, rival) = (&entrants[order[0]], &entrants[position]);
+        let [ours, theirs] = [order[0], position].map(|it| &candidates[it].result);
+        let keeps_promises = ours.broken_promises.is_empty()
+            && theirs.seeds.iter().all(|seed| ours.seeds.contains(seed));
+        Lead::of(
+            &leader.against(rival, requirements),
+            &rival.against(leader, requirements),
+            keeps_promises && !theirs.broken_promises.is_empty(),
+        )
+    };
+    let leads = Vec::from_iter(order.iter().map(|&it| (it != order[0]).then(|| lead_over(it))));
+    for ((rank, position), lead) in (1..).zip(order).zip(leads) {
+        let typical = candidates[position].typical(seeds);
+        let result = &mut candidates[position].result;
+        result.rank = Some(rank);
+        result.typical = typical;
+        result.gaps = lead.as_ref().map(|lead| lead.gaps.clone()).unwrap_or_default();
+        result.lead = lead;
     }
+    candidates.sort_by_key(|candidate| candidate.result.rank.unwrap_or(usize::MAX));
+}
 
-    /// Its run on each of these seeds, all of which it has.
-    fn runs_on(&self, seeds: &[u64]) -> impl Iterator<Item = &'a RunResult> {
-        seeds.iter().filter_map(|&seed| self.runs.iter().copied().find(|run| run.seed == seed))
-    }
+fn shared_seeds(rankable: &[Candidate]) -> Vec<u64> {
+    let mut seeds = rankable.first().map_or(Vec::new(), |first| first.result.seeds.clone());
+    seeds.retain(|seed| rankable.iter().all(|it| it.result.seeds.binary_search(seed).is_ok()));
+    seeds
 }
 
 /// Names the `runs`, of which those that were interrupted are missing.
@@ -512,10 +412,4 @@ fn scope_of(runs: &[RunResult], requirements: &[Requirement]) -> Scope {
     scope.runs.sort();
     scope.missing.sort();
     scope
-}
-
-fn shared_seeds(rankable: &[Candidate]) -> Vec<u64> {
-    let mut seeds = rankable.first().map_or(Vec::new(), |first| first.result.seeds.clone());
-    seeds.retain(|seed| rankable.iter().all(|it| it.result.seeds.binary_search(seed).is_ok()));
-    seeds
 }

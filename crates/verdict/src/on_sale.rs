@@ -29,6 +29,9 @@ pub(super) fn statement(verdict: &Verdict, runs: &[RunResult]) -> Option<String>
         Availability::OtherSwitches => {
             return Some(format!("{scheme} needs {needs}. {}", hardware.chip_sentence("it")?));
         }
+        Availability::NotOnSale if leader.watchdog.lossless_count() > 0 => {
+            format!("As it ran here, {scheme} cannot be bought: it needs {needs}.")
+        }
         Availability::NotOnSale => format!("{scheme} cannot be bought: it needs {needs}."),
     };
     let Some(best) = ranked(verdict).next() else {

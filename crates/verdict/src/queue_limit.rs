@@ -1,7 +1,7 @@
 //! What the verdict says about lossless queues that have reached `switch.queue_limit`.
 //!
-//! The model then pauses their senders, where a real switch drops packets. So "no overflow" is not
-//! what a buyer would get with that limit, and nor are the other figures without it.
+//! The model then pauses their senders, where a real switch drops packets. Such a run meets no
+//! requirement on `overflow`, and its other figures are not those that a buyer would get either.
 
 use fabric_measure::phrases::{counted, listed_briefly};
 

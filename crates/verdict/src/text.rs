@@ -82,7 +82,9 @@ fn ranking(verdict: &Verdict) -> Option<String> {
 pub fn gap_word(gap: &Gap, verdict: &Verdict) -> &'static str {
     match (gap.lead, gap.is_sure || verdict.seeds.len() == 1) {
         (RelativeRank::Tied, _) => "tied",
-        (_, false) => "too close",
+        (_, false) if !gap.is_wide_on_every_seed => "too close",
+        (RelativeRank::Ahead, false) => "ahead on each seed",
+        (RelativeRank::Behind, false) => "behind on each seed",
         (RelativeRank::Ahead, true) => "ahead",
         (RelativeRank::Behind, true) => "behind",
     }

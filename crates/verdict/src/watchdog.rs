@@ -4,6 +4,7 @@
 //! of the hardware that a buyer would get, and the verdict must not leave that to the assumptions.
 
 use fabric_measure::phrases::{counted, listed, listed_briefly};
+use fabric_model::hardware::Hardware;
 use fabric_records::{Summary, WatchdogCounts};
 use serde::Serialize;
 
@@ -30,7 +31,8 @@ impl WatchdogActions {
         Self { releases, escapes, cut_offs: if is_lossless { storms } else { 0 }, flushes }
     }
 
-    pub(super) fn sum(all: impl Iterator<Item = Self>) -> Self {
+    /// Adds up what it did in several runs.
+    pub fn sum(all: impl Iterator<Item = Self>) -> Self {
         all.fold(Self::default(), |sum, next| Self {
             releases: sum.releases.saturating_add(next.releases),
             escapes: sum.escapes.saturating_add(next.escapes),
@@ -42,6 +44,11 @@ impl WatchdogActions {
     /// How often the lossless watchdog did something that no switch on sale would have done.
     pub fn lossless_count(self) -> u64 {
         self.releases.saturating_add(self.escapes).saturating_add(self.cut_offs)
+    }
+
+    /// The `hardware` that a result needs, with the lossless watchdog if that acted.
+    pub fn added_to(self, hardware: Hardware) -> Hardware {
+        if self.lossless_count() > 0 { hardware.with_lossless_watchdog() } else { hardware }
     }
 
     /// What the lossless watchdog did, if it did anything.

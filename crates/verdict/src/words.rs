@@ -7,13 +7,14 @@ use fabric_measure::{Figure, MetricKey, show};
 use serde::Serialize;
 
 use super::gap::MIN_SEEDS_IF_SURE;
-use super::ranking::{
-    misses_more_by_less, note_on_losses, note_on_pfc, note_on_unfinished, pauses_count,
-};
+use super::lead::Lead;
 use super::{
-    Assessment, CONFIDENCE, Certainty, Grade, LossPlace, RelativeRank, RequirementStatus,
-    RunResult, SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
+    Assessment, CONFIDENCE, Certainty, Gap, Grade, RelativeRank, RequirementStatus, RunResult,
+    SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
 };
+
+/// What the ranking counts as lost, in the words of a sentence.
+pub const LOSSES: &str = "reads, flows and iterations";
 
 /// The verdict's words, divided by what they are about. Each is one or two short sentences.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
@@ -91,7 +92,7 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
     let has_missing_seeds = ranked().any(|it| !it.missing_seeds.is_empty());
     let is_chosen = verdict.certainty == Certainty::Clear
-        && ranked().all(|rival| !rival.compared.delivers_more_than(&leader.compared))
+        && verdict.rivals().all(|(_, lead)| !lead.rival_delivers_more)
         && ranked().all(|it| it.lossless_queues_at_limit == 0)
         && leader.broken_promises.is_empty()
         && leader.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty());
@@ -101,7 +102,7 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let is_tied = |rival: &&SchemeResult| {
         (rival.rank, rival.grade) == (Some(2), Grade::Passes)
             && rival.broken_promises == leader.broken_promises
-            && !lost_more(rival, leader)
+            && !lost_more(rival)
             && rival.gaps.iter().all(|gap| gap.lead == RelativeRank::Tied)
     };
     let first = match verdict.schemes.iter().find(is_tied) {
@@ -110,30 +111,36 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     };
     let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
         (None, _) if leader.grade == Grade::Unconfirmed => {
-            not_on_every_seed(none, leader, &lacks(leader))
+            not_on_every_seed(verdict, leader, &lacks(leader))
         }
         (Some(missed), _) if is_alone && leader.shortfalls().count() > 2 => {
             format!("{scheme} fails {missed} requirements")
         }
         (Some(missed), _) if is_alone => format!("{scheme} fails {missed}"),
         (Some(missed), _) if has_missing_seeds => {
-            not_on_every_seed(none, leader, &format!("fails {missed}"))
+            not_on_every_seed(verdict, leader, &format!("fails {missed}"))
         }
-        (Some(missed), _) => match nearer_rivals(verdict, leader) {
+        (Some(missed), _) => match nearer_rivals(verdict) {
             Some(rivals) => {
                 format!("{none} meets {all}. {scheme} meets the most, but fails {missed}. {rivals}")
             }
             None => format!("{none} meets {all}. {scheme} comes closest, but fails {missed}"),
         },
+        (None, true) if is_alone && leader.undelivered > 0 => {
+            format!("{scheme} did not finish its load, and no requirements are stated")
+        }
         (None, true) if is_alone => format!("{scheme} finished, and no requirements are stated"),
         (None, true) if passing == 1 && has_missing_seeds => {
             format!(
-                "{scheme} is the only ranked scheme that finished each seed on which one failed"
+                "{scheme} is the only ranked scheme with a result on each seed on which one failed"
             )
+        }
+        (None, true) if passing == 1 && leader.undelivered > 0 => {
+            format!("{scheme} did not finish its load, but it alone had no deadlock")
         }
         (None, true) if passing == 1 => format!("{subject} alone finished without a deadlock"),
         (None, true) => {
-            format!("{subject} {first} of {}", field_and_rule(verdict, leader, passing))
+            format!("{subject} {first} of {}", field_and_rule(verdict, passing))
         }
         (None, false) if is_alone => format!("{scheme} meets {all}"),
         (None, false) if passing == 1 && graded(verdict, Grade::Unconfirmed).is_some() => {
@@ -148,52 +155,49 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     }
 }
 
-/// Among which of the `passing` schemes the `leader` is first and by what, if there are no requirements.
-fn field_and_rule(verdict: &Verdict, leader: &SchemeResult, passing: usize) -> String {
-    let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
-    let aspects =
-        if pauses_count(ranked()) { "fast, fair and free of pauses" } else { "fast and fair" };
-    match ranked().filter(|rival| !lost_more(rival, leader)).count() {
-        all if all == ranked().count() => format!("{passing} schemes when {aspects} count equally"),
-        1 => format!("{passing} schemes, because it lost the fewest messages"),
-        count => format!(
-            "the {count} schemes that lost the fewest messages, when {aspects} count equally"
-        ),
+/// Among which of the `passing` schemes the leader is first and by what, if there are no requirements.
+fn field_and_rule(verdict: &Verdict, passing: usize) -> String {
+    let rule = "when fast, fair and free of pauses count equally";
+    match verdict.rivals().filter(|(_, lead)| !lead.is_by_losses()).count() {
+        level if level == verdict.rivals().count() => format!("{passing} schemes {rule}"),
+        0 => format!("{passing} schemes, because it lost the fewest {LOSSES}"),
+        level => format!("the {} schemes that lost the fewest {LOSSES}, {rule}", level + 1),
     }
 }
 
 /// The subject of a sentence that says that no scheme passes. It leaves out those that rank behind the
-/// `leader` because they lost messages.
-fn no_scheme(verdict: &Verdict, leader: &SchemeResult) -> &'static str {
-    let is_behind_for_losses = |rival: &SchemeResult| {
-        lost_more(rival, leader)
-            && rival.compared.shortfalls().count() <= leader.compared.shortfalls().count()
-    };
-    match verdict.schemes.iter().any(is_behind_for_losses) {
-        true if leader.compared.undelivered == 0 => "No scheme that delivers every message",
-        true if leader.compared.loss_place == LossPlace::default() => {
-            "No scheme that keeps within the allowed losses"
+/// `leader` only because of their losses.
+fn no_scheme(verdict: &Verdict, leader: &SchemeResult) -> String {
+    let mut leads = verdict.rivals().map(|(_, lead)| lead);
+    match leads.find(|it| it.is_by_losses() && it.rivals_key.misses <= it.leaders_key.misses) {
+        Some(_) if leader.undelivered == 0 => "No scheme that delivers every message".to_owned(),
+        Some(lead) if lead.leaders_key.losses == 0.0 => {
+            "No scheme that keeps within the allowed losses".to_owned()
         }
-        true => "No scheme that loses the fewest messages",
-        false => "No scheme",
+        Some(_) => format!("No scheme that loses the fewest {LOSSES}"),
+        None => "No scheme".to_owned(),
     }
 }
 
-/// Whether `rival` ranks behind the `leader` for the messages that it lost.
-fn lost_more(rival: &SchemeResult, leader: &SchemeResult) -> bool {
-    rival.compared.loss_place > leader.compared.loss_place
+/// Whether `rival` ranks behind the leader for what it lost.
+fn lost_more(rival: &SchemeResult) -> bool {
+    rival.lead.as_ref().is_some_and(Lead::is_by_losses)
 }
 
-/// The answer if no scheme passes, and some lack a seed on which another failed. The `reservation`
-/// says why the leader does not pass, and `none` is the subject of the first sentence.
-fn not_on_every_seed(none: &str, leader: &SchemeResult, reservation: &str) -> String {
+/// The answer if the leader does not pass, and some scheme lacks a seed on which another failed. The
+/// `reservation` says why the leader does not pass.
+fn not_on_every_seed(verdict: &Verdict, leader: &SchemeResult, reservation: &str) -> String {
     let goal = match leader.requirements.len() {
-        0 => "finish".to_owned(),
+        0 => "run to the end".to_owned(),
         count => format!("meet {}", all_requirements(count)),
     };
+    let passing = verdict.schemes.iter().filter(|it| it.grade == Grade::Passes && !lost_more(it));
+    let passing = Vec::from_iter(passing.map(|it| &it.scheme));
+    let verb = if passing.len() > 1 { "are" } else { "is" };
+    let subject = listed_briefly(passing).unwrap_or_else(|| no_scheme(verdict, leader));
     format!(
-        "{none} is known to {goal} on every seed. {} ranks first on the seeds that all finished, \
-         but {reservation}",
+        "{subject} {verb} known to {goal} on every seed. {} ranks first on the seeds that it shares \
+         with each rival, but {reservation}",
         leader.scheme
     )
 }
@@ -228,9 +232,12 @@ fn all_requirements(count: usize) -> String {
 }
 
 /// Counting requirements can put first a scheme that misses one of them by far.
-fn nearer_rivals(verdict: &Verdict, leader: &SchemeResult) -> Option<String> {
-    let ranked = verdict.schemes.iter().filter(|result| result.rank.is_some());
-    let rivals = Vec::from_iter(ranked.filter(|rival| misses_more_by_less(rival, leader)));
+fn nearer_rivals(verdict: &Verdict) -> Option<String> {
+    let misses_more_by_less = |Lead { leaders_key, rivals_key, .. }: &Lead| {
+        rivals_key.misses > leaders_key.misses && rivals_key.distance < leaders_key.distance
+    };
+    let rivals = verdict.rivals().filter(|(_, lead)| misses_more_by_less(lead));
+    let rivals = Vec::from_iter(rivals.map(|(rival, _)| rival));
     let verb = if rivals.len() == 1 { "fails" } else { "fail" };
     let names = listed_briefly(rivals.iter().map(|rival| &rival.scheme))?;
     Some(format!("{names} {verb} more of them, but by less in total"))
@@ -267,52 +274,83 @@ pub(super) fn caveats(result: &SchemeResult) -> Option<String> {
 }
 
 fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
-    let (scheme, seeds) = (&leader.scheme, counted(verdict.seeds.len() as u64, "seed"));
-    let rivals = verdict.rivals();
-    let is_quick = verdict.seeds.len() == 1;
-    let decisive =
-        rivals.iter().find(|&&(_, certainty)| is_quick || certainty == verdict.certainty);
-    let evidence = match (decisive, graded(verdict, Grade::Deadlocked)) {
-        (Some((rival, _)), _) => against(leader, rival, is_quick),
-        (None, Some(deadlocked)) => format!("{deadlocked} deadlocked"),
-        (None, None) => "there is no other scheme to compare it with".to_owned(),
+    let mut deciding = verdict.rivals().filter(|(_, lead)| lead.certainty == verdict.certainty);
+    let Some((rival, lead)) = deciding.next() else {
+        return without_rivals(verdict);
     };
+    let seeds = counted(lead.seeds as u64, "seed");
     let confidence = format!("Over {seeds}, with {:.0}% confidence", 100.0 * CONFIDENCE);
+    let evidence = |counts| against(leader, rival, lead, counts);
+    let too_few = match lead.seeds {
+        ..MIN_SEEDS_IF_SURE => format!(": no lead is sure on fewer than {MIN_SEEDS_IF_SURE}"),
+        _ => String::new(),
+    };
+    let (scheme, is_sure): (_, fn(&Gap) -> bool) = (&leader.scheme, |gap| gap.is_sure);
     match verdict.certainty {
-        Certainty::Unopposed if is_quick => {
-            "This is one seed: a quick look, and there is no other scheme to compare it with."
-                .to_owned()
+        Certainty::QuickLook => {
+            format!("This is one seed: a quick look, in which {}.", evidence(|_| true))
         }
-        _ if is_quick => format!("This is one seed: a quick look, in which {evidence}."),
         Certainty::TooClose => {
-            let close = rivals.iter().filter(|(_, certainty)| *certainty == Certainty::TooClose);
-            let close = [scheme].into_iter().chain(close.map(|(rival, _)| &rival.scheme));
-            let reason = match verdict.seeds.len() {
-                ..MIN_SEEDS_IF_SURE => {
-                    format!(": no lead is sure on fewer than {MIN_SEEDS_IF_SURE}")
-                }
-                _ => String::new(),
+            let close = [rival].into_iter().chain(deciding.map(|(rival, _)| rival));
+            let close = Vec::from_iter(close.map(|rival| &rival.scheme));
+            let names = listed_briefly(&close).unwrap_or_default();
+            match close.len() {
+                1 => format!("Over {seeds}, {scheme} and {names} are too close to call{too_few}."),
+                _ => format!(
+                    "Over {seeds}, {scheme} is too close to call against each of {names}{too_few}."
+                ),
+            }
+        }
+        Certainty::Unsure => {
+            let is_wide: fn(&Gap) -> bool = |gap| gap.is_wide_on_every_seed;
+            let evidence = match lead.gaps.iter().chain([&lead.losses]).any(is_wide) {
+                true => evidence(is_wide),
+                false => format!("{scheme} has a better score than {}", rival.scheme),
             };
-            format!(
-                "Over {seeds}, {} are too close to call{reason}.",
-                listed_briefly(close).unwrap_or_default()
-            )
+            format!("On each of {seeds}, {evidence}. Their order is not sure, though{too_few}.")
         }
-        Certainty::TradeOff => format!("{confidence}, it is a trade-off: {evidence}."),
-        Certainty::Clear
-            if decisive.is_some_and(|(it, _)| it.gaps.iter().any(|gap| gap.is_sure)) =>
-        {
-            format!("{confidence}, {evidence}.")
+        Certainty::TradeOff => format!("{confidence}, it is a trade-off: {}.", evidence(is_sure)),
+        _ if lead.gaps.iter().chain([&lead.losses]).any(is_sure) => {
+            format!("{confidence}, {}.", evidence(is_sure))
         }
-        _ => format!("That is over {seeds}, and {evidence}."),
+        _ => format!("That is over {seeds}, and {}.", evidence(is_sure)),
     }
 }
 
-/// What sets two schemes apart. With several seeds, only what is sure.
-fn against(leader: &SchemeResult, rival: &SchemeResult, is_quick: bool) -> String {
-    let metrics = |lead| {
-        let gaps = rival.gaps.iter().filter(|gap| gap.lead == lead && (gap.is_sure || is_quick));
-        listed_briefly(gaps.map(|gap| gap.key().title()))
+/// How sure a first place is if no other scheme is ranked.
+fn without_rivals(verdict: &Verdict) -> String {
+    let alone = "there is no other scheme to compare it with";
+    match (verdict.seeds.len(), graded(verdict, Grade::Deadlocked)) {
+        (1, Some(others)) => {
+            format!("This is one seed: a quick look, in which {others} deadlocked.")
+        }
+        (1, None) => format!("This is one seed: a quick look, and {alone}."),
+        (seeds, Some(others)) => format!("That is over {seeds} seeds, and {others} deadlocked."),
+        (seeds, None) => format!("That is over {seeds} seeds, and {alone}."),
+    }
+}
+
+/// What sets two schemes apart, from the gaps that `counts` accepts.
+fn against(
+    leader: &SchemeResult,
+    rival: &SchemeResult,
+    lead: &Lead,
+    counts: fn(&Gap) -> bool,
+) -> String {
+    let metrics = |side| {
+        let is_named = |gap: &&Gap| gap.lead == side && counts(gap);
+        let losses = Some(&lead.losses).filter(is_named).map(|_| "losses".to_owned());
+        let others = lead.gaps.iter().filter(is_named).map(|gap| gap.key().title());
+        let objections =
+            rival.requirements.iter().zip(&leader.requirements).filter(|(theirs, ours)| {
+                side == RelativeRank::Behind
+                    && theirs.source.queues_at_limit.is_some()
+                    && theirs.seeds_met == 0
+                    && theirs.objection().is_some()
+                    && ours.status == RequirementStatus::Pass
+            });
+        let objections = objections.map(|(it, _)| it.requirement.key().title());
+        listed_briefly(losses.into_iter().chain(objections).chain(others))
     };
     let (one, other) = (&leader.scheme, &rival.scheme);
     let figures = match (metrics(RelativeRank::Behind), metrics(RelativeRank::Ahead)) {
@@ -367,6 +405,7 @@ fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
     }
     why.extend(listed(result.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
     why.extend(caveats(result).map(|caveats| format!("It {caveats}.")));
+    why.extend(lost_more(result).then(|| format!("It lost more {LOSSES} than {leader}.")));
     for (lead, side) in [(RelativeRank::Behind, "behind"), (RelativeRank::Ahead, "ahead of")] {
         let gaps = result.gaps.iter().filter(|gap| gap.lead == lead);
         let (sure, unsure): (Vec<_>, Vec<_>) = gaps.partition(|gap| gap.is_sure);
@@ -392,20 +431,54 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
         notes.extend(result.rank.and(name_seeds(unshared.copied())).map(|seeds| {
             format!(
                 "Not every scheme finished {seeds}, so there {scheme} is held to the \
-                 requirements but not compared."
+                 requirements, but compared only with those that did."
             )
         }));
     }
+    notes.extend(unplaced(verdict));
     notes.extend(super::out_of_reach::notes(verdict));
     notes.extend(unmeasurable(verdict));
-    notes.extend(note_on_unfinished(&verdict.schemes));
-    notes.extend(note_on_losses(&verdict.schemes));
+    notes.extend(note_on_unfinished(verdict));
     notes.extend(freed(verdict, runs));
     notes.extend(watchdog::notes(&verdict.schemes));
     notes.extend(queue_limit::note(&verdict.schemes));
     notes.extend(note_on_pfc(&verdict.schemes));
     notes.extend(sameness(verdict, runs));
     notes
+}
+
+/// Names the schemes that have results, but that the ranking has left out.
+fn unplaced(verdict: &Verdict) -> Option<String> {
+    verdict.leader()?;
+    let left_out =
+        verdict.schemes.iter().filter(|it| it.grade <= Grade::Fails && it.rank.is_none());
+    let schemes = listed(left_out.map(|it| &it.scheme))?;
+    Some(format!(
+        "There is no rank for {schemes}, whose seeds put the other schemes in another order than \
+         theirs do. Run every scheme on the same seeds."
+    ))
+}
+
+/// What must be said if schemes were compared on what did finish.
+fn note_on_unfinished(verdict: &Verdict) -> Option<String> {
+    let keys = BTreeSet::from_iter(verdict.rivals().flat_map(|(_, lead)| &lead.of_finished));
+    let titles = listed(keys.into_iter().map(MetricKey::title))?;
+    Some(format!(
+        "Schemes that did not finish the load are compared on what did finish, for {titles}."
+    ))
+}
+
+/// What must be said if schemes with PFC and schemes without it are ranked together.
+fn note_on_pfc(results: &[SchemeResult]) -> Option<String> {
+    let ranked = || results.iter().filter(|result| result.rank.is_some());
+    let without = listed(ranked().filter(|it| it.is_pfc_off).map(|it| &it.scheme))?;
+    ranked().any(|result| !result.is_pfc_off).then(|| {
+        format!(
+            "PFC is off under {without}, where packets are trimmed or dropped and never paused. \
+             That counts as free of pauses. Drops and trims count only through the time that they \
+             cost, or a requirement that names them."
+        )
+    })
 }
 
 /// Says that the loads with these `tags` have hosts in one scale-up domain, lest their passes be credited to a scheme.

@@ -49,13 +49,14 @@ fn result<'a>(verdict: &'a Verdict, scheme: &str) -> &'a SchemeResult {
 }
 
 #[test]
-fn the_headline_does_not_claim_to_count_pauses_when_a_scheme_has_no_pfc() {
-    let mut lossy = reads("lossy", &[5.0, 5.0, 5.0]);
+fn a_fabric_without_pfc_counts_as_free_of_pauses_and_a_note_says_so() {
+    let mut lossy = with(reads("lossy", &[5.5; 3]), Metric::PausedShare, 0.0);
     for run in &mut lossy {
         run.is_pfc_off = true;
     }
-    let verdict = judge([lossy, reads("lossless", &[9.0, 9.0, 9.0])], &[]);
-    assert!(verdict.sentences[0].ends_with("when fast and fair count equally."));
+    let verdict = judge([lossy, with(reads("lossless", &[5.0; 3]), Metric::PausedShare, 0.9)], &[]);
+    assert_eq!(verdict.best.as_deref(), Some("lossy"));
+    assert!(verdict.notes[0].starts_with("PFC is off under lossy"), "{:?}", verdict.notes);
 }
 
 #[test]
@@ -92,11 +93,62 @@ fn a_lead_that_changes_sides_with_the_seed_is_too_close_to_call() {
 }
 
 #[test]
-fn more_rivals_need_more_evidence() {
-    let (best, next) = (reads("best", &[5.0; 4]), reads("next", &[5.4, 5.9, 5.5, 6.0]));
-    assert_eq!(judge([best.clone(), next.clone()], &[]).certainty, Certainty::Clear);
-    let far = (0..8).flat_map(|it| reads(&format!("far-{it}"), &[50.0; 4])).collect();
-    assert_eq!(judge([best, next, far], &[]).certainty, Certainty::TooClose);
+fn a_scheme_that_is_far_behind_on_every_seed_is_not_among_those_that_are_too_close() {
+    let (best, near) = (reads("best", &[5.0, 7.0, 5.0]), reads("near", &[6.0; 3]));
+    let slow = reads("slow", &[10.0, 90.0, 25.0]);
+    let verdict = judge([best.clone(), near, slow.clone()], &[]);
+    assert_eq!(verdict.sentences[1], "Over 3 seeds, best and near are too close to call.");
+    assert!(verdict.text().contains("behind on each seed"), "{}", verdict.text());
+
+    let verdict = judge([best, slow], &[]);
+    assert_eq!(verdict.certainty, Certainty::Unsure);
+    assert_eq!(
+        verdict.sentences[1],
+        "On each of 3 seeds, best beats slow on read p99. Their order is not sure, though."
+    );
+}
+
+#[test]
+fn a_third_scheme_with_fewer_seeds_does_not_swap_two_that_have_them_all() {
+    let (steady, lucky) = (reads("steady", &[5.0; 3]), reads("lucky", &[4.0, 9.0, 9.0]));
+    let ranks = |third_ms| {
+        let verdict = judge([steady.clone(), lucky.clone(), reads("third", &[third_ms])], &[]);
+        ["steady", "lucky", "third"].map(|it| result(&verdict, it).rank)
+    };
+    assert_eq!(ranks(20.0), [Some(1), Some(2), Some(3)]);
+    assert_eq!(ranks(1.0), [Some(2), Some(3), Some(1)]);
+    // It beats the better of the two and loses to the worse, so no place is right for it.
+    assert_eq!(ranks(4.5), [Some(1), Some(2), None]);
+}
+
+#[test]
+fn a_scheme_that_lost_part_of_its_load_is_not_said_to_have_finished() {
+    let verdict = judge([with(reads("a", &[f64::INFINITY]), Metric::Undelivered, 8.0)], &[]);
+    assert!(verdict.sentences[0].starts_with("a did not finish its load,"), "{verdict:?}");
+}
+
+#[test]
+fn a_result_that_the_lossless_watchdog_has_shaped_is_not_on_sale() {
+    let mut helped = on_hardware("dcqcn", reads("helped", &[5.0, 5.0]));
+    helped[1].watchdog.releases = 1;
+    let verdict = judge([helped, on_hardware("dcqcn", reads("plain", &[6.0, 6.0]))], &[]);
+    assert_eq!(verdict.best_on_sale.as_deref(), Some("plain"));
+    let said =
+        "As it ran here, helped cannot be bought: it needs switches with a lossless watchdog.";
+    assert!(verdict.sentences[0].contains(said), "{}", verdict.sentences[0]);
+}
+
+#[test]
+fn a_lossless_queue_at_its_limit_fails_any_limit_on_overflow_and_surely_loses() {
+    let mut limited = with(reads("limited", &[5.0; 3]), Metric::Overflow, 0.0);
+    for run in &mut limited {
+        run.sources.entry(Metric::Overflow.into()).or_default().queues_at_limit = Some(1);
+    }
+    let real = with(reads("real", &[5.0; 3]), Metric::Overflow, 0.0);
+    let verdict = judge([limited, real], &[(Metric::Overflow, "at most 100")]);
+    assert_eq!(result(&verdict, "limited").grade, Grade::Fails);
+    assert_eq!(verdict.certainty, Certainty::Clear);
+    assert!(verdict.sentences[1].ends_with("real beats limited on overflow."), "{verdict:?}");
 }
 
 #[test]
@@ -360,20 +412,18 @@ fn a_scheme_does_not_lead_because_it_lacks_the_seed_that_a_rival_failed_on() {
     assert_eq!(
         verdict.sentences[0],
         "No scheme is known to meet the requirement on every seed. whole ranks first on the seeds \
-         that all finished, but fails read p99 under 8 ms (9 ms)."
+         that it shares with each rival, but fails read p99 under 8 ms (9 ms)."
     );
 
     // Nor is it nearer to a limit that both miss.
     let verdict = judge([reads("cut", &[10.0]), reads("whole", &[9.0, 30.0])], &[UNDER_8_MS]);
     assert_eq!(verdict.best.as_deref(), Some("whole"));
 
-    // A scheme that passes on that seed is ahead of both, although it is slower on the others.
+    // A scheme that passes on that seed is named, although it is slower on the others.
     let steady = reads("steady", &[7.0; 3]);
-    let verdict = judge([reads("cut", &[4.0, 4.0]), whole(), steady], &[UNDER_8_MS]);
-    assert_eq!(
-        verdict.sentences[0],
-        "steady is the only scheme that is known to meet the requirement."
-    );
+    let answer =
+        judge([reads("cut", &[4.0, 4.0]), whole(), steady], &[UNDER_8_MS]).statements.answer;
+    assert!(answer.starts_with("steady is known to meet the requirement on every seed. cut"));
 }
 
 #[test]
@@ -384,7 +434,7 @@ fn a_leader_that_lacks_the_seed_that_a_rival_failed_on_neither_passes_nor_is_cho
     assert_eq!(
         verdict.sentences[0],
         "No scheme is known to meet the requirement on every seed. cut ranks first on the seeds \
-         that all finished, but did not finish seed 3, on which another scheme failed."
+         that it shares with each rival, but did not finish seed 3, on which another scheme failed."
     );
 
     let mut frozen = reads("frozen", &[5.0; 3]);
@@ -457,7 +507,7 @@ fn no_scheme_is_chosen_on_figures_that_a_queue_limit_has_shaped() {
 fn a_lead_is_not_clear_if_speed_could_not_be_compared() {
     let scheme = |name, paused| with(reads(name, &[f64::INFINITY; 3]), Metric::PausedShare, paused);
     let verdict = judge([scheme("a", 0.1), scheme("b", 0.9)], &[]);
-    assert_eq!(verdict.certainty, Certainty::TooClose);
+    assert_eq!(verdict.certainty, Certainty::Unsure);
 }
 
 #[test]
@@ -469,12 +519,12 @@ fn of_schemes_that_all_lose_messages_the_one_that_lost_more_ranks_lower() {
     let calm = (Metric::PausedShare, "under 1%");
     assert_eq!(
         judge(schemes(), &[calm]).statements.answer,
-        "No scheme that loses the fewest messages meets the requirement. patient comes closest, \
+        "No scheme that loses the fewest reads, flows and iterations meets the requirement. patient comes closest, \
          but fails time paused under 1% (90%). Note that patient left 40 messages undelivered."
     );
     assert_eq!(
         judge(schemes(), &[]).statements.answer,
-        "patient ranks first of 2 schemes, because it lost the fewest messages. Note that patient \
+        "patient ranks first of 2 schemes, because it lost the fewest reads, flows and iterations. Note that patient \
          left 40 messages undelivered."
     );
 
@@ -511,24 +561,28 @@ fn on_two_seeds_a_read_that_never_finished_loses_but_not_surely() {
     let sound = with(reads("sound", &[7.0, 7.0]), Metric::Undelivered, 0.0);
     let verdict = judge([lossy, sound], &[UNDER_8_MS]);
     assert_eq!(verdict.statements.answer, "sound alone meets the requirement.");
-    assert_eq!(verdict.certainty, Certainty::TooClose);
+    assert_eq!(verdict.certainty, Certainty::Unsure);
     let why = ["It fails read p99 under 8 ms (never).", "It left 6 messages undelivered."];
     assert_eq!(result(&verdict, "lossy").why[..2], why);
     assert!(verdict.json().contains(r#""worst": "inf""#));
 }
 
 #[test]
-fn among_twelve_equal_schemes_some_gap_is_sure_at_most_one_time_in_twenty() {
+fn among_equal_schemes_one_is_surely_first_at_most_one_time_in_twenty() {
     let mut random = fabric_model::random::Random::new(1, "equal schemes", 0);
     // The sum of twelve uniform draws is close to normal.
     let mut time = || (0..12).map(|_| random.unit() / 10.0).sum::<f64>().exp();
-    let has_sure_gap = |_: &u32| {
-        let runs = (0..12).flat_map(|it| reads(&format!("copy-{it}"), &[(); 5].map(|()| time())));
-        let verdict = Verdict::of(&Vec::from_iter(runs), &[]);
-        verdict.schemes.iter().flat_map(|it| &it.gaps).any(|gap| gap.is_sure)
-    };
-    let wrong = (0..2000).filter(has_sure_gap).count();
-    assert!(wrong <= 100, "{wrong} of 2,000");
+    // Of 2,000 draws of two schemes, 100 are expected to be wrong, with a deviation of 10.
+    for (schemes, most) in [(2, 130), (3, 100), (12, 100)] {
+        let is_sure = |_: &u32| {
+            let copy = |it| reads(&format!("copy-{it}"), &[(); 5].map(|()| time()));
+            let runs = Vec::from_iter((0..schemes).flat_map(copy));
+            Verdict::of(&runs, &[]).certainty >= Certainty::TradeOff
+        };
+        let wrong = (0..2000).filter(is_sure).count();
+        println!("{schemes} schemes: {wrong} of 2,000");
+        assert!(wrong <= most);
+    }
 }
 
 #[test]
@@ -621,6 +675,6 @@ fn on_three_seeds_a_lead_must_exceed_the_luck_that_another_metric_shows() {
         other[0] = with(vec![other[0].clone()], Metric::WriteP99, first_write_ms * 1e6).remove(0);
         judge([steady, other], &[]).certainty
     };
-    assert_eq!(call(3, 1.5, 2.0), Certainty::TooClose);
+    assert_eq!(call(3, 1.5, 2.0), Certainty::Unsure);
     assert_eq!([call(3, 1.5, 1.0), call(3, 3.0, 2.0), call(5, 1.5, 2.0)], [Certainty::Clear; 3]);
 }

@@ -58,19 +58,32 @@ fn a_lossless_queue_that_reaches_its_limit_is_said_to_drop_on_a_real_switch() {
 }
 
 #[test]
-fn a_sweep_and_the_advice_also_warn_of_the_queue_limit() {
+fn a_lossless_queue_at_its_limit_fails_the_requirement_on_overflow_in_every_command() {
     let test_dir = TestDir::with_scenario(INCAST);
-    let page = |out| std::fs::read_to_string(test_dir.path(out).join("report.html")).unwrap();
-    let flags = "scenario.toml --scheme dcqcn --set requirements.overflow=none";
-    let said = "would have dropped packets in 1 of 2 runs";
-    test_dir
-        .call(&format!("sweep {flags} --vary switch.queue_limit=50kB,none --out s"))
-        .exits(0)
-        .prints(said);
-    assert!(page("s").contains(said));
+    let flags = "scenario.toml --scheme dcqcn --set requirements.overflow=none --threads 2";
+    let call = |command: &str, more: &str| {
+        let call = format!("{command} {flags} {more} --out {command}");
+        unwrapped(&test_dir.call(&call).exits(0).stdout)
+    };
+    let reason = "reached `switch.queue_limit`, where a real switch drops packets";
 
-    test_dir.call(&format!("advise {flags} --budget 12 --out a")).exits(0);
-    assert!(page("a").contains("It runs on standard hardware, except for the queue limit."));
+    let said = call("run", "");
+    assert!(said.contains("dcqcn fails no overflow") && said.contains(reason), "{said}");
+    assert!(said.contains("FAIL at limit") && !said.contains("No queue overflowed"), "{said}");
+    test_dir.call("check run").exits(0);
+
+    let swept = call("sweep", "--vary switch.queue_limit=50kB,none");
+    let only = "1 of 2 points meets the requirements: dcqcn with switch.queue_limit=none.";
+    assert!(swept.contains(only), "{swept}");
+    assert!(swept.contains("would have dropped packets in 1 of 2 runs"), "{swept}");
+
+    let sized = call("buffer", "--from 32MB --to 32MB");
+    assert!(sized.contains("no size up to") && sized.contains(reason), "{sized}");
+
+    call("advise", "--budget 12");
+    let advice = std::fs::read_to_string(test_dir.path("advise/advice.json")).unwrap();
+    let advice: Value = serde_json::from_str(&advice).unwrap();
+    assert_eq!(advice["baselines"][0]["requirements"][0]["mark"], "fail");
 }
 
 #[test]
@@ -78,7 +91,8 @@ fn the_smallest_buffer_comes_with_a_warning_if_its_queues_reach_their_limit() {
     let test_dir = TestDir::with_scenario(INCAST);
     let warns = |limit: &str| {
         let flags = format!("--from 32MB --to 32MB --set switch.queue_limit={limit} --out {limit}");
-        let ended = test_dir.call(&format!("buffer scenario.toml --scheme dcqcn {flags}")).exits(0);
+        let command = "buffer scenario.toml --scheme dcqcn --set requirements.read_p99=1s";
+        let ended = test_dir.call(&format!("{command} {flags}")).exits(0);
         ended.stdout.contains("would have dropped packets")
     };
     assert_eq!([warns("50kB"), warns("none")], [true, false]);
@@ -805,9 +819,7 @@ fn losing_the_same_iterations_in_more_pieces_is_not_losing_more() {
         let [one, four] = ["one", "four"].map(|it| standing(&verdict, it));
         assert_eq!([&one["undelivered"], &four["undelivered"]], [8, 32]);
         assert_eq!(verdict["best"], "four", "{verdict:#}");
-        let gaps = one["gaps"].as_array().unwrap();
-        assert_eq!(gaps.iter().find(|it| it["metric"] == "undelivered").unwrap()["lead"], "level");
-        assert!(verdict.to_string().contains("cut their collectives into different numbers"));
+        assert_eq!([&one["lost_operations"], &four["lost_operations"]], [1, 1]);
     }
 }
 
@@ -846,138 +858,88 @@ fn a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_agains
     let tuned = call("tune", "--budget 8 --seeds 1 --fresh-seeds 2");
     assert!(tuned.contains("nic.qps=4") && !tuned.contains("nothing beat"), "{tuned}");
     let advice = call("advise", "--budget 12 --seeds 1 --fresh-seeds 2 --json");
-    assert!(advice.contains("nic.qps=4") && !advice.contains("undelivered than"), "{advice}");
+    assert!(advice.contains("nic.qps=4") && !advice.contains("loses more"), "{advice}");
 }
 
-/// The collective fails however patient the NICs are. The read is faster if they have given up on more of it.
-const DEAD_RANK_AND_OUTAGE: &str = "topology = { kind = 'star', hosts = 10 }
-    nic = { rto = '100us', give_up_after = '10ms' }
-    nccl = { ib_split_data_on_qps = true }
+#[test]
+fn smaller_slices_of_a_ring_with_a_dead_rank_are_not_losing_more() {
+    let scenario = DEAD_RANK
+        .replace("['dcqcn']", "['one', 'four']")
+        .replace("'30,31', bytes = '1MiB'", "'28-31', bytes = '64MiB'")
+        + "scheme.one = { base = 'dcqcn' }
+        scheme.four = { base = 'dcqcn', set = { nic.qps = 4, nccl.buffsize = '2MiB' } }";
+    assert_eq!(verdict_of(&scenario, "")["best"], "four");
+}
+
+/// Two outages each cost impatient NICs an iteration. Patient ones lose a read instead.
+const READS_OR_ITERATIONS: &str = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
+    nic = { rto = '100us', give_up_after = '2ms' }
+    scheme.one.base = 'dcqcn'
+    scheme.four = { base = 'dcqcn', set.nic.give_up_after = '4ms', set.nccl = { ib_qps_per_connection = 4, ib_split_data_on_qps = true } }
+    scheme.patient = { base = 'dcqcn', set.nic = { give_up_after = '10ms', rto = '6ms' } }
+    training = [{ ranks = '30,31', bytes = '1MiB', tag = 'b' }, { ranks = '26,27', bytes = '1MiB', tag = 'c' }]
+    reads = [{ servers = '0-15', clients = '28', bytes = '4kB' }]
     faults = [
-      { kind = 'crash', a = 0, at = '0us' },
-      { kind = 'link_down', a = 3, b = 10, at = '0us', for = '5ms' },
+      { kind = 'link_down', a = 27, b = 35, at = '0us', for = '3ms' },
+      { kind = 'link_down', a = 31, b = 35, at = '0us', for = '5ms' },
+      { kind = 'link_down', a = 28, b = 35, at = '0us', for = '500us' },
+      { kind = 'link_down', a = 28, b = 35, at = '5ms', for = '20ms' },
     ]
-    training = [{ ranks = '0-7', collective = 'all-to-all', bytes = '64MiB' }]
-    reads = [{ servers = '8', clients = '3', bytes = '20MB', start = '5010us' }]\n";
+    requirements.b.bus_bandwidth = 'over 0.01GB/s'";
 
 #[test]
-fn a_third_variant_with_another_cut_does_not_let_the_one_that_gives_up_win() {
-    let scenario = format!(
-        "schemes = ['impatient', 'patient', 'split']
-        scheme.impatient = {{ base = 'dcqcn', set.nic.give_up_after = '2ms' }}
-        scheme.patient = {{ base = 'dcqcn' }}
-        scheme.split = {{ base = 'dcqcn', set.nic.qps = 4 }}
-        {DEAD_RANK_AND_OUTAGE}"
-    );
-    let verdict = verdict_of(&scenario, "");
-    let [impatient, patient] = ["impatient", "patient"].map(|it| standing(&verdict, it));
-    assert!(impatient["undelivered"].as_u64() > patient["undelivered"].as_u64());
-    assert!(impatient["rank"].as_u64() > patient["rank"].as_u64(), "{verdict:#}");
+fn a_read_and_an_iteration_each_count_as_one_loss_whichever_variants_are_compared() {
+    let order = |schemes: &str| {
+        let verdict = verdict_of(READS_OR_ITERATIONS, &format!("--scheme {schemes}"));
+        let standings = verdict["standings"].as_array().unwrap().iter();
+        Value::from_iter(standings.map(|it| json!([it["scheme"], it["lost_operations"]])))
+    };
+    let [patient, four, one] = [json!(["patient", 1]), json!(["four", 1]), json!(["one", 2])];
+    assert_eq!(order("one,four,patient"), json!([patient, four, one]));
+    assert_eq!(order("one,four"), json!([four, one]));
 }
 
 #[test]
-fn giving_up_on_more_of_an_iteration_with_another_cut_is_losing_more() {
-    let scenario = format!(
-        "schemes = ['impatient', 'patient']
-        scheme.impatient = {{ base = 'dcqcn', set.nic = {{ give_up_after = '2ms', qps = 4 }} }}
-        scheme.patient = {{ base = 'dcqcn' }}
-        {DEAD_RANK_AND_OUTAGE}"
-    );
-    assert_eq!(verdict_of(&scenario, "")["best"], "patient");
+fn each_flow_that_is_lost_counts_and_so_does_each_iteration_after_a_failed_one() {
+    let scenario = "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 8 }
+        nic = { rto = '100us', give_up_after = '2ms' }
+        training = [{ ranks = '0-3', bytes = '1MiB', iterations = 3 }]
+        faults = [{ kind = 'crash', a = 0, at = '0us' }, { kind = 'crash', a = 7, at = '0us' }]";
+    let (_, results) = run_with_flows(scenario, &flows_from(4..6, "7,1000,0,flow"), "");
+    assert_eq!(results["verdict"]["standings"][0]["lost_operations"], 3 + 2);
 }
 
 #[test]
-fn points_with_another_cut_do_not_let_a_sweep_or_tune_pick_one_that_gives_up() {
-    let test_dir = TestDir::with_scenario(&format!(
-        "schemes = ['dcqcn']\nrequirements.read_p99 = 'under 3ms'\n{DEAD_RANK_AND_OUTAGE}"
-    ));
+fn a_sweep_and_the_searches_do_not_pick_a_point_that_gives_up_on_a_read() {
+    // The second read is faster if the NICs have given up on the first.
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        topology = { kind = 'star', hosts = 10 }
+        nic = { rto = '100us', give_up_after = '10ms' }
+        nccl = { ib_split_data_on_qps = true }
+        faults = [
+          { kind = 'crash', a = 0, at = '0us' },
+          { kind = 'link_down', a = 3, b = 10, at = '0us', for = '5ms' },
+        ]
+        training = [{ ranks = '0,1', bytes = '1MiB' }]
+        reads = [
+          { servers = '4-7', clients = '3', bytes = '20MB', tag = 'first' },
+          { servers = '8', clients = '3', bytes = '20MB', start = '5010us', tag = 'second' },
+        ]
+        requirements.second.read_p99 = 'under 2ms'",
+    );
     let call = |command: &str, flags: &str| {
         let varied = "--vary nic.qps=1,4 --vary nic.give_up_after=2ms,10ms";
         let call = format!("{command} scenario.toml {varied} --threads 2 --out {command} {flags}");
         unwrapped(&test_dir.call(&call).exits(0).stdout)
     };
     let swept = call("sweep", "");
-    assert!(swept.contains("more messages than others"), "{swept}");
+    assert!(swept.contains("lose more reads, flows and iterations than others"), "{swept}");
     let tuned = call("tune", "--budget 12 --seeds 1 --fresh-seeds 2");
     assert!(!tuned.contains("give_up_after=2ms"), "{tuned}");
-}
-
-/// `one` and `four` lose the same iteration, and `third` loses a read from each of its servers.
-const LOSES_ONLY_READS: &str = "schemes = ['one', 'four', 'third']
-        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4 }
-        nic = { rto = '100us', give_up_after = '2ms' }
-        scheme.one.base = 'dcqcn'
-        scheme.four = { base = 'dcqcn', set.nccl = { ib_qps_per_connection = 4, ib_split_data_on_qps = true } }
-        scheme.third = { base = 'dcqcn', set.nic = { give_up_after = '10ms', rto = '6ms' } }
-        training = [{ ranks = 16, bytes = '16MiB', tag = 'a' }, { ranks = '30,31', bytes = '1MiB', tag = 'b' }]
-        reads = [{ servers = '16-27', clients = '28', bytes = '4kB' }]
-        faults = [
-          { kind = 'link_down', a = 31, b = 35, at = '0us', for = '5ms' },
-          { kind = 'link_down', a = 28, b = 35, at = '0us', for = '500us' },
-          { kind = 'link_down', a = 28, b = 35, at = '5ms', for = '20ms' },
-        ]
-        requirements.a.bus_bandwidth = 'over 7GB/s'";
-
-#[test]
-fn a_variant_that_loses_only_reads_does_not_make_more_pieces_count_again() {
-    let verdict = verdict_of(LOSES_ONLY_READS, "");
-    let lost = ["one", "third", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
-    assert_eq!(lost, [8, 12, 32]);
-    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
-    assert_eq!(Vec::from_iter(order), ["four", "one", "third"]);
-}
-
-#[test]
-fn a_variant_that_loses_fewer_reads_than_any_other_loses_messages_stays_first() {
-    let verdict = verdict_of(&LOSES_ONLY_READS.replace("'16-27'", "'16-17'"), "");
-    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
-    assert_eq!(lost, [2, 8, 32]);
-    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
-    assert_eq!(Vec::from_iter(order), ["third", "four", "one"]);
-}
-
-#[test]
-fn a_variant_that_loses_as_many_reads_as_another_loses_messages_is_level_with_it() {
-    let scenario = LOSES_ONLY_READS.replace("'16-27'", "'16-23'");
-    let requirement = "a.bus_bandwidth = 'over 7GB/s'";
-    let verdict =
-        verdict_of(&scenario.replace(requirement, "b.bus_bandwidth = 'over 0.01GB/s'"), "");
-    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
-    assert_eq!(lost, [8, 8, 32]);
-    assert_eq!(verdict["standings"][0]["scheme"], "third");
-}
-
-#[test]
-fn a_variant_that_loses_only_reads_does_not_level_one_lost_iteration_with_two() {
-    let scenario = LOSES_ONLY_READS
-        .replace("'16-27'", "'16-18'")
-        .replace("one.base = 'dcqcn'", "one = { base = 'dcqcn', set.nic.give_up_after = '4ms' }")
-        .replace("tag = 'b' }", "tag = 'b' }, { ranks = '26,27', bytes = '1MiB', tag = 'c' }")
-        .replace(
-            "faults = [",
-            "faults = [{ kind = 'link_down', a = 27, b = 35, at = '0us', for = '3ms' },",
-        );
-    let verdict = verdict_of(&scenario, "");
-    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
-    assert_eq!(lost, [3, 8, 64]);
-    let order = verdict["standings"].as_array().unwrap().iter().map(|it| &it["scheme"]);
-    assert_eq!(Vec::from_iter(order), ["third", "one", "four"]);
-}
-
-#[test]
-fn a_variant_that_ties_in_reads_with_two_lost_iterations_is_level_with_one() {
-    let scenario = LOSES_ONLY_READS
-        .replace("'16-27'", "'0-15'")
-        .replace("ranks = 16, bytes = '16MiB'", "ranks = '0-15', bytes = '1MiB'")
-        .replace("set.nccl =", "set.nic.give_up_after = '4ms', set.nccl =")
-        .replace("tag = 'b' }", "tag = 'b' }, { ranks = '26,27', bytes = '1MiB', tag = 'c' }")
-        .replace(
-            "faults = [",
-            "faults = [{ kind = 'link_down', a = 27, b = 35, at = '0us', for = '3ms' },",
-        )
-        .replace("a.bus_bandwidth = 'over 7GB/s'", "b.bus_bandwidth = 'over 0.01GB/s'");
-    let verdict = verdict_of(&scenario, "");
-    let lost = ["third", "one", "four"].map(|it| &standing(&verdict, it)["undelivered"]);
-    assert_eq!(lost, [16, 16, 32]);
-    assert_eq!(verdict["standings"][0]["scheme"], "third");
+    call("advise", "--budget 12 --seeds 1 --fresh-seeds 2");
+    let advice = std::fs::read_to_string(test_dir.path("advise/advice.json")).unwrap();
+    let best = &serde_json::from_str::<Value>(&advice).unwrap()["best"];
+    assert!(!best["changes"].to_string().contains("give_up_after=2ms"), "{best}");
 }

@@ -171,7 +171,8 @@ fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
     let is_tied = verdict.schemes.get(1).is_some_and(|second| {
         second.grade == result.grade && second.gaps.iter().all(|it| it.lead == RelativeRank::Tied)
     });
-    let is_too_close = is(&verdict.best) && (is_tied || verdict.certainty == Certainty::TooClose);
+    let is_unsure = matches!(verdict.certainty, Certainty::TooClose | Certainty::Unsure);
+    let is_too_close = is(&verdict.best) && (is_tied || is_unsure);
     let tag = match (is(&verdict.best), is(&verdict.best_on_sale)) {
         (true, _) => Some("best"),
         (false, true) => Some("best on sale"),

@@ -44,7 +44,7 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
             @if entries.iter().any(|(.., result)| !result.gaps.is_empty()) {
                 "Ahead and behind are relative to the scheme in first place. "
                 @if verdict.seeds.len() > 1 {
-                    "The intervals of those gaps all hold together with "
+                    "The intervals of each scheme's gaps hold together with "
                     (show(Unit::Share, CONFIDENCE)) " confidence. "
                 }
             }

@@ -52,8 +52,7 @@ pub fn marked_figure(assessment: &Assessment) -> Markup {
     html! {
         @match assessment.status {
             RequirementStatus::Pass => b.status.good title="pass" { "✓ " (figure) },
-            RequirementStatus::Fail if assessment.fails_as_unfinished() => b.status.bad title="fail" { "✗ unfinished" },
-            RequirementStatus::Fail => b.status.bad title="fail" { "✗ " (figure) },
+            RequirementStatus::Fail => b.status.bad title="fail" { "✗ " (assessment.objection().unwrap_or(&figure)) },
             RequirementStatus::Unmeasured => b.status.warn { "✗ not measured" },
         }
     }

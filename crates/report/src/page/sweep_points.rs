@@ -5,9 +5,7 @@ use std::collections::BTreeMap;
 
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::{Figure, Metric, MetricKey};
-use fabric_verdict::{
-    Assessment, LossPlace, LossUnit, Losses, RequirementStatus, miss_factor, unallowed_losses,
-};
+use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus};
 use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
@@ -25,10 +23,7 @@ pub(super) struct Point<'a> {
     has_trouble: bool,
     /// Its failed and unfinished messages, over all its runs.
     undelivered: u64,
-    /// Those of them that no requirement allows for.
-    unallowed_losses: Losses,
-    /// Where those put it among the points that are like it in having trouble or not.
-    loss_place: LossPlace,
+    key: RankKey,
 }
 
 impl Point<'_> {
@@ -38,11 +33,6 @@ impl Point<'_> {
 
     pub fn misses(&self) -> impl Iterator<Item = &Assessment> {
         self.assessments.iter().filter(|assessment| assessment.status != RequirementStatus::Pass)
-    }
-
-    /// The logarithm of the product of the factors by which it misses.
-    fn distance(&self) -> f64 {
-        self.misses().map(miss_factor).sum()
     }
 
     /// The room that it leaves under each limit, tightest first. A limit of zero leaves none.
@@ -78,25 +68,14 @@ impl Sweep {
         self.summary_of(&self.points())
     }
 
-    /// Every point, best first. As in a verdict, lost messages decide first. Then those that meet their
-    /// requirements are in order of the room that they leave, and the others in order of how far they miss.
+    /// Every point, best first, by the key that ranks schemes in a verdict. Those with trouble come last,
+    /// and ties go to the one that leaves the most room.
     pub(super) fn points(&self) -> Vec<Point<'_>> {
         let groups = (0..self.runs.len())
             .into_group_map_by(|&index| (&self.runs[index].scheme, &self.runs[index].values));
-        let sound = self.runs.iter().filter(|run| run.trouble.is_none());
-        let unit = LossUnit::of(sound.map(|run| (run.seed, &run.metrics, &run.sources)));
         let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs)));
-        points.sort_by_key(|point| point.has_trouble);
-        for peers in points.chunk_by_mut(|a, b| a.has_trouble == b.has_trouble) {
-            let losses = Vec::from_iter(peers.iter().map(|point| &point.unallowed_losses));
-            let places = Losses::places(&losses, unit);
-            peers.iter_mut().zip(places).for_each(|(point, place)| point.loss_place = place);
-        }
         points.sort_by(|a, b| {
-            let kind =
-                |point: &Point| (point.has_trouble, point.loss_place, !point.meets_requirements());
-            (kind(a).cmp(&kind(b)))
-                .then_with(|| a.distance().total_cmp(&b.distance()))
+            ((a.has_trouble, a.key).cmp(&(b.has_trouble, b.key)))
                 .then_with(|| compare_room(&b.margins(), &a.margins()))
                 .then(a.runs[0].cmp(&b.runs[0]))
         });
@@ -112,10 +91,8 @@ impl Sweep {
         let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
         let assessments = Vec::from_iter(requirements.into_iter().flatten().map(assess));
         Point {
-            unallowed_losses: Losses::of(runs.iter().map(|run| (run.seed, &run.sources)), |unit| {
-                unallowed_losses(&figures, &assessments, unit)
-            }),
-            loss_place: LossPlace::default(),
+            // A broken promise is trouble, which sorts before the key.
+            key: RankKey::of(&figures, &assessments, false),
             undelivered: undelivered.sum::<f64>() as u64,
             assessments,
             first: runs[0],
@@ -130,10 +107,10 @@ impl Sweep {
         let (name, all) = (best.name(&self.settings), counted(points.len() as u64, "point"));
         let meeting = || points.iter().filter(|point| point.meets_requirements());
         let passing = meeting().count();
-        let loses_more = |point: &Point| !point.has_trouble && point.loss_place > best.loss_place;
+        let loses_more = |point: &Point| !point.has_trouble && point.key.losses > best.key.losses;
         let the = match points.iter().any(loses_more) {
-            true => "Of those that lose the fewest messages, the",
-            false => "The",
+            true => format!("Of those that lose the fewest {LOSSES}, the"),
+            false => "The".to_owned(),
         };
         let headline = match passing {
             _ if best.has_trouble && self.shortfall().is_some() => {
@@ -148,7 +125,7 @@ impl Sweep {
             _ if !best.meets_requirements() => {
                 let [meet, lose] = if passing == 1 { ["meets", "loses"] } else { ["meet", "lose"] };
                 format!(
-                    "{passing} of {all} {meet} the requirements, but {lose} more messages than \
+                    "{passing} of {all} {meet} the requirements, but {lose} more {LOSSES} than \
                      others. {the} nearest miss is {name}."
                 )
             }

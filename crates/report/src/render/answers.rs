@@ -82,7 +82,10 @@ pub fn answer(variant: &Variant) -> String {
         "Of {} with records, a queue overflowed in {}{trimmed} and ports were paused in {}. \
          The worst was seed {}. {story}",
         counted(variant.measured().count() as u64, "seed"),
-        variant.measured().filter(|(run, _)| overflowed(run)).count(),
+        variant
+            .measured()
+            .filter(|(run, it)| overflowed(run) || it.lossless_queues_at_limit > 0)
+            .count(),
         variant.measured().filter(|(_, congestion)| congestion.first_pause.is_some()).count(),
         run.seed,
     )
@@ -91,7 +94,7 @@ pub fn answer(variant: &Variant) -> String {
 fn story(run: &Summary, congestion: &Congestion, explanation: &Explanation) -> String {
     let sentences = [
         incomplete(run),
-        Some(overflow(run)),
+        Some(overflow(run, congestion)),
         explanation.headroom_overflow.clone(),
         trims(run),
         limit(run, congestion),
@@ -111,10 +114,13 @@ fn incomplete(run: &Summary) -> Option<String> {
     Some(format!("The run is incomplete ({reason}), so this covers only its first {time}."))
 }
 
-fn overflow(run: &Summary) -> String {
+fn overflow(run: &Summary, congestion: &Congestion) -> String {
     let lossless = counted(run.drops.overflow, "lossless packet");
     let lossy = counted(run.drops.lossy, "packet");
     match (run.drops.overflow, run.drops.lossy) {
+        (0, 0) if congestion.lossless_queues_at_limit > 0 => {
+            "The model dropped nothing, but a real switch would have overflowed.".to_owned()
+        }
         (0, 0) if run.trimmed_packets > 0 => "No packet was dropped for lack of room.".to_owned(),
         (0, 0) => "No queue overflowed.".to_owned(),
         (0, _) => format!("No lossless queue overflowed, but full lossy queues dropped {lossy}."),

@@ -3,7 +3,7 @@
 use fabric_config::export::{Omission, omissions};
 use fabric_config::rounding::Rounding;
 use fabric_measure::phrases::counted;
-use fabric_verdict::LossUnit;
+use fabric_verdict::LOSSES;
 use fabric_verdict::advice::{
     self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Impossibility,
     NotExported, Outcome, Premises, StressTest, Worth,
@@ -32,8 +32,8 @@ pub(super) fn of(mut driver: Driver, conclusion: Conclusion, reused_runs: u64) -
     let (outcome, best) = match conclusion {
         Conclusion::Meets { id, .. } => (Outcome::Meets, Some(id)),
         Conclusion::NotFound(Reason::Unconfirmed(id)) => (Outcome::NotFound, Some(id)),
-        Conclusion::NotFound(_) => (Outcome::NotFound, trials.closest_first().first().copied()),
-        Conclusion::Impossible(_) => (Outcome::Impossible, trials.closest_first().first().copied()),
+        Conclusion::NotFound(_) => (Outcome::NotFound, trials.best()),
+        Conclusion::Impossible(_) => (Outcome::Impossible, trials.best()),
     };
     let mut search_seeds = trials.search_seeds.clone();
     search_seeds.sort_unstable();
@@ -106,7 +106,7 @@ fn configuration(trials: &mut Trials, id: TrialId) -> Configuration {
     };
     Configuration {
         scheme: candidate.label().to_owned(),
-        hardware: candidate.hardware.clone(),
+        hardware: trials[id].hardware(),
         changes: changes.iter().zip(worths).map(advised).collect(),
         price: candidate.changes.iter().filter_map(|it| it.price).reduce(|a, b| a + b),
         roundings: candidate.roundings.iter().map(Rounding::to_string).collect(),
@@ -260,9 +260,7 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
 
 /// Says how many messages an `answer` loses, if it loses any.
 fn losses_note(answer: &Trial) -> Option<String> {
-    let losses =
-        answer.runs.values().map(|run| run.result().unallowed_losses(&[], LossUnit::Message));
-    let most = counted(losses.max().filter(|&it| it > 0)?, "message");
+    let most = counted(Some(answer.most_undelivered()).filter(|&it| it > 0)?, "message");
     Some(format!("It leaves up to {most} undelivered on a seed."))
 }
 
@@ -271,9 +269,10 @@ fn allowance_note(trials: &Trials) -> Option<String> {
     let fails_for_losses =
         |trial: &Trial| !trial.passes() && trials.goal.evaluate(trial.runs.values()).passes;
     trials.tried().any(|(_, trial)| fails_for_losses(trial)).then(|| {
-        "A configuration met every requirement, but lost more messages than another. To allow for \
-         that, give the scenario a limit on `undelivered`."
-            .to_owned()
+        format!(
+            "A configuration met every requirement, but lost more {LOSSES} than another. To allow \
+             for that, give the scenario a limit on `undelivered`."
+        )
     })
 }
 

@@ -1,8 +1,8 @@
 //! What a search aims for, and how close a candidate's runs come to it.
 
-use fabric_measure::{Better, MetricKey, Requirement};
+use fabric_measure::{Better, Metric, MetricKey, Requirement};
 use fabric_verdict::advice::Evaluation;
-use fabric_verdict::{Assessment, LossPlace, LossUnit, Losses, RequirementStatus};
+use fabric_verdict::{Assessment, RankKey, RequirementStatus, unexcused_losses};
 
 use crate::MeasuredRun;
 
@@ -14,7 +14,7 @@ const MIN_MISS: f64 = 0.02;
 #[derive(Debug, Clone)]
 pub(crate) struct Goal {
     pub requirements: Vec<Requirement>,
-    /// A figure to make as good as possible, which then decides the [`Score`] alone.
+    /// A figure to make as good as possible, which then stands for the requirements in the [`Score`].
     pub objective: Option<MetricKey>,
     /// Whether messages may fail, because the scenario has faults of its own. Losing fewer is better
     /// even then.
@@ -28,31 +28,26 @@ impl Goal {
         Evaluation::of(&results, &self.requirements, self.allows_undelivered)
     }
 
-    /// Counts the lost messages that tell against a `run`. A limit on `undelivered` excuses some only if
-    /// messages may fail at all.
-    pub fn losses(&self, run: &MeasuredRun, unit: LossUnit) -> u64 {
-        let limits = if self.allows_undelivered { &self.requirements[..] } else { &[] };
-        run.result().unallowed_losses(limits, unit)
+    /// Counts the reads, flows and iterations that a `run` lost and that no requirement excuses.
+    pub fn losses(&self, run: &MeasuredRun) -> u64 {
+        unexcused_losses((&run.metrics, &run.sources), &self.evaluate([run]).requirements)
     }
 
-    /// Scores the runs of each of some `candidates`. Only scores from the same call can be compared.
-    pub fn scores(&self, candidates: &[&[&MeasuredRun]]) -> Vec<Score> {
-        let unit = loss_unit(candidates.iter().copied().flatten().copied());
-        let losses = Vec::from_iter(candidates.iter().map(|runs| {
-            let count = |unit| runs.iter().map(|run| self.losses(run, unit)).sum();
-            Losses::of(runs.iter().map(|run| (run.summary.seed, &run.sources)), count)
-        }));
-        let places = Losses::places(&Vec::from_iter(&losses), unit);
-        candidates.iter().zip(places).map(|(runs, place)| self.score(runs, place)).collect()
-    }
-
-    /// Scores the `runs` of one candidate by their mean, which luck moves less than it does the worst.
-    fn score(&self, runs: &[&MeasuredRun], undelivered: LossPlace) -> Score {
-        let mut score = Score { deadlocks: 0, defects: 0, undelivered, mean: 0.0 };
+    /// Scores the `runs` of one candidate. There is at least one.
+    pub fn score(&self, runs: &[&MeasuredRun]) -> Score {
+        let mut assessments = self.evaluate(runs.iter().copied()).requirements;
+        if self.objective.is_some() {
+            // These limits still say which losses are excused.
+            assessments.retain(|it| it.requirement.metric == Metric::Undelivered);
+        }
+        let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
+        // A broken promise is a defect, which sorts before the key.
+        let key = RankKey::of(&figures, &assessments, false);
+        let mut score = Score { has_deadlocked: false, defects: 0, key, mean: 0.0 };
         for &run in runs {
             let result = self.evaluate([run]);
-            score.deadlocks += usize::from(run.result().has_deadlocked());
-            score.defects += result.defects.len();
+            score.has_deadlocked |= run.result().has_deadlocked();
+            score.defects = score.defects.max(result.defects.len());
             let loss = match &self.objective {
                 None => shortfall(&result),
                 Some(key) => {
@@ -77,24 +72,21 @@ impl Goal {
     }
 }
 
-/// The unit in which the losses of these `runs` can be compared.
-pub(crate) fn loss_unit<'a>(runs: impl IntoIterator<Item = &'a MeasuredRun>) -> LossUnit {
-    LossUnit::of(runs.into_iter().map(|run| (run.summary.seed, &run.metrics, &run.sources)))
-}
-
-/// How well a candidate does on average. Less is better, and any two can be compared. Dropping packets
-/// improves many a figure, so each field counts only if those above it are equal.
+/// How well a candidate does, from its own runs alone. Less is better, and each field counts only if
+/// those above it are equal.
 #[derive(Debug, Clone, Copy, PartialEq, PartialOrd)]
 pub(crate) struct Score {
-    deadlocks: usize,
+    has_deadlocked: bool,
+    /// The most defects that any of its runs has.
     defects: usize,
-    /// See [`Goal::losses`].
-    undelivered: LossPlace,
+    /// The key that ranks schemes in a verdict.
+    key: RankKey,
     /// The mean of the runs' [`shortfall`]s, or of their figures for the objective.
     mean: f64,
 }
 
-/// How far a result is from passing. Less is better, and it is never NaN.
+/// How far a result is from passing. Less is better, and it is never NaN. Unlike a [`Score`] it shows
+/// the size of a gain, so it steers a search.
 ///
 /// For a result that fails it is positive, and is the sum of its misses, so that no room under one
 /// requirement makes up for missing another. Dropping packets improves many a figure, so a defect
@@ -129,7 +121,7 @@ fn miss(assessment: &Assessment) -> f64 {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use fabric_measure::{Metric, Metrics, Provenances};
+    use fabric_measure::{Metrics, Provenances};
     use fabric_records::{Status, Summary};
 
     use super::*;
@@ -155,7 +147,7 @@ pub(crate) mod tests {
             |&(metric, limit, _): &(Metric, _, _)| Requirement::parse(metric, limit).unwrap();
         let requirements = figures.iter().map(parse).collect();
         let goal = Goal { requirements, objective: None, allows_undelivered: false };
-        goal.scores(&[&[&run_with(1, figures.iter().map(|it| (it.0, it.2)).collect())]])[0].mean
+        goal.score(&[&run_with(1, figures.iter().map(|it| (it.0, it.2)).collect())]).mean
     }
 
     fn score_at(read_ms: f64, paused_share: f64) -> f64 {
@@ -177,7 +169,7 @@ pub(crate) mod tests {
         let goal = Goal { requirements: Vec::new(), objective, allows_undelivered: false };
         let score = |paused, lost| {
             let metrics = [(Metric::PausedShare, paused), (Metric::Undelivered, lost)];
-            goal.scores(&[&[&run_with(1, metrics.into_iter().collect())]])[0]
+            goal.score(&[&run_with(1, metrics.into_iter().collect())])
         };
         assert!(score(0.9, 1.0) < score(0.0, 9.0));
     }

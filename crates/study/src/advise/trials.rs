@@ -4,13 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Index;
 use std::sync::Arc;
 
-use fabric_measure::phrases::counted;
-use fabric_measure::with_note;
+use fabric_measure::Metric;
+use fabric_model::hardware::Hardware;
 use fabric_verdict::advice::Evaluation;
-use fabric_verdict::{LossUnit, note_on_domains};
+use fabric_verdict::{LOSSES, WatchdogActions, note_on_domains};
 
 use super::candidate::Candidate;
-use super::goal::{Goal, loss_unit, shortfall};
+use super::goal::{Goal, shortfall};
 use crate::changes::{Catalogue, Change};
 use crate::search_runs::Candidate as JobGroup;
 use crate::{Error, Job, Key, MeasuredRun, Overrides, Planner, SearchRuns};
@@ -29,7 +29,7 @@ pub(crate) struct Trial {
     /// The key of its job on the first seed. Candidates with equal keys have the same effect.
     key: Key,
     pub runs: BTreeMap<u64, MeasuredRun>,
-    /// The [losses](Goal::losses) of those `runs` that have no defect, in messages and by seed.
+    /// The [losses](Goal::losses) of those `runs` that have no defect, by seed.
     pub losses: BTreeMap<u64, u64>,
     /// The result of all the `runs`.
     pub result: Option<Evaluation>,
@@ -73,6 +73,18 @@ impl Trial {
     /// Its runs on these `seeds`, unless one is missing.
     pub fn runs_on(&self, seeds: impl IntoIterator<Item = u64>) -> Option<Vec<&MeasuredRun>> {
         seeds.into_iter().map(|seed| self.runs.get(&seed)).collect()
+    }
+
+    /// The most messages that any of its runs left undelivered.
+    pub fn most_undelivered(&self) -> u64 {
+        let counts = self.runs.values().filter_map(|run| run.metrics.get(Metric::Undelivered));
+        counts.fold(0.0, f64::max) as u64
+    }
+
+    /// The hardware that its results need. That includes the lossless watchdog if it acted.
+    pub fn hardware(&self) -> Hardware {
+        let actions = self.runs.values().map(|run| WatchdogActions::of(&run.summary));
+        WatchdogActions::sum(actions).added_to(self.candidate.hardware.clone())
     }
 
     /// See [`shortfall`]. It is infinite before the first run.
@@ -181,13 +193,23 @@ impl Trials {
         ids
     }
 
+    /// The trial to report if none is confirmed. It has the best [score](Goal::score), and of equal ones
+    /// the fewest changes. One that has not met the first of the search's seeds comes last.
+    pub fn best(&self) -> Option<TrialId> {
+        let scored = self.tried().map(|(id, trial)| {
+            let score = self.goal.score(&Vec::from_iter(trial.runs.values()));
+            let is_lucky = !trial.runs.contains_key(&self.lead_seed());
+            ((is_lucky, score, trial.candidate.changes.len()), id)
+        });
+        scored.min_by(|a, b| a.0.partial_cmp(&b.0).expect("no score is NaN")).map(|(_, id)| id)
+    }
+
     /// Those of the `ids` that have been run on all the search's seeds, from the best
-    /// [score](Goal::scores) on them to the worst. A tie keeps their order.
+    /// [score](Goal::score) on them to the worst. A tie keeps their order.
     pub fn best_on_average(&self, ids: impl Iterator<Item = TrialId>) -> Vec<TrialId> {
         let runs = |id: TrialId| self[id].runs_on(self.search_seeds.iter().copied());
-        let complete = Vec::from_iter(ids.filter_map(|id| Some((runs(id)?, id))));
-        let scores = self.goal.scores(&Vec::from_iter(complete.iter().map(|(runs, _)| &runs[..])));
-        let mut scored = Vec::from_iter(scores.into_iter().zip(complete.iter().map(|it| it.1)));
+        let mut scored =
+            Vec::from_iter(ids.filter_map(|id| Some((self.goal.score(&runs(id)?), id))));
         scored.sort_by(|a, b| a.0.partial_cmp(&b.0).expect("no score is NaN"));
         scored.into_iter().map(|(_, id)| id).collect()
     }
@@ -235,7 +257,7 @@ impl Trials {
         self.evaluate_against(&runs, &self.trials, "another configuration")
     }
 
-    /// Judges the `runs` of one configuration, each on another seed. It is a defect if they lost more messages
+    /// Judges the `runs` of one configuration, each on another seed. It is a defect if they lost more
     /// than one of the `rivals` did on the seeds that both have. The defect calls them `others`.
     pub fn evaluate_against<'a>(
         &self,
@@ -244,32 +266,16 @@ impl Trials {
         others: &str,
     ) -> Evaluation {
         let mut result = self.goal.evaluate(runs.iter().copied());
-        let losses = runs.iter().filter_map(|run| Some((*run, self.losses(run)?)));
+        let losses = runs.iter().filter_map(|run| Some((run.summary.seed, self.losses(run)?)));
         let losses = Vec::from_iter(losses);
-        let avoided_by = |rival: &'a Trial| {
-            let of_both = |&(run, lost): &(&'a MeasuredRun, u64)| {
-                let seed = run.summary.seed;
-                Some(((run, lost), (rival.runs.get(&seed)?, *rival.losses.get(&seed)?)))
-            };
-            let (ours, theirs): (Vec<_>, Vec<_>) = losses.iter().filter_map(of_both).unzip();
-            let unit = loss_unit(ours.iter().chain(&theirs).map(|&(run, _)| run));
-            let count = |&(run, messages): &(&MeasuredRun, u64)| match unit {
-                LossUnit::Message => messages,
-                LossUnit::Iteration => self.goal.losses(run, unit),
-            };
-            let [ours, theirs] = [ours, theirs].map(|it| it.iter().map(count).sum::<u64>());
-            (ours.saturating_sub(theirs).div_ceil(unit.per_message()), unit)
+        let loses_less = |rival: &Trial| {
+            let of_both =
+                losses.iter().filter_map(|(seed, it)| Some((it, rival.losses.get(seed)?)));
+            let (ours, theirs): (Vec<u64>, Vec<u64>) = of_both.unzip();
+            theirs.iter().sum::<u64>() < ours.iter().sum()
         };
-        if let Some((avoidable @ 1.., unit)) =
-            rivals.into_iter().map(avoided_by).max_by_key(|it| it.0)
-        {
-            let messages = match unit {
-                LossUnit::Message => counted(avoidable, "more message"),
-                LossUnit::Iteration => "more".to_owned(),
-            };
-            let defect = format!("leaves {messages} undelivered than {others}");
-            let note = (unit == LossUnit::Iteration).then_some(LossUnit::BY_ITERATION);
-            result.defects.push(with_note(defect, note));
+        if rivals.into_iter().any(loses_less) {
+            result.defects.push(format!("loses more {LOSSES} than {others}"));
             result.passes = false;
         }
         result
@@ -277,11 +283,7 @@ impl Trials {
 
     /// The [losses](Goal::losses) of a `run`, unless it has a defect, which makes them incomparable.
     fn losses(&self, run: &MeasuredRun) -> Option<u64> {
-        self.goal
-            .evaluate([run])
-            .defects
-            .is_empty()
-            .then(|| self.goal.losses(run, LossUnit::Message))
+        self.goal.evaluate([run]).defects.is_empty().then(|| self.goal.losses(run))
     }
 
     /// The runs that have been spent.

@@ -165,8 +165,8 @@ impl Sizer {
                 search,
                 fresh_seed_failure: answer.and_then(|id| failure(&trials, id, fresh_seeds.clone())),
                 undelivered: answer
-                    .and_then(|id| trials[id].losses.values().copied().max())
-                    .unwrap_or(0),
+                    .filter(|&id| trials[id].losses.values().any(|&lost| lost > 0))
+                    .map_or(0, |id| trials[id].most_undelivered()),
                 has_watchdog_acted: runs
                     .iter()
                     .any(|run| run.result().watchdog.lossless_count() > 0),

@@ -66,8 +66,7 @@ impl Confirmation {
         };
         let mut gaps: Vec<_> = metrics.iter().filter_map(gap).collect();
         Gap::allow_for_luck(&mut gaps, winner.len());
-        let scores = goal.scores(&[winner, defaults]);
-        if scores[0] >= scores[1] {
+        if goal.score(winner) >= goal.score(defaults) {
             return keeping(defaults, Gain::Lost, gaps);
         }
         let before = goal.evaluate(defaults.iter().copied()).requirements;

@@ -143,8 +143,10 @@ fn label(title: String, key: &MetricKey, comparison: &Comparison) -> String {
 
 fn cell(assessment: &Assessment) -> String {
     let Requirement { metric, limit, .. } = assessment.requirement;
+    if let Some(objection) = assessment.objection() {
+        return format!("FAIL {objection}");
+    }
     let (status, worst) = match (assessment.status, assessment.worst) {
-        _ if assessment.fails_as_unfinished() => ("FAIL", f64::INFINITY),
         (RequirementStatus::Pass, Some(Figure(worst))) => ("pass", worst),
         (RequirementStatus::Fail, Some(Figure(worst))) => ("FAIL", worst),
         _ => return "not measured".to_owned(),

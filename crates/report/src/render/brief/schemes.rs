@@ -36,6 +36,10 @@ fn sentences(variant: &Variant) -> String {
         return "It was stopped before its records were written.".to_owned();
     }
     let overflow = match losses(variant) {
+        [0, 0, 0] if queues_at_limit(variant) > 0 => format!(
+            "A real switch would have overflowed, as {} reached the limit",
+            counted(queues_at_limit(variant), "lossless queue")
+        ),
         [0, 0, 0] => "No queue overflowed".to_owned(),
         [lossless, lossy, trimmed] => {
             let deeds = [
@@ -61,6 +65,10 @@ fn losses(variant: &Variant) -> [u64; 3] {
         variant.total(|run| run.drops.lossy),
         variant.total(|run| run.trimmed_packets),
     ]
+}
+
+fn queues_at_limit(variant: &Variant) -> u64 {
+    variant.congestion.lossless_queues_at_limit
 }
 
 fn count(variant: &Variant, timing: BackoffTiming) -> usize {
@@ -183,6 +191,7 @@ fn row((result, variant): (&SchemeResult, &Variant)) -> [String; 5] {
 pub fn overflow_cell(variant: &Variant) -> String {
     match losses(variant) {
         _ if variant.measured().next().is_none() => "-".to_owned(),
+        [0, 0, _] if queues_at_limit(variant) > 0 => "at limit".to_owned(),
         [0, 0, 0] => "none".to_owned(),
         [0, 0, trimmed] => counted(trimmed, "trim"),
         [lossless, lossy, _] => counted(lossless + lossy, "drop"),

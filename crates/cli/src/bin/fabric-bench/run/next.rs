@@ -18,6 +18,7 @@ const MIN_SEEDS: u64 = 5;
 const MAX_SEEDS: u64 = 20;
 /// The scheme that standard NICs run.
 const USUAL_SCHEME: &str = "dcqcn";
+const REAL_WATCHDOG: [&str; 2] = ["watchdog.action=drop", "watchdog.detection_time=200ms"];
 const MAX_SCHEMES_PER_FLAG: usize = 7;
 
 /// A command, and what it is for.
@@ -83,6 +84,15 @@ impl NextStep {
             words.retain(|word| !word.starts_with("--seed "));
             words.push(format!("--seed {first}"));
             return Self::new("to run every scheme on the same seeds", words);
+        }
+        let needs_watchdog = verdict.schemes.iter().any(|it| it.watchdog.lossless_count() > 0);
+        if needs_watchdog && !is_on_sale(chosen) && chosen.undelivered == 0 {
+            let sets = REAL_WATCHDOG.iter().map(|set| flag("set", set));
+            let more = sets.chain(seeds(args.seeds)).collect();
+            return Self::new(
+                "to see it with a real switch's watchdog",
+                again("run", schemes, more),
+            );
         }
         if chosen.grade != Grade::Passes {
             let purpose = "to find the cheapest change that meets the requirements";
@@ -200,7 +210,8 @@ fn unmeasurable(verdict: &Verdict) -> Vec<String> {
 /// How many seeds to try, if those that were run are too few to decide on.
 fn more_seeds(verdict: &Verdict) -> Option<u64> {
     let count = verdict.seeds.len() as u64;
-    let is_unsure = count == 1 || verdict.certainty == Certainty::TooClose;
+    let is_unsure =
+        count == 1 || matches!(verdict.certainty, Certainty::TooClose | Certainty::Unsure);
     (is_unsure && count < MAX_SEEDS).then(|| (2 * count).clamp(MIN_SEEDS, MAX_SEEDS))
 }
 

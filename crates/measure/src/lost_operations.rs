@@ -1,0 +1,60 @@
+//! Counts what a user loses when messages are not delivered: reads, writes, iterations and flows.
+//!
+//! The number of messages says little about that, because QPs, slices and channels cut one iteration
+//! into more or fewer of them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fabric_records::{Error, LongTable, MessageRow, Outcome, Summary};
+use rustc_hash::FxHashSet;
+
+use crate::{Loads, Metric, Metrics, Provenance, Provenances};
+
+/// Fills in [`Provenance::lost_operations`] for each of the `metrics` that counts undelivered messages.
+pub(crate) fn note_lost_operations(
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+    metrics: &Metrics,
+    sources: &mut Provenances,
+) -> Result<(), Error> {
+    if metrics.get(Metric::Undelivered).is_none_or(|it| it == 0.0) {
+        return Ok(());
+    }
+    let by_tag = lost_by_tag(summary, messages)?;
+    for (key, _) in
+        metrics.iter().filter(|&(key, it)| key.metric == Metric::Undelivered && it > 0.0)
+    {
+        let lost = match &key.load {
+            Some(tag) => by_tag.get(tag.as_str()).copied().unwrap_or(0),
+            None => by_tag.values().sum(),
+        };
+        let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
+        sources.entry(key.clone()).or_insert_with(of_load).lost_operations = Some(lost);
+    }
+    Ok(())
+}
+
+/// An operation counts once, under the tag of its load. A message outside any operation is a flow.
+fn lost_by_tag(
+    summary: &Summary,
+    messages: &LongTable<MessageRow>,
+) -> Result<BTreeMap<Arc<str>, u64>, Error> {
+    let loads = Loads::of(summary);
+    let (mut operations, mut by_tag) = (FxHashSet::default(), BTreeMap::new());
+    messages.for_each(|message| {
+        if message.outcome == Outcome::Delivered {
+            return;
+        }
+        let tag = match loads.checkpoint_or_owner(message) {
+            None => message.tag.clone(),
+            // A job's checkpoints have its first id too, so only the tag tells them apart.
+            Some((load, number)) if operations.insert((load.first_id, &load.tag, number)) => {
+                Arc::from(load.tag.as_str())
+            }
+            Some(_) => return,
+        };
+        *by_tag.entry(tag).or_default() += 1;
+    })?;
+    Ok(by_tag)
+}

@@ -1,0 +1,165 @@
+//! How sure it is that one scheme beats another. Only the runs of those two count.
+
+use fabric_measure::maximum_note;
+use fabric_scenario::{Metric, MetricKey};
+use serde::Serialize;
+
+use crate::assessment::{Assessment, RequirementStatus};
+use crate::gap::{Gap, RelativeRank, WIDE_FACTOR, log_utility};
+use crate::rank_key::{RankKey, unexcused_losses};
+use crate::ranking::Standing;
+use crate::score::{Score, aspects, figures, figures_of_finished, is_finite};
+
+/// How sure the first place is, from least to most.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Certainty {
+    /// No scheme could be ranked.
+    NoRanking,
+    /// There is only one seed to compare on.
+    QuickLook,
+    /// The leader's lead over some rival could be luck, and neither is far behind on every seed.
+    TooClose,
+    /// The leader and some rival are far apart on every seed, but that does not yet settle their order.
+    Unsure,
+    /// A rival that meets as many requirements is surely better at something.
+    TradeOff,
+    /// The leader surely beats every rival.
+    Clear,
+    /// No other scheme has results.
+    Unopposed,
+}
+
+/// The leader against one rival, on the seeds that both finished.
+#[derive(Clone, Debug, PartialEq)]
+pub(crate) struct Lead {
+    /// How many seeds those are.
+    pub seeds: usize,
+    pub certainty: Certainty,
+    pub leaders_key: RankKey,
+    pub rivals_key: RankKey,
+    /// Where the rival stands on each metric that counts.
+    pub gaps: Vec<Gap>,
+    /// The metrics that are compared on what did finish, because neither finished all.
+    pub of_finished: Vec<MetricKey>,
+    /// Where the rival stands on the losses that no requirement excuses.
+    pub losses: Gap,
+    /// Whether the rival lost fewer operations, if the excused ones count too.
+    pub rival_delivers_more: bool,
+}
+
+impl Lead {
+    /// The lead `is_decided` if something other than figures settles it, such as a broken promise.
+    pub fn of(leader: &Standing, rival: &Standing, is_decided: bool) -> Self {
+        let required = leader.assessments.iter().map(|it| it.requirement.key());
+        let scored = aspects(&leader.runs).into_iter().flatten().map(MetricKey::from);
+        let mut keys = Vec::from_iter(scored.chain(required));
+        keys.sort();
+        keys.dedup();
+        let losses = [rival, leader].map(|it| {
+            Vec::from_iter(it.runs.iter().map(|&run| unexcused_losses(run, &it.assessments) as f64))
+        });
+        let family = keys.len() + usize::from(losses[0] != losses[1]);
+        let mut lead = Self {
+            seeds: leader.runs.len(),
+            certainty: Certainty::QuickLook,
+            leaders_key: leader.key,
+            rivals_key: rival.key,
+            gaps: Vec::new(),
+            of_finished: Vec::new(),
+            losses: Gap::paired(&Metric::Undelivered.into(), &losses[0], &losses[1], family),
+            rival_delivers_more: rival.lost < leader.lost,
+        };
+        for key in keys {
+            lead.add_gap(key, [rival, leader], family);
+        }
+        Gap::allow_for_luck(&mut lead.gaps, lead.seeds);
+        if lead.seeds > 1 {
+            lead.certainty = if is_decided { Certainty::Clear } else { lead.call(leader, rival) };
+        }
+        lead
+    }
+
+    /// Whether the rival ranks behind for what it lost.
+    pub fn is_by_losses(&self) -> bool {
+        self.rivals_key.losses > self.leaders_key.losses
+    }
+
+    fn add_gap(&mut self, key: MetricKey, both: [&Standing; 2], family: usize) {
+        let [Some(theirs), Some(ours)] = both.map(|it| figures(&it.runs, &key)) else { return };
+        let finite = |figures: &Vec<f64>| is_finite(key.metric, figures);
+        let finished = both.map(|it| figures_of_finished(&it.runs, &key).filter(finite));
+        if let (false, false, [Some(theirs), Some(ours)]) =
+            (finite(&theirs), finite(&ours), finished)
+        {
+            let note = Some("of those that finished".to_owned());
+            self.gaps.push(Gap::paired(&key, &theirs, &ours, family).with_note(note));
+            self.of_finished.push(key);
+        } else {
+            let sources = both.iter().flat_map(|it| &it.runs).map(|&(_, sources)| sources);
+            let note = maximum_note(&key, sources);
+            self.gaps.push(Gap::paired(&key, &theirs, &ours, family).with_note(note));
+        }
+    }
+
+    fn call(&self, leader: &Standing, rival: &Standing) -> Certainty {
+        let is_surely_behind = |gap: &Gap| gap.is_sure && gap.lead == RelativeRank::Behind;
+        let wins = |(theirs, ours): (&Assessment, &Assessment)| match theirs.status {
+            RequirementStatus::Pass => false,
+            RequirementStatus::Fail => {
+                self.gap(&theirs.requirement.key()).is_some_and(is_surely_behind)
+                    || (ours.status == RequirementStatus::Pass && is_sure_failure(theirs))
+            }
+            RequirementStatus::Unmeasured => ours.status == RequirementStatus::Pass,
+        };
+        let wins_on_requirement = rival.assessments.iter().zip(&leader.assessments).any(wins);
+        if wins_on_requirement && rival.key.misses > leader.key.misses {
+            return Certainty::Clear;
+        }
+        let all = || self.gaps.iter().chain([&self.losses]);
+        let any = |lead| all().any(|gap| gap.is_sure && gap.lead == lead);
+        let wins =
+            wins_on_requirement || is_surely_behind(&self.losses) || self.wins_on_score(leader);
+        match (any(RelativeRank::Behind), any(RelativeRank::Ahead)) {
+            (true, true) => Certainty::TradeOff,
+            (true, false) if wins => Certainty::Clear,
+            _ if all().any(|gap| gap.is_wide_on_every_seed) => Certainty::Unsure,
+            _ if scores_far_better_on_every_seed(leader, rival) => Certainty::Unsure,
+            _ => Certainty::TooClose,
+        }
+    }
+
+    fn gap(&self, key: &MetricKey) -> Option<&Gap> {
+        self.gaps.iter().find(|gap| gap.key() == *key)
+    }
+
+    /// A gap that may be luck counts against the leader here, but not for it.
+    fn wins_on_score(&self, leader: &Standing) -> bool {
+        let mut sum = 0.0;
+        for metrics in aspects(&leader.runs) {
+            for gap in metrics.iter().filter_map(|&metric| self.gap(&metric.into())) {
+                let lead =
+                    log_utility(gap.metric, gap.leader.0) - log_utility(gap.metric, gap.figure.0);
+                // If a figure is infinitely bad for both, it is not known which is better at it.
+                if lead.is_nan() {
+                    return false;
+                }
+                if gap.is_sure || gap.lead == RelativeRank::Ahead {
+                    sum += lead / metrics.len() as f64;
+                }
+            }
+        }
+        sum > 0.0
+    }
+}
+
+/// Whether a requirement fails for a reason that its figure does not show, on more seeds than luck explains.
+fn is_sure_failure(miss: &Assessment) -> bool {
+    miss.objection().is_some() && miss.seeds_met == 0 && miss.seeds >= crate::gap::MIN_SEEDS_IF_SURE
+}
+
+fn scores_far_better_on_every_seed(leader: &Standing, rival: &Standing) -> bool {
+    leader.runs.iter().zip(&rival.runs).all(|(&ours, &theirs)| {
+        Score::of(&[ours]).lead_over(&Score::of(&[theirs])) >= WIDE_FACTOR.ln()
+    })
+}

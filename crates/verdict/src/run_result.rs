@@ -1,0 +1,120 @@
+//! One run, as far as a verdict needs it.
+
+use fabric_explain::{Diagnoses, Diagnosis};
+use fabric_measure::{Metrics, Provenances};
+use fabric_model::hardware::Hardware;
+use fabric_records::{Status, Summary};
+use fabric_scenario::{Metric, Requirement};
+
+use crate::watchdog::WatchdogActions;
+
+/// One run, as far as a verdict needs it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct RunResult {
+    /// The scheme's label.
+    pub scheme: String,
+    /// The seed.
+    pub seed: u64,
+    /// Its digest, if it has one.
+    pub digest: Option<String>,
+    /// How it ended.
+    pub termination: Termination,
+    /// Its figures.
+    pub metrics: Metrics,
+    /// What those figures were taken from.
+    pub sources: Provenances,
+    /// Why it missed each requirement that it missed.
+    pub diagnoses: Diagnoses,
+    /// The promises that it broke, by name.
+    pub broken_promises: Vec<String>,
+    /// What the watchdog did.
+    pub watchdog: WatchdogActions,
+    /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
+    pub lossless_queues_at_limit: u64,
+    /// Whether no priority was lossless, so that nothing could be paused.
+    pub is_pfc_off: bool,
+    /// The hardware that its scheme and settings need, if its scenario could be read.
+    pub hardware: Option<Hardware>,
+}
+
+/// How a run ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Termination {
+    /// Every message was delivered or failed.
+    Finished,
+    /// The fabric stopped for good. That is a result, and the scheme fails.
+    Stuck,
+    /// A pause exceeded a bound that the load makes impossible to promise, and the run was stopped.
+    Refused,
+    /// The model broke one of its own invariants, as it would again, so the run has no figures.
+    InvariantViolated,
+    /// It was stopped from outside, which says nothing about the scheme.
+    Interrupted,
+}
+
+impl RunResult {
+    /// A run that has been measured and checked.
+    pub fn new(
+        summary: &Summary,
+        metrics: Metrics,
+        sources: Provenances,
+        diagnoses: Diagnoses,
+        broken_promises: Vec<String>,
+    ) -> Self {
+        let termination = match (summary.status, summary.reason.as_deref()) {
+            (Status::Finished, _) => Termination::Finished,
+            (Status::Incomplete, Some("deadlock" | "stalled")) => Termination::Stuck,
+            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Termination::Refused,
+            (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => {
+                Termination::InvariantViolated
+            }
+            (Status::Incomplete, _) => Termination::Interrupted,
+        };
+        let (scheme, seed) = (summary.scheme.clone(), summary.seed);
+        let watchdog = WatchdogActions::of(summary);
+        let is_pfc_off = summary.lossless_priorities.is_empty();
+        Self {
+            scheme,
+            seed,
+            digest: summary.digest.clone(),
+            termination,
+            metrics,
+            sources,
+            diagnoses,
+            broken_promises,
+            watchdog,
+            lossless_queues_at_limit: 0,
+            is_pfc_off,
+            hardware: None,
+        }
+    }
+
+    /// Also if a watchdog broke the deadlock: switches that can be bought do that by dropping.
+    pub fn has_deadlocked(&self) -> bool {
+        self.termination == Termination::Stuck || self.metrics.get(Metric::Deadlocks) > Some(0.0)
+    }
+
+    /// Why it missed this `requirement`, if it did and its records were examined.
+    pub(crate) fn diagnosis(&self, requirement: &Requirement) -> Option<&Diagnosis> {
+        let found = self.diagnoses.iter().find(|(missed, _)| {
+            missed.key() == requirement.key() && missed.written == requirement.written
+        });
+        found.map(|(_, diagnosis)| diagnosis)
+    }
+
+    /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
+    /// to its end. An interrupted run has not failed.
+    pub(crate) fn has_failed(&self, requirements: &[Requirement]) -> bool {
+        let misses = |requirement| self.metrics.meets(requirement, &self.sources) == Some(false);
+        match self.termination {
+            Termination::Interrupted => false,
+            Termination::Stuck | Termination::Refused | Termination::InvariantViolated => true,
+            Termination::Finished => {
+                self.has_deadlocked()
+                    || !self.broken_promises.is_empty()
+                    || self.metrics.get(Metric::Undelivered) > Some(0.0)
+                    || requirements.iter().any(misses)
+            }
+        }
+    }
+}
