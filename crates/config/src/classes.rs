@@ -6,12 +6,12 @@
 use std::ops::Range;
 
 use fabric_model::ids::{Priority, PrioritySet};
-use fabric_model::workload::{Load, LoadKind};
+use fabric_model::workload::Load;
 use fabric_model::{Experiment, Fabric};
 
 /// Iterates over the loads that NCCL would carry.
 pub(crate) fn jobs(fabric: &Fabric) -> impl Iterator<Item = &Load> {
-    fabric.loads.iter().filter(|it| matches!(it.kind, LoadKind::Collective(_) | LoadKind::Job(_)))
+    fabric.loads.iter().filter(|load| load.is_of_collectives())
 }
 
 /// Returns the DSCP value with which NICs send packets of this `priority`.

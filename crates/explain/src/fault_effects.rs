@@ -1,6 +1,7 @@
 //! The faults of a run, and the harm that no episode of pauses and no slow message shows.
 
 use fabric_measure::delivered_ns;
+use fabric_model::workload::Load;
 use fabric_records::{DropCause, Error, FaultRow, NodeNames};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -21,6 +22,8 @@ pub struct FaultEffects {
     pub clear_to_send_wait: Option<ClearToSendWait>,
     /// The retransmission timeout, if the run's scenario could be read.
     pub timeout_ns: Option<u64>,
+    /// The retransmission timeout of NCCL's QPs, if the run had collectives and theirs is another.
+    pub nccl_timeout_ns: Option<u64>,
     /// The names of the run's nodes.
     #[serde(skip)]
     pub names: NodeNames,
@@ -78,6 +81,11 @@ impl FaultEffects {
             undelivered,
             clear_to_send_wait,
             timeout_ns: run_index.fabric.map(|fabric| fabric.settings.nic.rto.as_nanos()),
+            nccl_timeout_ns: run_index.fabric.and_then(|fabric| {
+                let rto = fabric.settings.job_timers().rto;
+                let has_jobs = fabric.loads.iter().any(Load::is_of_collectives);
+                (has_jobs && rto != fabric.settings.nic.rto).then(|| rto.as_nanos())
+            }),
             names: run_index.names.clone(),
         }))
     }

@@ -7,7 +7,9 @@
 //! for that timeout.
 
 use fabric_model::Fabric;
+use fabric_model::ids::MessageId;
 use fabric_model::settings::Recovery;
+use fabric_model::workload::launch_of;
 use fabric_records::{Error, MessageRow, PathRecords, PathRow};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
@@ -108,12 +110,13 @@ fn can_show_reordering(run_index: &RunIndex, fabric: &Fabric) -> bool {
     });
     let longest_wait_ns = || drain_ns.max().unwrap_or(0).saturating_mul(MAX_QUEUES_PER_ROUND_TRIP);
     let (routing, nic) = (&fabric.settings.routing, &fabric.settings.nic);
+    let shortest_rto = nic.rto.min(fabric.settings.job_timers().rto);
     routing.balance.has_flowlets()
         && nic.recovery == Recovery::GoBackN
         && summary.path_records == Some(PathRecords::All)
         && records.nodes.iter().any(|node| node.resent_packets > 0)
         && longest_wait_ns().saturating_add(summary.pause.longest_ns)
-            < nic.rto.as_nanos().saturating_sub(fabric.base_rtt.as_nanos())
+            < shortest_rto.as_nanos().saturating_sub(fabric.base_rtt.as_nanos())
 }
 
 impl QpHistory {
@@ -138,7 +141,11 @@ impl QpHistory {
         let mut periods = merged(sent.iter().chain(&self.messages));
         let period = periods.find(|it| it.span.touches(span))?;
 
-        let min_silence_ns = MIN_SILENCE_IN_RTOS * fabric.settings.nic.rto.as_nanos() as f64;
+        let timers = match launch_of(&fabric.loads, MessageId(message.id)) {
+            Some(_) => fabric.settings.job_timers(),
+            None => fabric.settings.plain_timers(),
+        };
+        let min_silence_ns = MIN_SILENCE_IN_RTOS * timers.rto.as_nanos() as f64;
         let timeout_wait_ns = merged(sent.iter())
             .tuple_windows()
             .map(|(a, b)| Span { from_ns: a.span.until_ns, until_ns: b.span.from_ns })

@@ -44,6 +44,10 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
         file.merge(&TomlNode::text(&location, SCHEDULE).under("schedule").under("nccl"))?;
     }
     keep_ranks_on_one_host(file);
+    keep_buckets_on_all_stages(file);
+    if has_two_channels_per_nic(file) {
+        file.merge(&TomlNode::text(&location, "two-per-nic").under("channel_rules").under("nccl"))?;
+    }
     Ok(needs_profile.then_some(location))
 }
 
@@ -62,6 +66,29 @@ fn keep_ranks_on_one_host(file: &mut TomlNode) {
     }
 }
 
+/// A resolved scenario says which stages of a job have buckets. One that does not is from a version in
+/// which all had.
+fn keep_buckets_on_all_stages(file: &mut TomlNode) {
+    if ALWAYS_WRITTEN.iter().all(|key| file.get(key).is_some())
+        && let Some(TomlNode { value: Value::Array(jobs), .. }) = file.get_mut("jobs")
+    {
+        for parallelism in jobs.iter_mut().filter_map(|job| job.get_mut("parallelism")) {
+            if let TomlNode { location, value: Value::Table(keys) } = parallelism {
+                keys.entry("buckets_on_all_stages".into())
+                    .or_insert_with(|| TomlNode::new(location, Value::Boolean(true)));
+            }
+        }
+    }
+}
+
+/// Whether a version that gave every NIC two channels resolved this `file` for NCCL's schedule.
+fn has_two_channels_per_nic(file: &TomlNode) -> bool {
+    let schedule = file.get("nccl.schedule").map(|it| &it.value);
+    ALWAYS_WRITTEN.iter().all(|key| file.get(key).is_some())
+        && matches!(schedule, Some(Value::String(name)) if name == "nccl")
+        && file.get("nccl.channel_rules").is_none()
+}
+
 /// Whether an earlier version resolved this scenario `file`.
 fn resolved(file: &TomlNode) -> bool {
     let has = |key: &&str| file.get(key).is_some();
@@ -77,5 +104,7 @@ fn has_textbook_collectives(file: &TomlNode) -> bool {
 /// version, load it and resolve it again.
 pub fn is_resolved_by_earlier_version(text: &str) -> bool {
     let source = Source::file(Path::new("scenario.toml"), text.to_owned());
-    TomlNode::parse(&source).is_ok_and(|file| resolved(&file) || has_textbook_collectives(&file))
+    TomlNode::parse(&source).is_ok_and(|file| {
+        resolved(&file) || has_textbook_collectives(&file) || has_two_channels_per_nic(&file)
+    })
 }

@@ -211,11 +211,12 @@ fn a_script_that_lies_in_or_near_an_export_is_not_taken_for_a_part_of_it() {
     test_dir.call("config export scenario.toml --scheme dcqcn --out files").exits(0);
     std::fs::create_dir(test_dir.path("files/site")).unwrap();
     for script in ["files/job.sh", "files/site/nccl.env", "files/../nccl.env"] {
-        test_dir.write(script, "export NCCL_IB_TIMEOUT=14\n");
+        test_dir.write(script, "export NCCL_ALGO=Tree\n");
         let out = script.replace(['/', '.'], "_") + ".toml";
-        test_dir.call(&format!("config import files/topology.dot {script} --out {out}")).exits(0);
+        // Of an export's own files, only a choice that all of them make is for every job.
+        test_dir.call(&format!("config import files/nccl.env {script} --out {out}")).exits(0);
         let imported = std::fs::read_to_string(test_dir.path(&out)).unwrap();
-        assert!(imported.contains("waits_while_answered = false"), "{script}: {imported}");
+        assert!(imported.contains("algo = \"tree\""), "{script}: {imported}");
     }
 }
 
@@ -391,6 +392,15 @@ fn a_host_comes_back_as_storage_only_if_it_was_storage_whatever_its_name() {
         );
         assert_comes_back(&topology, "[[training]]\nranks = 'all'\nbytes = '1MB'\n");
     }
+}
+
+#[test]
+fn the_protocols_of_each_collective_come_back() {
+    assert_comes_back(
+        "topology = { kind = 'star', hosts = 2 }\nnccl.proto = 'simple;allreduce:ll'",
+        "[[training]]\nranks = 'all'\nbytes = '8MB'
+        [[training]]\nranks = 'all'\nbytes = '8kB'\ncollective = 'all-gather'\ntag = 'small'\n",
+    );
 }
 
 #[test]

@@ -191,3 +191,13 @@ fn a_time_that_may_lack_a_straggler_is_unmeasured_without_the_scenario() {
         assert_eq!(verdict["standings"][0]["requirements"][0]["mark"], mark, "{collective}");
     }
 }
+
+#[test]
+fn jobs_keep_the_channels_the_buckets_and_the_timers_that_they_had() {
+    let test_dir = TestDir::with_scenario(include_str!("jobs-resolved-by-578639dc.toml"));
+    test_dir.call("run scenario.toml --out again").exits(0);
+    let run = test_dir.run_folder("again", "dcqcn", 1);
+    assert_eq!(run.digest(), "091065e51806c20fe1dd92c657f8a037fec57df54a5b836e9c1b30121fcf27d9");
+    test_dir.call("run again/dcqcn/seed-1/scenario.toml --out third").exits(0);
+    assert_eq!(test_dir.run_folder("third", "dcqcn", 1).digest(), run.digest());
+}

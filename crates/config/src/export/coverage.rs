@@ -9,8 +9,8 @@ use fabric_model::hardware::features;
 use fabric_model::ids::PrioritySet;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{
-    Balance, CollectiveSchedule, Headroom, NcclSettings, PathSelection, QpCount, Recovery,
-    Settings, TimeoutAction, TrimSelection, WatchdogAction,
+    Balance, ChannelRules, CollectiveSchedule, Headroom, NcclSettings, PathSelection, QpCount,
+    Recovery, Settings, TimeoutAction, TrimSelection, WatchdogAction,
 };
 use fabric_model::units::Rate;
 use fabric_model::workload::{Algorithm, Call, Operation};
@@ -572,6 +572,11 @@ impl Facts<'_> {
                  NCCL is given its default timeout and retries, in place of the simulated timers.",
             )
             .only_if(self.has_jobs),
+            "channel_rules" => missing_unless(
+                self.settings.nccl.channel_rules == ChannelRules::Nccl,
+                "NCCL counts its channels by its own rules.",
+            )
+            .only_if(self.has_jobs && follows_nccl),
             "pxn_disable" => written(&[Nccl]),
             "algo" | "proto" | "min_nchannels" | "max_nchannels" | "buffsize" | "ll_buffsize"
             | "ll128_buffsize" | "p2p_net_chunksize" | "nchannels_per_net_peer"

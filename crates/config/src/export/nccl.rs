@@ -122,14 +122,16 @@ fn overrides(nccl: &NcclSettings) -> Vec<(&'static str, String)> {
         ("LL_BUFFSIZE", nccl.ll_buffsize.0.to_string()),
         ("LL128_BUFFSIZE", nccl.ll128_buffsize.0.to_string()),
         ("P2P_NET_CHUNKSIZE", nccl.p2p_net_chunksize.0.to_string()),
-        ("NCHANNELS_PER_NET_PEER", nccl.nchannels_per_net_peer.to_string()),
     ];
+    all.extend(nccl.nchannels_per_net_peer.map(|it| ("NCHANNELS_PER_NET_PEER", it.to_string())));
     // Only an all-reduce has a tree. NCCL has let the variable name one collective since 2.24.
     all.extend(nccl.algo.map(|algorithm| match algorithm {
         NcclAlgorithm::Ring => ("ALGO", "allreduce:ring".to_owned()),
         NcclAlgorithm::Tree => ("ALGO", "allreduce:tree".to_owned()),
     }));
-    all.extend(nccl.proto.map(|protocol| ("PROTO", protocol.to_string())));
+    // A shell would end the assignment at a semicolon.
+    let quoted = |list: String| if list.contains(';') { format!("\"{list}\"") } else { list };
+    all.extend(nccl.proto.map(|protocols| ("PROTO", quoted(protocols.to_string()))));
     let fifo_class = nccl.ib_fifo_priority.map(classes::traffic_class_byte);
     all.extend(fifo_class.map(|class| ("IB_FIFO_TC", class.to_string())));
     all

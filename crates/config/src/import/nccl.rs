@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use fabric_model::ids::Priority;
-use fabric_model::settings::NcclSettings;
-use fabric_model::units::{Bytes, Duration};
+use fabric_model::settings::{Algorithms, NcclAlgorithm, NcclSettings, Protocols};
+use fabric_model::units::{Bytes, Duration, ParseError};
 
 use super::draft::Draft;
 use super::input::{Error, Source};
@@ -39,7 +39,20 @@ struct Value<'a> {
     is_certain: bool,
 }
 
-impl Value<'_> {
+impl<'a> Value<'a> {
+    /// Returns the list that the variable `name` holds. A shell ends an unquoted value at a semicolon, but
+    /// `nccl.conf` does not. No command has a colon in its name, so one there shows that the list goes on.
+    fn whole_list(self, name: &str) -> &'a str {
+        let line = self.source.text.lines().nth(self.line - 1).unwrap_or_default().trim();
+        let value =
+            line.strip_prefix("NCCL_").and_then(|it| it.strip_prefix(name)?.strip_prefix('='));
+        let goes_on = |value: &&str| {
+            let rest = value.strip_prefix(self.text).and_then(|it| it.strip_prefix(';'));
+            rest.is_some_and(|it| it.trim_start_matches(is_of_name).starts_with(':'))
+        };
+        value.filter(goes_on).unwrap_or(self.text)
+    }
+
     /// Reads it as NCCL does, for which `0x10` and `020` both mean 16.
     fn number(self) -> Option<u64> {
         let text = self.text.strip_prefix('+').unwrap_or(self.text);
@@ -215,6 +228,24 @@ fn remove_choices_of_jobs(files: &mut [&mut Variables], notes: &mut Notes) {
     }
 }
 
+/// Adds to `draft` what the `list` in `NCCL_ALGO` allows, and notes where it allows nothing that is modelled.
+fn describe_algorithms(allowed: Algorithms, list: &str, draft: &mut Draft, notes: &mut Notes) {
+    let mut unmodelled = allowed.others_without_ring();
+    match allowed.of_all_reduce()[..] {
+        [] => unmodelled.push("allreduce"),
+        [NcclAlgorithm::Ring] => draft.set_text("nccl.algo", "ring", "NCCL_ALGO"),
+        [NcclAlgorithm::Tree] => draft.set_text("nccl.algo", "tree", "NCCL_ALGO"),
+        _ => {}
+    }
+    if !unmodelled.is_empty() {
+        notes.left_out(format!(
+            "NCCL_ALGO={list:.60} allows no algorithm that is modelled for {}, so the tuner chooses \
+             for those as if it were not set.",
+            unmodelled.join(", ")
+        ));
+    }
+}
+
 impl<'a> Variables<'a> {
     /// Reads all the `sources`. In one file the last value counts, and among files the first does.
     /// But one that may never be applied gives way to one that is.
@@ -266,8 +297,8 @@ impl<'a> Variables<'a> {
         draft: &mut Draft,
         notes: &mut Notes,
     ) -> Result<(), Error> {
-        if !self.0.is_empty() {
-            draft.set_text("nccl.rto", NcclSettings::DEFAULT_RTO, "NCCL's default timeout");
+        if !self.0.is_empty() && self.number("IB_TIMEOUT", 255)?.is_none() {
+            notes.assumed("NCCL's QPs have its default timeout of 20, which is 4.3 s.");
         }
         let mut unread = Vec::new();
         for (&name, &value) in &self.0 {
@@ -275,11 +306,25 @@ impl<'a> Variables<'a> {
             let quoted = || format!("NCCL_{name}={}", source.quote(text, line));
             let (key, origin) = (format!("nccl.{}", name.to_lowercase()), format!("NCCL_{name}"));
             let number = |most| self.number(name, most).map(Option::unwrap_or_default);
-            let word = text.to_lowercase();
-            match (name, word.strip_prefix("allreduce:").unwrap_or(&word)) {
-                ("ALGO", word @ ("ring" | "tree"))
-                | ("PROTO", word @ ("ll" | "ll128" | "simple")) => {
-                    draft.set_text(&key, word, &origin);
+            match name {
+                "ALGO" | "PROTO" if !text.is_empty() => {
+                    let list = value.whole_list(name);
+                    let read = match name {
+                        "ALGO" => {
+                            list.parse().map(|it| describe_algorithms(it, list, draft, notes))
+                        }
+                        _ => list.parse().map(|it: Protocols| draft.set_text(&key, it, &origin)),
+                    };
+                    match read {
+                        Ok(()) => {}
+                        Err(_) if !value.is_certain || text.contains(['$', '`', '\\']) => {
+                            unread.push(quoted());
+                        }
+                        Err(ParseError(remedy)) => {
+                            let problem = format!("NCCL_{name} cannot be `{list:.60}`");
+                            return Err(source.error(line, problem, &remedy));
+                        }
+                    }
                 }
                 _ if value.is_ignored(name) => unread.push(quoted()),
                 _ if COUNTS.contains(&name) => draft.set(&key, number(65_535)?, &origin),
@@ -287,15 +332,15 @@ impl<'a> Variables<'a> {
                     draft.set_text(&key, Bytes(number(1 << 40)?), &origin)
                 }
                 _ if FLAGS.contains(&name) => draft.set(&key, number(2)? > 0, &origin),
-                ("IB_TC", _) => {}
-                ("IB_FIFO_TC", _) => {
+                "IB_TC" => {}
+                "IB_FIFO_TC" => {
                     draft.set(
                         "nccl.ib_fifo_priority",
                         priority_of(number(255)? as u8 >> 2),
                         &origin,
                     );
                 }
-                ("IB_TIMEOUT", _) => match number(255)? {
+                "IB_TIMEOUT" => match number(255)? {
                     exponent @ 1..=31 => {
                         draft.set_text("nccl.rto", Duration::from_nanos(4096 << exponent), &origin);
                     }
@@ -308,7 +353,7 @@ impl<'a> Variables<'a> {
                         ));
                     }
                 },
-                ("IB_RETRY_CNT", _) => draft.set(&key, number(7)?, &origin),
+                "IB_RETRY_CNT" => draft.set(&key, number(7)?, &origin),
                 _ => unread.push(quoted()),
             }
         }

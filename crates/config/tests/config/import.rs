@@ -3,6 +3,7 @@
 use fabric_config::import::{Error, Import, InputFile, NoteKind, import};
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, Priority};
+use fabric_model::settings::NcclAlgorithm;
 use fabric_model::units::{Bytes, Duration};
 use fabric_scenario::{Request, Scenario};
 use itertools::Itertools;
@@ -731,6 +732,30 @@ fn nccls_timeout_and_retries_apply_to_jobs_alone() {
 }
 
 #[test]
+fn lists_of_protocols_and_algorithms_are_read_as_nccl_reads_them() {
+    let nccl = |script: &str| Imported::of(&[("nccl.conf", script)]).fabric.settings.nccl;
+    for (script, list) in [
+        ("export NCCL_PROTO=^LL128", "ll,simple"),
+        ("export NCCL_PROTO=\"allreduce:LL\"", "ll,ll128,simple;allreduce:ll"),
+        ("export NCCL_PROTO='LL,Simple;allreduce:^LL'", "ll,simple;allreduce:ll128,simple"),
+        ("NCCL_PROTO=Simple;allreduce:LL", "simple;allreduce:ll"),
+        ("NCCL_PROTO=Simple;job", "simple"),
+    ] {
+        assert_eq!(nccl(script).proto.unwrap().to_string(), list, "{script}");
+    }
+    for (list, algorithm) in [
+        ("^Tree", Some(NcclAlgorithm::Ring)),
+        ("ring;allreduce:tree,nvls", Some(NcclAlgorithm::Tree)),
+        ("^NVLS", None),
+        ("broadcast:ring", None),
+    ] {
+        assert_eq!(nccl(&format!("NCCL_ALGO='{list}'")).algo, algorithm, "{list}");
+    }
+    Imported::of(&[("s.sh", "NCCL_ALGO=allreduce:NVLS")]).notes(NoteKind::LeftOut, "for allreduce");
+    assert!(try_import(&[("a", GRAPH), ("s.sh", "NCCL_PROTO=LL64")]).is_err());
+}
+
+#[test]
 fn a_nic_that_is_told_not_to_run_dcqcn_is_reported() {
     for setting in ["ROCE_CC_LEGACY_DCQCN=0", "USER_PROGRAMMABLE_CC=1"] {
         Imported::of(&[("s.sh", &format!("mlxconfig -d mlx5_0 set {setting}"))])
@@ -755,7 +780,10 @@ fn a_command_goes_on_past_a_substitution_a_redirection_or_a_quoted_sign() {
             "mlxconfig -d mlx5_0 set ROCE_CC_PRIO_MASK_P1=0",
             "mlxconfig -d \"$(mst status | grep -o 'mt.*')\" set 'ROCE_CC_PRIO_MASK_P1=False(0)'",
         ],
-        &["NCCL_IB_TIMEOUT=16", "NCCL_IB_TIMEOUT=16 NCCL_ALGO=\"ring;allreduce:tree\""],
+        &[
+            "NCCL_IB_TIMEOUT=16 NCCL_ALGO=allreduce:tree",
+            "NCCL_IB_TIMEOUT=16 NCCL_ALGO=\"ring;allreduce:tree\"",
+        ],
     ];
     for scripts in spellings {
         let plain = settings_from(&[("s.sh", scripts[0])]);

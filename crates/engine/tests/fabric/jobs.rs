@@ -30,7 +30,7 @@ fn a_pipeline_idles_for_one_micro_batch_for_each_further_stage() {
 #[test]
 fn buckets_hide_all_but_the_last_of_the_gradients_behind_the_backward_pass() {
     let took_us =
-        |bucket| end_us(&training("4e7", &format!("parallelism.bucket = '{bucket}'")).deliver());
+        |bucket| end_us(&training("2e7", &format!("parallelism.bucket = '{bucket}'")).deliver());
     assert_within(took_us("80MB"), 24_000 + 9_600..24_000 + 11_000);
     assert_within(took_us("10MB"), 24_000 + 1_200..24_000 + 1_600);
 }
@@ -39,7 +39,9 @@ fn buckets_hide_all_but_the_last_of_the_gradients_behind_the_backward_pass() {
 #[test]
 fn sharded_parameters_are_gathered_while_earlier_layers_compute() {
     for sharding in ["optimiser", "full"] {
-        let keys = format!("parallelism = {{ bucket = '10MB', sharding = '{sharding}' }}");
+        let keys = format!(
+            "parallelism = {{ bucket = '10MB', gradient_bits = 16, sharding = '{sharding}' }}"
+        );
         assert_within(end_us(&training("4e7", &keys).deliver()), 24_000 + 1_200..24_000 + 1_700);
     }
 }

@@ -95,7 +95,8 @@ fn pxn_keeps_an_all_to_all_on_its_rails_and_peers_come_in_nccl_s_order() {
 
     let job = "ranks = '0-15', bytes = '16MiB', collective = 'all-to-all'";
     let mut began = BTreeMap::new();
-    for message in star(16).load("training", job).deliver().messages() {
+    let in_two_waves = star(16).set("nccl.nchannels_per_net_peer", 2);
+    for message in in_two_waves.load("training", job).deliver().messages() {
         if message.src == 0 {
             began.entry(message.dst).or_insert(message.ready_ns.unwrap());
         }
@@ -204,7 +205,7 @@ fn clear_to_send_waits_in_the_queues_of_its_priority() {
         let setup = star(4).flows([flow(2, 0, 9_000_000), flow(3, 0, 9_000_000)]);
         let setup = setup.set("nccl.ib_fifo_priority", priority).load("training", job);
         let waits = setup.deliver().messages().into_iter();
-        waits.filter_map(|it| Some(it.start_ns? - it.cleared_ns?)).max().unwrap()
+        waits.filter_map(|it| Some(it.start_ns? - it.cleared_ns?.max(it.ready_ns?))).max().unwrap()
     };
     assert_within(longest_wait_ns("3"), 100_000..);
     assert_within(longest_wait_ns("6"), ..25_000);
@@ -255,9 +256,11 @@ fn a_ring_fills_every_plane_alike() {
     let job = "ranks = '0-7', bytes = '64MiB', algorithm = 'ring'";
     let results =
         servers("multi-plane", 2).set("topology.planes", 4).load("training", job).deliver();
-    let ports = results.rows::<PortRow>().into_iter().filter(|port| port.node < 8);
-    let sent = BTreeSet::from_iter(ports.map(|port| port.sent_bytes));
-    assert_within(*sent.last().unwrap() as f64 / *sent.first().unwrap() as f64, 1.0..1.01);
+    for host in 0..8 {
+        let ports = results.rows::<PortRow>().into_iter().filter(|port| port.node == host);
+        let sent = BTreeSet::from_iter(ports.map(|port| port.sent_bytes));
+        assert_within(*sent.last().unwrap() as f64 / *sent.first().unwrap() as f64, 1.0..1.01);
+    }
 }
 
 #[test]
@@ -373,4 +376,54 @@ fn a_run_that_stops_early_lists_each_slice_once() {
         let storm = format!("kind = 'pause_storm', a = 2, at = '{micros}us'");
         assert_eq!(ids(setup.clone().load("faults", &storm).run()), all, "{micros}");
     }
+}
+
+#[test]
+fn a_nic_of_400_gbps_has_four_channels_and_one_of_100_has_two() {
+    for (rate, expected) in [("100Gbps", "ring Simple 2"), ("400Gbps", "ring Simple 4")] {
+        let setup = star(2).set("topology.rate", rate).set("nccl.proto", "simple");
+        let results =
+            setup.load("training", "ranks = 2, bytes = '1MiB', algorithm = 'ring'").deliver();
+        assert_eq!(choices(&results), [expected]);
+    }
+}
+
+#[test]
+fn rings_enter_a_rack_of_72_gpus_by_only_as_many_nics_as_nvlink_can_feed() {
+    let racks = "servers = { count = 36, gpu = 'gb200' }\ntopology.kind = 'rail-only'";
+    let setup = Setup::new(racks).set("nccl.schedule", "nccl");
+    let results = setup.load("training", "ranks = 144, bytes = '2MiB', collective = 'broadcast'");
+    let entries = pairs(&on_network(&results.deliver())).into_iter().filter(|it| it.1 >= 72);
+    assert_eq!(entries.count(), 16);
+}
+
+#[test]
+fn a_send_has_channels_by_the_rate_and_the_peers_and_a_small_one_has_smaller_messages() {
+    for (rate, ranks, kib_per_peer, expected) in [
+        ("100Gbps", 2, 1024, (1, 128)),
+        ("400Gbps", 2, 1024, (4, 128)),
+        ("400Gbps", 2, 256, (2, 64)),
+        ("400Gbps", 2, 64, (1, 32)),
+        ("400Gbps", 16, 1024, (2, 128)),
+        ("400Gbps", 17, 1024, (1, 128)),
+    ] {
+        let bytes = ranks * kib_per_peer;
+        let job = format!("ranks = {ranks}, bytes = '{bytes}KiB', collective = 'all-to-all'");
+        let results = star(ranks).set("topology.rate", rate).load("training", &job).deliver();
+        assert_eq!(choices(&results), [format!("direct Simple {}", expected.0)], "{rate}: {job}");
+        assert!(results.messages().iter().all(|it| it.bytes == expected.1 << 10), "{rate}: {job}");
+    }
+}
+
+#[test]
+fn the_tuner_chooses_among_the_protocols_that_each_collective_is_allowed() {
+    let protocol = |list: &str, collective: &str, bytes: &str| {
+        let job = format!("ranks = 4, bytes = '{bytes}', collective = '{collective}'");
+        let results = star(4).set("nccl.proto", list).load("training", &job).deliver();
+        choices(&results)[0].split(' ').nth(1).unwrap().to_owned()
+    };
+    assert_eq!(protocol("none", "all-reduce", "1MiB"), "LL128");
+    assert_ne!(protocol("^LL128", "all-reduce", "1MiB"), "LL128");
+    assert_eq!(protocol("allreduce:LL", "all-reduce", "64MiB"), "LL");
+    assert_eq!(protocol("allreduce:LL", "all-gather", "64MiB"), "Simple");
 }

@@ -96,7 +96,10 @@ impl FaultEffects {
         if self.lost_packets > 0 {
             let packets = counted(self.lost_packets, "packet");
             let timeout = self.timeout_ns.map(|timeout_ns| {
-                format!(" The retransmission timeout is {}.", Nanos::from(timeout_ns))
+                let of_nccl = self.nccl_timeout_ns.map_or(String::new(), |timeout_ns| {
+                    format!("{} for NCCL's QPs, and otherwise ", Nanos::from(timeout_ns))
+                });
+                format!(" The retransmission timeout is {of_nccl}{}.", Nanos::from(timeout_ns))
             });
             sentences.push(format!(
                 "Failed links and nodes lost {packets}.{}",

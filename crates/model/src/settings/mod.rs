@@ -10,6 +10,7 @@ mod ecn;
 mod headroom;
 mod host_list;
 mod nccl;
+mod nccl_lists;
 mod nic;
 mod packet;
 mod priorities;
@@ -28,7 +29,9 @@ pub use ecn::{EcnAtRate, EcnSettings};
 pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause, round_trip_of_watchdog};
 pub use host_list::HostList;
-pub use nccl::{CollectiveSchedule, NcclAlgorithm, NcclSettings, Protocol};
+pub use nccl::{ChannelRules, CollectiveSchedule, NcclSettings};
+pub(crate) use nccl_lists::Collective;
+pub use nccl_lists::{Algorithms, NcclAlgorithm, Protocol, Protocols};
 pub use nic::{
     BaseRttCounts, CnpScope, NicSettings, PathSelection, QpCount, Recovery, SlowReceivers,
     TimeoutAction, WindowCounts,

@@ -8,6 +8,7 @@ use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
 use super::NicSettings;
+use super::nccl_lists::{NcclAlgorithm, Protocol, Protocols};
 use crate::ids::Priority;
 use crate::invalid::{Invalid, require};
 use crate::message::MAX_CHANNELS;
@@ -23,10 +24,14 @@ pub struct NcclSettings {
     /// The algorithm of every all-reduce that names none itself (`NCCL_ALGO`). Unset, NCCL's tuner
     /// chooses by the size of the buffer and of the job.
     pub algo: Option<NcclAlgorithm>,
-    /// The protocol of rings and trees (`NCCL_PROTO`). Unset, the tuner chooses.
-    pub proto: Option<Protocol>,
-    /// The fewest channels that a communicator has (`NCCL_MIN_NCHANNELS`). It normally has two for
-    /// each NIC that it uses in a server. A small buffer does not use all of them.
+    /// The protocols among which the tuner chooses for rings and trees, written as for `NCCL_PROTO`.
+    /// They are `ll`, `ll128` and `simple`. A `^` excludes those after it, and an entry such as
+    /// `allreduce:ll` is for one collective. Unset, all are allowed.
+    pub proto: Option<Protocols>,
+    /// How the channels of a communicator that spans servers are counted.
+    pub channel_rules: ChannelRules,
+    /// The fewest channels that a communicator has (`NCCL_MIN_NCHANNELS`). It normally has two or four
+    /// for each NIC that it uses in a server. A small buffer does not use all of them.
     pub min_nchannels: u8,
     /// The most channels that a communicator has (`NCCL_MAX_NCHANNELS`).
     pub max_nchannels: u8,
@@ -38,11 +43,14 @@ pub struct NcclSettings {
     /// The buffer for one connection of the LL128 protocol (`NCCL_LL128_BUFFSIZE`).
     pub ll128_buffsize: Bytes,
     /// The size of the messages in which a send or an all-to-all crosses the network
-    /// (`NCCL_P2P_NET_CHUNKSIZE`). From two to eight of them may be outstanding on a connection,
-    /// depending on how many peers share its channel.
+    /// (`NCCL_P2P_NET_CHUNKSIZE`). A send of under eight of them uses a half or a quarter of this size.
+    /// From two to eight may be outstanding on a connection, depending on how many peers share its
+    /// channel.
     pub p2p_net_chunksize: Bytes,
-    /// How many channels a send or an all-to-all uses for each peer (`NCCL_NCHANNELS_PER_NET_PEER`).
-    pub nchannels_per_net_peer: u8,
+    /// How many channels a send or an all-to-all uses for each peer (`NCCL_NCHANNELS_PER_NET_PEER`),
+    /// rounded up to a power of two. Unset, it is 1 at 100 Gb/s and 4 at 400 Gb/s, or fewer if the
+    /// peers would then not all run at once.
+    pub nchannels_per_net_peer: Option<u8>,
     /// The queue pairs of one connection on each port of a NIC (`NCCL_IB_QPS_PER_CONNECTION`). Unset,
     /// the ports share `nic.qps` among them.
     pub ib_qps_per_connection: Option<u16>,
@@ -104,28 +112,15 @@ pub enum CollectiveSchedule {
     Simai,
 }
 
-/// The algorithms that NCCL's tuner chooses between.
+/// How the channels of a communicator that spans servers are counted.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
 #[serde(rename_all = "kebab-case")]
-pub enum NcclAlgorithm {
-    /// Rings through all ranks.
-    Ring,
-    /// Two binary trees over the servers, with a chain inside each.
-    Tree,
-}
-
-/// How a receiving GPU learns that data has arrived.
-#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
-#[serde(rename_all = "lowercase")]
-pub enum Protocol {
-    /// Low latency. Half of all bytes are flags.
-    #[display("LL")]
-    Ll,
-    /// Low latency, with 8 bytes of flags in every 128.
-    #[display("LL128")]
-    Ll128,
-    /// No flags, but a memory fence for each slice.
-    Simple,
+pub enum ChannelRules {
+    /// As in NCCL 2.32, by the rates of the NICs and of NVLink, and by the number of ranks.
+    Nccl,
+    /// Each NIC has one ring of two channels at any rate, and a send has two channels of whole chunks.
+    /// A stored run that does not name its rules had these.
+    TwoPerNic,
 }
 
 impl Default for NcclSettings {
@@ -134,13 +129,14 @@ impl Default for NcclSettings {
             schedule: CollectiveSchedule::Nccl,
             algo: None,
             proto: None,
+            channel_rules: ChannelRules::Nccl,
             min_nchannels: 1,
             max_nchannels: MAX_CHANNELS,
             buffsize: Bytes(4 << 20),
             ll_buffsize: Bytes(512 << 10),
             ll128_buffsize: Bytes(4800 << 10),
             p2p_net_chunksize: Bytes(128 << 10),
-            nchannels_per_net_peer: 2,
+            nchannels_per_net_peer: None,
             ib_qps_per_connection: None,
             ib_split_data_on_qps: false,
             rto: None,
@@ -189,7 +185,7 @@ impl NcclSettings {
         for (count, key) in [
             (self.min_nchannels, "nccl.min_nchannels"),
             (self.max_nchannels, "nccl.max_nchannels"),
-            (self.nchannels_per_net_peer, "nccl.nchannels_per_net_peer"),
+            (self.nchannels_per_net_peer.unwrap_or(1), "nccl.nchannels_per_net_peer"),
         ] {
             require(
                 (1..=MAX_CHANNELS).contains(&count),

@@ -81,6 +81,11 @@ pub struct Flow {
 }
 
 impl Load {
+    /// Returns whether a collective library carries the load, which is so for training and for jobs.
+    pub fn is_of_collectives(&self) -> bool {
+        matches!(self.kind, LoadKind::Collective(_) | LoadKind::Job(_))
+    }
+
     /// Returns the number of reads, writes or iterations in this load, and how many message ids each of
     /// them uses. Returns `None` for background traffic, whose ids are unbounded and must come
     /// after all others.

@@ -55,7 +55,8 @@ fn assert_calls(job: &Job, expected: &[(&str, (u64, u64))]) {
 /// Alibaba's HPN paper gives 5.5 GB and 6 MB in its Table 3. Neither depends on the data degree.
 #[test]
 fn gpt_3_has_the_published_data_and_pipeline_sizes() {
-    let keys = "ranks = 128\nmodel.name = 'gpt-3-175b'\nparallelism = { tensor = 8, pipeline = 8 }";
+    let keys = "ranks = 128\nmodel.name = 'gpt-3-175b'
+        parallelism = { tensor = 8, pipeline = 8, gradient_bits = 16 }";
     let calls = calls(&job(scenario(keys)), 0);
     assert_eq!(calls["data all-reduce"].1, 5_468_750_000);
     assert_eq!(calls["pipeline send"], (1, 6_291_456));
@@ -78,15 +79,28 @@ fn tensor_parallelism_sums_four_times_for_each_layer_and_micro_batch() {
 #[test]
 fn each_kind_of_sharding_has_its_own_collectives() {
     let sharded = |keys: &str| small(4, &format!("micro_batches = 3, bucket = '5MB', {keys}"));
-    assert_calls(&sharded("sharding = 'none'"), &[("data all-reduce", (4, 16_000_000))]);
+    assert_calls(&sharded("sharding = 'none'"), &[("data all-reduce", (7, 32_000_000))]);
+    assert_calls(&sharded("gradient_bits = 16"), &[("data all-reduce", (4, 16_000_000))]);
     assert_calls(
-        &sharded("sharding = 'optimiser', gradient_bits = 32"),
+        &sharded("sharding = 'optimiser'"),
         &[("data reduce-scatter", (7, 32_000_000)), ("data all-gather", (7, 16_000_000))],
     );
     assert_calls(
         &sharded("sharding = 'full'"),
-        &[("data reduce-scatter", (12, 48_000_000)), ("data all-gather", (24, 96_000_000))],
+        &[("data reduce-scatter", (12, 96_000_000)), ("data all-gather", (24, 96_000_000))],
     );
+}
+
+#[test]
+fn only_the_first_stage_has_buckets_unless_all_are_given_them() {
+    let keys = "pipeline = 2, bucket = '4MB', sharding = 'optimiser'";
+    for (more, later) in [("", 1), (", buckets_on_all_stages = true", 4)] {
+        let job = small(4, &format!("{keys}{more}"));
+        for (rank, count) in [(0, 4), (3, later)] {
+            assert_eq!(calls(&job, rank)["data reduce-scatter"], (count, 16_000_000));
+            assert_eq!(calls(&job, rank)["data all-gather"], (count, 8_000_000));
+        }
+    }
 }
 
 #[test]
@@ -94,7 +108,7 @@ fn experts_exchange_tokens_and_sum_their_gradients_among_fewer_ranks() {
     let experts = "experts = 8, experts_per_token = 2, expert_parameters = 6e6 }";
     let model = SMALL_MODEL.replace(" }", &format!(", {experts}"));
     let job = job(scenario(&format!("ranks = 8\n{model}\nparallelism.expert = 4")));
-    let dense_and_experts = 2 * (2_000_000 + 6_000_000 / 4);
+    let dense_and_experts = 4 * (2_000_000 + 6_000_000 / 4);
     let expected =
         [("expert all-to-all", (16, 64_000)), ("data all-reduce", (2, dense_and_experts))];
     assert_calls(&job, &expected);
@@ -115,7 +129,7 @@ fn every_pipeline_can_run_whatever_its_depth_and_its_micro_batches() {
 }
 
 #[test]
-fn the_shipped_llama_puts_18_tb_of_training_on_the_network() {
+fn the_shipped_llama_puts_27_tb_of_training_on_the_network() {
     let job = job(shipped("llama-70b", &[]));
     assert_eq!(job.programs().ranks.len(), 2_048);
     let crossing =
@@ -125,7 +139,7 @@ fn the_shipped_llama_puts_18_tb_of_training_on_the_network() {
         plan.call().bytes.as_f64() * plan.call().operation.buffers_sent(communicator.ranks())
     };
     let terabytes = crossing.map(data).sum::<f64>() / 1e12;
-    assert!((18.0..18.5).contains(&terabytes), "{terabytes}");
+    assert!((27.0..27.5).contains(&terabytes), "{terabytes}");
     assert_eq!(calls(&job, 0)["checkpoint write"], (1, 482_617_188));
 }
 

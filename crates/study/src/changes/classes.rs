@@ -80,8 +80,8 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         KeyClass::Assumption,
         "nccl",
-        "collapse_in_domain network_step_latency scale_up_step_latency schedule start_latency \
-         wire_latency",
+        "channel_rules collapse_in_domain network_step_latency scale_up_step_latency schedule \
+         start_latency wire_latency",
     ),
     (HARDWARE, "servers", "count domain gpu gpus nics scale_up_rate"),
     (KeyClass::Assumption, "servers", "scale_up_latency"),

@@ -161,7 +161,8 @@ fn combinations(catalogue: &Catalogue) -> Option<Vec<Vec<Change>>> {
     // Nor does it overrule the protocol that NCCL's tuner picks, although the flags of LL and LL128 take some of a link.
     let launches = fabric_of(catalogue).loads.iter().flat_map(|load| load.launches(0));
     let mut protocols = launches.filter_map(|launch| launch.plan.protocol());
-    let is_tuned = fabric_of(catalogue).settings.nccl.proto.is_none();
+    let is_tuned =
+        fabric_of(catalogue).settings.nccl.proto.is_none_or(|it| it.always_allow(Protocol::Simple));
     if is_tuned && protocols.any(|it| it != Protocol::Simple) && !catalogue.is_pinned("nccl.proto")
     {
         let title = "NCCL's Simple protocol".to_owned();

@@ -24,9 +24,9 @@ pub struct Communicator {
     order: Vec<u32>,
     /// Where each server begins in `order`, and at the end the number of ranks.
     server_starts: Vec<u32>,
-    /// How many rings can each have a NIC of their own in every server.
-    rings: u32,
-    /// For each server and then each ring, the local rank by whose NIC the ring enters the server.
+    /// How many NICs the ranks have in the server where they have the fewest.
+    nics_in_server: u32,
+    /// For each server and then each of that many NICs, the local rank by which a ring enters there.
     entries: Vec<u32>,
     /// How many rails the NICs of the ranks are on.
     rails: u32,
@@ -76,7 +76,7 @@ impl Communicator {
             }
             server_starts.push(server_starts[server as usize] + ranks.len() as u32);
         }
-        let (rings, entries) = choose_entries(&servers, &places);
+        let (nics_in_server, entries) = choose_entries(&servers, &places);
         let mut exits = Vec::new();
         if servers.len() > 1 {
             let used_nics = BTreeSet::from_iter(nics.iter().copied());
@@ -91,7 +91,7 @@ impl Communicator {
             places,
             order: servers.concat(),
             server_starts,
-            rings,
+            nics_in_server,
             entries,
             rails: rails.len() as u32,
             exits,
@@ -142,13 +142,20 @@ impl Communicator {
         self.places[a].server == self.places[b].server
     }
 
-    pub(super) fn rings(&self) -> usize {
-        self.rings as usize
+    pub(super) fn nics_in_server(&self) -> usize {
+        self.nics_in_server as usize
     }
 
-    /// Returns the local rank at which `channel` enters `server`.
-    pub(super) fn entry(&self, server: usize, channel: u32) -> usize {
-        self.entries[server * self.rings() + channel as usize % self.rings()] as usize
+    /// Returns the rate of the slowest NIC that a rank uses, in bits per second.
+    pub(super) fn slowest_nic(&self, topology: &Topology) -> f64 {
+        let rates = self.places.iter().map(|place| topology.nic_rate(place.nic).as_bps());
+        rates.fold(f64::INFINITY, f64::min)
+    }
+
+    /// Returns the local rank at which `ring` enters `server`. Rings take the NICs in turn.
+    pub(super) fn entry(&self, server: usize, ring: u32) -> usize {
+        let nics = self.nics_in_server();
+        self.entries[server * nics + ring as usize % nics] as usize
     }
 
     /// Returns the host whose NIC `rank` uses.
@@ -255,7 +262,7 @@ fn exit_towards(
     allowed.min_by_key(|&nic| topology.server_of(nic) != topology.server_of(own)).unwrap_or(own)
 }
 
-/// Returns the number of rings, and for each server and ring the local rank by whose NIC it enters.
+/// Returns the fewest NICs that a server has, and for each server the local ranks of that many NICs.
 /// The server with the fewest NICs gives each ring its rail, which the others keep to if they can.
 fn choose_entries(servers: &[Vec<u32>], places: &[Place]) -> (u32, Vec<u32>) {
     let one_for_each_nic = |ranks: &Vec<u32>| {

@@ -148,13 +148,19 @@ impl<'a> Iteration<'a> {
 
 impl Replicated {
     /// Returns the size in parameters of each bucket of a stage of this many `layers`, with the
-    /// positions of the first and last layers that it has parameters of.
-    fn buckets(self, layers: usize) -> impl Iterator<Item = (f64, usize, usize)> {
+    /// positions of the first and last layers that it has parameters of. A stage that `is_undivided`
+    /// has one bucket.
+    fn buckets(
+        self,
+        layers: usize,
+        is_undivided: bool,
+    ) -> impl Iterator<Item = (f64, usize, usize)> {
         let total = self.per_layer * layers as f64;
-        let count = (total / self.per_bucket - 1e-9).ceil().max(1.0) as u32;
+        let per_bucket = if is_undivided { total } else { self.per_bucket };
+        let count = (total / per_bucket - 1e-9).ceil().max(1.0) as u32;
         (0..count).map(move |bucket| {
-            let from = f64::from(bucket) * self.per_bucket;
-            let to = (from + self.per_bucket).min(total);
+            let from = f64::from(bucket) * per_bucket;
+            let to = (from + per_bucket).min(total);
             let last = ((to / self.per_layer - 1e-9) as usize).min(layers - 1);
             (to - from, ((from / self.per_layer + 1e-9) as usize).min(last), last)
         })
@@ -200,6 +206,12 @@ impl Stage<'_> {
         self.frontier.append(&mut self.reductions);
         self.compute("optimiser step".to_owned(), times.optimiser);
         self.program
+    }
+
+    /// Returns whether the stage sums all its gradients at once. A later stage ends its last backward
+    /// pass while the first stage still computes, so Megatron-LM does not overlap its sums with that pass.
+    fn has_one_bucket(&self) -> bool {
+        self.number > 0 && !self.iteration.parallelism.buckets_on_all_stages
     }
 
     /// Returns the number within the model of the layer that `pass` reaches at this `position`.
@@ -249,7 +261,9 @@ impl Stage<'_> {
         let mut by_layer = vec![Vec::new(); self.layers.len()];
         if self.iteration.parallelism.sharding == Sharding::Optimiser {
             for &kind in &self.iteration.replicated {
-                for (bucket, (count, first, _)) in kind.buckets(by_layer.len()).enumerate() {
+                for (bucket, (count, first, _)) in
+                    kind.buckets(by_layer.len(), self.has_one_bucket()).enumerate()
+                {
                     let name = format!("parameter bucket {bucket}");
                     let bytes = count * VALUE_BYTES;
                     by_layer[first].push(self.call(
@@ -271,7 +285,9 @@ impl Stage<'_> {
         let Parallelism { sharding, gradient_bits, .. } = *self.iteration.parallelism;
         let sum = if sharding == Sharding::None { AllReduce } else { ReduceScatter };
         for &kind in &self.iteration.replicated {
-            for (bucket, (count, _, last)) in kind.buckets(layer_ends.len()).enumerate() {
+            for (bucket, (count, _, last)) in
+                kind.buckets(layer_ends.len(), self.has_one_bucket()).enumerate()
+            {
                 let name = format!("gradient bucket {bucket}");
                 let bytes = count * f64::from(gradient_bits / 8);
                 let reduction = self.call(&name, kind.communicator, sum, bytes, &layer_ends[last]);

@@ -43,11 +43,17 @@ pub(super) struct Parallelism {
     pub micro_batch_size: u32,
     /// How many micro-batches each copy of the model has in one iteration.
     pub micro_batches: u32,
-    /// How many bits a gradient has when it is summed: 16 or 32.
+    /// How many bits a gradient has when it is summed: 16 or 32. Megatron-LM sums in 32 bits, unless
+    /// it is given `--grad-reduce-in-bf16`.
     pub gradient_bits: u32,
     /// The size of the buckets in which gradients are summed. Unset, it is Megatron-LM's: 40 million
     /// gradients, or a million for each copy of the model if that is more.
     pub bucket: Option<Bytes>,
+    /// Whether every pipeline stage has buckets. In Megatron-LM only the first has, and each later
+    /// stage sums all its gradients in one collective.
+    // Off by default, as in Megatron-LM. Turn it on for a framework that overlaps the sums of every
+    // stage. It shapes the load, so it has no gain. See journal/148-nccls-channels-and-megatrons-buckets.md.
+    pub buckets_on_all_stages: bool,
 }
 
 /// What the copies of a model divide among themselves.
@@ -75,8 +81,9 @@ impl Default for Parallelism {
             sharding: Sharding::None,
             micro_batch_size: 1,
             micro_batches: 1,
-            gradient_bits: 16,
+            gradient_bits: 32,
             bucket: None,
+            buckets_on_all_stages: false,
         }
     }
 }

@@ -68,9 +68,9 @@ fn split_transfers(baseline: &Baseline) -> Vec<Change> {
     more.filter(|it| it.step % 2 == 0).map(with_split).chain(alone).collect()
 }
 
-/// The flags of LL and LL128 take some of a link, so a scenario that forces either is offered Simple.
+/// The flags of LL and LL128 take some of a link, so a scenario that forbids Simple is offered Simple.
 fn protocol(baseline: &Baseline) -> Vec<Change> {
-    let forced = baseline.settings().nccl.proto.filter(|&it| it != Protocol::Simple);
+    let forced = baseline.settings().nccl.proto.filter(|it| !it.always_allow(Protocol::Simple));
     Vec::from_iter(forced.map(|forced| Change {
         title: format!("NCCL's Simple protocol in place of `{forced}`"),
         ..setting(&Remedy::SimpleProtocol, "nccl.proto", "simple")

@@ -1,7 +1,7 @@
 //! Collectives as NCCL runs them. `docs/collectives.md` describes this for users.
 //!
-//! The `tuner` chooses how a call is carried out, and this file turns that into a [`Schedule`]. The
-//! `ring`, the `tree` and the `direct` sends each implement a `pattern`, which says who sends which
+//! `rings` and `sends` count the channels, the `tuner` chooses how a call is carried out, and this file
+//! turns that into a [`Schedule`]. The `ring`, the `tree` and the `direct` sends each implement a `pattern`, which says who sends which
 //! slices to whom. The `transport` turns a slice into messages, and `progress` decides when a rank may
 //! send it. A ring inside one scale-up domain is `collapsed` instead.
 
@@ -10,6 +10,8 @@ mod direct;
 mod pattern;
 mod progress;
 mod ring;
+mod rings;
+mod sends;
 mod totals;
 mod transport;
 mod tree;
@@ -29,12 +31,12 @@ use crate::settings::{NcclSettings, Protocol, Settings};
 use crate::topology::{ScaleUp, Topology};
 use crate::units::{Bytes, Duration};
 use pattern::{Pattern, part};
+use rings::Rings;
+use sends::{SENDS_PER_CHANNEL, Sends};
 use tuner::Tuner;
 
 /// The buffer of a connection is divided into this many slots.
 const SLOTS: u64 = 8;
-/// A channel works on up to this many sends, and as many receives, at once.
-const SENDS_PER_CHANNEL: u32 = 8;
 /// The sends or receives that a channel works on at once share a buffer with this many slots.
 const SHARED_SLOTS: u64 = 16;
 /// The size of the slices of a send inside a domain (`NCCL_P2P_NVL_CHUNKSIZE`).
@@ -51,6 +53,7 @@ pub(super) struct Schedule {
     pub protocol: Protocol,
     /// How many channels share the buffer or, for sends, the part of it that is for one peer.
     pub channels: u8,
+    rings: Rings,
     /// The most data that one step passes on, without the protocol's flags.
     chunk: Bytes,
     /// The chunk of a send inside a domain.
@@ -83,7 +86,8 @@ impl Schedule {
         settings: &Settings,
     ) -> Result<Self, Invalid> {
         let nccl = &settings.nccl;
-        let tuner = Tuner::new(communicator, topology, nccl);
+        let rings = Rings::new(communicator, topology, nccl);
+        let tuner = Tuner::new(communicator, rings, nccl);
         let (algorithm, protocol) = tuner.choose(call);
         let latencies = tuner.latencies(algorithm, protocol);
         let domain_latency = topology.scale_up().map_or(Duration::ZERO, |it| it.latency);
@@ -99,6 +103,7 @@ impl Schedule {
             algorithm,
             protocol,
             channels: call.channels.unwrap_or(tuner.channels(call.bytes, algorithm, protocol)),
+            rings,
             chunk: slot,
             scale_up_chunk: slot.min(SCALE_UP_SEND_CHUNK),
             slices_per_chunk: 1,
@@ -115,7 +120,7 @@ impl Schedule {
         };
         let share = schedule.share(call.bytes, 0);
         if algorithm == Algorithm::Direct {
-            schedule.plan_sends(call, communicator, nccl, tuner.max_channels());
+            schedule.plan_sends(call, communicator, topology, nccl);
         } else if algorithm == Algorithm::Tree || call.operation.has_root() {
             schedule.chunk = match (call.chunk, algorithm) {
                 (Some(chunk), _) => call.checked_chunk(chunk)?.min(buffer),
@@ -137,18 +142,18 @@ impl Schedule {
         Ok(schedule)
     }
 
-    /// Sets the channels, chunks and window of sends, on a communicator that has `all_channels`.
+    /// Sets the channels, chunks and window of sends.
     fn plan_sends(
         &mut self,
         call: &Call,
         communicator: &Communicator,
+        topology: &Topology,
         nccl: &NcclSettings,
-        all_channels: u8,
     ) {
         let (per_peer, peers) =
             (direct::bytes_per_peer(call, communicator.ranks()), communicator.ranks() as u32 - 1);
-        let most = call.channels.unwrap_or(nccl.nchannels_per_net_peer.min(all_channels));
-        let all_channels = u32::from(all_channels.max(most).next_power_of_two());
+        let sends = Sends::new(communicator, topology, nccl, self.rings.channels, call.channels);
+        let (most, all_channels) = (sends.per_peer, sends.shared);
         self.concurrent_rounds = (SENDS_PER_CHANNEL * all_channels / u32::from(most)).min(peers);
         // Rounds that must wait for earlier ones take longer than one message for each peer would.
         let is_one_wave = self.concurrent_rounds == peers || call.operation == Operation::Send;
@@ -160,8 +165,8 @@ impl Schedule {
             self.concurrent_rounds = peers;
             return;
         }
-        self.chunk = self.chunk.min(nccl.p2p_net_chunksize);
-        let needed = per_peer.0.div_ceil(self.chunk.0).min(most.into()) as u8;
+        let (needed, chunk) = sends.split(per_peer, self.chunk.min(nccl.p2p_net_chunksize));
+        self.chunk = chunk;
         self.channels = call.channels.unwrap_or(needed);
         let per_channel = (self.concurrent_rounds * u32::from(most)).div_ceil(all_channels);
         self.window = SLOTS.min(SHARED_SLOTS / u64::from(per_channel));

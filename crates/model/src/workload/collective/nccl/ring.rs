@@ -1,5 +1,5 @@
 //! NCCL's rings. Each channel is a ring that enters a server by one NIC, visits all its ranks, and
-//! goes on to the next server. Different channels enter by different NICs.
+//! goes on to the next server. Different rings enter by different NICs.
 //!
 //! A channel works through its share of the buffer in *rounds* of one chunk for each rank. In a round
 //! a rank first sends its own chunk, then passes on those that it receives, and finally receives one
@@ -27,7 +27,7 @@ impl Ring<'_> {
     /// must use its own, so every second server is visited backwards, starting from that rail.
     fn start_in(&self, server: usize, channel: u32) -> (usize, bool) {
         let size = self.communicator.ranks_of(server).len();
-        let entry = self.communicator.entry(server, channel);
+        let entry = self.communicator.entry(server, self.schedule.rings.ring_of(channel));
         let is_backwards = !self.schedule.uses_pxn && server % 2 == 1;
         (if is_backwards { (entry + size - 1) % size } else { entry }, is_backwards)
     }

@@ -23,9 +23,12 @@ pub(super) struct Tree<'a> {
 
 impl Tree<'_> {
     fn is_on_second_tree(&self, channel: u32) -> bool {
-        let rings =
-            if self.communicator.is_in_one_domain() { 1 } else { self.communicator.rings() };
-        channel as usize / rings % 2 == 1
+        channel / self.schedule.rings.per_tree % 2 == 1
+    }
+
+    /// Returns the local rank that heads the chain of `channel` in `server`.
+    fn entry(&self, server: usize, channel: u32) -> usize {
+        self.communicator.entry(server, self.schedule.rings.ring_of(channel))
     }
 
     /// Returns the position of `server` in the tree of `channel`. The second tree is the first one
@@ -47,13 +50,13 @@ impl Tree<'_> {
             (true, 0) => servers - 1 - position,
             (true, _) => (position + 1) % servers,
         };
-        self.communicator.ranks_of(server)[self.communicator.entry(server, channel)] as usize
+        self.communicator.ranks_of(server)[self.entry(server, channel)] as usize
     }
 
     fn parent(&self, rank: usize, channel: u32) -> Option<usize> {
         let (server, local_rank) = self.communicator.place_of(rank);
         let ranks = self.communicator.ranks_of(server);
-        if local_rank != self.communicator.entry(server, channel) {
+        if local_rank != self.entry(server, channel) {
             return Some(ranks[(local_rank + ranks.len() - 1) % ranks.len()] as usize);
         }
         let above =
@@ -64,8 +67,7 @@ impl Tree<'_> {
     fn children(&self, rank: usize, channel: u32) -> SmallVec<[usize; 3]> {
         let (server, local_rank) = self.communicator.place_of(rank);
         let ranks = self.communicator.ranks_of(server);
-        let (head, next) =
-            (self.communicator.entry(server, channel), (local_rank + 1) % ranks.len());
+        let (head, next) = (self.entry(server, channel), (local_rank + 1) % ranks.len());
         let mut children = SmallVec::from_iter((next != head).then_some(ranks[next] as usize));
         if local_rank == head {
             let position = self.position_of(server, channel);

@@ -1,19 +1,13 @@
 //! NCCL's model of its own speed, by which it chooses an algorithm, a protocol and a number of
-//! channels. The figures are those of NCCL 2.30 for Hopper GPUs and Intel CPUs.
+//! channels. The figures are those of NCCL 2.32 for Hopper GPUs and Intel CPUs.
 //!
 //! The model's latencies are also the only published figures for what a step costs in software, so
 //! the simulation uses them too. Its bandwidths are used only to choose.
 
-use crate::message::MAX_CHANNELS;
-use crate::settings::{NcclAlgorithm, NcclSettings, Protocol};
-use crate::topology::Topology;
+use super::rings::Rings;
+use crate::settings::{Collective, NcclAlgorithm, NcclSettings, Protocol, Protocols};
 use crate::units::{Bytes, Duration};
 use crate::workload::collective::{Algorithm, Call, Communicator, Operation};
-
-/// How many rings NCCL finds inside one NVSwitch domain.
-const RINGS_IN_DOMAIN: usize = 12;
-/// The share of a NIC's rate that NCCL expects to get, such as 48 GB/s from 400 Gb/s.
-const NIC_EFFICIENCY: f64 = 0.96;
 
 /// The share of its bandwidth that a tree reaches, in tenths, for each protocol and for buffers from
 /// 64 B up in powers of two. Larger buffers reach all of it.
@@ -36,36 +30,28 @@ pub(super) struct Tuner<'a> {
     settings: &'a NcclSettings,
     ranks: usize,
     servers: usize,
-    rings: usize,
-    /// The rate of all rings together, in GB/s.
-    bandwidth: f64,
+    rings: Rings,
 }
 
 impl<'a> Tuner<'a> {
-    pub fn new(
-        communicator: &Communicator,
-        topology: &Topology,
-        settings: &'a NcclSettings,
-    ) -> Self {
-        let (ranks, servers) = (communicator.ranks(), communicator.servers());
-        let rings = if servers == 1 { RINGS_IN_DOMAIN } else { communicator.rings() };
-        let nics = (0..ranks).map(|rank| topology.nic_rate(communicator.nic(rank)).as_bps());
-        let network = nics.fold(f64::INFINITY, f64::min) * NIC_EFFICIENCY * rings as f64;
-        let bits_per_second = match topology.scale_up().filter(|_| servers < ranks) {
-            Some(scale_up) if servers == 1 => scale_up.rate.as_bps(),
-            Some(scale_up) => scale_up.rate.as_bps().min(network),
-            None => network,
-        };
-        Self { settings, ranks, servers, rings, bandwidth: bits_per_second / 8e9 }
+    pub fn new(communicator: &Communicator, rings: Rings, settings: &'a NcclSettings) -> Self {
+        Self { settings, ranks: communicator.ranks(), servers: communicator.servers(), rings }
     }
 
     /// Returns the algorithm and protocol with the least estimated time, among those that the call and
     /// the settings allow.
     pub fn choose(&self, call: &Call) -> (Algorithm, Protocol) {
-        let algorithms = match (call.algorithm, call.operation, self.settings.algo) {
-            (_, Operation::AllToAll | Operation::Gather | Operation::Send, _) => {
+        let collective = match call.operation {
+            Operation::AllToAll | Operation::Gather | Operation::Send => {
                 return (Algorithm::Direct, Protocol::Simple);
             }
+            Operation::Broadcast => Collective::Broadcast,
+            Operation::Reduce => Collective::Reduce,
+            Operation::AllGather => Collective::AllGather,
+            Operation::ReduceScatter => Collective::ReduceScatter,
+            Operation::AllReduce => Collective::AllReduce,
+        };
+        let algorithms = match (call.algorithm, call.operation, self.settings.algo) {
             (Some(algorithm), ..) => vec![algorithm],
             (_, Operation::AllReduce, Some(NcclAlgorithm::Tree)) => vec![Algorithm::Tree],
             // Inside one domain a tree is a chain, which is hardly ever faster than a ring.
@@ -74,21 +60,11 @@ impl<'a> Tuner<'a> {
             }
             _ => vec![Algorithm::Ring],
         };
-        let protocols = match self.settings.proto {
-            Some(protocol) => vec![protocol],
-            None => vec![Protocol::Ll, Protocol::Ll128, Protocol::Simple],
-        };
-        let choices = algorithms.iter().flat_map(|&it| protocols.iter().map(move |&by| (it, by)));
+        let protocols = self.settings.proto.unwrap_or(Protocols::ALL);
+        let choices =
+            algorithms.iter().flat_map(|&it| protocols.of(collective).map(move |by| (it, by)));
         let time = |&(algorithm, protocol): &_| self.estimate_ns(call, algorithm, protocol);
         choices.min_by(|a, b| time(a).total_cmp(&time(b))).expect("there is a choice")
-    }
-
-    /// Returns how many channels the communicator has, which is two for each ring.
-    pub fn max_channels(&self) -> u8 {
-        let copies = if 2 * self.rings <= MAX_CHANNELS.into() { 2 } else { 1 };
-        ((copies * self.rings) as u8)
-            .max(self.settings.min_nchannels)
-            .min(self.settings.max_nchannels)
     }
 
     /// Returns how many channels a ring or a tree uses. Each must have enough work for its threads.
@@ -99,7 +75,7 @@ impl<'a> Tuner<'a> {
             (Protocol::Ll128, _) => 640 * 8,
             (Protocol::Simple, _) => 512 * 64,
         };
-        (bytes.0 / least_share).clamp(1, self.max_channels().into()) as u8
+        (bytes.0 / least_share).clamp(1, self.rings.channels.into()) as u8
     }
 
     /// Returns the largest message of a tree, before flags are added, if one `slot` of the buffer holds
@@ -160,7 +136,7 @@ impl<'a> Tuner<'a> {
         };
         let is_on_plateau = (algorithm, protocol, phases) == (Algorithm::Ring, Protocol::Simple, 2)
             && servers > 1
-            && call.bytes.0 / (u64::from(self.max_channels()) * ranks) >= 64;
+            && call.bytes.0 / (u64::from(self.rings.channels) * ranks) >= 64;
         let latency_ns = (start + steps).as_nanos() as f64 * if is_on_plateau { 1.4 } else { 1.0 };
         latency_ns + call.bytes.as_f64() / bandwidth
     }
@@ -168,12 +144,9 @@ impl<'a> Tuner<'a> {
     /// Returns the bus bandwidth in GB/s that the tuner expects for a large buffer.
     fn bus_bandwidth(&self, algorithm: Algorithm, protocol: Protocol) -> f64 {
         let by_servers = |limits: [f64; 3]| limits[self.servers.min(3) - 1];
-        // The limits for each channel count those that NCCL's search finds, which splits each of a
-        // few rings, or of very fast ones, in two.
-        let is_split = self.rings <= 4 || self.bandwidth / self.rings as f64 >= 50.0;
-        let channels = self.rings as f64 * if is_split { 2.0 } else { 1.0 };
+        let channels = f64::from(self.rings.for_limits);
         let ll_limit = by_servers([141.0, 39.0, 20.4]);
-        let ring = self.bandwidth;
+        let ring = self.rings.bandwidth;
         let tree = (ring * 0.92).min(channels * by_servers([38.7, 41.4, 36.0]));
         match (algorithm, protocol) {
             (Algorithm::Tree, Protocol::Ll) => (tree / 3.8).min(ll_limit),
