@@ -209,6 +209,11 @@ impl Topology {
         self.ports.iter_mut().flatten().for_each(|port| port.cable.rate = port.cable.rate * factor);
     }
 
+    /// Makes every link carry its packets without corrupting any.
+    pub fn remove_loss(&mut self) {
+        self.ports.iter_mut().flatten().for_each(|port| port.cable.loss = 0.0);
+    }
+
     /// Lengthens every link's delay by the `extra` of the tier at each of its two ends.
     pub fn add_delay_at_each_end(&mut self, extra: impl Fn(Tier) -> Duration) {
         for (ports, &tier) in self.ports.iter_mut().zip(&self.tiers) {

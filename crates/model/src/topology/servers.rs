@@ -95,6 +95,13 @@ impl Topology {
         self
     }
 
+    /// Multiplies the rate inside every scale-up domain by `factor`.
+    pub fn scale_rate_in_domains(&mut self, factor: f64) {
+        if let Some(scale_up) = &mut self.roles.scale_up {
+            scale_up.rate = scale_up.rate * factor;
+        }
+    }
+
     /// Returns this topology with these `hosts` set aside for storage.
     ///
     /// # Panics
