@@ -179,7 +179,7 @@ registerPlot("bystanders", (grid) => {
   const yaxis = axis("throughput (Gb/s)", wideRange([...buckets.flatMap(([, rates]) => rates), ...overall, ...lines.map(({ y0 }) => y0)]));
   const note = ({ victim_share, throughput_gbps }) => [
     ...Object.entries(throughput_gbps).map(([tag, gbps]) => `${tag || "untagged"} ${show("gigabits_per_second", gbps)}`),
-    ...(victim_share === null ? [] : [`victims' share ${show("share", victim_share)}`]),
+    ...(victim_share === null ? [] : [`victims' share, all flows together, ${show("share", victim_share)}`]),
   ].join(", ");
   return panelsOf(grid, schemes, note).map((plot, i) => {
     const { place, timeline, throughput_gbps } = schemes[i];

@@ -64,7 +64,7 @@ fn the_documented_table_has_what_its_command_gives() {
     for (name, label, per_cell, runs) in [
         ("| Slowest read |", "Read time, max", 1, 1.0),
         ("| Incast fairness, mean |", "Incast fairness, mean / worst", 2, 1.0),
-        ("| Victims' share of throughput, all together |", "share of control throughput", 1, 1.0),
+        ("| Victims' share of throughput, all together |", "share, all flows together", 1, 1.0),
         ("| Bus bandwidth, mean |", "bus bandwidth, mean", 1, 1.0),
         ("| Deepest queue |", "Peak queue", 1, 1.0),
         ("| Packets resent in a run |", "Retransmitted packets", 1, 5.0),

@@ -213,7 +213,7 @@ fn messages(section: &mut Section) {
     section.row(format!("Throughput of {}", counted(hidden, "more tag")), |_| {
         (hidden > 0).then_some("not shown")
     });
-    section.row("Victims' share of control throughput", |variant| {
+    section.row("Victims' share, all flows together", |variant| {
         Some(format!("{:.1}%", 100.0 * variant.traffic.victim_share()?))
     });
 }
