@@ -53,14 +53,18 @@ fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
         }
         check_records(run, &records)
     });
+    let mut unreadable = None;
     let mut report = match judged {
         Ok(report) => report,
-        Err(error) if error.leaves_files_unknown() => return Err(error),
         Err(Error::Unclosed(_)) if run.summary.status == Status::Incomplete => {
             CheckReport::new(run, vec![saving])
         }
-        Err(error) if run.summary.status == Status::Finished => {
+        Err(error) if run.summary.status == Status::Finished && !error.leaves_files_unknown() => {
             saving.add_violation("unreadable tables in a finished run", || error.to_string());
+            CheckReport::new(run, vec![saving])
+        }
+        Err(error) if error.leaves_files_unknown() => {
+            unreadable = Some(error);
             CheckReport::new(run, vec![saving])
         }
         Err(error) => return Err(error),
@@ -68,11 +72,13 @@ fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
     let status = report.findings.last_mut().expect("the last promise is always judged");
     for error in run.damage() {
         if error.leaves_files_unknown() {
-            return Err(error);
+            unreadable.get_or_insert(error);
+        } else {
+            status.add_violation("files that are not as the run wrote them", || error.to_string());
         }
-        status.add_violation("files that are not as the run wrote them", || error.to_string());
     }
-    Ok(report)
+    // A file that cannot be read does not undo what another shows to be broken.
+    unreadable.filter(|_| report.status() != CheckStatus::Broken).map_or(Ok(report), Err)
 }
 
 /// Judges a run whose tables have been read.

@@ -5,8 +5,8 @@
 //! ever appended, so commands that share a folder need no lock. In a folder that several users share,
 //! one who may not write that file keeps receipts in the next, whose name ends in a number.
 //!
-//! In the place of an owner, a receipt may have `@` and the time at which the file was asked for, in
-//! nanoseconds since 1970. A copy of the folder keeps that, although its files get new times.
+//! In the place of an owner, a receipt of an earlier version may have `@` and the time at which the file
+//! was asked for, in nanoseconds since 1970.
 
 use std::collections::HashMap;
 use std::ffi::OsStr;
@@ -92,7 +92,7 @@ impl Receipts {
     }
 }
 
-/// When some files below a folder were asked for, as its receipts say.
+/// When some files below a folder were asked for, as the receipts of an earlier version say.
 pub struct WriteTimes {
     dir: PathBuf,
     receipts: Receipts,
@@ -109,16 +109,6 @@ impl WriteTimes {
         let receipts =
             Receipts::parse(&others.into_iter().collect::<io::Result<Vec<_>>>()?.concat());
         Ok(Self { dir: dir.to_owned(), receipts, has_private: !private.is_empty() })
-    }
-
-    /// Durably records in `dir` that these `files`, each a name and its contents, were asked for at `time`.
-    /// They need not be there yet.
-    pub fn record(dir: &Path, files: &[(PathBuf, String)], time: SystemTime) -> io::Result<()> {
-        let hashes =
-            files.iter().map(|(name, text)| (name.as_path(), blake3::hash(text.as_bytes())));
-        let nanos = time.duration_since(UNIX_EPOCH).unwrap_or_default().as_nanos();
-        let files = Vec::from_iter(hashes);
-        Receipts(HashMap::new()).add(dir, &format!("@{nanos}"), &files)
     }
 
     /// Whether a file without a time may have one in receipts that we may not read.

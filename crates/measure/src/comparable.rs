@@ -1,19 +1,19 @@
 //! Which of a folder's runs may stand side by side.
 
-use std::collections::btree_map::Entry;
+mod latest;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
-use std::time::{Duration, SystemTime, UNIX_EPOCH};
 use std::{fs, io};
 
-use fabric_durable::WriteTimes;
 use fabric_records::{Error, Run, Summary, read_plain};
 use fabric_scenario::Resolved;
 use toml::{Table, Value};
 
 use crate::setup::load_scenario;
 use crate::unless_read_failed;
+pub use latest::latest_run;
 
 /// The tables of a scenario that say what hosts and links there are. No variant may set them.
 const HARDWARE_TABLES: [&str; 3] = ["topology", "servers", "storage"];
@@ -69,73 +69,6 @@ pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Result<Vec<Vec<
     Ok(groups.into_iter().map(|group| group.runs).collect())
 }
 
-/// The run that was asked for last, as the commands recorded it in their output folders.
-///
-/// # Errors
-/// If a read fails. Another run's requirements could turn a miss into a pass.
-pub fn latest_run(runs: &[Run]) -> Result<Option<&Run>, Error> {
-    if runs.len() < 2 {
-        return Ok(runs.first());
-    }
-    let (mut times_by_folder, mut folder_in_doubt) = (BTreeMap::new(), None);
-    let mut recorded = |run: &Run| {
-        // The path that was given may be `.`, or lead through a link.
-        let dir = run.dir.canonicalize().map_err(failed_read(&run.dir))?;
-        let scenario = dir.join(run.scenario().file_name().unwrap_or_default());
-        let Some(out) = dir.ancestors().nth(2) else { return Ok(None) };
-        let times = match times_by_folder.entry(out.to_owned()) {
-            Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(new) => new.insert(WriteTimes::read(out).map_err(|error| {
-                let problem = format!("its hidden list of outputs gave: {error}");
-                Error::Read(out.to_owned(), problem.into())
-            })?),
-        };
-        match times.of(scenario.strip_prefix(out).unwrap_or(&scenario)) {
-            Err(error) if error.kind() == io::ErrorKind::NotFound && !run.has_hashes() => Ok(None),
-            Ok(None) if times.has_private() => {
-                folder_in_doubt = Some(out.to_owned());
-                Ok(None)
-            }
-            time => time.map_err(failed_read(&scenario)),
-        }
-    };
-    let times = runs.iter().map(|run| match recorded(run)? {
-        None => Ok((time_of_scenario(run)?, run)),
-        time => Ok((time, run)),
-    });
-    let times = times.collect::<Result<Vec<_>, Error>>()?;
-    if let Some(out) = folder_in_doubt.filter(|_| !are_alike(runs)) {
-        let problem =
-            "you may not read its hidden list of outputs, which says which run is the latest";
-        return Err(Error::Read(out, problem.into()));
-    }
-    Ok(times.into_iter().max_by_key(|&(time, _)| time).map(|(_, run)| run))
-}
-
-/// Whether it is known not to matter which of the `runs` is the latest, because they are all comparable
-/// and state the same requirements.
-fn are_alike(runs: &[Run]) -> bool {
-    let stated = |run| Some(load_scenario(run).ok()?.requirements().to_vec());
-    let first = runs.first().and_then(stated);
-    first.is_some()
-        && runs.iter().all(|run| stated(run) == first)
-        && comparable_groups(runs.to_vec()).is_ok_and(|groups| groups.len() == 1)
-}
-
-/// When the scenario of a run was written, if no command recorded that.
-///
-/// A copy of a folder may have later times, so a run that was simulated here is no later than it
-/// began. A cluster may answer with a result that it made long ago, so that does not hold for its runs.
-fn time_of_scenario(run: &Run) -> Result<Option<SystemTime>, Error> {
-    let written = match fs::metadata(run.scenario()) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => None,
-        found => found.map_err(failed_read(&run.scenario()))?.modified().ok(),
-    };
-    let began = run.summary.began_unix_seconds.filter(|_| !run.summary.saved);
-    let began = began.and_then(|it| UNIX_EPOCH.checked_add(Duration::try_from_secs_f64(it).ok()?));
-    Ok(written.into_iter().chain(began).min())
-}
-
 /// A run's resolved scenario in two parts. The second may differ between schemes.
 fn inputs(run: &Run) -> Result<Option<(Shared, Table)>, Error> {
     let bytes = match read_plain(&run.scenario()) {
@@ -153,7 +86,7 @@ fn inputs(run: &Run) -> Result<Option<(Shared, Table)>, Error> {
     Ok(text.and_then(|text| split(&text, &run.summary, files)))
 }
 
-fn failed_read(path: &Path) -> impl Fn(io::Error) -> Error {
+pub(crate) fn failed_read(path: &Path) -> impl Fn(io::Error) -> Error {
     |error| Error::Read(path.to_owned(), error.into())
 }
 

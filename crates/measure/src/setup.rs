@@ -1,7 +1,6 @@
 //! What a run was given, rebuilt from the resolved scenario in its folder.
 
 use std::collections::BTreeSet;
-use std::io::ErrorKind;
 
 use fabric_model::Fabric;
 use fabric_model::hardware::Hardware;
@@ -47,12 +46,20 @@ impl Setup {
 }
 
 /// The requirements of a `run` that has no [`Setup`], as when this version refuses the topology that an earlier
-/// one wrote. It is `None` if its scenario is missing or they are not understood either.
+/// one wrote. It is `None` if the run's hashes vouch for its scenario, but the requirements are not understood.
+///
+/// # Errors
+/// If the run has no hashes, and its scenario is missing, empty or not understood. That may be damage, and
+/// a run that had lost its requirements would pass.
 pub fn stated_requirements(run: &Run) -> Result<Option<Vec<Requirement>>, fabric_records::Error> {
-    match read_plain(&run.scenario()) {
-        Ok(text) => Ok(requirements_in(&String::from_utf8_lossy(&text)).ok()),
-        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
-        Err(error) => Err(fabric_records::Error::Read(run.scenario(), error.into())),
+    let unreadable = |cause| fabric_records::Error::Read(run.scenario(), cause);
+    let bytes = read_plain(&run.scenario()).map_err(|error| unreadable(error.into()))?;
+    let text = String::from_utf8_lossy(&bytes);
+    match requirements_in(&text).ok().filter(|_| !text.trim().is_empty()) {
+        None if !run.has_hashes() => {
+            Err(unreadable("it is empty or damaged, so the run's requirements are unknown".into()))
+        }
+        stated => Ok(stated),
     }
 }
 

@@ -41,7 +41,7 @@ pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};
 pub use names::{NodeName, NodeNames};
 pub use pause_order::PausesByQueue;
-pub use run::Run;
+pub use run::{Found, Run};
 pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
     DropCounts, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts, NcclChoice,

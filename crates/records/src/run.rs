@@ -32,6 +32,15 @@ pub struct Run {
     should_stop: Weak<AtomicBool>,
 }
 
+/// What a search for runs found.
+#[derive(Debug, Default)]
+pub struct Found {
+    /// The run folders. Of those in one parent, shorter names come first, which puts `seed-2` before `seed-10`.
+    pub folders: Vec<PathBuf>,
+    /// The links that lead nowhere. Each may stand for runs on an absent disk, but its name does not show that.
+    pub broken_links: Vec<PathBuf>,
+}
+
 impl Run {
     /// Opens the run in `dir`, unless its summary, its scenario or a file that the scenario names
     /// has changed since the run wrote it.
@@ -115,16 +124,15 @@ impl Run {
     /// then seed. Symbolic links below `dir` are not followed, and one that stands in for the folder of a
     /// seed or a scheme is an error, because a verdict would lack its runs.
     pub fn find(dir: &Path) -> Result<Vec<Self>, Error> {
-        let runs = Self::find_folders(dir)?.into_iter().map(|dir| Self::open(&dir));
+        let runs = Self::search(dir)?.folders.into_iter().map(|dir| Self::open(&dir));
         let mut runs = runs.collect::<Result<Vec<_>, _>>()?;
         runs.sort_by(|a, b| a.place().cmp(&b.place()));
         Ok(runs)
     }
 
-    /// The folders that [`Self::find`] opens. Of those in one parent, shorter names come first, which
-    /// puts `seed-2` before `seed-10`.
-    pub fn find_folders(root: &Path) -> Result<Vec<PathBuf>, Error> {
-        let mut folders = Vec::new();
+    /// Finds the folders that [`Self::find`] opens.
+    pub fn search(root: &Path) -> Result<Found, Error> {
+        let (mut folders, mut broken_links) = (Vec::new(), Vec::new());
         let mut unvisited = vec![root.to_owned()];
         while let Some(dir) = unvisited.pop() {
             if Self::is_run_folder(&dir) {
@@ -144,13 +152,16 @@ impl Run {
                     let problem = "it is a link to runs, and links are not followed; put the runs \
                                    themselves in its place, or remove it";
                     return Err(problem).reading(&path);
+                } else if file_type.is_symlink() && !path.exists() {
+                    broken_links.push(path);
                 }
             }
         }
         folders.sort_by_cached_key(|dir| {
             (dir.parent().map(Path::to_owned), dir.as_os_str().len(), dir.clone())
         });
-        Ok(folders)
+        broken_links.sort();
+        Ok(Found { folders, broken_links })
     }
 
     /// Whether a run wrote `dir`, even if its summary has since been lost.

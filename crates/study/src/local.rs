@@ -71,11 +71,12 @@ impl LocalRunner {
     pub fn varied(run: &Path) -> Option<String> {
         let note = run.with_extension(VARIED);
         note.symlink_metadata().ok().filter(fs::Metadata::is_file)?;
-        fs::read_to_string(note).ok()
+        // A power loss can leave the note empty, or full of zeros.
+        fs::read_to_string(note).ok().filter(|it| !it.is_empty() && !it.contains('\0'))
     }
 
     /// Only listings use this note, so it is not synced, and a failure to write it is ignored.
-    /// It is written again if it is absent or empty when its result is reused.
+    /// It is written again if it is lost when its result is reused.
     fn write_varied(&self, job: Key, varied: &str) {
         if !varied.is_empty() {
             let path = self.folder(job).with_extension(VARIED);
@@ -238,7 +239,7 @@ impl Runner for LocalRunner {
             if let Some(measured) = self.stored_result(key) {
                 outcomes.insert(key, Outcome::Done(measured.into()));
                 reused += 1;
-                if Self::varied(&self.folder(key)).is_none_or(|note| note.is_empty()) {
+                if Self::varied(&self.folder(key)).is_none() {
                     self.write_varied(key, &batch.describe(values));
                 }
                 continue;

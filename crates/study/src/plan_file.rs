@@ -14,8 +14,11 @@ use serde::{Deserialize, Serialize};
 
 const PREFIX: &str = ".planned-";
 
+/// A damaged plan could have more runs than fit in memory, so no more than these are listed.
+const MAX_RUNS: usize = 1_000_000;
+
 /// The runs of one command: each of some schemes on each of some seeds.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Plan {
     /// The schemes' labels.
     pub schemes: Vec<String>,
@@ -24,7 +27,7 @@ pub struct Plan {
 }
 
 /// A file with a [`Plan`], in the folder of its runs. It is locked for as long as its command is
-/// alive, and is removed once every run has begun.
+/// alive, and is removed once every run has a folder.
 pub struct PlanFile {
     path: PathBuf,
     file: File,
@@ -33,12 +36,21 @@ pub struct PlanFile {
 }
 
 impl Plan {
+    /// The scheme and seed of each of its runs.
+    pub fn runs(&self) -> impl Iterator<Item = (&str, u64)> {
+        let on_seed = |seed| self.schemes.iter().map(move |scheme| (scheme.as_str(), seed));
+        self.seeds.clone().take(MAX_RUNS).flat_map(on_seed).take(MAX_RUNS)
+    }
+
+    /// Whether this scheme and seed are among its runs.
+    pub fn has(&self, scheme: &String, seed: u64) -> bool {
+        self.schemes.contains(scheme) && self.seeds.contains(&seed)
+    }
+
     /// How many of its runs are not among the schemes and seeds that are `present`.
     pub fn missing<'a>(&self, present: impl Iterator<Item = (&'a String, u64)>) -> usize {
         let seeds = self.seeds.size_hint().0;
-        let is_planned = |(scheme, seed): &(&String, u64)| {
-            self.schemes.contains(scheme) && self.seeds.contains(seed)
-        };
+        let is_planned = |&(scheme, seed): &(&String, u64)| self.has(scheme, seed);
         self.schemes.len().saturating_mul(seeds).saturating_sub(present.filter(is_planned).count())
     }
 }

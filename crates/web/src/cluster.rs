@@ -1,23 +1,24 @@
 //! A cluster's runs, through its API.
 
-use std::collections::HashMap;
-use std::sync::Mutex;
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use fabric_cluster::api::{
-    Call, ClusterStatus, FindRun, FindSweep, Follow, GetStatus, ListRuns, ListSweeps, SweepStatus,
-    VerifyRun,
+    Call, ClusterStatus, FindRun, FindSweep, Follow, GetStatus, ListRuns, ListSweeps, MAX_RUNS,
+    ReadRuns, SweepStatus, VerifyRun,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
 use fabric_records::Run;
 use fabric_study::sweep::Table;
+use fabric_study::{BatchManifest, Outcome};
 use fabric_verdict::{Comparison, Verdict};
 use tokio::runtime::Handle;
 
 use crate::highlights::Highlights;
 use crate::source::{
-    Durability, Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts,
-    SweepEntry, SweepState, report_on,
+    Durability, Error, Headline, PAGE, Page, Query, Result, RunDetails, RunEntry, Source,
+    StateCounts, SweepEntry, SweepState, report_on,
 };
 
 /// A full report needs every run's tables, so more runs than this get a sweep's page instead.
@@ -32,15 +33,26 @@ const MAX_RUNS_TO_JUDGE: usize = 1_000;
 /// The pages of a cluster's servers.
 pub struct Cluster {
     client: Client,
-    /// The verdicts of sweeps whose runs all have results, which therefore cannot change, by id.
-    headlines: Mutex<HashMap<String, Option<String>>>,
+    /// What has been read of the sweeps' runs. It is forgotten whenever a run is deleted.
+    known: Mutex<Known>,
+}
+
+/// What stays true of sweeps for as long as no run is deleted.
+#[derive(Default)]
+struct Known {
+    /// The cluster's [`SweepStatus::deletion_mark`] when this was read.
+    deletion_mark: i64,
+    /// The verdict of each sweep whose runs all have results, by the sweep's id.
+    headlines: HashMap<String, Option<Headline>>,
+    /// The runs that were found not to be deleted.
+    present: HashSet<Hash>,
 }
 
 impl Cluster {
     /// A page says at once that the cluster is down, and does not wait for it.
     pub fn new(file: &ClusterFile) -> std::result::Result<Self, fabric_cluster::Error> {
         let client = Client::new(file)?.with_retry_timeout(Duration::ZERO);
-        Ok(Self { client, headlines: Mutex::default() })
+        Ok(Self { client, known: Mutex::default() })
     }
 
     fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
@@ -79,30 +91,69 @@ impl Cluster {
     fn with_runs(
         &self,
         runs: impl Iterator<Item = Hash>,
-        report: fn(Vec<Run>) -> Result<String>,
+        report: impl FnOnce(Vec<Run>) -> Result<String>,
     ) -> Result<String> {
         let scratch = tempfile::tempdir().map_err(Error::unavailable)?;
         let place = |(number, run)| (run, scratch.path().join(format!("{number}")));
         report(wait(self.client.fetch_all(&Vec::from_iter(runs.enumerate().map(place))))?)
     }
 
-    /// The headline of a sweep's report. It is an error if some run has no result.
-    fn judge(&self, id: &str) -> Result<Option<String>> {
-        let sweep = self.call(&FindSweep { id: id.to_owned() })?;
+    fn known(&self) -> MutexGuard<'_, Known> {
+        self.known.lock().expect("nothing panics while it is locked")
+    }
+
+    /// Adds to what is known, unless a run has been deleted since the cluster gave this `deletion_mark`.
+    fn remember(&self, deletion_mark: i64, add: impl FnOnce(&mut Known)) {
+        let mut known = self.known();
+        if known.deletion_mark == deletion_mark {
+            add(&mut known);
+        }
+    }
+
+    /// A sweep's runs, and what has become of each.
+    fn outcomes(&self, id: &str) -> Result<(BatchManifest, Vec<Outcome>)> {
+        let sweep = self.call(&FindSweep { id: parse(id, "sweep")?.to_string() })?;
         let outline = wait(self.client.outline(&sweep))?;
         let outcomes = wait(self.client.outcomes_so_far(&outline))?;
-        let measured = outcomes.iter().map(|outcome| outcome.measured());
-        let measured = measured.collect::<Option<Vec<_>>>().ok_or(Error::NotFound("verdict"))?;
-        Ok(match measured.first() {
-            Some(first) if outline.varied.is_empty() => {
-                let results = Vec::from_iter(measured.iter().map(|run| run.result()));
-                Some(Verdict::of(&results, &first.requirements).headline())
-            }
-            _ => {
-                let page = Table { manifest: &outline, outcomes: &outcomes }.page();
-                page.summary().map(|summary| summary.headline)
-            }
-        })
+        Ok((outline, outcomes))
+    }
+
+    /// Those of these runs that have been deleted.
+    fn deleted(&self, runs: impl Iterator<Item = Hash>) -> Result<HashSet<Hash>> {
+        let (deletion_mark, unknown) = {
+            let known = self.known();
+            (known.deletion_mark, Vec::from_iter(runs.filter(|it| !known.present.contains(it))))
+        };
+        let mut deleted = HashSet::new();
+        for runs in unknown.chunks(MAX_RUNS) {
+            let records = self.call(&ReadRuns { runs: runs.to_vec(), ledger_only: true })?;
+            deleted.extend(runs.iter().zip(records).filter(|it| it.1.is_none()).map(|it| *it.0));
+        }
+        let present = unknown.into_iter().filter(|run| !deleted.contains(run));
+        self.remember(deletion_mark, |known| known.present.extend(present));
+        Ok(deleted)
+    }
+}
+
+/// The scheme and seed of each of a sweep's runs.
+fn planned(outline: &BatchManifest) -> impl Iterator<Item = (&str, u64)> {
+    outline.jobs.iter().map(|job| (job.label.as_str(), job.seed))
+}
+
+/// The headline of the report on a sweep's results so far.
+fn headline_of(outline: &BatchManifest, outcomes: &[Outcome]) -> Option<Headline> {
+    let measured = Vec::from_iter(outcomes.iter().filter_map(Outcome::measured));
+    match measured.first() {
+        Some(first) if outline.varied.is_empty() => {
+            let results = Vec::from_iter(measured.iter().map(|run| run.result()));
+            let mut verdict = Verdict::of(&results, &first.requirements);
+            verdict.scope.expect(planned(outline));
+            Some(Headline { text: verdict.headline(), requirements: verdict.scope.requirements })
+        }
+        _ => {
+            let page = Table { manifest: outline, outcomes }.page();
+            page.summary().map(|it| it.headline).or_else(|| page.shortfall()).map(Headline::from)
+        }
     }
 }
 
@@ -157,19 +208,29 @@ impl Source for Cluster {
         self.with_runs(runs.into_iter(), report_on)
     }
 
-    fn headline(&self, sweep: &SweepEntry) -> Option<String> {
+    fn headline(&self, sweep: &SweepEntry) -> Option<Headline> {
         if sweep.state != SweepState::Ended || sweep.total > MAX_RUNS_TO_JUDGE {
             return None;
         }
-        let headlines = || self.headlines.lock().expect("nothing panics while it is locked");
-        if let Some(known) = headlines().get(&sweep.id) {
+        let deletion_mark = self.known().deletion_mark;
+        if let Some(known) = self.known().headlines.get(&sweep.id) {
             return known.clone();
         }
-        let headline = self.judge(&sweep.id).ok()?;
-        headlines().insert(sweep.id.clone(), headline.clone());
+        let (outline, outcomes) = self.outcomes(&sweep.id).ok()?;
+        let headline = headline_of(&outline, &outcomes);
+        // A run without a result may get one at any time, from any sweep that asks for it.
+        if outcomes.iter().all(|outcome| outcome.measured().is_some()) {
+            let (id, headline) = (sweep.id.clone(), headline.clone());
+            self.remember(deletion_mark, |known| _ = known.headlines.insert(id, headline));
+        }
         headline
     }
 
+    fn warnings(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    /// Every page that shows a verdict or a count asks for this list first.
     fn sweeps(&self) -> Result<Vec<SweepEntry>> {
         let entry = |SweepStatus { sweep, queued, running, .. }| SweepEntry {
             state: match queued + running {
@@ -188,7 +249,14 @@ impl Source for Cluster {
             running,
             has_report: true,
         };
-        Ok(self.call(&ListSweeps { limit: usize::MAX })?.into_iter().map(entry).collect())
+        let sweeps = self.call(&ListSweeps { limit: usize::MAX })?;
+        let mut known = self.known();
+        if let Some(&SweepStatus { deletion_mark, .. }) = sweeps.first()
+            && deletion_mark != known.deletion_mark
+        {
+            *known = Known { deletion_mark, ..Known::default() };
+        }
+        Ok(sweeps.into_iter().map(entry).collect())
     }
 
     fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
@@ -196,25 +264,30 @@ impl Source for Cluster {
             return Ok(None);
         }
         let update = self.call(&Follow { sweep: parse(&sweep.id, "sweep")?, since: 0 })?;
-        let mut tally = StateCounts::new();
-        update.changed.into_iter().for_each(|(_, state)| *tally.entry(state).or_default() += 1);
+        // The ledger's list of a sweep's runs keeps the last state of one that has been deleted.
+        let ended = update.changed.iter().filter(|(_, state)| !state.is_pending());
+        let deleted = self.deleted(ended.map(|&(run, _)| run))?;
+        let mut tally = BTreeMap::new();
+        for (_, state) in update.changed.into_iter().filter(|(run, _)| !deleted.contains(run)) {
+            *tally.entry(state).or_default() += 1;
+        }
         // The ledger's list of a sweep's runs does not tell those under way from those that wait.
         let pending = tally.remove(&State::Queued).unwrap_or(0);
         let running = update.status.running.min(pending);
         tally.extend([(State::Queued, pending - running), (State::Running, running)]);
-        Ok(Some(tally))
+        Ok(Some(StateCounts { by_state: tally, deleted: deleted.len() }))
     }
 
-    /// A plain comparison gets its verdict, but only once every run has a result.
+    /// A plain comparison gets its verdict, on the runs that have results.
     fn sweep_report(&self, id: &str) -> Result<String> {
-        let sweep = self.call(&FindSweep { id: parse(id, "sweep")?.to_string() })?;
-        let outline = wait(self.client.outline(&sweep))?;
-        let outcomes = wait(self.client.outcomes_so_far(&outline))?;
-        let is_whole = outcomes.iter().all(|outcome| outcome.measured().is_some());
-        if outline.varied.is_empty() && is_whole && outcomes.len() <= MAX_RUNS_IN_A_REPORT {
-            let keys = outline.jobs.iter().map(|job| job.key.into());
-            return self.with_runs(keys, |runs| {
-                Ok(fabric_report::html(&Comparison::of(&runs).map_err(Error::unavailable)?))
+        let (outline, outcomes) = self.outcomes(id)?;
+        let done = outline.jobs.iter().zip(&outcomes).filter(|it| it.1.measured().is_some());
+        let done = Vec::from_iter(done.map(|(job, _)| job.key.into()));
+        if outline.varied.is_empty() && !done.is_empty() && outcomes.len() <= MAX_RUNS_IN_A_REPORT {
+            return self.with_runs(done.into_iter(), |runs| {
+                let mut comparison = Comparison::of(&runs).map_err(Error::unavailable)?;
+                comparison.verdict.scope.expect(planned(&outline));
+                Ok(fabric_report::html(&comparison))
             });
         }
         Ok(Table { manifest: &outline, outcomes: &outcomes }.page().html())

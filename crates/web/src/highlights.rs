@@ -1,8 +1,9 @@
 //! The little of a run's result that a row of a list has room for.
 
-use fabric_measure::{Metric, MetricKey, show};
+use fabric_measure::{Metric, MetricKey, Requirement, show};
 use fabric_records::Status;
 use fabric_study::MeasuredRun;
+use fabric_verdict::Scope;
 
 const MAX_FIGURES: usize = 3;
 
@@ -19,8 +20,11 @@ const USUAL: [Metric; 6] = [
 /// Whether a run meets its requirements, and its main figures.
 #[derive(Clone)]
 pub struct Highlights {
-    pub requirements: usize,
+    /// Those of its comparison's verdict if that judged it, and otherwise its own.
+    pub requirements: Vec<Requirement>,
     pub met: usize,
+    /// Whether its comparison has a verdict with which it could not be compared.
+    pub is_left_out: bool,
     /// A run that deadlocked fails whatever its figures are, even if a watchdog freed it.
     pub has_deadlocked: bool,
     /// The figures of a run that was stopped part of the way say nothing about its requirements.
@@ -46,12 +50,22 @@ impl Highlights {
             .iter()
             .filter_map(|key| Some((key.title(), show(key.metric.unit(), metrics.get(key)?))));
         Self {
-            requirements: requirements.len(),
+            requirements: requirements.clone(),
+            is_left_out: false,
             met: met.count(),
             has_deadlocked: run.result().has_deadlocked(),
             is_finished: run.summary.status == Status::Finished,
             broken_promises: run.broken_promises.clone(),
             figures: figures.take(MAX_FIGURES).collect(),
+        }
+    }
+
+    /// Takes the run's mark from the verdict with this `scope`, in which the run's folder is `dir`.
+    pub fn judged_by(self, scope: &Scope, dir: &str) -> Self {
+        let judged = scope.runs.iter().find(|run| run.dir.as_deref() == Some(dir));
+        match judged.and_then(|run| run.met) {
+            Some(met) => Self { requirements: scope.requirements.clone(), met, ..self },
+            None => Self { is_left_out: true, ..self },
         }
     }
 }

@@ -95,7 +95,7 @@ fn sweeps(source: &dyn Source, query: &Query) -> Result<Content> {
         let headline = (Instant::now() < deadline).then(|| source.headline(&sweep)).flatten();
         (sweep, headline)
     });
-    Ok(pages::sweeps(query, &Page { rows: rows.collect(), next, warnings: Vec::new() }))
+    Ok(pages::sweeps(query, &Page { rows: rows.collect(), next, warnings: source.warnings() }))
 }
 
 fn sweep(source: &dyn Source, query: &Query) -> Result<Content> {
@@ -105,7 +105,7 @@ fn sweep(source: &dyn Source, query: &Query) -> Result<Content> {
     Ok(pages::sweep(
         query,
         &sweep,
-        headline.as_deref(),
+        headline.as_ref(),
         &source.count_states(&sweep)?,
         &source.runs(query)?,
     ))

@@ -5,7 +5,7 @@ use std::fmt::Display;
 
 use fabric_cluster::api::ClusterStatus;
 use fabric_cluster::{Attempt, State};
-use fabric_measure::comparable_groups;
+use fabric_measure::{Requirement, comparable_groups};
 use fabric_records::{Run, Summary};
 use fabric_study::MeasuredRun;
 use fabric_verdict::Comparison;
@@ -34,15 +34,38 @@ pub trait Source: Send + Sync + 'static {
     fn runs_report(&self, ids: &[String]) -> Result<String>;
     /// Every sweep, in no order.
     fn sweeps(&self) -> Result<Vec<SweepEntry>>;
-    /// The verdict of a sweep that has ended in a sentence or two, if it has one that is quick to get.
-    fn headline(&self, sweep: &SweepEntry) -> Option<String>;
+    /// Why sweeps may be missing from that list.
+    fn warnings(&self) -> Vec<String>;
+    /// The verdict of a sweep that has ended, if it has one that is quick to get. It is true of the
+    /// runs that are there now, or else says that it is out of date.
+    fn headline(&self, sweep: &SweepEntry) -> Option<Headline>;
     /// How many of a sweep's runs are in each state, unless they are too many to count.
     fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>>;
     /// A sweep's report, as HTML.
     fn sweep_report(&self, id: &str) -> Result<String>;
 }
 
-pub type StateCounts = BTreeMap<State, usize>;
+/// How many of a sweep's runs are in each state.
+#[derive(Default)]
+pub struct StateCounts {
+    pub by_state: BTreeMap<State, usize>,
+    /// Runs that had a place in the sweep, and have since been deleted.
+    pub deleted: usize,
+}
+
+/// A verdict in a sentence or two.
+#[derive(Clone)]
+pub struct Headline {
+    pub text: String,
+    /// What it held all the runs to. It is empty for a sweep, whose points have their own.
+    pub requirements: Vec<Requirement>,
+}
+
+impl From<String> for Headline {
+    fn from(text: String) -> Self {
+        Self { text, requirements: Vec::new() }
+    }
+}
 
 pub type Result<T> = std::result::Result<T, Error>;
 

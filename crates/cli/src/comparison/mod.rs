@@ -1,12 +1,14 @@
 //! A comparison in three steps: a [`ComparisonPlan`] is simulated, and what was [`Simulated`] is
 //! judged, which gives [`Results`].
 
+mod outdated;
 mod plan;
 mod results;
+mod search;
 mod selection;
 mod simulated;
 
 pub use plan::ComparisonPlan;
 pub use results::{Results, RunResult};
-pub use selection::{find_run_folders, find_runs};
+pub use search::{find_run_folders, find_runs};
 pub use simulated::{MissingRun, Simulated};

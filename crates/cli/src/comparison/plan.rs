@@ -1,11 +1,9 @@
 //! The runs of a comparison, checked before any is started.
 
-use std::collections::BTreeSet;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use fabric_durable::{OutputError, WriteTimes};
 use fabric_measure::has_fabric_and_load;
 use fabric_records::{Run, RunWriter, Summary};
 use fabric_scenario::{Loader, Request};
@@ -13,7 +11,8 @@ use fabric_study::{
     JobFactory, Plan, PlanFile, PlannedRun, ensure_resumable, other_input, reports,
 };
 
-use super::selection::runs_in;
+use super::outdated::Withdrawn;
+use super::search::runs_in;
 use super::{Simulated, find_runs};
 use crate::backend::Backend;
 use crate::output::OutputDir;
@@ -42,8 +41,8 @@ pub struct ComparisonPlan {
     pub(super) runs: Vec<PlannedRun>,
     /// Set only when a whole folder is resumed: its runs that have a result already.
     pub(super) ended_before: Option<Vec<Run>>,
-    /// The folders of the runs that were there when this was planned.
-    pub(super) found_before: BTreeSet<PathBuf>,
+    /// When the latest run in the folder was asked for, in microseconds since 1970.
+    latest_asked: Option<u64>,
     pub(super) out: OutputDir,
     pub(super) options: Options,
     warnings: Vec<String>,
@@ -71,8 +70,8 @@ impl ComparisonPlan {
         if let (Some(first), Some(processes)) = (runs.first(), options.processes) {
             warnings.extend(short_lookahead_warning(first, processes)?);
         }
-        let found_before = present.into_iter().map(|run| run.dir).collect();
-        Ok(Self { runs, ended_before: None, found_before, out, options: options.clone(), warnings })
+        let latest_asked = present.iter().filter_map(|run| run.summary.asked_unix_micros).max();
+        Ok(Self { runs, ended_before: None, latest_asked, out, options: options.clone(), warnings })
     }
 
     /// Plans to finish the runs in or below `dir` that were cut short, each with the scenario and
@@ -84,7 +83,6 @@ impl ComparisonPlan {
         for run in &found {
             RunWriter::ensure_idle(&run.dir).map_err(Error::invalid_input)?;
         }
-        let found_before = found.iter().map(|run| run.dir.clone()).collect();
         let (cut_short, ended): (Vec<_>, Vec<_>) =
             found.into_iter().partition(|run| run.summary.can_resume());
         let runs: Vec<_> = cut_short.into_iter().map(plan_again).collect::<Result<_>>()?;
@@ -93,7 +91,7 @@ impl ComparisonPlan {
         Ok(Self {
             runs,
             ended_before: Some(ended),
-            found_before,
+            latest_asked: None,
             out,
             options,
             warnings: Vec::new(),
@@ -105,7 +103,7 @@ impl ComparisonPlan {
         &self.warnings
     }
 
-    /// Does the runs. An earlier `report.html` and `verdict.json`, which would lack them, are removed first.
+    /// Does the runs. Every `report.html` and `verdict.json` that would lack them is removed first.
     ///
     /// If it is cancelled on this machine, it returns the runs that were started. A cluster goes on
     /// with its runs, so there a cancellation gives [`Error::Cancelled`], with the batch's id.
@@ -113,108 +111,62 @@ impl ComparisonPlan {
         let backend = Backend::open(&self.options)?;
         let out = self.out.path();
         reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?;
-        let has_result = |run: &PlannedRun| {
-            Run::open_unverified(&run.dir).is_ok_and(|run| !run.summary.can_resume())
-        };
-        let stages =
-            || Vec::from_iter(self.runs.iter().map(|it| (it.dir.exists(), has_result(it))));
-        let earlier_stages = stages();
-        let adds_results = !earlier_stages.iter().all(|&(_, has_result)| has_result);
-        let are_runs_sound = |dir: &Path| {
-            let is_sound = |run: &Run| run.summary.can_resume() || run.verify().is_ok();
-            runs_in(dir, Error::InvalidInput).is_ok_and(|it| it.runs.iter().all(is_sound))
-        };
-        let withdraw = |dir: &Path| reports::Withdrawn::of_comparison(dir, || are_runs_sound(dir));
-        let (mut earlier_reports, mut warnings) = (Vec::new(), Vec::new());
-        if adds_results {
-            earlier_reports.push(withdraw(out)?);
-            // These reports may be edited or another user's, which is no reason not to resume.
-            for dir in self.other_judged_folders() {
-                match withdraw(&dir) {
-                    Ok(withdrawn) => earlier_reports.push(withdrawn),
-                    Err(error) => warnings
-                        .push(format!("a report that lacks the resumed runs stays: {error}")),
-                }
-            }
-        }
+        let earlier_stages = self.stages();
+        let runs = self.runs.iter().zip(&earlier_stages);
+        let to_do = runs.filter(|(_, stage)| **stage != Stage::Ended).map(|(run, _)| &*run.dir);
+        let withdrawn = Withdrawn::before(&Vec::from_iter(to_do), out)?;
         // A run may have been killed between writing its result and removing its checkpoints.
         for run in self.ended_before.iter().flatten() {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();
         }
-        let plan_file = self.plan_file();
-        let runs = self.runs.iter().zip(&earlier_stages);
-        let new = runs.filter_map(|(run, (existed, _))| (!existed).then_some(run));
-        let asked_at = SystemTime::now();
-        // One of several runs may begin after those of a later command, which must not take it for later.
-        let has_several = plan_file.is_some();
-        let recorded = has_several.then(|| self.record_when_asked(new.clone(), asked_at));
-        let folders = backend.fill_folders(
-            &self.runs,
-            &self.options,
-            asked_at.duration_since(std::time::UNIX_EPOCH).unwrap_or_default().as_micros() as u64,
-        );
-        let recorded = recorded
-            .unwrap_or_else(|| self.record_when_asked(new.filter(|it| it.dir.exists()), asked_at));
-        // A command that fails before any of its runs has begun leaves the folder as it was.
-        let has_begun = self.runs.iter().any(|run| run.dir.exists());
-        let is_cut_short = match &folders {
-            Ok(folders) => folders.missing.iter().any(|run| run.failure.is_none()),
-            Err(_) => has_begun,
-        };
-        // The runs that a resumption found there are no reason to do without the reports.
-        let are_current = || !has_begun || (folders.is_err() && stages() == earlier_stages);
-        if adds_results && are_current() {
-            earlier_reports.into_iter().for_each(reports::Withdrawn::restore);
-        }
-        if let Some(plan_file) = plan_file.filter(|_| !is_cut_short) {
+        // With one run, there is no moment at which some have begun and others have not.
+        let plan = self.plan().filter(|_| self.runs.len() > 1 && self.out.is_kept());
+        let plan_file = plan.and_then(|plan| PlanFile::write(out, &plan));
+        let folders = backend.fill_folders(&self.runs, &self.options, self.time_of_asking());
+
+        let stages = self.stages();
+        let absent = stages.iter().filter(|&&stage| stage == Stage::Absent).count();
+        if let Some(plan_file) = plan_file.filter(|_| absent == 0 || absent == stages.len()) {
             plan_file.remove();
         }
-        let folders = folders?;
-        recorded?;
-        Ok(Simulated::new(self, folders, warnings))
+        let mut warnings = Vec::new();
+        if stages == earlier_stages {
+            withdrawn.restore();
+        } else {
+            warnings = withdrawn.warnings();
+        }
+        Ok(Simulated::new(self, folders?, warnings))
     }
 
-    /// The other folders that have a verdict on a run which is to be resumed. The folder that was given may be
-    /// above that of the run's comparison, or below it.
-    fn other_judged_folders(&self) -> BTreeSet<PathBuf> {
-        let resumed = self.runs.iter().filter(|_| self.ended_before.is_some());
-        let mut folders = BTreeSet::new();
-        for run in resumed.filter_map(|run| run.dir.canonicalize().ok()) {
-            // A run is in COMPARISON/SCHEME/SEED.
-            folders.extend(run.ancestors().take(3).map(Path::to_owned));
-        }
-        let out = self.out.path().canonicalize().ok();
-        folders.retain(|dir| Some(dir) != out.as_ref() && dir.join(reports::VERDICT).exists());
-        folders
-    }
-
-    /// Records that these `new` runs were asked for at `time`. The latest run's requirements hold for
-    /// all, and neither the times of a copy's files nor those of a cluster's results show which that is.
-    fn record_when_asked<'a>(
-        &self,
-        new: impl Iterator<Item = &'a PlannedRun>,
-        time: SystemTime,
-    ) -> Result<()> {
-        let out = self.out.path();
-        if !self.out.is_kept() {
-            return Ok(());
-        }
-        let scenario = |run: &PlannedRun| {
-            let name = run.dir.strip_prefix(out).ok()?.join("scenario.toml");
-            Some((name, run.scenario.resolved(&run.label, run.seed).toml))
+    fn stages(&self) -> Vec<Stage> {
+        let stage = |run: &PlannedRun| match Run::open_unverified(&run.dir) {
+            Ok(run) if !run.summary.can_resume() => Stage::Ended,
+            _ if run.dir.exists() => Stage::Begun,
+            _ => Stage::Absent,
         };
-        let recorded = WriteTimes::record(out, &Vec::from_iter(new.filter_map(scenario)), time);
-        Ok(recorded.map_err(|error| OutputError::Failed(out.to_owned(), error))?)
+        self.runs.iter().map(stage).collect()
     }
 
-    /// Records the plan in its folder, if stopping between two runs, or two fetches, would leave no sign.
-    fn plan_file(&self) -> Option<PlanFile> {
-        let is_new = self.ended_before.is_none();
-        let [first, .., last] = &self.runs[..] else { return None };
-        let plan =
-            Plan { schemes: first.scenario.labels().to_vec(), seeds: first.seed..=last.seed };
-        (is_new && self.out.is_kept()).then(|| PlanFile::write(self.out.path(), &plan))?
+    /// The time in microseconds since 1970, but after every run in the folder even if the clock is behind.
+    fn time_of_asking(&self) -> u64 {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        now.max(self.latest_asked.map_or(0, |latest| latest + 1))
     }
+
+    /// Its schemes and seeds, unless it resumes a whole folder.
+    pub(super) fn plan(&self) -> Option<Plan> {
+        let (first, last) = (self.runs.first()?, self.runs.last()?);
+        let schemes = first.scenario.labels().to_vec();
+        self.ended_before.is_none().then_some(Plan { schemes, seeds: first.seed..=last.seed })
+    }
+}
+
+/// How far a planned run has come, as its folder shows.
+#[derive(Clone, Copy, PartialEq)]
+enum Stage {
+    Absent,
+    Begun,
+    Ended,
 }
 
 /// Refuses a run folder that holds results, unless it `may_exist`, or that is being written.

@@ -1,8 +1,7 @@
 //! What a comparison found.
 
-use std::borrow::Cow;
-use std::collections::HashMap;
-use std::path::{Path, PathBuf};
+use std::collections::{HashMap, HashSet};
+use std::path::Path;
 use std::{fmt, io};
 
 use fabric_measure::{Description, Metrics, Setup};
@@ -10,8 +9,7 @@ use fabric_records::{Row, Run, Summary};
 use fabric_study::reports;
 use fabric_verdict::{Comparison, SetupOf, Verdict};
 
-use super::find_runs;
-use super::selection::Selection;
+use super::selection::{Lead, Selection};
 use crate::output::OutputDir;
 use crate::{Error, Result};
 
@@ -27,8 +25,8 @@ const MAX_REWRITES: usize = 8;
 pub struct Results {
     comparison: Comparison,
     runs: Vec<RunResult>,
-    /// The folder of the run whose requirements hold whatever others come, if the caller named one.
-    like: Option<PathBuf>,
+    /// How the runs were chosen, so that they can be chosen again.
+    lead: Lead,
     out: OutputDir,
 }
 
@@ -60,55 +58,36 @@ impl Results {
     /// Runs with different inputs must not share a verdict. It therefore takes the latest run and
     /// those that are comparable with it, and the verdict's notes say how many were left out.
     pub fn open(dir: impl AsRef<Path>) -> Result<Self> {
-        Self::open_selected(dir.as_ref(), None)
+        Self::open_selected(dir.as_ref(), Lead::LatestOf(HashSet::new()))
     }
 
     /// As [`Self::open`], but takes the runs that are comparable with the one in the folder `run`.
     pub fn open_like(dir: impl AsRef<Path>, run: impl AsRef<Path>) -> Result<Self> {
-        Self::open_selected(dir.as_ref(), Some(run.as_ref()))
+        Self::open_selected(dir.as_ref(), Lead::Like(run.as_ref().to_owned()))
     }
 
-    fn open_selected(dir: &Path, like: Option<&Path>) -> Result<Self> {
+    fn open_selected(dir: &Path, lead: Lead) -> Result<Self> {
         if dir.join("sweep.csv").exists() {
             return Err(Error::invalid_input(
                 "this folder's report.html is a sweep's; name a folder of runs below it",
             ));
         }
-        let all = find_runs(dir)?;
-        let candidates = match like {
-            None => &all[..],
-            Some(like) => {
-                let is_meant = |run: &&Run| run.dir.canonicalize().ok() == like.canonicalize().ok();
-                std::slice::from_ref(all.iter().find(is_meant).ok_or_else(|| {
-                    let (like, dir) = (like.display(), dir.display());
-                    Error::InvalidInput(format!("{like} is not one of the runs in {dir}"))
-                })?)
-            }
-        };
-        let selection = Selection::like_the_latest(candidates, &all)?.noting_broken_links(dir)?;
-        let results = Self::of(selection, &OutputDir::Named(dir.to_owned()), &Setup::of)?;
-        Ok(Self { like: like.map(|_| candidates[0].dir.clone()), ..results })
+        Self::of(Selection::of(dir, &lead)?, lead, &OutputDir::Named(dir.to_owned()), &Setup::of)
     }
 
     pub(super) fn of(
         selection: Selection,
+        lead: Lead,
         out: &OutputDir,
         setup_of: &SetupOf<'_>,
     ) -> Result<Self> {
-        let Selection { runs, judged_by, left_out, notes } = selection;
+        let Selection { runs, judged_by, .. } = &selection;
         rayon::spawn(fabric_report::prepare);
-        let mut comparison = Comparison::with_setups(&runs, judged_by.as_ref(), setup_of)
-            .map_err(|error| unreadable(&error, &runs))?;
+        let mut comparison = Comparison::with_setups(runs, judged_by.as_ref(), setup_of)
+            .map_err(|error| unreadable(&error, runs))?;
+        selection.complete(&mut comparison.verdict.scope, out.path());
+        let Selection { runs, notes, .. } = selection;
         comparison.verdict.notes.splice(..0, notes);
-        if left_out > 0 {
-            comparison.verdict.notes.insert(
-                0,
-                format!(
-                    "Runs in this folder that had other inputs, or repeat a seed, are left out: \
-                 {left_out}. `fabric-bench report DIR --like RUN` reports on them."
-                ),
-            );
-        }
         let measured = comparison.variants.iter().flat_map(|scheme| &scheme.seeds);
         let metrics: HashMap<_, _> = measured
             .map(|it| ((it.summary.scheme.clone(), it.summary.seed), &it.metrics))
@@ -119,7 +98,7 @@ impl Results {
             _out: out.clone(),
         };
         let runs = runs.into_iter().map(with_metrics).collect();
-        Ok(Self { comparison, runs, like: None, out: out.clone() })
+        Ok(Self { comparison, runs, lead, out: out.clone() })
     }
 
     /// Which scheme to choose, how sure that is, and why the others lost.
@@ -166,36 +145,39 @@ impl Results {
     /// Writes `report.html` and `verdict.json` into `dir`, over any earlier ones. It refuses to
     /// replace a file that is not an earlier report, or that has been changed since.
     ///
-    /// In [`Self::dir`] the files also cover any comparable runs that have ended there since these were
-    /// chosen, and go by the requirements of the latest. The command that made those may have written its report already.
+    /// In [`Self::dir`] it does as [`Self::update_report`].
     pub fn write_report(&self, dir: impl AsRef<Path>) -> Result<()> {
-        let (outputs, mut results) = (reports::in_folder(dir.as_ref()), Cow::Borrowed(self));
-        for _ in 0..=MAX_REWRITES {
-            let verdict = results.verdict().json();
-            outputs.write(&[(reports::PAGE, results.html()), (reports::VERDICT, verdict)])?;
-            if dir.as_ref() != self.dir() {
-                break;
-            }
-            let Some(selection) = results.with_later_runs()? else { break };
-            outputs.remove(&[reports::VERDICT, reports::PAGE])?;
-            let later = Self::of(selection, &self.out, &Setup::of)?;
-            results = Cow::Owned(Self { like: self.like.clone(), ..later });
+        if dir.as_ref() == self.dir() {
+            return self.clone().update_report().map(drop);
         }
-        Ok(())
+        let mut verdict = self.verdict().clone();
+        let scope = &mut verdict.scope;
+        // The runs are not below that folder.
+        let named = scope.runs.iter_mut().chain(&mut scope.missing).chain(&mut scope.left_out);
+        named.for_each(|run| run.dir = None);
+        self.write_files(dir.as_ref(), &verdict)
     }
 
-    /// These runs and the comparable ones in their folder, if any of those has a result that these lack.
-    fn with_later_runs(&self) -> Result<Option<Selection>> {
-        let ended = self.runs.iter().map(|it| &it.run).filter(|run| !run.summary.can_resume());
-        let mut ended = Vec::from_iter(ended.cloned());
-        // The first run's requirements hold, unless the latest is sought.
-        ended.sort_by_key(|run| Some(&run.dir) != self.like.as_ref());
-        let selection = Selection::with_earlier_runs(&ended, self.dir())?;
-        let results = selection.runs.iter().filter(|run| !run.summary.can_resume());
-        if results.count() <= ended.len() {
-            return Ok(None);
+    /// Writes the report into [`Self::dir`], and returns the results that it shows.
+    ///
+    /// Other commands may have ended runs there since these were chosen, and may have written their
+    /// report already. The runs are then chosen and judged again.
+    pub fn update_report(mut self) -> Result<Self> {
+        for _ in 0..=MAX_REWRITES {
+            self.write_files(self.dir(), self.verdict())?;
+            if self.lead.is_current(&self.verdict().scope, self.dir())? {
+                break;
+            }
+            reports::in_folder(self.dir()).remove(reports::OF_COMPARISON)?;
+            let selection = Selection::of(self.dir(), &self.lead)?;
+            self = Self::of(selection, self.lead, &self.out, &Setup::of)?;
         }
-        Ok(Some(if self.like.is_some() { selection } else { selection.judged_by_the_latest()? }))
+        Ok(self)
+    }
+
+    fn write_files(&self, dir: &Path, verdict: &Verdict) -> Result<()> {
+        let files = [(reports::PAGE, self.html()), (reports::VERDICT, verdict.json())];
+        Ok(reports::in_folder(dir).write(&files)?)
     }
 }
 

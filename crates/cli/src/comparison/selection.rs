@@ -1,42 +1,31 @@
-//! Finds runs in a folder, and chooses those that may share a verdict.
+//! Chooses the runs that share a folder's verdict.
+//!
+//! The choice follows from what is in the folder, so it can be made again when that has changed. Some
+//! runs lead, and those that are comparable with them join, latest first. All are held to the
+//! requirements of the latest among them.
 
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
-use std::{fs, io};
 
 use fabric_measure::{comparable_groups, latest_run};
 use fabric_records::Run;
+use fabric_study::{Plan, PlanFile};
+use fabric_verdict::{NamedRun, Scope};
 
+use super::search::{Present, runs_below, runs_in};
 use crate::{Error, Result};
 
-/// The run in `dir`, or else all the runs below it, without reading their tables.
-///
-/// # Errors
-/// [`Error::InvalidInput`] if there is none, or if one's summary or inputs are damaged.
-pub fn find_runs(dir: impl AsRef<Path>) -> Result<Vec<Run>> {
-    find_with(dir.as_ref(), Run::find)
-}
-
-/// The folders of the runs that [`find_runs`] finds, whether or not those can be opened.
-///
-/// # Errors
-/// [`Error::InvalidInput`] if there is none.
-pub fn find_run_folders(dir: impl AsRef<Path>) -> Result<Vec<PathBuf>> {
-    find_with(dir.as_ref(), Run::find_folders)
-}
-
-fn find_with<T>(
-    dir: &Path,
-    find: fn(&Path) -> std::result::Result<Vec<T>, fabric_records::Error>,
-) -> Result<Vec<T>> {
-    if dir.is_file() {
-        let remedy = "give the folder that `run` wrote, or check a scenario with `describe`";
-        return Err(Error::InvalidInput(format!("{} is a file; {remedy}", dir.display())));
-    }
-    let found = find(dir).map_err(Error::invalid_input)?;
-    if found.is_empty() {
-        return Err(Error::InvalidInput(format!("there are no runs in {}", dir.display())));
-    }
-    Ok(found)
+/// Which runs lead the choice in a folder.
+#[derive(Clone)]
+pub(super) enum Lead {
+    /// Those in these folders, which one command asked for by this plan. Others join only from the
+    /// places in which a command makes runs.
+    Planned(Vec<PathBuf>, Plan),
+    /// The latest of those in these folders, or of all if none of them is there.
+    LatestOf(HashSet<PathBuf>),
+    /// The one in this folder. Its requirements hold even if it is not the latest.
+    Like(PathBuf),
 }
 
 /// The runs that one verdict covers.
@@ -44,151 +33,158 @@ pub(super) struct Selection {
     pub runs: Vec<Run>,
     /// The run whose requirements all of them are held to.
     pub judged_by: Option<Run>,
-    /// How many other runs in their folder had other inputs, or repeat a seed.
-    pub left_out: usize,
-    /// What else the verdict must say of the runs in their folder.
+    /// The other runs in their folder.
+    left_out: Vec<Run>,
+    /// What the commands that made the runs had planned.
+    plans: Vec<Plan>,
+    /// What the verdict must say of the other runs in their folder.
     pub notes: Vec<String>,
 }
 
+impl Lead {
+    fn search(&self, dir: &Path) -> Result<Present> {
+        match self {
+            Self::Planned(..) => runs_in(dir, Error::Incomplete),
+            Self::LatestOf(_) | Self::Like(_) => runs_below(dir),
+        }
+    }
+
+    /// The leading runs among those that are `present` in `dir`.
+    fn among(&self, present: &[Run], dir: &Path) -> Result<Vec<Run>> {
+        Ok(match self {
+            Self::Planned(folders, _) => {
+                let by_dir: HashMap<_, _> = present.iter().map(|run| (&run.dir, run)).collect();
+                folders.iter().filter_map(|it| by_dir.get(it).copied().cloned()).collect()
+            }
+            Self::LatestOf(folders) => {
+                let named = present.iter().filter(|run| folders.contains(&run.dir));
+                let named = Vec::from_iter(named.cloned());
+                let candidates = if named.is_empty() { present } else { &named };
+                Vec::from_iter(latest_run(candidates).map_err(Error::incomplete)?.cloned())
+            }
+            Self::Like(like) => {
+                let is_meant = |run: &&Run| run.dir.canonicalize().ok() == like.canonicalize().ok();
+                let run = present.iter().find(is_meant).ok_or_else(|| {
+                    let (like, dir) = (like.display(), dir.display());
+                    Error::InvalidInput(format!("{like} is not one of the runs in {dir}"))
+                })?;
+                vec![run.clone()]
+            }
+        })
+    }
+
+    /// Whether the runs in `dir` are still as a verdict with this `scope` found them.
+    pub fn is_current(&self, scope: &Scope, dir: &Path) -> Result<bool> {
+        let present = Vec::from_iter(self.search(dir)?.runs.iter().map(|run| named(run, dir)));
+        let present =
+            present.iter().filter_map(|run| Some((run.dir.as_deref()?, run.digest.as_deref())));
+        Ok(scope.changes(present) == 0)
+    }
+}
+
 impl Selection {
-    /// The latest of the `candidates`, and those of `all` that are comparable with it.
-    pub fn like_the_latest(candidates: &[Run], all: &[Run]) -> Result<Self> {
-        let latest = Vec::from_iter(latest_run(candidates).map_err(Error::incomplete)?.cloned());
-        let mut selection = Self::with_comparable(&latest, all.to_vec())?;
-        selection.runs.sort_by_key(scheme_and_seed);
-        Ok(selection)
+    pub fn of(dir: &Path, lead: &Lead) -> Result<Self> {
+        let Present { runs: mut others, forbidden, broken_links } = lead.search(dir)?;
+        let leading = lead.among(&others, dir)?;
+        let Some(first) = leading.first().cloned() else {
+            return Err(Error::Incomplete(format!("its runs are gone from {}", dir.display())));
+        };
+        let leading_dirs = BTreeSet::from_iter(leading.iter().map(|run| run.dir.clone()));
+        others.retain(|run| !leading_dirs.contains(&run.dir));
+        others.sort_by_key(|run| Reverse(run.summary.asked_unix_micros));
+
+        let (mut runs, left_out) = join(leading, others)?;
+        // A command's own runs stay in the order in which it named their schemes.
+        let own = if matches!(lead, Lead::Planned(..)) { leading_dirs.len() } else { 0 };
+        let own = own.min(runs.len());
+        runs[own..].sort_by_key(|run| (run.summary.scheme.clone(), run.summary.seed));
+        let judged_by = match lead {
+            Lead::Like(_) => Some(first),
+            _ => latest_run(&runs).map_err(Error::incomplete)?.cloned(),
+        };
+        let mut plans = plans_of(&runs, dir);
+        if let Lead::Planned(_, plan) = lead {
+            plans.push(plan.clone());
+        }
+        let mut notes = notes_on_left_out(&runs, &left_out);
+        notes.extend(note_on("in these folders", "you may not read them", &forbidden));
+        notes.extend(note_on("behind these links", "they cannot be followed", &broken_links));
+        Ok(Self { runs, judged_by, left_out, plans, notes })
     }
 
-    /// The same runs, held to the requirements of the latest of them.
-    pub fn judged_by_the_latest(self) -> Result<Self> {
-        let judged_by = latest_run(&self.runs).map_err(Error::incomplete)?.cloned();
-        Ok(Self { judged_by, ..self })
-    }
-
-    /// The `runs` that were just made in `out`, and the comparable ones that were there before.
-    pub fn with_earlier_runs(runs: &[Run], out: &Path) -> Result<Self> {
-        let Present { runs: mut present, forbidden } = runs_in(out, Error::Incomplete)?;
-        present.sort_by_key(scheme_and_seed);
-        let mut selection = Self::with_comparable(runs, present)?;
-        if !forbidden.is_empty() {
-            let folders = Vec::from_iter(forbidden.iter().map(|it| it.display().to_string()));
-            selection.notes.push(format!(
-                "Any runs in these folders are left out, because you may not read them: {}.",
-                folders.join(", ")
-            ));
+    /// Adds to the `scope` of the verdict on these runs what only their folder `dir` shows.
+    pub fn complete(&self, scope: &mut Scope, dir: &Path) {
+        let places: HashMap<_, _> =
+            self.runs.iter().map(|it| ((&it.summary.scheme, it.summary.seed), it)).collect();
+        for run in scope.runs.iter_mut().chain(&mut scope.missing) {
+            run.dir =
+                places.get(&(&run.scheme.clone(), run.seed)).and_then(|it| named(it, dir).dir);
         }
-        selection.noting_broken_links(out)
-    }
-
-    /// Mentions each link directly in `out` that leads nowhere. It may stand for a scheme's folder on an
-    /// absent disk, but its name does not show that.
-    pub fn noting_broken_links(mut self, out: &Path) -> Result<Self> {
-        let unlisted = |error| Error::Incomplete(format!("cannot read {}: {error}", out.display()));
-        let links = below(out).map_err(unlisted)?.into_iter().filter(|it| is_broken_link(it));
-        let links = Vec::from_iter(links.map(|it| it.display().to_string()));
-        if !links.is_empty() {
-            self.notes.push(format!(
-                "Any runs behind these links are left out, because they cannot be followed: {}.",
-                links.join(", ")
-            ));
-        }
-        Ok(self)
-    }
-
-    /// The `runs`, and those `others` that are comparable with them.
-    fn with_comparable(runs: &[Run], mut others: Vec<Run>) -> Result<Self> {
-        others.retain(|other| runs.iter().all(|run| run.dir != other.dir));
-        let judged_by = runs.first().cloned();
-        if runs.is_empty() || others.is_empty() {
-            return Ok(Self {
-                runs: runs.to_vec(),
-                judged_by,
-                left_out: others.len(),
-                notes: Vec::new(),
-            });
-        }
-        let build = &runs[0].summary.build;
-        let (others, foreign): (Vec<_>, Vec<_>) =
-            others.into_iter().partition(|other| other.summary.build == *build);
-        let mut notes = Vec::new();
-        if !foreign.is_empty() {
-            notes.push(format!(
-                "Runs in this folder that another build made are left out, because builds may give \
-                 other results: {}. `fabric-bench report DIR --like RUN` reports on them.",
-                foreign.len()
-            ));
-        }
-        let count = runs.len() + others.len();
-        let runs = comparable_groups(runs.iter().cloned().chain(others));
-        let runs = runs.map_err(Error::incomplete)?.swap_remove(0);
-        if build.is_none() && runs.len() > 1 {
-            let doubt = "These runs do not say which build made them, so they may be of several.";
-            notes.push(doubt.to_owned());
-        }
-        Ok(Self { left_out: count - runs.len(), runs, judged_by, notes })
+        scope.expect(self.plans.iter().flat_map(Plan::runs));
+        scope.left_out = self.left_out.iter().map(|run| named(run, dir)).collect();
+        scope.left_out.sort();
     }
 }
 
-/// What [`runs_in`] finds.
-#[derive(Default)]
-pub(super) struct Present {
-    pub runs: Vec<Run>,
-    /// Folders that the user may not list. Each may be a scheme's, or have nothing to do with runs.
-    forbidden: Vec<PathBuf>,
-}
-
-/// The runs that commands have made in `out`. That may be any folder, such as a home folder, so only
-/// the places of runs are searched, and another program's `summary.json` is passed over.
-///
-/// A verdict that lacked a damaged run could name another winner, so such a run is a `failure`, and so is
-/// a read that fails.
-pub(super) fn runs_in(out: &Path, failure: fn(String) -> Error) -> Result<Present> {
-    let unlisted = |dir: &Path, error: io::Error| {
-        let (dir, out) = (dir.display(), out.display());
-        failure(format!("cannot read {dir}: {error}; the verdict covers the runs in {out}"))
-    };
-    let (mut present, mut places) = (Present::default(), Vec::new());
-    for dir in below(out).map_err(|error| unlisted(out, error))? {
-        match below(&dir) {
-            Ok(found) => places.extend(found),
-            Err(_) if Run::is_staged(&dir) || dir.ends_with("lost+found") => {}
-            Err(_) if is_broken_link(&dir) => {}
-            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => {
-                present.forbidden.push(dir);
-            }
-            Err(error) => return Err(unlisted(&dir, error)),
-        }
+/// Divides the runs into the `leading` ones with the `others` that are comparable with them, and the rest.
+fn join(mut leading: Vec<Run>, others: Vec<Run>) -> Result<(Vec<Run>, Vec<Run>)> {
+    let (others, mut left_out): (Vec<_>, Vec<_>) =
+        others.into_iter().partition(|run| run.summary.build == leading[0].summary.build);
+    if !others.is_empty() {
+        let groups = comparable_groups(leading.into_iter().chain(others));
+        let mut groups = groups.map_err(Error::incomplete)?;
+        leading = groups.remove(0);
+        left_out.extend(groups.into_iter().flatten());
     }
-    for dir in places.into_iter().filter(|dir| !Run::is_staged(dir) && Run::is_run_folder(dir)) {
-        match Run::open(&dir) {
-            Ok(run) => present.runs.push(run),
-            Err(error) if Run::has_tables(&dir) => {
-                let out = out.display();
-                return Err(failure(format!(
-                    "{error}; the verdict covers the runs in {out}, so move that run out of it"
-                )));
-            }
-            Err(_) => {}
-        }
+    Ok((leading, left_out))
+}
+
+/// The plans that are stored at or below `dir`, and of which one of these `runs` is part.
+fn plans_of(runs: &[Run], dir: &Path) -> Vec<Plan> {
+    let comparisons = BTreeSet::from_iter(runs.iter().filter_map(|run| run.dir.ancestors().nth(2)));
+    let comparisons = comparisons.into_iter().filter(|it| it.starts_with(dir));
+    let plans = comparisons.flat_map(PlanFile::read_all).map(|(plan, _)| plan);
+    plans
+        .filter(|plan| runs.iter().any(|it| plan.has(&it.summary.scheme, it.summary.seed)))
+        .collect()
+}
+
+fn named(run: &Run, dir: &Path) -> NamedRun {
+    NamedRun {
+        scheme: run.summary.scheme.clone(),
+        seed: run.summary.seed,
+        digest: run.summary.digest.clone(),
+        dir: run.dir.strip_prefix(dir).ok().map(|it| it.to_string_lossy().into_owned()),
+        met: None,
     }
-    Ok(present)
 }
 
-fn is_broken_link(path: &Path) -> bool {
-    path.is_symlink() && !path.exists()
+fn notes_on_left_out(runs: &[Run], left_out: &[Run]) -> Vec<String> {
+    const REMEDY: &str = "`fabric-bench report DIR --like RUN` reports on them.";
+    let build = &runs[0].summary.build;
+    let foreign = left_out.iter().filter(|run| run.summary.build != *build).count();
+    let mut notes = Vec::new();
+    if let unlike @ 1.. = left_out.len() - foreign {
+        notes.push(format!(
+            "Runs in this folder that had other inputs, or repeat a seed, are left out: {unlike}. {REMEDY}"
+        ));
+    }
+    if foreign > 0 {
+        notes.push(format!(
+            "Runs in this folder that another build made are left out, because builds may give \
+             other results: {foreign}. {REMEDY}"
+        ));
+    }
+    if build.is_none() && runs.len() > 1 {
+        notes
+            .push("These runs do not say which build made them, so they may be of several.".into());
+    }
+    notes
 }
 
-/// What is in `dir`, in order. That is nothing if it is no folder.
-fn below(dir: &Path) -> io::Result<Vec<PathBuf>> {
-    use io::ErrorKind::{NotADirectory, NotFound};
-    let mut paths = match fs::read_dir(dir) {
-        Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Vec::new(),
-        entries => entries?.map(|entry| Ok(entry?.path())).collect::<io::Result<_>>()?,
-    };
-    paths.sort();
-    Ok(paths)
-}
-
-fn scheme_and_seed(run: &Run) -> (String, u64) {
-    (run.summary.scheme.clone(), run.summary.seed)
+/// Names the `paths` that could not be searched, if there are any.
+fn note_on(place: &str, reason: &str, paths: &[PathBuf]) -> Option<String> {
+    let names = Vec::from_iter(paths.iter().map(|it| it.display().to_string())).join(", ");
+    (!paths.is_empty())
+        .then(|| format!("Any runs {place} are left out, because {reason}: {names}."))
 }

@@ -10,7 +10,7 @@ use fabric_measure::units::Nanos;
 use fabric_records::Run;
 use fabric_study::PlannedRun;
 
-use super::selection::Selection;
+use super::selection::{Lead, Selection};
 use super::{ComparisonPlan, Results};
 use crate::backend::RunFolders;
 use crate::{Error, Result};
@@ -42,7 +42,7 @@ impl Simulated {
         Self { plan, runs, missing: folders.missing, warnings }
     }
 
-    /// Names the outdated reports in other folders that could not be removed.
+    /// Names the reports in other folders that these runs have put out of date.
     pub fn warnings(&self) -> &[String] {
         &self.warnings
     }
@@ -77,30 +77,14 @@ impl Simulated {
     /// Does as [`Self::judge`], but gives [`Error::Cancelled`] if `should_stop` is set meanwhile.
     pub(crate) fn judge_unless(&self, should_stop: Arc<AtomicBool>) -> Result<Results> {
         self.ensure_accepted()?;
-        let ComparisonPlan { runs: planned, ended_before, out, options, .. } = &self.plan;
-        let mut selection = match ended_before {
-            // A later command may have stated other requirements since these runs were begun.
-            None => {
-                let selection = Selection::with_earlier_runs(&self.runs, out.path())?;
-                let is_later = |run: &Run| {
-                    !self.plan.found_before.contains(&run.dir)
-                        && planned.iter().all(|it| it.dir != run.dir)
-                };
-                if options.resume || selection.runs.iter().any(is_later) {
-                    selection.judged_by_the_latest()?
-                } else {
-                    selection
-                }
-            }
-            // The folder may hold the runs of several commands, which must not share a verdict.
-            Some(ended) => match &self.runs[ended.len()..] {
-                [] => Selection::like_the_latest(&self.runs, &self.runs)?,
-                resumed => {
-                    Selection::like_the_latest(resumed, &self.runs)?.judged_by_the_latest()?
-                }
-            }
-            .noting_broken_links(out.path())?,
+        let ComparisonPlan { runs: planned, out, options, .. } = &self.plan;
+        let folders = planned.iter().map(|run| run.dir.clone());
+        let lead = match self.plan.plan() {
+            Some(plan) => Lead::Planned(folders.collect(), plan),
+            // A resumed folder may hold the runs of several commands, which must not share a verdict.
+            None => Lead::LatestOf(folders.collect()),
         };
+        let mut selection = Selection::of(out.path(), &lead)?;
         // A large flow file is slow to parse, so a scenario that is at hand is not read again.
         let at_hand: HashMap<_, _> = planned.iter().map(|run| (&run.dir, &run.scenario)).collect();
         let setup_of = |run: &Run| match at_hand.get(&run.dir) {
@@ -108,15 +92,16 @@ impl Simulated {
             None => Setup::of(run),
         };
         selection.runs = selection.runs.into_iter().map(|it| it.stopped_by(&should_stop)).collect();
-        let results = within_threads(options.cores(), || Results::of(selection, out, &setup_of));
+        let results =
+            within_threads(options.cores(), || Results::of(selection, lead, out, &setup_of));
         if should_stop.load(Ordering::Relaxed) {
             return Err(Error::Cancelled("the runs have ended, but were not judged".into()));
         }
         let results = results?;
-        if out.is_kept() {
-            results.write_report(out.path())?;
+        if !out.is_kept() {
+            return Ok(results);
         }
-        Ok(results)
+        within_threads(options.cores(), || results.update_report())
     }
 
     /// Fails unless [`Self::is_complete`].

@@ -125,3 +125,13 @@ fn no_single_failed_call_on_a_table_makes_a_sound_run_broken() {
         assert!(!checked.stdout.contains("BROKEN"), "{}", checked.stdout);
     });
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_changed_file_breaks_a_promise_although_another_cannot_be_read() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    test_dir.write("o/hpcc/seed-1/scenario.toml", INCAST);
+    let checked = test_dir.call_with_unreadable("seed-1/messages.parquet", "check o");
+    checked.exits(1).prints("scenario.toml");
+}

@@ -99,6 +99,40 @@ fn is_readable_under(wrapper: &str, path: &std::path::Path) -> bool {
     output.is_ok_and(|it| it.status.success())
 }
 
+/// Moves the time at which each of these `runs` in `o` was asked for from its summary to the folder's
+/// receipts, where commit 578639dc kept it.
+fn date_in_receipts(test_dir: &TestDir, runs: &[(&str, u64)]) {
+    let mut receipts = fs::read_to_string(test_dir.path("o/.fabric-bench-outputs")).unwrap();
+    for &(scheme, seed) in runs {
+        let run = test_dir.run_folder("o", scheme, seed);
+        let mut summary = run.summary();
+        let micros = summary["asked_unix_micros"].take();
+        let hash = summary["files"]["scenario.toml"].as_str().unwrap();
+        receipts += &format!("\n{hash}\t@{micros}000\t{scheme}/seed-{seed}/scenario.toml");
+        run.doctor("summary.json", summary.to_string());
+    }
+    test_dir.write("o/.fabric-bench-outputs", receipts);
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn the_receipts_of_an_earlier_version_say_which_run_is_the_latest_and_are_never_guessed() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for flags in ["dcqcn --set requirements.read_p99=8ms", "hpcc --set requirements.read_p99=10us"]
+    {
+        test_dir.call(&format!("run scenario.toml --threads 1 --out o --scheme {flags}")).exits(0);
+    }
+    date_in_receipts(&test_dir, &[("dcqcn", 1), ("hpcc", 1)]);
+    let scenario = fs::File::open(test_dir.run_folder("o", "hpcc", 1).path("scenario.toml"));
+    scenario.unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+
+    test_dir.call("report o").exits(0).prints("No scheme meets");
+    test_dir.call_with_each_failed_read("o/.fabric-bench-outputs", "report o", |_| {
+        let verdict = fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
+        assert!(verdict.contains("No scheme meets"), "{verdict}");
+    });
+}
+
 #[test]
 fn another_users_private_receipts_stop_a_report_only_if_they_could_change_it() {
     let test_dir = TestDir::with_scenario(INCAST);
@@ -116,12 +150,15 @@ fn another_users_private_receipts_stop_a_report_only_if_they_could_change_it() {
     }
     let call = |args| test_dir.start_under(wrapper, args).wait();
     let add = "run scenario.toml --scheme hpcc --seed 2 --set requirements.read_p99=1us --out o";
+    let as_of_earlier_version = |runs: &[(&str, u64)]| date_in_receipts(&test_dir, runs);
     // These runs are all in the receipts that can be read.
+    as_of_earlier_version(&[("dcqcn", 1), ("hpcc", 1)]);
     call("report o").exits(0);
 
     // Now none is, but they state the same requirements.
     test_dir.call("run scenario.toml --scheme hpcc --seed 3 --out o").exits(0);
     test_dir.call(add).exits(0);
+    as_of_earlier_version(&[("hpcc", 3), ("hpcc", 2)]);
     let (strict, aside) = (test_dir.path("o/hpcc/seed-2"), test_dir.path("aside"));
     fs::rename(&strict, &aside).unwrap();
     hide("o/.fabric-bench-outputs");
@@ -219,6 +256,8 @@ fn no_verdict_passes_in_silence_over_a_link_to_runs_on_an_absent_disk() {
         let verdict = fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
         assert!(verdict.contains("they cannot be followed: o/hpcc."), "{command}: {verdict}");
     }
+    test_dir.call("report .").exits(0).prints("./o/hpcc.");
+    test_dir.call("check .").exits(2).complains("o/hpcc is a link that leads nowhere");
 }
 
 #[test]

@@ -50,6 +50,7 @@ mod nccl_tests;
 mod networks;
 mod notebooks;
 mod one_screen;
+mod outdated;
 mod own_files;
 mod page;
 mod pause_bound;

@@ -407,6 +407,6 @@ fn a_verdict_above_that_cannot_be_removed_is_named_and_does_not_stop_a_resumptio
     let Some(ended) = ended else {
         return crate::harness::say_skipped("no folder can be protected from writing");
     };
-    ended.exits(0).complains("a report that lacks the resumed runs stays");
+    ended.exits(0).complains("a report that lacks these runs stays");
     assert_eq!(run.summary()["status"], "finished");
 }

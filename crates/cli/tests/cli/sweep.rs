@@ -192,7 +192,10 @@ fn a_sweep_whose_input_is_a_pipe_is_not_detached_and_says_why() {
     test_dir.write("piped.sh", "cat flows.csv | \"$@\" 3<&0");
     test_dir.write("redirected.sh", "exec \"$@\" <flows.csv");
     let sweep = "sweep scenario.toml --scheme hpcc --threads 1 --out out --flows";
-    for (script, path) in [("piped.sh", "/dev/fd/3"), ("redirected.sh", "/dev/stdin")] {
+    std::os::unix::fs::symlink("/dev/stdin", test_dir.path("link.csv")).unwrap();
+    for (script, path) in
+        [("piped.sh", "/dev/fd/3"), ("redirected.sh", "/dev/stdin"), ("redirected.sh", "link.csv")]
+    {
         let call = |flag| {
             test_dir.start_under(&format!("sh {script}"), &format!("{sweep} {path} {flag}")).wait()
         };
@@ -388,6 +391,10 @@ fn a_repeated_sweep_writes_the_varied_values_that_a_power_loss_has_taken() {
     std::fs::write(&notes[0], "").unwrap();
     std::fs::remove_file(&notes[1]).unwrap();
 
+    test_dir.call(sweep).exits(0);
+    assert_eq!(read(), values);
+
+    std::fs::write(&notes[0], [0; 20]).unwrap();
     test_dir.call(sweep).exits(0);
     assert_eq!(read(), values);
 }

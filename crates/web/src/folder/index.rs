@@ -1,19 +1,22 @@
 //! One look through a folder. It follows no symbolic link, and reads only what has changed.
 
+use std::cell::LazyCell;
 use std::collections::{BTreeMap, HashMap};
 use std::error::Error;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
+use std::{fs, io};
 
 use fabric_cluster::State;
 use fabric_records::{Run, Status, Summary};
+use fabric_study::reports::VERDICT;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
 use jiff::Timestamp;
 use serde::Deserialize;
 
+use super::verdict::{Digests, StoredVerdict};
 use crate::source::{Durability, RunEntry, SweepEntry, SweepState};
 
 pub const REPORT: &str = "report.html";
@@ -22,9 +25,29 @@ const SUMMARY: &str = "summary.json";
 pub struct Index {
     /// Newest first.
     pub runs: Vec<Arc<IndexedRun>>,
-    pub sweeps: Vec<(SweepEntry, PathBuf)>,
+    /// By their ids.
+    pub sweeps: BTreeMap<String, IndexedSweep>,
+    /// Names the folders that could not be listed.
+    pub warnings: Vec<String>,
     pub made: Instant,
     pub took: Duration,
+}
+
+/// A sweep or a comparison, as it was when the index was made.
+pub struct IndexedSweep {
+    pub entry: SweepEntry,
+    pub dir: PathBuf,
+    /// Only a comparison has one.
+    pub verdict: Option<StoredVerdict>,
+}
+
+/// What one walk through the folder found.
+struct Walk {
+    /// Each run's file, with when it changed.
+    files: Vec<(PathBuf, Timestamp)>,
+    /// The folders that have a report or a sweep's state.
+    sweeps: Vec<PathBuf>,
+    warnings: Vec<String>,
 }
 
 /// A run, as it was when the index was made.
@@ -32,6 +55,7 @@ pub struct IndexedRun {
     pub entry: RunEntry,
     /// Its summary, or all that a sweep has kept of it.
     pub file: PathBuf,
+    digest: Option<String>,
     /// The id of the folder two levels up, where its report is.
     pub sweep: Option<String>,
     /// What searches look in.
@@ -39,10 +63,11 @@ pub struct IndexedRun {
 }
 
 impl Index {
-    pub fn of(root: &Path, earlier: &[Arc<IndexedRun>]) -> Self {
+    pub fn of(root: &Path, earlier: Option<&Self>) -> Self {
         let started = Instant::now();
-        let known: HashMap<_, _> = earlier.iter().map(|it| (it.file.as_os_str(), it)).collect();
-        let (files, sweep_dirs) = walk(root);
+        let known = earlier.iter().flat_map(|index| &index.runs);
+        let known: HashMap<_, _> = known.map(|it| (it.file.as_os_str(), it)).collect();
+        let Walk { files, sweeps: sweep_dirs, warnings } = walk(root);
         let current = |(file, changed): (PathBuf, Timestamp)| match known.get(file.as_os_str()) {
             // A run without a result can die, or go on, with no change to its summary.
             Some(&old) if old.entry.when == changed && old.entry.durability.is_some() => {
@@ -52,21 +77,34 @@ impl Index {
         };
         let mut runs: Vec<_> = files.into_iter().filter_map(current).collect();
         runs.sort_by(|a, b| b.sort_key().cmp(&a.sort_key()));
-        let sweeps = sweeps(root, sweep_dirs, &runs);
-        Self { runs, sweeps, made: Instant::now(), took: started.elapsed() }
+        let sweeps = sweeps(root, sweep_dirs, &runs, earlier);
+        Self { runs, sweeps, warnings, made: Instant::now(), took: started.elapsed() }
     }
 }
 
-/// Each run's file with when it changed, and the folders that have a report or a sweep's state.
-fn walk(root: &Path) -> (Vec<(PathBuf, Timestamp)>, Vec<PathBuf>) {
-    let (mut files, mut sweeps, mut unvisited) = (Vec::new(), Vec::new(), vec![root.to_owned()]);
+fn walk(root: &Path) -> Walk {
+    let (mut files, mut sweeps, mut warnings) = (Vec::new(), Vec::new(), Vec::new());
+    let mut unvisited = vec![root.to_owned()];
     while let Some(dir) = unvisited.pop() {
         let summary = dir.join(SUMMARY);
         if let Some(changed) = changed(&summary) {
             files.push((summary, changed));
             continue;
         }
-        for entry in fs::read_dir(&dir).into_iter().flatten().flatten() {
+        let entries = match fs::read_dir(&dir).and_then(Iterator::collect::<io::Result<Vec<_>>>) {
+            Ok(entries) => entries,
+            // It has just been removed, or it is the file system's own.
+            Err(error)
+                if error.kind() == io::ErrorKind::NotFound || dir.ends_with("lost+found") =>
+            {
+                continue;
+            }
+            Err(error) => {
+                warnings.push(format!("Any runs in {} are not shown: {error}.", dir.display()));
+                continue;
+            }
+        };
+        for entry in entries {
             let (path, name) = (entry.path(), entry.file_name());
             let is_result = dir.ends_with("runs") && has_name_of_result(&path);
             if name.as_encoded_bytes().starts_with(b".") {
@@ -80,7 +118,8 @@ fn walk(root: &Path) -> (Vec<(PathBuf, Timestamp)>, Vec<PathBuf>) {
             }
         }
     }
-    (files, sweeps)
+    warnings.sort();
+    Walk { files, sweeps, warnings }
 }
 
 /// Whether a file is named as a sweep's stored result is, by its job's key of 64 hexadecimal digits.
@@ -133,7 +172,7 @@ impl IndexedRun {
             state,
             reason,
         };
-        Some(Self { entry, file, sweep, text })
+        Some(Self { entry, file, digest: summary.digest, sweep, text })
     }
 
     /// Orders runs, and marks where a page ends.
@@ -155,7 +194,12 @@ fn read_summary(file: &Path) -> Result<Summary, Box<dyn Error>> {
     Ok(run.summary)
 }
 
-fn sweeps(root: &Path, dirs: Vec<PathBuf>, runs: &[Arc<IndexedRun>]) -> Vec<(SweepEntry, PathBuf)> {
+fn sweeps(
+    root: &Path,
+    dirs: Vec<PathBuf>,
+    runs: &[Arc<IndexedRun>],
+    earlier: Option<&Index>,
+) -> BTreeMap<String, IndexedSweep> {
     let mut members: BTreeMap<String, (PathBuf, Vec<&RunEntry>)> = BTreeMap::new();
     members
         .extend(dirs.into_iter().filter_map(|dir| Some((id_of(&dir, root)?, (dir, Vec::new())))));
@@ -163,7 +207,17 @@ fn sweeps(root: &Path, dirs: Vec<PathBuf>, runs: &[Arc<IndexedRun>]) -> Vec<(Swe
         let Some(id) = &run.sweep else { continue };
         members.entry(id.clone()).or_insert_with(|| (root.join(id), Vec::new())).1.push(&run.entry);
     }
-    members.into_iter().map(|(id, (dir, runs))| (sweep(id, &dir, &runs), dir)).collect()
+    let digests: LazyCell<Digests<'_>, _> =
+        LazyCell::new(|| runs.iter().map(|run| (&*run.entry.id, run.digest.as_deref())).collect());
+    let indexed = |(id, (dir, runs)): (String, (PathBuf, Vec<_>))| {
+        let earlier = earlier.and_then(|index| index.sweeps.get(&id)?.verdict.as_ref());
+        // A sweep writes its page over that of a comparison, but leaves the comparison's verdict.
+        let verdict = changed(&dir.join(VERDICT))
+            .filter(|&written| changed(&dir.join("state.json")).is_none_or(|it| it <= written))
+            .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &digests));
+        (id.clone(), IndexedSweep { entry: sweep(id, &dir, &runs), dir, verdict })
+    };
+    members.into_iter().map(indexed).collect()
 }
 
 /// What the driver of a sweep or a search publishes, of which only this matters here.

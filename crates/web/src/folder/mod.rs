@@ -2,6 +2,7 @@
 
 mod index;
 mod measurer;
+mod verdict;
 
 use std::fs::File;
 use std::io::Read;
@@ -13,13 +14,16 @@ use fabric_cluster::api::ClusterStatus;
 use fabric_records::{Run, ensure_plain_folder};
 use fabric_report::headline_of_page;
 use fabric_study::MeasuredRun;
+use maud::{PreEscaped, html};
 
+use crate::highlights::Highlights;
 use crate::source::{
-    Error, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts, SweepEntry,
-    report_on,
+    Error, Headline, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts,
+    SweepEntry, report_on,
 };
 use index::{Index, IndexedRun, REPORT, changed, run_folder};
 use measurer::Measurer;
+use verdict::{StoredVerdict, prefix_of};
 
 /// A page waits for a new index if the last took less than this.
 const MAX_BLOCKING_REFRESH: Duration = Duration::from_millis(50);
@@ -47,7 +51,7 @@ impl Folder {
     pub fn open(dir: &Path) -> std::io::Result<Self> {
         let root: Arc<Path> = dir.canonicalize()?.into();
         std::fs::read_dir(&root)?;
-        let latest = Latest { index: Index::of(&root, &[]).into(), is_being_renewed: false };
+        let latest = Latest { index: Index::of(&root, None).into(), is_being_renewed: false };
         Ok(Self { root, latest: Mutex::new(latest).into(), measurer: Measurer::start()?.into() })
     }
 
@@ -55,11 +59,11 @@ impl Folder {
         let mut latest = self.latest();
         let old = latest.index.clone();
         if old.took < MAX_BLOCKING_REFRESH {
-            latest.index = Index::of(&self.root, &old.runs).into();
+            latest.index = Index::of(&self.root, Some(&old)).into();
         } else if old.made.elapsed() > old.took * REFRESH_PAUSE_FACTOR && !latest.is_being_renewed {
             let this = self.clone();
             let renewal = std::thread::Builder::new().spawn(move || {
-                let index = Index::of(&this.root, &old.runs).into();
+                let index = Index::of(&this.root, Some(&old)).into();
                 *this.latest() = Latest { index, is_being_renewed: false };
             });
             // If the system refuses the thread, the next request tries again.
@@ -78,8 +82,8 @@ impl Folder {
     }
 
     fn report_path(&self, index: &Index, id: &str) -> Option<PathBuf> {
-        let (_, dir) = index.sweeps.iter().find(|(sweep, _)| sweep.id == id && sweep.has_report)?;
-        let path = dir.join(REPORT).canonicalize().ok();
+        let sweep = index.sweeps.get(id).filter(|sweep| sweep.entry.has_report)?;
+        let path = sweep.dir.join(REPORT).canonicalize().ok();
         // A link may have been put there since the index was made.
         path.filter(|path| path.starts_with(&self.root) && changed(path).is_some())
     }
@@ -118,23 +122,22 @@ impl Source for Folder {
         let next = wanted.next().and(page.last()).map(|last| last.sort_key());
         let rows = page.iter().filter_map(|run| self.reread(run)).filter(is_wanted);
         Ok(Page {
-            rows: rows
-                .map(|run| RunEntry { highlights: self.measurer.highlights(&run), ..run.entry })
-                .collect(),
+            rows: rows.map(|run| marked(self.measurer.highlights(&run), run, &index)).collect(),
             next: next.map(|(when, id)| format!("{when} {id}")),
-            warnings: Vec::new(),
+            warnings: index.warnings.clone(),
         })
     }
 
     fn run(&self, id: &str) -> Result<RunDetails> {
-        let IndexedRun { entry, file, .. } = self.find(id)?;
-        let measured = entry.durability.map(|_| match run_folder(&file) {
+        let run = self.find(id)?;
+        let measured = run.entry.durability.map(|_| match run_folder(&run.file) {
             Some(dir) => MeasuredRun::of(&open(dir)?).map_err(Error::unavailable),
-            None => MeasuredRun::read_stored(&file).map_err(Error::unavailable),
+            None => MeasuredRun::read_stored(&run.file).map_err(Error::unavailable),
         });
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);
         let result = measured.and_then(Result::ok);
-        let has_report = result.is_some() && run_folder(&file).is_some();
+        let has_report = result.is_some() && run_folder(&run.file).is_some();
+        let entry = marked(result.as_ref().map(Highlights::of), run, &self.latest().index);
         Ok(RunDetails { entry, result, has_report, attempts: Vec::new(), warning })
     }
 
@@ -147,30 +150,68 @@ impl Source for Folder {
     }
 
     fn sweeps(&self) -> Result<Vec<SweepEntry>> {
-        Ok(self.index().sweeps.iter().map(|(sweep, _)| sweep.clone()).collect())
+        Ok(self.index().sweeps.values().map(|sweep| sweep.entry.clone()).collect())
+    }
+
+    fn warnings(&self) -> Vec<String> {
+        self.latest().index.warnings.clone()
     }
 
     fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>> {
-        let mut tally = StateCounts::new();
+        let mut tally = StateCounts::default();
         for run in self.index().runs.iter().filter(|run| run.sweep.as_ref() == Some(&sweep.id)) {
-            *tally.entry(run.entry.state).or_default() += 1;
+            *tally.by_state.entry(run.entry.state).or_default() += 1;
         }
         Ok(Some(tally))
     }
 
-    fn headline(&self, sweep: &SweepEntry) -> Option<String> {
+    fn headline(&self, sweep: &SweepEntry) -> Option<Headline> {
         // The list of sweeps has just renewed the index, and doing so for each of its rows is slow.
         let index = self.latest().index.clone();
         let report = File::open(self.report_path(&index, &sweep.id)?).ok()?;
         let mut start = Vec::new();
         report.take(REPORT_START_BYTES).read_to_end(&mut start).ok()?;
-        headline_of_page(&String::from_utf8_lossy(&start))
+        let text = headline_of_page(&String::from_utf8_lossy(&start))?;
+        let Some(verdict) = verdict_of(&index, &sweep.id) else { return Some(text.into()) };
+        Some(match verdict.caveat() {
+            Some(caveat) if verdict.is_out_of_date() => caveat.into(),
+            Some(caveat) => format!("{text} {caveat}").into(),
+            None => Headline { text, requirements: verdict.current_scope()?.requirements.clone() },
+        })
     }
 
     fn sweep_report(&self, id: &str) -> Result<String> {
-        let path = self.report_path(&self.index(), id).ok_or(Error::NotFound("report"))?;
-        std::fs::read_to_string(path).map_err(Error::unavailable)
+        let index = self.index();
+        let path = self.report_path(&index, id).ok_or(Error::NotFound("report"))?;
+        let page = std::fs::read_to_string(path).map_err(Error::unavailable)?;
+        // The report may be all that is left of its runs, so it is still shown.
+        let outdated = verdict_of(&index, id).filter(|it| it.is_out_of_date());
+        Ok(match outdated.and_then(StoredVerdict::caveat) {
+            Some(caveat) => page.replacen(
+                "<main>",
+                &html! { (PreEscaped("<main>")) aside role="alert" { (caveat) } }.0,
+                1,
+            ),
+            None => page,
+        })
     }
+}
+
+fn verdict_of<'a>(index: &'a Index, sweep: &str) -> Option<&'a StoredVerdict> {
+    index.sweeps.get(sweep)?.verdict.as_ref()
+}
+
+/// A run's entry with its `highlights`, marked as the verdict of its comparison has it, if that is current.
+fn marked(highlights: Option<Highlights>, run: IndexedRun, index: &Index) -> RunEntry {
+    let judged = run.sweep.as_deref().and_then(|sweep| {
+        let scope = verdict_of(index, sweep)?.current_scope()?;
+        Some((scope, run.entry.id.strip_prefix(&prefix_of(sweep))?))
+    });
+    let highlights = highlights.map(|own| match judged {
+        Some((scope, dir)) => own.judged_by(scope, dir),
+        None => own,
+    });
+    RunEntry { highlights, ..run.entry }
 }
 
 /// A link could lead out of the served folder, and reading a pipe might never end.

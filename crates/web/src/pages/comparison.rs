@@ -6,8 +6,7 @@ use fabric_measure::{MetricKey, show};
 use maud::html;
 
 use super::runs::{name, outcome, state};
-use super::{Content, run_address};
-use crate::highlights::Highlights;
+use super::{Content, limits, run_address};
 use crate::source::RunDetails;
 
 pub fn comparison(runs: &[RunDetails]) -> Content {
@@ -36,7 +35,9 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
             tbody {
                 tr { th scope="row" { "State" } @for run in runs { td { (state(&run.entry)) } } }
                 tr { th scope="row" { "Requirements" } @for run in runs {
-                    td { @if let Some(result) = &run.result { (outcome(&Highlights::of(result))) } }
+                    td { @if let Some(it) = &run.entry.highlights {
+                        (outcome(it)) div.soft { (limits(&it.requirements)) }
+                    } }
                 } }
                 @for key in keys {
                     tr { th scope="row" { (key.title()) } @for run in runs { td { (figure(run, key)) } } }

@@ -6,7 +6,9 @@ mod runs;
 mod sweeps;
 
 use fabric_cluster::State;
+use fabric_measure::Requirement;
 use fabric_report::theme;
+use fabric_verdict::requirement_title;
 use jiff::Timestamp;
 use maud::{DOCTYPE, Markup, html};
 use thousands::Separable;
@@ -135,4 +137,9 @@ fn time(when: Timestamp) -> Markup {
 
 fn count(number: impl Separable) -> String {
     number.separate_with_commas()
+}
+
+/// "read p99 under 2 ms; no overflow".
+fn limits(requirements: &[Requirement]) -> String {
+    Vec::from_iter(requirements.iter().map(requirement_title)).join("; ")
 }

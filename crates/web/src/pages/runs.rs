@@ -6,7 +6,7 @@ use fabric_records::{Status, Summary};
 use fabric_study::MeasuredRun;
 use maud::{Markup, html};
 
-use super::{Content, STATES, count, pager, run_address, search, table, time};
+use super::{Content, STATES, count, limits, pager, run_address, search, table, time};
 use crate::highlights::Highlights;
 use crate::source::{Durability, Page, Query, RunDetails, RunEntry};
 
@@ -116,17 +116,21 @@ pub(super) fn state(run: &RunEntry) -> Markup {
 pub(super) fn outcome(highlights: &Highlights) -> Markup {
     let Highlights { requirements, met, has_deadlocked, is_finished, broken_promises, .. } =
         highlights;
+    let (limits, requirements) = (limits(requirements), requirements.len());
     html! {
         @if *has_deadlocked {
             span.bad { "✗ deadlocked" }
         } @else if !is_finished {
             span.soft { "not judged" }
-        } @else if *requirements == 0 {
+        } @else if requirements == 0 {
             span.soft { "none stated" }
-        } @else if met == requirements {
-            span.good { "✓ meets all" }
+        } @else if *met == requirements {
+            span.good title=(limits) { "✓ meets all" }
         } @else {
-            span.bad { "✗ meets " (met) " of " (requirements) }
+            span.bad title=(limits) { "✗ meets " (met) " of " (requirements) }
+        }
+        @if highlights.is_left_out {
+            div.soft { "by its own requirements; the verdict leaves it out" }
         }
         @for promise in broken_promises { div.bad { "✗ broke " (promise) } }
     }

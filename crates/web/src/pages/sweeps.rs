@@ -3,16 +3,18 @@
 use fabric_cluster::State;
 use maud::{Markup, html};
 
-use super::{Content, STATES, address, count, pager, runs, search, sweep_address, table, time};
-use crate::source::{Page, Query, RunEntry, StateCounts, SweepEntry, SweepState};
+use super::{
+    Content, STATES, address, count, limits, pager, runs, search, sweep_address, table, time,
+};
+use crate::source::{Headline, Page, Query, RunEntry, StateCounts, SweepEntry, SweepState};
 
 /// Each row is a sweep and its verdict.
-pub fn sweeps(query: &Query, page: &Page<(SweepEntry, Option<String>)>) -> Content {
-    let row = |(sweep, headline): &(SweepEntry, Option<String>)| {
+pub fn sweeps(query: &Query, page: &Page<(SweepEntry, Option<Headline>)>) -> Content {
+    let row = |(sweep, headline): &(SweepEntry, Option<Headline>)| {
         html! {
             td { a href=(sweep_address("/sweep", &sweep.id)) { (sweep.name) } }
             td { (state(sweep)) }
-            td.headline { (headline.as_deref().unwrap_or_default()) }
+            td.headline { @if let Some(headline) = headline { (headline.text) } }
             td { @if sweep.has_report { a.report href=(sweep_address("/report", &sweep.id)) { "Report" } } }
             td.soft { (sweep.origin) }
             td { (time(sweep.when)) }
@@ -21,6 +23,7 @@ pub fn sweeps(query: &Query, page: &Page<(SweepEntry, Option<String>)>) -> Conte
     let body = html! {
         (search(query, html! {}))
         div #sweeps data-live {
+            @for warning in &page.warnings { aside { (warning) } }
             (table(&["Sweep or comparison", "State", "Verdict", "", "From", "When"], page.rows.iter().map(row)))
             (pager("/", query, &page.next))
         }
@@ -31,7 +34,7 @@ pub fn sweeps(query: &Query, page: &Page<(SweepEntry, Option<String>)>) -> Conte
 pub fn sweep(
     query: &Query,
     sweep: &SweepEntry,
-    headline: Option<&str>,
+    headline: Option<&Headline>,
     tally: &Option<StateCounts>,
     page: &Page<RunEntry>,
 ) -> Content {
@@ -40,18 +43,26 @@ pub fn sweep(
         address("/sweep", &Query { sweep, state: state.to_string(), ..Query::default() })
     };
     let has_other_runs = sweep.state != SweepState::UnderWay
-        && tally.as_ref().is_some_and(|it| it.values().sum::<usize>() > sweep.total);
+        && tally.as_ref().is_some_and(|it| it.by_state.values().sum::<usize>() > sweep.total);
     let body = html! {
         div #sweep data-live {
             dl {
                 dt { "State" } dd { (state(sweep)) }
-                @if let Some(headline) = headline { dt { "Verdict" } dd.headline { (headline) } }
+                @if let Some(headline) = headline {
+                    dt { "Verdict" } dd.headline { (headline.text) }
+                    @if !headline.requirements.is_empty() {
+                        dt { "Requirements" } dd #requirements { (limits(&headline.requirements)) }
+                    }
+                }
                 dt { "Runs" } dd #tally {
                     @if tally.is_none() { "Too many to count. Search below by state." }
                     @for state in STATES {
-                        @if let Some(&runs @ 1..) = tally.as_ref().and_then(|it| it.get(&state)) {
+                        @if let Some(&runs @ 1..) = tally.as_ref().and_then(|it| it.by_state.get(&state)) {
                             a.state.(state) href=(only(state)) { (count(runs)) " " (state) } " "
                         }
+                    }
+                    @if let Some(deleted @ 1..) = tally.as_ref().map(|it| it.deleted) {
+                        span.state.incomplete { (count(deleted)) " deleted" } " "
                     }
                     @if has_other_runs {
                         span.soft { "These are all the runs in its folder. The state counts only those of the latest command." }

@@ -35,8 +35,7 @@ pub fn report(args: &Args) -> Outcome {
         Some(like) => Results::open_like(&args.dir, like)?,
         None => Results::open(&args.dir)?,
     };
-    results.write_report(&args.dir)?;
-    print_results(&results)
+    print_results(&results.update_report()?)
 }
 
 /// Whether the only runs below `dir` are those of a search for advice. The caller found no advice.

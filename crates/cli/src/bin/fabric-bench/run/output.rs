@@ -1,7 +1,6 @@
 //! What `run` prints: one screen by default, everything with `--verbose`, or data with `--json`.
 
 use fabric_bench::{MissingRun, Results};
-use fabric_measure::phrases::counted;
 use fabric_measure::text::{WIDTH as TERMINAL_WIDTH, clipped};
 use serde_json::{Value, json};
 
@@ -58,7 +57,7 @@ impl Output {
             (_, None) => Ok(Exit::Done),
             (Self::Verbose, Some((results, _))) => print_results(results),
             (Self::Brief, Some((results, next))) => {
-                let footer = footer(results, &next, missing);
+                let footer = footer(results, &next);
                 let room = MAX_LINES.saturating_sub(lines_on_stderr() + footer.len());
                 print_line(format_args!("{}\n{}", results.brief(room), footer.join("\n")))
             }
@@ -84,12 +83,8 @@ fn fitted(start: &str, messages: &[String], max_lines: usize) -> Vec<String> {
     lines
 }
 
-fn footer(results: &Results, next: &NextStep, missing: &[MissingRun]) -> Vec<String> {
+fn footer(results: &Results, next: &NextStep) -> Vec<String> {
     let mut lines = vec![String::new()];
-    if !missing.is_empty() {
-        let runs = counted(missing.len() as u64, "planned run");
-        lines.push(format!("INCOMPLETE: this leaves out {runs}, for which there is no result."));
-    }
     lines.push(format!("Report: {}", results.dir().join("report.html").display()));
     lines.push(results.where_kept().to_owned());
     lines.push(

@@ -1,6 +1,7 @@
 //! Leaving a sweep in the background, and finding it again.
 
-use std::os::unix::fs::FileTypeExt;
+use std::fs::{self, Metadata};
+use std::os::unix::fs::{FileTypeExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::thread::sleep;
@@ -17,10 +18,13 @@ use crate::progress::BatchBar;
 pub fn ensure_readable_again<'a>(
     mut inputs: impl Iterator<Item = &'a PathBuf>,
 ) -> Result<(), Failure> {
-    let standard_input = ["/dev/stdin", "/dev/fd/0", "/proc/self/fd/0"].map(Path::new);
+    let identity = |file: &Metadata| (file.dev(), file.ino());
+    let standard_input = fs::metadata("/dev/stdin").ok().map(|it| identity(&it));
     let is_read_once = |path: &&PathBuf| {
-        standard_input.contains(&path.as_path())
-            || path.metadata().is_ok_and(|it| it.file_type().is_fifo())
+        // /dev/null is often the standard input too, and is empty however often it is read.
+        *path != Path::new("/dev/null")
+            && fs::metadata(path)
+                .is_ok_and(|it| it.file_type().is_fifo() || Some(identity(&it)) == standard_input)
     };
     match inputs.find(is_read_once) {
         Some(path) => Err(Failure::bad_input(format!(
@@ -62,7 +66,7 @@ pub fn start(sweep: &SweepHandle) -> Outcome {
             ));
         }
         if has_ended {
-            let why = std::fs::read_to_string(&log).unwrap_or_default();
+            let why = fs::read_to_string(&log).unwrap_or_default();
             let why = if why.is_empty() { "its log is empty; is the disk full?" } else { &why };
             return Err(Failure::incomplete(format!("the sweep did not start:\n{why}")));
         }

@@ -1,0 +1,189 @@
+//! A verdict names what it judged and what it lacks, and no reader takes an outdated one for current.
+
+use std::fs;
+use std::time::{Duration, SystemTime};
+
+use fabric_bench::{CancellationToken, ComparisonPlan, Options, Scenario};
+use serde_json::{Value, json};
+
+use crate::harness::{INCAST, TestDir, wait_for};
+use crate::report::covered;
+use crate::site::Site;
+
+const RUN: &str = "run scenario.toml --threads 2";
+
+fn scope(test_dir: &TestDir, out: &str) -> Value {
+    let verdict = fs::read(test_dir.path(&format!("{out}/verdict.json"))).unwrap();
+    serde_json::from_slice::<Value>(&verdict).unwrap()["scope"].take()
+}
+
+/// A lenient limit for DCQCN, and then one that nothing meets for HPCC.
+fn with_two_limits(out: &str) -> TestDir {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for (scheme, limit) in [("dcqcn", "8ms"), ("hpcc", "10us")] {
+        let flags = format!("--scheme {scheme} --set requirements.read_p99={limit}");
+        test_dir.call(&format!("{RUN} {flags} --out {out}")).exits(0);
+    }
+    test_dir
+}
+
+#[test]
+fn a_verdict_names_its_runs_and_requirements() {
+    let test_dir = with_two_limits("o");
+    let named = ["dcqcn", "hpcc"].map(|scheme| {
+        let (digest, dir) =
+            (test_dir.run_folder("o", scheme, 1).digest(), format!("{scheme}/seed-1"));
+        json!({"scheme": scheme, "seed": 1, "digest": digest, "dir": dir, "met": 0})
+    });
+    let scope = scope(&test_dir, "o");
+    assert_eq!([&scope["runs"], &scope["missing"]], [&json!(named), &json!([])]);
+    assert_eq!(scope["requirements"][0]["written"], "10us");
+}
+
+#[test]
+fn every_reader_is_told_of_the_runs_that_never_began() {
+    let (test_dir, token) = (TestDir::with_scenario(INCAST), CancellationToken::new());
+    let options = Options::new().threads(1).seeds(3).out(test_dir.path("results/o"));
+    let options = options.cancellation(&token).on_progress(move |progress| {
+        if progress.counts.done == 2 {
+            token.cancel();
+        }
+    });
+    let plan = ComparisonPlan::new(&INCAST.parse().unwrap(), &options).unwrap();
+    let brief = plan.simulate().unwrap().judge().unwrap().brief(40);
+    assert!(brief.contains("INCOMPLETE: 4 of 6 runs did not finish"), "{brief}");
+
+    let partial = "This is partial: 4 of 6 runs have no result so far.";
+    test_dir.call("report results/o").exits(0).prints(partial);
+    assert_eq!(scope(&test_dir, "results/o")["missing"].as_array().unwrap().len(), 4);
+    let site = Site::serve(&test_dir, "");
+    assert!(site.get("/").contains(partial));
+    assert!(site.get("/report?sweep=o").contains("4 of 6 runs did not finish"));
+}
+
+#[test]
+fn a_run_removes_each_verdict_that_covers_it_however_far_up_and_no_other() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call(&format!("{RUN} --set reads.0.bytes=8KiB --out far/all/other")).exits(0);
+    test_dir.call("report far").exits(0);
+    test_dir.call(&format!("{RUN} --out far/all/o")).exits(0);
+    let is_there = |dir: &str| test_dir.path(&format!("{dir}/verdict.json")).exists();
+
+    for adding in ["run --resume far/all/o", &format!("{RUN} --seed 2 --out far/all/o")] {
+        if adding.contains("resume") {
+            test_dir.run_folder("far/all/o", "hpcc", 1).make_interrupted();
+        }
+        test_dir.call("report far/all").exits(0);
+        test_dir.call(adding).exits(0).complains("was removed");
+        assert_eq!(["far", "far/all", "far/all/o"].map(is_there), [true, false, true], "{adding}");
+    }
+}
+
+#[test]
+fn a_command_prints_the_verdict_that_it_stores_if_its_later_runs_were_interrupted() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir
+        .call(&format!("{RUN} --scheme dcqcn --set switch.buffer=9MB --seed 2 --out o"))
+        .exits(0);
+    let scenario = Scenario::load(test_dir.path("scenario.toml")).unwrap();
+    let plan = ComparisonPlan::new(&scenario, &Options::new().threads(1).out(test_dir.path("o")));
+    let simulated = plan.unwrap().simulate().unwrap();
+    test_dir.run_folder("o", "dcqcn", 1).make_interrupted();
+
+    // The older run would fit beside hpcc, but dcqcn has other settings in this command.
+    let printed = simulated.judge().unwrap().verdict().json();
+    assert_eq!(covered(&test_dir), json!({"hpcc": [1], "dcqcn": []}));
+    assert_eq!(printed, fs::read_to_string(test_dir.path("o/verdict.json")).unwrap());
+}
+
+#[test]
+fn a_copy_without_hidden_files_or_times_keeps_the_latest_requirements() {
+    let test_dir = with_two_limits("o");
+    for name in [".fabric-bench-outputs", "verdict.json", "report.html"] {
+        fs::remove_file(test_dir.path(&format!("o/{name}"))).unwrap();
+    }
+    for (scheme, later) in [("hpcc", 100), ("dcqcn", 200)] {
+        // A saved run may be a cluster's old result, so when it began says nothing.
+        let run = test_dir.run_folder("o", scheme, 1);
+        let mut summary = run.summary();
+        (summary["saved"], summary["copies"]) = (true.into(), 2.into());
+        run.doctor("summary.json", summary.to_string());
+        let copied = SystemTime::now() + Duration::from_secs(later);
+        fs::File::open(run.path("scenario.toml")).unwrap().set_modified(copied).unwrap();
+    }
+    test_dir.call("report o").exits(0).prints("No scheme meets");
+}
+
+#[test]
+fn a_run_without_hashes_that_has_lost_its_scenario_gets_no_verdict() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir
+        .call(&format!("{RUN} --scheme hpcc --set requirements.read_p99=10us --out o"))
+        .exits(0);
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    run.make_as_before_hashes();
+    fs::write(run.path("scenario.toml"), "").unwrap();
+    test_dir.call("report o").exits(3).complains("requirements are unknown");
+    fs::remove_file(run.path("scenario.toml")).unwrap();
+    test_dir.call("report o").exits(3).complains("seed-1/scenario.toml");
+}
+
+#[test]
+fn a_page_marks_each_run_as_its_verdict_does() {
+    let test_dir = with_two_limits("results/o");
+    let site = Site::serve(&test_dir, "");
+    for path in ["/sweep?sweep=o", "/runs", "/compare?run=o/dcqcn/seed-1&run=o/hpcc/seed-1"] {
+        let has_marks =
+            |page: &String| page.matches("✓ meets").chain(page.matches("✗ meets")).count() == 2;
+        let page = wait_for("the marks", || Some(site.get(path)).filter(has_marks));
+        assert_eq!(page.matches("✗ meets 0 of 1").count(), 2, "{page}");
+        assert!(page.contains("read p99 at most 10"), "{page}");
+    }
+
+    let other = "--scheme swift --set reads.0.bytes=8KiB --set requirements.read_p99=8ms";
+    test_dir.call(&format!("{RUN} {other} --out results/o")).exits(0);
+    let left_out = || site.get("/sweep?sweep=o").matches("the verdict leaves it out").count();
+    wait_for("the runs that are left out", || (left_out() == 2).then_some(()));
+}
+
+#[test]
+fn a_page_does_not_repeat_a_verdict_whose_runs_were_removed_or_joined_by_others() {
+    let test_dir = with_two_limits("results/o");
+    let site = Site::serve(&test_dir, "");
+    let wait_until_outdated = |is_outdated: bool| {
+        let is_as_expected = |path: &&str| site.get(path).contains("is out of date") == is_outdated;
+        let paths = ["/", "/sweep?sweep=o", "/report?sweep=o"];
+        wait_for("the pages", || paths.iter().all(is_as_expected).then_some(()));
+        assert_eq!(site.get("/").contains("No scheme meets"), !is_outdated);
+    };
+    wait_until_outdated(false);
+    let (place, aside) = (test_dir.path("results/o/hpcc"), test_dir.path("aside"));
+    fs::rename(&place, &aside).unwrap();
+    wait_until_outdated(true);
+    fs::rename(&aside, &place).unwrap();
+    wait_until_outdated(false);
+
+    test_dir.call(&format!("{RUN} --scheme swift --out elsewhere")).exits(0);
+    fs::rename(test_dir.path("elsewhere/swift"), test_dir.path("results/o/swift")).unwrap();
+    wait_until_outdated(true);
+}
+
+#[test]
+fn serve_names_a_folder_that_it_cannot_list() {
+    let test_dir = TestDir::new();
+    // No path to the innermost of these folders is short enough for the system, whoever asks.
+    let deep = Vec::from_iter(std::iter::repeat_n("d".repeat(200), 3)).join("/");
+    let mut top = test_dir.path("0");
+    fs::create_dir(&top).unwrap();
+    for number in 1..=8 {
+        let above = test_dir.path(&number.to_string());
+        fs::create_dir_all(above.join(&deep)).unwrap();
+        fs::rename(&top, above.join(&deep).join("d")).unwrap();
+        top = above;
+    }
+    fs::rename(&top, test_dir.path("results")).unwrap();
+    let site = Site::serve(&test_dir, "");
+    for path in ["/", "/runs"] {
+        assert!(site.get(path).contains("are not shown: File name too long"), "{path}");
+    }
+}
