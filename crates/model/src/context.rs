@@ -38,6 +38,7 @@ pub struct Outbox {
 
 impl Context<'_> {
     /// Advances the simulated time, which must never go backwards.
+    #[inline]
     pub fn move_to(&mut self, time: Time) {
         assert!(time >= self.now, "time went backwards at node {}", self.node);
         self.now = time;
