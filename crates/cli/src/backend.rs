@@ -2,21 +2,20 @@
 
 use std::path::Path;
 
-use fabric_cluster::api::{JobOptions, MAX_FOLLOWERS};
-use fabric_cluster::{Hash, Remote};
 use fabric_records::Run;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{
-    BUILD, Batch, BatchControl, JobFactory, LocalRunner, Outcome, PlannedRun, Recovery, Retention,
-    Runner, Scheduler, Subprocesses,
+    BUILD, BatchControl, LocalRunner, PlannedRun, Recovery, Retention, Runner, Scheduler,
+    Subprocesses,
 };
 
-use crate::{Error, MissingRun, Options, Processes, Result};
+use crate::cluster::Cluster;
+use crate::{Error, MissingRun, Options, Result};
 
 /// Where runs are done.
 pub(crate) enum Backend {
     Local(Scheduler),
-    Cluster(Box<Remote>),
+    Cluster(Cluster),
 }
 
 /// What the runs of a comparison left.
@@ -29,10 +28,7 @@ impl Backend {
     pub fn open(options: &Options) -> Result<Self> {
         let interval = options.checkpoint_interval();
         if let Some(file) = &options.cluster {
-            let followers = cluster_followers(options.processes)?;
-            let mut remote = Remote::open(file)?;
-            remote.client.job_options = JobOptions { followers, checkpoint_every: interval };
-            return Ok(Self::Cluster(Box::new(remote)));
+            return Ok(Self::Cluster(Cluster::for_runs(file, options)?));
         }
         let subprocesses = options.processes.zip(options.node_program.clone());
         let subprocesses = subprocesses.map(|(processes, program)| Subprocesses {
@@ -50,7 +46,7 @@ impl Backend {
             Self::Local(scheduler) => {
                 Box::new(LocalRunner::open(&dir.join(SweepFolder::RUNS), scheduler, retention)?)
             }
-            Self::Cluster(remote) => remote,
+            Self::Cluster(cluster) => cluster.into_runner(),
         })
     }
 
@@ -79,8 +75,9 @@ impl Backend {
                 let missing = not_started.map(|run| MissingRun::of(run, None)).collect();
                 Ok(RunFolders { runs, missing })
             }
-            Self::Cluster(remote) => {
-                let mut folders = run_and_fetch(&remote, planned, &control)?;
+            Self::Cluster(cluster) => {
+                let (runs, missing) = cluster.run_and_fetch(planned, &control)?;
+                let mut folders = RunFolders { runs, missing };
                 // A cluster may answer with a result that it made long ago, for somebody else.
                 for run in &mut folders.runs {
                     run.summary.asked_unix_micros = Some(asked_unix_micros);
@@ -89,56 +86,5 @@ impl Backend {
                 Ok(folders)
             }
         }
-    }
-}
-
-/// Has the cluster do the `planned` runs as one batch, and fetches the folders of those it did.
-fn run_and_fetch(
-    remote: &Remote,
-    planned: &[PlannedRun],
-    control: &BatchControl<'_>,
-) -> Result<RunFolders> {
-    let factory = JobFactory::default();
-    let job = |run: &PlannedRun| (factory.job(&run.scenario, &run.label, run.seed), Vec::new());
-    let batch = Batch {
-        name: planned.first().map_or("", |run| run.scenario.name()).to_owned(),
-        varied: Vec::new(),
-        jobs: planned.iter().map(job).collect(),
-    };
-    let outcomes = remote.run(&batch, control)?;
-    if control.should_stop.load(std::sync::atomic::Ordering::Relaxed) {
-        return Err(Error::Cancelled(format!(
-            "the runs go on without this command; repeat it, or end them with `sweeps cancel {}`",
-            Hash::from(batch.id()).short()
-        )));
-    }
-    let mut done = Vec::new();
-    let mut missing = Vec::new();
-    for ((run, (job, _)), outcome) in planned.iter().zip(&batch.jobs).zip(outcomes) {
-        match outcome {
-            Outcome::Done(_) => done.push((job.key().into(), run.dir.clone())),
-            Outcome::Failed(why) => missing.push(MissingRun::of(run, Some(why))),
-            Outcome::Pending => missing.push(MissingRun::of(run, None)),
-        }
-    }
-    let runs =
-        remote.wait_unless_stopped(remote.client.fetch_all(&done), control).ok_or_else(|| {
-            let remedy = "the cluster keeps them; repeat the command with another --out";
-            Error::Cancelled(format!("not all of the results were fetched, but {remedy}"))
-        })?;
-    Ok(RunFolders { runs: runs?, missing })
-}
-
-/// How many workers join the one that takes a run.
-fn cluster_followers(processes: Option<Processes>) -> Result<usize> {
-    match processes {
-        None => Ok(0),
-        Some(Processes::Count(workers)) if workers.get() - 1 <= MAX_FOLLOWERS => {
-            Ok(workers.get() - 1)
-        }
-        Some(_) => Err(Error::InvalidInput(format!(
-            "with --cluster, --processes is a number of workers, from 1 to {}",
-            MAX_FOLLOWERS + 1
-        ))),
     }
 }

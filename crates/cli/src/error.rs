@@ -118,10 +118,3 @@ impl From<OutputError> for Error {
         }
     }
 }
-
-#[doc(hidden)]
-impl From<fabric_cluster::Error> for Error {
-    fn from(error: fabric_cluster::Error) -> Self {
-        fabric_study::Error::from(error).into()
-    }
-}

@@ -30,6 +30,8 @@
 
 mod backend;
 mod cancel;
+#[cfg_attr(not(feature = "cluster"), path = "no_cluster.rs")]
+mod cluster;
 mod comparison;
 mod error;
 mod options;

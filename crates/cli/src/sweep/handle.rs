@@ -4,12 +4,11 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, sleep};
 use std::time::Duration;
 
-use fabric_cluster::Hash;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{Key, SearchKind};
 use serde::{Deserialize, Serialize};
 
-use super::submission::Submission;
+use super::submission::{Submission, short};
 use crate::{Error, Options, Result, RunCounts};
 
 /// The folder of a sweep that another thread or process may be running.
@@ -127,7 +126,7 @@ impl SweepHandle {
         let mut others = Submission::all_in(dir);
         others.retain(|other| latest.as_ref().is_none_or(|it| it.path(dir) != other.path(dir)));
         let warn_of = |left: &Submission, why: String| {
-            let (sweep, cluster) = (Hash::from(left.batch).short(), left.cluster.display());
+            let (sweep, cluster) = (short(left.batch), left.cluster.display());
             warn(format!("sweep {sweep} may go on in the cluster of {cluster}: {why}"));
         };
         let cancel_other = |other: &Submission| match other.cancel_unless_ended() {

@@ -7,11 +7,11 @@
 use std::fs;
 use std::path::{Path, PathBuf};
 
-use fabric_cluster::api::{Follow, Sweep};
-use fabric_cluster::{Hash, Kind, Remote};
 use fabric_records::read_plain;
-use fabric_study::{Error, Key, Runner};
+use fabric_study::{Error, Key};
 use serde::{Deserialize, Serialize};
+
+use crate::cluster::Cluster;
 
 const PREFIX: &str = ".submitted-";
 
@@ -46,7 +46,7 @@ impl Submission {
     /// Its file in `dir`, which a command that is repeated takes over.
     pub fn path(&self, dir: &Path) -> PathBuf {
         let name = format!("{} {}", self.batch, self.working_dir.join(&self.cluster).display());
-        dir.join(format!("{PREFIX}{}", Hash::of(name.as_bytes()).short()))
+        dir.join(format!("{PREFIX}{}", short(blake3::hash(name.as_bytes()))))
     }
 
     /// Durably writes its file in `dir`.
@@ -62,7 +62,7 @@ impl Submission {
 
     /// Cancels the batch on its cluster.
     pub fn cancel(&self) -> Result<(), Error> {
-        self.remote()?.cancel(self.batch)
+        self.cluster()?.into_runner().cancel(self.batch)
     }
 
     /// Cancels the batch, unless its cluster has finished it, and so should go on listing it as ended.
@@ -70,25 +70,17 @@ impl Submission {
     /// Equal batches are one sweep there, whoever submits them. It leaves one of another owner, and
     /// then returns why.
     pub fn cancel_unless_ended(&self) -> Result<Option<String>, Error> {
-        let remote = self.remote()?;
-        let update = match remote.call(&Follow { sweep: self.batch.into(), since: 0 }) {
-            Err(error) if matches!(error.kind, Kind::NotFound | Kind::Gone) => return Ok(None),
-            update => update?,
-        };
-        let ended = update.changed.iter().filter(|(_, state)| !state.is_pending()).count();
-        let Sweep { runs, owner, is_cancelled, .. } = update.status.sweep;
-        if ended >= runs {
-            return Ok(None);
-        }
-        if owner != remote.owner && !is_cancelled {
-            return Ok(Some(format!("it belongs to {owner}; `sweeps cancel` ends it")));
-        }
-        remote.cancel(self.batch).map(|()| None)
+        self.cluster()?.cancel_unless_ended(self.batch)
     }
 
-    fn remote(&self) -> Result<Remote, Error> {
+    fn cluster(&self) -> Result<Cluster, Error> {
         let file = self.working_dir.join(&self.cluster);
         // If the command's working directory is gone, the path is tried from this one.
-        Ok(Remote::open(if self.working_dir.is_dir() { &file } else { &self.cluster })?)
+        Cluster::open(if self.working_dir.is_dir() { &file } else { &self.cluster })
     }
+}
+
+/// The start of a hash, by which a cluster's commands name a sweep.
+pub(super) fn short(hash: Key) -> String {
+    hash.to_hex()[..12].to_owned()
 }

@@ -1,0 +1,112 @@
+//! All that the library asks of a team's cluster. Without the feature `cluster`, `no_cluster.rs`
+//! takes this file's place.
+
+use std::path::Path;
+
+use fabric_cluster::api::{Follow, JobOptions, MAX_FOLLOWERS, Sweep};
+use fabric_cluster::{Hash, Kind, Remote};
+use fabric_records::Run;
+use fabric_study::{Batch, BatchControl, JobFactory, Key, Outcome, PlannedRun, Runner};
+
+use crate::{Error, MissingRun, Options, Processes, Result};
+
+/// A connection to a cluster.
+pub(crate) struct Cluster(Box<Remote>);
+
+impl Cluster {
+    /// Connects to the cluster that `file` describes.
+    pub fn open(file: &Path) -> Result<Self, fabric_study::Error> {
+        Ok(Self(Box::new(Remote::open(file)?)))
+    }
+
+    /// Connects to the cluster that `file` describes, to have runs done as `options` say.
+    pub fn for_runs(file: &Path, options: &Options) -> Result<Self> {
+        let followers = cluster_followers(options.processes)?;
+        let mut cluster = Self::open(file)?;
+        let checkpoint_every = options.checkpoint_interval();
+        cluster.0.client.job_options = JobOptions { followers, checkpoint_every };
+        Ok(cluster)
+    }
+
+    pub fn into_runner(self) -> Box<dyn Runner> {
+        self.0
+    }
+
+    /// Has the cluster do the `planned` runs as one batch, and fetches the folders of those it did.
+    pub fn run_and_fetch(
+        &self,
+        planned: &[PlannedRun],
+        control: &BatchControl<'_>,
+    ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
+        let remote = &self.0;
+        let factory = JobFactory::default();
+        let job = |run: &PlannedRun| (factory.job(&run.scenario, &run.label, run.seed), Vec::new());
+        let batch = Batch {
+            name: planned.first().map_or("", |run| run.scenario.name()).to_owned(),
+            varied: Vec::new(),
+            jobs: planned.iter().map(job).collect(),
+        };
+        let outcomes = remote.run(&batch, control)?;
+        if control.should_stop.load(std::sync::atomic::Ordering::Relaxed) {
+            return Err(Error::Cancelled(format!(
+                "the runs go on without this command; repeat it, or end them with `sweeps cancel {}`",
+                Hash::from(batch.id()).short()
+            )));
+        }
+        let mut done = Vec::new();
+        let mut missing = Vec::new();
+        for ((run, (job, _)), outcome) in planned.iter().zip(&batch.jobs).zip(outcomes) {
+            match outcome {
+                Outcome::Done(_) => done.push((job.key().into(), run.dir.clone())),
+                Outcome::Failed(why) => missing.push(MissingRun::of(run, Some(why))),
+                Outcome::Pending => missing.push(MissingRun::of(run, None)),
+            }
+        }
+        let runs = remote.wait_unless_stopped(remote.client.fetch_all(&done), control).ok_or_else(
+            || {
+                let remedy = "the cluster keeps them; repeat the command with another --out";
+                Error::Cancelled(format!("not all of the results were fetched, but {remedy}"))
+            },
+        )?;
+        Ok((runs?, missing))
+    }
+
+    /// Cancels the `batch`, unless it has ended. It leaves one of another owner, and then returns why.
+    pub fn cancel_unless_ended(&self, batch: Key) -> Result<Option<String>, fabric_study::Error> {
+        let remote = &self.0;
+        let update = match remote.call(&Follow { sweep: batch.into(), since: 0 }) {
+            Err(error) if matches!(error.kind, Kind::NotFound | Kind::Gone) => return Ok(None),
+            update => update?,
+        };
+        let ended = update.changed.iter().filter(|(_, state)| !state.is_pending()).count();
+        let Sweep { runs, owner, is_cancelled, .. } = update.status.sweep;
+        if ended >= runs {
+            return Ok(None);
+        }
+        if owner != remote.owner && !is_cancelled {
+            return Ok(Some(format!("it belongs to {owner}; `sweeps cancel` ends it")));
+        }
+        remote.cancel(batch).map(|()| None)
+    }
+}
+
+/// How many workers join the one that takes a run.
+fn cluster_followers(processes: Option<Processes>) -> Result<usize> {
+    match processes {
+        None => Ok(0),
+        Some(Processes::Count(workers)) if workers.get() - 1 <= MAX_FOLLOWERS => {
+            Ok(workers.get() - 1)
+        }
+        Some(_) => Err(Error::InvalidInput(format!(
+            "with --cluster, --processes is a number of workers, from 1 to {}",
+            MAX_FOLLOWERS + 1
+        ))),
+    }
+}
+
+#[doc(hidden)]
+impl From<fabric_cluster::Error> for Error {
+    fn from(error: fabric_cluster::Error) -> Self {
+        fabric_study::Error::from(error).into()
+    }
+}
