@@ -78,6 +78,11 @@ impl QuietPeriods {
 }
 
 impl BarrierState {
+    /// Returns the state for nodes that have no event before `from`.
+    pub fn starting_at(from: Time) -> Self {
+        Self { from, until: from.next_multiple(EPOCH), ..Self::default() }
+    }
+
     /// Returns whether the coordinator could have produced this state. It validates a state that
     /// was read from a checkpoint.
     pub fn is_valid(&self) -> bool {

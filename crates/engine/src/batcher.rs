@@ -35,6 +35,11 @@ impl<'a> RecordBatcher<'a> {
         Self { recorder, checkpointer, pool, pending: Vec::new(), pending_records: 0 }
     }
 
+    /// Returns how many threads the run may use while none of its nodes is running.
+    pub fn threads(&self) -> usize {
+        self.pool.current_num_threads()
+    }
+
     /// Adds all the records of one epoch, and writes the batch if it is now large enough.
     pub fn add(&mut self, records: EpochRecords) -> Result<(), Error> {
         self.pending_records += records.iter().map(Vec::len).sum::<usize>();

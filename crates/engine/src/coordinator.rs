@@ -1,19 +1,22 @@
 //! The main loop of a run, which advances the executor from barrier to barrier.
 //!
 //! At each barrier the coordinator collects the nodes' records, reports progress, decides whether
-//! the run is over, and takes a checkpoint if one is due.
+//! the run is over, and takes a checkpoint if one is due. After the run it has the cycles of pauses
+//! tested for deadlocks.
 
 use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
 
-use fabric_model::{Census, Experiment};
+use fabric_model::{Census, Experiment, ProgressCounters};
 use fabric_records::Summary;
 
 use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
 use crate::batcher::RecordBatcher;
 use crate::control::RunControl;
+use crate::deadlock::{self, DeadlockTest};
 use crate::error::Error;
 use crate::executor::Executor;
+use crate::partitioning::useful_threads;
 use crate::pause_bound_check::PauseBoundCheck;
 
 /// When a run ends, it writes rows for messages that it has not sent, and closes its tables. Whoever
@@ -33,11 +36,12 @@ impl Coordinator<'_> {
     pub fn coordinate(self, executor: &mut dyn Executor) -> Result<Summary, Error> {
         let Self { experiment, mut batcher, control, mut barrier } = self;
         let all_work = Census::work_of(experiment).max(1.0);
+        let share_done = |progress: ProgressCounters| (progress.work.as_f64() / all_work).min(1.0);
         let quiet_periods = QuietPeriods::of(&experiment.fabric);
         let bound_check = PauseBoundCheck::new(experiment);
         let interval = barrier_interval(&experiment.fabric);
         let mut began = None;
-        let (end, progress, now) = loop {
+        let (mut end, progress, now) = loop {
             let now = barrier.next(interval);
             let report = executor.advance(barrier.from, now)?;
             report.ensure_no_violation(&experiment.fabric, now)?;
@@ -46,7 +50,7 @@ impl Coordinator<'_> {
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
             batcher.add(report.records)?;
-            (control.on_progress)((progress.work.as_f64() / all_work).min(1.0));
+            (control.on_progress)(share_done(progress));
             if let Some(end) = end {
                 break (end, progress, now);
             }
@@ -72,6 +76,23 @@ impl Coordinator<'_> {
         last.ensure_no_violation(&experiment.fabric, now)?;
         batcher.add(last.records)?;
         batcher.flush()?;
+
+        let cycles = batcher.recorder.take_cycles();
+        let test = DeadlockTest {
+            experiment,
+            control,
+            threads: batcher.threads().min(useful_threads(&experiment.fabric.topology)),
+            transmissions: progress.transmissions,
+            progress: share_done(progress),
+        };
+        let reports = match test.judge(&cycles) {
+            Err(Error::StoppedWhileTestingCycles) => {
+                end = EndReason::Interrupted;
+                deadlock::doubt(cycles)
+            }
+            reports => reports?,
+        };
+        batcher.recorder.write_cycles(&reports)?;
         Ok(Summary {
             began_unix_seconds: began,
             placement: executor.placement(),

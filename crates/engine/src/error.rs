@@ -21,6 +21,9 @@ pub enum Error {
     /// The run was cancelled while it read the checkpoint from which it was to go on.
     #[error("it was stopped while it read its checkpoint, so its tables are empty")]
     StoppedWhileRestoring,
+    /// The run was cancelled after its end, while copies of it were tested for deadlocks.
+    #[error("it was stopped while its cycles of pauses were tested")]
+    StoppedWhileTestingCycles,
     /// Another machine disconnected, stopped answering or sent an invalid message. The run can
     /// resume from a checkpoint on a new [`Mesh`](crate::Mesh).
     #[error("{0}")]

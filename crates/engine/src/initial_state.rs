@@ -57,9 +57,7 @@ impl InitialState {
         match self {
             Self::Load(workload) => (Node::new(fabric, id, *workload), Vec::new()),
             Self::Moved(node, arrivals) => (node, arrivals),
-            Self::Snapshot(Snapshot { bytes, .. }) => {
-                postcard::from_bytes(&bytes).expect("the snapshot has been validated")
-            }
+            Self::Snapshot(snapshot) => snapshot.decode(),
         }
     }
 }
@@ -76,6 +74,11 @@ impl Snapshot {
                 && catching_panics(|| node.check_invariants(fabric, CheckDepth::Full)).is_ok()
                 && node.next_timer() >= from
         })
+    }
+
+    /// Returns the node and its pending arrivals. The snapshot must be [valid](Self::is_valid).
+    pub fn decode(&self) -> (Node, Vec<Arrival>) {
+        postcard::from_bytes(&self.bytes).expect("the snapshot has been validated")
     }
 
     /// Takes a snapshot of `node` and its pending `arrivals`.

@@ -53,6 +53,7 @@
 //!    `checkpoint`.
 //! 2. The `coordinator` is the main loop. At each `barrier` it decides whether the run is over, and
 //!    passes the nodes' records through the `batcher` to the `recorder`, which writes the tables.
+//!    At the end, `deadlock` continues copies of the run to test the cycles on which a watchdog acted.
 //! 3. An `executor` advances all nodes to the next barrier and returns a `barrier_report`. There
 //!    are three: `threads`, `processes` and `machines`. Each divides the nodes by a `partitioning`.
 //!    The last two exchange messages in the `wire` format, which the `validator` checks.
@@ -68,6 +69,7 @@ mod batcher;
 mod checkpoint;
 mod control;
 mod coordinator;
+mod deadlock;
 mod error;
 mod executor;
 mod heartbeat;
@@ -85,6 +87,7 @@ mod spare_cores;
 mod threads;
 mod validator;
 mod violation;
+mod wait_for;
 mod wire;
 
 use fabric_model::Experiment;
@@ -141,6 +144,8 @@ pub fn write_records(
 ) -> Result<(), Error> {
     let mut recorder = Recorder::new(experiment, &output.writer, output.summary)?;
     recorder.write(&Recorder::sort(&[vec![records]]))?;
+    let cycles = recorder.take_cycles();
+    recorder.write_cycles(&deadlock::presume(cycles))?;
     let summary = recorder.into_summary();
     Ok(output.writer.finish(&summary)?)
 }

@@ -24,12 +24,6 @@ pub(crate) enum Control {
     /// Says that the sender has frozen, and so would no longer send keepalives. Simulating every
     /// keepalive would leave no idle time to skip, so only their end is simulated.
     KeepalivesStopped,
-    /// Asks whether the peer's pause waited only for queues that were stuck for good when the probe of
-    /// this cycle was sent. It is passed on along those queues. A node whose pause might have ended by
-    /// itself does not answer.
-    Query(PfcQuery),
-    /// Answers a `Query`: all that the pause waits for is stuck.
-    Stuck(PfcQuery),
     /// Travels round a cycle that a probe has found, so that every switch on it breaks its
     /// own part. The path holds the ports that have yet to be told.
     Cycle(PfcProbe),
@@ -42,10 +36,6 @@ pub(crate) enum Control {
     Credit { priority: Priority, bytes: Bytes },
     /// Follows the last packet that was sent on a credit, and may ask for the next.
     CreditReturn { priority: Priority, still_wanted: Bytes },
-    /// Sent by a switch as its watchdog releases a port or flushes a queue, in search of a deadlock
-    /// that this may break. It follows the pauses as they were when it was sent, and is not answered
-    /// with `Alive`. Its path may be empty.
-    LastProbe(PfcProbe),
 }
 
 /// A probe for PFC deadlock. It records a chain of paused queues, each of which waits for the next,
@@ -56,17 +46,6 @@ pub(crate) struct PfcProbe {
     /// When the first port of `path` sent the probe.
     pub sent_at: Time,
     pub path: Vec<PausedPort>,
-    /// Whether some pause on the path would end if the queues that are not on the path drained.
-    pub may_drain: bool,
-}
-
-/// A question about one pause of the link that it crosses, or the answer to that.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct PfcQuery {
-    /// The cycle that may be a deadlock.
-    pub cycle: PfcProbe,
-    /// The priority of the pause. It need not be the cycle's, because all priorities share the pool.
-    pub priority: Priority,
 }
 
 /// A link-state advertisement (LSA): the neighbours that one switch can no longer reach.

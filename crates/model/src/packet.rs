@@ -205,9 +205,6 @@ pub(crate) struct MessageTrailer {
 pub(crate) struct PfcFrame {
     pub pause: PrioritySet,
     pub resume: PrioritySet,
-    /// Those of `resume` whose pauses may have been part of a deadlock that the watchdog has broken.
-    /// This only tells the peer what to remember for the report, and is not in a real frame.
-    pub after_release: PrioritySet,
 }
 
 /// A notification from one host to another that does not cross the fabric. It stands for the

@@ -52,9 +52,7 @@ impl Arrival {
                     let is_escape = *priority == Priority::ESCAPE && !topology.is_host(self.node);
                     (is_lossless || is_escape) && *bytes <= Bytes::MAX_INPUT
                 }
-                Control::LastProbe(probe) => probe.path.is_empty() || is_path(probe),
                 Control::Probe(probe) => is_path(probe),
-                Control::Query(query) | Control::Stuck(query) => is_path(&query.cycle),
                 Control::Cycle(cycle) => is_path(cycle) && cycle.path[0].node == self.node,
                 Control::Lsa(advert) => (advert.lost.iter().chain([&advert.origin]))
                     .all(|&node| exists(node) && topology.is_routing_node(node)),

@@ -141,6 +141,10 @@ fn a_deadlock_is_diagnosed_alike_in_every_placement() {
     assert_eq!([&summary["status"], &summary["reason"]], ["incomplete", "deadlock"]);
     let diagnosis = summary["diagnosis"].to_string();
     assert!(diagnosis.contains("cycle") && diagnosis.contains("message 0 from host-0"));
+
+    let watched = TestDir::with_scenario(include_str!("../../../../scenarios/deadlock.toml"));
+    let run = same_everywhere(&watched, "dcqcn", &["--threads 3", "--processes 2"]);
+    assert_ne!(run.summary()["watchdog"]["deadlocks"], 0);
 }
 
 #[test]

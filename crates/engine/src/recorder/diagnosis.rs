@@ -1,35 +1,26 @@
 //! Explains a run that deadlocked or stalled, by finding a cycle of paused queues and listing what
 //! the unfinished messages wait for.
 
-use std::collections::{BTreeMap, BTreeSet};
-
-use fabric_model::ids::{NodeId, PortId, Priority};
+use fabric_model::ids::NodeId;
 use fabric_model::record::Waiting;
 use fabric_model::topology::Topology;
 use fabric_model::workload::Message;
+
+use crate::wait_for::{Queue, WaitForGraph};
 
 /// The number of messages that are named for each kind of wait. The `messages` table lists the
 /// others.
 const EXAMPLES: usize = 4;
 
-/// A paused egress queue.
-type Queue = (NodeId, PortId, Priority);
-
 #[derive(Default)]
 pub(super) struct StallDiagnosis {
-    /// The wait-for graph: for each paused queue, the paused queues at the next switch that hold
-    /// packets from it.
-    waits: BTreeMap<Queue, BTreeSet<Queue>>,
+    pub waits: WaitForGraph,
     /// For each kind of wait, starting with the kind that is closest to the cause: the lines for a
     /// few examples, and the number of messages in all.
     messages: [(Vec<String>, u64); 5],
 }
 
 impl StallDiagnosis {
-    pub fn add_wait(&mut self, waiter: Queue, awaited: Queue) {
-        self.waits.entry(waiter).or_default().insert(awaited);
-    }
-
     pub fn add_message(
         &mut self,
         src: NodeId,
@@ -59,12 +50,12 @@ impl StallDiagnosis {
     /// Returns the ids of the switches in one cycle of the wait-for graph, or an empty list if
     /// there is no cycle.
     pub fn cycle(&self) -> Vec<u32> {
-        find_cycle(self.waits.clone()).into_iter().flatten().map(|(node, ..)| node.0).collect()
+        self.waits.find_cycle().into_iter().flatten().map(|(node, ..)| node.0).collect()
     }
 
     pub fn into_lines(self, topology: &Topology) -> Vec<String> {
         let mut lines = Vec::new();
-        if let Some(cycle) = find_cycle(self.waits) {
+        if let Some(cycle) = self.waits.find_cycle() {
             let name = |&(node, port, _): &Queue| {
                 format!("{} port {}", topology.name(node), port.number())
             };
@@ -78,25 +69,5 @@ impl StallDiagnosis {
             lines.extend((others > 0).then(|| format!("... and {others} more like these")));
         }
         lines
-    }
-}
-
-fn find_cycle(mut waits: BTreeMap<Queue, BTreeSet<Queue>>) -> Option<Vec<Queue>> {
-    // This is a depth-first search, which removes each queue that turns out to lead to no cycle.
-    let mut trail = Vec::new();
-    loop {
-        let Some(&last) = trail.last() else {
-            trail.push(*waits.first_key_value()?.0);
-            continue;
-        };
-        let Some(next) = waits.get_mut(&last).and_then(BTreeSet::pop_first) else {
-            waits.remove(&last);
-            trail.pop();
-            continue;
-        };
-        match trail.iter().position(|&queue| queue == next) {
-            Some(start) => return Some(trail.split_off(start)),
-            None => trail.push(next),
-        }
     }
 }

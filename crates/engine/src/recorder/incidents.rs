@@ -1,12 +1,15 @@
 //! Writes the `faults` table, and the `watchdog` table of what the PFC watchdogs detected and did.
 
+use std::collections::BTreeSet;
+
 use fabric_model::fault::FaultKind;
 use fabric_model::ids::{PortId, Priority};
 use fabric_model::record::{Incident, PausedPort, WatchdogStep};
 use fabric_model::units::Time;
 use fabric_records::{self as rows, Error};
 
-use super::totals::Totals;
+use super::totals::{Storm, Totals};
+use crate::deadlock::{Cycle, Reports};
 
 impl Totals<'_> {
     /// Writes a row for every fault in the scenario.
@@ -32,19 +35,54 @@ impl Totals<'_> {
         })
     }
 
-    pub(super) fn write_incident(
+    /// Takes a watchdog's report. What a cycle or a storm really was is known only after the run.
+    pub(super) fn add_incident(
         &mut self,
         at: Time,
         incident: Incident,
         priority: Priority,
         ports: &[PausedPort],
     ) -> Result<(), Error> {
-        let incident = match incident {
-            Incident::Deadlock => rows::Incident::Deadlock,
-            Incident::SlowCycle => rows::Incident::SlowCycle,
-            Incident::Storm => rows::Incident::Storm,
-        };
-        self.write_watchdog_rows(at, incident, priority, ports)
+        let report = self.next_report();
+        match incident {
+            Incident::Deadlock => {
+                self.cycles.add(Cycle {
+                    at,
+                    priority,
+                    ports: ports.to_vec(),
+                    report: Some(report),
+                });
+            }
+            Incident::Storm => {
+                self.storms.extend(ports.iter().map(|&port| Storm { report, at, priority, port }));
+            }
+            Incident::SlowCycle => {
+                self.write_watchdog_rows(report, at, rows::Incident::SlowCycle, priority, ports)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Writes the rows of the cycles and the storms.
+    pub(super) fn write_cycles(&mut self, reports: &Reports) -> Result<(), Error> {
+        let mut locked = BTreeSet::new();
+        for (incident, cycle) in reports {
+            let incident = if *incident == Incident::Deadlock {
+                locked.extend(cycle.pauses());
+                rows::Incident::Deadlock
+            } else {
+                rows::Incident::SlowCycle
+            };
+            let report = cycle.report.unwrap_or_else(|| self.next_report());
+            self.write_watchdog_rows(report, cycle.at, incident, cycle.priority, &cycle.ports)?;
+        }
+        for Storm { report, at, priority, port } in std::mem::take(&mut self.storms) {
+            // A watchdog that drops takes a deadlock for a storm, if no probe has found it in time.
+            if !locked.contains(&(port.node, port.port, priority, port.since)) {
+                self.write_watchdog_rows(report, at, rows::Incident::Storm, priority, &[port])?;
+            }
+        }
+        Ok(())
     }
 
     pub(super) fn write_watchdog_step(
@@ -63,18 +101,23 @@ impl Totals<'_> {
             WatchdogStep::Restore => rows::Incident::Restore,
             WatchdogStep::Overrun => rows::Incident::Overrun,
         };
-        self.write_watchdog_rows(at, incident, priority, &[port])
+        let report = self.next_report();
+        self.write_watchdog_rows(report, at, incident, priority, &[port])
+    }
+
+    fn next_report(&mut self) -> u64 {
+        self.watchdog_reports += 1;
+        self.watchdog_reports - 1
     }
 
     fn write_watchdog_rows(
         &mut self,
+        report: u64,
         at: Time,
         incident: rows::Incident,
         priority: Priority,
         ports: &[PausedPort],
     ) -> Result<(), Error> {
-        let report = self.watchdog_reports;
-        self.watchdog_reports += 1;
         self.summary.watchdog.count(incident);
         ports.iter().try_for_each(|&PausedPort { node, port, since }| {
             self.writer.push(rows::WatchdogRow {

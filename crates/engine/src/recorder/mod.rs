@@ -22,6 +22,7 @@ pub use initial_summary::initial_summary;
 pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;
+use crate::deadlock::{Cycle, CycleFinder, Reports};
 use diagnosis::StallDiagnosis;
 use digest::Digest;
 use messages::Messages;
@@ -50,7 +51,16 @@ impl<'a> Recorder<'a> {
     ) -> Result<Self, Error> {
         let (fabric, diagnosis) = (&experiment.fabric, StallDiagnosis::default());
         let (tags, summary) = (&experiment.tags, initial_summary);
-        let mut totals = Totals { fabric, tags, writer, summary, diagnosis, watchdog_reports: 0 };
+        let mut totals = Totals {
+            fabric,
+            tags,
+            writer,
+            summary,
+            diagnosis,
+            watchdog_reports: 0,
+            cycles: CycleFinder::default(),
+            storms: Vec::new(),
+        };
         totals.write_faults()?;
         Ok(Self {
             experiment,
@@ -96,6 +106,16 @@ impl<'a> Recorder<'a> {
         totalled.and(direct)?;
         // Unfinished messages come only in a run's last records, so this order is the same in every placement.
         if legs.is_empty() { Ok(()) } else { self.write(&Vec::from_iter(&legs)) }
+    }
+
+    /// Returns the cycles of pauses on which a watchdog has acted. All records must have been written.
+    pub fn take_cycles(&mut self) -> Vec<Cycle> {
+        std::mem::take(&mut self.totals.cycles).into_cycles(self.totals.fabric)
+    }
+
+    /// Completes the `watchdog` table with the `reports` on those cycles, and with the storms.
+    pub fn write_cycles(&mut self, reports: &Reports) -> Result<(), Error> {
+        self.totals.write_cycles(reports)
     }
 
     /// Returns the summary with the totals so far, and with no status or digest added.

@@ -12,6 +12,15 @@ use fabric_model::workload::Message;
 use fabric_records::{self as rows, Error, RunWriter, Summary};
 
 use super::diagnosis::StallDiagnosis;
+use crate::deadlock::CycleFinder;
+
+/// A watchdog's report that a peer keeps `port` paused.
+pub(super) struct Storm {
+    pub report: u64,
+    pub at: Time,
+    pub priority: Priority,
+    pub port: PausedPort,
+}
 
 pub(super) struct Totals<'a> {
     pub fabric: &'a Fabric,
@@ -23,6 +32,9 @@ pub(super) struct Totals<'a> {
     /// The number of reports and actions in the `watchdog` table so far, which numbers the next
     /// one.
     pub watchdog_reports: u64,
+    pub cycles: CycleFinder,
+    /// The storms that watchdogs have reported. Their rows are written with those of the cycles.
+    pub storms: Vec<Storm>,
 }
 
 impl Totals<'_> {
@@ -30,6 +42,7 @@ impl Totals<'_> {
     /// `direct_rows` writes.
     pub fn write(&mut self, record: &Record) -> Result<(), Error> {
         let (at, at_ns, node) = (record.at, record.at.as_nanos(), record.node);
+        self.cycles.observe(record, self.fabric);
         match record.event {
             Event::Ended { ref message, ending, .. } => {
                 self.count_message(node, message, ending);
@@ -68,15 +81,13 @@ impl Totals<'_> {
                 self.write_pause(node, port, priority, since, at)
             }
             Event::Watchdog { incident, priority, ref ports } => {
-                self.write_incident(at, incident, priority, ports)
+                self.add_incident(at, incident, priority, ports)
             }
             Event::WatchdogActed { step, port, priority, since } => {
                 self.write_watchdog_step(at, step, priority, PausedPort { node, port, since })
             }
             Event::Blocked { ingress, egress, priority } => {
-                let upstream = self.fabric.topology.ports(node)[ingress.index()];
-                let waiter = (upstream.peer, upstream.peer_port, priority);
-                self.diagnosis.add_wait(waiter, (node, egress, priority));
+                self.diagnosis.waits.add(ingress, (node, egress, priority), &self.fabric.topology);
                 Ok(())
             }
             Event::FrameCaptured(_) => unreachable!("only a replay has a tap"),

@@ -1,15 +1,15 @@
 //! Probes that follow a chain of pauses, and what a switch does when one has gone round.
 
 use super::harness::{FRAME, NodeHarness, control, lost, pause, pfc, resume, time};
-use crate::control::{Control, PfcProbe, PfcQuery};
+use crate::control::{Control, PfcProbe};
 use crate::fault::FaultEvent;
-use crate::ids::{NodeId, PortId, Priority, PrioritySet};
-use crate::packet::{Frame, PfcFrame};
-use crate::record::Incident::{Deadlock, SlowCycle};
+use crate::ids::{NodeId, PortId, Priority};
+use crate::packet::Frame;
+use crate::record::Incident::Deadlock;
 use crate::record::{DropCause, PausedPort};
 use crate::settings::Headroom;
 use crate::settings::WatchdogAction::{self, Drop, Lossless};
-use crate::units::{Bytes, Duration};
+use crate::units::Bytes;
 
 /// A node, its port, and since when that is paused.
 type Paused = (u32, u16, u64);
@@ -28,20 +28,11 @@ fn chain(sent_at: u64, path: &[Paused]) -> PfcProbe {
         priority: Priority::ROCE,
         sent_at: time(sent_at),
         path: path.iter().map(port).collect(),
-        may_drain: false,
     }
 }
 
 fn probe(sent_at: u64, path: &[Paused]) -> Frame {
     control(Control::Probe(chain(sent_at, path)))
-}
-
-fn question(cycle: PfcProbe) -> Frame {
-    control(Control::Query(PfcQuery { priority: cycle.priority, cycle }))
-}
-
-fn answer(cycle: PfcProbe) -> Frame {
-    control(Control::Stuck(PfcQuery { priority: cycle.priority, cycle }))
 }
 
 /// Port 3 is paused from the start, and holds so many packets of port 2. Two make that pause.
@@ -69,24 +60,6 @@ fn a_probe_is_passed_on_once_with_the_port_that_it_has_come_to() {
         .at(210)
         .receive(2, probe(198, &[NEIGHBOUR]));
     assert_eq!(switch.at(220).sent_summary(3), "200 probe[5, 4]");
-}
-
-#[test]
-fn a_probe_whose_path_may_drain_does_not_stop_a_copy_whose_path_cannot() {
-    for (kind, name) in
-        [(Control::Probe as fn(_) -> _, "probe"), (Control::LastProbe, "last-probe")]
-    {
-        for (copies, forwarded) in [([true, true, false], 2), ([false, true, false], 1)] {
-            let mut switch = holding(2, Lossless);
-            switch.at(200).frames(3);
-            for may_drain in copies {
-                switch
-                    .receive(2, control(kind(PfcProbe { may_drain, ..chain(198, &[NEIGHBOUR]) })));
-            }
-            let expected = vec![format!("200 {name}[5, 4]"); forwarded].join(", ");
-            assert_eq!(switch.at(210).sent_summary(3), expected);
-        }
-    }
 }
 
 #[test]
@@ -194,257 +167,36 @@ fn a_probe_that_comes_back_reports_the_cycle_tells_the_rest_of_it_and_frees_the_
     assert_eq!(switch.sent_summary(2), "1 pause, 281 resume");
 }
 
-/// The cycle [`ROUND`], one of whose pauses also waits for queues that are not on it.
-fn may_drain(sent_at: u64) -> PfcProbe {
-    PfcProbe { may_drain: true, ..chain(sent_at, &ROUND) }
-}
-
 #[test]
-fn a_cycle_that_may_drain_is_a_deadlock_only_once_its_query_is_answered() {
-    let mut switch = holding(2, Lossless);
-    switch.at(280).receive(2, control(Control::Probe(may_drain(270))));
-    switch.at(290).receive(2, question(may_drain(270))).at(300);
-    assert_eq!(switch.sent_summary(3), "270 probe[4], 280 query[4, 6, 5]");
-    assert_eq!(switch.sent_summary(2), "1 pause, 290 stuck[4, 6, 5]");
-    switch.receive(3, answer(may_drain(270)));
-    assert_eq!(switch.incidents(), [(280, SlowCycle), (300, Deadlock)]);
-}
-
-#[test]
-fn a_pause_that_would_end_if_a_host_took_its_packets_is_no_deadlock_and_answers_no_query() {
-    for (for_cycle, is_deadlock) in [(1, false), (3, true)] {
-        let mut switch = holding(0, Lossless);
-        switch.fabric.settings.switch.xon_offset = Bytes::ZERO;
-        switch.receive(0, pause()).at(2).receive_data(for_cycle, 2, 3).receive_data(3, 2, 0);
-        switch.run_with_keepalives_until(270).receive(2, question(may_drain(260)));
-        assert_eq!(switch.at(280).sent_summary(3).contains("query"), is_deadlock);
-        assert!(!switch.sent_summary(2).contains("stuck"));
-        let found = if is_deadlock { Deadlock } else { SlowCycle };
-        assert_eq!(switch.receive(2, probe(270, &ROUND)).incidents(), [(280, found)]);
-    }
-}
-
-#[test]
-fn a_cycle_that_may_drain_is_broken_too_after_an_eighth_of_the_time_to_give_up() {
-    let mut switch = holding(2, Lossless);
-    switch.fabric.settings.nic.give_up_after = Duration::from_millis(16);
-    for at in [1990, 2000] {
-        assert!(!switch.run_with_keepalives_until(at).sent_summary(3).contains("escape"));
-        switch.receive(2, control(Control::Probe(may_drain(at))));
-    }
-    assert_eq!(switch.incidents(), [(1990, SlowCycle)]);
-    assert!(switch.at(2010).sent_summary(3).contains("data#0/escape"));
-}
-
-#[test]
-fn a_switch_sends_a_last_probe_as_it_releases_another_or_flushes_what_keeps_that_paused() {
-    for (packets, action, from, sent) in [
-        (2, Lossless, 600, "701 last-probe[4]"),
-        (2, Drop, 404, "490 last-probe[4], 530 last-probe[4], 539 last-probe[4]"),
-        (1, Lossless, 600, ""),
-    ] {
-        let mut switch = holding(packets, action);
-        switch.run_with_keepalives_until(from).frames(3);
-        assert_eq!(switch.run_with_keepalives_until(from + 136).sent_summary(3), sent);
-    }
-}
-
-fn last_probe(sent_at: u64, path: &[Paused]) -> Frame {
-    control(Control::LastProbe(PfcProbe { may_drain: true, ..chain(sent_at, path) }))
-}
-
-#[test]
-fn a_last_probe_follows_any_pause_that_began_before_it_and_a_higher_port_takes_it_over() {
+fn a_cycle_that_also_waits_for_a_host_is_reported_and_broken_too() {
     let mut switch = holding(0, Lossless);
-    switch.at(10).receive(3, resume()).at(20).receive(3, pause()).at(21).receive_data(2, 2, 3);
-    switch.at(30).receive(2, last_probe(15, &[NEIGHBOUR]));
-    switch.at(40).receive(2, last_probe(25, &[NEIGHBOUR]));
-    switch.at(50).receive(2, last_probe(25, &[NEIGHBOUR]));
-    switch.at(60).receive(2, last_probe(26, &[(4, 2, 0), NEIGHBOUR]));
-    assert_eq!(switch.at(70).sent_summary(3), "40 last-probe[5, 4], 60 last-probe[4]");
+    switch.receive(0, pause()).at(2).receive_data(1, 2, 3).receive_data(3, 2, 0);
+    switch.run_with_keepalives_until(280).receive(2, probe(270, &ROUND)).at(290);
+    assert_eq!(switch.incidents(), [(280, Deadlock)]);
+    assert!(switch.sent_summary(3).ends_with("280 data#0/escape"));
 }
 
 #[test]
-fn a_last_probe_without_an_origin_takes_one_at_the_lowest_switch_of_a_cycle() {
-    let mut switch = holding(2, Lossless);
-    assert_eq!(
-        switch.at(30).receive(2, last_probe(20, &[])).at(40).sent_summary(3),
-        "30 last-probe[4]"
-    );
-}
-
-#[test]
-fn a_last_probe_that_comes_back_reports_nothing_until_its_query_is_answered() {
-    let mut switch = holding(2, Lossless);
-    switch.at(30).receive(2, last_probe(20, &ROUND)).at(40);
-    assert_eq!(switch.sent_summary(3), "30 query[4, 6, 5]");
-    switch.receive(3, answer(may_drain(20)));
-    assert_eq!(switch.incidents(), [(40, Deadlock)]);
-}
-
-#[test]
-fn a_last_probe_whose_path_cannot_drain_has_a_query_of_its_own() {
-    let mut switch = holding(2, Lossless);
-    switch.at(30).receive(2, last_probe(20, &ROUND));
-    switch.at(35).receive(2, control(Control::LastProbe(chain(20, &ROUND)))).at(40);
-    assert_eq!(switch.sent_summary(3), "30 query[4, 6, 5], 35 query[4, 6, 5]");
-    switch.receive(3, answer(chain(20, &ROUND)));
-    assert_eq!(switch.incidents(), [(40, Deadlock)]);
-}
-
-/// A query that comes in at port 2 about the instant `sent_at`, for a cycle that goes on by port 3.
-fn query(sent_at: u64) -> PfcProbe {
-    PfcProbe { may_drain: true, ..chain(sent_at, &[NEIGHBOUR, ROUND[0], ROUND[1]]) }
-}
-
-#[test]
-fn a_query_is_not_answered_for_a_pause_that_has_been_broken_since_the_instant_in_question() {
-    for is_broken in [false, true] {
-        let mut switch = holding(2, Lossless);
-        if is_broken {
-            switch.at(25).receive(3, resume()).at(28).receive(3, pause());
-            switch.at(29).receive_data(2, 2, 3);
-        }
-        switch.at(40).receive(2, question(query(20)));
-        switch.at(50).receive(3, answer(query(20))).at(60);
-        assert_eq!(switch.sent_summary(2).contains("stuck"), !is_broken);
+fn a_passive_watchdog_releases_flushes_and_reports_nothing_while_its_peers_answer() {
+    for action in [Lossless, Drop] {
+        let mut switch = holding(2, action);
+        switch.fabric.settings.watchdog.is_passive = true;
+        switch.run_with_keepalives_until(280).receive(2, probe(270, &ROUND));
+        let request = Control::CreditRequest { priority: Priority::ROCE, bytes: FRAME };
+        switch.receive(2, control(request)).run_with_keepalives_until(3000);
+        assert_eq!(switch.sent_summary(2), "1 pause");
+        assert!(!switch.sent_summary(3).contains("data"));
+        assert_eq!((switch.incidents(), switch.drops()), (vec![], vec![]));
     }
 }
 
 #[test]
-fn a_switch_remembers_a_wait_that_a_release_has_ended_and_has_the_next_switch_remember_too() {
-    let resumed = PrioritySet::only(Priority::ROCE);
-    let xon = PfcFrame { resume: resumed, after_release: resumed, ..PfcFrame::default() };
-    for (sent_at, is_answered) in [(20, true), (31, false)] {
-        let mut switch = holding(2, Lossless);
-        switch.at(20).frames(2);
-        switch.at(30).receive(3, Frame::Pfc(Box::new(xon))).at(40);
-        assert!(matches!(&switch.frames(2)[..], [(_, Frame::Pfc(sent))] if **sent == xon));
-        switch.receive(2, question(query(sent_at)));
-        switch.at(50).receive(3, answer(query(sent_at))).at(60);
-        assert_eq!(switch.sent_summary(2).contains("stuck"), is_answered);
+fn a_passive_watchdog_still_gives_up_on_a_peer_that_does_not_answer() {
+    for action in [Lossless, Drop] {
+        let mut switch = holding(2, action);
+        switch.fabric.settings.watchdog.is_passive = true;
+        assert!(switch.at(1000).sent_summary(2).contains("resume"));
     }
-}
-
-#[test]
-fn a_query_is_not_answered_if_the_peer_had_yet_to_obey_an_xon() {
-    let mut switch = NodeHarness::switch(|it| {
-        (it.switch.reserve, it.switch.xoff) = (Bytes::ZERO, Some(FRAME * 2));
-        (it.switch.latency, it.pfc.reaction) = (Duration::ZERO, Duration::from_micros(10));
-    });
-    switch.receive(3, pause()).at(11).receive_data(2, 2, 3);
-    switch.at(20).receive(3, resume()).at(25).receive(3, pause()).at(36).receive_data(2, 2, 3);
-    assert_eq!(switch.at(40).sent_summary(2), "11 pause, 31 resume, 36 pause");
-    switch.frames(3);
-    // The peer is resumed at 43, and is paused again at 48.
-    for (sent_at, sent) in [(40, ""), (49, "49 query[5, 4, 6]")] {
-        switch.at(sent_at).receive(2, question(query(sent_at)));
-        assert_eq!(switch.sent_summary(3), sent);
-    }
-}
-
-#[test]
-fn a_packet_beyond_a_stuck_queues_limit_keeps_its_port_paused_whatever_else_leaves() {
-    for (full, other) in [(3, 0), (0, 3)] {
-        let mut switch = NodeHarness::switch(|it| it.switch.queue_limit = Some(FRAME * 2));
-        switch.receive(3, pause()).receive(0, pause()).at(1).receive_data(2, 1, full);
-        switch.receive_data(1, 2, full).receive_data(2, 2, other);
-        switch.at(30).receive(2, last_probe(20, &[NEIGHBOUR]));
-        switch.at(40).receive(2, question(query(20)));
-        let sent = if full == 3 { "30 last-probe[5, 4], 40 query[5, 4, 6]" } else { "" };
-        assert_eq!(switch.at(50).sent_summary(3), sent);
-    }
-}
-
-#[test]
-fn a_link_credit_does_not_hide_a_packet_beyond_a_queues_limit_from_the_last_probes() {
-    let mut switch = NodeHarness::switch(|it| it.switch.queue_limit = Some(FRAME * 2));
-    switch.receive(3, pause()).receive(0, pause()).at(1).receive_data(2, 1, 3);
-    switch.receive_data(1, 2, 3).receive_data(2, 2, 0);
-    let request = Control::CreditRequest { priority: Priority::ROCE, bytes: FRAME * 2 };
-    switch.at(30).receive(2, control(request));
-    switch.at(40).receive(2, question(query(20)));
-    assert_eq!(switch.at(50).sent_summary(3), "30 last-probe[4], 40 query[5, 4, 6]");
-}
-
-/// Half of the pool waits at `Priority::TRIMMED` for the port that leads to `host`. That has lowered the
-/// threshold of port 2, which has paused without using its headroom. All its packets wait for port 3.
-fn crowded(host: u16) -> NodeHarness {
-    let mut switch = NodeHarness::switch(|it| {
-        it.priorities.lossless = vec![Priority::ROCE, Priority::TRIMMED].into();
-        (it.switch.reserve, it.switch.xon_offset) = (Bytes::ZERO, Bytes::ZERO);
-        (it.switch.buffer, it.switch.alpha, it.pfc.expires) = (Bytes(500_000), 8.0, true);
-    });
-    let pool = switch.fabric.buffer_layout(NodeId(4))[0].pool().0;
-    let others = pool / 2 / FRAME.0;
-    switch.receive(3, pause()).receive(host, pfc(&[Priority::TRIMMED], &[])).at(1);
-    switch.receive_data_as(Priority::TRIMMED, others, 1, host.into());
-    switch.receive_data((8 * (pool - others * FRAME.0)).div_ceil(9 * FRAME.0), 2, 3);
-    assert_eq!(switch.at(10).sent_summary(2), "1 pause");
-    switch
-}
-
-#[test]
-fn a_pause_whose_threshold_rises_as_a_host_takes_another_prioritys_packets_is_no_deadlock() {
-    for (expires, found) in [(true, SlowCycle), (false, Deadlock)] {
-        let mut switch = crowded(0);
-        // Without a refresh of its XOFF, the switch would never notice the higher threshold.
-        switch.fabric.settings.pfc.expires = expires;
-        switch.at(40).receive(2, question(query(20)));
-        assert_eq!(switch.at(50).sent_summary(3).contains("query"), !expires);
-        assert_eq!(switch.at(280).receive(2, probe(270, &ROUND)).incidents(), [(280, found)]);
-    }
-}
-
-#[test]
-fn a_query_follows_the_queues_that_kept_a_threshold_low_even_if_a_release_has_since_moved_them() {
-    let other = PrioritySet::only(Priority::TRIMMED);
-    for (is_moved, after_release, is_answered) in
-        [(false, PrioritySet::EMPTY, true), (true, PrioritySet::EMPTY, false), (true, other, true)]
-    {
-        let mut switch = crowded(3);
-        if is_moved {
-            let xon = PfcFrame { resume: other, after_release, ..PfcFrame::default() };
-            switch.at(30).receive(3, Frame::Pfc(Box::new(xon)));
-        }
-        switch.at(40).receive(2, question(query(20))).at(50).receive(3, answer(query(20)));
-        assert_eq!(switch.at(60).sent_summary(2), "");
-        let stuck = PfcQuery { cycle: query(20), priority: Priority::TRIMMED };
-        switch.receive(3, control(Control::Stuck(stuck)));
-        assert_eq!(switch.at(70).sent_summary(2).contains("stuck"), is_answered);
-    }
-}
-
-#[test]
-fn a_query_follows_a_port_that_a_crowded_pool_keeps_paused_even_if_a_host_takes_some_of_its_packets()
- {
-    for (holder, sent) in [(3, "40 query[5, 4, 6], 40 query[5, 4, 6]"), (0, "")] {
-        let mut switch = crowded(holder);
-        switch.receive(1, pause()).at(12).receive_data(1, 2, 1);
-        switch.at(40).receive(2, question(query(20)));
-        assert_eq!(switch.at(50).sent_summary(3), sent);
-    }
-}
-
-#[test]
-fn a_last_probe_follows_a_port_that_a_crowded_pool_keeps_paused_too() {
-    for (holder, sent) in [(3, "40 last-probe[5, 4]"), (0, "")] {
-        let mut switch = crowded(holder);
-        switch.receive(1, pause()).at(12).receive_data(1, 2, 1);
-        switch.at(40).receive(2, last_probe(20, &[NEIGHBOUR]));
-        assert_eq!(switch.at(50).sent_summary(3), sent);
-    }
-}
-
-#[test]
-fn a_switch_remembers_that_a_crowded_pool_kept_a_port_paused_when_a_release_ends_that() {
-    let mut switch = crowded(3);
-    switch.receive(1, pause()).at(12).receive_data(1, 2, 1);
-    let resumed = PrioritySet::only(Priority::ROCE);
-    let xon = PfcFrame { resume: resumed, after_release: resumed, ..PfcFrame::default() };
-    switch.at(30).receive(3, Frame::Pfc(Box::new(xon)));
-    switch.at(40).receive(2, question(query(20)));
-    assert_eq!(switch.at(50).sent_summary(3).matches("query").count(), 2);
 }
 
 #[test]

@@ -284,9 +284,6 @@ fn describe(frame: &Frame) -> String {
             Control::Hello { is_answer: false } => "hello".to_owned(),
             Control::Hello { is_answer: true } => "hello-back".to_owned(),
             Control::Probe(probe) => format!("probe{:?}", nodes(probe)),
-            Control::LastProbe(probe) => format!("last-probe{:?}", nodes(probe)),
-            Control::Query(query) => format!("query{:?}", nodes(&query.cycle)),
-            Control::Stuck(query) => format!("stuck{:?}", nodes(&query.cycle)),
             Control::Cycle(probe) => format!("cycle{:?}", nodes(probe)),
             Control::Alive => "alive".to_owned(),
             Control::CreditRequest { priority, bytes } => {

@@ -16,12 +16,7 @@ fn alive() -> Frame {
 
 fn probe_from(node: u32) -> Frame {
     let path = vec![PausedPort { node: NodeId(node), port: PortId(0), since: time(0) }];
-    control(Control::Probe(PfcProbe {
-        priority: Priority::ROCE,
-        sent_at: time(0),
-        path,
-        may_drain: false,
-    }))
+    control(Control::Probe(PfcProbe { priority: Priority::ROCE, sent_at: time(0), path }))
 }
 
 /// When port 0 has first paused its peer since it was last asked.

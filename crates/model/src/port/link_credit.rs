@@ -233,7 +233,7 @@ impl Port {
     /// Whether the peer is stopped and none of its packets is on the link. Only then is the room
     /// that is free in the headroom really free.
     pub fn can_give_credit(&self, priority: Priority, cx: &Context<'_>) -> bool {
-        self.is_healthy()
+        self.may_release(cx)
             && self.xoff_wanted().contains(priority)
             && !self.has_credit_outstanding(priority)
             && self.quiet_from(priority, cx).is_some_and(|quiet_from| quiet_from <= cx.now)

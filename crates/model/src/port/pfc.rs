@@ -82,8 +82,7 @@ impl Port {
         let (pfc_to_send, xoff_wanted) =
             (std::mem::take(&mut self.cold.pfc_to_send), self.xoff_wanted());
         let resume = pfc_to_send.without(xoff_wanted);
-        let after_release = resume.and(self.cold.watchdog.after_release);
-        let frame = PfcFrame { pause: pfc_to_send.and(xoff_wanted), resume, after_release };
+        let frame = PfcFrame { pause: pfc_to_send.and(xoff_wanted), resume };
         self.cold.pfc.pause_frames_sent += u64::from(!frame.pause.is_empty());
         for priority in pfc_to_send.iter() {
             self.counters(priority).pfc_frames_sent += 1;
@@ -123,9 +122,6 @@ impl Port {
                 self.set_timer(at, priority, action, timers);
             }
         }
-        for priority in frame.after_release.iter() {
-            self.set_timer(at, priority, Action::RememberWaits, timers);
-        }
     }
 
     /// Handles a timer that is due. Afterwards the port may have a frame to send, and it may return
@@ -139,7 +135,6 @@ impl Port {
         let state = &self.cold.pfc;
         match action {
             _ if outages != self.cold.health.outages => {}
-            Action::RememberWaits => return Some(WatchdogRequest::RememberWaits),
             Action::Xoff => self.obey_xoff(priority, timers, cx),
             Action::Xon => self.obey_xon(priority, cx),
             Action::Expire if state.expires_at[priority.index()] == cx.now => {

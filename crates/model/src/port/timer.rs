@@ -24,8 +24,6 @@ pub(crate) struct PfcTimer {
 /// pause.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(super) enum Action {
-    /// Comes just before the `Xon` of a frame that follows a release.
-    RememberWaits,
     Xoff,
     Xon,
     Expire,
@@ -62,11 +60,6 @@ pub(crate) enum WatchdogRequest {
     /// The peer has asked for a link credit and none of its packets is on the link, so the device
     /// can see how much room there is.
     AnswerCreditRequest,
-    /// The port's queue is about to be flushed, so a switch must look for a deadlock now.
-    SendLastProbes,
-    /// A release here or further on is about to end the port's pause, so a switch must remember what
-    /// has waited for its queue.
-    RememberWaits,
 }
 
 impl Port {

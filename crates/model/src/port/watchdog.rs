@@ -27,8 +27,6 @@ pub(super) struct WatchdogState {
     pub discarding: PrioritySet,
     /// The priorities for which the peer has been sent an XON that no XOFF may follow yet.
     pub xon_held: PrioritySet,
-    /// The priorities whose next XON is to say that it follows a release.
-    pub after_release: PrioritySet,
     /// If a PFC probe is unanswered, when the peer is to be cut off.
     answer_by: Option<Time>,
     /// When the peer's keepalives stopped, if they have.
@@ -50,8 +48,6 @@ struct PauseTimes {
     on_credit_since: Option<Time>,
     /// The start of the latest pause that is known to be part of a cycle.
     in_cycle: Option<Time>,
-    /// The start of a pause that has been reported as part of a cycle that may drain.
-    in_slow_cycle: Option<Time>,
     /// When the last pause ended, if it was a long one.
     long_pause_ended: Option<Time>,
     /// Whether the present pause follows a long one so closely that only the watchdog's release lay
@@ -116,22 +112,8 @@ impl Port {
         })
     }
 
-    /// When the XOFF that is in force took effect at the peer, or will. By then the peer has also obeyed
-    /// every XON that was sent before it.
-    pub fn xoff_obeyed_at(&self, priority: Priority, cx: &Context<'_>) -> Option<Time> {
-        let settings = &cx.fabric.settings;
-        let cable = cx.fabric.topology.ports(cx.node)[self.id.index()].cable;
-        let delay = self.time_for(settings.packet.pause, cx) + cable.delay + settings.pfc.reaction;
-        Some(self.xoff_sent_at(priority)? + delay)
-    }
-
-    /// Has the next XON for `priority` say that it follows a release.
-    pub fn mark_next_xon(&mut self, priority: Priority) {
-        self.cold.watchdog.after_release.insert(priority);
-    }
-
     /// Whether a pause of `priority` at this port can be part of a cycle.
-    pub fn can_be_in_cycle(&self, priority: Priority) -> bool {
+    fn can_be_in_cycle(&self, priority: Priority) -> bool {
         self.joins_switches() && priority != Priority::ESCAPE
     }
 
@@ -172,7 +154,7 @@ impl Port {
 
     fn send_probe(&mut self, priority: Priority, cx: &Context<'_>) {
         if let Some(port) = self.as_waiting(priority, cx) {
-            let probe = PfcProbe { priority, sent_at: cx.now, path: vec![port], may_drain: false };
+            let probe = PfcProbe { priority, sent_at: cx.now, path: vec![port] };
             self.send_control(Control::Probe(probe));
         }
     }
@@ -244,14 +226,6 @@ impl Port {
         is_news
     }
 
-    /// Notes that the present pause is part of a cycle that may drain, and returns whether it was not
-    /// known to be part of any cycle before.
-    pub fn note_slow_cycle(&mut self, priority: Priority) -> bool {
-        let since = self.waiting_since(priority);
-        let times = &mut self.cold.watchdog.pause_times[priority.index()];
-        std::mem::replace(&mut times.in_slow_cycle, since) != since && times.in_cycle != since
-    }
-
     /// Sends the peer XON, and XOFF again after `time`. The device must have found room for all
     /// that the peer can send in that time, and for one frame more.
     pub fn send_timed_xon(&mut self, priority: Priority, time: Duration, cx: &mut Context<'_>) {
@@ -281,7 +255,6 @@ impl Port {
         cx: &Context<'_>,
     ) {
         let settings = &cx.fabric.settings.watchdog;
-        self.cold.watchdog.after_release = self.cold.watchdog.after_release.without(frame.resume);
         for priority in frame.resume.or(frame.pause).iter() {
             let is_pause = frame.pause.contains(priority);
             if !is_pause {
@@ -358,7 +331,12 @@ impl Port {
     ) -> Option<WatchdogRequest> {
         let since = self.cold.watchdog.pause_times[priority.index()].unreleased_since()?;
         let is_overdue = self.xoff_wanted().contains(priority) && cx.now - since >= long;
-        (is_overdue && self.is_healthy()).then_some(WatchdogRequest::ReleasePeer)
+        (is_overdue && self.may_release(cx)).then_some(WatchdogRequest::ReleasePeer)
+    }
+
+    /// Whether the watchdog may let a paused peer send, by an XON or by a link credit.
+    pub(super) fn may_release(&self, cx: &Context<'_>) -> bool {
+        self.is_healthy() && !cx.fabric.settings.watchdog.is_passive
     }
 
     /// Releases the peer when this node recovers from a freeze or a storm.
@@ -419,12 +397,12 @@ impl Port {
         let (waited, period) = (cx.now - port.since, settings.probe_period());
         let flushes =
             settings.action == WatchdogAction::Drop && !cx.fabric.topology.is_host(cx.node);
-        if flushes && waited >= period * 2 {
+        let is_unanswered = self.cold.watchdog.answer_by.is_some_and(|deadline| deadline <= cx.now);
+        if flushes && waited >= period * 2 && (is_unanswered || !settings.is_passive) {
             self.begin_discarding(port, priority, timers, cx);
             return Some(WatchdogRequest::Flush);
         }
-        let deadline = self.cold.watchdog.answer_by.filter(|_| !flushes && waited >= period);
-        if deadline.is_some_and(|deadline| deadline <= cx.now) {
+        if !flushes && waited >= period && is_unanswered {
             self.cut_off(port, priority, cx);
             return Some(WatchdogRequest::CutOff);
         }
@@ -435,14 +413,9 @@ impl Port {
             next_check = if flushes { next_probe } else { deadline };
             self.send_probe(priority, cx);
         }
-        let last_probes = settings.last_probes_after().map(|after| port.since + after);
-        let is_probing = flushes && self.can_be_in_cycle(priority);
-        let last_probes = if is_probing { &last_probes[..] } else { &[] };
-        let next_check =
-            last_probes.iter().copied().filter(|&at| at > cx.now).fold(next_check, Time::min);
         self.cold.watchdog.pause_times[priority.index()].has_pause_check = true;
         self.set_timer(next_check, priority, Action::CheckPause, timers);
-        last_probes.contains(&cx.now).then_some(WatchdogRequest::SendLastProbes)
+        None
     }
 
     /// Reports the peer as a pause storm, and stops exchanging packets with it until it answers
@@ -463,8 +436,8 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &mut Context<'_>,
     ) {
-        // A real watchdog has only a timer, and cannot tell a storm from a deadlock. The report
-        // can, because the probes have reported a deadlock already if this pause is part of one.
+        // A real watchdog has only a timer, and cannot tell a storm from a cycle. The report
+        // can, because the probes have reported a cycle already if this pause is part of one.
         if self.cold.watchdog.pause_times[priority.index()].in_cycle != Some(port.since) {
             cx.record(Event::Watchdog { incident: Incident::Storm, priority, ports: vec![port] });
         }

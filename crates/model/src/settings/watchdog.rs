@@ -23,6 +23,11 @@ pub struct WatchdogSettings {
     /// Under the "drop" action, how long a flushed queue must be free of pauses before it is used
     /// again. Unset, it equals `detection_time`, as in SONiC, or is zero if that is unset too.
     pub restoration_time: Option<Duration>,
+    /// Whether the watchdog acts only against peers that do not answer its probes. It then leaves
+    /// congestion and cycles of pauses alone. No scenario can set this. The engine sets it in the copy
+    /// of a run that shows whether a cycle is a deadlock.
+    #[serde(skip)]
+    pub is_passive: bool,
 }
 
 /// How the bound on pauses is enforced.
@@ -46,6 +51,7 @@ impl Default for WatchdogSettings {
             action: WatchdogAction::Lossless,
             detection_time: None,
             restoration_time: None,
+            is_passive: false,
         }
     }
 }
@@ -135,15 +141,6 @@ impl WatchdogSettings {
     /// probe has already released the peer.
     pub(crate) fn release_after(&self) -> Duration {
         self.bound.scaled(Self::RELEASE_SHARE)
-    }
-
-    /// Returns how long a queue has been paused when the "drop" action sends last probes for it. The
-    /// third leaves an instant before the flush, so that no deadlock is missed. The others may come back
-    /// in time to keep the flush from being reported as a storm, one round a long cycle and one round a
-    /// short one that has only just closed.
-    pub(crate) fn last_probes_after(&self) -> [Duration; 3] {
-        let [long, short] = [0.05, 0.01].map(|share| self.time_to_act().scaled(share));
-        [long, short, Duration::from_picos(1)].map(|lead| self.detection().saturating_sub(lead))
     }
 
     /// Returns how long a port waits before it tries again, if it had no buffer for releasing its

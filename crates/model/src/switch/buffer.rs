@@ -265,11 +265,6 @@ impl SharedBuffer {
         pg.shared_bytes + pg.in_headroom()
     }
 
-    /// The bytes that are in a PG's headroom until their own queues drain.
-    pub fn over_limit(&self, ingress: PgId) -> Bytes {
-        self.pgs[ingress].over_limit_bytes
-    }
-
     /// Counts a PG's over-limit bytes as ordinary headroom bytes, which any of its departures
     /// frees.
     ///
@@ -326,62 +321,6 @@ impl SharedBuffer {
     pub fn may_resume(&self, ingress: PgId, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
         pg.may_resume(self.free_for(pg), settings)
-    }
-
-    /// Whether a PG could resume its peer without losing a packet, if all but `taken` of its shared
-    /// pool were freed.
-    pub fn may_resume_at(&self, ingress: PgId, taken: Bytes, settings: &SwitchSettings) -> bool {
-        let pg = &self.pgs[ingress];
-        pg.may_resume(self.slices[usize::from(pg.slice)].pool.saturating_sub(taken), settings)
-    }
-
-    /// Like [`Self::may_resume_at`], for a PG that has lost all but the `remaining` bytes.
-    pub fn may_resume_with(
-        &self,
-        ingress: PgId,
-        remaining: Bytes,
-        taken: Bytes,
-        settings: &SwitchSettings,
-    ) -> bool {
-        let mut pg = self.pgs[ingress].clone();
-        pg.shared_bytes = pg.shared_bytes.min(remaining.saturating_sub(pg.over_limit_bytes));
-        (pg.headroom_bytes, pg.over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
-        pg.may_resume(self.slices[usize::from(pg.slice)].pool.saturating_sub(taken), settings)
-    }
-
-    /// Returns how much of the shared pool a PG is sure to keep while it holds the `remaining` bytes.
-    pub fn pool_kept(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> Bytes {
-        let pg = &self.pgs[ingress];
-        let shared = pg.shared_bytes.min(remaining.saturating_sub(pg.over_limit_bytes));
-        shared.saturating_sub(settings.reserve)
-    }
-
-    /// Whether a PG that has paused its peer is sure to go on doing so for as long as it holds the
-    /// `remaining` bytes, even if everything else leaves the switch. One that can lose no packet at
-    /// all counts as staying paused here, and `pool_holders.rs` decides whether its threshold may rise.
-    pub fn stays_paused(&self, ingress: PgId, remaining: Bytes, settings: &SwitchSettings) -> bool {
-        let pg = &self.pgs[ingress];
-        let leaving = self.charged_to(ingress).saturating_sub(remaining);
-        let in_pool = remaining.saturating_sub(settings.reserve);
-        let most_free = self.slices[usize::from(pg.slice)].pool.saturating_sub(in_pool);
-        leaving == Bytes::ZERO
-            || leaving < pg.headroom_bytes.max(pg.over_limit_bytes)
-            || (in_pool > Bytes::ZERO
-                && in_pool + settings.xon_offset > pg.threshold(most_free, settings))
-    }
-
-    /// Returns the fewest bytes with which a PG [stays paused](Self::stays_paused).
-    pub fn least_to_stay_paused(&self, ingress: PgId, settings: &SwitchSettings) -> Bytes {
-        let (mut too_few, mut enough) = (0, self.charged_to(ingress).0);
-        while too_few + 1 < enough {
-            let middle = too_few.midpoint(enough);
-            if self.stays_paused(ingress, Bytes(middle), settings) {
-                enough = middle;
-            } else {
-                too_few = middle;
-            }
-        }
-        Bytes(enough)
     }
 
     /// What is unused of the shared pool that `pg` draws on.

@@ -59,7 +59,6 @@ impl Switch {
         let was_usable = link.is_usable();
         link.receive_control(&control, &mut self.pfc_timers, cx);
         match control {
-            Control::Credit { priority, .. } => self.remember_waits_for((port, priority), cx),
             Control::Hello { .. } => {
                 for lsa in self.router.lsas() {
                     if link.joins_switches() {
@@ -72,11 +71,11 @@ impl Switch {
             Control::Alive if !was_usable => self.originate_lsa(cx),
             Control::Lsa(lsa) => self.flood(&lsa, cx),
             Control::Probe(probe) => self.follow_probe(port, &probe, cx),
-            Control::LastProbe(probe) => self.follow_last_probe(port, &probe, cx),
-            Control::Query(query) => self.follow_query(port, &query, cx),
-            Control::Stuck(query) => self.on_stuck(port, query, cx),
             Control::Cycle(cycle) => self.break_cycle(cycle, cx),
-            Control::Alive | Control::KeepalivesStopped | Control::CreditRequest { .. } => {}
+            Control::Alive
+            | Control::KeepalivesStopped
+            | Control::CreditRequest { .. }
+            | Control::Credit { .. } => {}
         }
         self.serve(port, cx);
     }

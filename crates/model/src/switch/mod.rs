@@ -11,16 +11,13 @@
 //! `pause_release`), or they observe (`queue_monitor`, `path_log` and `invariants`).
 
 mod buffer;
-mod deadlock_query;
 mod ecn_and_int;
 mod failures;
 mod invariants;
-mod last_probe;
 mod load_balancer;
 mod load_meter;
 mod path_log;
 mod pause_release;
-mod pool_holders;
 mod port_grades;
 mod port_priority_table;
 mod queue_monitor;
@@ -29,7 +26,6 @@ mod router;
 mod tracked_table;
 mod trimming;
 mod urgent;
-mod wait_history;
 mod watchdog;
 
 use std::collections::BTreeSet;

@@ -34,7 +34,7 @@ impl Switch {
             return;
         }
         let sizes = link.credit_sizes(cx);
-        self.begin_credits(pg, sizes.watchdog_memory(), cx);
+        self.buffer.begin_credits(pg, sizes.watchdog_memory());
         let needed = sizes.room_for(sizes.frame);
         if self.buffer.free_headroom(pg) >= needed || self.buffer.borrow_from_pool(pg, needed, 1) {
             self.give_credit(pg, sizes.frame, cx);
@@ -64,7 +64,6 @@ impl Switch {
                 shares,
             ) {
                 link.send_timed_xon(priority, time, cx);
-                self.send_last_probes(pg, cx);
                 return true;
             }
         }
@@ -80,27 +79,17 @@ impl Switch {
         let link = &self.ports[port.index()].link;
         let Some(requested) = link.requested_credit(priority, cx) else { return };
         let sizes = link.credit_sizes(cx);
-        self.begin_credits(pg, sizes.watchdog_memory(), cx);
+        self.buffer.begin_credits(pg, sizes.watchdog_memory());
         if let Some(credit) = sizes.answer(requested, self.buffer.free_headroom(pg)) {
             self.give_credit(pg, credit, cx);
             self.serve(port, cx);
         }
     }
 
-    /// Prepares the buffer for a link credit. That makes ordinary packets of those that are beyond a
-    /// queue's limit, so the switch first remembers that they kept `pg` paused.
-    fn begin_credits(&mut self, pg: PgId, memory: Bytes, cx: &Context<'_>) {
-        if self.buffer.over_limit(pg) > Bytes::ZERO {
-            self.remember_wait(pg, cx);
-        }
-        self.buffer.begin_credits(pg, memory);
-    }
-
     fn give_credit(&mut self, pg @ (port, priority): PgId, bytes: Bytes, cx: &mut Context<'_>) {
         self.has_used_credits = true;
         let unexpedited = self.buffer.unexpedited(pg);
         self.ports[port.index()].link.give_credit(priority, bytes, unexpedited, cx);
-        self.send_last_probes(pg, cx);
     }
 
     /// Expedites as much as the peer of `pg` has sent on credit and has not left yet.

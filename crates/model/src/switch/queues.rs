@@ -230,18 +230,8 @@ impl Queues {
 
     /// A queue's packets, from the head.
     pub fn iter(&self, egress: QueueId) -> impl Iterator<Item = &QueuedPacket> {
-        self.iter_from(self.queues[egress].head)
-    }
-
-    /// Returns the size of the packets from `ingress` that are beyond a queue's limit.
-    pub fn over_limit_from(&self, egress: QueueId, ingress: PortId) -> Bytes {
-        let over_limit = self.iter_from(self.queues[egress].first_over_limit);
-        over_limit.filter(|queued| queued.ingress == ingress).map(|queued| queued.size).sum()
-    }
-
-    fn iter_from(&self, first: u32) -> impl Iterator<Item = &QueuedPacket> {
         let slot = |at: u32| self.slots.get(at as usize);
-        std::iter::successors(slot(first), move |before| slot(before.next))
+        std::iter::successors(slot(self.queues[egress].head), move |before| slot(before.next))
             .filter_map(|slot| slot.queued.as_ref())
     }
 }

@@ -1,13 +1,12 @@
-//! A switch's part of the PFC watchdog: it finds deadlocks, and breaks them without dropping.
+//! A switch's part of the PFC watchdog: it finds cycles of pauses, and breaks them without dropping.
 //!
 //! A port that has been paused for long sends a probe to its peer. The peer forwards it to the
 //! paused egress queues that hold that port's packets, and so on. A probe that returns to its first
-//! port has found a cycle. If the cycle is a deadlock, each switch on it then moves its queue to the
-//! escape class, whose routes cannot form a cycle. `deadlock_query.rs` decides that for a cycle that
-//! also waits for other queues.
+//! port has found a cycle. Each switch on it then moves its queue to the escape class, whose routes
+//! cannot form a cycle.
 //!
-//! Those probes take up to 0.4 of the bound to find a cycle, and some of its pauses may be much older
-//! than the cycle. So a release may break a deadlock that they have not found. `last_probe.rs` finds those.
+//! Whether the cycle would have ended by itself depends on the future of the whole fabric, so a
+//! switch does not ask. The engine finds that out after the run.
 //!
 //! The switch uses only its own state and frames from its neighbours. The timers are in
 //! `port/watchdog.rs`.
@@ -17,11 +16,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
-use super::deadlock_query::Queries;
-use super::last_probe::LastProbes;
 use super::port_priority_table::{PgId, PortPriority, QueueId};
 use super::queues::QueuedPacket;
-use super::wait_history::WaitHistory;
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
 use crate::ids::{NodeId, PortId, Priority};
@@ -29,40 +25,16 @@ use crate::port::WatchdogRequest;
 use crate::record::{DropCause, Event, Incident, WatchdogStep};
 use crate::units::{Bytes, Time};
 
-/// The packets of a cycle that is not a deadlock escape once it has lasted for this share of
-/// `nic.give_up_after`, or for the bound if that is longer.
-const SLOW_CYCLE_SHARE: f64 = 0.125;
-
-/// The probes that a switch has forwarded, each with whether its path may drain.
-pub(super) type Forwarded<K> = BTreeMap<K, bool>;
-
-/// Notes that a probe is to be forwarded, and returns false if a copy that is as good has been.
-///
-/// Copies that have come by different paths meet again. One whose path may drain must not stop one
-/// whose path cannot, because only the second is sure to show a deadlock.
-pub(super) fn note_probe<K: Ord>(forwarded: &mut Forwarded<K>, key: K, may_drain: bool) -> bool {
-    let is_news = forwarded.get(&key).is_none_or(|&earlier| earlier && !may_drain);
-    if is_news {
-        forwarded.insert(key, may_drain);
-    }
-    is_news
-}
-
 /// What a switch remembers about recent probes, so that it does not forward every copy of one, or
 /// walk its queues for each.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct ProbeCache {
     /// The probes that have been forwarded: when and from which port each began, and the queue that
     /// it was forwarded along.
-    passed_on: Forwarded<(Time, NodeId, PortId, PortPriority)>,
-    pub last_probes: LastProbes,
+    passed_on: BTreeSet<(Time, NodeId, PortId, PortPriority)>,
     /// For each stuck queue: when its packets were last counted, and how many bytes are from each
     /// ingress port.
     contents: BTreeMap<PortPriority, (Time, BTreeMap<PortId, Bytes>)>,
-    pub queries: Queries,
-    pub waits: WaitHistory,
-    /// The waits whose pool holders have been disturbed. Only queries ask about those.
-    pub pool_waits: WaitHistory,
 }
 
 impl Switch {
@@ -81,12 +53,6 @@ impl Switch {
             WatchdogRequest::Flush => self.flush(cell_id, DropCause::Watchdog, cx),
             WatchdogRequest::ReleasePeer => self.release_peer(cell_id, cx),
             WatchdogRequest::AnswerCreditRequest => self.answer_credit_request(cell_id, cx),
-            WatchdogRequest::SendLastProbes => {
-                for pg in self.pgs_waiting_for(cell_id, cx) {
-                    self.send_last_probes(pg, cx);
-                }
-            }
-            WatchdogRequest::RememberWaits => self.remember_waits_for(cell_id, cx),
         }
     }
 
@@ -104,7 +70,7 @@ impl Switch {
         }
         let too_old = cx.now - cx.fabric.settings.watchdog.probe_period();
         let passed_on = &mut self.probe_cache.passed_on;
-        while passed_on.keys().next().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
+        while passed_on.first().is_some_and(|&(sent_at, ..)| sent_at < too_old) {
             passed_on.pop_first();
         }
         let pg = (ingress, priority);
@@ -113,67 +79,36 @@ impl Switch {
             // Some of the PG's packets are still moving.
             return;
         }
-        for (egress, bytes) in holding {
-            let may_drain = probe.may_drain
-                || !self.buffer.stays_paused(pg, bytes, &cx.fabric.settings.switch)
-                || self.threshold_may_rise(pg, [(egress, priority)], cx);
+        for (egress, _) in holding {
             let link = &mut self.ports[egress.index()].link;
             let Some(here) = link.as_waiting(priority, cx) else { continue };
             let key = (probe.sent_at, origin.node, origin.port, (egress, priority));
             if here == origin {
-                return self.on_cycle(PfcProbe { may_drain, ..probe.clone() }, cx);
+                return self.on_cycle(probe.clone(), cx);
             }
-            // A host has no use for a second copy.
-            let awaits_better = may_drain && link.can_be_in_cycle(priority);
             // Every port of a cycle sends probes. A probe is forwarded only through ports that are
             // lower than its origin, so only the highest gets its own back, and the cycle is
             // reported once.
             if (here.node, here.port) < (origin.node, origin.port)
                 && probe.sent_at >= too_old
-                && note_probe(&mut self.probe_cache.passed_on, key, awaits_better)
+                && self.probe_cache.passed_on.insert(key)
             {
                 let path = probe.path.iter().copied().chain([here]).collect();
-                link.send_control(Control::Probe(PfcProbe { path, may_drain, ..*probe }));
+                link.send_control(Control::Probe(PfcProbe { path, ..*probe }));
                 self.serve(egress, cx);
             }
         }
     }
 
-    /// Deals with a cycle that a probe from this switch has gone round.
-    ///
-    /// A cycle that may drain is reported, and its pauses are ended within the bound like any others.
-    /// Its packets do not escape unless a query shows that it cannot drain, because it would dissolve
-    /// on real switches, and escaping reorders packets. But the watchdog's own releases can keep
-    /// refilling such a cycle, so they escape too before their messages are in danger of failing.
-    /// That is as late as is safe, because a cycle may turn into a deadlock once the rest has drained.
+    /// Breaks a cycle that a probe from this switch has gone round, and reports it unless that has been
+    /// done already.
     fn on_cycle(&mut self, cycle: PfcProbe, cx: &mut Context<'_>) {
-        let settings = &cx.fabric.settings.watchdog;
-        let too_long =
-            cx.fabric.settings.nic.give_up_after.scaled(SLOW_CYCLE_SHARE).max(settings.bound);
-        if !cycle.may_drain {
-            return self.break_deadlock(cycle, cx);
-        }
-        let priority = cycle.priority;
-        if self.ports[cycle.path[0].port.index()].link.note_slow_cycle(priority) {
-            let (incident, ports) = (Incident::SlowCycle, cycle.path.clone());
-            cx.record(Event::Watchdog { incident, priority, ports });
-        }
-        if settings.is_lossless() && cx.now - cycle.path[0].since >= too_long {
-            self.break_cycle(cycle, cx);
-        } else {
-            self.begin_query(&cycle, cx);
-        }
-    }
-
-    /// Breaks a deadlock that begins at this switch, and reports it unless that has been done already.
-    pub(super) fn break_deadlock(&mut self, cycle: PfcProbe, cx: &mut Context<'_>) {
-        let (incident, priority, first) = (Incident::Deadlock, cycle.priority, cycle.path[0]);
-        let link = &mut self.ports[first.port.index()].link;
-        if link.note_cycle(priority, first.since) {
-            cx.record(Event::Watchdog { incident, priority, ports: cycle.path.clone() });
-        } else if link.as_waiting(priority, cx) != Some(first) {
-            // Several last probes may find one deadlock, and this one has been broken since.
+        if cx.fabric.settings.watchdog.is_passive {
             return;
+        }
+        let (incident, priority, first) = (Incident::Deadlock, cycle.priority, cycle.path[0]);
+        if self.ports[first.port.index()].link.note_cycle(priority, first.since) {
+            cx.record(Event::Watchdog { incident, priority, ports: cycle.path.clone() });
         }
         self.break_cycle(cycle, cx);
     }
@@ -192,7 +127,7 @@ impl Switch {
     }
 
     /// Returns how many bytes of a paused `queue` are from each ingress port.
-    pub(super) fn contents_of(
+    fn contents_of(
         &mut self,
         queue @ (egress, priority): QueueId,
         cx: &Context<'_>,
@@ -223,7 +158,6 @@ impl Switch {
             link.send_control(Control::Cycle(cycle));
         }
         if cx.fabric.settings.watchdog.is_lossless() {
-            self.remember_waits_for(queue, cx);
             self.move_to_escape_class(queue, cx);
         }
         self.serve(port, cx);

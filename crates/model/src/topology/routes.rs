@@ -4,7 +4,7 @@
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
-use super::Topology;
+use super::{Tier, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::prefetch::{CACHE_LINE, prefetch};
 
@@ -32,6 +32,32 @@ impl Outages {
 
     fn is_up(&self, near: u32, far: u32) -> bool {
         !self.0.contains(&(near, far))
+    }
+}
+
+impl Topology {
+    /// Returns whether a shortest path to some host has a *valley*, which is a switch that is lower than
+    /// the switches before and after it, by tier and then by id. Every cycle has a valley at its lowest
+    /// switch. So the queues of a fabric without one, such as a Clos, can wait for each other in a cycle
+    /// only after a fault.
+    pub fn has_valley(&self) -> bool {
+        let height = |routing_node: u32| {
+            let node = self.routing_nodes[routing_node as usize].node;
+            (self.tier(node), node)
+        };
+        let leaves = self.nodes().filter(|&node| self.tier(node) == Tier::Leaf);
+        // Links work in both directions, so the paths from a leaf are those to it, reversed.
+        leaves.map(|leaf| self.route_target(leaf).routing_node).any(|leaf| {
+            let (mut has_descended, mut found) = (vec![false; self.routing_nodes.len()], false);
+            self.walk_shortest_paths(leaf, |near, far, _| {
+                if height(far) < height(near) {
+                    has_descended[far as usize] = true;
+                } else {
+                    found |= has_descended[near as usize];
+                }
+            });
+            found
+        })
     }
 }
 

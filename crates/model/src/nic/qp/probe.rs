@@ -16,7 +16,7 @@ use super::QueuePair;
 use crate::context::Context;
 use crate::nic::tx_port::TxPort;
 use crate::packet::{Packet, PacketExt, QpProbe, Urgent};
-use crate::settings::{TimeoutAction, WatchdogAction};
+use crate::settings::TimeoutAction;
 use crate::units::{Bytes, Duration, Time};
 
 /// A QP sends keepalives once it has made no progress for this share of `nic.give_up_after`.
@@ -128,5 +128,6 @@ impl QueuePair {
 /// Returns whether queued data is sure to move on in the end, which only the lossless watchdog
 /// guarantees. Without it, keepalives could keep a deadlocked message from ever failing.
 pub(super) fn is_waiting_bounded(cx: &Context<'_>) -> bool {
-    cx.fabric.settings.watchdog.action == WatchdogAction::Lossless
+    let watchdog = &cx.fabric.settings.watchdog;
+    watchdog.is_lossless() && !watchdog.is_passive
 }

@@ -1,0 +1,145 @@
+//! Continues a copy of a run without the watchdog's help, to see whether it locks.
+//!
+//! The copy's watchdog is passive. It still gives up on a peer that has hung, because a fabric that
+//! stands still behind a pause storm is not deadlocked. The copy gets no new faults, because a later one
+//! could flush a locked queue or lock another. Faults that have begun still end when they are due.
+
+use fabric_model::Fabric;
+use fabric_model::fault::{Fault, FaultKind};
+use fabric_model::settings::WatchdogAction;
+use fabric_model::units::{Bytes, Time};
+
+use super::waits::Waits;
+use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
+use crate::error::Error;
+use crate::executor::Executor;
+use crate::initial_state::{InitialState, Snapshot};
+use crate::threads::{ThreadBudget, with_executor};
+
+/// Copying one port takes about as long as this many link transmissions.
+const WORK_TO_COPY_A_PORT: u64 = 64;
+/// So does a barrier, with the refreshes of pauses that keep a fabric that stands still from skipping it.
+const WORK_OF_A_BARRIER: u64 = 100;
+
+/// What became of a copy.
+pub(super) enum Outcome {
+    /// It has stood still for good, with a cycle among these waits.
+    Locked(Waits),
+    /// It has drained, or had no cycle at some time after the run's next fault.
+    Free,
+    /// It has used up its work before either.
+    Undecided,
+}
+
+/// The means to continue copies of one run.
+pub(super) struct Copier<'a> {
+    pub fabric: &'a Fabric,
+    pub threads: usize,
+    /// Is called at every barrier, and ends the copy if it fails.
+    pub on_barrier: &'a dyn Fn() -> Result<(), Error>,
+    /// The work of all copies so far, in link transmissions. It is the same in every placement.
+    pub work: u64,
+}
+
+impl Copier<'_> {
+    /// Continues the nodes whose `snapshots` were taken at `start`, until the outcome is known or the
+    /// work of all copies exceeds `max_work`.
+    pub fn continue_from(
+        &mut self,
+        snapshots: Vec<Snapshot>,
+        start: Time,
+        max_work: u64,
+    ) -> Result<Outcome, Error> {
+        let mut fabric = self.fabric.clone();
+        fabric.settings.watchdog.is_passive = true;
+        fabric.faults.retain(|fault| fault.from < start);
+        let (states, transmissions) = self.restore(snapshots, &fabric, start);
+        let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
+        with_executor(&fabric, budget, states, |executor| {
+            self.coordinate(executor, start, transmissions, max_work)
+        })
+    }
+
+    /// Returns the states of the copy's nodes, and how many link transmissions they have made so far.
+    fn restore(
+        &mut self,
+        mut snapshots: Vec<Snapshot>,
+        fabric: &Fabric,
+        start: Time,
+    ) -> (Vec<InitialState>, u64) {
+        snapshots.sort_by_key(|snapshot| snapshot.node);
+        let mut transmissions = 0;
+        let states = snapshots.iter().map(|snapshot| {
+            let (mut node, arrivals) = snapshot.decode();
+            node.replace_faults(fabric, start);
+            let progress = node.progress(fabric);
+            transmissions += progress.transmissions;
+            self.work += fabric.topology.ports(node.id()).len() as u64 * WORK_TO_COPY_A_PORT
+                + progress.buffered.0 / fabric.largest_frame().0;
+            InitialState::Moved(node, arrivals)
+        });
+        (states.collect(), transmissions)
+    }
+
+    fn coordinate(
+        &mut self,
+        executor: &mut dyn Executor,
+        start: Time,
+        mut transmissions: u64,
+        max_work: u64,
+    ) -> Result<Outcome, Error> {
+        let fabric = self.fabric;
+        let (quiet_periods, interval) = (quiet_periods(fabric), barrier_interval(fabric));
+        let (mut barrier, settle) = (BarrierState::starting_at(start), fabric.time_to_settle());
+        let mut next_look = next_fault(fabric, start);
+        while self.work <= max_work {
+            (self.on_barrier)()?;
+            let now = barrier.next(interval);
+            let mut report = executor.advance(barrier.from, now)?;
+            report.ensure_no_violation(fabric, now)?;
+            let progress = &mut report.progress;
+            self.work += progress.transmissions - transmissions + WORK_OF_A_BARRIER;
+            transmissions = progress.transmissions;
+            // Senders give up on messages that are in a deadlock, so the copy goes on while packets wait.
+            progress.busy_hosts += u64::from(progress.buffered > Bytes::ZERO);
+            match barrier.advance(&report, now, quiet_periods) {
+                Some(EndReason::Deadlock) => {
+                    let waits = Waits::of(executor, &fabric.topology)?;
+                    let is_locked = waits.has_cycle();
+                    return Ok(if is_locked { Outcome::Locked(waits) } else { Outcome::Free });
+                }
+                Some(_) => return Ok(Outcome::Free),
+                // From its next fault on, the run takes another course. Only a cycle that the copy has
+                // by then is worth following.
+                None if now >= next_look => {
+                    if !Waits::of(executor, &fabric.topology)?.has_cycle() {
+                        return Ok(Outcome::Free);
+                    }
+                    next_look = now + settle;
+                }
+                None => {}
+            }
+        }
+        Ok(Outcome::Undecided)
+    }
+}
+
+/// Returns when the first fault begins that a copy from `start` does not get.
+pub(super) fn next_fault(fabric: &Fabric, start: Time) -> Time {
+    let beginnings = fabric.faults.iter().map(|fault| fault.from);
+    beginnings.filter(|&from| from >= start).min().unwrap_or(Time::NEVER)
+}
+
+/// Returns how long a copy must stand still. A passive watchdog changes nothing then, unless it has a
+/// node to give up on that never recovers. So there is otherwise no need to wait for its timers.
+fn quiet_periods(fabric: &Fabric) -> QuietPeriods {
+    let hangs_for_ever = |fault: &Fault| {
+        matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm)
+            && fault.until == Time::NEVER
+    };
+    let mut fabric = fabric.clone();
+    if !fabric.faults.iter().any(hangs_for_ever) {
+        fabric.settings.watchdog.action = WatchdogAction::Off;
+    }
+    QuietPeriods::of(&fabric)
+}

@@ -1,0 +1,163 @@
+//! Finds, in a run's records, the cycles of pauses on which a watchdog has acted.
+//!
+//! Probes find most cycles. But they take up to 0.4 of the bound, and a release or a flush may break a
+//! cycle sooner. So a cycle of ports that are all paused when a switch releases or flushes counts too.
+//! The records do not show whether each of those ports really waits for the next.
+
+use std::cell::OnceCell;
+use std::collections::VecDeque;
+
+use fabric_model::Fabric;
+use fabric_model::ids::{NodeId, PortId, Priority};
+use fabric_model::record::{Event, PausedPort, Record, WatchdogStep};
+use fabric_model::units::Time;
+use rustc_hash::FxHashMap;
+
+use crate::wait_for::Queue;
+
+/// Paused ports, each of which leads to the switch of the next.
+#[derive(Debug, Clone)]
+pub(crate) struct Cycle {
+    /// When the watchdog acted.
+    pub at: Time,
+    pub priority: Priority,
+    pub ports: Vec<PausedPort>,
+    /// The number of its report in the `watchdog` table, if a probe found it.
+    pub report: Option<u64>,
+}
+
+/// Names one pause, by its queue and its start.
+pub(crate) type PauseId = (NodeId, PortId, Priority, Time);
+
+impl Cycle {
+    pub fn queues(&self) -> Vec<Queue> {
+        self.ports.iter().map(|it| (it.node, it.port, self.priority)).collect()
+    }
+
+    pub fn pauses(&self) -> impl Iterator<Item = PauseId> {
+        self.ports.iter().map(|it| (it.node, it.port, self.priority, it.since))
+    }
+}
+
+/// A pause of a port between two switches, during which some switch released or flushed.
+struct Pause {
+    port: PausedPort,
+    priority: Priority,
+    peer: NodeId,
+    /// When that first happened.
+    first_action: Time,
+    until: Time,
+}
+
+/// Collects what is needed to find the cycles. It holds nothing in a run whose switches never act, or
+/// whose routes cannot form a cycle.
+#[derive(Default)]
+pub(crate) struct CycleFinder {
+    can_form_cycle: OnceCell<bool>,
+    /// When switches released a peer or flushed a queue, in order.
+    actions: Vec<Time>,
+    pauses: Vec<Pause>,
+    probed: Vec<Cycle>,
+}
+
+impl CycleFinder {
+    /// Takes note of a record. Records must come in order of time.
+    pub fn observe(&mut self, &Record { at, node, ref event }: &Record, fabric: &Fabric) {
+        let topology = &fabric.topology;
+        match *event {
+            Event::WatchdogActed {
+                step: WatchdogStep::TimedXon | WatchdogStep::LinkCredit | WatchdogStep::Flush,
+                ..
+            } if !topology.is_host(node) => {
+                let can_form_cycle = || !fabric.faults.is_empty() || topology.has_valley();
+                if *self.can_form_cycle.get_or_init(can_form_cycle) {
+                    self.actions.push(at);
+                }
+            }
+            Event::PauseEnded { port, priority, since } if self.actions.last() > Some(&since) => {
+                let peer = topology.ports(node)[port.index()].peer;
+                if !topology.is_host(node)
+                    && !topology.is_host(peer)
+                    && priority != Priority::ESCAPE
+                {
+                    let first_action =
+                        self.actions[self.actions.partition_point(|&it| it <= since)];
+                    let port = PausedPort { node, port, since };
+                    self.pauses.push(Pause { port, priority, peer, first_action, until: at });
+                }
+            }
+            _ => {}
+        }
+    }
+
+    /// Adds a cycle that a probe has found.
+    pub fn add(&mut self, cycle: Cycle) {
+        self.probed.push(cycle);
+    }
+
+    /// Returns all the cycles, in order of time.
+    pub fn into_cycles(mut self, fabric: &Fabric) -> Vec<Cycle> {
+        self.pauses.sort_by_key(|it| (it.first_action, it.port.since));
+        // Only a detour round a failure can send a packet straight back.
+        let mut paused =
+            PausedPorts { by_switch: <_>::default(), allows_u_turns: !fabric.faults.is_empty() };
+        let mut cycles = self.probed;
+        // A cycle is found when the last of its pauses is added.
+        for pause in &self.pauses {
+            paused.add(pause);
+            if let Some(ports) = paused.shortest_cycle(pause) {
+                cycles.push(Cycle {
+                    at: pause.first_action,
+                    priority: pause.priority,
+                    ports,
+                    report: None,
+                });
+            }
+        }
+        cycles.sort_by_key(|cycle| cycle.at);
+        cycles
+    }
+}
+
+/// The latest pause of each port between switches.
+struct PausedPorts<'a> {
+    by_switch: FxHashMap<(NodeId, Priority), Vec<&'a Pause>>,
+    allows_u_turns: bool,
+}
+
+impl<'a> PausedPorts<'a> {
+    fn add(&mut self, pause: &'a Pause) {
+        let pauses = self.by_switch.entry((pause.port.node, pause.priority)).or_default();
+        pauses.retain(|it| it.until >= pause.first_action);
+        pauses.push(pause);
+    }
+
+    /// Searches breadth first for a cycle through `first`, among the pauses that are under way at its
+    /// first action.
+    fn shortest_cycle(&self, first: &'a Pause) -> Option<Vec<PausedPort>> {
+        let can_follow = |before: &Pause, next: &Pause| {
+            next.until >= first.first_action
+                && (self.allows_u_turns || next.peer != before.port.node)
+        };
+        // Parallel links are alike here, so a hop is named by its two switches.
+        let hop = |pause: &Pause| (pause.port.node, pause.peer);
+        let mut previous = FxHashMap::from_iter([(hop(first), None)]);
+        let mut frontier = VecDeque::from([first]);
+        while let Some(last) = frontier.pop_front() {
+            if last.peer == first.port.node && can_follow(last, first) {
+                let trail = std::iter::successors(Some(last), |&it| previous[&hop(it)]);
+                let mut ports = Vec::from_iter(trail.map(|it| it.port));
+                ports.reverse();
+                return Some(ports);
+            }
+            let onwards = self.by_switch.get(&(last.peer, first.priority)).into_iter().flatten();
+            for &next in onwards.filter(|next| can_follow(last, next)) {
+                previous.entry(hop(next)).or_insert_with(|| {
+                    frontier.push_back(next);
+                    Some(last)
+                });
+            }
+        }
+        None
+    }
+}

@@ -1,0 +1,178 @@
+//! Decides which of the cycles of pauses in a run are deadlocks.
+//!
+//! Whether a cycle would end by itself depends on the future of the whole fabric, so the engine tries
+//! it out. After the run, the records show the `cycles` on which a watchdog acted. The engine simulates
+//! the run again up to the instant before such an action, and continues a `copy` without the watchdog's
+//! help. The cycle is a deadlock if the copy locks.
+//!
+//! Runs are deterministic, so the answer depends on neither the placement nor a checkpoint. The run
+//! itself does no work for this, and one without such a cycle is not simulated again.
+
+mod copy;
+mod cycles;
+mod waits;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
+
+use fabric_model::Experiment;
+use fabric_model::record::Incident;
+use fabric_model::units::Time;
+
+pub(crate) use cycles::{Cycle, CycleFinder};
+
+use crate::barrier::barrier_interval;
+use crate::control::RunControl;
+use crate::error::Error;
+use crate::executor::Executor;
+use crate::initial_state::InitialState;
+use crate::threads::{ThreadBudget, with_executor};
+use copy::{Copier, Outcome, next_fault};
+
+/// Until a deadlock is found, copies may take this many times the run's link transmissions, and
+/// [`WORK_TO_FIND`] more. The answer decides whether the scheme is ranked, so this is generous.
+const RUNS_TO_FIND: u64 = 4;
+const WORK_TO_FIND: u64 = 100_000_000;
+/// Further deadlocks only add to a count. So once one is found, copies may take the run's link
+/// transmissions once more, or this many if that is more.
+const MIN_WORK_TO_COUNT: u64 = 1_000_000;
+
+/// What is known of a cycle.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum Finding {
+    /// A copy has locked.
+    Locked,
+    /// A copy has shown that no deadlock begins with this cycle.
+    Harmless,
+    /// There was no copy. A probe's report is believed, as it is on a real switch.
+    Presumed,
+    /// There was no copy, and nothing is held against the run.
+    Doubted,
+}
+
+/// The cycles that a run reports, each as a deadlock or as a slow cycle.
+pub(crate) type Reports = Vec<(Incident, Cycle)>;
+
+/// Returns the reports of a run that cannot be copied, as a live fabric's cannot.
+pub(crate) fn presume(cycles: Vec<Cycle>) -> Reports {
+    reports(cycles.into_iter().zip(std::iter::repeat(Finding::Presumed)))
+}
+
+/// Returns the reports of a run that was cancelled.
+pub(crate) fn doubt(cycles: Vec<Cycle>) -> Reports {
+    reports(cycles.into_iter().zip(std::iter::repeat(Finding::Doubted)))
+}
+
+/// Tests the cycles of one run.
+pub(crate) struct DeadlockTest<'a> {
+    pub experiment: &'a Experiment,
+    pub control: &'a RunControl<'a>,
+    pub threads: usize,
+    /// The run's link transmissions.
+    pub transmissions: u64,
+    /// The share of its load that the run has done, which stays its progress.
+    pub progress: f64,
+}
+
+impl DeadlockTest<'_> {
+    /// Returns the reports for `cycles`, which must be in order of time.
+    pub fn judge(&self, cycles: &[Cycle]) -> Result<Reports, Error> {
+        if cycles.is_empty() {
+            return Ok(Vec::new());
+        }
+        self.on_barrier()?;
+        let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
+        let states = InitialState::of_all_nodes(self.experiment);
+        let mut cycles = cycles.to_vec();
+        let findings = with_executor(&self.experiment.fabric, budget, states, |replay| {
+            self.find(replay, &mut cycles)
+        })?;
+        Ok(reports(cycles.into_iter().zip(findings)))
+    }
+
+    fn find(&self, replay: &mut dyn Executor, cycles: &mut [Cycle]) -> Result<Vec<Finding>, Error> {
+        let (fabric, on_barrier) = (&self.experiment.fabric, &|| self.on_barrier());
+        let mut copier = Copier { fabric, threads: self.threads, on_barrier, work: 0 };
+        let mut max_work = self.transmissions * RUNS_TO_FIND + WORK_TO_FIND;
+        let (mut findings, mut locked_pauses) = (Vec::new(), BTreeSet::new());
+        let mut next_event = Time::ZERO;
+        while let Some(cycle) = cycles.get(findings.len()) {
+            if cycle.pauses().any(|pause| locked_pauses.contains(&pause)) {
+                findings.push(Finding::Locked);
+                continue;
+            }
+            self.replay_until(replay, &mut next_event, cycle.at)?;
+            // The copy shows what the run would have come to until its next fault. So it also answers
+            // for the other cycles of that time, which follow from the watchdog's own actions.
+            let (start, next_fault) = (cycle.at, next_fault(fabric, cycle.at));
+            let end = cycles.partition_point(|it| it.at <= next_fault);
+            let covered = &mut cycles[findings.len()..end];
+            match copier.continue_from(replay.save()?, start, max_work)? {
+                Outcome::Free => findings.extend(covered.iter().map(|_| Finding::Harmless)),
+                Outcome::Locked(waits) => {
+                    if locked_pauses.is_empty() {
+                        max_work = copier.work + self.transmissions.max(MIN_WORK_TO_COUNT);
+                    }
+                    let index = waits.blame(covered, &locked_pauses);
+                    findings.extend(std::iter::repeat_n(Finding::Harmless, index));
+                    findings.push(Finding::Locked);
+                    locked_pauses.extend(covered[index].pauses());
+                }
+                Outcome::Undecided => {
+                    let has_locked = !locked_pauses.is_empty();
+                    let untested = if has_locked { Finding::Presumed } else { Finding::Doubted };
+                    findings.resize(cycles.len(), untested);
+                }
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Has `replay` handle all events before `end`. It has none before `next_event`.
+    fn replay_until(
+        &self,
+        replay: &mut dyn Executor,
+        next_event: &mut Time,
+        end: Time,
+    ) -> Result<(), Error> {
+        let fabric = &self.experiment.fabric;
+        let interval = barrier_interval(fabric);
+        while *next_event < end {
+            self.on_barrier()?;
+            let until = next_event.next_multiple(interval).min(end);
+            let report = replay.advance(*next_event, until)?;
+            report.ensure_no_violation(fabric, until)?;
+            *next_event = report.next_event;
+        }
+        Ok(())
+    }
+
+    fn on_barrier(&self) -> Result<(), Error> {
+        (self.control.on_progress)(self.progress);
+        let should_stop = self.control.should_stop.load(Ordering::Relaxed);
+        if should_stop { Err(Error::StoppedWhileTestingCycles) } else { Ok(()) }
+    }
+}
+
+/// Turns findings into reports. Cycles that share a pause are one incident, which is reported once
+/// as a slow cycle and once as a deadlock at most.
+fn reports(findings: impl Iterator<Item = (Cycle, Finding)>) -> Reports {
+    let (mut reported, mut locked) = (BTreeSet::new(), BTreeSet::new());
+    let mut reports = Reports::new();
+    for (cycle, finding) in findings {
+        let (incident, known) = match (finding, cycle.report) {
+            (Finding::Locked, _) | (Finding::Presumed, Some(_)) => (Incident::Deadlock, &locked),
+            // No probe has shown that these ports waited for each other.
+            (Finding::Harmless, None) => continue,
+            _ => (Incident::SlowCycle, &reported),
+        };
+        if !cycle.pauses().any(|pause| known.contains(&pause)) {
+            reported.extend(cycle.pauses());
+            if incident == Incident::Deadlock {
+                locked.extend(cycle.pauses());
+            }
+            reports.push((incident, cycle));
+        }
+    }
+    reports
+}

@@ -1,0 +1,236 @@
+//! Which cycles of pauses are reported as deadlocks, and what it costs to find that out.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fabric_engine::{CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput};
+use fabric_model::Experiment;
+use fabric_model::ids::{NodeId, Priority};
+use fabric_model::record::{self, Event, PausedPort, Record, WatchdogStep};
+use fabric_model::units::{Duration, Time};
+use fabric_records::{Incident, Run, RunWriter, Summary, WatchdogRow};
+
+use super::{crowded_ring, cycle_with_slow_receivers, looping_clos};
+use crate::deadlock::ring;
+use crate::harness::{Setup, assert_within, flow};
+
+fn locks_unwatched(setup: &Setup) -> bool {
+    !setup.clone().set("watchdog.action", "off").run().summary().cycle.is_empty()
+}
+
+fn deadlocks(setup: &Setup) -> u64 {
+    setup.run().summary().watchdog.deadlocks
+}
+
+/// Returns the number of barriers of a run that is never idle. Progress is reported at each, and at each
+/// barrier of a replay or a copy.
+fn barriers(summary: &Summary) -> u64 {
+    summary.simulated_time_ns / 100_000 + 1
+}
+
+/// Checks that the watchdog that drops reports a deadlock on exactly those `seeds` that lock without it.
+#[track_caller]
+fn assert_reported_if_locked(setup: impl Fn(u64) -> Setup, seeds: std::ops::Range<u64>) {
+    if crate::PROFILE.is_some() {
+        // Whether these cycles form depends on the hardware's latencies.
+        return;
+    }
+    let locked = seeds.filter(|&seed| {
+        let is_locked = locks_unwatched(&setup(seed));
+        let reported = deadlocks(&setup(seed).set("watchdog.action", "drop"));
+        assert_eq!(reported > 0, is_locked, "seed {seed}");
+        is_locked
+    });
+    assert!(locked.count() > 0);
+}
+
+#[test]
+fn a_cycle_that_moving_traffic_keeps_paused_until_it_locks_is_a_deadlock() {
+    let setup = |seed| {
+        crowded_ring(seed)
+            .set("switch.alpha", 0.125)
+            .set("switch.buffer", "1MB")
+            .set("nic.slow_receivers", "[{ hosts = [0, 1], rate = '2Gbps' }]")
+            .set("watchdog.bound", "11938us")
+    };
+    assert_reported_if_locked(setup, 142..147);
+}
+
+#[test]
+fn a_cycle_that_waits_for_a_queue_which_moves_once_more_is_a_deadlock() {
+    let names = |kind, count| Vec::from_iter((0..count).map(|it| format!("{kind}{it}")));
+    let to_host = |(host, switch)| format!("{{ a = 'h{host}', b = 's{switch}' }}");
+    let onwards = |it| format!("{{ a = 's{it}', b = 's{}' }}", (it + 1) % 6);
+    let cables = ((0..18).map(|host| to_host((host, host % 6))))
+        .chain([0, 0, 1, 1, 2, 2, 3, 3, 4, 5].map(onwards))
+        .chain([(16, 0), (17, 2)].map(to_host));
+    let (hosts, switches, cables) =
+        (names('h', 18), names('s', 6), Vec::from_iter(cables).join(", "));
+    let ring = Setup::new(&format!(
+        "priorities.lossless = [3, 4]
+        switch = {{ buffer = '8MB', alpha = 0.02 }}
+        nic.slow_receivers = [{{ hosts = [0], rate = '1Gbps' }}]
+        topology.kind = 'cables'
+        topology.rate = '400Gbps'
+        topology.delay = '10ns'
+        topology.devices = [
+            {{ role = 'host', names = {hosts:?} }},
+            {{ role = 'switch', names = {switches:?} }},
+        ]
+        topology.cables = [{cables}]
+        background = [
+            {{ hosts = 'all', duration = '60us', load = 0.95, priority = 3, bytes = '300kB' }},
+            {{ hosts = 'all', duration = '30us', load = 0.95, priority = 4, bytes = '120kB' }},
+        ]"
+    ));
+    assert_reported_if_locked(|seed| ring.clone().set("seed", seed), 563..568);
+}
+
+#[test]
+fn a_deadlock_counts_although_a_later_fault_would_have_flushed_it() {
+    // The lossy traffic keeps the fabric from standing still until after the cut.
+    let elsewhere = "hosts = '0-1', bytes = '64B', load = 0.001, duration = '30ms', priority = 1";
+    let setup = (ring().load("background", elsewhere).set("routing.reconvergence", 0))
+        .load("faults", "kind = 'link_down', a = 9, b = 10, at = '20ms'");
+    assert!(!locks_unwatched(&setup));
+    let rows = setup.run().rows::<WatchdogRow>();
+    assert!(rows.iter().any(|row| row.incident == Incident::Deadlock && row.at_ns < 3_000_000));
+}
+
+/// Returns a run with a cycle that ends by itself.
+fn slow_cycle() -> Setup {
+    let has_slow_cycle = |setup: &Setup| {
+        let rows = setup.run().rows::<WatchdogRow>();
+        !locks_unwatched(setup) && rows.iter().any(|row| row.incident == Incident::SlowCycle)
+    };
+    (1..=20).map(|seed| cycle_with_slow_receivers(seed, "1Gbps")).find(has_slow_cycle).unwrap()
+}
+
+#[test]
+fn a_cycle_that_ends_by_itself_does_not_hide_the_deadlock_of_a_later_fault() {
+    let cut = |a, b, at| format!("{{ kind = 'link_down', a = '{a}', b = '{b}', at = '{at}' }}");
+    let cuts = [
+        ("leaf-0", "spine-0", "0us"),
+        ("leaf-1", "spine-1", "0us"),
+        ("leaf-3", "spine-0", "500010us"),
+    ];
+    let later = (0..6).map(|src| flow(src, 6 + src % 2, 20_000_000).start_ns(500_000_000));
+    let setup = (slow_cycle().flows(later))
+        .set("faults", format!("[{}]", cuts.map(|(a, b, at)| cut(a, b, at)).join(", ")))
+        .set("routing.reconvergence", "1ms");
+    assert!(locks_unwatched(&setup));
+    let rows = setup.run().rows::<WatchdogRow>();
+    let times =
+        |incident| rows.iter().filter(move |row| row.incident == incident).map(|row| row.at_ns);
+    assert_within(times(Incident::SlowCycle).min().unwrap(), ..500_000_000);
+    assert_within(times(Incident::Deadlock).min().unwrap(), 500_000_000..);
+}
+
+#[test]
+fn a_run_whose_routes_cannot_form_a_cycle_is_not_simulated_again() {
+    // Each rack sends to a slow host in the other, so the links between them are paused in a circle.
+    let setup = Setup::clos("hosts_per_leaf = 4, leaves = 2, aggregation = 2, leaf_uplinks = 2")
+        .load("nic.slow_receivers", "hosts = [0, 4], rate = '5Gbps'")
+        .set("switch.pause_threshold", "100kB")
+        .set("routing.balance", "spray")
+        .set("nic.recovery", "selective-repeat")
+        .set("watchdog.bound", "300us")
+        .flows([1, 2, 3, 5, 6, 7].map(|src| flow(src, 4 - src / 4 * 4, 1_000_000)));
+    let results = setup.deliver();
+    assert!(results.rows::<WatchdogRow>().iter().any(|row| row.node >= 10), "no spine has acted");
+    assert_eq!(setup.progress().len() as u64, barriers(results.summary()));
+}
+
+#[test]
+fn a_run_with_very_many_deadlocks_tests_only_the_first_and_still_counts_them_all() {
+    // A copy goes on for as long as this traffic does, so a copy for each would take the square of the run.
+    let elsewhere = "hosts = '0-1', bytes = '64B', load = 0.001, duration = '100ms', priority = 1";
+    let onwards = (0..7).map(|host| format!("{host},{},100000000,0\n", (host + 3) % 7));
+    let setup = (ring().set("watchdog.bound", "200us").load("background", elsewhere))
+        .file("flows.csv", format!("src,dst,bytes,start_ns\n{}", String::from_iter(onwards)));
+    let results = setup.run();
+    assert_within(results.summary().watchdog.deadlocks, 50..);
+    let barriers = barriers(results.summary());
+    assert_within(setup.progress().len() as u64, barriers + 1..barriers * 20);
+}
+
+/// Runs `experiment` with checkpoints, and stops it after so many `barriers`.
+fn run_for(
+    experiment: &Experiment,
+    barriers: usize,
+    checkpoints: &CheckpointFolder,
+) -> (Summary, Vec<WatchdogRow>) {
+    let (should_stop, seen) = (&AtomicBool::new(false), Cell::new(0));
+    let on_progress =
+        &|_| should_stop.store(seen.replace(seen.get() + 1) >= barriers, Ordering::Relaxed);
+    let checkpoints = Checkpoints { store: checkpoints, key: "test", interval: None };
+    written(experiment, |output| {
+        let (placement, control) = (Placement::Threads(2), RunControl { on_progress, should_stop });
+        fabric_engine::run_with_checkpoints(experiment, &placement, output, &control, checkpoints)
+            .unwrap();
+    })
+}
+
+/// Returns the summary and the `watchdog` table that `write` leaves in a run folder.
+fn written(experiment: &Experiment, write: impl FnOnce(RunOutput)) -> (Summary, Vec<WatchdogRow>) {
+    let folder = tempfile::tempdir().unwrap();
+    let dir = folder.path().join("run");
+    let summary = fabric_engine::initial_summary(experiment, "test", "pfc-only");
+    write(RunOutput { writer: RunWriter::create(&dir, &summary, "").unwrap(), summary });
+    let run = Run::open(&dir).unwrap();
+    let rows = run.rows().unwrap().map(Result::unwrap).collect();
+    (run.summary, rows)
+}
+
+#[test]
+fn a_run_that_is_stopped_at_any_time_and_resumed_reports_the_same_cycles() {
+    for setup in [looping_clos(), slow_cycle()] {
+        let (expected, barriers) = (setup.run().rows::<WatchdogRow>(), setup.progress().len());
+        // The last stop falls in the copy.
+        for stop in [barriers / 8, barriers / 3, barriers / 2, barriers - 1] {
+            let (experiment, folder) = (setup.experiment(), tempfile::tempdir().unwrap());
+            let checkpoints = CheckpointFolder::of(folder.path());
+            let (stopped, _) = run_for(&experiment, stop, &checkpoints);
+            assert_eq!(
+                (stopped.reason.as_deref(), stopped.watchdog.deadlocks),
+                (Some("interrupted"), 0)
+            );
+            assert_eq!(run_for(&experiment, usize::MAX, &checkpoints).1, expected, "after {stop}");
+        }
+    }
+}
+
+#[test]
+fn a_fabric_that_cannot_be_copied_reports_the_cycles_that_a_probe_or_a_release_breaks() {
+    let experiment = ring().experiment();
+    let (priority, time) = (Priority::ROCE, |micros| Time::ZERO + Duration::from_micros(micros));
+    let onwards = |step: u32| {
+        let (node, next, topology) =
+            (NodeId(7 + step), NodeId(7 + (step + 1) % 7), &experiment.fabric.topology);
+        let port =
+            topology.port_ids(node).find(|port| topology.ports(node)[port.index()].peer == next);
+        PausedPort { node, port: port.unwrap(), since: time(10) }
+    };
+    let ports = Vec::from_iter((0..7).map(onwards));
+    let probe =
+        Event::Watchdog { incident: record::Incident::Deadlock, priority, ports: ports.clone() };
+    let step = WatchdogStep::TimedXon;
+    let release = Event::WatchdogActed { step, port: ports[0].port, priority, since: time(10) };
+    for (event, paused, expected) in [
+        (probe, 7, Some(Incident::Deadlock)),
+        (release.clone(), 7, Some(Incident::SlowCycle)),
+        (release, 6, None),
+    ] {
+        let ended = ports[..paused].iter().map(|&PausedPort { node, port, since }| Record {
+            at: time(30),
+            node,
+            event: Event::PauseEnded { port, priority, since },
+        });
+        let records = ended.chain([Record { at: time(20), node: ports[0].node, event }]).collect();
+        let (_, rows) = written(&experiment, |output| {
+            fabric_engine::write_records(&experiment, records, output).unwrap();
+        });
+        let found = rows.iter().map(|row| row.incident).filter(|&it| it != Incident::TimedXon);
+        assert_eq!(Vec::from_iter(found), expected.map_or(vec![], |it| vec![it; 7]));
+    }
+}
