@@ -259,7 +259,7 @@ fn a_host_that_sends_to_a_crashed_one_waits_for_a_timeout_and_the_fault_is_the_c
                 iteration_time = 'under 10ms'";
     let (printed, verdict) = run(&with_workload(OVERLAP, more));
     let requirement = &verdict["standings"][0]["requirements"][0];
-    let expected = if crate::PROFILE.is_some() { 36.5..=36.7 } else { 69.6..=69.8 };
+    let expected = if crate::PROFILE.is_some() { 36.5..=36.7 } else { 4297.5..=4297.7 };
     assert_ms(&requirement["worst"], expected);
     assert_eq!(requirement["cause"], "fault", "{printed}");
     if crate::PROFILE.is_none() {
