@@ -447,6 +447,18 @@ fn a_pass_that_rests_on_a_queue_limit_is_run_without_it_too() {
 }
 
 #[test]
+fn an_answer_under_which_the_lossless_watchdog_acted_is_not_on_sale() {
+    let test_dir = TestDir::with_scenario(READ);
+    let availability = |bound: &str| {
+        let sets = format!("--set switch.xoff=20kB --set watchdog.bound={bound}");
+        let (mut advice, _) =
+            advise(&test_dir, &format!("--scheme pfc-only --fresh-seeds 2 {sets}"));
+        advice["best"]["hardware"]["availability"].take()
+    };
+    assert_eq!(["10ms", "50us"].map(availability), ["standard", "not_on_sale"]);
+}
+
+#[test]
 fn an_answer_is_not_confirmed_on_fewer_seeds_than_were_asked_for() {
     let test_dir = TestDir::with_scenario(READ);
     let (advice, ended) = advise(&test_dir, "--scheme dcqcn --fresh-seeds 20 --budget 20");
@@ -495,6 +507,8 @@ faults = [
 requirements = { drops = "under 280" }
 "#;
 
+const LOSES_MORE: &str = "loses more reads, flows and iterations than";
+
 const ONLY_GIVING_UP: &str = "--pin scheme,switch,priorities,nic.rto --vary nic.give_up_after";
 
 #[test]
@@ -503,7 +517,7 @@ fn a_fault_does_not_excuse_losses_that_another_configuration_avoids() {
     let (advice, _) = advise(&test_dir, &format!("{ONLY_GIVING_UP}=200us,1s"));
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
     assert!(sets(&advice).is_empty(), "{:?}", sets(&advice));
-    assert!(advice["trials"].to_string().contains("leaves 2 more messages undelivered"));
+    assert!(advice["trials"].to_string().contains(LOSES_MORE));
 
     let allowed = format!("--set requirements.undelivered=2 {ONLY_GIVING_UP}=200us,1s");
     let (advice, ended) = advise(&test_dir, &allowed);
@@ -558,7 +572,7 @@ fn a_short_budget_leaves_no_loss_of_an_answer_uncompared() {
     let search = format!("--seed 14 --budget 8 {ONLY_GIVING_UP}=1ms,10ms");
     let (advice, _) = advise(&test_dir, &search);
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
-    assert!(advice["trials"].to_string().contains("leaves 1 more message undelivered"));
+    assert!(advice["trials"].to_string().contains(LOSES_MORE));
 
     // The same budget still confirms an answer whose losses nothing avoids.
     let (advice, _) = advise(&test_dir, &format!("--set faults.0.for=1s {search}"));
@@ -581,7 +595,7 @@ fn an_answers_losses_on_fresh_seeds_are_compared_with_those_of_every_scheme() {
     let search = "--seed 14 --budget 30 --pin scheme,switch,priorities,nic";
     let (advice, _) = advise(&test_dir, search);
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
-    assert!(advice["trials"].to_string().contains("undelivered than another"), "{advice:#}");
+    assert!(advice["trials"].to_string().contains(LOSES_MORE), "{advice:#}");
 
     // Losses that neither scheme avoids are still excused.
     let (advice, _) = advise(&test_dir, &format!("--set faults.0.for=1s {search}"));
@@ -609,7 +623,7 @@ fn a_stress_test_is_not_passed_by_losing_more_messages() {
     assert_eq!(passes(&advice), [false, true], "{advice:#}");
     assert_eq!(
         advice["best"]["stress_tests"][0]["result"]["defects"],
-        json!(["leaves 2 more messages undelivered than otherwise"])
+        json!([format!("{LOSES_MORE} otherwise")])
     );
     let (advice, _) = advise(&test_dir, "--fresh-seeds 6 --set requirements.undelivered=3");
     assert_eq!(passes(&advice), [true, true], "{advice:#}");
@@ -647,5 +661,5 @@ fn a_buffer_is_not_enough_if_it_loses_messages_that_another_size_delivers() {
     let ended = test_dir.call(&format!("buffer scenario.toml {search} --out out")).exits(0);
     let found = &read_json(&test_dir, "out/buffer.json")[0];
     assert!(found["bytes"].as_u64() > Some(125_000) && found["confirmed"] == true, "{found}");
-    ended.prints("undelivered than with another size");
+    ended.prints(&format!("{LOSES_MORE} with another size"));
 }

@@ -309,7 +309,8 @@ fn use_the_library_in_every_way() {
     let size = "8MB".parse().unwrap();
     let sizing =
         Sizing { smallest: size, largest: Some(size), fresh_seeds: 1, ..Sizing::default() };
-    let sizes = Search::buffer_sizing(&incast(), &sizing, &options).unwrap().run().unwrap();
+    let unlimited = incast().to_builder().set("switch.queue_limit", "none").load().unwrap();
+    let sizes = Search::buffer_sizing(&unlimited, &sizing, &options).unwrap().run().unwrap();
     assert_eq!(sizes.schemes[0].smallest(), Some(size));
     println!("after");
     assert_eq!(handled_signals(), before);

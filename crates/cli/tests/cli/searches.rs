@@ -100,7 +100,8 @@ fn the_buffer_that_is_found_passes_and_the_size_just_under_it_does_not() {
 #[test]
 fn without_requirements_a_lossless_fabric_needs_only_its_headroom() {
     let test_dir = TestDir::with_scenario(INCAST);
-    let buffer = "buffer scenario.toml --scheme pfc-only --seeds 1 --threads 2 --out out";
+    let buffer = "buffer scenario.toml --scheme pfc-only --seeds 1 --threads 2 --out out \
+                  --set switch.queue_limit=none";
     test_dir
         .call(buffer)
         .exits(0)

@@ -40,11 +40,10 @@ pub struct SwitchSettings {
     /// The most buffer that one egress queue may take. Further lossless packets for that queue go
     /// to their ingress port's headroom and pause that port, and further lossy packets are dropped.
     /// Unset, there is no limit.
-    // Off by default, and no reason is recorded. It keeps a queue within the limit plus the
-    // headrooms, but a real switch drops lossless packets at such a limit, where the model pauses.
-    // Set it for a lossy fabric, or if the design to be tested has one. No gain in a lossless
-    // load's time is recorded, and docs/kestrel.md advises Kestrel to remove it. See
-    // journal/003-queue-limit.md and journal/bug-no-overflow-rests-on-a-limit-no-switch-has.md.
+    // Off by default, because a real switch drops lossless packets at such a limit, where the model
+    // pauses. A run that reaches it therefore fails any requirement on `overflow`. Set it for a lossy
+    // fabric, or to watch one queue fill. No gain in a lossless load's time is recorded. See
+    // journal/003-queue-limit.md and journal/141-results-that-a-real-switch-gives.md.
     pub queue_limit: Option<Bytes>,
     /// The buffer that each priority group (one lossless priority of one ingress port) keeps for
     /// packets that arrive after XOFF: "auto" (computed for each link), a share of that ("50%"), a

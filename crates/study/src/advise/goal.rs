@@ -1,6 +1,6 @@
 //! What a search aims for, and how close a candidate's runs come to it.
 
-use fabric_measure::{Better, Metric, MetricKey, Requirement};
+use fabric_measure::{Better, MetricKey, Requirement};
 use fabric_verdict::advice::Evaluation;
 use fabric_verdict::{Assessment, RankKey, RequirementStatus, unexcused_losses};
 
@@ -14,7 +14,7 @@ const MIN_MISS: f64 = 0.02;
 #[derive(Debug, Clone)]
 pub(crate) struct Goal {
     pub requirements: Vec<Requirement>,
-    /// A figure to make as good as possible, which then stands for the requirements in the [`Score`].
+    /// A figure to make as good as possible, in place of any requirements.
     pub objective: Option<MetricKey>,
     /// Whether messages may fail, because the scenario has faults of its own. Losing fewer is better
     /// even then.
@@ -35,11 +35,7 @@ impl Goal {
 
     /// Scores the `runs` of one candidate. There is at least one.
     pub fn score(&self, runs: &[&MeasuredRun]) -> Score {
-        let mut assessments = self.evaluate(runs.iter().copied()).requirements;
-        if self.objective.is_some() {
-            // These limits still say which losses are excused.
-            assessments.retain(|it| it.requirement.metric == Metric::Undelivered);
-        }
+        let assessments = self.evaluate(runs.iter().copied()).requirements;
         let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         // A broken promise is a defect, which sorts before the key.
         let key = RankKey::of(&figures, &assessments, false);
@@ -121,7 +117,7 @@ fn miss(assessment: &Assessment) -> f64 {
 
 #[cfg(test)]
 pub(crate) mod tests {
-    use fabric_measure::{Metrics, Provenances};
+    use fabric_measure::{Metric, Metrics, Provenances};
     use fabric_records::{Status, Summary};
 
     use super::*;
@@ -172,6 +168,30 @@ pub(crate) mod tests {
             goal.score(&[&run_with(1, metrics.into_iter().collect())])
         };
         assert!(score(0.9, 1.0) < score(0.0, 9.0));
+    }
+
+    #[test]
+    fn a_search_orders_candidates_as_a_verdict_does() {
+        let asked = [(Metric::ReadP99, "8ms"), (Metric::PausedShare, "1%")];
+        let requirements = asked.map(|(it, limit)| Requirement::parse(it, limit).unwrap()).to_vec();
+        let goal = Goal { requirements, objective: None, allows_undelivered: true };
+        let mut runs = Vec::new();
+        for read_ms in [7.0, 8.1, 80.0] {
+            for paused in [0.0, 0.011, 0.5] {
+                for lost in [0.0, 1.0] {
+                    let metrics = [Metric::ReadP99, Metric::PausedShare, Metric::Undelivered];
+                    let figures = metrics.into_iter().zip([read_ms * 1e6, paused, lost]);
+                    let mut run = run_with(1, figures.collect());
+                    run.summary.scheme = runs.len().to_string();
+                    runs.push(run);
+                }
+            }
+        }
+        let results = Vec::from_iter(runs.iter().map(MeasuredRun::result));
+        let verdict = fabric_verdict::Verdict::of(&results, &goal.requirements);
+        runs.sort_by(|a, b| goal.score(&[a]).partial_cmp(&goal.score(&[b])).unwrap());
+        let ranked = Vec::from_iter(verdict.schemes.iter().map(|it| &it.scheme));
+        assert_eq!(Vec::from_iter(runs.iter().map(|run| &run.summary.scheme)), ranked);
     }
 
     #[test]
