@@ -450,12 +450,14 @@ fn a_pass_that_rests_on_a_queue_limit_is_run_without_it_too() {
 fn an_answer_under_which_the_lossless_watchdog_acted_is_not_on_sale() {
     let test_dir = TestDir::with_scenario(READ);
     let availability = |bound: &str| {
-        let sets = format!("--set switch.xoff=20kB --set watchdog.bound={bound}");
+        let sets = format!(
+            "--set switch.xoff=900kB --set switch.xon_offset=800kB --set watchdog.bound={bound}"
+        );
         let (mut advice, _) =
             advise(&test_dir, &format!("--scheme pfc-only --fresh-seeds 2 {sets}"));
         advice["best"]["hardware"]["availability"].take()
     };
-    assert_eq!(["10ms", "50us"].map(availability), ["standard", "not_on_sale"]);
+    assert_eq!(["10ms", "200us"].map(availability), ["standard", "not_on_sale"]);
 }
 
 #[test]

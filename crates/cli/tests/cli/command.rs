@@ -80,7 +80,7 @@ fn a_run_prints_a_column_for_each_scheme_and_a_plain_answer() {
                 FCT slowdown|Incast fairness|Throughput of background|Time paused, host|\
                 Longest PFC pause|Peak queue|Peak buffer|Drops";
     rows.split('|').for_each(|row| assert!(table.contains(row), "no `{row}` in\n{table}"));
-    assert_eq!(answer.matches("No queue overflowed.").count(), 2, "{answer}");
+    assert_eq!(answer.matches("The model dropped nothing, but").count(), 2, "{answer}");
     assert!(test_dir.path("o/report.html").exists());
 }
 
@@ -90,7 +90,7 @@ fn the_shipped_incast_fills_its_queue_in_under_a_microsecond_and_drops_only_with
     test_dir
         .call("run scenario.toml --scheme hpcc --out o")
         .exits(0)
-        .prints("No queue overflowed.");
+        .prints("A real switch would have overflowed, as 1 lossless queue reached the limit.");
     let ports = test_dir.run_folder("o", "hpcc", 1).rows("ports");
     let fills: Vec<u64> = ports.iter().filter_map(|port| port["fill_ns"].parse().ok()).collect();
     assert!(matches!(fills[..], [600..=700]), "{fills:?}");

@@ -69,8 +69,8 @@ fn the_screen_has_the_fabric_the_causes_the_back_off_and_the_best_scheme_on_sale
         "No scheme meets both requirements.",
         "9 hosts at 100 Gb/s on 1 switch",
         "1 read (8-to-1, 256 KiB from each server)",
-        "dcqcn: No queue overflowed.",
-        "hpcc: No queue overflowed. Senders backed off too late: the queue filled after",
+        "dcqcn: A real switch would have overflowed,",
+        "reached the limit. Senders backed off too late: the queue filled after",
         "Report: o/report.html",
     ] {
         assert!(printed.contains(words), "no `{words}` in\n{}", ended.stdout);

@@ -33,9 +33,8 @@ fn the_shipped_scenario_ranks_lossless_and_lossy_fabrics_in_one_verdict() {
     assert!(figure("trim", "trimmed_packets") > 0.0 && figure("trim", "overflow") == 0.0);
     assert!(figure("drop", "trimmed_packets") == 0.0 && figure("drop", "overflow") > 0.0);
 
-    // Pauses cannot count against PFC when its rivals could not have had any.
     let gaps = standing("roce")["gaps"].to_string();
-    assert!(gaps.contains("victim_share") && !gaps.contains("paused_share"), "{gaps}");
+    assert!(gaps.contains("victim_share") && gaps.contains("paused_share"), "{gaps}");
     assert!(verdict["notes"].to_string().contains("PFC is off under"));
 }
 
