@@ -6,7 +6,7 @@ use parquet::column::writer::{ColumnWriter, get_typed_column_writer_mut};
 use parquet::data_type::{ByteArray, ByteArrayType, DataType, DoubleType, Int32Type, Int64Type};
 use parquet::errors::Result;
 
-use crate::column::Value;
+use crate::value::Value;
 
 /// Few enough to stay in the cache.
 const CELLS_AT_ONCE: usize = 1024;
@@ -158,8 +158,8 @@ macro_rules! words {
                 Some(bytes::Bytes::from_static(self.name().as_bytes()).into())
             }
 
-            fn load(value: $crate::column::Value<'_>) -> Option<Self> {
-                let $crate::column::Value::Text(word) = value else { return None };
+            fn load(value: $crate::value::Value<'_>) -> Option<Self> {
+                let $crate::value::Value::Text(word) = value else { return None };
                 Self::ALL.iter().copied().find(|variant| variant.name().as_bytes() == word)
             }
         }

@@ -11,18 +11,8 @@ use parquet::schema::types::SchemaDescriptor;
 use rustc_hash::FxHashMap;
 
 use crate::cell::Cell;
-
-/// What a cell holds.
-#[derive(Clone, Copy)]
-pub enum Value<'a> {
-    Null,
-    Number(u64),
-    Text(&'a [u8]),
-    /// A finite number that is negative or has a fraction.
-    Real(f64),
-    /// Such as a negative integer or an infinity.
-    Impossible,
-}
+use crate::format::columns::value_if_absent;
+use crate::value::Value;
 
 impl Value<'_> {
     fn of_integer(stored: i64, bits: u64, is_unsigned: bool) -> Self {
@@ -51,18 +41,6 @@ impl Value<'_> {
 pub fn position(schema: &SchemaDescriptor, name: &str) -> Option<usize> {
     let mut columns = schema.columns().iter();
     columns.position(|column| column.path().parts() == [name] && column.max_rep_level() == 0)
-}
-
-/// Returns what every cell holds if a table of an earlier version lacks the column `name`, or `None`
-/// if no table may lack it. Those versions trimmed no packets and had no servers, scale-up domains,
-/// names of nodes, clear-to-send or times of failure.
-pub fn value_if_absent(name: &str) -> Option<Value<'static>> {
-    match name {
-        "trimmed_packets" => Some(Value::Number(0)),
-        "name" | "server" | "ready_ns" | "cleared_ns" | "failed_ns" => Some(Value::Null),
-        "via" => Some(Value::Text(b"network")),
-        _ => None,
-    }
 }
 
 /// A column of a row group, which is read a few rows at a time.

@@ -70,15 +70,22 @@ impl Hashes {
 }
 
 /// The text of a `summary.json`. That of a run without hashes is as earlier versions wrote it.
-pub(crate) fn summary_json(summary: &Summary, files: Option<&FileHashes>) -> Vec<u8> {
+pub(crate) fn summary_json(
+    summary: &Summary,
+    format: Option<u32>,
+    files: Option<&FileHashes>,
+) -> Vec<u8> {
     #[derive(Serialize)]
     struct Fields<'a> {
+        #[serde(skip_serializing_if = "Option::is_none")]
+        format: Option<u32>,
         #[serde(flatten)]
         summary: &'a Summary,
         #[serde(skip_serializing_if = "Option::is_none")]
         files: Option<&'a FileHashes>,
     }
-    let json = serde_json::to_vec_pretty(&Fields { summary, files }).expect("its keys are text");
+    let json =
+        serde_json::to_vec_pretty(&Fields { format, summary, files }).expect("its keys are text");
     if files.is_some() { add_checksum(&json) } else { json }
 }
 

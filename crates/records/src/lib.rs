@@ -7,6 +7,7 @@
 //! - `tables` declares every table, and `summary` is `summary.json`. Start there.
 //! - `writer`, `folder` and `lock` make a folder that is never wrongly marked as finished.
 //! - `hashes` and `checksum` let every reader notice a file that was damaged or lost.
+//! - `format` has the version of the folder, and what earlier versions left out.
 //! - `table`, `cell` and `column` turn rows into Parquet and back.
 //! - [`Records`] has all of a run's tables at hand. A [`LongTable`] is read again for each pass if
 //!   it is too long to hold, and a [`ExternalSorter`] sorts in bounded memory.
@@ -17,6 +18,7 @@ mod claims;
 mod column;
 mod error;
 mod folder;
+mod format;
 mod hashes;
 mod loaded;
 mod lock;
@@ -29,6 +31,7 @@ mod sorter;
 mod summary;
 mod table;
 mod tables;
+mod value;
 mod writer;
 
 pub use cell::Real;

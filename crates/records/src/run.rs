@@ -12,10 +12,7 @@ use crate::folder::{
 };
 use crate::hashes::{Hashes, summary_json};
 use crate::tables::open::export_by_name;
-use crate::{
-    Load, LoadKind, MoveRow, OperationRow, PathRow, PortPriorityRow, QpTraceRow, Row, Rows,
-    Summary, TABLES, TrimRow, plausible,
-};
+use crate::{Row, Rows, Summary, TABLES, format, plausible};
 
 /// A run folder. Its tables are read only when asked for, and each is then compared with its hash.
 #[derive(Clone, Debug)]
@@ -24,6 +21,8 @@ pub struct Run {
     pub dir: PathBuf,
     /// What its `summary.json` said when it was opened.
     pub summary: Summary,
+    /// The number of its format, unless it is from before those were numbered.
+    format: Option<u32>,
     /// `None` for a folder of an earlier version.
     hashes: Option<Arc<Hashes>>,
     /// Whether a table that differs from its hash is refused.
@@ -54,25 +53,29 @@ impl Run {
     /// checker, which reports [`Self::damage`] and still judges what is there.
     pub fn open_unverified(dir: &Path) -> Result<Self, Error> {
         let (path, json) = (dir.join(SUMMARY), read_summary(dir)?);
+        let format = format::number_in(&json).reading(&path)?;
         let summary = serde_json::from_slice(&json).reading(&path)?;
         plausible::check("", &serde_json::from_slice(&json).reading(&path)?).reading(&path)?;
         let hashes = Hashes::of_summary(&json).reading(&path)?.map(Arc::new);
         Ok(Self {
             dir: dir.to_owned(),
             summary,
+            format,
             hashes,
             verifies_tables: false,
             should_stop: Weak::new(),
         })
     }
 
-    /// The run in `dir`, for a caller who has its summary already. Only the hashes are read.
+    /// The run in `dir`, for a caller who has its summary already. Only the format and the hashes are read.
     pub fn with_summary(dir: &Path, summary: Summary) -> Result<Self, Error> {
-        let hashes = Hashes::of_summary(&read_summary(dir)?).reading(&dir.join(SUMMARY))?;
-        let hashes = hashes.map(Arc::new);
+        let (path, json) = (dir.join(SUMMARY), read_summary(dir)?);
+        let format = format::number_in(&json).reading(&path)?;
+        let hashes = Hashes::of_summary(&json).reading(&path)?.map(Arc::new);
         Ok(Self {
             dir: dir.to_owned(),
             summary,
+            format,
             hashes,
             verifies_tables: true,
             should_stop: Weak::new(),
@@ -202,7 +205,7 @@ impl Run {
 
     /// The text of a `summary.json` with [`Self::summary`] and the hashes that the run recorded.
     pub fn summary_json(&self) -> Vec<u8> {
-        summary_json(&self.summary, self.hashes.as_ref().map(|hashes| &hashes.files))
+        summary_json(&self.summary, self.format, self.hashes.as_ref().map(|hashes| &hashes.files))
     }
 
     /// Replaces its `summary.json`, atomically, with [`Self::summary_json`].
@@ -232,14 +235,8 @@ impl Run {
 
     /// Whether the folder lacks this table because the version that wrote it had no such table.
     pub fn predates_table<R: Row>(&self) -> bool {
-        let is_job = |load: &Load| matches!(load.kind, LoadKind::Job { .. });
-        let would_be_empty = (R::TABLE == PathRow::TABLE && self.summary.path_records.is_none())
-            || (R::TABLE == TrimRow::TABLE && self.summary.trimmed_packets == 0)
-            || (R::TABLE == OperationRow::TABLE && !self.summary.loads.iter().any(is_job));
-        let may_be_absent = would_be_empty
-            || [PortPriorityRow::TABLE, QpTraceRow::TABLE, MoveRow::TABLE].contains(&R::TABLE);
         let is_listed = |hashes: &Arc<Hashes>| hashes.files.contains_key(&table_file(R::TABLE));
-        may_be_absent
+        format::may_lack_table(R::TABLE, &self.summary)
             && !self.hashes.as_ref().is_some_and(is_listed)
             && !table_path(&self.dir, R::TABLE).exists()
     }

@@ -21,9 +21,10 @@ use rayon::prelude::*;
 use serde::Serialize;
 
 use crate::claims::Limits;
-use crate::column::{position, value_if_absent};
+use crate::column::position;
 use crate::error::{Error, WithPath};
 use crate::folder::{open_plain, table_path};
+use crate::format::columns::value_if_absent;
 use crate::hashes::HashedFile;
 use crate::tables::open::Tables;
 

@@ -11,6 +11,7 @@ use crate::error::{Error, WithPath};
 use crate::folder::{
     SCENARIO, SUMMARY, ensure_plain_folder, is_plain_name, is_table_file, table_path,
 };
+use crate::format::FORMAT;
 use crate::hashes::{FileHashes, hash_of_file, summary_json};
 use crate::table::UNPOISONED;
 use crate::tables::open::Tables;
@@ -61,7 +62,7 @@ impl RunWriter {
         let hashed =
             |(name, bytes): &Input<'_>| (name.to_string(), blake3::hash(bytes).to_string());
         let inputs = files.iter().map(hashed).collect();
-        let json = summary_json(&interrupted(summary), Some(&inputs));
+        let json = summary_json(&interrupted(summary), Some(FORMAT), Some(&inputs));
         files.push((SUMMARY, &json));
         let mut written = vec![staged.path().to_owned()];
         for (name, bytes) in files {
@@ -101,7 +102,7 @@ impl RunWriter {
         };
         let names = inputs.iter().map(|&(name, _)| name).chain([SCENARIO]);
         let inputs = names.map(hashed).collect::<Result<_, Error>>()?;
-        write_summary(dir, &summary_json(&interrupted(&summary), Some(&inputs)))?;
+        write_summary(dir, &summary_json(&interrupted(&summary), Some(FORMAT), Some(&inputs)))?;
         let writer = Self { dir: dir.to_owned(), tables: empty_tables(dir)?, inputs, _lock: lock };
         Ok((writer, summary.attempts))
     }
@@ -144,7 +145,8 @@ impl RunWriter {
         let mut files = self.tables.close()?;
         files.append(&mut self.inputs);
         let tables = TABLES.iter().map(|table| table_path(&self.dir, table));
-        let (path, json) = (self.dir.join(SUMMARY), summary_json(summary, Some(&files)));
+        let (path, json) =
+            (self.dir.join(SUMMARY), summary_json(summary, Some(FORMAT), Some(&files)));
         let staged = AtomicFile::replacing(&path).and_then(|it| it.with(&json)).writing(&path)?;
         // The summary is synced with the tables, so that committing it has little left to wait for.
         let others = [self.dir.clone(), staged.staged_path().to_owned()];

@@ -75,6 +75,7 @@ mod send_and_recv;
 mod serve;
 mod simai;
 mod site;
+mod stored;
 mod sweep;
 mod trimming;
 mod uet_htsim;

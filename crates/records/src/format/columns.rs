@@ -1,0 +1,15 @@
+//! The columns that the tables of earlier versions lack.
+
+use crate::value::Value;
+
+/// Returns what every cell holds if a table of an earlier version lacks the column `name`, or `None`
+/// if no table may lack it. Those versions trimmed no packets and had no servers, scale-up domains,
+/// names of nodes, clear-to-send or times of failure.
+pub(crate) fn value_if_absent(name: &str) -> Option<Value<'static>> {
+    match name {
+        "trimmed_packets" => Some(Value::Number(0)),
+        "name" | "server" | "ready_ns" | "cleared_ns" | "failed_ns" => Some(Value::Null),
+        "via" => Some(Value::Text(b"network")),
+        _ => None,
+    }
+}
