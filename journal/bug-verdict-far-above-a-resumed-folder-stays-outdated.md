@@ -1,4 +1,4 @@
-# Open: a verdict far above a resumed folder stays outdated
+# A verdict far above a resumed folder stayed outdated
 
 ## How it showed
 
@@ -10,12 +10,12 @@ A resumption looks for reports in the folder that it is given, and in those of e
 
 ## Fix
 
-There is none, and none was tried. A verdict further up may be about other runs, so it cannot simply be removed too. Running `report` on that folder again brings it up to date.
+A verdict [now names its runs](144-a-verdict-names-its-runs.md), so one that lies further up is removed exactly if it covers the resumed run.
 
 ## Test
 
-`known-issues/verdict/verdict-far-above-a-resumed-folder-stays-outdated/repro` is expected to fail.
+`a_run_removes_each_verdict_that_covers_it_however_far_up_and_no_other`, in `crates/cli/tests/cli/outdated.rs`.
 
 ## Cost
 
-Nothing was changed.
+`run` looks for a `verdict.json` in each folder above its runs.

@@ -187,3 +187,35 @@ fn serve_names_a_folder_that_it_cannot_list() {
         assert!(site.get(path).contains("are not shown: File name too long"), "{path}");
     }
 }
+
+#[test]
+fn a_clusters_page_neither_counts_nor_judges_runs_that_were_deleted() {
+    struct Down<'a>(&'a TestDir);
+    impl Drop for Down<'_> {
+        fn drop(&mut self) {
+            self.0.call("cluster down --dir c");
+        }
+    }
+    let test_dir = TestDir::with_scenario(INCAST);
+    let _even_if_this_fails = Down(&test_dir);
+    test_dir.call("cluster up --local --dir c --servers 1 --workers 1 --threads 1").exits(0);
+    let call = |args: &str| test_dir.call(&format!("{args} --cluster c/cluster.toml")).exits(0);
+    let list = |what| serde_json::from_str::<Value>(&call(&format!("{what} list --json")).stdout);
+    call("run scenario.toml --seeds 2 --out out");
+    let id = list("sweeps").unwrap()[0]["id"].as_str().unwrap().to_owned();
+    let file = fabric_cluster::ClusterFile::read(&test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[0], &file.token);
+    let page_with = |texts: &[&str]| {
+        let has_all = |page: &String| texts.iter().all(|text| page.contains(text));
+        wait_for("the page", || Some(site.get(&format!("/sweep?sweep={id}"))).filter(has_all))
+    };
+    assert!(!page_with(&["4 finished", "class=\"headline\""]).contains("partial"));
+
+    let runs = list("runs").unwrap()["runs"].take();
+    for run in runs.as_array().unwrap().iter().filter(|run| run["scheme"] == "dcqcn") {
+        call(&format!("runs delete {}", run["key"].as_str().unwrap()));
+    }
+    let partial = "This is partial: 2 of 4 runs have no result";
+    assert!(!page_with(&["2 finished", "2 deleted", partial]).contains("dcqcn"));
+    assert!(site.get(&format!("/report?sweep={id}")).contains("2 of 4 runs did not finish"));
+}
