@@ -1,13 +1,14 @@
 #!/usr/bin/env python3
 """A client of a live fabric, with nothing but Python's standard library.
 
-    client.py ADDRESS send HOST TEXT...    prints "delivered" or "failed" for each text
-    client.py ADDRESS recv COUNT           prints each message's source and text
+    client.py DIR:HOST send DST TEXT...    prints "delivered" or "failed" for each text
+    client.py DIR:HOST recv COUNT          prints each message's source and text
 
-FABRIC_TOKEN holds the token, if the fabric has one. As a module:
+DIR is the fabric's folder, which has the token, and HOST is the id or the name of the host to act as.
+The NIC's address may stand in for both, with the token in FABRIC_TOKEN. As a module:
 
-    Client("127.0.0.1:7000").send(5, b"hello")          # "delivered" or "failed"
-    for message in Client("127.0.0.1:7005").receive():
+    Client.of("fabric", 0).send(5, b"hello")          # "delivered" or "failed"
+    for message in Client("127.0.0.1:7005", token).receive():
         print(message.src, message.payload)
 
 Both carry on across a NIC's restart, and neither repeats a message. A Client is for one thread.
@@ -17,6 +18,7 @@ docs/client-protocol.md describes the protocol.
 import collections
 import functools
 import io
+import json
 import os
 import selectors
 import socket
@@ -130,6 +132,16 @@ class Client:
         self.address, self.token, self.patience = address, token, patience
         self.connection = None
 
+    @classmethod
+    def of(cls, folder: "str | os.PathLike", host: "int | str", patience: float = 60) -> "Client":
+        """The client of a host, given by its id or its name, of the fabric in this folder."""
+        with open(os.path.join(folder, "fabric.json")) as file:
+            fabric = json.load(file)
+        for node in fabric["nodes"]:
+            if node["client"] and str(host) in (str(node["id"]), node["name"]):
+                return cls(node["client"], fabric["token"], patience)
+        raise Refused(f"the fabric in {folder} has no host {host}")
+
     def send(self, dst, payload, priority=3, key=None):
         """Returns "delivered" or "failed". The key is what makes a retry harmless."""
         key = key or uuid.uuid4().hex
@@ -232,7 +244,10 @@ def main(args):
     if len(args) < 3 or args[1] not in ("send", "recv") or not args[2].isdigit():
         print(__doc__, file=sys.stderr)
         return 2
-    client, number = Client(args[0], os.environ.get("FABRIC_TOKEN")), int(args[2])
+    folder, _, host = args[0].rpartition(":")
+    is_folder = os.path.exists(os.path.join(folder, "fabric.json"))
+    client = Client.of(folder, host) if is_folder else Client(args[0], os.environ.get("FABRIC_TOKEN"))
+    number = int(args[2])
     status = 0
     if args[1] == "send":
         for text in args[3:]:

@@ -1,4 +1,4 @@
-# Open: a change is lost if every disk that knew of it is rolled back together
+# A limit: a change is lost if every disk that knew of it is rolled back together
 
 ## How it showed
 
@@ -20,17 +20,17 @@ A client that remembers its position can notice the loss, since `recv` after a p
 
 The same argument covers a copy of a machine's whole folder that is started while the original is cut off, and runs on. To the copy and to the other machines, that is a restart after a power loss.
 
-[The live fabric](../docs/live.md#old-and-empty-disks) says how many disks this takes, and when a NIC warns. If any one node that knew has kept its disk, the NIC catches up or refuses, with one exception.
+[The live fabric](../docs/live.md#the-limit-every-copy-is-rolled-back) says how many disks this takes, and when a NIC warns. If any one node that knew has kept its disk, the NIC catches up or refuses, with one exception.
 
 ### A leaf that is down
 
 A host on several planes may have told only one of its leaves how far its journal has got. If that leaf is down, and the NIC and every backup that had the change are rolled back, the NIC serves its old journal unless another host knows better.
-The change is lost in any case, since a leaf keeps only a number, but the NIC does not say so. All that it can read is what it would read at an ordinary start with one dead plane, where it must serve.
+The change is lost in any case, since a leaf keeps only a number, and all that the NIC can read is what it would read at an ordinary start with one dead plane, where it must serve.
+It did not say so. It [now warns](156-the-live-fabrics-token-and-its-limit.md#the-limit).
 
 ## Test
 
-`known-issues/live/every-disk-that-knew-is-rolled-back-together/repro` is expected to fail. It has no race, since the fabric is down whenever its disks are touched.
-So is `a_nic_does_not_serve_if_every_copy_is_old_and_the_only_leaf_that_knows_is_down` in `crates/messaging/src/state_machine/simulation/scripted.rs`.
+A script in `known-issues/` took the steps above, and was expected to fail. It was removed when this became a stated limit.
 
 ## Cost
 

@@ -13,7 +13,7 @@ import time
 from ..binary import Command
 from ..lab.machine import send_signal
 from ..waiting import side_by_side, until
-from .fabric import PACE_NS
+from .fabric import PACE_NS, TOKEN
 from .protocol import Connection
 
 PATIENCE_SECONDS = 120
@@ -65,6 +65,8 @@ class SmallFabric:
         self.file = case.folder / f"{name}.toml"
         self.file.write_text(scenario)
         self._flags = ["--pace", f"{PACE_NS}ns", *flags]
+        if "--machines" in flags:
+            self._flags += ["--token", TOKEN]
 
     def live(self, *words):
         return Command("live", *words, "--dir", self.dir).wait()
@@ -72,8 +74,11 @@ class SmallFabric:
     def up(self, wait="60s"):
         return self.live("up", self.file, *self._flags, "--wait", wait)
 
+    def directory(self) -> dict:
+        return json.loads((self.dir / "fabric.json").read_text())
+
     def listed(self, node):
-        return json.loads((self.dir / "fabric.json").read_text())["nodes"][node]
+        return self.directory()["nodes"][node]
 
     def status(self):
         return {row["id"]: row for row in json.loads(self.live("status", "--json").must_succeed().text)["nodes"]}
@@ -119,7 +124,7 @@ class SmallFabric:
                 shutil.copytree(self.case.folder / "saved" / str(node), folder)
 
     def connect(self, host, seconds=BRIEFLY):
-        return Connection(self.listed(host)["client"], None, seconds)
+        return Connection(self.listed(host)["client"], self.directory()["token"], seconds)
 
     def send(self, src, dst, key, payload=b"x", must="delivered", priority=3):
         """Repeats the `send` until it `must` have been accepted, or have ended so. With None, any answer will do.

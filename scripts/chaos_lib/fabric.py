@@ -24,7 +24,7 @@ def preview(program, options):
     """The nodes that `live up` would start, from the plan of a machine that has none of them."""
     machines = ",".join(["127.0.0.1"] * SPARE_MACHINES)
     with tempfile.TemporaryDirectory() as folder:
-        spread = ["--dir", folder, "--machines", machines, "--machine", str(SPARE_MACHINES - 1)]
+        spread = ["--dir", folder, "--machines", machines, "--machine", str(SPARE_MACHINES - 1), "--token", "unused"]
         subprocess.run([program, "live", "up", *options, *spread], stdout=subprocess.DEVNULL, check=True)
         return Directory(Path(folder))
 

@@ -37,8 +37,12 @@ pub(crate) fn decode<'a, T: Deserialize<'a>>(checksummed: &'a [u8]) -> Option<T>
 
 /// Overwrites the start of a file.
 pub(crate) fn write_numbers(file: &File, numbers: impl IntoIterator<Item = u64>) -> io::Result<()> {
-    let checksummed = numbers.into_iter().flat_map(|number| append(&number.to_le_bytes()));
-    file.write_all_at(&Vec::from_iter(checksummed), 0)
+    file.write_all_at(&encode_numbers(numbers), 0)
+}
+
+/// Returns the `numbers`, each with a checksum of its own.
+pub(crate) fn encode_numbers(numbers: impl IntoIterator<Item = u64>) -> Vec<u8> {
+    numbers.into_iter().flat_map(|number| append(&number.to_le_bytes())).collect()
 }
 
 /// The number at the start of `bytes`, if it is valid.

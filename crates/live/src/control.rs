@@ -30,6 +30,8 @@ pub struct Launcher<'a> {
     pub folder: &'a Folder,
     /// The fabric.
     pub plan: &'a Plan,
+    /// The build of the program.
+    pub build: &'a str,
     /// The program and arguments that call [`crate::serve`] on the folder and id that follow.
     pub command: Vec<OsString>,
     /// How long to wait for links.
@@ -43,7 +45,7 @@ impl Launcher<'_> {
         if self.plan.local_nodes().next().is_none() {
             // If the others are not up yet, the first client asks again.
             let patience = self.patience.min(self.plan.timing.silence);
-            return crate::node::learn_id(self.folder, patience);
+            return crate::node::learn_id(self.folder, self.build, patience);
         }
         let lock = self.folder.lock_for_starting()?;
         // A NIC that refuses to serve may have been given its latest folder back since.

@@ -132,6 +132,19 @@ impl EventLog {
         exists.then(|| Ok(load(&path)?.0)).transpose()
     }
 
+    /// Replaces the event log in `dir`, whole or not at all, by one in which `change` has seen each entry.
+    pub fn rewrite(dir: &Path, change: impl Fn(&mut Entry)) -> Result<()> {
+        const ENTRIES_PER_PAGE: usize = 1000;
+        let path = dir.join(FILE);
+        let (mut entries, _) = load(&path)?;
+        entries.iter_mut().for_each(change);
+        let pages =
+            entries.chunks(ENTRIES_PER_PAGE).map(page_of).collect::<Result<Vec<_>>>()?.concat();
+        let start = checksum::encode_numbers([(NUMBER_BYTES + pages.len()) as u64]);
+        fabric_durable::write(&path, &[start, pages].concat())
+            .with_context(|| format!("cannot write {}", path.display()))
+    }
+
     /// Lets another thread sync it. That gets its own opening, as each hears of an error only once.
     pub fn syncing(&self, dir: &Path) -> Result<impl Fn() -> io::Result<()> + Send + use<>> {
         let (file, lengths) = (folder::open(&dir.join(FILE))?, self.lengths.clone());
@@ -142,15 +155,13 @@ impl EventLog {
         self.unwritten.push(entry);
     }
 
-    /// Writes what has been added, as one page: its length, its checksum and its entries.
+    /// Writes what has been added, as one page.
     pub fn flush(&mut self) -> Result<()> {
         if self.unwritten.is_empty() {
             return Ok(());
         }
         let is_durable = self.unwritten.iter().any(Entry::must_be_durable);
-        let body = postcard::to_stdvec(&std::mem::take(&mut self.unwritten))?;
-        let page =
-            [&(body.len() as u32).to_le_bytes()[..], &checksum::compute(&body), &body].concat();
+        let page = page_of(&std::mem::take(&mut self.unwritten))?;
         let written = self.file.write_all_at(&page, self.lengths.written.load(SeqCst));
         written.context("cannot write the event log")?;
         self.lengths.written.fetch_add(page.len() as u64, SeqCst);
@@ -174,6 +185,12 @@ impl Lengths {
         }
         Ok(())
     }
+}
+
+/// Returns a page: its length, its checksum and its `entries`.
+fn page_of(entries: &[Entry]) -> Result<Vec<u8>> {
+    let body = postcard::to_stdvec(entries)?;
+    Ok([&(body.len() as u32).to_le_bytes()[..], &checksum::compute(&body), &body].concat())
 }
 
 fn load(path: &Path) -> Result<(Vec<Entry>, u64)> {

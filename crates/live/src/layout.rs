@@ -10,8 +10,6 @@ use serde::{Deserialize, Serialize};
 
 /// Ports above these are handed out to outgoing connections, which could take a dead node's.
 const QUIET_PORTS: std::ops::Range<u16> = 10_000..32_768;
-/// Nothing slows down an attacker who guesses.
-const MIN_TOKEN_LENGTH: usize = 16;
 
 /// Where the user wants the nodes.
 #[derive(Debug, Clone, Default)]
@@ -36,15 +34,9 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(topology: &Topology, spread: &Spread, token: Option<&str>) -> Result<Self> {
+    pub fn new(topology: &Topology, spread: &Spread) -> Result<Self> {
         let named = spread.machines.iter().map(|name| resolve(name));
         let mut machines = named.collect::<Result<Vec<_>>>()?;
-        ensure!(
-            token.is_some_and(|token| token.len() >= MIN_TOKEN_LENGTH)
-                || machines.iter().all(IpAddr::is_loopback),
-            "beyond loopback the fabric needs a token of {MIN_TOKEN_LENGTH} characters or more, such \
-             as `openssl rand -hex 16` makes; set FABRIC_BENCH_TOKEN, or give --token"
-        );
         if machines.is_empty() {
             let chosen = spread.base_port.is_none().then(loopback_of_its_own).flatten();
             machines.push(chosen.unwrap_or(Ipv4Addr::LOCALHOST).into());
@@ -186,13 +178,13 @@ mod tests {
             places: places.iter().map(|&place| place.into()).collect(),
             ..Spread::default()
         };
-        Ok(Layout::new(&two_racks(), &spread, None)?.homes)
+        Ok(Layout::new(&two_racks(), &spread)?.homes)
     }
 
     #[test]
     #[cfg(target_os = "linux")]
     fn fabrics_that_are_laid_out_before_any_of_them_listens_share_no_address() {
-        let lay_out = |_| Layout::new(&two_racks(), &Spread::default(), None).unwrap();
+        let lay_out = |_| Layout::new(&two_racks(), &Spread::default()).unwrap();
         let addresses = |layout: Layout| (0..6).map(move |id| layout.link_address(NodeId(id)));
         let all: std::collections::HashSet<_> = (0..500).map(lay_out).flat_map(addresses).collect();
         assert_eq!(all.len(), 500 * 6);

@@ -3,7 +3,8 @@
 //! [`Plan::make`] turns a scenario into a `plan`: its `tuning` suits the fabric to the wall clock,
 //! and its `layout` gives each node an address. The plan is kept in a [`Folder`]. From there
 //! `control` starts and stops a process for each `node`, and `status` reads how they are. At the
-//! end, `gather` makes a run folder of each node's `event_log` and each host's journal.
+//! end, `gather` makes a run folder of each node's `event_log` and each host's journal. A folder
+//! that another build wrote must first go through an [`upgrade()`].
 //!
 //! No process is in charge. Once started, a node talks only to its neighbours and its clients, and
 //! a NIC also to the few nodes that keep copies of its journal (`wiring`).
@@ -18,11 +19,14 @@ mod gather;
 mod layout;
 mod node;
 mod plan;
+mod plan_file;
 mod record_folder;
 mod resent;
 mod status;
+mod token;
 mod totals;
 mod tuning;
+mod upgrade;
 mod wiring;
 
 pub use control::{Launcher, down, mark_gone};
@@ -33,6 +37,7 @@ pub use node::{Process, learn_id, serve};
 pub use plan::{Options, Plan};
 pub use record_folder::check_record;
 pub use status::{Health, NodeStatus, status};
+pub use upgrade::upgrade;
 
 /// Bytes that nobody can guess.
 fn random<const N: usize>() -> [u8; N] {

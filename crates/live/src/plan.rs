@@ -3,28 +3,29 @@
 use std::fs;
 use std::time::Duration as WallTime;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, anyhow, ensure};
 use fabric_model::ids::{MessageId, NodeId, TagId};
 use fabric_model::units::Duration;
 use fabric_model::workload::Workload;
 use fabric_model::{Experiment, Fabric};
-use fabric_scenario::{Request, Scenario, Shipped};
+use fabric_scenario::{Loader, Request, Scenario, Shipped};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::checksum;
 use crate::folder::Folder;
 use crate::layout::{Layout, Spread};
 use crate::node::fabric_id_in;
+use crate::plan_file::{self, Essentials, NodeFormat};
 use crate::tuning::{Timing, check_pause_bound, scaled_down};
+use crate::{checksum, token};
 
 pub(crate) const PLAN: &str = "plan";
 /// The file that has the id of a fabric of several machines, once they have agreed on it.
 pub(crate) const AGREED_ID: &str = "fabric-id";
 /// The id of such a fabric has these bits of its fingerprint, and the others are random.
 const FINGERPRINT_BITS: u128 = !(u128::MAX >> 32);
-/// The version of a fabric's folder. It changes with the nodes' files, and with the choice of backups.
-const FORMAT: u32 = 4;
+/// The first line of a fabric's resolved scenario is this, its scale and a full stop.
+const SCALE_COMMENT: &str = "# Run live, at --scale ";
 /// Every machine must choose the same pace, and none knows what the others have.
 const CORES_ASSUMED: usize = 2;
 
@@ -39,8 +40,10 @@ pub struct Options {
     pub pace: Option<Duration>,
     /// How long a neighbour may say nothing.
     pub silence: Option<WallTime>,
-    /// What neighbours and clients must know.
+    /// What neighbours and clients must know. A fabric on one machine's loopback draws its own.
     pub token: Option<String>,
+    /// The build of the program.
+    pub build: &'static str,
     /// Where the nodes go.
     pub spread: Spread,
 }
@@ -57,12 +60,15 @@ pub struct Plan {
     pub(crate) fabric: Fabric,
     pub(crate) timing: Timing,
     pub(crate) layout: Layout,
+    /// Only a fabric from a version that needed none lacks it, and that cannot start until it has one.
     pub(crate) token: Option<String>,
     /// What clients' messages are called in the record.
     pub(crate) client_tag: TagId,
     /// Whether the scenario has messages of its own.
     pub(crate) has_load: bool,
-    format: u32,
+    /// If another build wrote the folder, the format of its nodes' files, and its load as this build has it.
+    #[serde(skip)]
+    pub(crate) outdated: Option<(NodeFormat, Box<Experiment>)>,
 }
 
 /// What a machine knows of its fabric's id.
@@ -77,7 +83,7 @@ pub(crate) enum Identity {
     UnderWay(u128),
 }
 
-/// What only the final record needs.
+/// The fabric's scenario, for its record and for other builds.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Origin {
     pub name: String,
@@ -98,7 +104,8 @@ impl Plan {
     /// `asked` must either name no scenario or describe the same fabric.
     pub fn make(folder: &Folder, asked: &Options) -> Result<Self> {
         let mut options = asked.clone();
-        let saved = folder.path(PLAN).exists().then(|| Self::read(folder)).transpose()?;
+        let saved =
+            folder.path(PLAN).exists().then(|| Self::read(folder, asked.build)).transpose()?;
         let (request, spread) = (&options.request, &options.spread);
         let is_bare = request.scenario.is_none()
             && request.profile.is_none()
@@ -114,6 +121,7 @@ impl Plan {
             options.request.scenario = Some(Shipped::named("live")?.path());
         }
         if let Some(saved) = &saved {
+            options.token = options.token.or_else(|| saved.token.clone());
             options.pace.get_or_insert(saved.timing.pace);
             options.silence.get_or_insert(saved.timing.silence);
             options.spread.base_port.get_or_insert(saved.layout.base_port);
@@ -127,38 +135,57 @@ impl Plan {
                 return Self::make(folder, asked);
             }
             folder.ensure_unused(plan.local_nodes())?;
-            plan.save(folder, &experiment, &origin)?;
+            plan.save(folder, &experiment, &origin, asked.build)?;
             return Ok(plan);
         };
         let essence =
             |plan: &Self| (plan.fingerprint, plan.layout.this_machine, plan.token.clone());
         ensure!(
             essence(&saved) == essence(&plan),
-            "{} holds a different fabric; give the same options as before, or another --dir",
+            "{} holds a different fabric; give the same options as before or only --dir, or else \
+             another --dir",
             folder.root().display()
         );
         Ok(saved)
     }
 
-    /// The plan that is kept in `folder`.
-    pub fn read(folder: &Folder) -> Result<Self> {
+    /// The plan that is kept in `folder`, as this `build` has it. It changes no file.
+    pub fn read(folder: &Folder, build: &str) -> Result<Self> {
         let dir = folder.root().display();
         let bytes = fs::read(folder.path(PLAN))
             .with_context(|| format!("there is no fabric in {dir}; start one with `live up`"))?;
-        ensure!(checksum::verify(&bytes).is_some(), "the fabric in {dir} is damaged");
-        let plan = checksum::decode(&bytes).filter(|plan: &Self| plan.format == FORMAT);
-        let mut plan = plan.with_context(|| {
-            format!(
-                "the fabric in {dir} is of another version of fabric-bench; use the version that \
-                 made it, or start a new fabric with another --dir"
-            )
-        })?;
+        let body =
+            checksum::verify(&bytes).with_context(|| format!("the fabric in {dir} is damaged"))?;
+        let mut plan = match plan_file::plan_of_build(body, build) {
+            Some(plan) => plan,
+            None => Self::work_out_again(folder, body).map_err(|error| {
+                anyhow!(
+                    "the fabric in {dir} is of another version of fabric-bench, and {error:#}; use the \
+                     version that made it, or start a new fabric with another --dir"
+                )
+            })?,
+        };
         if !plan.take_agreed_id(folder) {
             let id_of = |node| fabric_id_in(&folder.node(node)).filter(|&id| plan.may_have_id(id));
             let found = plan.local_nodes().find_map(id_of);
             plan.id = found.unwrap_or(plan.id);
         }
         Ok(plan)
+    }
+
+    /// Whether another build wrote its folder.
+    pub fn needs_upgrade(&self) -> bool {
+        self.outdated.is_some()
+    }
+
+    /// Refuses to run nodes on a folder that needs an upgrade, or without a token.
+    pub fn ensure_can_start(&self) -> Result<()> {
+        ensure!(
+            !self.needs_upgrade(),
+            "another build of fabric-bench started this fabric. Run `live down` on every machine, and \
+             then `live up`, which keeps the fabric's messages"
+        );
+        token::require(self.token.as_deref())
     }
 
     pub(crate) fn identity(&self) -> Identity {
@@ -251,9 +278,8 @@ impl Plan {
     }
 
     fn work_out(options: &Options) -> Result<(Self, Experiment, Origin)> {
-        let Options { request, scale, pace, silence, token, spread } = options;
+        let Options { request, scale, pace, silence, token, spread, .. } = options;
         ensure!(*pace != Some(Duration::ZERO), "--pace must be above 0");
-        ensure!(token.as_deref() != Some(""), "--token must not be empty");
         let build = |defaults| {
             let scenario =
                 Scenario::load(&Request { defaults, allows_no_load: true, ..request.clone() })?;
@@ -279,59 +305,96 @@ impl Plan {
         let (mut experiment, scenario) = build(timing.timeouts(&draft))?;
         check_pause_bound(&experiment.fabric)?;
         experiment.fabric.nics_can_restart = true;
-        let Experiment { fabric, flows, steps, tags } = &experiment;
-        let layout = Layout::new(&fabric.topology, spread, token.as_deref())?;
-
-        let asked = (fabric, flows, steps, timing, &layout.homes, layout.base_port);
-        let hash = blake3::hash(&postcard::to_stdvec(&asked)?);
-        let fingerprint = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
-        let is_alone = layout.machines.len() == 1;
-        let id = if is_alone { u128::from_le_bytes(crate::random()) } else { fingerprint };
+        let layout = Layout::new(&experiment.fabric.topology, spread)?;
+        let token = token::choose(&layout, token.as_deref())?;
+        token::require(token.as_deref())?;
 
         let label = scenario.labels()[0].clone();
         let resolved = scenario.resolved(&label, scenario.seed());
         let origin = Origin {
             name: scenario.name().to_owned(),
             label,
-            toml: format!("# Run live, at --scale {}.\n{}", scale.unwrap_or(1), resolved.toml),
+            toml: format!("{SCALE_COMMENT}{}.\n{}", scale.unwrap_or(1), resolved.toml),
             files: resolved.files.into_iter().map(|(name, bytes)| (name, bytes.to_vec())).collect(),
-            tags: tags.iter().cloned().chain(["client".to_owned()]).collect(),
+            tags: experiment.tags.iter().cloned().chain(["client".to_owned()]).collect(),
         };
-        let plan = Self {
-            id,
-            is_id_agreed: is_alone,
+        let mut plan = Self::new(&experiment, &origin, timing, layout, token)?;
+        if plan.layout.machines.len() == 1 {
+            (plan.id, plan.is_id_agreed) = (u128::from_le_bytes(crate::random()), true);
+        }
+        Ok((plan, experiment, origin))
+    }
+
+    /// Works out the plan of the fabric in `folder` from its scenario, and from the `body` of a plan that
+    /// another build wrote.
+    fn work_out_again(folder: &Folder, body: &[u8]) -> Result<Self> {
+        let origin = Origin::read(folder)?;
+        let experiment = origin.experiment().context("its scenario does not load")?;
+        let essentials = plan_file::essentials(body, experiment.fabric.topology.node_count());
+        let (Essentials { id, is_id_agreed, pace, silence, layout, token }, format) =
+            essentials.context("its plan has an unknown format")?;
+        let timing = Timing::new(&experiment.fabric, 1, Some(pace), Some(silence));
+        let mut plan = Self::new(&experiment, &origin, timing, layout, token)?;
+        if is_id_agreed {
+            (plan.id, plan.is_id_agreed) = (id, true);
+        }
+        plan.outdated = Some((format, experiment.into()));
+        Ok(plan)
+    }
+
+    /// Returns the plan of a fabric whose id has yet to be agreed.
+    fn new(
+        Experiment { fabric, flows, steps, .. }: &Experiment,
+        origin: &Origin,
+        timing: Timing,
+        layout: Layout,
+        token: Option<String>,
+    ) -> Result<Self> {
+        let asked = (fabric, flows, steps, timing, &layout.homes, layout.base_port);
+        let hash = blake3::hash(&postcard::to_stdvec(&asked)?);
+        let fingerprint = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
+        Ok(Self {
+            id: fingerprint,
+            is_id_agreed: false,
             fingerprint,
             fabric: fabric.clone(),
             timing,
             layout,
-            token: token.clone(),
-            client_tag: TagId(tags.len() as u32),
+            token,
+            client_tag: TagId(origin.tags.len().saturating_sub(1) as u32),
             has_load: !(flows.is_empty() && fabric.loads.is_empty()),
-            format: FORMAT,
-        };
-        Ok((plan, experiment, origin))
+            outdated: None,
+        })
     }
 
     /// The plan itself goes last, so that a folder which has it has everything.
-    fn save(&self, folder: &Folder, experiment: &Experiment, origin: &Origin) -> Result<()> {
-        let workloads = experiment.workloads();
-        ensure!(
-            !workloads.iter().any(Workload::has_subscribers),
-            "a message waits for something at another host, and a live fabric has no way round \
-             itself for that news; let messages wait only for what their own source receives"
-        );
-        ensure!(
-            experiment.flows.iter().all(|flow| flow.message.id.0 < MessageId::LIMIT),
-            "in a live fabric, the ids of messages must be below 2^63"
-        );
-        let each = workloads.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>()?;
-        folder.write("workloads", &checksum::encode(&each))?;
+    fn save(
+        &self,
+        folder: &Folder,
+        experiment: &Experiment,
+        origin: &Origin,
+        build: &str,
+    ) -> Result<()> {
+        write_workloads(folder, experiment)?;
         folder.write("origin", &checksum::encode(origin))?;
-        self.write_directory(folder)?;
         let earlier_id = folder.path(AGREED_ID);
         fabric_durable::remove_file(&earlier_id)
             .with_context(|| format!("cannot remove {}", earlier_id.display()))?;
-        folder.write(PLAN, &checksum::encode(self))
+        self.write(folder, build)
+    }
+
+    /// Writes what clients need to know, and then the plan of this `build`.
+    pub(crate) fn write(&self, folder: &Folder, build: &str) -> Result<()> {
+        self.write_directory(folder)?;
+        let essentials = Essentials {
+            id: self.id,
+            is_id_agreed: self.is_id_agreed,
+            pace: self.timing.pace,
+            silence: self.timing.silence,
+            layout: self.layout.clone(),
+            token: self.token.clone(),
+        };
+        folder.write(PLAN, &plan_file::encode(essentials, build, self))
     }
 
     /// Writes what clients need to know.
@@ -365,6 +428,36 @@ impl Origin {
     pub fn read(folder: &Folder) -> Result<Self> {
         checksum::decode(&fs::read(folder.path("origin"))?).context("the file `origin` is damaged")
     }
+
+    fn experiment(&self) -> Result<Experiment> {
+        const NAME: &str = "scenario.toml";
+        let scale = self.toml.strip_prefix(SCALE_COMMENT).and_then(|it| it.split_once('.'));
+        let scale = scale.context("it gives no scale")?.0.parse()?;
+        let files = self.files.iter().map(|(name, bytes)| (name.into(), bytes.clone().into()));
+        let loader = Loader::sealed(files.chain([(NAME.into(), self.toml.clone().into())]));
+        let request =
+            Request { scenario: Some(NAME.into()), allows_no_load: true, ..Request::default() };
+        let scenario = loader.load(&request)?;
+        let mut experiment = scaled_down(scenario.build(&self.label, scenario.seed())?, scale)?;
+        experiment.fabric.nics_can_restart = true;
+        Ok(experiment)
+    }
+}
+
+/// Writes each node's share of the scenario's load.
+pub(crate) fn write_workloads(folder: &Folder, experiment: &Experiment) -> Result<()> {
+    let workloads = experiment.workloads();
+    ensure!(
+        !workloads.iter().any(Workload::has_subscribers),
+        "a message waits for something at another host, and a live fabric has no way round \
+         itself for that news; let messages wait only for what their own source receives"
+    );
+    ensure!(
+        experiment.flows.iter().all(|flow| flow.message.id.0 < MessageId::LIMIT),
+        "in a live fabric, the ids of messages must be below 2^63"
+    );
+    let each = workloads.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>()?;
+    folder.write("workloads", &checksum::encode(&each))
 }
 
 /// A node's share of the scenario's load.
@@ -394,12 +487,22 @@ mod tests {
     }
 
     #[test]
-    fn a_plan_from_before_the_format_had_a_number_is_refused() {
+    fn a_plan_of_an_unknown_format_is_refused() {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::at(dir.path()).unwrap();
-        let plan = postcard::to_stdvec(&Plan::make(&folder, &Options::default()).unwrap()).unwrap();
-        folder.write(PLAN, &checksum::append(plan.split_last().unwrap().1)).unwrap();
-        assert!(Plan::read(&folder).unwrap_err().to_string().contains("another version"));
+        Plan::make(&folder, &Options::default()).unwrap();
+        folder.write(PLAN, &checksum::append(b"folder 6")).unwrap();
+        assert!(Plan::read(&folder, "").unwrap_err().to_string().contains("another version"));
+    }
+
+    #[test]
+    fn another_build_works_out_the_same_plan_from_the_folder() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path()).unwrap();
+        let made = Plan::make(&folder, &Options { scale: Some(4), ..Options::default() }).unwrap();
+        let read = Plan::read(&folder, "another").unwrap();
+        assert!(made.ensure_can_start().is_ok() && read.ensure_can_start().is_err());
+        assert!(postcard::to_stdvec(&made).unwrap() == postcard::to_stdvec(&read).unwrap());
     }
 
     #[test]
@@ -408,7 +511,7 @@ mod tests {
         let folder = Folder::at(dir.path()).unwrap();
         Plan::make(&folder, &Options::default()).unwrap();
         let read =
-            || Plan::read(&folder).and(Origin::read(&folder)).and(workload(&folder, NodeId(0)));
+            || Plan::read(&folder, "").and(Origin::read(&folder)).and(workload(&folder, NodeId(0)));
         for name in [PLAN, "origin", "workloads"] {
             let intact = fs::read(folder.path(name)).unwrap();
             let mut damaged = intact.clone();

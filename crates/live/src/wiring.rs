@@ -76,6 +76,7 @@ pub(crate) mod tests {
         let machines = (1..=machines).map(|last| format!("127.0.0.{last}")).collect();
         let options = Options {
             request: Request { scenario: Some(scenario), ..Request::default() },
+            token: Some("shared".into()),
             spread: Spread { machines, base_port: Some(10_000), ..Spread::default() },
             ..Options::default()
         };

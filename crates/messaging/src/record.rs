@@ -3,6 +3,7 @@
 use std::path::PathBuf;
 
 use crate::journal::{self, Owner};
+use crate::state::DurableState;
 use crate::{Error, HistoryEntry};
 
 /// Returns an entry for every message that `host` has received or accepted, from whichever of these
@@ -15,18 +16,34 @@ pub fn read_history(
     fabric_id: u128,
     host: u32,
 ) -> Result<Vec<HistoryEntry>, Error> {
-    let (mut best, mut failure) = (None::<(u64, Vec<HistoryEntry>)>, None);
+    Ok(latest(copies, fabric_id, host)?.map(|(_, state)| state.history()).unwrap_or_default())
+}
+
+/// Returns the copy that [`read_history`] would read. Of several that are equally far on, it is the first.
+pub fn latest_copy(
+    copies: &[PathBuf],
+    fabric_id: u128,
+    host: u32,
+) -> Result<Option<PathBuf>, Error> {
+    Ok(latest(copies, fabric_id, host)?.map(|(path, _)| path.clone()))
+}
+
+fn latest(
+    copies: &[PathBuf],
+    fabric_id: u128,
+    host: u32,
+) -> Result<Option<(&PathBuf, DurableState)>, Error> {
+    let (mut best, mut failure) = (None::<(_, DurableState)>, None);
     for path in copies.iter().filter(|path| !matches!(path.try_exists(), Ok(false))) {
         match journal::read(path, Owner::new(fabric_id, host)) {
-            Ok((state, _)) if best.as_ref().is_some_and(|(lsn, _)| *lsn >= state.lsn) => {}
-            Ok((state, _)) => best = Some((state.lsn, state.history())),
+            Ok((state, _)) if best.as_ref().is_some_and(|(_, best)| best.lsn >= state.lsn) => {}
+            Ok((state, _)) => best = Some((path, state)),
             Err(Error::Disk { path, problem }) => return Err(Error::Unreadable { path, problem }),
             Err(error) => failure = Some(error),
         }
     }
     match (best, failure) {
-        (Some((_, history)), _) => Ok(history),
         (None, Some(error)) => Err(error),
-        (None, None) => Ok(Vec::new()),
+        (best, _) => Ok(best),
     }
 }

@@ -61,6 +61,8 @@ fn make(dir: &Path, machines: &[Ipv4Addr], machine: usize) -> Plan {
         request: Request { scenario: Some(dir.join("live.toml")), ..Request::default() },
         pace: Some("50us".parse().unwrap()),
         silence: Some(TURN * 8),
+        token: Some("token".into()),
+        build: BUILD,
         spread: Spread { machines, machine, base_port, places: Vec::new() },
         ..Options::default()
     };
@@ -129,7 +131,7 @@ fn links(input: &[u8]) {
 /// Has host 0 send a message of two fragments, for as long as the connection is kept.
 fn send(machine: Ipv4Addr) -> TcpStream {
     let mut client = TcpStream::connect((machine, BASE_PORT + 3)).unwrap();
-    client.write_all(&[&b"hello 1\nsend a 1 3 1100\n"[..], &[0x80; 1100]].concat()).unwrap();
+    client.write_all(&[&b"hello 1 token\nsend a 1 3 1100\n"[..], &[0x80; 1100]].concat()).unwrap();
     // The NIC reads it on another thread.
     client.read_exact(&mut [0]).unwrap();
     client
@@ -145,7 +147,7 @@ fn take_turns(nodes: &mut Vec<Process<'_>>) {
 /// Lets the fabric in `dir` live a little, with those of its nodes that will start.
 fn live(dir: &Path, client_at: Option<Ipv4Addr>) {
     let folder = Folder::at(dir).unwrap();
-    let Ok(plan) = Plan::read(&folder) else { return };
+    let Ok(plan) = Plan::read(&folder, BUILD) else { return };
     let open = |id| Process::open(&folder, &plan, NodeId(id), BUILD).ok();
     let mut nodes: Vec<_> = (0..3).filter_map(open).collect();
     let _client = client_at.map(send);

@@ -91,8 +91,8 @@ pub(super) fn agree_on_id(
 
 /// Asks for the id, for as long as `patience`, on behalf of a machine that has no nodes and whose
 /// folder only clients use. On any other machine it does nothing, since the nodes ask.
-pub fn learn_id(folder: &Folder, patience: WallTime) -> Result<()> {
-    let mut plan = Plan::read(folder)?;
+pub fn learn_id(folder: &Folder, build: &str, patience: WallTime) -> Result<()> {
+    let mut plan = Plan::read(folder, build)?;
     if plan.local_nodes().next().is_some() {
         return Ok(());
     }

@@ -60,7 +60,12 @@ impl Leaves {
     }
 
     pub fn have_all_answered(&self) -> bool {
-        self.each.values().all(|leaf| leaf.answer.is_some())
+        self.unanswered().is_none()
+    }
+
+    /// Returns a leaf that has not answered, if there is one.
+    pub fn unanswered(&self) -> Option<NodeId> {
+        self.each.iter().find(|(_, leaf)| leaf.answer.is_none()).map(|(&id, _)| id)
     }
 
     /// What the leaves know together. There is nothing until all have answered or had their time,

@@ -58,7 +58,7 @@ use nic_adapter::NicAdapter;
 use outcomes::Outcomes;
 use pacer::Pacer;
 use rollback_guard::RollbackGuard;
-pub(crate) use rollback_guard::fabric_id_in;
+pub(crate) use rollback_guard::{fabric_id_in, upgrade_marks};
 use syncer::Syncer;
 use work_requests::datagram_id_of;
 
@@ -109,7 +109,8 @@ pub fn serve(folder: &Folder, id: NodeId, build: &str, should_stop: &AtomicBool)
     // A backup holds a few files open for each host that it serves.
     let open_files = getrlimit(Resource::Nofile);
     _ = setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
-    let mut plan = Plan::read(folder)?;
+    let mut plan = Plan::read(folder, build)?;
+    plan.ensure_can_start()?;
     let _claim = folder.claim(plan.local_node(&id.to_string())?)?;
     founding::agree_on_id(folder, &mut plan, id, should_stop)?;
     if !plan.is_id_agreed {

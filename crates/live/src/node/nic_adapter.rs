@@ -203,7 +203,8 @@ impl<'a> NicAdapter<'a> {
             && self.needs_every_host()
             && let Some(gone) = self.peer_check.as_ref().and_then(|it| it.unanswered().min())
         {
-            self.warning.note_unheard_host(plan.name(gone)).context(CANNOT_WARN)?;
+            let why = "was said to be gone for good";
+            self.warning.note_unheard(plan.name(gone), why).context(CANNOT_WARN)?;
         }
         self.endpoint.set_peer_answers(answers);
         Ok(())
@@ -245,11 +246,22 @@ impl<'a> NicAdapter<'a> {
                 self.endpoint.handle_leaves_pong(round);
             }
         }
+        let had_caught_up = self.endpoint.has_caught_up() && !self.endpoint.is_asking_peers();
         for datagram in self.endpoint.poll(now.as_nanos())? {
             device.post(now, datagram)?;
         }
         if let Some(freshness) = self.endpoint.freshness() {
             self.warning.assess(freshness, device.has_restarted).context(CANNOT_WARN)?;
+        }
+        // A dead plane must not stop a NIC, although its leaf may be the only one to know of a later journal.
+        if !had_caught_up
+            && self.is_serving()
+            && self.may_have_restarted
+            && self.endpoint.freshness() != Some(Freshness::Proven)
+            && let Some(leaf) = self.leaves.unanswered()
+        {
+            let why = "was down, and may know of a later one";
+            self.warning.note_unheard(plan.name(leaf), why).context(CANNOT_WARN)?;
         }
         self.leaves.ping(self.endpoint.doubt_round(), links);
         if let Some(progress) = self.endpoint.replicated() {

@@ -59,15 +59,15 @@ impl RollbackWarning {
         self.remove(JOURNAL_LOST_FILE)
     }
 
-    /// Records that the NIC will serve without an answer from `host`, on an operator's word. A
-    /// warning that is there already says more, and stays.
-    pub fn note_unheard_host(&self, host: NodeName) -> io::Result<()> {
+    /// Records that the NIC will serve without an answer from `node`, and `why`. A warning that is
+    /// there already says more, and stays.
+    pub fn note_unheard(&self, node: NodeName, why: &str) -> io::Result<()> {
         if self.dir.join(WARNING_FILE).exists() {
             return Ok(());
         }
         let text = format!(
             "This NIC cannot prove that its journal is the latest. It began to serve without an \
-             answer from {host}, which was said to be gone for good."
+             answer from {node}, which {why}."
         );
         self.write(WARNING_FILE, &text)
     }

@@ -1,7 +1,8 @@
 //! The durable state on disk: one frame with a snapshot, then a frame with each commit's entries.
 //!
 //! A commit is synced before the next begins, so a crash can tear only the last frame. That one is
-//! dropped. Damage anywhere else is refused.
+//! dropped. Damage anywhere else is refused. A journal of an earlier format is rewritten when it is
+//! opened.
 
 #[cfg(test)]
 mod tests;
@@ -12,9 +13,10 @@ use std::path::{Path, PathBuf};
 use std::thread::{self, JoinHandle};
 
 use fabric_durable::sync_name;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{DurableState, Entry};
+use crate::state::{DurableState, Entry, format_3};
 use crate::{Error, frame};
 
 /// The extension of a journal that is being rewritten.
@@ -36,8 +38,6 @@ impl Owner {
         Self { format: FORMAT, fabric_id, host }
     }
 }
-
-type Commit = Vec<Entry>;
 
 pub struct Journal {
     path: PathBuf,
@@ -61,10 +61,15 @@ impl Journal {
     /// Opens the journal at `path`, or creates an empty one.
     pub fn open(path: &Path, owner: Owner) -> Result<(Self, DurableState), Error> {
         let on_disk = |error| Error::disk(path, &error);
-        let (lock, file) = open_files(path, owner).map_err(on_disk)?;
+        let (lock, mut file) = open_files(path, owner).map_err(on_disk)?;
+        let (state, mut length, format) = read_any_format(path, owner)?;
+        if format != FORMAT {
+            file = write_next(path, owner, &state).map_err(on_disk)?;
+            length = file.stream_position().map_err(on_disk)? as usize;
+            fabric_durable::rename(&path.with_extension(NEXT), path).map_err(on_disk)?;
+        }
         let mut journal =
             Self { path: path.to_owned(), owner, file, lock, rewrite: None, damage: None };
-        let (state, length) = read(path, owner)?;
         journal.resume_at(length as u64).map_err(on_disk)?;
         Ok((journal, state))
     }
@@ -140,12 +145,24 @@ impl Drop for Journal {
 /// The durable state in the journal at `path`, and the length of its valid frames. It changes
 /// nothing.
 pub fn read(path: &Path, owner: Owner) -> Result<(DurableState, usize), Error> {
+    read_any_format(path, owner).map(|(state, length, _)| (state, length))
+}
+
+/// Returns what [`read`] does, and the journal's format.
+fn read_any_format(path: &Path, owner: Owner) -> Result<(DurableState, usize, u32), Error> {
     let bytes = fs::read(path).map_err(|error| Error::disk(path, &error))?;
     // The owner comes first in every format, so it can be read even if the durable state cannot.
-    if frame::decode::<Owner>(&bytes).is_some_and(|(found, _)| found != owner) {
+    let found = frame::decode::<Owner>(&bytes).map_or(owner, |(found, _)| found);
+    let replayed = if found == owner {
+        replay(&bytes)
+    } else if found == (Owner { format: 3, ..owner }) {
+        replay_with(&bytes, format_3::DurableState::upgraded, format_3::Entry::apply_to)
+    } else {
         return Err(Error::Foreign { path: path.to_owned() });
-    }
-    replay(&bytes).map_err(|offset| Error::Corrupt { path: path.to_owned(), offset })
+    };
+    let (state, length) =
+        replayed.map_err(|offset| Error::Corrupt { path: path.to_owned(), offset })?;
+    Ok((state, length, found.format))
 }
 
 /// The lock and the journal, which is made if there is none.
@@ -177,24 +194,26 @@ fn write_next(path: &Path, owner: Owner, state: &DurableState) -> io::Result<Fil
 
 /// The durable state and the length of the valid frames, or else the offset of the damage.
 fn replay(bytes: &[u8]) -> Result<(DurableState, usize), usize> {
-    let ((_, mut state), mut offset): ((Owner, DurableState), _) =
-        frame::decode(bytes).ok_or(0_usize)?;
-    if !state.is_valid() {
-        return Err(0);
-    }
-    while let Some((entries, length)) = frame::decode::<Commit>(&bytes[offset..]) {
-        for entry in entries {
-            if !state.admits(&entry) {
-                return Err(offset);
-            }
-            state.apply(entry);
-        }
+    replay_with(bytes, Some, |entry, state| state.admits(&entry).then(|| state.apply(entry)))
+}
+
+/// Replays a journal of any format. `restore` takes its snapshot and `apply` each entry, and they return
+/// `None` for one that no endpoint could have made.
+fn replay_with<S: DeserializeOwned, E: DeserializeOwned>(
+    bytes: &[u8],
+    restore: fn(S) -> Option<DurableState>,
+    apply: fn(E, &mut DurableState) -> Option<()>,
+) -> Result<(DurableState, usize), usize> {
+    let ((_, snapshot), mut offset): ((Owner, S), _) = frame::decode(bytes).ok_or(0_usize)?;
+    let mut state = restore(snapshot).filter(DurableState::is_valid).ok_or(0_usize)?;
+    while let Some((entries, length)) = frame::decode::<Vec<E>>(&bytes[offset..]) {
+        entries.into_iter().try_for_each(|entry| apply(entry, &mut state)).ok_or(offset)?;
         offset += length;
     }
     let rest = &bytes[offset..];
     let is_last = match frame::length(rest) {
         Some(length) => length >= rest.len(),
-        None => (1..rest.len()).all(|start| frame::decode::<Commit>(&rest[start..]).is_none()),
+        None => (1..rest.len()).all(|start| frame::decode::<Vec<E>>(&rest[start..]).is_none()),
     };
     if is_last { Ok((state, offset)) } else { Err(offset) }
 }

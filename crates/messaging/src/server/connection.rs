@@ -131,15 +131,16 @@ impl Connection {
         let mut reader = BufReader::new(&self.socket);
         self.socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
         let (token, fabric_id) = Request::read_hello(&mut reader)?;
+        // The folder of another fabric has another token too, but that would not tell its user what is wrong.
+        if fabric_id.is_some_and(|id| id != shared.fabric_id) {
+            return Err(io::Error::new(ErrorKind::InvalidData, "it belongs to another fabric"));
+        }
         if shared
             .token
             .as_ref()
             .is_some_and(|ours| !constant_time_eq(ours.as_ref(), token.as_ref()))
         {
             return Err(io::Error::new(ErrorKind::InvalidData, "the token is missing or wrong"));
-        }
-        if fabric_id.is_some_and(|id| id != shared.fabric_id) {
-            return Err(io::Error::new(ErrorKind::InvalidData, "it belongs to another fabric"));
         }
         self.socket.set_read_timeout(None)?;
         while shared.is_stuck() {

@@ -21,10 +21,10 @@ pub struct Receipt {
 /// Messages from every stream in one line, at positions that count from 1.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Inbox {
-    receipts: BTreeMap<StreamId, Receipt>,
-    acknowledged: u64,
-    messages: VecDeque<(StreamId, Message)>,
-    weight: usize,
+    pub(super) receipts: BTreeMap<StreamId, Receipt>,
+    pub(super) acknowledged: u64,
+    pub(super) messages: VecDeque<(StreamId, Message)>,
+    pub(super) weight: usize,
 }
 
 impl Inbox {

@@ -2,6 +2,7 @@
 //!
 //! It changes only by [`Entry`], so replaying the journal's entries rebuilds it exactly.
 
+pub mod format_3;
 mod history;
 mod inbox;
 mod outbox;
@@ -39,6 +40,16 @@ pub struct StreamId {
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainHash([u8; 8]);
 
+impl ChainHash {
+    /// Stands for a history from a journal of [format 3](format_3).
+    const UNKNOWN: Self = Self([0xff; 8]);
+
+    /// Whether both may stand for the same history.
+    pub fn matches(self, other: Self) -> bool {
+        self == other || [self, other].contains(&Self::UNKNOWN)
+    }
+}
+
 /// 16 bytes of the BLAKE3 hash of a key or a payload. Unlike a CRC, it can stand for those bytes:
 /// two that are equal come from equal bytes.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -47,6 +58,16 @@ pub struct Fingerprint([u8; 16]);
 impl Fingerprint {
     pub fn of(bytes: impl AsRef<[u8]>) -> Self {
         Self(*blake3::hash(bytes.as_ref()).as_bytes().first_chunk().expect("it has 32"))
+    }
+
+    /// Stands for a payload of which a journal of [format 3](format_3) has kept only the CRC-32.
+    fn of_checksum(checksum: u32) -> Self {
+        Self(u128::from(checksum).to_le_bytes())
+    }
+
+    /// Whether it stands for this `payload`.
+    pub fn matches(self, payload: &[u8]) -> bool {
+        self == Self::of(payload) || self == Self::of_checksum(crc32fast::hash(payload))
     }
 }
 

@@ -28,10 +28,10 @@ pub struct Stream {
     /// One more than the last sequence number that had a receipt.
     pub confirmed: u64,
     /// For each message that has failed since then, the hash of the stream's history before it.
-    failed_chains: Vec<ChainHash>,
-    next: u64,
-    chain: ChainHash,
-    weight: usize,
+    pub(super) failed_chains: Vec<ChainHash>,
+    pub(super) next: u64,
+    pub(super) chain: ChainHash,
+    pub(super) weight: usize,
 }
 
 impl Stream {
@@ -60,7 +60,7 @@ impl Stream {
         let chain = self.failed_chains.get(failed as usize).copied();
         let chain = chain.or(self.message(receipt.next).map(|message| message.previous));
         receipt.next <= self.next
-            && receipt.chain == chain.unwrap_or(self.chain)
+            && receipt.chain.matches(chain.unwrap_or(self.chain))
             && receipt.unbroken_from <= self.floor()
     }
 }
@@ -77,11 +77,11 @@ pub struct KeyEntry {
 
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub struct Outbox {
-    streams: BTreeMap<StreamId, Stream>,
+    pub(super) streams: BTreeMap<StreamId, Stream>,
     /// By the fingerprint of the key, so that a long key takes no more room than a short one.
-    key_entries: BTreeMap<Fingerprint, KeyEntry>,
-    submitted: u64,
-    pending_weight: usize,
+    pub(super) key_entries: BTreeMap<Fingerprint, KeyEntry>,
+    pub(super) submitted: u64,
+    pub(super) pending_weight: usize,
 }
 
 impl Outbox {

@@ -150,7 +150,7 @@ impl StateMachine {
         }
         let Receipt { next, chain, .. } = self.state.inbox.receipt(stream);
         self.receipts_owed.insert(stream);
-        let follows = message.sequence == next && message.previous == chain;
+        let follows = message.sequence == next && message.previous.matches(chain);
         let follows_failures = message.sequence > next && message.sequence == floor;
         if (follows || follows_failures) && self.state.inbox.has_room() {
             self.record(Entry::Received { stream, message, at_ns: now_ns });

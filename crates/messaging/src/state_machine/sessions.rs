@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::{ClientId, Effect, StateMachine, UnconfirmedReply};
 use crate::limits::{CLIENT_BUFFER_BYTES, UNREAD_REPLIES};
 use crate::protocol::{Incoming, OVERTAKEN, Outcome, Outgoing, Reply, Request, State};
-use crate::state::{Entry, Fingerprint, Message, StreamId};
+use crate::state::{Entry, Message, StreamId};
 
 #[derive(Debug, Default)]
 pub struct Session {
@@ -84,8 +84,7 @@ impl StateMachine {
                 (sequence, None)
             }
             (None, Some(key_entry))
-                if key_entry.stream == stream
-                    && key_entry.payload == Fingerprint::of(&outgoing.payload) =>
+                if key_entry.stream == stream && key_entry.payload.matches(&outgoing.payload) =>
             {
                 (key_entry.sequence, key_entry.outcome)
             }

@@ -13,6 +13,7 @@ use fabric_live::{Folder, Launcher, NodeStatus, Options, Plan, Spread};
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
 use fabric_scenario::Request;
+use fabric_study::BUILD;
 use signal_hook::consts::{SIGINT, SIGTERM};
 
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
@@ -95,11 +96,8 @@ struct UpArgs {
     /// The first of two ports for each node (default: 10000 on several machines, else any)
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// A secret that neighbours and clients must know. It is needed to listen beyond loopback.
-    /// Prefer the variable, since other users can see a command's flags
-    // Off by default, because a fabric listens only on loopback unless it is asked to do more. Set
-    // it on several machines, or to keep out this machine's other users. It has no gain to measure.
-    // See docs/security.md and journal/043-an-intruder.md.
+    /// A secret that neighbours and clients must know (default: a new one, kept in DIR/fabric.json).
+    /// Several machines need the same. Prefer the variable, since other users can see a command's flags
     #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to wait for links
@@ -126,7 +124,7 @@ impl Args {
 
 pub fn live(Args { command, dir }: Args) -> Outcome {
     let folder = &Folder::at(&dir).map_err(refused)?;
-    let read_plan = || Plan::read(folder).map_err(refused);
+    let read_plan = || Plan::read(folder, BUILD).map_err(refused);
     match command {
         Command::Up(args) => up(folder, *args),
         Command::Status { json } => {
@@ -148,10 +146,15 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
         Command::Down => {
             let plan = read_plan()?;
             // A record that cannot even be read must not keep the nodes from being ended.
-            if let Err(refusal @ OutputError::Refused(..)) = fabric_live::check_record(folder) {
+            if !plan.needs_upgrade()
+                && let Err(refusal @ OutputError::Refused(..)) = fabric_live::check_record(folder)
+            {
                 return Err(record_failure(refusal.into(), "no node was ended, because the"));
             }
             fabric_live::down(folder, &plan).map_err(failed)?;
+            if plan.needs_upgrade() {
+                fabric_live::upgrade(folder, BUILD, None).map_err(failed)?;
+            }
             // The nodes may have agreed on the fabric's id meanwhile.
             let record = fabric_live::gather(folder, &read_plan()?)
                 .map_err(|error| record_failure(error, "the fabric is down, but its"))?;
@@ -188,8 +191,10 @@ fn up(folder: &Folder, args: UpArgs) -> Outcome {
         pace,
         silence,
         token,
+        build: BUILD,
         spread: Spread { machines, machine: args.machine.unwrap_or(0), places, base_port },
     };
+    fabric_live::upgrade(folder, BUILD, options.token.as_deref()).map_err(refused)?;
     let plan = Plan::make(folder, &options).map_err(refused)?;
     print_line(plan.describe())?;
     let started = launcher(folder, &plan, args.wait)?.up().map_err(|error| {
@@ -216,10 +221,12 @@ fn launcher<'a>(
     plan: &'a Plan,
     patience: WallTime,
 ) -> Result<Launcher<'a>, Failure> {
+    plan.ensure_can_start().map_err(refused)?;
     let program = std::env::current_exe().map_err(Failure::incomplete)?;
     Ok(Launcher {
         folder,
         plan,
+        build: BUILD,
         command: vec![program.into(), "live".into(), "node".into()],
         patience,
     })
@@ -271,7 +278,7 @@ fn run_node(folder: &std::path::Path, id: NodeId) -> anyhow::Result<()> {
     for signal in [SIGINT, SIGTERM] {
         signal_hook::flag::register(signal, should_stop.clone())?;
     }
-    fabric_live::serve(&Folder::at(folder)?, id, fabric_study::BUILD, &should_stop)
+    fabric_live::serve(&Folder::at(folder)?, id, BUILD, &should_stop)
 }
 
 fn refused(error: anyhow::Error) -> Failure {

@@ -18,7 +18,9 @@ impl Live {
     pub(super) fn up_on_machines(&self, addresses: &str, folders: &[(&str, usize)], options: &str) {
         let ups = folders.iter().map(|(dir, machine)| {
             let spread = format!("--machines {addresses} --machine {machine} --base-port 20000");
-            self.test_dir.start(&format!("live up scenario.toml --dir {dir} {spread} {options}"))
+            let token = if options.contains("--token") { "" } else { TOKEN };
+            let up = format!("live up scenario.toml --dir {dir} {spread} {token} {options}");
+            self.test_dir.start(&up)
         });
         Vec::from_iter(ups).into_iter().for_each(|up| _ = up.wait().exits(0));
     }
@@ -27,7 +29,7 @@ impl Live {
     fn say(&self, host: u32, requests: &str) -> TcpStream {
         let address = self.address(host, "client");
         let mut socket = wait_for("its port", || TcpStream::connect(address).ok());
-        socket.write_all(format!("hello 1\n{requests}").as_bytes()).unwrap();
+        socket.write_all(format!("hello 1 {}\n{requests}", self.token()).as_bytes()).unwrap();
         socket
     }
 
@@ -185,7 +187,7 @@ fn a_replaced_nic_that_wakes_up_does_not_win_back_a_leaf_and_backups_with_empty_
     // With one backup down, the other two both have the successor's history.
     live.kill(first);
     live.dirs.insert(0, "replacement".into());
-    let spread = format!("--machines {rest},{new} --machine 2 --base-port 20000 {options}");
+    let spread = format!("--machines {rest},{new} --machine 2 --base-port 20000 {TOKEN} {options}");
     live.test_dir.call(&format!("live up scenario.toml --dir replacement {spread}")).exits(0);
     live.deliver((1, 0), 1..2);
     live.test_dir.call("live down --dir replacement").exits(0);
@@ -233,7 +235,7 @@ fn a_replaced_nic_that_wakes_up_does_not_trust_a_leaf_that_was_down_when_it_star
     second_plane.into_iter().for_each(|id| live.signal(id, Signal::STOP));
 
     live.dirs.insert(0, "replacement".into());
-    let spread = format!("--machines {rest},{new} --machine 1 --base-port 20000 {options}");
+    let spread = format!("--machines {rest},{new} --machine 1 --base-port 20000 {TOKEN} {options}");
     // It never has all its links, so `up` is not left to wait for them.
     live.test_dir.call(&format!("live up scenario.toml --dir replacement {spread} --wait 1s"));
     live.expect(0, 0..2);
@@ -411,6 +413,21 @@ fn a_nic_restarts_with_any_disk_while_a_plane_that_has_one_of_its_backups_is_dea
 }
 
 #[test]
+fn a_nic_warns_if_it_serves_without_proof_and_without_a_leaf_that_may_know_more() {
+    let live = Live::up(TWO_PLANES, "");
+    assert_eq!(live.backups(2), [4, 6, 1]);
+    live.deliver((0, 2), 0..1);
+    // With two of its backups restarted, only its leaves 5 and 7 together could give proof.
+    let restarted = [2, 4, 6];
+    [7].iter().chain(&restarted).for_each(|&id| live.kill(id));
+    let restart = |id| live.test_dir.start(&format!("live restart {id} --dir machine-0"));
+    Vec::from_iter(restarted.iter().map(restart)).into_iter().for_each(|it| _ = it.wait().exits(0));
+    live.expect_unread(2, 0..1);
+    let warning = live.node(2)["warning"].to_string();
+    assert!(warning.contains("leaf-3, which was down"), "{warning}");
+}
+
+#[test]
 fn a_backup_that_has_restarted_does_not_stand_in_for_the_one_on_a_dead_plane() {
     let live = Live::up(TWO_PLANES, "");
     let (first, second) = ([4, 5, 8], [6, 7, 9]);
@@ -538,7 +555,7 @@ fn a_new_machine_refuses_a_nodes_folder_of_an_earlier_fabric() {
     discard("machine-0");
     fs::create_dir_all(live.test_dir.path("machine-0/nodes")).unwrap();
     fs::rename(live.test_dir.path("earlier"), live.disk(2)).unwrap();
-    let spread = format!("--machines {addresses} --machine 0 --base-port 20000");
+    let spread = format!("--machines {addresses} --machine 0 --base-port 20000 {TOKEN}");
     live.call(&format!("up scenario.toml {spread}"))
         .exits(3)
         .complains("belongs to another fabric");
@@ -600,7 +617,7 @@ fn a_new_machine_does_not_join_two_fabrics_with_the_same_options_together() {
     // The switches' machine is replaced. Without its spines, each leaf meets the hosts of one fabric.
     folders.iter().for_each(|(dir, _)| down(dir));
     fs::remove_dir_all(live.test_dir.path("machine-0")).unwrap();
-    let spread = format!("--machines {addresses} --machine 0 --base-port 20000 {options}");
+    let spread = format!("--machines {addresses} --machine 0 --base-port 20000 {TOKEN} {options}");
     live.call(&format!("up scenario.toml {spread} --wait 1s")).exits(3);
     wait_for("its nodes", || (4..8).all(|id| live.node(id)["state"] == "up").then_some(()));
     [6, 7].into_iter().for_each(|id| live.kill(id));
@@ -633,7 +650,7 @@ fn on_several_machines_the_folder_of_an_earlier_fabric_does_not_reach_a_later_on
 #[test]
 fn a_client_trusts_no_nic_while_its_folders_machine_has_met_no_other() {
     let (live, addresses) = (Live::new(TWO_RACKS, 2), addresses(2));
-    let spread = format!("--machines {addresses} --machine 0 --base-port 20000");
+    let spread = format!("--machines {addresses} --machine 0 --base-port 20000 {TOKEN}");
     live.test_dir.call(&format!("live up scenario.toml {spread} --wait 1s --dir alone")).exits(3);
     let status = || live.test_dir.call("live status --json --dir alone").stdout;
     wait_for("its nodes", || (!status().contains("\"down\"")).then_some(()));

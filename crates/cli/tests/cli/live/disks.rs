@@ -294,7 +294,7 @@ fn a_running_sender_stops_an_old_inbox_from_being_served_though_its_leaf_and_bac
         // The client is there first, and the NIC cannot catch up until the switches return.
         let restart = live.test_dir.start("live restart 2 --dir machine-0");
         let mut client = wait_for("its port", || TcpStream::connect(address).ok());
-        client.write_all(b"hello 1\nrecv\n").unwrap();
+        client.write_all(format!("hello 1 {}\nrecv\n", live.token()).as_bytes()).unwrap();
         live.restart_switches();
         let evidence = format!("host 0 holds its receipt for {} messages", before + 2);
         live.wait_for_refusal(2, &evidence);

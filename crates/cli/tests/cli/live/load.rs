@@ -424,7 +424,8 @@ fn a_replaced_nic_that_returns_to_a_new_leaf_is_the_only_one_to_deliver() {
     };
     // The two leaves cannot share an address here, so the first hosts know only the second's.
     for (machine, leaf) in [&leaf, &new_leaf, &leaf].into_iter().enumerate() {
-        let spread = format!("--machines {rest},{hosts},{leaf} --machine {machine}");
+        let spread =
+            format!("--machines {rest},{hosts},{leaf} --machine {machine} {}", super::TOKEN);
         let up = format!("up scenario.toml {spread} --base-port 20000 {options} --wait 1s");
         call(&up, &format!("machine-{machine}")).exits(3);
     }

@@ -8,6 +8,7 @@ mod load;
 mod own_files;
 mod record;
 mod starting;
+mod upgrade;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
@@ -31,18 +32,20 @@ aggregation = 2
 queue_limit = "50kB"
 "#;
 
+/// The flag that gives the machines of a fabric their token.
+const TOKEN: &str = "--token shared";
+
 /// It is shut down however its test ends.
 struct Live {
     test_dir: TestDir,
     /// One for each machine.
     dirs: Vec<String>,
-    token: Option<String>,
 }
 
 impl Live {
     fn new(scenario: &str, machines: usize) -> Self {
         let dirs = (0..machines).map(|machine| format!("machine-{machine}")).collect();
-        Self { test_dir: TestDir::with_scenario(scenario), dirs, token: None }
+        Self { test_dir: TestDir::with_scenario(scenario), dirs }
     }
 
     fn up(scenario: &str, options: &str) -> Self {
@@ -100,8 +103,13 @@ impl Live {
         wait_for("time to pass", || self.nodes().iter().all(has_passed).then_some(()));
     }
 
+    fn token(&self) -> String {
+        let listed = std::fs::read(self.test_dir.path("machine-0/fabric.json")).unwrap();
+        serde_json::from_slice::<Value>(&listed).unwrap()["token"].as_str().unwrap().to_owned()
+    }
+
     fn nic(&self, host: u32) -> Nic {
-        let (address, token) = (self.address(host, "client"), self.token.clone());
+        let (address, token) = (self.address(host, "client"), Some(self.token()));
         Nic {
             address,
             token,
@@ -495,7 +503,7 @@ fn an_overheard_hello_does_not_let_an_eavesdropper_join() {
 
 #[test]
 fn machines_join_only_if_they_know_the_same_token() {
-    let mut live = Live::new(TWO_RACKS, 2);
+    let live = Live::new(TWO_RACKS, 2);
     let [here, there] = [(); 2].map(|()| fabric_cluster::local::own_loopback());
     let up = |machine: usize, rest: &str| {
         let spread = format!("--machines {here},{there} --machine {machine} --base-port 20000");
@@ -508,7 +516,6 @@ fn machines_join_only_if_they_know_the_same_token() {
     std::fs::remove_dir_all(live.test_dir.path("machine-1")).unwrap();
     up(1, "--token right").wait().exits(0);
     first.wait().exits(0);
-    live.token = Some("right".into());
     live.post((0, 2), 0..5);
     live.expect(2, 0..5);
 }
@@ -520,4 +527,31 @@ fn it_listens_beyond_loopback_only_with_a_token() {
         let up = live.call(&format!("up --machines 192.0.2.1,192.0.2.2 --machine 0 {token}"));
         up.exits(2).complains("a token of 16 characters");
     }
+}
+
+#[test]
+fn a_fabric_on_loopback_draws_a_token_that_only_its_folder_gives() {
+    let (live, other) = (Live::up(TWO_RACKS, ""), Live::up(TWO_RACKS, ""));
+    assert_ne!(live.token(), other.token());
+    let send = format!("send --to-nic {} --to 2 hello", live.address(0, "client"));
+    live.test_dir.call(&send).exits(2).complains("the token is missing or wrong");
+    live.test_dir.call(&format!("{send} --token {}", live.token())).exits(0);
+    live.call("up scenario.toml").exits(0);
+    live.test_dir.call("send --dir machine-0 --host 0 --to 2 hello").exits(0);
+
+    let python = |args: &str| {
+        let client = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/client.py");
+        let mut python = std::process::Command::new("python3");
+        python.arg(client).args(args.split(' ')).current_dir(live.test_dir.path(""));
+        String::from_utf8(python.output().expect("this test needs python3").stdout).unwrap()
+    };
+    assert_eq!(python("machine-0:0 send 3 hello"), "delivered\n");
+    assert_eq!(python("machine-0:host-3 recv 1"), "from 0: hello\n");
+}
+
+#[test]
+fn several_machines_need_a_token_on_loopback_too() {
+    let live = Live::new(TWO_RACKS, 1);
+    let up = live.call("up scenario.toml --machines 127.0.0.1,127.0.0.2 --machine 0");
+    up.exits(2).complains("several machines need one token");
 }

@@ -36,6 +36,7 @@ fn the_folder_of_an_earlier_fabric_does_not_reach_the_inboxes_of_a_later_one() {
     let listed = fs::read(live.test_dir.path("machine-1/fabric.json")).unwrap();
     let mut listed: Value = serde_json::from_slice(&listed).unwrap();
     listed.as_object_mut().unwrap().remove("id");
+    listed["token"] = live.token().into();
     listed["nodes"][2]["client"] = listed["nodes"][1]["client"].clone();
     live.test_dir.write("fabric.json", listed.to_string());
     recv(".").exits(2).complains("serves host 1, and not host 2");

@@ -29,7 +29,7 @@ pub struct NicArgs {
     /// The NIC's address for clients, instead of --dir and --host
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["dir", "host"])]
     to_nic: Option<String>,
-    /// The fabric's token, if it has one
+    /// The fabric's token, which --to-nic needs. It is in the fabric's fabric.json
     #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to keep trying whenever the NIC cannot be reached
@@ -61,7 +61,7 @@ impl NicArgs {
             // Even a client that does not wait must ask once.
             let patience = Duration::from_secs(self.wait.max(1));
             Folder::at(dir)
-                .and_then(|folder| fabric_live::learn_id(&folder, patience))
+                .and_then(|folder| fabric_live::learn_id(&folder, fabric_study::BUILD, patience))
                 .map_err(|error| Failure::incomplete(format!("{error:#}")))?;
         }
         loop {

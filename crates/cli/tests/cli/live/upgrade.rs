@@ -1,0 +1,147 @@
+//! Folders that earlier versions wrote. `earlier/make` says what was done in them.
+
+use std::fs;
+use std::net::{SocketAddr, TcpListener};
+use std::process::Command;
+
+use serde_json::Value;
+
+use super::{Live, TOKEN};
+use crate::harness::{Ended, wait_for};
+
+const VERSIONS: [&str; 2] = ["95afe40e", "578639dc"];
+
+/// An earlier version's fabric. Its addresses are fixed, so only one test at a time may have it.
+struct Earlier {
+    live: Live,
+    _turn: TcpListener,
+}
+
+impl Earlier {
+    /// Unpacks the folders of this `version`, and uses these `dirs` of them.
+    fn of(version: &str, dirs: &[&str]) -> Self {
+        let mut live = Live::new("", 0);
+        let archive =
+            format!("{}/tests/cli/live/earlier/{version}.tar.gz", env!("CARGO_MANIFEST_DIR"));
+        let mut tar = Command::new("tar");
+        assert!(
+            tar.args(["-xzf", &archive])
+                .current_dir(live.test_dir.path(""))
+                .status()
+                .unwrap()
+                .success()
+        );
+        let listed = fs::read(live.test_dir.path(&format!("{}/fabric.json", dirs[0]))).unwrap();
+        let listed: Value = serde_json::from_slice(&listed).unwrap();
+        let address: SocketAddr = listed["nodes"][0]["link"].as_str().unwrap().parse().unwrap();
+        let _turn = wait_for("its turn", || TcpListener::bind((address.ip(), 9999)).ok());
+        live.dirs = dirs.iter().map(|&dir| dir.to_owned()).collect();
+        Self { live, _turn }
+    }
+
+    fn send(&self, src: u32, dst: u32, key: &str, payload: &str) -> Ended {
+        let dir = &self.live.dirs[0];
+        self.live
+            .test_dir
+            .call(&format!("send --dir {dir} --host {src} --to {dst} --key {key} {payload}"))
+    }
+
+    /// Takes so many messages from the inbox of `host`, and returns the position and the key of each.
+    fn receive(&self, host: u32, count: u32) -> String {
+        let dir = &self.live.dirs[0];
+        let recv = format!("recv --dir {dir} --host {host} --count {count}");
+        let said = self.live.test_dir.call(&recv).exits(0).stdout;
+        let field = |word| ["position=", "key="].iter().find_map(|it| str::strip_prefix(word, it));
+        Vec::from_iter(said.split_whitespace().filter_map(field)).join(" ")
+    }
+
+    fn remove(&self, path: &str) {
+        fs::remove_file(self.live.test_dir.path(&format!("machine-0/nodes/{path}"))).unwrap();
+    }
+}
+
+#[test]
+fn an_earlier_versions_fabric_carries_on_with_its_messages_its_keys_and_its_load() {
+    for version in VERSIONS {
+        let fabric = Earlier::of(version, &["machine-0"]);
+        let live = &fabric.live;
+        live.call("restart 0").exits(2).complains("then `live up`");
+        live.call("up").exits(0);
+        assert_eq!(live.token().len(), 32);
+        assert!(live.nodes().iter().all(|node| node["error"].is_null()), "{:#?}", live.nodes());
+
+        // The keys of one host come from entries, and those of the other from a snapshot.
+        for (src, dst, key) in [(0, 2, "read"), (1, 3, "early")] {
+            fabric.send(src, dst, key, key).exits(0).prints("sequence=0");
+            fabric.send(src, dst, key, "other").exits(2);
+            fabric.send(src, dst, "new", "new").exits(0);
+            fabric.send(src, dst, "newer", "newer").exits(0);
+        }
+        fabric.send(1, 3, "failed", "failed").exits(3).prints("failed dst=3");
+        assert_eq!(fabric.receive(2, 3), "2 unread 3 new 4 newer", "{version}");
+        assert_eq!(fabric.receive(3, 5), "1 early 2 pending-1 3 pending-2 4 new 5 newer");
+
+        // Restarted NICs compare what they know of each other's streams.
+        live.call("down").exits(0);
+        live.call("up").exits(0);
+        fabric.send(1, 3, "last", "last").exits(0);
+        live.call("down").exits(0);
+        // These are two of the load, and ten of the clients'.
+        assert_eq!(live.rows("deliveries").len(), 2 + 10, "{version}");
+    }
+}
+
+#[test]
+fn an_earlier_versions_fabric_gives_its_record_without_being_started() {
+    for version in VERSIONS {
+        let fabric = Earlier::of(version, &["machine-0"]);
+        let live = &fabric.live;
+        assert_eq!(live.nodes().len(), 11);
+        live.call("down").exits(0);
+        assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (2 + 6, 2 + 3));
+        let summary = fs::read(live.test_dir.path("machine-0/record/summary.json")).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&summary).unwrap()["watchdog"]["storms"], 1);
+        let aside = live.test_dir.path("machine-0/record-before-upgrade/summary.json");
+        assert_eq!(aside.exists(), version == "95afe40e");
+    }
+}
+
+#[test]
+fn the_upgrade_finds_a_journals_only_copy_at_a_node_that_is_no_backup_any_more() {
+    let fabric = Earlier::of("95afe40e", &["machine-0"]);
+    let (live, host) = (&fabric.live, 2);
+    let before = live.backups(host);
+    let upgraded = Earlier::of("578639dc", &["machine-0"]).live.backups(host);
+    assert!(before.iter().any(|it| !upgraded.contains(it)), "{before:?}");
+    fabric.remove("2/journal");
+    for backup in before.iter().filter(|it| upgraded.contains(it)) {
+        fabric.remove(&format!("{backup}/backup-{host}"));
+    }
+    live.call("up").exits(0);
+    assert_eq!(fabric.receive(host, 1), "2 unread");
+}
+
+#[test]
+fn a_leaf_still_knows_after_the_upgrade_how_far_a_lost_journal_had_got() {
+    let fabric = Earlier::of("95afe40e", &["machine-0"]);
+    fabric.remove("2/journal");
+    fabric.live.backups(2).iter().for_each(|it| fabric.remove(&format!("{it}/backup-2")));
+    fabric
+        .live
+        .call("up")
+        .exits(3)
+        .complains("its leaf has seen its journal reach LSN 10000000000");
+}
+
+#[test]
+fn an_earlier_versions_fabric_of_two_machines_carries_on_once_it_is_given_a_token() {
+    for version in VERSIONS {
+        let fabric = Earlier::of(version, &["pair-0", "pair-1"]);
+        let test_dir = &fabric.live.test_dir;
+        test_dir.call("live up --dir pair-0").exits(2).complains("several machines need one token");
+        let ups = [0, 1].map(|it| test_dir.start(&format!("live up --dir pair-{it} {TOKEN}")));
+        ups.into_iter().for_each(|up| _ = up.wait().exits(0));
+        fabric.send(0, 2, "new", "new").exits(0);
+        assert_eq!(fabric.receive(2, 2), "1 unread 2 new");
+    }
+}
