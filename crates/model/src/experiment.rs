@@ -8,6 +8,7 @@ use crate::ecn::EcnTable;
 use crate::fabric::Fabric;
 use crate::invalid::Invalid;
 use crate::latency::Latency;
+use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{AckEvery, Settings};
 use crate::topology::Topology;
@@ -51,11 +52,11 @@ impl Experiment {
         };
         let (data_header, ack_frame) =
             (sizes.header + sizes.timestamp + telemetry, sizes.ack + telemetry);
-        let longest_round_trip =
-            || Latency::new(&settings).longest_round_trip(&topology, data_header, ack_frame);
-        let base_rtt = settings.nic.base_rtt.unwrap_or_else(longest_round_trip);
-        let longest_link = topology.cables().map(|cable| cable.delay).max().unwrap_or_default();
-        let has_link_loss = topology.cables().any(|cable| cable.loss > 0.0);
+        let frames = (data_header, ack_frame);
+        let round_trips = RoundTrips { topology: &topology, settings: &settings, frames };
+        let leaf_distances = settings.nic.base_rtt_per_qp.then(|| round_trips.leaf_distances());
+        let used = round_trips.used_by(&traffic, leaf_distances.as_ref());
+        let UnloadedPaths { base_rtt, has_link_loss } = round_trips.of(used);
         let needs = scheme.needs(base_rtt);
         let in_packets = |every: AckEvery| every.in_packets(sizes.payload + data_header);
         let ack_interval = in_packets(settings.nic.ack_every)
@@ -63,7 +64,7 @@ impl Experiment {
             .unwrap_or(1);
         let ecn = EcnTable::new(needs.marking, &settings.switch.ecn, &topology)?;
         let via_a_switch =
-            longest_link + settings.switch.latency + Latency::new(&settings).in_nics();
+            used.longest_link + settings.switch.latency + Latency::new(&settings).in_nics();
         let out_of_band_delay = settings.dependencies.out_of_band_delay;
         let out_of_band_delay =
             out_of_band_delay.unwrap_or(via_a_switch.max(Duration::from_nanos(1)));
@@ -90,6 +91,7 @@ impl Experiment {
             data_header,
             ack_frame,
             has_link_loss,
+            leaf_distances,
             has_dependencies: !steps.is_empty() || flows.totals().has_dependencies,
         };
         compatibility::check(&mut fabric)?;

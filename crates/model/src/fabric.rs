@@ -7,7 +7,9 @@ use crate::fault::Fault;
 use crate::hardware::Hardware;
 use crate::ids::{NodeId, PortId, QpId};
 use crate::latency::Latency;
+use crate::path_lengths::LeafDistances;
 use crate::record::PathRecords;
+use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{PathSelection, ReceiverLearns, RecordSettings, Settings, WindowCounts};
 use crate::topology::{DirectedLink, Topology};
@@ -29,8 +31,8 @@ pub struct Fabric {
     pub faults: Vec<Fault>,
     /// The seed from which every random stream of the run is derived.
     pub seed: u64,
-    /// The base RTT that schemes are given: `nic.base_rtt` if that is set, and otherwise the
-    /// longest unloaded round trip between two hosts.
+    /// The longest base RTT that a QP of the run's traffic can have. It sizes what all QPs share, such
+    /// as the thresholds of switches. A QP's own is in [`Self::unloaded_paths`].
     pub base_rtt: Duration,
     /// The longest pause that the scenario allows, by which the run is judged. The bound in
     /// [`Self::settings`], which sets the watchdog's timers, is longer if the links are too slow.
@@ -55,8 +57,10 @@ pub struct Fabric {
     pub(crate) data_header: Bytes,
     /// The size of an ACK frame, including the INT that it echoes.
     pub(crate) ack_frame: Bytes,
-    /// Whether any link loses packets at random.
+    /// Whether any link that the traffic can use loses packets at random.
     pub(crate) has_link_loss: bool,
+    /// Present if each QP has a base RTT of its own.
+    pub(crate) leaf_distances: Option<LeafDistances>,
     /// Whether any message or step of a flow file waits for another.
     pub has_dependencies: bool,
     /// The receiver of the largest incast, if there is an incast. This host records the throughput
@@ -91,6 +95,27 @@ impl Fabric {
     /// Returns the calculator of this fabric's unloaded latencies.
     pub fn latency(&self) -> Latency<'_> {
         Latency::new(&self.settings)
+    }
+
+    /// Returns what a QP from `src` to `dst` knows of its paths before it has sent anything.
+    pub fn unloaded_paths(&self, src: NodeId, dst: NodeId) -> UnloadedPaths {
+        let round_trips = self.round_trips();
+        match self.leaf_distances.as_ref().and_then(|it| round_trips.between((src, dst), it)) {
+            Some(length) => round_trips.of(length),
+            None => UnloadedPaths { base_rtt: self.base_rtt, has_link_loss: self.has_link_loss },
+        }
+    }
+
+    /// Returns the longest base RTT between any two hosts, whether or not the run's traffic joins them.
+    pub fn longest_base_rtt(&self) -> Duration {
+        let round_trips = self.round_trips();
+        let length = self.leaf_distances.as_ref().map(|it| round_trips.of_all_hosts(it));
+        length.map_or(self.base_rtt, |it| round_trips.of(it).base_rtt)
+    }
+
+    fn round_trips(&self) -> RoundTrips<'_> {
+        let frames = (self.data_header, self.ack_frame);
+        RoundTrips { topology: &self.topology, settings: &self.settings, frames }
     }
 
     /// Returns the least time that any frame takes to cross `link`. This is the lookahead of
@@ -190,7 +215,9 @@ impl Fabric {
         let depth = match trimming.threshold {
             Some(threshold) => threshold.as_f64() * factor,
             None => {
-                let bytes = rate.bytes_in(self.base_rtt) * trimming.threshold_bdps * factor;
+                let bytes = rate.bytes_in(trimming.base_rtt.unwrap_or(self.base_rtt))
+                    * trimming.threshold_bdps
+                    * factor;
                 (bytes / frame.as_f64()).ceil() * frame.as_f64()
             }
         };

@@ -18,9 +18,11 @@
 //!
 //! The time that a PFC pause takes to act is worked out with the headroom in [`crate::settings`].
 
+mod several_ports;
+
 use crate::ids::NodeId;
 use crate::settings::{BaseRttCounts, Settings};
-use crate::topology::{DirectedLink, LinkProperties, Paths, Topology};
+use crate::topology::{DirectedLink, LinkProperties, Paths};
 use crate::units::{Bytes, Duration};
 
 /// Computes latencies without queueing. Switches store and forward, so every hop costs a frame's
@@ -80,28 +82,29 @@ impl<'a> Latency<'a> {
         self.serialisation(link.cable, frame) + self.fixed(link)
     }
 
-    /// The longest round trip of a full data packet and its ACK, over all shortest paths between
-    /// hosts. The sizes of the headers are passed in because they depend on the scheme's INT.
-    pub(crate) fn longest_round_trip(
+    /// What `cable` adds to the round trip of a full data packet and its ACK, with a switch at one end.
+    /// The sizes of the headers are passed in because they depend on the scheme's INT.
+    pub(crate) fn link_round_trip(
         self,
-        topology: &Topology,
-        data_header: Bytes,
-        ack_frame: Bytes,
+        cable: LinkProperties,
+        (data_header, ack_frame): (Bytes, Bytes),
     ) -> Duration {
         let Settings { packet, nic, switch, .. } = self.settings;
-        let serialisation = |cable: LinkProperties| match nic.base_rtt_counts {
+        let serialisation = match nic.base_rtt_counts {
             BaseRttCounts::Frames => {
                 self.serialisation(cable, packet.payload + data_header)
                     + self.serialisation(cable, ack_frame)
             }
             BaseRttCounts::Payload => cable.rate.byte_time().times(packet.payload),
         };
-        // A path has one switch fewer than it has cables. So a switch is counted with every cable,
-        // and one is then taken off.
-        let there_and_back = |cable| serialisation(cable) + (cable.delay + switch.latency) * 2;
-        let network =
-            Paths::new(topology).longest(there_and_back).saturating_sub(switch.latency * 2);
-        network + self.in_nics() * 2 + nic.reaction
+        serialisation + (cable.delay + switch.latency) * 2
+    }
+
+    /// The round trip of a path, given the sum of [`Self::link_round_trip`] `over_links`. A path has
+    /// one switch fewer than it has cables, so one is taken off.
+    pub(crate) fn round_trip(self, over_links: Duration) -> Duration {
+        let Settings { nic, switch, .. } = self.settings;
+        over_links.saturating_sub(switch.latency * 2) + self.in_nics() * 2 + nic.reaction
     }
 
     /// The completion time of a message that has `path` to itself and is sent at line rate, from
@@ -120,6 +123,9 @@ impl<'a> Latency<'a> {
         (src, dst): (NodeId, NodeId),
         message: Bytes,
     ) -> Duration {
+        if let Some(time) = self.ideal_time_over_ports(paths, (src, dst), message) {
+            return time;
+        }
         let contenders = paths.contenders(src, dst);
         let max_width = self.settings.max_paths_at_once();
         let arrivals = contenders.iter().map(|path| {

@@ -83,7 +83,7 @@
 //!    `packet_pool`.
 //! 3. What nodes report: [`tap`] (packet capture) and [`record`].
 //! 4. The parts of a run's description: [`topology`], [`settings`], `latency`, [`hardware`] (what is
-//!    on sale), [`schemes`], [`ecn`], [`fault`] and [`workload`].
+//!    on sale), [`schemes`], [`ecn`], [`fault`], [`workload`], `path_lengths` and `round_trips`.
 //! 5. The whole description, and what is derived from it: `fabric`, `buffer_layout`,
 //!    `headroom_shortfall`, `compatibility` (checks across settings), `experiment`, `census`,
 //!    `link_credit_sizes` and [`pause_bound`].
@@ -121,12 +121,14 @@ mod node;
 mod node_tests;
 pub mod packet;
 mod packet_pool;
+mod path_lengths;
 pub mod pause_bound;
 pub mod pint;
 mod port;
 mod prefetch;
 pub mod random;
 pub mod record;
+mod round_trips;
 mod runner;
 pub mod schemes;
 pub mod settings;
@@ -152,6 +154,7 @@ pub use invariants::CheckDepth;
 pub use latency::Latency;
 pub use node::Node;
 pub use prefetch::prefetch;
+pub use round_trips::UnloadedPaths;
 pub use runner::WorkloadRunner;
 pub use switch_tester::SwitchTester;
 

@@ -160,6 +160,7 @@ fn path() -> impl Strategy<Value = Path> {
         is_trimmed,
         line_rate: Rate::from_gbps(gbps.into()),
         base_rtt: Duration::from_nanos(nanos),
+        network_rtt: Duration::from_nanos(nanos.max(5000)),
         packet: Bytes(packet),
     })
 }

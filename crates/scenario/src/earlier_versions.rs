@@ -32,6 +32,9 @@ const ALWAYS_WRITTEN: [&str; 7] = [
 const ADDED_SINCE: [&str; 4] =
     ["nic.ack_every", "nic.receive_latency", "nic.send_latency", "switch.latency"];
 
+/// Keys of `[nic]` that are true by default. A version that lacked one behaved as if it were false.
+const ONCE_FALSE: [&str; 2] = ["base_rtt_per_qp", "sprays_over_planes"];
+
 /// Adds to a scenario `file` the keys that make it repeat its run, if an earlier version resolved it.
 /// Returns the file's location if that puts it under the [`PROFILE`].
 pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, Error> {
@@ -47,6 +50,9 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     keep_buckets_on_all_stages(file);
     if has_two_channels_per_nic(file) {
         file.merge(&TomlNode::text(&location, "two-per-nic").under("channel_rules").under("nccl"))?;
+    }
+    for key in missing_nic_keys(file) {
+        file.merge(&TomlNode::new(&location, Value::Boolean(false)).under(key).under("nic"))?;
     }
     Ok(needs_profile.then_some(location))
 }
@@ -89,6 +95,13 @@ fn has_two_channels_per_nic(file: &TomlNode) -> bool {
         && file.get("nccl.channel_rules").is_none()
 }
 
+/// Returns those of [`ONCE_FALSE`] that `file` lacks, if it is a resolved scenario.
+fn missing_nic_keys(file: &TomlNode) -> Vec<&'static str> {
+    let is_resolved = ALWAYS_WRITTEN.iter().all(|key| file.get(key).is_some());
+    let is_missing = |key: &&str| is_resolved && file.get(&format!("nic.{key}")).is_none();
+    ONCE_FALSE.into_iter().filter(is_missing).collect()
+}
+
 /// Whether an earlier version resolved this scenario `file`.
 fn resolved(file: &TomlNode) -> bool {
     let has = |key: &&str| file.get(key).is_some();
@@ -105,6 +118,9 @@ fn has_textbook_collectives(file: &TomlNode) -> bool {
 pub fn is_resolved_by_earlier_version(text: &str) -> bool {
     let source = Source::file(Path::new("scenario.toml"), text.to_owned());
     TomlNode::parse(&source).is_ok_and(|file| {
-        resolved(&file) || has_textbook_collectives(&file) || has_two_channels_per_nic(&file)
+        resolved(&file)
+            || has_textbook_collectives(&file)
+            || has_two_channels_per_nic(&file)
+            || !missing_nic_keys(&file).is_empty()
     })
 }

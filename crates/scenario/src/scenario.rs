@@ -7,7 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use fabric_model::Experiment;
 use fabric_model::fault::Fault;
-use fabric_model::settings::QpCount;
+use fabric_model::settings::{NicSettings, QpCount};
 use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
@@ -79,7 +79,7 @@ impl Scenario {
             }
             let qps = variant.settings.nic.qps;
             if qps == QpCount::PerPair(1) && !variant.is_given("nic.qps") {
-                variant.settings.nic.qps = qp_for_each_port(topology);
+                variant.settings.nic.qps = qp_for_each_port(topology, &variant.settings.nic);
             }
             variant.give_jobs_nccls_timeout();
             variant.check_nccl()?;
@@ -211,10 +211,10 @@ impl Scenario {
     }
 }
 
-/// Returns the default of `nic.qps`. A QP keeps to one port, so GPUs with several ports need that many
-/// QPs to use them all.
-fn qp_for_each_port(topology: &Topology) -> QpCount {
+/// Returns the default of `nic.qps`. A QP that does not spray keeps to one port, so GPUs with several
+/// ports need that many QPs to use them all.
+fn qp_for_each_port(topology: &Topology, nic: &NicSettings) -> QpCount {
     let gpus = topology.hosts().filter(|&host| topology.server_of(host).is_some());
     let ports = gpus.map(|host| topology.nic_ports(host).count()).max();
-    QpCount::PerPair(ports.unwrap_or(1).clamp(1, 256) as u16)
+    QpCount::PerPair(nic.visible_ports(ports.unwrap_or(1)).clamp(1, 256) as u16)
 }

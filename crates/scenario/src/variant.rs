@@ -2,14 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use fabric_model::Experiment;
 use fabric_model::ecn::EcnTable;
 use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{CollectiveSchedule, NcclSettings, Settings};
 use fabric_model::topology::Topology;
+use fabric_model::units::Duration;
 use fabric_model::workload::Traffic;
+use fabric_model::{Experiment, Fabric};
 
 use crate::document::TomlNode;
 use crate::error::Error;
@@ -97,7 +98,7 @@ impl Variant {
     }
 
     /// Checks that it can run `traffic`, and returns its warnings. Its ECN settings are replaced by
-    /// the thresholds in force, so that the resolved scenario shows those.
+    /// the thresholds in force, so that the resolved scenario shows those, unless each seed has its own.
     pub fn resolve(
         &mut self,
         topology: &Topology,
@@ -117,7 +118,7 @@ impl Variant {
             found.extend(warnings::legacy_ecn(&fabric, legacy));
         }
         found.extend(warnings::of(&fabric, &tags, &self.label, &self.written));
-        if fabric.needs.marking.is_some() {
+        if fabric.needs.marking.is_some() && !thresholds_follow_the_load(&fabric) {
             self.settings.switch.ecn = fabric.ecn.as_settings();
         }
         Ok(found)
@@ -212,4 +213,12 @@ fn base_of(label: &str, root: &TomlNode) -> Result<AnyScheme, Error> {
         return Err(Error::new(problem, "choose another label").at(location));
     }
     AnyScheme::named(base).ok_or_else(|| Error::unknown("scheme", base, &known).at(location))
+}
+
+/// Returns whether the scheme's default ECN thresholds follow from the paths that the load can use.
+/// Those depend on the flow files, and on where each seed places the load.
+fn thresholds_follow_the_load(fabric: &Fabric) -> bool {
+    let nic = &fabric.settings.nic;
+    let at_no_delay = fabric.scheme.needs(Duration::ZERO).marking;
+    nic.base_rtt_per_qp && nic.base_rtt.is_none() && fabric.needs.marking != at_no_delay
 }

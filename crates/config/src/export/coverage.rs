@@ -445,7 +445,7 @@ impl Facts<'_> {
             ),
             "size" | "priority" => written(SWITCHES),
             "threshold" => depth().only_if(trimming.threshold.is_some()),
-            "threshold_bdps" => depth().only_if(trimming.threshold.is_none()),
+            "threshold_bdps" | "base_rtt" => depth().only_if(trimming.threshold.is_none()),
             "last_hop_factor" => depth(),
             "queue_limit" => depth().only_if(trimming.queue_limit.is_some()),
             "selection" => missing_unless(
@@ -551,13 +551,13 @@ impl Facts<'_> {
                  need `selective_repeat_forced_en` in the register ROCE_ACCL. Check that it acts.",
             ),
             "reorder_window" => ASSUMED.only_if(nic.recovery == Recovery::SelectiveRepeat),
-            "path_selection" | "entropy_values" if sprays => {
+            "path_selection" | "entropy_values" | "sprays_over_planes" if sprays => {
                 missing("No `mlxconfig` setting that we know makes a NIC spray a QP's packets.")
             }
-            "entropy_values" => UNUSED,
+            "entropy_values" | "sprays_over_planes" => UNUSED,
             "path_selection" | "send_latency" | "receive_latency" | "reaction" | "ack_every"
             | "cnp_interval_scope" | "acks_ignore_pause" | "repace" | "window_counts" | "base_rtt"
-            | "base_rtt_counts" | "give_up_after" | "waits_while_answered" | "receive_buffer"
+            | "base_rtt_counts" | "base_rtt_per_qp" | "give_up_after" | "waits_while_answered" | "receive_buffer"
             | "slow_receivers" => ASSUMED,
             _ => return None,
         })

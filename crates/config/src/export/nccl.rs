@@ -16,7 +16,7 @@ pub(super) const MAX_QPS: usize = 128;
 /// Returns how many QPs a connection has on each port of a NIC.
 pub(super) fn qps_per_port(fabric: &Fabric) -> usize {
     let (nccl, nic) = (&fabric.settings.nccl, &fabric.settings.nic);
-    let ports = nic::port_count(fabric);
+    let ports = nic.visible_ports(nic::port_count(fabric));
     match nccl.schedule {
         CollectiveSchedule::Nccl => nccl.qps(nic, ports) / ports,
         _ => usize::from(nic.qps.per_pair()).div_ceil(ports),

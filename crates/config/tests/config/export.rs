@@ -115,6 +115,7 @@ const CHANGES: &[(&[&str], &str)] = &[
     (&TRIMMING, "switch.trimming.priority=2"),
     (&TRIMMING, "switch.trimming.threshold=50kB"),
     (&TRIMMING, "switch.trimming.threshold_bdps=2"),
+    (&TRIMMING, "switch.trimming.base_rtt=40us"),
     (&TRIMMING, "switch.trimming.last_hop_factor=1"),
     (&TRIMMING, "switch.trimming.queue_limit=50kB"),
     (&TRIMMING, "switch.trimming.link_share=0.4"),

@@ -22,6 +22,7 @@ mod loads;
 mod lone_message;
 mod nccl;
 mod pauses;
+mod plane_spraying;
 mod planes;
 mod priorities;
 mod published;
@@ -34,7 +35,9 @@ mod selective_repeat;
 mod stopping;
 mod thread_counts;
 mod trimming;
+mod unused_links;
 mod watchdog;
+mod workload_runner;
 
 /// The profile of every scenario for which a test sets none. `ideal.rs` runs these tests again under another.
 const PROFILE: Option<&str> = None;

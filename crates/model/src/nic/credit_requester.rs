@@ -65,8 +65,14 @@ pub(super) struct Backlog<'a> {
 
 impl CreditRequester {
     /// Returns the state for a new QP, or `None` if the scheme does not use credit.
-    pub fn new(line_rate: Rate, timers: QpTimers, fabric: &Fabric) -> Option<Self> {
-        let granting = fabric.needs.granting?;
+    pub fn new(
+        line_rate: Rate,
+        base_rtt: Duration,
+        timers: QpTimers,
+        fabric: &Fabric,
+    ) -> Option<Self> {
+        let granting =
+            fabric.needs.granting.and_then(|_| fabric.scheme.needs(base_rtt).granting)?;
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let in_whole_packets =
             |span| Bytes((line_rate.bytes_in(span).ceil() as u64).next_multiple_of(packet.0));
@@ -104,8 +110,14 @@ impl CreditRequester {
     }
 
     /// Scales how much the QP asks for to another `line_rate`. It keeps the credit that it has.
-    pub fn set_line_rate(&mut self, line_rate: Rate, timers: QpTimers, fabric: &Fabric) {
-        let Some(new) = Self::new(line_rate, timers, fabric) else { return };
+    pub fn set_line_rate(
+        &mut self,
+        line_rate: Rate,
+        base_rtt: Duration,
+        timers: QpTimers,
+        fabric: &Fabric,
+    ) {
+        let Some(new) = Self::new(line_rate, base_rtt, timers, fabric) else { return };
         self.speculative_bytes = new.speculative_bytes;
         self.request_ahead_bytes = new.request_ahead_bytes;
         self.grant_time = new.grant_time;

@@ -49,6 +49,9 @@ impl Nic {
             }
             _ => {}
         }
+        if self.tx_ports.len() > 1 && cx.fabric.settings.nic.sprays_over_ports() {
+            self.sender.leave_paused_ports(&mut self.tx_ports, cx);
+        }
     }
 
     /// Drops the replies that are queued for unusable ports, and moves the QPs of those ports to
@@ -72,6 +75,7 @@ impl Nic {
         }
         for tx_port in &mut self.tx_ports {
             tx_port.link.lose_pipeline();
+            tx_port.silences = Box::default();
         }
         self.delayed_replies.clear();
         self.grant_scheduler = GrantScheduler::new(cx.fabric, cx.node).map(Box::new);

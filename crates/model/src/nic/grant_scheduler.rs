@@ -11,6 +11,8 @@
 //! no difference here. But an RCCC sender that has run out of credit cannot tell the receiver about
 //! packets that it must resend. So while no QP is asking, the receiver grants unasked to the QPs that
 //! it has served, in a second round-robin queue.
+//!
+//! A QP that sprays over several links takes each turn at whichever of them has the shortest queue.
 
 use std::collections::VecDeque;
 
@@ -37,6 +39,10 @@ const MAX_REPEATS: usize = 1 << 14;
 /// of thousands of them.
 const MAX_UNASKED_GRANTS: u64 = 1024;
 
+/// A QP that sprays counts as using a link until it has passed that link over for this many rounds of
+/// all the host's links.
+const ROUNDS_REMEMBERED: u64 = 4;
+
 /// A sending host, and the number that it gave its QP.
 type Peer = (NodeId, QpId);
 
@@ -57,6 +63,8 @@ pub(super) struct GrantScheduler {
     max_unasked: Option<Bytes>,
     /// Whether a QP may be in a queue of satisfied QPs more than once.
     queues_repeatedly: bool,
+    /// Whether the packets of one QP may arrive on several links in turn.
+    is_sprayed: bool,
 }
 
 /// What the receiver knows about one sending QP.
@@ -70,9 +78,47 @@ struct PeerState {
     is_queued: bool,
     /// Whether the QP is in a pacer's queue of satisfied QPs.
     is_listed_as_satisfied: bool,
-    /// The port on which the sender's last packet arrived. Its next data will use the same link.
+    /// The port on which the sender's last packet arrived, and by which its grants leave.
     port: PortId,
     entropy: u16,
+    /// If QPs spray, the ports that this one has lately used, each with the number of its packets that
+    /// have arrived on other ports since.
+    recent_ports: Vec<(PortId, u64)>,
+}
+
+impl PeerState {
+    fn note_arrival(&mut self, port: PortId, links: usize) {
+        self.recent_ports.retain_mut(|(known, passed_over)| {
+            *passed_over += 1;
+            *known != port && *passed_over < ROUNDS_REMEMBERED * links as u64
+        });
+        self.recent_ports.push((port, 0));
+    }
+
+    /// Iterates over the indexes of the pacers of the links that the QP's next data will use.
+    fn links(&self) -> impl Iterator<Item = usize> {
+        let only = self.recent_ports.is_empty().then_some(self.port);
+        self.recent_ports.iter().map(|&(port, _)| port).chain(only).map(PortId::index)
+    }
+
+    /// Returns the pacer at which the QP, which is asking for credit, gets its turn soonest.
+    fn pacer<'a>(&self, pacers: &'a mut [GrantPacer]) -> &'a mut GrantPacer {
+        let wait = |&link: &usize| (pacers[link].round_robin.len(), pacers[link].free_at);
+        &mut pacers[self.links().min_by_key(wait).unwrap_or_default()]
+    }
+
+    /// Returns the pacer at which the QP, which is satisfied, gets its turn soonest.
+    fn pacer_for_unasked<'a>(&self, pacers: &'a mut [GrantPacer]) -> &'a mut GrantPacer {
+        let wait = |&link: &usize| {
+            let pacer = &pacers[link];
+            (
+                pacer.round_robin.len(),
+                pacer.satisfied.len(),
+                pacer.free_at.max(pacer.unasked_free_at),
+            )
+        };
+        &mut pacers[self.links().min_by_key(wait).unwrap_or_default()]
+    }
 }
 
 /// Spaces the grants for one link, so that the data they allow arrives no faster than the link can
@@ -117,17 +163,20 @@ impl GrantScheduler {
         let usable = |link: Rate| receive_rate.filter(|&slow| slow < link).unwrap_or(link);
         let rates = ports.iter().map(|port| usable(port.cable.rate) * share);
         let quantum = span * granting.packets.into();
+        let is_sprayed = ports.len() > 1 && fabric.settings.nic.sprays_over_ports();
         let scheduler = match granting.rules {
             CreditRules::StreamOffsets => Self::paced_at(rates, quantum),
             CreditRules::Rccc { queues_repeatedly } => {
                 let ahead = ports.iter().map(|port| port.cable.rate.bytes_in(granting.ahead));
-                let max_unasked = Some(Bytes(ahead.fold(0.0, f64::max) as u64));
+                let most = if is_sprayed { ahead.sum() } else { ahead.fold(0.0, f64::max) };
+                let max_unasked = Some(Bytes(most as u64));
                 let quantum = quantum.rounded_down(CREDIT_UNIT).max(CREDIT_UNIT);
                 Self { max_unasked, queues_repeatedly, ..Self::paced_at(rates, quantum) }
             }
         };
         Some(Self {
             intake_byte_time: receive_rate.map(|it| (it * share).byte_time()),
+            is_sprayed,
             ..scheduler
         })
     }
@@ -148,6 +197,7 @@ impl GrantScheduler {
             quantum,
             max_unasked: None,
             queues_repeatedly: false,
+            is_sprayed: false,
         }
     }
 
@@ -182,6 +232,9 @@ impl GrantScheduler {
         let state = self.peers.entry(peer).or_default();
         state.port = port;
         state.entropy = entropy;
+        if self.is_sprayed {
+            state.note_arrival(port, self.pacers.len());
+        }
         state.granted = state.granted.max(demand.held);
         // Under RCCC every higher demand earns a turn, even if unasked grants have already met it.
         // After that turn the QP is among the satisfied ones again.
@@ -196,7 +249,7 @@ impl GrantScheduler {
     fn give_turn(&mut self, peer: Peer, now: Time) {
         let state = self.peers.get_mut(&peer).expect("its demand has been recorded");
         if !std::mem::replace(&mut state.is_queued, true) {
-            self.pacers[state.port.index()].enqueue(peer, now);
+            state.pacer(&mut self.pacers).enqueue(peer, now);
         }
     }
 
@@ -226,9 +279,9 @@ impl GrantScheduler {
         pacer.free_at = now + pacer.byte_time.times(charged);
         state.is_queued = state.wanted > state.granted;
         if state.is_queued {
-            self.pacers[state.port.index()].enqueue(peer, now);
+            state.pacer(&mut self.pacers).enqueue(peer, now);
         } else if self.max_unasked.is_some() {
-            let pacer = &mut self.pacers[state.port.index()];
+            let pacer = state.pacer_for_unasked(&mut self.pacers);
             let may_repeat = self.queues_repeatedly && pacer.satisfied.len() < MAX_REPEATS;
             if !std::mem::replace(&mut state.is_listed_as_satisfied, true) || may_repeat {
                 pacer.enqueue_satisfied(peer, now);
@@ -269,14 +322,14 @@ impl GrantScheduler {
         let unasked = state.granted.saturating_sub(state.wanted);
         state.is_listed_as_satisfied = self.max_unasked.is_some_and(|most| unasked < most);
         if state.is_listed_as_satisfied {
-            self.pacers[state.port.index()].enqueue_satisfied(peer, now);
+            state.pacer_for_unasked(&mut self.pacers).enqueue_satisfied(peer, now);
         }
         self.current_grant(peer)
     }
 
     /// Returns a grant for all the credit that `peer` has been given so far.
     fn current_grant(&self, peer: Peer) -> Grant {
-        let PeerState { granted: up_to, port, entropy, .. } = self.peers[&peer];
+        let state @ &PeerState { granted: up_to, port, entropy, .. } = &self.peers[&peer];
         let pacer = &self.pacers[port.index()];
         let mut turn = pacer.byte_time.times(self.quantum);
         if let Some(byte_time) = self.intake_byte_time {
@@ -285,7 +338,9 @@ impl GrantScheduler {
             let busy_links = (0..self.pacers.len()).filter(|&index| is_busy(index)).count();
             turn = turn.max(byte_time.times(self.quantum) * busy_links as u64);
         }
-        let next_within = turn * (pacer.round_robin.len() as u64 + 1);
+        let waiting: usize = state.links().map(|link| self.pacers[link].round_robin.len()).sum();
+        let picos = (turn * (waiting as u64 + 1)).as_picos() / state.links().count() as u64;
+        let next_within = Duration::from_picos(picos);
         Grant { peer, port, entropy, up_to, next_within }
     }
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::fabric::Fabric;
 use crate::ids::Priority;
+use crate::round_trips::UnloadedPaths;
 use crate::units::{Duration, Time};
 
 /// The estimate of reordering is multiplied by this once in each round trip, so that one bad moment
@@ -28,9 +29,10 @@ const MAX_PROBE_BACKOFF: f64 = 65_536.0;
 /// The RACK state of one QP.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct LossDetector {
-    /// False if the QP's data and ACKs are lossless, no link corrupts packets and no reorder window
+    /// False if the QP's data and ACKs are lossless, none of its links corrupts packets and no reorder window
     /// is set. A missing packet is then far more likely to be held by a pause than to be lost.
     expects_loss: bool,
+    base_rtt: Duration,
     /// The send time of the most recently sent packet that has been acknowledged (RACK's
     /// `xmit_ts`).
     newest_sent_at: Time,
@@ -51,13 +53,14 @@ pub(super) struct LossDetector {
 }
 
 impl LossDetector {
-    pub fn new(priority: Priority, fabric: &Fabric) -> Self {
+    pub fn new(priority: Priority, paths: UnloadedPaths, fabric: &Fabric) -> Self {
         let nic = &fabric.settings.nic;
         let lossless = fabric.settings.priorities.lossless;
         let is_lossless =
             lossless.contains(priority) && lossless.contains(nic.ack_priority.unwrap_or(priority));
         Self {
-            expects_loss: !is_lossless || fabric.has_link_loss || nic.reorder_window.is_some(),
+            expects_loss: !is_lossless || paths.has_link_loss || nic.reorder_window.is_some(),
+            base_rtt: paths.base_rtt,
             newest_sent_at: Time::ZERO,
             newest_rtt: Duration::ZERO,
             reordering: Duration::ZERO,
@@ -132,7 +135,7 @@ impl LossDetector {
         let Some(window) = self.reorder_window(fabric).filter(|_| self.expects_loss) else {
             return Time::NEVER;
         };
-        let probe_timeout = self.newest_rtt.max(fabric.base_rtt) * 2 + window;
+        let probe_timeout = self.newest_rtt.max(self.base_rtt) * 2 + window;
         let wait = if self.unanswered_probes <= PROBE_DOUBLINGS {
             probe_timeout * (1 << self.unanswered_probes)
         } else {
@@ -150,7 +153,7 @@ impl LossDetector {
         fabric.settings.nic.reorder_window.or(if fabric.settings.has_one_path_per_qp() {
             Some(Duration::ZERO)
         } else {
-            self.expects_loss.then(|| fabric.base_rtt.max(self.reordering * 2))
+            self.expects_loss.then(|| self.base_rtt.max(self.reordering * 2))
         })
     }
 }

@@ -56,6 +56,10 @@ impl MixedSelector {
         self.take_turn(first, count)
     }
 
+    pub fn has_value_to_reuse(&self) -> bool {
+        !self.unused.is_empty()
+    }
+
     pub fn on_good_path(&mut self, entropy: u16) {
         self.unused.push_back(entropy);
     }

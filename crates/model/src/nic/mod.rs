@@ -10,7 +10,7 @@
 //!
 //! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
 //! - ACK coalescing: `qp/ack_request`;
-//! - an entropy value for each packet: `path_selector`;
+//! - a port and an entropy value for each packet: `sprayer`, `path_selector` and `silences`;
 //! - NACKs for trimmed packets: `qp/trim`;
 //! - probing instead of resending after an RTO: `qp/probe`;
 //! - receiver-driven congestion control: `credit_requester`, `credit_account` and `grant_scheduler`;
@@ -44,6 +44,8 @@ mod rx_buffer;
 mod scoreboard;
 mod send_queue;
 mod sender;
+mod silences;
+mod sprayer;
 mod throughput_meter;
 mod tx_port;
 mod xon;
@@ -246,7 +248,8 @@ impl Nic {
     fn transmit_on_idle_ports(&mut self, cx: &mut Context<'_>) {
         let tx_ports = &mut self.tx_ports[..];
         let mut has_sent_pfc = false;
-        for port in 0..tx_ports.len() {
+        let mut next = Some(0);
+        while let Some(port) = next {
             while let tx_port = &mut tx_ports[port]
                 && tx_port.link.is_idle(cx.now)
                 && tx_port.has_work()
@@ -264,6 +267,9 @@ impl Nic {
             if tx_ports[port].has_work() {
                 tx_ports[port].link.set_wake();
             }
+            // A QP that sprays may have queued itself at a port that has had its turn.
+            let mut others = (port + 1..tx_ports.len()).chain(0..port);
+            next = others.find(|&other| tx_ports[other].needs_scheduling());
         }
         if has_sent_pfc {
             self.update_slow_path_timer();

@@ -72,7 +72,6 @@ impl PathSelector {
     }
 
     /// Returns the entropy value for the next packet of a QP whose values begin at `first`.
-    #[inline(never)]
     pub fn next_entropy(&mut self, first: u16, cx: &Context<'_>) -> u16 {
         let count = cx.fabric.settings.nic.entropy_values;
         match self {
@@ -85,6 +84,15 @@ impl PathSelector {
                 .recycle(cx.now)
                 .unwrap_or_else(|| first.wrapping_add(reps.random.below(count as usize) as u16)),
             Self::Mixed(mixed) => mixed.next_entropy(first, count),
+        }
+    }
+
+    /// Returns whether the next packet would take a value that has just come back unmarked.
+    pub fn has_value_to_reuse(&self) -> bool {
+        match self {
+            Self::Oblivious { .. } => false,
+            Self::Reps(reps) => reps.unused > 0,
+            Self::Mixed(mixed) => mixed.has_value_to_reuse(),
         }
     }
 

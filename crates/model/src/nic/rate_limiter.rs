@@ -33,10 +33,10 @@ pub(super) struct RateLimiter {
 }
 
 impl RateLimiter {
-    pub fn new(line_rate: Rate, priority: Priority, fabric: &Fabric) -> Self {
+    pub fn new(line_rate: Rate, base_rtt: Duration, priority: Priority, fabric: &Fabric) -> Self {
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let is_trimmed = fabric.settings.trims(priority);
-        let path = Path { line_rate, base_rtt: fabric.base_rtt, packet, is_trimmed };
+        let path = Path { line_rate, base_rtt, network_rtt: fabric.base_rtt, packet, is_trimmed };
         let (state, send_limits) = fabric.scheme.start(&path);
         Self { send_limits, last_sent: None, paced_until: Time::ZERO, path, state, tracer: None }
     }
@@ -51,6 +51,10 @@ impl RateLimiter {
         if self.up_to() < up_to {
             self.signal(now, CcEvent::Grant(up_to), fabric);
         }
+    }
+
+    pub fn base_rtt(&self) -> Duration {
+        self.path.base_rtt
     }
 
     pub fn start_trace(&mut self, now: Time) {
@@ -102,6 +106,27 @@ impl RateLimiter {
         self.pace(fabric);
     }
 
+    /// As [`Self::on_sent`], for a packet that has started on one of several ports, of this `port_rate`.
+    ///
+    /// Ports work side by side, so a packet that has waited for a busy one must not hold up the
+    /// packets for the others. The pacer therefore counts from when it allowed the packet, but never
+    /// so far back that one port would get a burst.
+    #[inline(never)]
+    pub fn on_sent_on_one_of_several(
+        &mut self,
+        now: Time,
+        (frame, span): (Bytes, Bytes),
+        port_rate: Rate,
+        fabric: &Fabric,
+    ) {
+        let time_at = |rate: Rate| fabric.settings.packet.time_on_link(frame, rate.byte_time());
+        let slack = time_at(port_rate).saturating_sub(time_at(self.path.line_rate));
+        let allowed_at = self.paced_until.max(now - slack);
+        self.on_sent(now, frame, span, fabric);
+        self.last_sent = self.last_sent.map(|(_, frame)| (allowed_at.min(now), frame));
+        self.pace(fabric);
+    }
+
     /// Lets the next packet start without waiting for the pacer.
     pub fn skip_pacing_delay(&mut self) {
         self.last_sent = None;
@@ -133,7 +158,7 @@ impl RateLimiter {
 
     /// Returns whether the scheme holds the QP to [`BACKED_OFF_SHARE`] of its line rate or less, by
     /// its rate or by its congestion window. A short path needs only a small window, so the window
-    /// is judged against the QP's own `rtt` if that is less than the fabric's base round trip.
+    /// is judged against the QP's own `rtt` if that is less than its base round trip.
     pub fn is_backed_off(&self, rtt: Duration) -> bool {
         let slow = self.path.line_rate * BACKED_OFF_SHARE;
         let small = slow.bytes_in(rtt.min(self.path.base_rtt));

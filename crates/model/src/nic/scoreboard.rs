@@ -12,6 +12,7 @@ use super::loss_detector::LossDetector;
 use crate::fabric::Fabric;
 use crate::ids::Priority;
 use crate::invariants::{CheckDepth, Checked, invariant};
+use crate::round_trips::UnloadedPaths;
 use crate::units::{Bytes, Duration, Time};
 
 /// The state of one QP's packets that have been sent and not cumulatively acknowledged.
@@ -51,7 +52,7 @@ pub(super) struct TrimmedPacket {
 }
 
 impl Scoreboard {
-    pub fn new(priority: Priority, fabric: &Fabric) -> Self {
+    pub fn new(priority: Priority, paths: UnloadedPaths, fabric: &Fabric) -> Self {
         Self {
             packets: VecDeque::new(),
             send_order: VecDeque::new(),
@@ -59,7 +60,7 @@ impl Scoreboard {
             in_flight: Bytes::ZERO,
             is_probing: false,
             is_ack_deferred: false,
-            detector: LossDetector::new(priority, fabric),
+            detector: LossDetector::new(priority, paths, fabric),
         }
     }
 
@@ -83,6 +84,11 @@ impl Scoreboard {
     /// Returns what [`Self::set_ack_deferred`] was last told.
     pub fn is_ack_deferred(&self) -> bool {
         self.is_ack_deferred
+    }
+
+    /// Returns whether the next packet is a tail loss probe.
+    pub fn is_probing(&self) -> bool {
+        self.is_probing
     }
 
     pub fn has_lost(&self) -> bool {
@@ -287,7 +293,8 @@ mod tests {
     #[test]
     fn a_window_counts_only_what_may_be_on_its_way_and_a_scheme_hears_of_one_loss_a_round() {
         let fabric = NodeHarness::host(&[], |_| {}).fabric;
-        let mut scoreboard = Scoreboard::new(Priority::ROCE, &fabric);
+        let paths = UnloadedPaths { base_rtt: fabric.base_rtt, has_link_loss: false };
+        let mut scoreboard = Scoreboard::new(Priority::ROCE, paths, &fabric);
         (0..5).for_each(|number| scoreboard.on_sent(time(number), SPAN * number, SPAN));
         let starts_round = |scoreboard: &mut Scoreboard, number: u64, left: u64| {
             let rtt = Duration::from_micros(10);

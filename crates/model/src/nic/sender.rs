@@ -18,7 +18,7 @@ use crate::ecmp::{EntropyPicker, QpIdentity, QpPath};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::message::ChannelKind;
-use crate::packet::Packet;
+use crate::packet::{Kind, Packet};
 use crate::prefetch;
 use crate::random::mix;
 use crate::record::{Ending, Event, Waiting};
@@ -175,13 +175,16 @@ impl Sender {
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
     ) {
+        if tx_ports.len() > 1 && matches!(reply.kind, Kind::Ack | Kind::TrimNack) {
+            tx_ports[port.index()].silences.end(reply.src);
+        }
         self.update(reply.qp, tx_ports, cx, |entry, tx_ports, cq, cx| {
             if entry.qp.is_answer_to_search(reply) {
                 let before = entry.qp.attrs;
                 entry.take_path_of(port, reply, tx_ports, cx);
                 entry.record_move(before, cx);
             }
-            entry.qp.on_reply(reply, cq, cx);
+            entry.qp.on_reply(port, reply, cq, cx);
             entry.qp.record_samples(cx);
         });
     }
@@ -241,7 +244,7 @@ impl Sender {
 
     /// Moves the QPs of unusable ports to other ports. The caller must have cleared the queues of
     /// the unusable ports.
-    pub fn leave_dead_ports(&mut self, tx_ports: &mut [TxPort], cx: &Context<'_>) {
+    pub fn leave_dead_ports(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         for entry in self.entries.iter_mut().flatten() {
             if !tx_ports[entry.qp.attrs.port.index()].link.is_usable() {
                 entry.is_queued = false;
@@ -251,7 +254,21 @@ impl Sender {
         }
     }
 
-    pub fn crash(&mut self, tx_ports: &mut [TxPort], cx: &Context<'_>) {
+    /// Lets each QP that waits at a paused port choose again, because another of its ports may be free.
+    pub fn leave_paused_ports(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+        let mut waiting = Vec::new();
+        for tx_port in tx_ports.iter_mut() {
+            tx_port.take_blocked_qps(&mut waiting);
+        }
+        for id in waiting {
+            if let Some(entry) = &mut self.entries[id.index_from(self.first_id)] {
+                entry.is_queued = false;
+                entry.schedule(tx_ports, &mut self.pacing_timers, cx);
+            }
+        }
+    }
+
+    pub fn crash(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         for entry in self.entries.iter_mut().flatten() {
             entry.note_change(&mut self.unchecked);
             entry.qp.crash(cx);
@@ -521,14 +538,17 @@ impl QpEntry {
         &mut self,
         tx_ports: &mut [TxPort],
         pacing_timers: &mut TimerQueue<QpId>,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) {
         if self.is_queued {
             return;
         }
+        let (ready_at, next_tick) = self.qp.next_send_time(cx);
+        if self.qp.has_several_ports() {
+            self.qp.take_best_port(ready_at, tx_ports, cx);
+        }
         let QpAttrs { id, port, .. } = self.qp.attrs;
         let tx_port = &mut tx_ports[port.index()];
-        let (ready_at, next_tick) = self.qp.next_send_time(cx);
         if ready_at <= cx.now.max(tx_port.link.free_at()) {
             self.is_queued = true;
             return tx_port.enqueue_qp(self.qp.attrs);

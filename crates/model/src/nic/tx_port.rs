@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::qp::QpAttrs;
+use super::silences::Silences;
 use crate::context::Context;
 use crate::ids::{Priority, PrioritySet, QpId};
 use crate::packet::{Kind, Packet};
@@ -27,6 +28,8 @@ pub(super) struct TxPort {
     /// How many CNPs, credit requests and grants the port has sent.
     control_sent: u64,
     queues: Box<[TxQueue; Priority::COUNT]>,
+    /// It is boxed because only a NIC that sprays over several ports reads it.
+    pub silences: Box<Silences>,
 }
 
 /// What waits to be sent at one priority.
@@ -53,6 +56,7 @@ impl TxPort {
             urgent_qps: VecDeque::new(),
             control_sent: 0,
             queues: Default::default(),
+            silences: Box::default(),
         }
     }
 
@@ -115,6 +119,19 @@ impl TxPort {
         queue.qps.retain(|&waiting| waiting != id);
         if queue.replies.is_empty() && queue.qps.is_empty() {
             self.link.backlog.remove(priority);
+        }
+    }
+
+    /// Takes all QPs out of the queues of the priorities that are blocked, and appends them to `qps`.
+    pub fn take_blocked_qps(&mut self, qps: &mut Vec<QpId>) {
+        for priority in self.link.backlog.iter() {
+            let queue = &mut self.queues[priority.index()];
+            if self.link.is_blocked(priority) {
+                qps.extend(queue.qps.drain(..));
+                if queue.replies.is_empty() {
+                    self.link.backlog.remove(priority);
+                }
+            }
         }
     }
 

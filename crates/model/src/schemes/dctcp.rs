@@ -207,6 +207,7 @@ mod tests {
         let path = Path {
             line_rate: Rate::REFERENCE,
             base_rtt: Duration::from_micros(10),
+            network_rtt: Duration::from_micros(10),
             packet: Bytes(1000),
             is_trimmed: false,
         };

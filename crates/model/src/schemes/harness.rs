@@ -7,6 +7,7 @@ use crate::units::{Bytes, Duration, Rate, Time};
 pub(super) const PATH: Path = Path {
     line_rate: Rate::from_gbps(100.0),
     base_rtt: Duration::from_micros(10),
+    network_rtt: Duration::from_micros(10),
     packet: Bytes(1000),
     is_trimmed: false,
 };

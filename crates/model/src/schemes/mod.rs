@@ -42,7 +42,7 @@ pub trait Scheme {
         Ok(())
     }
 
-    /// Returns what the scheme needs from switches and receivers, on a fabric with this base RTT.
+    /// Returns what the scheme needs from switches and receivers, if QPs have at most this base RTT.
     fn needs(&self, base_rtt: Duration) -> Needs {
         Needs::default()
     }
@@ -104,10 +104,13 @@ pub type Tunable = &'static [(&'static str, &'static str)];
 /// What a QP knows about its path before it has sent anything.
 #[derive(Debug, Clone, Copy, PartialEq, serde::Serialize, serde::Deserialize)]
 pub struct Path {
-    /// The rate of the sender's link.
+    /// The rate of the sender's link, or of all its links if the QP sprays over them.
     pub line_rate: Rate,
-    /// The fabric's longest unloaded round trip, which the papers call T.
+    /// The longest unloaded round trip of the QP's own paths, which the papers call T.
     pub base_rtt: Duration,
+    /// The longest `base_rtt` of any QP of the run. A figure on which all QPs that share a queue must
+    /// agree, such as a target for its delay, should follow from this.
+    pub network_rtt: Duration,
     /// The bytes that a full packet takes of the congestion window.
     pub packet: Bytes,
     /// Whether switches trim this QP's packets when a queue is full.

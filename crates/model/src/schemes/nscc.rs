@@ -24,8 +24,8 @@ const TARGET_WITH_TRIMMING: f64 = 0.75;
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Nscc {
-    /// target_qdelay: the queueing delay to aim for. Unset, it is the base round trip, or three
-    /// quarters of it where switches trim packets.
+    /// target_qdelay: the queueing delay to aim for. Unset, it is the load's longest base round
+    /// trip, or three quarters of it where switches trim packets.
     pub target_delay: Option<Duration>,
     /// The first and largest window, in BDPs.
     pub max_window_bdps: f64,
@@ -114,11 +114,12 @@ struct Feedback {
 }
 
 impl Nscc {
+    /// QPs that share a queue aim for one delay, or those with short paths would yield to the others.
     fn target(&self, path: &Path) -> Duration {
         match self.target_delay {
             Some(target) => target,
-            None if path.is_trimmed => path.base_rtt.scaled(TARGET_WITH_TRIMMING),
-            None => path.base_rtt,
+            None if path.is_trimmed => path.network_rtt.scaled(TARGET_WITH_TRIMMING),
+            None => path.network_rtt,
         }
     }
 
@@ -214,7 +215,7 @@ impl Nscc {
         let mut window = state.window + state.saved / state.window;
         if is_due {
             window += scaled_packets(self.steady_gain, path);
-            state.next_steady_gain = now + path.base_rtt;
+            state.next_steady_gain = now + path.network_rtt;
         }
         self.set_window(state, path, window);
         state.saved = 0.0;
@@ -224,7 +225,7 @@ impl Nscc {
 
 /// Returns this fabric's bandwidth-delay product, divided by that of the reference fabric.
 fn scale(path: &Path) -> f64 {
-    path.line_rate.bytes_in(path.base_rtt) / Rate::REFERENCE.bytes_in(REFERENCE_RTT)
+    path.line_rate.bytes_in(path.network_rtt) / Rate::REFERENCE.bytes_in(REFERENCE_RTT)
 }
 
 /// Converts a gain from packets on the reference fabric to bytes on this one.
@@ -328,7 +329,7 @@ impl Scheme for Nscc {
         state.min_rtt = state.min_rtt.min(trim.rtt);
         // A trimmed packet overtakes the queue that was too full for it, so its own delay says
         // nothing. That queue holds about one base round trip of data.
-        self.average_in(state, path.base_rtt);
+        self.average_in(state, path.network_rtt);
         state.has_lost = true;
         let feedback = Feedback {
             answered: trim.bytes,

@@ -21,7 +21,7 @@ const USUAL_BASE_TARGET: Duration = Duration::from_micros(20);
 #[serde(default, deny_unknown_fields)]
 pub struct Swift {
     /// The round trip to aim for, before hops and flow scaling. Unset, it is uet-htsim's 20 µs, or
-    /// the fabric's base round trip if that is longer.
+    /// the queue pair's base round trip if that is longer.
     pub base_target: Option<Duration>,
     /// h: what each switch on the way adds to the target (uet-htsim, rounded).
     pub per_hop: Duration,

@@ -84,8 +84,8 @@ pub struct Settings {
 #[serde(default, deny_unknown_fields)]
 pub struct DependencySettings {
     /// How long a host takes to learn of a delivery at another host. That news travels out of band,
-    /// and not through the fabric. Unset, it takes the longest cable's delay, plus the latencies of
-    /// one switch and of the two NICs.
+    /// and not through the fabric. Unset, it takes the delay of the longest cable between the load's
+    /// hosts, plus the latencies of one switch and of the two NICs.
     pub out_of_band_delay: Option<Duration>,
     /// When a receiver's workload learns that a message has arrived, and so may start what waits for it.
     // Waiting for the ACK is off by default, because hardware does not do it. Turn it on only to
@@ -154,6 +154,8 @@ impl Settings {
         settings.nic.send_latency = Duration::ZERO;
         settings.nic.receive_latency = Duration::ZERO;
         settings.nic.ack_every = AckEvery::PACKET;
+        settings.nic.base_rtt_per_qp = false;
+        settings.nic.sprays_over_planes = false;
         settings.nccl.schedule = CollectiveSchedule::Ideal;
         settings
     }

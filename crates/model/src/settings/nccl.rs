@@ -166,7 +166,7 @@ impl NcclSettings {
 
     /// Returns how many queue pairs a connection has on all the `ports` of a NIC together.
     pub fn qps(&self, nic: &NicSettings, ports: usize) -> usize {
-        let ports = ports.max(1);
+        let ports = nic.visible_ports(ports).max(1);
         let by_nic = usize::from(nic.qps.per_pair()).div_ceil(ports);
         self.ib_qps_per_connection.map_or(by_nic, usize::from) * ports
     }

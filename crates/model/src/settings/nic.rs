@@ -19,7 +19,8 @@ pub struct NicSettings {
     /// How many queue pairs carry the messages of one source, destination and priority. Messages
     /// use them in turn, and a collective splits each transfer among them. With "per-message", each
     /// message gets a new queue pair, and so starts with fresh congestion-control state. If the
-    /// GPUs of `[servers]` have several ports, the default is one for each port.
+    /// GPUs of `[servers]` have several ports and do not spray over them, the default is one for each
+    /// port.
     pub qps: QpCount,
     /// The time from when a NIC schedules a packet until the packet reaches the cable. It applies
     /// to data, ACKs, NAKs and CNPs alike, but not to PFC frames, and it does not limit throughput.
@@ -61,9 +62,13 @@ pub struct NicSettings {
     pub repace: bool,
     /// Which bytes a congestion window counts.
     pub window_counts: WindowCounts,
-    /// The round-trip time that congestion control assumes for an unloaded path. Unset, it is the
-    /// longest unloaded round trip in the fabric.
+    /// The round-trip time that congestion control assumes for an unloaded path. Unset, each queue
+    /// pair takes the longest unloaded round trip of its own paths.
     pub base_rtt: Option<Duration>,
+    /// If false, every queue pair takes the longest round trip of the whole fabric, as in other
+    /// simulators. The defaults of switches and of `dependencies.out_of_band_delay` then follow from
+    /// the whole fabric too, and not from the paths that the load can use.
+    pub base_rtt_per_qp: bool,
     /// Which serialisation times the default `base_rtt` counts at each link, in addition to the
     /// link's delay in both directions.
     pub base_rtt_counts: BaseRttCounts,
@@ -77,6 +82,9 @@ pub struct NicSettings {
     /// How many entropy values a queue pair chooses from, unless `path_selection` is "fixed". Ultra
     /// Ethernet recommends 64 to 256.
     pub entropy_values: u32,
+    /// Whether a queue pair that sprays uses all the ports and planes of its NIC, packet by packet.
+    /// If false, it keeps to one port, as it does if `path_selection` is "fixed".
+    pub sprays_over_planes: bool,
     /// How lost packets are recovered.
     // Selective repeat is off by default, because standard RoCEv2 NICs lack it. Turn it on for NICs
     // that have it, if packets are lost, sprayed or trimmed. With 1% loss on each of two links, it
@@ -127,9 +135,11 @@ impl Default for NicSettings {
             repace: true,
             window_counts: WindowCounts::Wire,
             base_rtt: None,
+            base_rtt_per_qp: true,
             base_rtt_counts: BaseRttCounts::Frames,
             path_selection: PathSelection::Fixed,
             entropy_values: 256,
+            sprays_over_planes: true,
             recovery: Recovery::GoBackN,
             reorder_window: None,
             rto: Duration::from_nanos(4096 << 14),
@@ -273,6 +283,18 @@ written_as_text!(
 );
 
 impl NicSettings {
+    /// Returns whether each packet of a queue pair may take any port that leads to its receiver.
+    #[inline(always)]
+    pub fn sprays_over_ports(&self) -> bool {
+        self.sprays_over_planes && self.path_selection != PathSelection::Fixed
+    }
+
+    /// Returns how many ports software sees in a NIC that has so many `ports`. One that sprays over
+    /// them appears to have one, and a single queue pair fills it.
+    pub fn visible_ports(&self, ports: usize) -> usize {
+        if self.sprays_over_ports() { ports.min(1) } else { ports }
+    }
+
     /// Returns the rate at which `host` drains its receive buffer, if it is a slow receiver.
     pub fn receive_rate(&self, host: NodeId) -> Option<Rate> {
         self.slow_receivers.iter().find(|slow| slow.hosts.contains(host)).map(|slow| slow.rate)

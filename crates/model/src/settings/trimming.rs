@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::ids::Priority;
 use crate::invalid::{Invalid, require};
-use crate::units::Bytes;
+use crate::units::{Bytes, Duration};
 
 /// Packet trimming. A switch cuts a lossy data packet that its egress queue has no room for down to
 /// its headers, and forwards those in a queue of their own. The receiver answers with a NACK, and
@@ -28,8 +28,11 @@ pub struct TrimmingSettings {
     /// buffer has no room for it. Unset, the depth follows from `threshold_bdps`.
     pub threshold: Option<Bytes>,
     /// The depth at which packets are trimmed if `threshold` is unset, in multiples of what the
-    /// egress port sends in the base round trip. It is rounded up to whole packets.
+    /// egress port sends in `base_rtt`. It is rounded up to whole packets.
     pub threshold_bdps: f64,
+    /// The round trip that `threshold_bdps` counts. Unset, it is the longest base round trip between
+    /// hosts that the load joins.
+    pub base_rtt: Option<Duration>,
     /// The threshold is multiplied by this on a port that leads to a host. Ultra Ethernet
     /// recommends 1.5, and uet-htsim has 1.
     pub last_hop_factor: f64,
@@ -72,6 +75,7 @@ impl Default for TrimmingSettings {
             priority: Priority::TRIMMED,
             threshold: None,
             threshold_bdps: 1.0,
+            base_rtt: None,
             last_hop_factor: 1.5,
             selection: TrimSelection::Arriving,
             queue_limit: None,

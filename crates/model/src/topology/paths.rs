@@ -1,6 +1,8 @@
 //! Shortest paths between hosts, as lists of cables. [`crate::Latency`] turns them into unloaded
 //! times.
 
+mod cut;
+
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::sync::{Mutex, OnceLock};
@@ -8,9 +10,10 @@ use std::sync::{Mutex, OnceLock};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
-use super::{LinkProperties, Routes, Topology};
+use super::{Attachment, LinkProperties, Routes, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::units::Duration;
+use cut::Cut;
 
 /// A shortest-path tree from one routing node.
 #[derive(Clone)]
@@ -43,12 +46,9 @@ pub struct Paths<'a> {
     has_unequal_parallel_links: OnceLock<bool>,
     /// The forwarding table of each routing node, computed when first needed.
     routes: Vec<OnceLock<Routes>>,
-    /// What [`Self::capacities`] has found so far.
-    capacities: Mutex<FxHashMap<(NodeId, NodeId), ForEachHop>>,
+    /// What [`Self::cuts`] has found so far.
+    cuts: Mutex<FxHashMap<(NodeId, NodeId), Vec<Cut>>>,
 }
-
-/// A figure for each hop of a path.
-type ForEachHop = SmallVec<[f64; 8]>;
 
 impl<'a> Paths<'a> {
     /// Creates an empty cache of paths.
@@ -62,13 +62,13 @@ impl<'a> Paths<'a> {
             contenders,
             has_unequal_parallel_links: OnceLock::new(),
             routes,
-            capacities: Mutex::default(),
+            cuts: Mutex::default(),
         }
     }
 
     /// Returns, for each of the `cables` [between](Self::between) two hosts, how many of its kind the
-    /// packets of one message can use at once. They take at most `max_width` paths. A QP
-    /// keeps to one port of its host, so it is worked out only if a later cable is slower than that, or if
+    /// packets of one message can use at once. They take at most `max_width` paths, and leave by
+    /// one port of their host, so it is worked out only if a later cable is slower than that, or if
     /// `dst` has several links to one network.
     pub fn widths(
         &self,
@@ -87,20 +87,20 @@ impl<'a> Paths<'a> {
         let links = topology.ports_towards(src, dst).map(|port| topology.ports(src)[port.index()]);
         for link in links.filter(|link| cables.first().is_some_and(|it| it.rate == link.cable.rate))
         {
-            let capacities = self.capacities(link.peer, dst);
-            for ((width, cable), bps) in widths.iter_mut().zip(cables).skip(1).zip(capacities) {
-                *width = (bps / cable.rate.as_bps()).min(max_width).max(*width);
+            let cuts = self.cuts(link.peer, dst);
+            for ((width, cable), cut) in widths.iter_mut().zip(cables).skip(1).zip(cuts) {
+                *width = (cut.bps() / cable.rate.as_bps()).min(max_width).max(*width);
             }
         }
         widths
     }
 
-    /// Returns, for each hop from the switch `first` to the host `dst`, the bits a second of all the
-    /// links that shortest paths take there.
-    fn capacities(&self, first: NodeId, dst: NodeId) -> ForEachHop {
+    /// Returns, for each hop from the switch `first` to the host `dst`, all the links that shortest
+    /// paths take there.
+    fn cuts(&self, first: NodeId, dst: NodeId) -> Vec<Cut> {
         let topology = self.topology;
         let walk = || {
-            let (mut capacities, mut reached) = (ForEachHop::new(), BTreeSet::from([first]));
+            let (mut cuts, mut reached) = (Vec::new(), BTreeSet::from([first]));
             while !reached.is_empty() && !reached.contains(&dst) {
                 let links = Vec::from_iter(reached.iter().flat_map(|&node| {
                     let routes = &self.routes[topology.route_target(node).routing_node as usize];
@@ -108,12 +108,12 @@ impl<'a> Paths<'a> {
                         routes.get_or_init(|| Routes::of(node, topology)).ports_to(dst, topology);
                     ports.iter().map(move |port| topology.ports(node)[port.index()])
                 }));
-                capacities.push(links.iter().map(|link| link.cable.rate.as_bps()).sum());
+                cuts.push(Cut::of(&links));
                 reached = links.iter().map(|link| link.peer).collect();
             }
-            capacities
+            cuts
         };
-        let mut known = self.capacities.lock().expect("no walk panics");
+        let mut known = self.cuts.lock().expect("no walk panics");
         known.entry((first, dst)).or_insert_with(walk).clone()
     }
 
@@ -142,11 +142,21 @@ impl<'a> Paths<'a> {
         }
         let mut all = Vec::new();
         for port in topology.ports_towards(src, dst) {
-            let first = topology.ports(src)[port.index()];
-            for mut cables in self.contenders_from(first.peer, dst) {
-                cables.insert(0, first.cable);
+            for cables in self.contenders_via(topology.ports(src)[port.index()], dst) {
                 add_contender(&mut all, cables);
             }
+        }
+        all
+    }
+
+    /// Returns the contenders to host `dst` that begin with this `first` link of another host.
+    pub(crate) fn contenders_via(&self, first: Attachment, dst: NodeId) -> Vec<Cables> {
+        if first.peer == dst {
+            return vec![Cables::from_slice(&[first.cable])];
+        }
+        let mut all = self.contenders_from(first.peer, dst);
+        for cables in &mut all {
+            cables.insert(0, first.cable);
         }
         all
     }

@@ -55,7 +55,8 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         SETTING,
         "switch.trimming",
-        "enabled last_hop_factor link_share priority queue_limit size threshold threshold_bdps",
+        "base_rtt enabled last_hop_factor link_share priority queue_limit size threshold \
+         threshold_bdps",
     ),
     (KeyClass::Assumption, "switch.trimming", "selection"),
     (
@@ -67,8 +68,9 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         KeyClass::Assumption,
         "nic",
-        "acks_ignore_pause base_rtt_counts cnp_interval_scope reaction receive_buffer \
-         receive_latency repace send_latency slow_receivers waits_while_answered window_counts",
+        "acks_ignore_pause base_rtt_counts base_rtt_per_qp cnp_interval_scope reaction \
+         receive_buffer receive_latency repace send_latency slow_receivers sprays_over_planes \
+         waits_while_answered window_counts",
     ),
     (
         SETTING,

@@ -58,7 +58,7 @@ pub fn describe(args: &ScenarioArgs) -> Outcome {
         "\nEach switch has {} of buffer. Under {label}, the longest unloaded round trip is {}.\n\
          The load is about {} of payload, and there {} {}.",
         Bytes(fabric.settings.switch.buffer.as_f64()),
-        Nanos(fabric.base_rtt.as_picos() as f64 / 1e3),
+        Nanos(fabric.longest_base_rtt().as_picos() as f64 / 1e3),
         Bytes(experiment.expected_payload()),
         if fabric.faults.len() == 1 { "is" } else { "are" },
         counted(fabric.faults.len() as u64, "fault"),

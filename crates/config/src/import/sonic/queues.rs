@@ -557,6 +557,8 @@ impl TrimmingDepths {
             let [between, last] =
                 multiples.map(|range| range.map(|[low, high]| f64::midpoint(low, high)));
             let base = between.or(last).expect("depths differ, so there are some");
+            // The depths must stay as they are if the scenario is given another load.
+            draft.set_text("switch.trimming.base_rtt", fabric.base_rtt, ORIGIN);
             draft.set("switch.trimming.threshold_bdps", format_args!("{base:?}"), ORIGIN);
             return draft.set(
                 "switch.trimming.last_hop_factor",

@@ -3,8 +3,9 @@
 //! This file has the normal path: posting messages, making packets and processing ACKs. Timeouts
 //! and go-back-N are in `retry`, `starvation` and `congestion_wait`, the alternative to resending is in `probe`, and the
 //! search for a working path is in `path_search` and `plane_check`. The handling of grants is in
-//! `credit`, and that of trimmed packets is in `trim`. A work request that only waits is kept from
-//! failing by `keepalive`. The receiving end of a QP is in `nic/receiver.rs`.
+//! `credit`, and that of trimmed packets is in `trim`. The choice of a port for each packet is in
+//! `spraying`. A work request that only waits is kept from failing by `keepalive`.
+//! The receiving end of a QP is in `nic/receiver.rs`.
 
 mod ack_request;
 mod congestion_wait;
@@ -15,6 +16,7 @@ mod payload;
 mod plane_check;
 mod probe;
 mod retry;
+mod spraying;
 mod starvation;
 mod trim;
 
@@ -22,10 +24,10 @@ use serde::{Deserialize, Serialize};
 
 use super::completion_queue::{CompletionQueue, Cqe};
 use super::credit_requester::CreditRequester;
-use super::path_selector::PathSelector;
 use super::rate_limiter::RateLimiter;
 use super::scoreboard::Scoreboard;
 use super::send_queue::{Segment, SendQueue, Wqe};
+use super::sprayer::Sprayer;
 use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
@@ -50,7 +52,8 @@ pub(super) struct QpAttrs {
     pub id: QpId,
     pub dst: NodeId,
     pub priority: Priority,
-    /// The host's port that the QP sends on. It changes only if the QP tries another path.
+    /// The host's port that the QP sends on. It changes if the QP tries another path, and for
+    /// each packet if the QP sprays over several ports.
     pub port: PortId,
     /// The UDP source port, which switches hash to choose a path. It changes along with `port`. If
     /// each packet has a value of its own, this is the first of the QP's range.
@@ -74,7 +77,7 @@ pub(super) struct QueuePair {
     /// Present only if receivers coalesce ACKs.
     ack_requests: Option<Box<AckRequests>>,
     /// Present only if each packet has an entropy value of its own.
-    path_selector: Option<Box<PathSelector>>,
+    sprayer: Option<Box<Sprayer>>,
     /// Present only if the QP probes after an RTO, and could move to another plane.
     plane_check: Option<Box<PlaneCheck>>,
     /// When the retransmission timer was last restarted.
@@ -128,10 +131,14 @@ pub(super) struct SendCounters {
 
 impl QueuePair {
     pub fn new(attrs: QpAttrs, cx: &Context<'_>) -> Self {
-        let line_rate = cx.fabric.topology.ports(cx.node)[attrs.port.index()].cable.rate;
+        let sprayer = Sprayer::new(attrs.id, attrs.dst, attrs.port, cx).map(Box::new);
+        let port_rate = cx.fabric.topology.ports(cx.node)[attrs.port.index()].cable.rate;
+        let line_rate = sprayer.as_ref().and_then(|it| it.line_rate(cx)).unwrap_or(port_rate);
+        let paths = cx.fabric.unloaded_paths(cx.node, attrs.dst);
         let is_selective = cx.fabric.settings.nic.recovery == Recovery::SelectiveRepeat;
         let timers = cx.fabric.settings.timers_of(attrs.kind);
-        let mut rate_limiter = RateLimiter::new(line_rate, attrs.priority, cx.fabric);
+        let mut rate_limiter =
+            RateLimiter::new(line_rate, paths.base_rtt, attrs.priority, cx.fabric);
         // Requests and grants may wait behind data, so an urgent QP has all its credit at once.
         if attrs.is_urgent {
             rate_limiter.signal(cx.now, CcEvent::Grant(Bytes::MAX_INPUT), cx.fabric);
@@ -140,12 +147,13 @@ impl QueuePair {
             attrs,
             send_queue: SendQueue::default(),
             rate_limiter,
-            scoreboard: is_selective.then(|| Box::new(Scoreboard::new(attrs.priority, cx.fabric))),
-            credit_requester: CreditRequester::new(line_rate, timers, cx.fabric)
+            scoreboard: is_selective
+                .then(|| Box::new(Scoreboard::new(attrs.priority, paths, cx.fabric))),
+            credit_requester: CreditRequester::new(line_rate, paths.base_rtt, timers, cx.fabric)
                 .filter(|_| !attrs.is_urgent)
                 .map(Box::new),
             ack_requests: AckRequests::new(cx.fabric).map(Box::new),
-            path_selector: PathSelector::new(attrs.id, cx).map(Box::new),
+            sprayer,
             plane_check: PlaneCheck::new(attrs, cx).map(Box::new),
             rto_started_at: cx.now,
             last_progress_at: cx.now,
@@ -192,6 +200,10 @@ impl QueuePair {
         cx.fabric.settings.timers_of(self.attrs.kind)
     }
 
+    fn base_rtt(&self) -> Duration {
+        self.rate_limiter.base_rtt()
+    }
+
     pub fn send_queue(&self) -> &SendQueue {
         &self.send_queue
     }
@@ -220,6 +232,9 @@ impl QueuePair {
                 self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
                 if let Some(credit_requester) = &mut self.credit_requester {
                     credit_requester.on_loss();
+                }
+                if let Some(sprayer) = &mut self.sprayer {
+                    sprayer.suspects_a_port = true;
                 }
             }
             has_work |= scoreboard.has_lost();
@@ -263,7 +278,13 @@ impl QueuePair {
             counters.new_payload += segment.payload;
         }
         let frame = segment.payload + cx.fabric.data_header;
-        self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
+        if self.has_several_ports() {
+            let rate = cx.fabric.topology.ports(cx.node)[self.attrs.port.index()].cable.rate;
+            let sizes = (frame, segment.span);
+            self.rate_limiter.on_sent_on_one_of_several(cx.now, sizes, rate, cx.fabric);
+        } else {
+            self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
+        }
         let has_ext = segment.trailer.is_some() || segment.skip_to.is_some();
         let demand = self.spend_credit(segment.span, tx_port, cx.now);
         let ack_request = self.ack_requests.is_none() || {
@@ -281,8 +302,8 @@ impl QueuePair {
             })
         });
         let mut packet = Packet { ext, ack_request, ..self.data_packet(segment.offset, frame, cx) };
-        if let Some(path_selector) = &mut self.path_selector {
-            packet.entropy = path_selector.next_entropy(self.attrs.entropy, cx);
+        if let Some(sprayer) = &mut self.sprayer {
+            packet.entropy = sprayer.next_entropy(self.attrs.port, self.attrs.entropy, cx);
         }
         cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
     }
@@ -310,11 +331,18 @@ impl QueuePair {
         }
     }
 
-    /// Processes an ACK, a NAK, a CNP or a grant, and adds the messages that it completes to `cq`.
-    pub fn on_reply(&mut self, reply: &Packet, cq: &mut CompletionQueue, cx: &mut Context<'_>) {
+    /// Processes an ACK, a NAK, a CNP or a grant that has arrived on `port`, and adds the messages
+    /// that it completes to `cq`.
+    pub fn on_reply(
+        &mut self,
+        port: PortId,
+        reply: &Packet,
+        cq: &mut CompletionQueue,
+        cx: &mut Context<'_>,
+    ) {
         match reply.kind {
             Kind::Grant => return self.on_grant(reply, cx),
-            Kind::TrimNack => return self.on_trim_nack(reply, cx),
+            Kind::TrimNack => return self.on_trim_nack(port, reply, cx),
             _ => {}
         }
         let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
@@ -350,8 +378,8 @@ impl QueuePair {
                     if newly_acked > Bytes::ZERO && !cx.is_lossless(self.attrs.priority) {
                         self.rto_started_at = cx.now;
                     }
-                    if let Some(selector) = &mut self.path_selector {
-                        selector.on_ack(reply.entropy, reply.is_marked);
+                    if let Some(sprayer) = &mut self.sprayer {
+                        sprayer.selector_of(port).on_ack(reply.entropy, reply.is_marked);
                     }
                 }
                 // If queues hold packets for longer than the RTO, a sender resends packets that
@@ -411,8 +439,8 @@ impl QueuePair {
     #[inline]
     pub fn check_invariants(&self, depth: CheckDepth) -> Checked {
         self.send_queue.check_invariants(depth)?;
-        if let Some(path_selector) = &self.path_selector {
-            path_selector.check_invariants()?;
+        if let Some(sprayer) = &self.sprayer {
+            sprayer.check_invariants()?;
         }
         if let Some(account) = self.credit_account() {
             invariant!(account.is_consistent(), "has credit outside its limits: {account:?}");

@@ -58,7 +58,7 @@ impl QueuePair {
             return false;
         }
         if has_gone_back {
-            let wait = self.limit_backoff(cx.fabric.base_rtt * ROUND_TRIPS_FOR_ANSWER, cx);
+            let wait = self.limit_backoff(self.base_rtt() * ROUND_TRIPS_FOR_ANSWER, cx);
             self.backoff_until = self.backoff_until.max(cx.now + wait);
         }
         self.path_search.get_or_insert_default().unanswered_since = Some(cx.now);

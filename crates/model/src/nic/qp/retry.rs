@@ -26,7 +26,7 @@ impl QueuePair {
     /// default, and does not depend on the RTO, which may be longer than all the time that there is.
     pub(super) fn last_try_margin(&self, cx: &Context<'_>) -> Duration {
         let [least, most] = LAST_TRY_SHARES.map(|it| self.timers(cx).give_up_after.scaled(it));
-        (cx.fabric.base_rtt * LAST_TRY_ROUND_TRIPS).clamp(least, most)
+        (self.base_rtt() * LAST_TRY_ROUND_TRIPS).clamp(least, most)
     }
 
     /// Runs when the QP's RTO timer fires. If the RTO has expired, the QP sends probes or goes back
@@ -51,6 +51,9 @@ impl QueuePair {
         if has_rto_expired || last_try_at <= cx.now {
             let is_plane_silent = self.is_plane_silent();
             self.rto_started_at = cx.now;
+            if self.awaits_ack() {
+                self.suspect_ports();
+            }
             // A receiver that is holding back its ACK is not late.
             let is_held_back = self.send_queue.in_flight() > Bytes::ZERO && self.is_ack_deferred();
             if self.is_waiting_to_resend() {
@@ -59,8 +62,8 @@ impl QueuePair {
                 if self.send_queue.in_flight() > Bytes::ZERO {
                     self.has_timed_out |= has_rto_expired;
                     tx_port.link.counters(self.attrs.priority).timeouts += 1;
-                    if let Some(path_selector) = &mut self.path_selector {
-                        path_selector.on_timeout(cx.now);
+                    for selector in self.sprayer.iter_mut().flat_map(|it| it.selectors()) {
+                        selector.on_timeout(cx.now);
                     }
                     // A full lossy queue drops the missing packet again and again. Resending what has
                     // arrived behind it would only keep that queue full.
@@ -121,7 +124,7 @@ impl QueuePair {
         let deadline = self.deadline_of(oldest, cx);
         let margin = self.last_try_margin(cx);
         // A try that no answer could follow in time would only disturb what is in flight.
-        if margin < cx.fabric.base_rtt && !self.has_retried_repeatedly() {
+        if margin < self.base_rtt() && !self.has_retried_repeatedly() {
             return Time::NEVER;
         }
         // A QP that has just resent a trimmed packet has a working path, and is trying anyway.
@@ -157,17 +160,17 @@ impl QueuePair {
     pub fn change_path(&mut self, port: PortId, entropy: u16, cx: &Context<'_>) {
         let rate_of = |port: PortId| cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
         let line_rate = rate_of(port);
-        if line_rate != rate_of(self.attrs.port) {
+        if line_rate != rate_of(self.attrs.port) && !self.has_several_ports() {
             self.rate_limiter.restart(line_rate, cx.now, cx.fabric);
-            let timers = self.timers(cx);
+            let (base_rtt, timers) = (self.base_rtt(), self.timers(cx));
             if let Some(credit_requester) = &mut self.credit_requester {
-                credit_requester.set_line_rate(line_rate, timers, cx.fabric);
+                credit_requester.set_line_rate(line_rate, base_rtt, timers, cx.fabric);
             }
         }
         self.attrs.port = port;
         self.attrs.entropy = entropy;
-        if let Some(path_selector) = &mut self.path_selector {
-            path_selector.forget_paths();
+        for selector in self.sprayer.iter_mut().flat_map(|it| it.selectors()) {
+            selector.forget_paths();
         }
     }
 
@@ -233,9 +236,10 @@ impl QueuePair {
         if self.retry_count > 0 {
             let round_trips = 1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS);
             let max_backoff =
-                if self.is_starved(cx) { self.rto(cx) } else { cx.fabric.base_rtt * round_trips };
+                if self.is_starved(cx) { self.rto(cx) } else { self.base_rtt() * round_trips };
             self.back_off_randomly(self.limit_backoff(max_backoff, cx), cx);
         }
+        self.check_ports_before_resending(cx);
         self.retry_count += 1;
     }
 

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use super::QueuePair;
 use crate::context::Context;
 use crate::fabric::Fabric;
+use crate::ids::PortId;
 use crate::packet::Packet;
 use crate::schemes::{CcEvent, Trim};
 use crate::units::{Bytes, Duration};
@@ -52,7 +53,7 @@ impl QueuePair {
     /// A NACK does not count as progress. Otherwise a message whose packets are all trimmed
     /// would never end.
     #[inline(never)]
-    pub(super) fn on_trim_nack(&mut self, nack: &Packet, cx: &mut Context<'_>) {
+    pub(super) fn on_trim_nack(&mut self, port: PortId, nack: &Packet, cx: &mut Context<'_>) {
         self.stop_speculating();
         if nack.offset >= self.send_queue.snd_una() {
             self.note_trim(cx);
@@ -62,7 +63,7 @@ impl QueuePair {
         };
         let Some(trimmed) = scoreboard.on_trim(cx.now, nack.offset, nack.stamp) else { return };
         // All paths share the last hop, so a trim there says nothing against this one.
-        if let Some(path_selector) = &mut self.path_selector {
+        if let Some(path_selector) = self.sprayer.as_mut().map(|it| it.selector_of(port)) {
             if info.is_last_hop && !nack.is_marked {
                 path_selector.on_good_path(nack.entropy);
             } else {
@@ -78,7 +79,7 @@ impl QueuePair {
             is_first_in_round_trip: trimmed.is_first_in_round_trip,
         };
         self.rate_limiter.signal(cx.now, CcEvent::Trim(&trim), cx.fabric);
-        if self.rate_limiter.is_backed_off(cx.fabric.base_rtt) {
+        if self.rate_limiter.is_backed_off(self.base_rtt()) {
             self.record_backoff(cx);
         }
     }
@@ -91,7 +92,7 @@ impl QueuePair {
     /// round trip, or a stream of NACKs would keep it from ever sending.
     fn note_trim(&mut self, cx: &Context<'_>) {
         self.trim_recovery.is_recovering = true;
-        let base_rtt = cx.fabric.base_rtt;
+        let base_rtt = self.base_rtt();
         if cx.now < self.last_progress_at + base_rtt.max(self.last_rtt) * STARVED_ROUND_TRIPS {
             return;
         }

@@ -94,7 +94,7 @@ impl Schedule {
         // NCCL merges the ports of a NIC, and splits every slice among them.
         let ports = (0..communicator.ranks())
             .map(|rank| topology.nic_ports(communicator.nic(rank)).count());
-        let ports = ports.min().unwrap_or_default();
+        let ports = settings.nic.visible_ports(ports.min().unwrap_or_default());
         let stripes =
             if nccl.ib_split_data_on_qps { nccl.qps(&settings.nic, ports) } else { ports };
         let buffer = without_flags(nccl.buffer(protocol), protocol);

@@ -1,0 +1,118 @@
+//! How a QP that sprays chooses the port and the entropy value of each packet.
+//!
+//! A NIC that sprays uses all its ports that lead to the receiver, with one window and one rate for
+//! all of them. An entropy value names a path only within one plane, so each port has a `path_selector`
+//! and a range of values of its own. Each packet takes the port on which it can start first.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use super::path_selector::PathSelector;
+use super::tx_port::TxPort;
+use crate::context::Context;
+use crate::ids::{NodeId, PortId, Priority, QpId};
+use crate::invariants::{Checked, invariant};
+use crate::units::{Duration, Rate, Time};
+
+/// The ports and paths of one QP whose packets each have an entropy value of their own.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Sprayer {
+    /// If there is only one, it stands for whichever port the QP is on.
+    ports: SmallVec<[(PortId, PathSelector); 1]>,
+    /// The index of the port that is first in turn, among those that are equally good.
+    next: usize,
+    /// Whether the QP has lost a packet without a trace, and has not yet probed its ports for that.
+    pub suspects_a_port: bool,
+}
+
+impl Sprayer {
+    /// Returns the sprayer of a new QP to `dst` that starts on `port`, or `None` if NICs do not spray.
+    pub fn new(qp: QpId, dst: NodeId, port: PortId, cx: &Context<'_>) -> Option<Self> {
+        let selector = PathSelector::new(qp, cx)?;
+        let ports = match cx.fabric.settings.nic.sprays_over_ports() {
+            true => SmallVec::<[_; 8]>::from_iter(cx.fabric.topology.ports_towards(cx.node, dst)),
+            false => SmallVec::from_slice(&[port]),
+        };
+        let next = ports.iter().position(|&it| it == port).unwrap_or_default();
+        let ports = ports.into_iter().map(|port| (port, selector.clone())).collect();
+        Some(Self { ports, next, suspects_a_port: false })
+    }
+
+    #[inline(always)]
+    pub fn has_several_ports(&self) -> bool {
+        self.ports.len() > 1
+    }
+
+    pub fn ports(&self) -> impl Iterator<Item = PortId> {
+        self.ports.iter().map(|&(port, _)| port)
+    }
+
+    /// Returns the rate of all the QP's ports together, if it has several.
+    pub fn line_rate(&self, cx: &Context<'_>) -> Option<Rate> {
+        let links = cx.fabric.topology.ports(cx.node);
+        let rates = self.ports().map(|port| links[port.index()].cable.rate);
+        rates.reduce(|sum, rate| sum + rate).filter(|_| self.has_several_ports())
+    }
+
+    /// Returns the best port for a packet of this `priority` to `dst`, which may not start before
+    /// `ready_at`. A port that `dst` has left unanswered for the time `patience` is avoided.
+    ///
+    /// Among ports that are free, one goes first that has an entropy value to reuse. Such a value has
+    /// come back unmarked, so a congested plane loses its share, just as a congested path does.
+    pub fn choose_port(
+        &self,
+        (dst, priority): (NodeId, Priority),
+        ready_at: Time,
+        patience: Duration,
+        tx_ports: &[TxPort],
+        cx: &Context<'_>,
+    ) -> PortId {
+        let earliest = if ready_at == Time::NEVER { cx.now } else { ready_at.max(cx.now) };
+        let links = cx.fabric.topology.ports(cx.node);
+        // A receiver that grants credit paces the links that a QP has lately used, so those must be all.
+        let follows_acks = cx.fabric.needs.granting.is_none();
+        let cost = |(port, selector): &&(PortId, PathSelector)| {
+            let tx_port = &tx_ports[port.index()];
+            let turn = links[port.index()].cable.rate.byte_time().times(cx.fabric.full_span());
+            let queued = turn * tx_port.waiting_qps(priority) as u64;
+            (
+                !tx_port.link.is_usable(),
+                tx_port.silences.silent_for(dst, patience, cx.now),
+                tx_port.link.is_blocked(priority),
+                (tx_port.link.free_at().max(cx.now) + queued).max(earliest),
+                !(follows_acks && selector.has_value_to_reuse()),
+            )
+        };
+        let (earlier, later) = self.ports.split_at(self.next);
+        later.iter().chain(earlier).min_by_key(cost).expect("a QP has a port").0
+    }
+
+    /// Returns the entropy value of a packet that leaves by `port`, if the QP's values begin at `first`.
+    #[inline(never)]
+    pub fn next_entropy(&mut self, port: PortId, first: u16, cx: &Context<'_>) -> u16 {
+        let index = self.index_of(port);
+        self.next = (index + 1) % self.ports.len();
+        let offset = (index as u32).wrapping_mul(cx.fabric.settings.nic.entropy_values);
+        self.ports[index].1.next_entropy(first.wrapping_add(offset as u16), cx)
+    }
+
+    /// Returns the selector that must hear of a reply which has arrived on `port`. A reply stays in the
+    /// plane of its packet.
+    pub fn selector_of(&mut self, port: PortId) -> &mut PathSelector {
+        let index = self.index_of(port);
+        &mut self.ports[index].1
+    }
+
+    pub fn selectors(&mut self) -> impl Iterator<Item = &mut PathSelector> {
+        self.ports.iter_mut().map(|(_, selector)| selector)
+    }
+
+    fn index_of(&self, port: PortId) -> usize {
+        self.ports().position(|it| it == port).unwrap_or_default()
+    }
+
+    pub fn check_invariants(&self) -> Checked {
+        invariant!(self.next < self.ports.len(), "has lost its turn among its ports");
+        self.ports.iter().try_for_each(|(_, selector)| selector.check_invariants())
+    }
+}
