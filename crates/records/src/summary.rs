@@ -303,7 +303,7 @@ pub struct PauseTotals {
 /// What the watchdogs found and did.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct WatchdogCounts {
-    /// Cycles of paused ports that could not have ended by themselves.
+    /// Cycles of paused ports that would have locked the fabric without the watchdog.
     pub deadlocks: u64,
     /// Nodes that paused without end.
     pub storms: u64,

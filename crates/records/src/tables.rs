@@ -101,8 +101,7 @@ words! {
         Restore = "restore",
         /// The watchdog failed to have a port released within the bound.
         Overrun = "overrun",
-        /// Paused ports had waited for each other in a cycle for long, but also for something
-        /// that drains, such as a slow receiver. The cycle was broken, and does not count as a deadlock.
+        /// Paused ports formed a cycle that is not known to lead to a deadlock.
         SlowCycle = "slow_cycle",
     }
 }
