@@ -15,6 +15,7 @@ What does not follow from the scenario is small: the id, the pace, the silence, 
 The reader takes the longest end of the file that decodes as exactly those fields, with a machine for each node. `fabric.json` would not do, since it lacks the pace and says nothing of machines without nodes.
 
 The cost is that nodes of two builds never run together, even if they could. `up` and `restart` refuse, and say what to do. The hash of the options is worked out again too, so that all upgraded machines agree on it.
+The original scenario gives another hash once a default has changed, so `up` must then be given only `--dir`.
 Their id no longer contains it. So if every machine of an upgraded fabric loses all but `DIR/nodes`, those folders are refused as another fabric's, as they always are on one machine.
 
 ## The nodes' files of 95afe40e
