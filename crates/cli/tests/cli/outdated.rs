@@ -82,17 +82,16 @@ fn a_run_removes_each_verdict_that_covers_it_however_far_up_and_no_other() {
 #[test]
 fn a_command_prints_the_verdict_that_it_stores_if_its_later_runs_were_interrupted() {
     let test_dir = TestDir::with_scenario(INCAST);
-    test_dir
-        .call(&format!("{RUN} --scheme dcqcn --set switch.buffer=9MB --seed 2 --out o"))
-        .exits(0);
+    test_dir.call(&format!("{RUN} --scheme dcqcn --set switch.buffer=9MB --out o")).exits(0);
     let scenario = Scenario::load(test_dir.path("scenario.toml")).unwrap();
-    let plan = ComparisonPlan::new(&scenario, &Options::new().threads(1).out(test_dir.path("o")));
+    let plan =
+        ComparisonPlan::new(&scenario, &Options::new().threads(1).seed(2).out(test_dir.path("o")));
     let simulated = plan.unwrap().simulate().unwrap();
-    test_dir.run_folder("o", "dcqcn", 1).make_interrupted();
+    test_dir.run_folder("o", "dcqcn", 2).make_interrupted();
 
     // The older run would fit beside hpcc, but dcqcn has other settings in this command.
     let printed = simulated.judge().unwrap().verdict().json();
-    assert_eq!(covered(&test_dir), json!({"hpcc": [1], "dcqcn": []}));
+    assert_eq!(covered(&test_dir), json!({"hpcc": [2], "dcqcn": []}));
     assert_eq!(printed, fs::read_to_string(test_dir.path("o/verdict.json")).unwrap());
 }
 
