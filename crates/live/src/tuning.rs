@@ -189,6 +189,8 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
     let mut scaled = Experiment::new(topology, settings, scheme, traffic, seed)
         .map_err(|invalid| anyhow!("at --scale {scale}, {invalid}"))?;
     scaled.fabric.faults = faults;
+    // Clients may send between any two hosts, whichever the scenario's own load joins.
+    scaled.fabric.base_rtt = scaled.fabric.longest_base_rtt();
     Ok(scaled)
 }
 
@@ -197,6 +199,19 @@ mod tests {
     use fabric_scenario::{Request, Scenario};
 
     use super::*;
+
+    #[test]
+    fn timeouts_allow_for_clients_on_longer_paths_than_the_scenarios_load_takes() {
+        let base_rtt = |client| {
+            let text = format!(
+                "topology = {{ kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 1 }}
+                 reads = [{{ servers = '0', clients = '{client}', bytes = '1kB' }}]"
+            );
+            let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() });
+            scaled_down(scenario.unwrap().build("dcqcn", 1).unwrap(), 1).unwrap().fabric.base_rtt
+        };
+        assert_eq!(base_rtt(1), base_rtt(2));
+    }
 
     #[test]
     fn a_shared_headroom_that_cannot_run_out_cannot_at_any_scale_and_one_that_can_still_can() {

@@ -240,16 +240,19 @@ impl Nic {
     /// has more to send.
     #[inline(always)]
     pub fn schedule_tx(&mut self, cx: &mut Context<'_>) {
-        if self.tx_ports.iter().any(TxPort::needs_scheduling) {
+        while self.tx_ports.iter().any(TxPort::needs_scheduling) {
             self.transmit_on_idle_ports(cx);
+            // A QP that sprays may have queued itself at a port that has had its turn.
+            if self.tx_ports.len() == 1 {
+                break;
+            }
         }
     }
 
     fn transmit_on_idle_ports(&mut self, cx: &mut Context<'_>) {
         let tx_ports = &mut self.tx_ports[..];
         let mut has_sent_pfc = false;
-        let mut next = Some(0);
-        while let Some(port) = next {
+        for port in 0..tx_ports.len() {
             while let tx_port = &mut tx_ports[port]
                 && tx_port.link.is_idle(cx.now)
                 && tx_port.has_work()
@@ -267,9 +270,6 @@ impl Nic {
             if tx_ports[port].has_work() {
                 tx_ports[port].link.set_wake();
             }
-            // A QP that sprays may have queued itself at a port that has had its turn.
-            let mut others = (port + 1..tx_ports.len()).chain(0..port);
-            next = others.find(|&other| tx_ports[other].needs_scheduling());
         }
         if has_sent_pfc {
             self.update_slow_path_timer();
