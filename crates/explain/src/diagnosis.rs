@@ -1,30 +1,20 @@
-//! Why a run missed a requirement, and the rule that picks one cause out of several.
-//!
-//! `explain/attribution` measures what each cause cost. This module only holds the result, so that
-//! a verdict can name causes for runs whose records are elsewhere.
+//! Why a run missed a requirement, as plain data, so that a verdict can also name the causes of runs
+//! whose records are elsewhere.
 
 use std::collections::BTreeMap;
 use std::fmt;
 
 use fabric_measure::Figure;
-use fabric_scenario::{Better, Requirement};
+use fabric_scenario::Requirement;
 use serde::{Deserialize, Serialize};
 
-/// A cause counts as enough to close the gap alone if it costs this share of the gap. The margin
-/// allows for the error with which costs are measured.
-const MIN_SHARE_TO_CLOSE_GAP: f64 = 0.8;
-/// Among causes that are each enough, one that costs less than this share of the largest is passed
-/// over.
-pub const MIN_SHARE_OF_LARGEST: f64 = 1.0 / 3.0;
-
-/// The main reason why a requirement is missed.
-///
-/// The order runs from what every fabric has to what is exceptional. If several causes would each
-/// close the gap, the later one is named, because the requirement is met without it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+/// A reason why a requirement is missed. The same values label the measured waits, each of which is
+/// what that cause would look like in a run's records.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
-    /// The evidence does not say.
+    /// No bound and no rerun has shown the cause.
+    #[default]
     Unknown,
     /// The GPUs compute for that long.
     Compute,
@@ -58,15 +48,25 @@ pub enum Cause {
 pub type Diagnoses = Vec<(Requirement, Diagnosis)>;
 
 /// Why one run missed one requirement.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Diagnosis {
-    /// The cause that explains most of the gap between the result and the requirement.
+    /// The first of [`Self::causes`], or [`Cause::Unknown`] if there is none.
     pub cause: Cause,
-    /// The evidence for it, in plain sentences with their figures.
+    /// Each cause that a bound or a rerun has shown. The one that explains most comes first.
+    #[serde(default)]
+    pub causes: Vec<Cause>,
+    /// Whether reruns that have not been done could show a cause.
+    #[serde(default)]
+    pub needs_reruns: bool,
+    /// In a verdict, the seed whose run this is about.
+    #[serde(default)]
+    pub seed: Option<u64>,
+    /// The bounds, the reruns and the waits, in plain sentences with their figures.
     pub evidence: String,
-    /// How the result divides among the causes, out of 1. For a time or a bandwidth these are
-    /// shares of the time taken, and for a pause, queue or drop metric they are shares of that.
-    pub cause_shares: BTreeMap<Cause, f64>,
+    /// The measured waits, out of 1. For a time or a bandwidth these are shares of the time taken. For
+    /// a pause, queue or drop metric they are shares of that, by where it began.
+    #[serde(rename = "cause_shares")]
+    pub waits: BTreeMap<Cause, f64>,
     /// The physical bound on the metric, if one is known.
     pub best_possible: Option<Bound>,
 }
@@ -86,110 +86,13 @@ pub struct Bound {
 impl Diagnosis {
     /// For a requirement about which the records say nothing, for this `reason`.
     pub fn unknown(reason: &str) -> Self {
-        Self {
-            cause: Cause::Unknown,
-            evidence: reason.to_owned(),
-            cause_shares: BTreeMap::new(),
-            best_possible: None,
-        }
-    }
-}
-
-impl Cause {
-    /// The cause that explains most of the gap between `figure` and the `requirement`, given each
-    /// cause's share of the result.
-    pub(crate) fn main(
-        shares: &BTreeMap<Self, f64>,
-        requirement: &Requirement,
-        figure: f64,
-    ) -> Self {
-        let allowed = allowed_share(requirement, figure);
-        // No network shortens computation. If the requirement leaves no time beside it, it is the
-        // cause, and otherwise the other causes compete for the time that is left.
-        let compute = shares.get(&Self::Compute).copied().unwrap_or(0.0);
-        if compute > 0.0 && compute >= allowed {
-            return Self::Compute;
-        }
-        let of_rest = |share: f64| share / (1.0 - compute);
-        let others = shares.iter().filter(|&(&cause, _)| cause != Self::Compute);
-        let others = others.map(|(&cause, &share)| (cause, of_rest(share))).collect();
-        Self::main_in_network(&others, requirement.metric.better(), of_rest(allowed - compute))
+        Self { evidence: reason.to_owned(), ..Self::default() }
     }
 
-    /// The cause that explains most of the part of the result beyond the share that is `allowed`.
-    fn main_in_network(shares: &BTreeMap<Self, f64>, better: Better, allowed: f64) -> Self {
-        // Line rate and latency would remain if all else were put right, so the larger explains only
-        // the part of the gap that lies beyond it. That part is taken in the unit of the requirement.
-        let [line_rate, latency] =
-            [Self::LineRate, Self::Latency].map(|it| shares.get(&it).copied().unwrap_or(0.0));
-        let floor = line_rate.max(latency);
-        let explained_by_floor = match better {
-            _ if floor <= allowed => 0.0,
-            Better::Higher if allowed > 0.0 => (1.0 - allowed / floor) / (1.0 - allowed),
-            _ => (floor - allowed) / (1.0 - allowed),
-        };
-
-        // Against other causes, latency competes only with what it adds beyond the limit.
-        let unavoidable_excess = line_rate + latency - allowed;
-        let excess_of = |(&cause, &share): (&Self, &f64)| match cause {
-            Self::LineRate => (cause, 0.0),
-            Self::Latency => (cause, share.min(unavoidable_excess)),
-            _ => (cause, share),
-        };
-        let others = || shares.iter().map(excess_of).filter(|&(_, share)| share > 0.0);
-        let unavoidable = if latency > line_rate { Self::Latency } else { Self::LineRate };
-        let Some(largest) = others().max_by(|a, b| a.1.total_cmp(&b.1)) else {
-            return if line_rate + latency > 0.0 { unavoidable } else { Self::Unknown };
-        };
-        let gap = 1.0 - allowed.max(line_rate);
-        let enough = (gap * MIN_SHARE_TO_CLOSE_GAP).max(largest.1 * MIN_SHARE_OF_LARGEST);
-        let (cause, share) = others().rfind(|&(_, share)| share >= enough).unwrap_or(largest);
-
-        // A scheme that over-reacts to a bottleneck would not have reacted without it. So if no
-        // scheme could close the gap, its idle time counts towards what made that bottleneck.
-        let provocation = others()
-            .filter(|(cause, _)| {
-                matches!(
-                    cause,
-                    Self::PathCollisions
-                        | Self::OtherTraffic
-                        | Self::Reordering
-                        | Self::SlowReceiver
-                        | Self::Fault
-                )
-            })
-            .max_by(|a, b| a.1.total_cmp(&b.1))
-            .filter(|&(_, provoking)| provoking >= share * MIN_SHARE_OF_LARGEST)
-            .filter(|&(_, provoking)| provoking >= line_rate - allowed);
-        let (cause, share) = match provocation {
-            Some((provocation, provoking))
-                if cause == Self::CongestionControl && share < gap && line_rate > 0.0 =>
-            {
-                (provocation, share + provoking)
-            }
-            _ => (cause, share),
-        };
-        // Every fabric has both line rate and latency, so neither has more right to be called the
-        // excess, and the larger is named. If those two miss the requirement, no scheme would meet it,
-        // so the scheme is named only if it takes more of the time than each of them.
-        let is_lesser_scheme =
-            cause == Self::CongestionControl && unavoidable_excess > 0.0 && share < floor;
-        if cause == Self::Latency || is_lesser_scheme {
-            return unavoidable;
-        }
-        let explained = (1.0 - explained_by_floor) * (share / (1.0 - allowed.max(floor))).min(1.0);
-        if explained_by_floor > explained { unavoidable } else { cause }
+    /// All its causes, as in "pauses and path collisions", or "unknown".
+    pub fn causes_in_words(&self) -> String {
+        fabric_measure::phrases::listed(&self.causes).unwrap_or_else(|| self.cause.to_string())
     }
-}
-
-/// The share of the result that the `requirement` allows. A bandwidth is the inverse of a time, so
-/// for both of those it is a share of the time taken.
-pub fn allowed_share(requirement: &Requirement, figure: f64) -> f64 {
-    let allowed = match requirement.metric.better() {
-        Better::Lower => requirement.limit / figure,
-        Better::Higher => figure / requirement.limit,
-    };
-    if allowed.is_finite() { allowed.min(1.0) } else { 0.0 }
 }
 
 impl fmt::Display for Cause {

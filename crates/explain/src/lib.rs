@@ -5,7 +5,8 @@
 //! or from `recorded_paths`. `pause_trees` then follows every pause downstream to the queue that it
 //! began at, which groups the pauses into [`Episode`]s. `row_source` keeps a long run from needing
 //! all its rows in memory at once.
-//! `attribution` uses all of these to find why a requirement was missed.
+//! `attribution` uses all of these to open an [`Inquiry`] into each missed requirement, which names causes
+//! from bounds and from [`Reruns`].
 
 mod attribution;
 mod branches;
@@ -17,15 +18,18 @@ mod headroom;
 mod incast;
 mod incast_pauses;
 mod incast_share;
+mod inquiry;
 mod message_trace;
 mod pause_trees;
 mod qps;
 mod recorded_paths;
 mod reordering;
+mod reruns;
 mod row_source;
 mod run_index;
 mod shortest_paths;
 mod staggered_incasts;
+mod waits;
 mod words;
 
 use std::collections::BTreeMap;
@@ -44,13 +48,16 @@ use run_index::RunIndex;
 
 pub use attribution::best_possible;
 pub use branches::Branch;
-pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis, MIN_SHARE_OF_LARGEST, allowed_share};
+pub use diagnosis::{Bound, Cause, Diagnoses, Diagnosis};
 pub use episode::{ContributingTraffic, Episode, PauseTrigger, PausedPort, Victim};
 pub use fault_effects::{ClearToSendWait, FaultEffects};
 pub use incast::{BackoffTiming, Incast};
+pub use inquiry::Inquiry;
 pub use message_trace::{Hop, LateAck, MessageTrace};
 pub use reordering::Reordering;
+pub use reruns::{Removal, Rerun, RerunFigures, Reruns};
 pub use run_index::Port;
+pub use waits::longest_wait;
 
 /// How many episodes are reported in full, besides a deadlock.
 const MAX_EPISODES_REPORTED: usize = 5;
@@ -140,24 +147,24 @@ impl Analysis<'_> {
     }
 }
 
-/// Finds why a run missed each requirement that its `metrics` miss. If they miss none, it does not
+/// Opens an inquiry into each requirement that a run's `metrics` miss. If they miss none, it does not
 /// look at the records.
-pub fn diagnose(
+pub fn inquire(
     summary: &Summary,
     records: &Records,
     setup: &Setup,
     metrics: &Metrics,
     sources: &Provenances,
-) -> Result<Diagnoses, Error> {
+) -> Result<Vec<Inquiry>, Error> {
     let misses = Miss::all(setup, metrics, sources);
     if misses.is_empty() {
-        return Ok(Diagnoses::new());
+        return Ok(Vec::new());
     }
     let jobs = match misses.iter().any(Miss::concerns_iterations) {
         true => JobIterations::all(summary, &records.operations)?,
         false => Vec::new(),
     };
-    let ask = |analysis: &Analysis| attribution::diagnose(analysis, setup, &jobs, &misses);
+    let ask = |analysis: &Analysis| attribution::inquire(analysis, setup, &jobs, &misses);
     Analysis::with(summary, records, Some(&setup.fabric), ask)
 }
 
@@ -171,12 +178,12 @@ impl Explanation {
         Analysis::with(summary, records, fabric, |analysis| Self::from_analysis(analysis, fabric))
     }
 
-    /// Also measures and diagnoses the run, and indexes its records only once for all three.
+    /// Also measures the run and opens its inquiries, and indexes its records only once for all three.
     pub fn with_measures(
         summary: &Summary,
         records: &Records,
         setup: Option<&Setup>,
-    ) -> Result<(Self, Measures, Diagnoses), Error> {
+    ) -> Result<(Self, Measures, Vec<Inquiry>), Error> {
         let fabric = setup.map(|setup| &setup.fabric);
         let measure = || Measures::of(summary, records, setup);
         let explain = |analysis: &Analysis| Self::from_analysis(analysis, fabric);
@@ -188,12 +195,12 @@ impl Explanation {
             measure,
             |analysis, explanation, measures| {
                 let measures = measures?;
-                let diagnose = |setup| {
+                let inquire = |setup| {
                     let misses = Miss::all(setup, &measures.metrics, &measures.sources);
-                    attribution::diagnose(analysis, setup, &measures.jobs, &misses)
+                    attribution::inquire(analysis, setup, &measures.jobs, &misses)
                 };
-                let diagnoses = setup.map(diagnose).transpose()?.unwrap_or_default();
-                Ok((explanation, measures, diagnoses))
+                let inquiries = setup.map(inquire).transpose()?.unwrap_or_default();
+                Ok((explanation, measures, inquiries))
             },
         )
     }

@@ -62,7 +62,7 @@ pub use operations::Loads;
 pub use paused_share::paused_shares;
 pub use provenance::{Provenance, Provenances, maximum_note, with_note};
 pub use samples::Samples;
-pub use setup::{Setup, stated_requirements, unless_read_failed};
+pub use setup::{Setup, load_scenario, stated_requirements, unless_read_failed};
 pub use throughput::Throughput;
 pub use traffic::slowdown;
 pub use traffic::{Collective, Series, SizeClass, Traffic};

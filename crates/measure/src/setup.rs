@@ -64,7 +64,7 @@ pub fn stated_requirements(run: &Run) -> Result<Option<Vec<Requirement>>, fabric
 }
 
 /// Loads the `scenario.toml` of a run's folder.
-pub(crate) fn load_scenario(run: &Run) -> Result<Scenario, Error> {
+pub fn load_scenario(run: &Run) -> Result<Scenario, Error> {
     let request =
         Request { scenario: Some(run.scenario()), allows_no_load: true, ..Request::default() };
     Loader::within(&run.dir).load(&request)

@@ -72,6 +72,7 @@ impl Census {
                     counter.add_calls(calls);
                 }
                 LoadKind::Job(job) => counter.add_job(load, job),
+                LoadKind::Reads(reads) if reads.reads.is_empty() => {}
                 LoadKind::Reads(reads) => counter.add_reads(load, reads),
                 LoadKind::Writes(writes) => counter.add_writes(load, writes),
                 LoadKind::Background(background) => counter.add_background(load, background),

@@ -7,7 +7,7 @@ use fabric_check::check_records;
 use fabric_engine::{
     CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput, run_with_checkpoints,
 };
-use fabric_explain::{Diagnoses, diagnose};
+use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
     Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
     stated_requirements, unless_read_failed,
@@ -147,10 +147,11 @@ impl MeasuredRun {
         let (metrics, sources, diagnoses, broken_promises) = match &records {
             Some(records) => {
                 let (metrics, sources) = Metrics::of(&run.summary, records, setup.as_ref())?;
-                let diagnoses = match &setup {
-                    Some(setup) => diagnose(&run.summary, records, setup, &metrics, &sources)?,
-                    None => Diagnoses::new(),
+                let inquiries = match &setup {
+                    Some(setup) => inquire(&run.summary, records, setup, &metrics, &sources)?,
+                    None => Vec::new(),
                 };
+                let diagnoses = Inquiry::diagnoses(&inquiries, &Reruns::default());
                 (metrics, sources, diagnoses, check_records(run, records)?.broken())
             }
             None => Default::default(),

@@ -8,6 +8,7 @@
 //! - A [`Runner`] turns a [`Batch`] of jobs into results, and does no job twice. It is either a
 //!   [`LocalRunner`], which uses the scheduler, or a cluster's client.
 //! - A [`sweep`] is one batch, over the values of some [`Axis`].
+//! - [`do_reruns`] repeats runs with something taken away, to show why they missed a requirement.
 //! - [`changes`] says what a search may change in a scenario, and what it should try next.
 //! - [`advise`] is a search, which chooses each batch from the results of the last. [`tune`] and
 //!   [`buffer`] are special cases of it. [`SearchRuns`] collects a search's runs.
@@ -29,6 +30,7 @@ mod progress_file;
 mod question;
 mod recovery;
 pub mod reports;
+mod reruns;
 mod runner;
 mod scheduler;
 mod search_runs;
@@ -50,6 +52,7 @@ pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage};
 pub use progress_file::ProgressFile;
 pub use question::{Question, SearchKind};
 pub use recovery::{Recovery, ensure_resumable, other_input};
+pub use reruns::{Effort, RerunOutcome, RunInquiries, do_reruns};
 pub use runner::{Batch, BatchManifest, JobEntry, Outcome, Runner};
 pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;

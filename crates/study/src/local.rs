@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fabric_explain::Reruns;
 use fabric_records::{FolderLock, Run, TABLES, ensure_plain_folder, read_plain};
 
 use crate::error::{At, Error};
@@ -196,7 +197,8 @@ fn discard(folder: &Path, job: &Job) -> Result<(), Error> {
 /// Whether this entry of a run folder is one that running the job makes again.
 fn is_made_by_run(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    ["summary.json", "checkpoints", "processes", progress_file::NAME].contains(&&*name)
+    ["summary.json", "checkpoints", "processes", progress_file::NAME, Reruns::FILE]
+        .contains(&&*name)
         || name.strip_suffix(".parquet").is_some_and(|table| TABLES.contains(&table))
         || Run::is_staged(path)
 }

@@ -1,11 +1,12 @@
 //! One scheme against one requirement.
 
+use fabric_explain::longest_wait;
 use fabric_measure::metrics::show_difference;
 use fabric_measure::{Figure, Metrics, Provenance, Provenances, show};
 use fabric_scenario::{Better, Requirement};
 use serde::{Deserialize, Serialize};
 
-use super::{Bound, Cause, Diagnosis, RunResult, other_schemes};
+use super::{Bound, Cause, Diagnosis, RunResult};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -96,9 +97,8 @@ impl Assessment {
         }
     }
 
-    /// Adds the reason why it does not pass, from the `runs` that it was assessed on and from
-    /// those of `all` schemes.
-    pub(super) fn with_diagnosis(self, runs: &[&RunResult], all: &[RunResult]) -> Self {
+    /// Adds the reason why it does not pass, from the `runs` that it was assessed on.
+    pub(super) fn with_diagnosis(self, runs: &[&RunResult]) -> Self {
         let key = self.requirement.key();
         let worst = runs.iter().find(|run| {
             let never_finished = run.sources.get(&key).and_then(|source| source.never_finished);
@@ -108,7 +108,7 @@ impl Assessment {
         let diagnosis = match (self.status, worst) {
             (RequirementStatus::Pass, _) => None,
             (RequirementStatus::Fail, Some(worst)) => {
-                Some(diagnose(&self.requirement, worst, runs, all))
+                Some(diagnose(&self.requirement, worst, runs))
             }
             _ => Some(Diagnosis::unknown("Not every run has this figure.")),
         };
@@ -118,6 +118,17 @@ impl Assessment {
     /// The main reason why it does not pass.
     pub fn cause(&self) -> Option<Cause> {
         self.diagnosis.as_ref().map(|diagnosis| diagnosis.cause)
+    }
+
+    /// If it fails, its causes, as in "pauses and path collisions". If none is known, the longest wait
+    /// is added, as in "unknown (62% paused)".
+    pub fn causes_in_words(&self) -> Option<String> {
+        let diagnosis =
+            self.diagnosis.as_ref().filter(|_| self.status == RequirementStatus::Fail)?;
+        Some(match longest_wait(self.requirement.metric, &diagnosis.waits) {
+            Some(wait) if diagnosis.cause == Cause::Unknown => format!("unknown ({wait})"),
+            _ => diagnosis.causes_in_words(),
+        })
     }
 
     /// If it fails although its figure would pass, the words to show in place of that figure.
@@ -182,16 +193,11 @@ pub fn requirement_title(requirement: &Requirement) -> String {
     format!("{subject} {comparison} {}", show(metric.unit(), limit))
 }
 
-fn diagnose(
-    requirement: &Requirement,
-    worst: &RunResult,
-    runs: &[&RunResult],
-    all: &[RunResult],
-) -> Diagnosis {
+fn diagnose(requirement: &Requirement, worst: &RunResult, runs: &[&RunResult]) -> Diagnosis {
     let Some(own) = worst.diagnosis(requirement) else {
         return Diagnosis::unknown("The run's records were not examined for this requirement.");
     };
-    let mut diagnosis = other_schemes::reconsider(own.clone(), requirement, worst, all);
+    let mut diagnosis = Diagnosis { seed: Some(worst.seed), ..own.clone() };
     if runs.len() > 1 {
         diagnosis.evidence = format!("Seed {}: {}", worst.seed, diagnosis.evidence);
     }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_check::CheckReport;
-use fabric_explain::{Diagnoses, Explanation, Incast};
+use fabric_explain::{Diagnoses, Explanation, Incast, Inquiry, Reruns};
 use fabric_measure::metrics::Measures;
 use fabric_measure::timeline::{self, Timeline};
 use fabric_measure::{
@@ -67,6 +67,8 @@ pub struct AnalysedRun {
     pub jobs: Vec<JobIterations>,
     /// Why it missed each requirement that it missed.
     pub diagnoses: Diagnoses,
+    /// What its own records say about each of those misses.
+    inquiries: Vec<Inquiry>,
     /// How the four promises fared.
     pub promises: CheckReport,
     /// Why it went as it did, if it left records.
@@ -158,6 +160,43 @@ impl Comparison {
         Ok(Self { verdict, variants, description })
     }
 
+    /// The inquiries into `run` whose causes the verdict gives, and which still need reruns.
+    pub fn open_inquiries(&self, run: &Run) -> Vec<&Inquiry> {
+        let Summary { scheme, seed, .. } = &run.summary;
+        let own = self.variants.iter().filter(|it| it.scheme == *scheme).flat_map(|it| &it.seeds);
+        let inquiries = own.filter(|it| it.summary.seed == *seed).flat_map(|it| &it.inquiries);
+        let is_open = |inquiry: &&Inquiry| {
+            self.verdict.failures().any(|(result, assessment, diagnosis)| {
+                (&result.scheme, diagnosis.seed) == (scheme, Some(*seed))
+                    && assessment.requirement == inquiry.requirement
+                    && diagnosis.needs_reruns
+            })
+        };
+        inquiries.filter(is_open).collect()
+    }
+
+    /// Names the causes again, after reruns have been added to these `runs`. Nothing else in the
+    /// verdict depends on causes.
+    pub fn take_in_reruns<'a>(
+        &mut self,
+        runs: impl IntoIterator<Item = &'a Run>,
+    ) -> Result<(), Error> {
+        for run in runs {
+            let Summary { scheme, seed, .. } = &run.summary;
+            let own = self.variants.iter_mut().filter(|it| it.scheme == *scheme);
+            for analysed in own.flat_map(|it| &mut it.seeds).filter(|it| it.summary.seed == *seed) {
+                analysed.diagnoses = diagnose(&analysed.inquiries, run)?;
+            }
+        }
+        let assessments = self.verdict.schemes.iter().take(1).flat_map(|it| &it.requirements);
+        let requirements = Vec::from_iter(assessments.map(|it| it.requirement.clone()));
+        let renewed = judge(&self.variants, &requirements, false);
+        for (result, renewed) in self.verdict.schemes.iter_mut().zip(renewed.schemes) {
+            result.requirements = renewed.requirements;
+        }
+        Ok(())
+    }
+
     /// The fabric and the load in words, with each scheme's buffer if they differ. It is `None` if no
     /// run's scenario can be read.
     pub fn description(&self) -> Option<&Description> {
@@ -168,6 +207,12 @@ impl Comparison {
     pub fn summaries(&self) -> impl Iterator<Item = &Summary> {
         self.variants.iter().flat_map(|variant| &variant.seeds).map(|seed| &seed.summary)
     }
+}
+
+/// Answers the `inquiries` into a `run` with the reruns that its folder has.
+fn diagnose(inquiries: &[Inquiry], run: &Run) -> Result<Diagnoses, Error> {
+    let reruns = if inquiries.is_empty() { Reruns::default() } else { Reruns::of(run)? };
+    Ok(Inquiry::diagnoses(inquiries, &reruns))
 }
 
 impl AnalysedRun {
@@ -198,6 +243,7 @@ impl AnalysedRun {
                 sources: Provenances::new(),
                 jobs: Vec::new(),
                 diagnoses: Diagnoses::new(),
+                inquiries: Vec::new(),
                 promises,
                 explanation: None,
                 timeline: None,
@@ -214,7 +260,7 @@ impl AnalysedRun {
         let ((explained, counters), (timeline, promises)) =
             rayon::join(|| rayon::join(explain, counters), || rayon::join(timeline, check));
         rayon::spawn(|| drop(owned));
-        let (explanation, Measures { metrics, sources, traffic, congestion, jobs }, diagnoses) =
+        let (explanation, Measures { metrics, sources, traffic, congestion, jobs }, inquiries) =
             explained?;
         let seed = Self {
             summary,
@@ -223,7 +269,8 @@ impl AnalysedRun {
             metrics,
             sources,
             jobs,
-            diagnoses,
+            diagnoses: diagnose(&inquiries, run)?,
+            inquiries,
             promises: promises?,
             explanation: Some(explanation),
             timeline: timeline?,

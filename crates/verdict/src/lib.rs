@@ -10,7 +10,6 @@ mod gap;
 pub mod judge;
 mod lead;
 mod on_sale;
-mod other_schemes;
 mod out_of_reach;
 mod prediction;
 mod queue_limit;
@@ -298,7 +297,7 @@ impl<'a> Candidate<'a> {
         let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
         let requirements: Vec<_> = requirements
             .iter()
-            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs, all))
+            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs))
             .collect();
         // Judging a scheme only on the seeds on which it could be run would flatter it.
         let grade = if own().any(|run| run.termination == Termination::Refused) {

@@ -2,9 +2,9 @@
 
 use fabric_measure::show;
 
-use super::{Assessment, Cause, RequirementStatus, Verdict};
+use super::{Assessment, RequirementStatus, Verdict};
 
-/// A note for each requirement that every scheme fails, if a bound or a shared cause says why.
+/// A note for each requirement that every scheme fails, if a bound says why.
 pub(super) fn notes(verdict: &Verdict) -> Vec<String> {
     let count = verdict.schemes.first().map_or(0, |result| result.requirements.len());
     let note = |index: usize| {
@@ -13,7 +13,7 @@ pub(super) fn notes(verdict: &Verdict) -> Vec<String> {
         if measured.is_empty() || measured.iter().any(|it| it.status != RequirementStatus::Fail) {
             return None;
         }
-        impossible(&measured).or_else(|| collisions(&measured))
+        impossible(&measured)
     };
     (0..count).filter_map(note).collect()
 }
@@ -33,16 +33,6 @@ fn impossible(assessments: &[&Assessment]) -> Option<String> {
             show(requirement.metric.unit(), bound.figure.0),
             bound.seed,
             bound.reason
-        )
-    })
-}
-
-fn collisions(assessments: &[&Assessment]) -> Option<String> {
-    assessments.iter().all(|it| it.cause() == Some(Cause::PathCollisions)).then(|| {
-        format!(
-            "Every scheme here misses {} mainly because flows are routed onto one link while others \
-             are free. More `nic.qps`, spraying or packed placement would reduce that.",
-            assessments[0].title()
         )
     })
 }

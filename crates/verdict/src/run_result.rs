@@ -52,6 +52,19 @@ pub enum Termination {
     Interrupted,
 }
 
+impl Termination {
+    /// How the run with this `summary` ended.
+    pub fn of(summary: &Summary) -> Self {
+        match (summary.status, summary.reason.as_deref()) {
+            (Status::Finished, _) => Self::Finished,
+            (Status::Incomplete, Some("deadlock" | "stalled")) => Self::Stuck,
+            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Self::Refused,
+            (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => Self::InvariantViolated,
+            (Status::Incomplete, _) => Self::Interrupted,
+        }
+    }
+}
+
 impl RunResult {
     /// A run that has been measured and checked.
     pub fn new(
@@ -61,15 +74,6 @@ impl RunResult {
         diagnoses: Diagnoses,
         broken_promises: Vec<String>,
     ) -> Self {
-        let termination = match (summary.status, summary.reason.as_deref()) {
-            (Status::Finished, _) => Termination::Finished,
-            (Status::Incomplete, Some("deadlock" | "stalled")) => Termination::Stuck,
-            (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Termination::Refused,
-            (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => {
-                Termination::InvariantViolated
-            }
-            (Status::Incomplete, _) => Termination::Interrupted,
-        };
         let (scheme, seed) = (summary.scheme.clone(), summary.seed);
         let watchdog = WatchdogActions::of(summary);
         let is_pfc_off = summary.lossless_priorities.is_empty();
@@ -77,7 +81,7 @@ impl RunResult {
             scheme,
             seed,
             digest: summary.digest.clone(),
-            termination,
+            termination: Termination::of(summary),
             metrics,
             sources,
             diagnoses,

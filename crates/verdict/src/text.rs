@@ -14,10 +14,7 @@ impl Verdict {
         let mut parts = Vec::new();
         parts.extend(bullets("What the verdict assumes", &self.assumptions));
         parts.extend(requirements(self));
-        parts.extend(bullets(
-            "Why they fail",
-            &Vec::from_iter(self.failures().map(|it| failure(it.0, it.1, it.2))),
-        ));
+        parts.extend(self.causes_text());
         parts.extend(ranking(self));
         for result in &self.schemes {
             parts.extend(bullets(&heading(result), &result.why));
@@ -28,10 +25,18 @@ impl Verdict {
         parts.push(format!("Verdict\n{}\n{}", paragraph(first), paragraph(second)));
         parts.join("\n\n")
     }
+
+    /// The causes of each failed requirement with their evidence, if any fails. It has no final newline.
+    pub fn causes_text(&self) -> Option<String> {
+        bullets(
+            "Why they fail",
+            &Vec::from_iter(self.failures().map(|it| failure(it.0, it.1, it.2))),
+        )
+    }
 }
 
 fn failure(result: &SchemeResult, assessment: &Assessment, diagnosis: &Diagnosis) -> String {
-    let Diagnosis { cause, evidence, .. } = diagnosis;
+    let (cause, evidence) = (diagnosis.causes_in_words(), &diagnosis.evidence);
     format!("{}, {}: {cause}. {evidence}", result.scheme, assessment.title())
 }
 

@@ -1,6 +1,5 @@
 //! Verdicts on figures that are made up to tell one story each.
 
-use fabric_explain::{Cause, Diagnosis};
 use fabric_measure::{Figure, Metric, MetricKey, Provenances, Requirement};
 use fabric_model::hardware::Hardware;
 use fabric_model::schemes::AnyScheme;
@@ -594,36 +593,6 @@ fn a_mishap_on_each_of_a_few_seeds_may_be_luck() {
             Gap::paired(&metric.into(), &vec![bad; seeds], &vec![good; seeds], family).is_sure
         };
         assert_eq!([(2, 1), (3, 1), (3, 2), (4, 2)].map(is_sure), [false, true, false, true]);
-    }
-}
-
-#[test]
-fn another_schemes_cause_is_taken_only_if_its_run_shows_that_a_change_of_scheme_is_no_cure() {
-    use Cause::{CongestionControl, Fault, PathCollisions, Pauses};
-    let diagnosed = |scheme, seed, milliseconds, cause| {
-        let shares = [(CongestionControl, 0.6), (PathCollisions, 0.2), (Pauses, 0.2)];
-        let (evidence, cause_shares) = (String::new(), shares.into());
-        let diagnosis = Diagnosis { cause, evidence, cause_shares, best_possible: None };
-        let requirement = Requirement::parse(UNDER_8_MS.0, UNDER_8_MS.1).unwrap();
-        let run = reads(scheme, &[milliseconds]).remove(0);
-        vec![RunResult { seed, diagnoses: vec![(requirement, diagnosis)], ..run }]
-    };
-    let cause_beside = |others: Vec<RunResult>| {
-        let verdict = judge([diagnosed("own", 1, 20.0, CongestionControl), others], &[UNDER_8_MS]);
-        result(&verdict, "own").requirements[0].cause().unwrap()
-    };
-    let collided = || diagnosed("other", 1, 17.0, PathCollisions);
-    assert_eq!(cause_beside(collided()), PathCollisions);
-
-    for (what, others) in [
-        ("nearly closes the gap", diagnosed("other", 1, 10.0, PathCollisions)),
-        ("is worse", diagnosed("other", 1, 25.0, PathCollisions)),
-        ("is on another seed", diagnosed("other", 2, 17.0, PathCollisions)),
-        ("has trouble of its own making", diagnosed("other", 1, 17.0, Pauses)),
-        ("has trouble that this run has not", diagnosed("other", 1, 17.0, Fault)),
-        ("is beside one that passes", [collided(), reads("best", &[7.0])].concat()),
-    ] {
-        assert_eq!(cause_beside(others), CongestionControl, "another scheme {what}");
     }
 }
 

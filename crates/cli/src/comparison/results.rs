@@ -6,12 +6,12 @@ use std::{fmt, io};
 
 use fabric_measure::{Description, Metrics, Setup};
 use fabric_records::{Row, Run, Summary};
-use fabric_study::reports;
+use fabric_study::{Effort, RerunOutcome, do_reruns, reports};
 use fabric_verdict::{Comparison, SetupOf, Verdict};
 
 use super::selection::{Lead, Selection};
 use crate::output::OutputDir;
-use crate::{Error, Result};
+use crate::{Error, Options, Result};
 
 /// How often a report is made again, while other commands keep adding runs to its folder.
 const MAX_REWRITES: usize = 8;
@@ -99,6 +99,39 @@ impl Results {
         };
         let runs = runs.into_iter().map(with_metrics).collect();
         Ok(Self { comparison, runs, lead, out: out.clone() })
+    }
+
+    /// Does every rerun that the causes of the missed requirements still need, and names those causes.
+    ///
+    /// Each rerun takes about as long as its run. Their figures are kept in the runs' folders, and
+    /// [`Self::write_report`] brings the report up to date. Of the `options`, only the threads and the
+    /// cancellation are used.
+    ///
+    /// # Errors
+    /// [`Error::Incomplete`] if some run could not be repeated. The causes of the others are still named.
+    pub fn find_causes(&mut self, options: &Options) -> Result<()> {
+        options.check()?;
+        let failures = self.do_reruns(Effort::Full, options)?;
+        if options.cancellation.is_cancelled() {
+            return Err(Error::Cancelled(
+                "not all reruns were done; those that were are kept".into(),
+            ));
+        }
+        if failures.is_empty() { Ok(()) } else { Err(Error::Incomplete(failures.join("\n"))) }
+    }
+
+    /// Returns a sentence for each run that could not be repeated.
+    pub(super) fn do_reruns(&mut self, effort: Effort, options: &Options) -> Result<Vec<String>> {
+        let all = self.runs.iter().map(|it| (&it.run, self.comparison.open_inquiries(&it.run)));
+        let open = Vec::from_iter(all.filter(|(_, inquiries)| !inquiries.is_empty()));
+        let should_stop = options.cancellation.stop_flag();
+        let RerunOutcome { added, failures } =
+            do_reruns(&open, effort, options.cores(), &should_stop);
+        if added > 0 {
+            let runs = self.runs.iter().map(|it| &it.run);
+            self.comparison.take_in_reruns(runs).map_err(Error::incomplete)?;
+        }
+        Ok(failures)
     }
 
     /// Which scheme to choose, how sure that is, and why the others lost.

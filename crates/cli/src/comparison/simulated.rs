@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fabric_measure::Setup;
 use fabric_measure::units::Nanos;
 use fabric_records::Run;
-use fabric_study::PlannedRun;
+use fabric_study::{Effort, PlannedRun};
 
 use super::selection::{Lead, Selection};
 use super::{ComparisonPlan, Results};
@@ -65,6 +65,8 @@ impl Simulated {
 
     /// Measures the runs and judges the schemes, on the seeds that all of them finished.
     ///
+    /// It does the reruns that show the causes of misses, if those are cheap.
+    ///
     /// The verdict also covers earlier runs in the output folder that are comparable with these. If
     /// the caller named that folder, `report.html` and `verdict.json` are written into it.
     ///
@@ -97,7 +99,9 @@ impl Simulated {
         if should_stop.load(Ordering::Relaxed) {
             return Err(Error::Cancelled("the runs have ended, but were not judged".into()));
         }
-        let results = results?;
+        let mut results = results?;
+        // A run that cannot be repeated keeps its unknown causes, and `explain --causes` says why.
+        within_threads(options.cores(), || results.do_reruns(Effort::Cheap, options))?;
         if !out.is_kept() {
             return Ok(results);
         }

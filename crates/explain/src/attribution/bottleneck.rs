@@ -2,7 +2,7 @@
 //!
 //! Each link of its path, and each cut that it crosses, was for some of the time sending, paused
 //! or out of service. The one that was so for longest is the bottleneck, and its time is divided
-//! among the causes. `idle` deals with the time for which even the bottleneck was free.
+//! among the kinds of wait. `idle` deals with the time for which even the bottleneck was free.
 
 use fabric_measure::phrases::{counted, percent};
 use fabric_measure::units::{Bytes, GigabitsPerSecond, Nanos};
@@ -12,18 +12,14 @@ use super::Context;
 use super::costs::Costs;
 use super::cuts::Cut;
 use super::failures::describe;
-use super::intervals::IntervalKind;
 use super::pause_origins::{of_transfer, slow_receiver};
 use super::transfer::Transfer;
-use super::uneven_cuts::fullest_link;
 use super::usage::{Resource, Usage};
 use crate::Cause;
 use crate::run_index::{Port, PortKey};
 
 /// Of a cut with more links than this, only this many are examined for pauses.
-pub(super) const MAX_LINKS_EXAMINED: usize = 8;
-/// A link that is at most this many times as busy as the mean of its cut has an even share.
-const NEARLY_EVEN: f64 = 1.1;
+const MAX_LINKS_EXAMINED: usize = 8;
 
 /// What one link or cut did during a transfer. Times are those that its bytes take at its rate.
 pub(super) struct Occupancy<'a> {
@@ -48,9 +44,7 @@ impl Occupancy<'_> {
 pub(super) struct BottleneckAnalysis<'a> {
     pub cx: &'a Context<'a>,
     pub transfer: &'a Transfer,
-    pub interval_kind: IntervalKind,
-    /// The cuts that it crosses, the links of its path, and the fullest link of each uneven cut
-    /// over which it was spread.
+    /// The cuts that it crosses, and the links of its path.
     pub occupancies: Vec<Occupancy<'a>>,
 }
 
@@ -63,13 +57,8 @@ pub(super) fn resources(cx: &Context, transfer: &Transfer) -> Vec<Resource> {
 
 impl<'a> BottleneckAnalysis<'a> {
     /// `usages` are those of the transfer's [`resources`].
-    pub fn new(
-        cx: &'a Context<'a>,
-        transfer: &'a Transfer,
-        interval_kind: IntervalKind,
-        usages: &'a [Usage],
-    ) -> Self {
-        let mut analysis = Self { cx, transfer, interval_kind, occupancies: Vec::new() };
+    pub fn new(cx: &'a Context<'a>, transfer: &'a Transfer, usages: &'a [Usage]) -> Self {
+        let mut analysis = Self { cx, transfer, occupancies: Vec::new() };
         for (resource, usage) in resources(cx, transfer).into_iter().zip(usages) {
             let bytes_per_ns = cx.bytes_per_ns(resource);
             let own_bytes = if transfer.is_ack { 0.0 } else { transfer.delivered_bytes(cx) };
@@ -88,28 +77,7 @@ impl<'a> BottleneckAnalysis<'a> {
                 stalls,
             });
         }
-        let spread = analysis.occupancies.iter().filter_map(|it| analysis.fullest_link_of(it));
-        analysis.occupancies.extend(Vec::from_iter(spread));
         analysis
-    }
-
-    /// The part of a cut's occupancy that fell on its fullest link.
-    fn fullest_link_of(&self, of_cut: &Occupancy<'a>) -> Option<Occupancy<'a>> {
-        let Resource::Cut(cut) = of_cut.resource else { return None };
-        let (port_key, share) = fullest_link(self.cx, self.transfer, cut)?;
-        let resource = Resource::Link(port_key);
-        let bytes_per_ns = self.cx.bytes_per_ns(resource);
-        // The share is that of the whole run, and may be more than the link could carry just then.
-        let max_scale = (self.length_ns() / of_cut.busy_ns).max(1.0);
-        let scale = (share * of_cut.bytes_per_ns / bytes_per_ns).min(max_scale);
-        Some(Occupancy {
-            resource,
-            usage: of_cut.usage,
-            bytes_per_ns,
-            same_load_ns: of_cut.same_load_ns * scale,
-            busy_ns: of_cut.busy_ns * scale,
-            stalls: of_cut.stalls.clone(),
-        })
     }
 
     pub fn length_ns(&self) -> f64 {
@@ -120,7 +88,7 @@ impl<'a> BottleneckAnalysis<'a> {
         self.occupancies.iter().max_by(|a, b| a.total_ns().total_cmp(&b.total_ns()))
     }
 
-    fn is_on_the_way(&self, port: Port) -> bool {
+    pub fn is_on_the_way(&self, port: Port) -> bool {
         let (src, dst) = self.transfer.hosts();
         if self.transfer.path.is_empty() {
             self.cx
@@ -254,8 +222,9 @@ impl<'a> BottleneckAnalysis<'a> {
                     / (cut.bytes_per_ns - bottleneck.bytes_per_ns);
                 collided_ns =
                     other_loads_ns * (1.0 - others_ns / bottleneck.busy_ns).clamp(0.0, 1.0);
-                let (cause, example) = self.collision(bottleneck, cut);
-                costs.add(cause, same_load_ns + collided_ns, || example);
+                costs.add(Cause::PathCollisions, same_load_ns + collided_ns, || {
+                    self.imbalance(bottleneck, cut)
+                });
             }
             None => self.add_own_load(&mut costs, same_load_ns, bottleneck),
         }
@@ -271,7 +240,6 @@ impl<'a> BottleneckAnalysis<'a> {
                 self.share_of_time(bottleneck.busy_ns - bottleneck.same_load_ns),
             )
         });
-        self.separate_queueing(&mut costs, bottleneck);
 
         // The bottleneck's stalls cost nothing while the fullest cut had work to do anyway.
         let stalled_ns = bottleneck.stalls.total();
@@ -287,19 +255,6 @@ impl<'a> BottleneckAnalysis<'a> {
     fn add_own_load(&self, costs: &mut Costs, time_ns: f64, occupancy: &Occupancy) {
         let (name, connections) =
             (|| self.cx.name(occupancy.resource), occupancy.usage.same_load.connections + 1);
-        let is_receiver = match occupancy.resource {
-            Resource::Cut(cut) => cut.is_inbound && self.cx.cuts.host_of(cut).is_some(),
-            Resource::Link(_) => false,
-        };
-        if self.interval_kind == IntervalKind::IncastMember && is_receiver {
-            // All messages of an incast cross this link, so the scheme decides their shares of it.
-            return costs.add(Cause::CongestionControl, time_ns, || {
-                format!(
-                    "The {connections} connections on {} did not get equal shares of it.",
-                    name()
-                )
-            });
-        }
         costs.add(Cause::LineRate, time_ns, || {
             format!(
                 "In {}, this load put {} from {} on {}, which at {} took {} of that time.",
@@ -313,44 +268,8 @@ impl<'a> BottleneckAnalysis<'a> {
         });
     }
 
-    /// With equal shares of the bottleneck, a message would wait for as many bytes of each other
-    /// QP as it has itself. If a short one waited longer in a standing queue, the scheme
-    /// let that queue grow. This applies only to metrics of single messages, because a read or an
-    /// iteration needs all of its messages anyway.
-    fn separate_queueing(&self, costs: &mut Costs, bottleneck: &Occupancy) {
-        let transfer = self.transfer;
-        if self.interval_kind != IntervalKind::Acknowledged
-            || transfer.serialisation_ns > transfer.latency_ns
-        {
-            return;
-        }
-        let Some((port, depth, queueing_ns)) = transfer.deepest_queue else { return };
-        let fair_ns = bottleneck.usage.total().connections as f64 * transfer.serialisation_ns;
-        let sharing = [Cause::LineRate, Cause::OtherTraffic, Cause::PathCollisions];
-        let shared_ns: f64 = sharing.iter().map(|&cause| costs.amount(cause)).sum();
-        let moved = ((shared_ns - fair_ns).min(queueing_ns) / shared_ns).max(0.0);
-        for cause in sharing {
-            let time_ns = costs.take(cause, costs.amount(cause) * moved);
-            costs.add(Cause::CongestionControl, time_ns, || {
-                format!(
-                    "The scheme let a queue of {} build at {port}, which holds a packet up for {}.",
-                    Bytes(depth as f64),
-                    Nanos(queueing_ns)
-                )
-            });
-        }
-    }
-
-    /// Says why `link` carried more than the others of its `cut`.
-    fn collision(&self, link: &Occupancy, cut: &Occupancy) -> (Cause, String) {
-        // Failed links are idle, so they make the others look unevenly loaded even if those are not.
-        if let Resource::Cut(name) = cut.resource
-            && let Some(loss) = self.cx.capacity_lost(name, self.transfer.span)
-            && loss.is_lasting
-            && link.busy_ns * (1.0 - loss.share) <= cut.busy_ns * NEARLY_EVEN
-        {
-            return (Cause::Fault, loss.describe(self.cx, name));
-        }
+    /// Says how much more `link` carried than the others of its `cut`.
+    fn imbalance(&self, link: &Occupancy, cut: &Occupancy) -> String {
         let links = match cut.resource {
             Resource::Cut(cut) => self.cx.cuts.links(cut).map(Resource::Link).collect(),
             Resource::Link(_) => Vec::new(),
@@ -369,29 +288,15 @@ impl<'a> BottleneckAnalysis<'a> {
             Balance::Ecmp if self.cx.fabric.settings.has_one_path_per_qp() => "The hash",
             Balance::Ecmp => "The NICs' choice of entropy values",
         };
-        let load = match link.resource {
-            Resource::Link(port_key) if !self.transfer.path.contains(&port_key) => {
-                let share = link.busy_ns * link.bytes_per_ns / (cut.busy_ns * cut.bytes_per_ns);
-                format!("about {} of the traffic", percent(share))
-            }
-            _ => counted(link.usage.total().connections + 1, "connection"),
-        };
-        let example = format!(
+        let load = counted(link.usage.total().connections + 1, "connection");
+        format!(
             "{chooser} put {load} on {}, which was busy for {} of the time, while {} were busy for \
              {} on average.{slowness}",
             self.cx.name(link.resource),
             self.share_of_time(link.busy_ns),
             self.cx.name(cut.resource),
             self.share_of_time(cut.busy_ns)
-        );
-        // A transfer that a fault has moved off its own link collides because of that fault.
-        let outage = |&port_key: &PortKey| self.cx.outages.during(port_key, self.transfer.span);
-        match self.transfer.path.iter().find_map(outage) {
-            Some((_, fault)) => {
-                (Cause::Fault, format!("{} {example}", describe(fault, self.cx.run_index)))
-            }
-            None => (Cause::PathCollisions, example),
-        }
+        )
     }
 
     pub fn share_of_time(&self, time_ns: f64) -> String {

@@ -1,15 +1,11 @@
 //! Figures that no run of the same load on the same hosts and links can beat, from a run's records.
 
-use fabric_measure::Loads;
-use fabric_measure::units::{Bytes, GigabitsPerSecond, Nanos};
 use fabric_model::workload::{self, WriteStarts, Writes};
 use fabric_records::{Error, Load, LoadKind, MessageRow};
-use itertools::Itertools;
-use rustc_hash::FxHashSet;
 
 use super::Context;
 use super::demand::{
-    DeliveryDemand, Demand, IterationDemand, MinTime, StorageDemand, Transfer, throughput_bound,
+    DeliveryDemand, IterationDemand, Limit, MinTime, StorageDemand, Transfer, throughput_bound,
 };
 
 /// For any iteration of `load`. They all send the same. A late rank is sure to hold up only a
@@ -31,62 +27,6 @@ pub(super) fn iteration(
         }
         _ => demand.min_time(&cx.cuts),
     })
-}
-
-/// The time that a cut needs for the traffic of several jobs.
-pub(super) struct SharedCut {
-    pub time_ns: f64,
-    /// A sentence that says how much of the traffic is the other jobs'.
-    pub reason: String,
-}
-
-/// Of the cuts that `load` shares with other jobs of its tag, the one that needs longest for one
-/// iteration of each, at each job's largest size. That time is no bound, because the jobs need not
-/// run at the same time.
-pub(super) fn iteration_among_jobs(cx: &Context, load: &Load) -> Result<Option<SharedCut>, Error> {
-    let size = |it: &Load| match it.kind {
-        LoadKind::Collective { bytes, .. } => Some(bytes),
-        _ => None,
-    };
-    let others =
-        cx.run_index.summary.loads.iter().filter(|it| it.tag == load.tag && it.job != load.job);
-    let largest = others
-        .filter(|it| size(it).is_some())
-        .into_grouping_map_by(|it| it.job)
-        .max_by_key(|_, it| size(it));
-    let others = FxHashSet::from_iter(largest.into_values().map(|it| it.first_id));
-    if others.is_empty() {
-        return Ok(None);
-    }
-    let loads = Loads::of(cx.run_index.summary);
-    let (mut own, mut shared) = (Demand::default(), Demand::default());
-    cx.run_index.records.messages.for_each(|message| match loads.owner(message.id) {
-        Some((owner, 0)) if owner.first_id == load.first_id => {
-            own.add(&cx.cuts, Transfer::of_row(message))
-        }
-        Some((owner, 0)) if others.contains(&owner.first_id) => {
-            shared.add(&cx.cuts, Transfer::of_row(message))
-        }
-        _ => {}
-    })?;
-    let cuts = own.0.iter().filter_map(|(&cut, &own_bytes)| {
-        let other_bytes = *shared.0.get(&cut)?;
-        Some(((own_bytes + other_bytes) / cx.cuts.bytes_per_ns(cut), cut, own_bytes, other_bytes))
-    });
-    let fullest = cuts.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.cmp(&b.1)));
-    Ok(fullest.map(|(time_ns, cut, own_bytes, other_bytes)| SharedCut {
-        time_ns,
-        reason: format!(
-            "In each iteration, this job puts {} on {} and the other jobs of `{}` put {} there, \
-             which together takes {} at {}.",
-            Bytes(own_bytes),
-            cx.cuts.name(cut),
-            load.tag,
-            Bytes(other_bytes),
-            Nanos(time_ns),
-            GigabitsPerSecond(8.0 * cx.cuts.bytes_per_ns(cut))
-        ),
-    }))
 }
 
 /// For a percentile of the reads or writes of `load`.
@@ -138,10 +78,7 @@ fn fixed_start_ns(cx: &Context, message: &MessageRow) -> Option<u64> {
 
 /// The highest throughput, in Gb/s, of any QP of the messages with this `tag`, and what
 /// sets it.
-pub(super) fn connection_rate(
-    cx: &Context,
-    tag: Option<&str>,
-) -> Result<Option<(f64, String)>, Error> {
+pub(super) fn connection_rate(cx: &Context, tag: Option<&str>) -> Result<Option<Limit>, Error> {
     let mut highest = (0.0, 0.0);
     cx.run_index.records.messages.for_each(|message| {
         if message.uses_network() && tag.is_none_or(|tag| *message.tag == *tag) {

@@ -1,13 +1,10 @@
-//! Attributes the metrics of the fabric itself: pauses, queues, drops and deadlocks.
-//!
-//! Each of them leads back to a fault, a slow receiver, too little headroom or an overloaded port.
-//! An overloaded port is put down to a fault or to the hash if the links beside it show that, and
-//! otherwise to the scheme, whose task it is to keep queues short.
+//! Finds where the pauses, queues, drops and deadlocks of a fabric began: at a fault, at a slow
+//! receiver, at a port with too little headroom, or at an overloaded port.
 
 use std::collections::BTreeMap;
 
 use fabric_measure::Metric;
-use fabric_measure::phrases::{counted, percent};
+use fabric_measure::phrases::counted;
 use fabric_measure::units::{Bytes, Nanos};
 use fabric_records::{DropCause, DropRow, Error, Tier, TrimRow};
 
@@ -22,15 +19,6 @@ use crate::run_index::{Port, PortKey, Span};
 
 /// The most episodes of pauses, queues or drops that are examined.
 const MAX_EXAMINED: usize = 32;
-/// A link is unevenly loaded if the mean link of its cut had at most this share of its load.
-const MAX_MEAN_LOAD: f64 = 0.6;
-/// A link's overload is an incast if one of its receivers took in at least this share of as many bytes,
-/// and was busy for at least this share of as long.
-const MIN_SHARE_AT_RECEIVER: f64 = 0.9;
-/// A load has no part in an overload if it sent less than this share of the port's bytes.
-const MIN_SHARE_OF_OVERLOAD: f64 = 0.1;
-/// A queue is only passing pauses on if its port was paused for this share of the time.
-const MIN_PAUSED_SHARE: f64 = 0.2;
 
 /// What has been found, and the overloaded ports whose traffic has yet to be measured.
 #[derive(Default)]
@@ -51,6 +39,9 @@ pub(super) fn costs(cx: &Context, miss: &Miss) -> Result<Costs, Error> {
     let mut findings = Findings::default();
     match miss.requirement.metric {
         Metric::PeakQueue | Metric::PeakBuffer => findings.add_peak(cx, miss.requirement.metric)?,
+        Metric::Overflow | Metric::Drops if miss.is_at_queue_limit() => {
+            findings.add_peak(cx, Metric::PeakQueue)?
+        }
         Metric::Overflow | Metric::Drops => findings.add_drops(cx, miss.requirement.metric)?,
         Metric::TrimmedPackets => findings.add_trims(cx)?,
         Metric::Deadlocks => {
@@ -65,23 +56,11 @@ pub(super) fn costs(cx: &Context, miss: &Miss) -> Result<Costs, Error> {
     let overloads = sample_by_weight(overloads, MAX_EXAMINED);
     let tag = miss.requirement.load.as_deref();
     let queries = Vec::from_iter(overloads.iter().map(|(Overload { port, span, .. }, _)| {
-        let cut = cx.cuts.around(port.node, port.peer).map(Resource::Cut);
-        let resources = [Resource::Link((port.node, port.port))].into_iter().chain(cut).collect();
+        let resources = vec![Resource::Link((port.node, port.port))];
         Query { span: *span, resources, tag, except: None }
     }));
-    let usages = usage::measure(cx, &queries)?;
-    // What lies ahead of each port: the link into the receiver of its largest flow.
-    let ahead = Vec::from_iter(queries.iter().zip(&usages).map(|(query, usages)| {
-        let cuts =
-            usages[0].largest.into_iter().flat_map(|(_, src, dst)| cx.cuts.between(src, dst));
-        let into_host = cuts.filter(|&cut| cut.is_inbound && cx.cuts.host_of(cut).is_some());
-        Query { resources: into_host.map(Resource::Cut).collect(), ..*query }
-    }));
-    let at_receivers = usage::measure(cx, &ahead)?;
-    for (number, (overload, weight)) in overloads.iter().enumerate() {
-        let receiver = ahead[number].resources.first().copied().zip(at_receivers[number].first());
-        let (cause, example) = overload.explain(cx, &usages[number], receiver);
-        costs.add(cause, *weight, || example);
+    for ((overload, weight), usages) in overloads.iter().zip(usage::measure(cx, &queries)?) {
+        overload.add_to(&mut costs, cx, &usages[0], *weight);
     }
     Ok(costs)
 }
@@ -139,13 +118,17 @@ impl Findings {
         let interval_ns = cx.fabric.settings.records.queue_interval.as_nanos();
         let span =
             Span::at(at_ns).with_lead(link.time_for(link.row.peak_queue_bytes).max(interval_ns));
-        let pauses = paused_by(cx, (port_key, priority), span);
-        let paused_ns = pauses.iter().map(|&(_, time_ns)| time_ns).sum::<u64>() as f64;
-        if paused_ns > MIN_PAUSED_SHARE * span.length_ns() as f64 {
-            for (tree, time_ns) in pauses {
-                self.add_pauses(cx, tree, weight * time_ns as f64 / paused_ns);
-            }
-        } else if let Some((_, fault)) = cx.outages.during(port_key, span) {
+        // For as long as its port was paused, the queue only passed those pauses on.
+        let weight_per_ns = weight / span.length_ns().max(1) as f64;
+        let mut weight = weight;
+        for (tree, time_ns) in paused_by(cx, (port_key, priority), span) {
+            self.add_pauses(cx, tree, weight_per_ns * time_ns as f64);
+            weight -= weight_per_ns * time_ns as f64;
+        }
+        if weight <= 0.0 {
+            return;
+        }
+        if let Some((_, fault)) = cx.outages.during(port_key, span) {
             self.costs.add(Cause::Fault, weight, || describe(fault, cx.run_index));
         } else {
             self.overloads.push((Overload { port: link.port, span, slowness: None }, weight));
@@ -287,85 +270,30 @@ impl Findings {
 }
 
 impl Overload {
-    /// `usages` are those of the port's link and then of the cut around it, if there is one. The
-    /// `receiver` is the link into the host that the port's largest flow goes to, with its usage.
-    fn explain(
-        &self,
-        cx: &Context,
-        usages: &[Usage],
-        receiver: Option<(Resource, &Usage)>,
-    ) -> (Cause, String) {
-        let Self { port, span, .. } = *self;
-        let (port_key, link) = ((port.node, port.port), &usages[0]);
-        let total = link.total();
-        if let Some((_, tag)) = &link.largest_other
-            && (link.same_load.bytes as f64) < MIN_SHARE_OF_OVERLOAD * total.bytes as f64
-        {
-            return (
-                Cause::Pauses,
-                format!(
-                    "The pauses began at {port}, with the traffic of other loads such as `{tag}`."
-                ),
-            );
-        }
+    /// Divides its `weight` between the load and the others, by their `usage` of the port's link.
+    fn add_to(&self, costs: &mut Costs, cx: &Context, usage: &Usage, weight: f64) {
+        let (Self { port, span, .. }, total) = (self, usage.total());
+        let of_others = weight * usage.other_loads.bytes as f64 / total.bytes.max(1) as f64;
+        costs.add(Cause::Pauses, of_others, || {
+            let tag = usage.largest_other.as_ref().map_or("", |(_, tag)| tag);
+            format!("The pauses began at {port}, with the traffic of other loads such as `{tag}`.")
+        });
         if let Some(slowness) = &self.slowness {
-            return (Cause::SlowReceiver, slowness.clone());
+            return costs.add(Cause::SlowReceiver, weight - of_others, || slowness.clone());
         }
-        let peak =
-            Bytes(cx.run_index.link(port_key).map_or(0, |it| it.row.peak_queue_bytes) as f64);
-        let cut = cx.cuts.around(port.node, port.peer).filter(|&cut| cx.cuts.links(cut).len() > 1);
-        if let Some((cut, around)) = cut.zip(usages.get(1)) {
-            let name = cx.cuts.name(cut);
-            let mean_load = around.total().bytes as f64
-                / cx.cuts.bytes_per_ns(cut)
-                / span.length_ns().max(1) as f64;
-            if let Some(loss) = cx.capacity_lost(cut, span).filter(|loss| loss.is_lasting) {
-                // The fault matters if the links that are left are about full.
-                let is_full = mean_load > MAX_MEAN_LOAD * (1.0 - loss.share);
-                let example =
-                    format!("{} The queue at {port} grew to {peak}.", loss.describe(cx, cut));
-                return (if is_full { Cause::Fault } else { Cause::Unknown }, example);
-            }
-            let links = cx.cuts.bytes_per_ns(cut) / cx.bytes_per_ns(Resource::Link(port_key));
-            let mean_connections = around.total().connections as f64 / links;
-            let is_uneven = match link.largest {
-                Some((_, src, dst)) => {
-                    (mean_load <= MAX_MEAN_LOAD
-                        || mean_connections <= MAX_MEAN_LOAD * total.connections as f64)
-                        && total.connections > 1
-                        && cx.cuts.has_alternative(src, dst, port_key)
-                }
-                None => {
-                    mean_load <= MAX_MEAN_LOAD && cx.fabric.settings.routing.balance.has_flowlets()
-                }
+        costs.add(Cause::CongestionControl, weight - of_others, || {
+            let link = cx.run_index.link((port.node, port.port));
+            let senders = match total.connections {
+                0 => "its senders".to_owned(),
+                count => counted(count, "connection"),
             };
-            // The flows of an incast overload their receiver's link whichever paths they take.
-            let is_incast = receiver.is_some_and(|(into_host, usage)| {
-                let share = usage.total().bytes as f64 / total.bytes as f64;
-                let slowness =
-                    cx.bytes_per_ns(Resource::Link(port_key)) / cx.bytes_per_ns(into_host);
-                share * slowness.min(1.0) >= MIN_SHARE_AT_RECEIVER
-            });
-            if is_uneven && !is_incast {
-                let example = format!(
-                    "The queue at {port} grew to {peak}, while {name} were busy for {} of the \
-                     time on average.",
-                    percent(mean_load.min(1.0))
-                );
-                return (Cause::PathCollisions, example);
-            }
-        }
-        let senders = if total.connections > 0 {
-            counted(total.connections, "connection")
-        } else {
-            "its senders".into()
-        };
-        let example = format!(
-            "Between {} and {}, the scheme let {senders} send faster than {port} could carry, and \
-             its queue grew to {peak}.",
-            Nanos::from(span.from_ns),
-            Nanos::from(span.until_ns)
-        );
-        (Cause::CongestionControl, example)
+            format!(
+                "Between {} and {}, {senders} sent faster than {port} could carry, and its queue \
+                 grew to {}.",
+                Nanos::from(span.from_ns),
+                Nanos::from(span.until_ns),
+                Bytes(link.map_or(0, |it| it.row.peak_queue_bytes) as f64)
+            )
+        });
     }
 }

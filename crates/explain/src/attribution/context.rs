@@ -1,12 +1,13 @@
 //! What every step of the attribution needs to know about a run.
 
+use fabric_measure::JobIterations;
 use fabric_measure::phrases::{counted, percent};
-use fabric_measure::{JobIterations, Loads};
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
+use fabric_model::settings::QpTimers;
 use fabric_model::topology::Paths;
 use fabric_model::workload::{Collective, Load, LoadKind, WriteStarts, Writes, launch_of};
-use fabric_records::{FaultRow, NodeName, Tier};
+use fabric_records::{FaultRow, NodeName};
 use rustc_hash::FxHashMap;
 
 use super::cuts::{Cut, Cuts};
@@ -29,11 +30,8 @@ pub(super) struct Context<'a> {
     jobs_tags: FxHashMap<&'a str, Vec<&'a str>>,
     pub cuts: Cuts<'a>,
     pub paths: Paths<'a>,
-    pub cut_offs: CutOffs,
     pub outages: Outages<'a>,
     pub headroom_shortfalls: HeadroomShortfalls<'a>,
-    /// The share of all that hosts sent which was sent again, if the run lost nothing, or else 0.
-    pub needlessly_resent_share: f64,
 }
 
 /// What faults took from a cut during some interval.
@@ -42,8 +40,6 @@ pub(super) struct CapacityLoss<'a> {
     pub share: f64,
     /// Whether every link was out of service for some of the time.
     pub is_total: bool,
-    /// Whether some link was out of service for most of the time.
-    pub is_lasting: bool,
     /// The fault that lasted longest.
     pub fault: &'a FaultRow,
     /// Whether that fault took all of the share alone.
@@ -90,9 +86,7 @@ impl<'a> Context<'a> {
             cuts: Cuts::of(fabric),
             paths: Paths::new(&fabric.topology),
             outages: Outages::of(analysis.run_index, &cut_offs),
-            cut_offs,
             headroom_shortfalls: HeadroomShortfalls::new(analysis.run_index, fabric),
-            needlessly_resent_share: needlessly_resent_share(analysis.run_index),
         }
     }
 
@@ -129,11 +123,6 @@ impl<'a> Context<'a> {
         self.jobs_tags.get(tag).is_some_and(|tags| tags.contains(&own))
     }
 
-    /// Whether the scenario fixes when a message starts. One that starts when another ends inherits no backlog.
-    pub fn has_fixed_start(&self, loads: &Loads, id: u64) -> bool {
-        loads.owner(id).is_none() && !(self.fabric.has_dependencies && self.is_listed(id))
-    }
-
     /// Whether a message is a block of a storage write or of a checkpoint.
     pub fn is_write(&self, id: u64) -> bool {
         self.owner(id).is_some_and(|load| match load.kind {
@@ -156,6 +145,12 @@ impl<'a> Context<'a> {
     /// Whether a message belongs to a collective or a send, of a job of any kind.
     pub fn is_of_collective(&self, id: u64) -> bool {
         launch_of(&self.fabric.loads, MessageId(id)).is_some()
+    }
+
+    /// The timers of the QP that carried a message.
+    pub fn timers_of(&self, id: u64) -> QpTimers {
+        let settings = &self.fabric.settings;
+        if self.is_of_collective(id) { settings.job_timers() } else { settings.plain_timers() }
     }
 
     /// Whether a message comes from a flow file. Generated messages have the higher ids.
@@ -192,14 +187,13 @@ impl<'a> Context<'a> {
             .links(cut)
             .filter_map(|port_key| Some((port_key, self.outages.during(port_key, span)?)));
         let outages = Vec::from_iter(outages);
-        let &(_, (longest_ns, fault)) = outages.iter().max_by_key(|(_, (time_ns, _))| time_ns)?;
+        let &(_, (_, fault)) = outages.iter().max_by_key(|(_, (time_ns, _))| time_ns)?;
         let lost = outages.iter().map(|&(port_key, (time_ns, _))| {
             time_ns as f64 * self.bytes_per_ns(Resource::Link(port_key))
         });
         Some(CapacityLoss {
             share: lost.sum::<f64>() / (self.cuts.bytes_per_ns(cut) * span.length_ns() as f64),
             is_total: outages.len() == self.cuts.links(cut).len(),
-            is_lasting: longest_ns > span.length_ns() / 2,
             fault,
             is_one_fault: outages.iter().all(|&(_, (time_ns, longest))| {
                 std::ptr::eq(longest, fault) && time_ns <= span_of(fault).overlap_ns(span)
@@ -217,16 +211,4 @@ impl<'a> Context<'a> {
             if pfc.expires { pause.span.length_ns() as f64 / (hold_ns / 2.0) } else { 0.0 };
         1.0 + repeats.floor()
     }
-}
-
-/// The packets that hosts sent include ACKs, so this is a lower bound on the share of the data.
-fn needlessly_resent_share(run_index: &RunIndex) -> f64 {
-    let RunIndex { summary, records, .. } = run_index;
-    if !records.drops.is_empty() || summary.trimmed_packets > 0 {
-        return 0.0;
-    }
-    let hosts = || records.nodes.iter().filter(|it| it.tier == Tier::Host);
-    let resent: f64 = hosts().map(|host| host.resent_packets as f64).sum();
-    let links = hosts().flat_map(|host| run_index.links_of(host.node));
-    resent / links.map(|link| link.row.sent_packets as f64).sum::<f64>().max(1.0)
 }

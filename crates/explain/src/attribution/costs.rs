@@ -1,4 +1,5 @@
-//! What each cause cost, with the clearest example of each.
+//! The amount of each kind of wait, with its clearest example. A wait is labelled with the cause that it
+//! resembles.
 
 use std::collections::BTreeMap;
 
@@ -57,8 +58,8 @@ impl Costs {
         self.0.values().map(|cost| cost.amount).sum()
     }
 
-    pub fn example(&self, cause: Cause) -> &str {
-        self.0.get(&cause).map_or("", |cost| &cost.example)
+    pub fn examples(&self) -> BTreeMap<Cause, String> {
+        self.0.iter().map(|(&cause, cost)| (cause, cost.example.clone())).collect()
     }
 
     /// Each cause's share of the total. Causes that cost nothing are left out.

@@ -7,8 +7,6 @@
 
 mod nccl;
 mod simai;
-#[cfg(test)]
-mod tests;
 
 use std::cell::LazyCell;
 
@@ -16,7 +14,6 @@ use fabric_measure::delivered_ns;
 use fabric_measure::units::{self, GigabitsPerSecond, Nanos};
 use fabric_model::workload::{Collective, Load};
 use fabric_records::{Error, MessageRow};
-use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
 use super::Context;
@@ -78,8 +75,6 @@ struct PathWalk<'a> {
     cursor: Cursor,
     remaining_ns: f64,
     path: CriticalPath,
-    /// The id of a message at which the walk ends, because another walk goes on from there.
-    joins_at: Option<u64>,
 }
 
 /// The QPs of one chunk, under both of their hosts.
@@ -93,37 +88,6 @@ pub(super) fn follow(
     let mut walks = Vec::from_iter(intervals.iter().map(|interval| PathWalk::new(cx, interval)));
     advance(cx, &mut walks)?;
     Ok(walks.into_iter().map(PathWalk::finish).collect())
-}
-
-/// The waits on the critical path of each of these `messages`, whose intervals must reach back to the start
-/// of the run. Messages in one backlog have the earlier part of it in common, and that is followed only once.
-pub(super) fn waits_since_idle(
-    cx: &Context,
-    messages: &[MeasuredInterval],
-) -> Result<Vec<Waits>, Error> {
-    let mut walks = Vec::from_iter(messages.iter().map(|message| PathWalk::new(cx, message)));
-    let row = |index: usize| &messages[index].last;
-    let qp_and_tag = |index| (row(index).connection, &row(index).tag);
-    // The interval of a message that failed is only its own attempt.
-    let neighbours = (0..messages.len())
-        .filter(|&it| delivered_ns(row(it)).and(row(it).acked_ns).is_some())
-        .sorted_by_key(|&it| (qp_and_tag(it), row(it).sequence))
-        .tuple_windows()
-        .filter(|&(earlier, later)| qp_and_tag(earlier) == qp_and_tag(later));
-    let neighbours = Vec::from_iter(neighbours);
-    for &(earlier, later) in &neighbours {
-        walks[later].joins_at = Some(row(earlier).id);
-    }
-    advance(cx, &mut walks)?;
-    for (earlier, later) in neighbours {
-        if walks[later].has_joined() {
-            // The later message waited for the earlier one's delivery, and not for its ACK.
-            let mut common = walks[earlier].path.waits.clone();
-            common.retain(|(it, _)| !(it.is_ack && it.message.id == row(earlier).id));
-            walks[later].add_waits(common);
-        }
-    }
-    Ok(walks.into_iter().map(|walk| walk.path.waits).collect())
 }
 
 /// Takes each of the `walks` to its end.
@@ -140,8 +104,6 @@ fn advance(cx: &Context, walks: &mut [PathWalk]) -> Result<(), Error> {
                 let mut steps_left = 4 * cx.run_index.records.messages.len() + 16;
                 while walk.is_due_in(part) && steps_left > 0 {
                     steps_left -= 1;
-                    #[cfg(test)]
-                    tests::count_step();
                     walk.cursor = match std::mem::replace(&mut walk.cursor, Cursor::Done) {
                         Cursor::Transfer(message) => walk.transfer(message, &indexed.qps),
                         Cursor::RankReady { message, at_ns, iterations_back } => {
@@ -200,7 +162,6 @@ impl<'a> PathWalk<'a> {
             cursor: Cursor::Transfer(interval.last.clone()),
             remaining_ns: interval.time_ns,
             path: CriticalPath::default(),
-            joins_at: None,
         };
         if interval.ends_with_ack
             && let Some((from_ns, until_ns)) =
@@ -214,7 +175,6 @@ impl<'a> PathWalk<'a> {
     /// Whether the next step needs the records of `part` or of a later time.
     fn is_due_in(&self, part: Span) -> bool {
         let at_ns = match &self.cursor {
-            _ if self.has_joined() => None,
             Cursor::Transfer(message) | Cursor::Held(message) => message.start_ns,
             Cursor::RankReady { at_ns, .. }
             | Cursor::Dependency { at_ns, .. }
@@ -222,10 +182,6 @@ impl<'a> PathWalk<'a> {
             Cursor::Done => None,
         };
         self.remaining_ns > ROUNDING_NS as f64 && at_ns.is_some_and(|at_ns| at_ns >= part.from_ns)
-    }
-
-    fn has_joined(&self) -> bool {
-        matches!(&self.cursor, Cursor::Transfer(message) if Some(message.id) == self.joins_at)
     }
 
     fn finish(mut self) -> CriticalPath {

@@ -263,11 +263,6 @@ impl<'a> Cuts<'a> {
             && [node, peer].iter().all(|&it| network.includes(&self.fabric.topology, NodeId(it)))
     }
 
-    /// The smallest cut that the link from `node` to `peer` is part of.
-    pub fn around(&self, node: u32, peer: u32) -> Option<Cut> {
-        self.at_levels(0..LEVELS, node, peer).into_iter().min_by_key(|&cut| self.links(cut).len())
-    }
-
     pub fn bytes_per_ns(&self, cut: Cut) -> f64 {
         self.zones[cut.zone as usize].bytes_per_ns
     }

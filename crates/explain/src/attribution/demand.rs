@@ -18,6 +18,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use super::cuts::{Cut, Cuts};
+use crate::Cause;
 
 /// The records round times to a nanosecond, so a bound gives up this much to stay true.
 const ROUNDING_NS: f64 = 1.0;
@@ -63,11 +64,33 @@ pub(super) struct MinTime {
     /// What sets that time, as a sentence that starts in lower case.
     pub reason: String,
     /// The least time that the rates of the links alone would allow.
-    pub line_rate_ns: f64,
+    line_rate_ns: f64,
     /// What sets that one.
-    pub line_rate_reason: String,
-    /// Whether a slow receiver sets the least time.
-    pub is_of_slow_receiver: bool,
+    line_rate_reason: String,
+    /// What the largest part of the least time is.
+    cause: Cause,
+}
+
+/// A figure that cannot be beaten.
+#[derive(Clone, Default)]
+pub(super) struct Limit {
+    pub figure: f64,
+    /// What sets it, as a sentence that starts in lower case.
+    pub reason: String,
+    /// The cause that it proves, if it misses a requirement.
+    pub cause: Cause,
+}
+
+impl Limit {
+    /// The time that some computation takes.
+    pub fn of_compute(time_ns: f64, reason: String) -> Self {
+        Self { figure: time_ns, reason, cause: Cause::Compute }
+    }
+}
+
+/// Of the two parts of a message's time alone, names the larger.
+fn larger_part(time_ns: f64, delay_ns: f64) -> Cause {
+    if delay_ns > time_ns - delay_ns { Cause::Latency } else { Cause::LineRate }
 }
 
 impl MinTime {
@@ -75,18 +98,22 @@ impl MinTime {
         at_least(self.time_ns).0
     }
 
-    fn raise(&mut self, time_ns: f64, reason: impl FnOnce() -> String) {
+    pub fn into_limit(self) -> Limit {
+        Limit { figure: self.time_ns(), reason: self.reason, cause: self.cause }
+    }
+
+    /// The least time that the rates of the links alone would allow.
+    pub fn into_line_rate_limit(self) -> Limit {
+        let figure = at_least(self.line_rate_ns).0;
+        Limit { figure, reason: self.line_rate_reason, cause: Cause::LineRate }
+    }
+
+    fn raise(&mut self, cause: Cause, time_ns: f64, reason: impl FnOnce() -> String) {
         if time_ns > self.time_ns && time_ns.is_finite() {
             self.time_ns = time_ns;
             self.reason = reason();
-            self.is_of_slow_receiver = false;
+            self.cause = cause;
         }
-    }
-
-    fn raise_by_slow_receiver(&mut self, time_ns: f64, reason: impl FnOnce() -> String) {
-        let before_ns = self.time_ns;
-        self.raise(time_ns, reason);
-        self.is_of_slow_receiver |= self.time_ns > before_ns;
     }
 
     fn raise_line_rate(&mut self, time_ns: f64, reason: impl Fn() -> String) {
@@ -94,7 +121,7 @@ impl MinTime {
             self.line_rate_ns = time_ns;
             self.line_rate_reason = reason();
         }
-        self.raise(time_ns, reason);
+        self.raise(Cause::LineRate, time_ns, reason);
     }
 
     /// Takes in the fact that `bytes` must cross `cut`.
@@ -113,7 +140,7 @@ impl MinTime {
         if let Some((host, rate)) = cuts.host_of(cut).zip(cuts.slow_receive_rate(cut)) {
             let host = cuts.node(host);
             let (time, receive_rate) = (at_least(bytes / rate), GigabitsPerSecond(8.0 * rate));
-            self.raise_by_slow_receiver(bytes / rate, || {
+            self.raise(Cause::SlowReceiver, bytes / rate, || {
                 format!("{host} must take in {size}, which takes {time} at its {receive_rate}.")
             });
         }
@@ -122,7 +149,11 @@ impl MinTime {
     /// Takes in the time that one message needs alone, after a wait of `start_ns`.
     fn raise_by_message(&mut self, cuts: &Cuts, message: Transfer, start_ns: u64) {
         let time_ns = time_alone_ns(cuts, message);
-        self.raise(start_ns as f64 + time_ns, || {
+        let cause = match start_ns as f64 > time_ns {
+            true => Cause::LateStart,
+            false => larger_part(time_ns, cuts.min_delay_ns(message.src, message.dst)),
+        };
+        self.raise(cause, start_ns as f64 + time_ns, || {
             let start =
                 (start_ns > 0).then(|| format!(" starts at {}, and", Nanos::from(start_ns)));
             format!(
@@ -172,6 +203,8 @@ pub(super) struct IterationDemand {
     count: f64,
     /// The sum of the times that the messages need alone.
     sum_ns: f64,
+    /// The part of that sum that is latency.
+    delays_ns: f64,
 }
 
 impl IterationDemand {
@@ -179,6 +212,7 @@ impl IterationDemand {
         self.demand.add(cuts, message);
         self.count += 1.0;
         self.sum_ns += time_alone_ns(cuts, message);
+        self.delays_ns += cuts.min_delay_ns(message.src, message.dst);
     }
 
     /// Returns the time that the links need for the iteration's bytes.
@@ -207,7 +241,7 @@ impl IterationDemand {
             // The messages divide into chains of equal length, and the longest takes at least the mean.
             None => (steps_in_a_row(plan, load.hosts.len()), self.sum_ns / self.count),
         };
-        least.raise(steps as f64 * step_ns, || {
+        least.raise(larger_part(self.sum_ns, self.delays_ns), steps as f64 * step_ns, || {
         format!(
             "the collective has {} in a row, and the mean step needs {} to send its data at line \
              rate and cross the empty fabric.",
@@ -224,7 +258,9 @@ impl IterationDemand {
                 (0..load.hosts.len()).map(|rank| job.stragglers.lateness(rank, 0).as_nanos());
             if let Some((earliest_ns, latest_ns)) = lateness.minmax().into_option() {
                 let late = Nanos::from(latest_ns - earliest_ns);
-                least.raise(late.0, || format!("a rank starts {late} after the first."));
+                least.raise(Cause::Straggler, late.0, || {
+                    format!("a rank starts {late} after the first.")
+                });
             }
         }
         least
@@ -349,7 +385,7 @@ impl StorageDemand {
                 let host = cuts.node(host);
                 let (time_ns, backlog) = longest_in_turn(&arrivals, rate, noun);
                 let (time, receive_rate) = (at_least(time_ns), GigabitsPerSecond(8.0 * rate));
-                least.raise_by_slow_receiver(time_ns, || {
+                least.raise(Cause::SlowReceiver, time_ns, || {
                 format!(
                     "{host} must take in {backlog}, and at its {receive_rate} the slowest takes \
                      {time}."
@@ -405,8 +441,12 @@ impl DeliveryDemand {
 }
 
 /// Returns the bound on throughput that follows from a [`Transfer::highest_rate`], and its reason.
-pub(super) fn throughput_bound((payload_gbps, line_gbps): (f64, f64)) -> Option<(f64, String)> {
+pub(super) fn throughput_bound((payload_gbps, line_gbps): (f64, f64)) -> Option<Limit> {
     let [payload, line] = [payload_gbps, line_gbps].map(GigabitsPerSecond);
     let reason = format!("a connection has {line} at most, of which headers leave {payload}.");
-    (payload_gbps > 0.0 && payload_gbps.is_finite()).then_some((payload_gbps, reason))
+    (payload_gbps > 0.0 && payload_gbps.is_finite()).then_some(Limit {
+        figure: payload_gbps,
+        reason,
+        cause: Cause::LineRate,
+    })
 }

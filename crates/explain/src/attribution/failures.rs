@@ -1,6 +1,6 @@
 //! What faults did to links, and which packets were dropped.
 
-use fabric_measure::phrases::fault_sentence;
+use fabric_measure::phrases::{counted, fault_sentence};
 use fabric_records::{DropCause, Error, FaultKind, FaultRow, Incident};
 use rustc_hash::FxHashMap;
 
@@ -140,23 +140,27 @@ pub(super) fn is_on_the_way(cx: &Context, fault: &FaultRow, (src, dst): (u32, u3
     [fault.a].into_iter().chain(fault.b).all(|node| cx.cuts.is_on_shortest_path(src, dst, node))
 }
 
+/// Describes the run's first fault, and says how many others it had.
+pub(super) fn first_fault(run_index: &RunIndex) -> Option<String> {
+    let faults = &run_index.records.faults;
+    let first = describe(faults.iter().min_by_key(|fault| fault.from_ns)?, run_index);
+    Some(match faults.len() as u64 - 1 {
+        0 => first,
+        others => format!("{first} The run had {}.", counted(others, "other fault")),
+    })
+}
+
 /// The packets between two hosts that were dropped during some interval.
 #[derive(Clone, Copy, Default)]
 pub(super) struct Losses {
     /// On a link or node that had failed, in a loop that followed, or by corruption.
     pub to_faults: u64,
+    /// The time, node and cause of the first of those.
+    pub first_to_fault: Option<(u64, u32, DropCause)>,
     /// For want of headroom.
     pub to_headroom: u64,
     /// The shortfall behind the first of those.
     pub shortfall: Option<HeadroomShortfall>,
-    /// For any other want of room in a buffer.
-    pub to_overflow: u64,
-    /// By a watchdog, from a queue that stayed paused.
-    pub to_watchdog: u64,
-    /// The time, node and cause of the first.
-    pub first: Option<(u64, u32, DropCause)>,
-    /// The packets that were not dropped, but cut to their headers.
-    pub trimmed: u64,
     /// What the receiver discarded because it came out of order.
     pub reordering: Option<Reordering>,
 }
@@ -165,8 +169,6 @@ pub(super) struct Losses {
 pub(super) struct LossQuery {
     pub hosts: (u32, u32),
     pub span: Span,
-    /// An earlier interval whose drops count as well.
-    pub earlier: Option<Span>,
 }
 
 /// The losses that each of the `questions` asks about.
@@ -177,38 +179,18 @@ pub(super) fn losses(cx: &Context, questions: &[LossQuery]) -> Result<Vec<Losses
     }
     let mut all = vec![Losses::default(); questions.len()];
     cx.run_index.records.drops.for_each(|drop| {
-        for &number in queries_by_key
-            .get(&(drop.src.min(drop.dst), drop.src.max(drop.dst)))
-            .into_iter()
-            .flatten()
-        {
-            let (LossQuery { span, earlier, .. }, at) = (&questions[number], Span::at(drop.at_ns));
-            if span.touches(at) || earlier.is_some_and(|it| it.touches(at)) {
-                let losses = &mut all[number];
-                losses.first.get_or_insert((drop.at_ns, drop.node, drop.cause));
-                if let Some(shortfall) = cx.headroom_shortfalls.behind(drop) {
-                    losses.to_headroom += 1;
-                    losses.shortfall.get_or_insert(shortfall);
-                    continue;
-                }
-                match drop.cause {
-                    DropCause::CrashedOrCut | DropCause::Ttl | DropCause::LinkError => {
-                        losses.to_faults += 1
-                    }
-                    DropCause::Overflow | DropCause::Lossy => losses.to_overflow += 1,
-                    DropCause::Watchdog => losses.to_watchdog += 1,
-                }
-            }
-        }
-    })?;
-    cx.run_index.records.trims.for_each(|trims| {
-        let key = (trims.src.min(trims.dst), trims.src.max(trims.dst));
-        for &number in queries_by_key.get(&key).into_iter().flatten() {
-            let LossQuery { hosts, span, .. } = questions[number];
-            if hosts == (trims.src, trims.dst)
-                && span.touches(Span { from_ns: trims.from_ns, until_ns: trims.until_ns })
+        let key = (drop.src.min(drop.dst), drop.src.max(drop.dst));
+        let asked = queries_by_key.get(&key).into_iter().flatten();
+        for &number in asked.filter(|&&it| questions[it].span.touches(Span::at(drop.at_ns))) {
+            let losses = &mut all[number];
+            if let Some(shortfall) = cx.headroom_shortfalls.behind(drop) {
+                losses.to_headroom += 1;
+                losses.shortfall.get_or_insert(shortfall);
+            } else if let DropCause::CrashedOrCut | DropCause::Ttl | DropCause::LinkError =
+                drop.cause
             {
-                all[number].trimmed += u64::from(trims.packets);
+                losses.to_faults += 1;
+                losses.first_to_fault.get_or_insert((drop.at_ns, drop.node, drop.cause));
             }
         }
     })?;

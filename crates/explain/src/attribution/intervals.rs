@@ -70,7 +70,7 @@ impl MeasuredInterval {
         let time_ns = match (delivered_ns(last), last.start_ns) {
             (None, Some(start_ns)) => {
                 (cx.run_index.summary.simulated_time_ns.saturating_sub(start_ns))
-                    .min(cx.fabric.settings.nic.give_up_after.as_nanos())
+                    .min(cx.timers_of(last.id).give_up_after.as_nanos())
             }
             _ => time_ns,
         };

@@ -1,4 +1,4 @@
-//! Why an iteration, or the communication in it, takes too long.
+//! Where the time of an iteration, or of the communication in it, goes.
 //!
 //! A job's critical path already divides its time into computation, late starts and communication.
 //! The communication is divided further by following the messages of a sample of its collectives.
@@ -16,6 +16,7 @@ use fabric_model::workload::job::{Job, OpKind, Program};
 use fabric_records::{Error, FaultKind, FaultRow, MessageRow};
 
 use super::costs::{Costs, sample_by_weight};
+use super::demand::Limit;
 use super::failures::{describe, stoppage};
 use super::intervals::{self, IntervalKind, MeasuredInterval};
 use super::{Breakdown, Context, Miss, bounds, of_operations, time_of, time_shares};
@@ -35,26 +36,27 @@ pub(super) fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
         miss.covers(&job.load.tag) || job.traffic_tags().into_iter().any(|tag| miss.covers(tag))
     };
     for job in cx.jobs.iter().filter(covers) {
+        let of_job = |breakdown| Breakdown { job: job.load.job, ..breakdown };
         let Some(mean) = &job.mean else {
             if miss.figure.is_infinite() {
-                return of_unfinished(cx, job);
+                return Ok(of_job(of_unfinished(cx, job)?));
             }
             continue;
         };
         let path = &mean.critical_path;
         match metric {
             Metric::IterationTime if mean.iteration_time_ns == miss.figure => {
-                return of_iteration(cx, job, mean);
+                return Ok(of_job(of_iteration(cx, job, mean)?));
             }
             Metric::ExposedCommunication
                 if mean.most_exposed_rank.exposed_communication_ns == miss.figure =>
             {
-                return of_exposure(cx, mean);
+                return Ok(of_job(of_exposure(cx, mean)?));
             }
             Metric::CriticalCollectiveTime => {
                 let mut tags = job.traffic_tags().into_iter();
                 if let Some(tag) = tags.find(|tag| path.time_ns(tag) == miss.figure) {
-                    return of_critical_traffic(cx, path, tag);
+                    return Ok(of_job(of_critical_traffic(cx, path, tag)?));
                 }
             }
             _ => {}
@@ -70,7 +72,12 @@ fn of_iteration(
 ) -> Result<Breakdown, Error> {
     let path = &mean.critical_path;
     let whole = format!("the {} that an iteration takes", Nanos(mean.iteration_time_ns));
-    Ok(Breakdown { costs: costs_of_path(cx, path)?, whole, bound: least_iteration(cx, job, path)? })
+    Ok(Breakdown {
+        costs: costs_of_path(cx, path)?,
+        whole,
+        bound: least_iteration(cx, job, path)?,
+        job: None,
+    })
 }
 
 /// If the `run` ends with a message of a job of programs that finished, divides its time among the
@@ -103,7 +110,7 @@ pub(super) fn shares_of_run(cx: &Context, run: &MeasuredInterval) -> Result<Opti
     Ok(Some(shares))
 }
 
-/// Divides the time of the mean iteration among the causes, in nanoseconds.
+/// Divides the time of the mean iteration among the kinds of wait, in nanoseconds.
 fn costs_of_path(cx: &Context, path: &CriticalPath) -> Result<Costs, Error> {
     let mut costs = communication_costs(cx, path.steps.values())?;
     let mut compute_ns = path.compute_ns;
@@ -141,9 +148,9 @@ fn least_iteration(
     cx: &Context,
     job: &JobIterations,
     path: &CriticalPath,
-) -> Result<Option<(f64, String)>, Error> {
+) -> Result<Option<Limit>, Error> {
     let serial = Nanos(path.serial_compute_ns);
-    let mut bounds = vec![(
+    let mut bounds = vec![Limit::of_compute(
         (serial.0 * (1.0 - ROUNDING) - 1.0).max(0.0),
         format!("computations that take {serial} in all must follow one another."),
     )];
@@ -156,14 +163,16 @@ fn least_iteration(
     if let Some(LoadKind::Job(given)) = given.map(|load| &load.kind) {
         let busiest = given.programs().programs.iter().map(busiest_stream).max();
         let busiest = Nanos::from(busiest.unwrap_or_default().as_nanos());
-        bounds.push((busiest.0 - 1.0, format!("one rank alone computes for {busiest}.")));
+        bounds.push(Limit::of_compute(
+            busiest.0 - 1.0,
+            format!("one rank alone computes for {busiest}."),
+        ));
         // An asynchronous write may be sent after the last iteration, so its bytes prove nothing.
         if !has_asynchronous_writes(given) {
-            let least = bounds::iteration(cx, &job.load, false)?;
-            bounds.push((least.time_ns(), least.reason));
+            bounds.push(bounds::iteration(cx, &job.load, false)?.into_limit());
         }
     }
-    Ok(bounds.into_iter().max_by(|a, b| a.0.total_cmp(&b.0)).filter(|(time_ns, _)| *time_ns > 1.0))
+    Ok(bounds.into_iter().max_by(|a, b| a.figure.total_cmp(&b.figure)).filter(|it| it.figure > 1.0))
 }
 
 pub(super) fn busiest_stream(program: &Program) -> Duration {
@@ -184,17 +193,25 @@ fn has_asynchronous_writes(job: &Job) -> bool {
 fn of_critical_traffic(cx: &Context, path: &CriticalPath, tag: &str) -> Result<Breakdown, Error> {
     let (time, name) = (Nanos(path.time_ns(tag)), path.name(tag));
     let whole = format!("the {time} that the critical path spends in {name}");
-    Ok(Breakdown { costs: communication_costs(cx, path.steps.get(tag))?, whole, bound: None })
+    Ok(Breakdown {
+        costs: communication_costs(cx, path.steps.get(tag))?,
+        whole,
+        ..Breakdown::default()
+    })
 }
 
 fn of_exposure(cx: &Context, mean: &MeanIteration) -> Result<Breakdown, Error> {
     let RankTimes { rank, exposed_communication_ns, .. } = mean.most_exposed_rank;
     let whole =
         format!("the {} of exposed communication on rank {rank}", Nanos(exposed_communication_ns));
-    Ok(Breakdown { costs: communication_costs(cx, [&mean.exposed_steps])?, whole, bound: None })
+    Ok(Breakdown {
+        costs: communication_costs(cx, [&mean.exposed_steps])?,
+        whole,
+        ..Breakdown::default()
+    })
 }
 
-/// Divides the time that the `samples` stand for among the causes, in nanoseconds.
+/// Divides the time that the `samples` stand for among the kinds of wait, in nanoseconds.
 fn communication_costs<'a>(
     cx: &Context,
     samples: impl IntoIterator<Item = &'a StepSample>,
@@ -259,7 +276,7 @@ fn of_unfinished(cx: &Context, job: &JobIterations) -> Result<Breakdown, Error> 
     let intervals =
         intervals::undelivered_among(cx, |message| job.load.operation_of(message.id).is_some())?;
     let whole = time_of(&intervals, "an iteration");
-    Ok(Breakdown { costs: time_shares(cx, &intervals)?, whole, bound: None })
+    Ok(Breakdown { costs: time_shares(cx, &intervals)?, whole, ..Breakdown::default() })
 }
 
 /// An iteration of a `[[training]]` load is its computation, its collective and any blocking checkpoint.
@@ -277,7 +294,11 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
         let collective = of_operations(cx, &Miss { requirement, figure, ..*miss }, load)?;
         if collective.costs.total() == 0.0 && checkpoints_ns.is_infinite() {
             let whole = time_of(&checkpoints, "a checkpoint");
-            return Ok(Breakdown { costs: time_shares(cx, &checkpoints)?, whole, bound: None });
+            return Ok(Breakdown {
+                costs: time_shares(cx, &checkpoints)?,
+                whole,
+                ..Breakdown::default()
+            });
         }
         return Ok(Breakdown { bound: None, ..collective });
     }
@@ -297,15 +318,17 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
         format!("Each rank computes for {compute} between its collectives.")
     });
     // One rank's computation can overlap another's transfers, so the two bounds cannot be added.
-    let of_compute = (compute_ns, format!("each rank computes for {compute}."));
+    let of_compute = Limit::of_compute(compute_ns, format!("each rank computes for {compute}."));
     let bound = match load {
-        Some(load) => {
-            let least = bounds::iteration(cx, load, false)?;
-            (least.line_rate_ns - 1.0, least.line_rate_reason)
-        }
+        Some(load) => bounds::iteration(cx, load, false)?.into_line_rate_limit(),
         None => Default::default(),
     };
-    let bound = if bound.0 > compute_ns { bound } else { of_compute };
+    let bound = if bound.figure > compute_ns { bound } else { of_compute };
     let whole = format!("the {} that an iteration takes", Nanos(miss.figure));
-    Ok(Breakdown { costs, whole, bound: Some(bound).filter(|(time_ns, _)| *time_ns > 1.0) })
+    Ok(Breakdown {
+        costs,
+        whole,
+        bound: Some(bound).filter(|it| it.figure > 1.0),
+        job: load.and_then(|it| it.job),
+    })
 }

@@ -8,7 +8,7 @@ use fabric_model::workload::{Collective, Load, LoadKind};
 
 use super::cuts::Cuts;
 use super::demand::{
-    DeliveryDemand, IterationDemand, MinTime, StorageDemand, Transfer, throughput_bound,
+    DeliveryDemand, IterationDemand, Limit, MinTime, StorageDemand, Transfer, throughput_bound,
 };
 use super::intervals::storage_percentile;
 use super::iterations::busiest_stream;
@@ -16,9 +16,6 @@ use crate::Bound;
 
 /// Listing more messages than this would take longer than a few seconds, so such a load has no bound.
 const MAX_MESSAGES: u64 = 20_000_000;
-
-/// A figure, and what sets it.
-type Limit = (f64, String);
 
 /// Returns a figure for `key` that no run of the `experiment` can beat, whatever its scheme, buffers,
 /// priorities and routes are. Other hosts, links or settings of NCCL may beat it. Metrics of pauses,
@@ -33,9 +30,9 @@ pub fn best_possible(experiment: &Experiment, key: &MetricKey) -> Option<Bound> 
         _ => None,
     });
     // A metric is the figure of its worst part, so the worst of the parts' bounds holds for it.
-    let lead = |a: &Limit, b: &Limit| key.metric.better().lead(a.0, b.0).total_cmp(&0.0);
-    let sound = limits.into_iter().filter(|(figure, _)| *figure > 0.0 && figure.is_finite());
-    let (figure, reason) = sound.min_by(lead)?;
+    let lead = |a: &Limit, b: &Limit| key.metric.better().lead(a.figure, b.figure).total_cmp(&0.0);
+    let sound = limits.into_iter().filter(|it| it.figure > 0.0 && it.figure.is_finite());
+    let Limit { figure, reason, .. } = sound.min_by(lead)?;
     Some(Bound { figure: Figure(figure), seed: experiment.fabric.seed, reason })
 }
 
@@ -58,7 +55,7 @@ impl Planned<'_> {
 
     fn of_load(&self, load: &Load) -> Option<Limit> {
         use Metric::*;
-        let limit = |least: MinTime| (least.time_ns(), least.reason);
+        let limit = MinTime::into_limit;
         match (self.key.metric, &load.kind) {
             (ReadP50 | ReadP99 | ReadMax, LoadKind::Reads(_))
             | (WriteP50 | WriteP99 | WriteMax, LoadKind::Writes(_)) => {
@@ -68,15 +65,19 @@ impl Planned<'_> {
             (BusBandwidth | BusBandwidthMin, LoadKind::Collective(job)) => {
                 let call = job.plan(first_at_largest_size(job)).call();
                 let bytes = call.bytes.as_f64() * call.operation.bus_factor(load.hosts.len());
-                self.collective(load, job).map(|least| (bytes / least.time_ns(), least.reason))
+                let least = self.collective(load, job)?.into_limit();
+                Some(Limit { figure: bytes / least.figure, ..least })
             }
             (IterationTime, LoadKind::Collective(job)) => self.repeated_collective(load, job),
             (IterationTime, LoadKind::Job(job)) => {
                 let busiest = job.programs().programs.iter().map(busiest_stream).max();
                 let busiest = Nanos::from(busiest.unwrap_or_default().as_nanos());
-                let compute = (busiest.0 - 1.0, format!("one rank alone computes for {busiest}."));
+                let compute = Limit::of_compute(
+                    busiest.0 - 1.0,
+                    format!("one rank alone computes for {busiest}."),
+                );
                 let network = self.iteration(load, 0).map(|it| limit(it.min_time(&self.cuts)));
-                Some(network.filter(|it| it.0 > compute.0).unwrap_or(compute))
+                Some(network.filter(|it| it.figure > compute.figure).unwrap_or(compute))
             }
             (Throughput, LoadKind::Background(_)) => {
                 let topology = &self.experiment.fabric.topology;
@@ -130,12 +131,17 @@ impl Planned<'_> {
         let (least, compute) = (self.collective(load, job)?, Nanos::from(job.compute.as_nanos()));
         if job.iterations() == 1 && compute.0 > 0.0 {
             let reason = format!("each rank computes for {compute}, and {}", least.reason);
-            return Some((compute.0 + least.time_ns(), reason));
+            return Some(Limit {
+                figure: compute.0 + least.time_ns(),
+                reason,
+                ..least.into_limit()
+            });
         }
         // One rank's computation can overlap another's transfers, so the two bounds cannot be added.
-        let network = (least.line_rate_ns - 1.0, least.line_rate_reason);
-        let compute = (compute.0 - 1.0, format!("each rank computes for {compute}."));
-        Some(if network.0 > compute.0 { network } else { compute })
+        let network = least.into_line_rate_limit();
+        let compute =
+            Limit::of_compute(compute.0 - 1.0, format!("each rank computes for {compute}."));
+        Some(if network.figure > compute.figure { network } else { compute })
     }
 
     /// Leaving out messages can only lower this bound, so background traffic and loads that are too
@@ -163,8 +169,7 @@ impl Planned<'_> {
                 launch.for_each_message(add);
             }
         }
-        let least = demand.min_time(cuts);
-        (least.time_ns(), least.reason)
+        demand.min_time(cuts).into_limit()
     }
 
     fn throughput_of_flows(&self) -> Option<Limit> {

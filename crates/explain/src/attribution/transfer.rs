@@ -3,20 +3,14 @@
 use fabric_measure::delivered_ns;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Bytes;
-use fabric_records::{Error, MessageRow};
+use fabric_records::MessageRow;
 use itertools::Itertools;
 use smallvec::SmallVec;
 
 use super::Context;
-use super::cuts::Cut;
 use super::failures::LossQuery;
-use crate::depths::Depths;
 use crate::qps::QpTraffic;
-use crate::run_index::{Port, PortKey, Span};
-
-/// A packet of a transfer may be dropped this many round trips before the transfer reaches the head
-/// of its QP, because packets are still in flight then.
-const ROUND_TRIPS_IN_FLIGHT: f64 = 16.0;
+use crate::run_index::{PortKey, Span};
 
 /// The time for which one message was on a critical path.
 #[derive(Clone)]
@@ -35,10 +29,6 @@ pub(super) struct Transfer {
     pub round_trip_ns: f64,
     /// Whether this is the way back of the last ACK or of a clear-to-send, and not the data.
     pub is_ack: bool,
-    /// The sampled queue on its way that takes longest to drain: its port, depth and that time.
-    pub deepest_queue: Option<(Port, u64, f64)>,
-    /// For each cut on its way that had a sampled queue, the port and depth of the deepest.
-    pub queues_in_cuts: Vec<(Cut, Port, u64)>,
 }
 
 impl Transfer {
@@ -61,8 +51,6 @@ impl Transfer {
             latency_ns,
             round_trip_ns,
             is_ack: false,
-            deepest_queue: None,
-            queues_in_cuts: Vec::new(),
         }
     }
 
@@ -94,7 +82,11 @@ impl Transfer {
         let latency_ns = delay_ns + frame * (ns_per_byte - slowest.recip());
         let reaction_ns = cx.fabric.settings.nic.reaction.as_nanos() as f64;
         let ack_ns = delay_ns + reaction_ns + (packet.ack + packet.gap).as_f64() * ns_per_byte;
-        (slowest, latency_ns, latency_ns + ack_ns)
+        // A NIC that sprays over its ports sends one message on all of them.
+        let sprayed = cables
+            .first()
+            .and_then(|_| cx.fabric.latency().bps_over_ports(&cx.paths, hosts.into()));
+        (sprayed.map_or(slowest, |bps| bps / 8e9), latency_ns, latency_ns + ack_ns)
     }
 
     /// How much longer it took than on an empty fabric.
@@ -102,30 +94,11 @@ impl Transfer {
         (self.span.length_ns() as f64 - self.serialisation_ns - self.latency_ns).max(0.0)
     }
 
-    /// Asks for the drops that may have held it up.
-    pub fn loss_query(&self, cx: &Context) -> LossQuery {
+    /// Asks for the drops between its hosts since its message was posted.
+    pub fn loss_query(&self) -> LossQuery {
         // A slice starts only when its clear-to-send has arrived, which is at the end of that span.
-        let posted_ns = self.message.start_ns.unwrap_or(0).min(self.span.from_ns);
-        // Each ACK restarts the timer, so a timeout may be for a packet that was lost long before.
-        let has_timed_out = self.span.length_ns() >= cx.fabric.settings.nic.rto.as_nanos();
-        let lead_ns = if has_timed_out { u64::MAX } else { self.in_flight_ns() };
-        let from_ns = self.span.with_lead(lead_ns).from_ns.max(posted_ns);
-        let span = Span { from_ns, ..self.span };
-        LossQuery { hosts: self.hosts(), span, earlier: self.one_timeout_before_end(cx) }
-    }
-
-    /// A QP delivers in order, so a long wait may be for the timeout of a packet of an earlier message,
-    /// which the records do not show if it was a clear-to-send. Returns when that packet would have
-    /// been lost, or `None` if the wait is too short to suggest a timeout.
-    pub fn one_timeout_before_end(&self, cx: &Context) -> Option<Span> {
-        let (margin_ns, timeout_ns) = (self.in_flight_ns(), cx.fabric.settings.nic.rto.as_nanos());
-        let until_ns = (self.span.until_ns + margin_ns).checked_sub(timeout_ns)?;
-        let lost = Span::at(until_ns).with_lead(2 * margin_ns + self.serialisation_ns as u64);
-        (self.excess_ns() > margin_ns as f64 && until_ns < self.span.until_ns).then_some(lost)
-    }
-
-    fn in_flight_ns(&self) -> u64 {
-        (ROUND_TRIPS_IN_FLIGHT * self.round_trip_ns) as u64
+        let from_ns = self.message.start_ns.unwrap_or(0).min(self.span.from_ns);
+        LossQuery { hosts: self.hosts(), span: Span { from_ns, ..self.span } }
     }
 
     /// The host that sent, and the one that received.
@@ -141,40 +114,6 @@ impl Transfer {
 
     fn bytes_of(cx: &Context, message: &MessageRow) -> f64 {
         delivered_ns(message).map_or(0.0, |_| cx.cuts.bytes_of(message))
-    }
-
-    /// Takes in the queue samples of `part`, which is some of its span.
-    fn note_queues(&mut self, cx: &Context, depths: &Depths, part: Span) {
-        let (src, dst) = self.hosts();
-        let priority = self.message.priority;
-        let queue_at = |port_key| {
-            let (link, depth) =
-                (cx.run_index.link(port_key)?, depths.depth((port_key, priority), part));
-            (depth > 0).then(|| (link.port, depth, link.time_for(depth) as f64))
-        };
-        let mut on_the_way = Vec::from_iter(self.path.iter().copied().filter_map(queue_at));
-        // The other links of a cut matter only if the path is in doubt.
-        let is_in_doubt = self.path.is_empty() || !cx.outages.is_empty();
-        for cut in cx.cuts.between(src, dst).into_iter().filter(|_| is_in_doubt) {
-            let queues = cx.cuts.links(cut).filter_map(queue_at);
-            let Some(queue @ (port, depth, _)) =
-                queues.max_by_key(|&(port, depth, _)| (depth, port.node, port.port))
-            else {
-                continue;
-            };
-            match self.queues_in_cuts.iter_mut().find(|(known, ..)| *known == cut) {
-                Some(known)
-                    if (known.2, known.1.node, known.1.port) >= (depth, port.node, port.port) => {}
-                Some(known) => *known = (cut, port, depth),
-                None => self.queues_in_cuts.push((cut, port, depth)),
-            }
-            if self.path.is_empty() {
-                on_the_way.push(queue);
-            }
-        }
-        let all = on_the_way.into_iter().chain(self.deepest_queue);
-        self.deepest_queue =
-            all.max_by_key(|&(port, _, time_ns)| (time_ns as u64, port.node, port.port));
     }
 }
 
@@ -192,22 +131,4 @@ pub(super) fn main_path(cx: &Context, qp: &QpTraffic, span: Span) -> SmallVec<[P
     }
     let failed = qp.path_before_faults.iter().copied().filter(has_failed);
     used.into_iter().chain(failed).unique().collect()
-}
-
-/// Fills in the queues that each of the `transfers` met.
-pub(super) fn find_queues(cx: &Context, mut transfers: Vec<&mut Transfer>) -> Result<(), Error> {
-    let Some(all) = transfers.iter().map(|it| it.span).reduce(Span::hull) else { return Ok(()) };
-    for part in cx.row_source.chunks_of(all) {
-        if !transfers.iter().any(|it| it.span.touches(part)) {
-            continue;
-        }
-        cx.row_source.during(part, |indexed| {
-            for transfer in transfers.iter_mut().filter(|it| it.span.touches(part)) {
-                let from_ns = part.from_ns.max(transfer.span.from_ns);
-                let until_ns = part.until_ns.min(transfer.span.until_ns);
-                transfer.note_queues(cx, &indexed.depths, Span { from_ns, until_ns });
-            }
-        })?;
-    }
-    Ok(())
 }

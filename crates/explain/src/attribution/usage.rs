@@ -46,8 +46,6 @@ pub(super) struct Usage {
     pub other_loads: Volume,
     /// The size and tag of the largest contribution by another load.
     pub largest_other: Option<(u64, Arc<str>)>,
-    /// The size, source and destination of the largest contribution of all.
-    pub largest: Option<(u64, u32, u32)>,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -74,7 +72,6 @@ impl Usage {
     fn add(&mut self, other: &Self) {
         self.same_load.add(other.same_load);
         self.other_loads.add(other.other_loads);
-        self.largest = self.largest.max(other.largest);
         if other.largest_other > self.largest_other {
             self.largest_other.clone_from(&other.largest_other);
         }
@@ -195,7 +192,6 @@ fn usage_of(
         // A QP is counted with its first message in the interval.
         let volume =
             Volume { bytes, connections: u64::from(is_counted && before_ns <= query.span.from_ns) };
-        usage.largest = usage.largest.max(Some((bytes, row.src, row.dst)));
         if cx.is_under(&row.tag, query.tag) {
             usage.same_load.add(volume);
         } else {

@@ -155,7 +155,7 @@ fn requirement(result: &SchemeResult, index: usize) -> Markup {
     html! {
         small { (assessment.finding()) } " "
         @if assessment.status == RequirementStatus::Pass { b.status.good { "✓ pass" } } @else { b.status.bad { "✗ fail" } }
-        @if let Some(cause) = assessment.cause().filter(|_| assessment.status == RequirementStatus::Fail) {
+        @if let Some(cause) = assessment.causes_in_words() {
             small.interval { a href="#about-why" { "cause: " (cause) } }
         }
     }

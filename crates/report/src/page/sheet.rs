@@ -37,7 +37,7 @@ pub fn assumptions(sentences: &[String]) -> Markup {
 
 /// The figure, whether it passes, by how much, and the cause if it does not.
 pub fn assessment(assessment: &Assessment) -> Markup {
-    let cause = assessment.cause().filter(|_| assessment.status == RequirementStatus::Fail);
+    let cause = assessment.causes_in_words();
     html! {
         (marked_figure(assessment))
         (margin(assessment))

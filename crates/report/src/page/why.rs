@@ -20,7 +20,7 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
             @let failures = comparison.verdict.failures().filter(|it| it.0.scheme == result.scheme);
             @let failures = Vec::from_iter(failures);
             @for (_, assessment, diagnosis) in &failures {
-                @let title = format!("{}: {}.", capitalised(&assessment.title()), diagnosis.cause);
+                @let title = format!("{}: {}.", capitalised(&assessment.title()), diagnosis.causes_in_words());
                 div.cause { (finding(&title, &diagnosis.evidence)) }
             }
             // The first reason lists the failures, or says why the scheme is not ranked.

@@ -1,5 +1,6 @@
-//! The search method that follows causes. It takes the candidate of each scheme that came closest,
-//! and adds the changes that the causes of its misses suggest.
+//! The search method that follows what was measured. It takes the candidate of each scheme that came
+//! closest, and adds the changes that the bounds and the waits of its misses suggest. It does no reruns
+//! for causes, because trying a change tests it just as well.
 
 use std::collections::VecDeque;
 
@@ -142,7 +143,7 @@ impl CauseFollower {
             |change: &Change| change.class <= dearest && (!is_bounded || change.can_beat_a_bound());
 
         let mut suggested = catalogue.suggest(made, &result.requirements);
-        // Causes explain only missed requirements, so nothing is suggested against a defect. And
+        // Waits are measured only for missed requirements, so nothing is suggested against a defect. And
         // the user would not have listed hardware without wanting it tried.
         let is_wanted = |change: &&Change| {
             let tries_all = scope.is_last_resort || !result.defects.is_empty();

@@ -7,8 +7,9 @@ use super::cures::expected_gain;
 use super::offers::Remedy;
 use super::{Catalogue, Change};
 
-/// The main cause counts for this much, and the shares of all causes count for the rest.
-const MAIN_CAUSE_WEIGHT: f64 = 0.6;
+/// A proven cause counts for this much, and the measured waits count for the rest. Without one, what helps
+/// against all causes takes its place, because a scheme that backs off hides what it reacts to.
+const CAUSE_WEIGHT: f64 = 0.4;
 /// Changes with the same remedy tend to fail together, so each counts for this share of the one before.
 const REPEAT_FACTOR: f64 = 0.6;
 /// A change that the user listed is expected to close at least this share of a gap.
@@ -75,10 +76,12 @@ fn gain(change: &Change, made: &[Change], missed: &Assessment) -> f64 {
 
 fn gain_of(remedy: &Remedy, missed: &Assessment) -> f64 {
     let against = |cause| expected_gain(remedy, missed.requirement.metric, cause);
-    let shares = missed.diagnosis.iter().flat_map(|diagnosis| &diagnosis.cause_shares);
-    let by_shares: f64 = shares.map(|(&cause, share)| share * against(cause)).sum();
-    let main = against(missed.cause().unwrap_or(Cause::Unknown));
-    MAIN_CAUSE_WEIGHT * main + (1.0 - MAIN_CAUSE_WEIGHT) * by_shares
+    let waits = missed.diagnosis.iter().flat_map(|diagnosis| &diagnosis.waits);
+    // Every load spends time sending and computing, so those two say nothing about what went wrong.
+    let waits = waits.filter(|(wait, _)| !matches!(wait, Cause::LineRate | Cause::Compute));
+    let total: f64 = waits.clone().map(|(_, share)| share).sum();
+    let by_waits: f64 = waits.map(|(&wait, share)| share / total * against(wait)).sum();
+    CAUSE_WEIGHT * against(missed.cause().unwrap_or_default()) + (1.0 - CAUSE_WEIGHT) * by_waits
 }
 
 /// What a change of priorities does for a requirement depends on which load has missed it.

@@ -89,7 +89,9 @@ fn result_lines(result: &Evaluation) -> Vec<String> {
     for assessment in &result.requirements {
         lines.push(requirement_line(assessment));
         let diagnosis = assessment.diagnosis.iter();
-        lines.extend(diagnosis.map(|it| format!("        Cause: {}. {}", it.cause, it.evidence)));
+        lines.extend(
+            diagnosis.map(|it| format!("        Cause: {}. {}", it.causes_in_words(), it.evidence)),
+        );
     }
     lines.extend(result.defects.iter().map(|defect| format!("  FAIL  It {defect}.")));
     lines

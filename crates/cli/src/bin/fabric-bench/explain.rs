@@ -1,8 +1,9 @@
 //! `fabric-bench explain`.
 
+use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use fabric_bench::find_runs;
+use fabric_bench::{Options, Results, find_runs};
 use fabric_explain::MessageTrace;
 use fabric_measure as measure;
 use fabric_measure::comparable_groups;
@@ -10,6 +11,7 @@ use fabric_records::{Run, run_dir};
 use fabric_verdict::Comparison;
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
+use crate::signals::Interrupts;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -18,6 +20,13 @@ pub struct Args {
     /// Follow the message with this id instead: its path, and the queues and pauses that it met
     #[arg(long, value_name = "ID")]
     message: Option<u64>,
+    /// Find why requirements were missed instead, by reruns that each take as long as a run. The
+    /// verdict.json and report.html of a comparison's folder are updated
+    #[arg(long, conflicts_with = "message")]
+    causes: bool,
+    /// The most threads for those reruns (default: every core)
+    #[arg(long, value_name = "N", requires = "causes")]
+    pub threads: Option<NonZeroUsize>,
 }
 
 pub fn explain(args: &Args) -> Outcome {
@@ -32,8 +41,27 @@ pub fn explain(args: &Args) -> Outcome {
     }
     match args.message {
         Some(id) => follow(id, &runs),
+        None if args.causes => find_causes(args),
         None => explain_runs(runs),
     }
+}
+
+fn find_causes(args: &Args) -> Outcome {
+    let interrupts = Interrupts::default();
+    let mut options = Options::new().cancellation(interrupts.token());
+    if let Some(threads) = args.threads {
+        options = options.threads(threads.get());
+    }
+    let mut results = Results::open(&args.run)?;
+    interrupts.install()?;
+    // The causes that were found are worth having, even if some run could not be repeated.
+    let found = results.find_causes(&options);
+    if !Run::is_run_folder(&args.run) {
+        results.write_report(&args.run)?;
+    }
+    let none = || "No requirement is missed, so there is no cause to find.".to_owned();
+    let printed = print_line(results.verdict().causes_text().unwrap_or_else(none));
+    found.map_err(Failure::from).and(printed)
 }
 
 /// Runs share a verdict only if they would share a report: if they are in the same `--out`, and

@@ -27,10 +27,10 @@ pub fn start_for(command: &Command) -> Result<(), Failure> {
         Command::Tune(args) => args.runner.threads,
         Command::Buffer(args) => args.runner.threads,
         Command::Export(args) => args.threads(),
+        Command::Explain(args) => args.threads,
         Command::Validate(args) => args.threads(),
         Command::Live(args) if args.uses_global_pool() => None,
         Command::Describe(_)
-        | Command::Explain(_)
         | Command::Config(_)
         | Command::Report(_)
         | Command::Check { .. }

@@ -6,11 +6,12 @@ mod jobs;
 mod outcome;
 mod plan;
 mod plants;
+mod reruns;
 mod routing;
 
 use fabric_records::Run;
 use fabric_verdict::Comparison;
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::harness::{TestDir, latency_ns, profile_flags};
 
@@ -56,6 +57,7 @@ fn verdict(scenario: &str, flows: &str, args: &str) -> Value {
     let test_dir = TestDir::with_scenario(scenario);
     test_dir.write("flows.csv", flows);
     test_dir.call(&format!("run scenario.toml --out out {args}"));
+    test_dir.call("explain out --causes").exits(0);
     json_in(&test_dir, "out/verdict.json")
 }
 
@@ -82,7 +84,9 @@ fn ecmp_is_not_blamed_for_a_straggler_for_latency_or_for_the_line_rate() {
         let failed = assert_cause(&verdict, cause);
         assert!(failed["evidence"].as_str().unwrap().contains(figure), "{failed}");
         assert!(verdict["notes"][0].as_str().unwrap().starts_with("No scheme can give"));
-        assert!(!verdict.to_string().contains("packed placement"), "{verdict}");
+        // These rings also collide, which matters only once the late rank has been cured.
+        let names_collisions = verdict.to_string().contains("packed placement");
+        assert!(!names_collisions || cause == "straggler", "{verdict}");
     }
 }
 
@@ -110,7 +114,7 @@ fn the_hash_is_blamed_when_spreading_the_flows_would_meet_the_requirement() {
     let hashed = verdict(RINGS, "", asked);
     let failed = assert_cause(&hashed, "path_collisions");
     assert!(failed["best_possible"]["figure"].as_f64().unwrap() > 30.0);
-    assert!(hashed["notes"][0].as_str().unwrap().contains("packed placement"));
+    assert!(evidence(&failed).contains("packed placement"), "{failed}");
 
     let packed = verdict(RINGS, "", &format!("{asked} --set training.placement=packed"));
     let met = &packed["standings"][0]["requirements"][0];
@@ -118,7 +122,7 @@ fn the_hash_is_blamed_when_spreading_the_flows_would_meet_the_requirement() {
 }
 
 #[test]
-fn a_scheme_that_hides_a_collision_is_not_blamed_if_no_other_scheme_does_much_better() {
+fn a_scheme_that_hides_a_collision_is_not_blamed_alone_or_beside_others() {
     let scenario = "seed = 532
         schemes = ['swift', 'pfc-only', 'credit', 'hpcc']
         requirements.bus_bandwidth = '30GB/s'
@@ -140,6 +144,7 @@ fn a_scheme_that_hides_a_collision_is_not_blamed_if_no_other_scheme_does_much_be
         iterations = 1
         channels = 1";
     assert_cause(&verdict(scenario, "", ""), "path_collisions");
+    assert_cause(&verdict(scenario, "", "--scheme swift"), "path_collisions");
 
     let sprayed = "--scheme swift --set routing.balance=spray --set nic.recovery=selective-repeat";
     assert_eq!(verdict(scenario, "", sprayed)["standings"][0]["grade"], "passes");
@@ -351,14 +356,15 @@ fn read_over_unequal_links(seed: u64) -> Value {
 fn a_lone_flow_that_is_hashed_onto_a_slow_link_is_not_said_to_share_it() {
     let failed = assert_cause(&read_over_unequal_links(3), "path_collisions");
     assert!(evidence(&failed).contains("runs at 10 Gb/s"), "{failed}");
-    assert!(!evidence(&failed).contains("share"), "{failed}");
+    assert!(evidence(&failed).contains("put 1 connection on"), "{failed}");
 }
 
 #[test]
-fn a_bound_agrees_with_its_reason_and_the_evidence_names_the_slowest_link() {
+fn a_bound_agrees_with_its_reason_and_needs_no_rerun() {
     let verdict = read_over_unequal_links(1);
     let failed = assert_cause(&verdict, "line_rate");
-    assert!(evidence(&failed).contains("link out of host-1"), "{failed}");
+    assert!(evidence(&failed).starts_with("The best possible is"), "{failed}");
+    assert!(!evidence(&failed).contains("rerun"), "{failed}");
     let note = verdict["notes"][0].as_str().unwrap();
     let best = format!("{} µs", 818 + latency_ns(1) / 1000);
     assert!(note.contains(&format!("possible is {best}")), "{note}");
@@ -373,7 +379,7 @@ fn a_second_job_on_the_same_uplinks_is_other_traffic_although_it_has_the_same_ta
     let args =
         "--set topology.leaf_aggregation.rate=100Gbps --set requirements.bus_bandwidth=10GB/s";
     let failed = assert_cause(&verdict(&scenario, "", args), "other_traffic");
-    assert!(evidence(&failed).contains("the other jobs of `training`"), "{failed}");
+    assert!(evidence(&failed).contains("without the other loads"), "{failed}");
 }
 
 #[test]
@@ -384,7 +390,7 @@ fn the_capacity_that_several_faults_take_away_is_not_put_down_to_one() {
     let down = |b| format!("[[faults]]\nkind = 'link_down'\na = 8\nb = {b}\nat = '0us'\n");
     let scenario = fabric.to_owned() + &[10, 11, 12].map(down).concat();
     let failed = assert_cause(&verdict(&scenario, "", "--scheme pfc-only"), "fault");
-    assert!(evidence(&failed).contains("on 3 links in all, that took away 75%"), "{failed}");
+    assert!(evidence(&failed).contains("The run had 2 other faults"), "{failed}");
 }
 
 #[test]
@@ -450,7 +456,7 @@ fn a_fault_is_blamed_for_the_wait_behind_the_backlog_that_it_left_on_other_qps()
     assert_eq!(verdict(scenario, "", "")["standings"][0]["grade"], "passes");
     let fault = "faults = [{ kind = 'freeze', a = 32, at = '100us', for = '100us' }]";
     let failed = assert_cause(&verdict(&format!("{scenario}\n{fault}"), "", ""), "fault");
-    assert!(!evidence(&failed).contains("Without faults"), "{failed}");
+    assert!(evidence(&failed).starts_with("A rerun without faults gives"), "{failed}");
 }
 
 #[test]
@@ -470,15 +476,48 @@ fn a_load_that_starts_after_the_deadline_is_a_late_start() {
 }
 
 #[test]
-fn a_cause_whose_cure_would_not_be_enough_is_followed_by_the_next_largest() {
-    let evidence_for = |limit: &str| {
+fn a_second_cause_is_named_only_if_it_would_miss_the_limit_by_itself() {
+    let causes_for = |limit: &str| {
         let flags = format!(
             "--scheme pfc-only --set requirements.bus_bandwidth={limit} \
              --set training.stragglers={{ranks=1,delay='3ms'}}"
         );
-        evidence(&assert_cause(&verdict(RINGS, "", &flags), "straggler")).to_owned()
+        assert_cause(&verdict(RINGS, "", &flags), "straggler")["causes"].clone()
     };
-    let (tight, loose) = (evidence_for("40GB/s"), evidence_for("10GB/s"));
-    assert!(tight.contains("less time, so look also at path collisions"), "{tight}");
-    assert!(!loose.contains("look also"), "{loose}");
+    assert_eq!(causes_for("30GB/s"), json!(["straggler", "path_collisions"]));
+    assert_eq!(causes_for("10GB/s"), json!(["straggler"]));
+}
+
+#[test]
+fn collisions_that_miss_the_limit_by_themselves_are_named_beside_the_pauses_that_hide_them() {
+    let scenario = "seed = 8
+        schemes = ['dcqcn']
+        requirements.bus_bandwidth = 'over 9.19GB/s'
+        topology = { kind = 'clos', hosts_per_leaf = 16, leaves = 4, spines = 4 }
+        switch = { buffer = '16MB', queue_limit = '500kB' }
+        training = [{ ranks = '0,16,32,48,1,17,33,49,2,18,34,50,3,19,35,51', bytes = '8MiB' }]
+        [[reads]]
+        servers = '8-15,24-31,40-47,56-63'
+        clients = '4,20,36,52'
+        count = 4
+        in_turn = true
+        within = '1ms'
+        bytes = '256KiB'";
+    let failed = &verdict(scenario, "", "")["standings"][0]["requirements"][0];
+    let causes = failed["causes"].as_array().unwrap();
+    assert!(causes.contains(&"path_collisions".into()), "{failed}");
+    assert!(failed["cause_shares"]["pauses"].as_f64() > Some(0.2), "{failed}");
+}
+
+#[test]
+fn a_short_fault_is_not_blamed_for_a_percentile_that_shared_links_miss_anyway() {
+    let scenario = "seed = 651
+        schemes = ['pfc-only']
+        requirements.slowdown_p50 = 'under 1.49x'
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 2, spines = 2, leaf_uplinks = 2 }
+        background = [{ hosts = '0-3', bytes = '1000kB', load = 0.3, duration = '4ms' }]
+        faults = [{ kind = 'freeze', a = 'leaf-0', at = '1554us', for = '20us' }]";
+    let failed = &verdict(scenario, "", "")["standings"][0]["requirements"][0];
+    assert_eq!((&failed["mark"], &failed["needs_reruns"]), (&"fail".into(), &false.into()));
+    assert!(!failed["causes"].to_string().contains("fault"), "{failed}");
 }

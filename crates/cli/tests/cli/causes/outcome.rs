@@ -2,10 +2,12 @@
 
 use std::ops::Range;
 use std::sync::Mutex;
+use std::sync::atomic::AtomicBool;
 
-use fabric_explain::{Diagnoses, diagnose};
+use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{Better, Metric, Metrics, Provenances, Requirement, Setup};
 use fabric_records::{Records, Run};
+use fabric_study::{Effort, do_reruns};
 use fastrand::Rng;
 
 use crate::harness::TestDir;
@@ -83,10 +85,25 @@ impl Outcome {
             .unwrap() as u64
     }
 
-    pub fn diagnose(&mut self, requirements: Vec<Requirement>) -> Diagnoses {
+    fn inquire(&mut self, requirements: Vec<Requirement>) -> Vec<Inquiry> {
         self.setup.requirements = requirements;
-        diagnose(&self.run.summary, &self.records, &self.setup, &self.metrics, &self.sources)
+        inquire(&self.run.summary, &self.records, &self.setup, &self.metrics, &self.sources)
             .unwrap()
+    }
+
+    /// Does as `run` and then `explain --causes` would for these `requirements`.
+    pub fn diagnose(&mut self, requirements: Vec<Requirement>) -> Diagnoses {
+        let inquiries = self.inquire(requirements);
+        let runs = [(&self.run, Vec::from_iter(&inquiries))];
+        let rerun = |effort| {
+            let outcome = do_reruns(&runs, effort, 1, &AtomicBool::new(false));
+            assert_eq!(outcome.failures, [""; 0]);
+            outcome.added
+        };
+        let (cheap, others) = (rerun(Effort::Cheap), rerun(Effort::Full));
+        let work = self.run.summary.link_transmissions;
+        println!("{cheap} cheap reruns and {others} others, of a run with {work} transmissions");
+        Inquiry::diagnoses(&inquiries, &Reruns::of(&self.run).unwrap())
     }
 
     /// Asks the impossible of every metric, so that each states its bound if it has one.
@@ -94,8 +111,8 @@ impl Outcome {
         let impossible = |&metric: &Metric| {
             requirement(metric, if metric.better() == Better::Lower { 0.0 } else { 1e12 })
         };
-        for (requirement, diagnosis) in self.diagnose(Metric::ALL.iter().map(impossible).collect())
-        {
+        let inquiries = self.inquire(Metric::ALL.iter().map(impossible).collect());
+        for (requirement, diagnosis) in Inquiry::diagnoses(&inquiries, &Reruns::default()) {
             let Some(bound) = diagnosis.best_possible else { continue };
             let figure = self.metrics.get(requirement.key()).unwrap();
             let metric = requirement.metric;

@@ -200,6 +200,7 @@ impl Plan {
                 ["pfc-only", "credit", "hpcc"].map(|scheme| Self { scheme, ..self.clone() }).into()
             }
             Cause::Fault => vec![Self { minor_faults: String::new(), ..self.clone() }],
+            Cause::PathCollisions => vec![Self { balance: "adaptive-packet", ..self.clone() }],
             _ => Vec::new(),
         }
     }

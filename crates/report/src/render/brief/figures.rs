@@ -2,7 +2,6 @@
 
 use std::cmp::Ordering;
 
-use fabric_explain::Cause;
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened, width};
 use fabric_measure::{Figure, show};
@@ -42,11 +41,16 @@ struct Row {
 pub(super) fn lines(comparison: &Comparison, detail: Detail) -> Vec<String> {
     let mut schemes = by_importance(comparison);
     schemes.truncate(detail.columns);
+    let mut failures = comparison.verdict.failures().map(|(.., diagnosis)| diagnosis);
+    let hint = (detail.notes > 0 && failures.any(|it| it.needs_reruns && it.causes.is_empty()))
+        .then(|| {
+            "  `fabric-bench explain DIR --causes` finds the unknown causes by reruns.".to_owned()
+        });
     while !schemes.is_empty() {
         let (rows, summary) = rows(comparison, &schemes, detail);
         let lines = aligned(rows.iter().map(|row| &row.cells[..]));
         if lines.iter().all(|line| width(line) <= WIDTH) {
-            return with_causes(&rows, lines).into_iter().chain(summary).collect();
+            return with_causes(&rows, lines).into_iter().chain(summary).chain(hint).collect();
         }
         schemes.pop();
     }
@@ -169,13 +173,12 @@ fn shown(unit: Unit, figure: f64) -> String {
 /// "pauses" if all the schemes that fail do so for one reason, and otherwise "dcqcn: pauses; hpcc:
 /// line rate".
 fn causes(schemes: &[&SchemeResult], index: usize) -> Option<String> {
-    let failed =
-        schemes.iter().filter(|it| it.requirements[index].status == RequirementStatus::Fail);
-    let failed = Vec::from_iter(
-        failed.map(|it| (&it.scheme, it.requirements[index].cause().unwrap_or(Cause::Unknown))),
-    );
-    let causes = Vec::from_iter(failed.iter().map(|&(_, cause)| cause).sorted().dedup());
-    let with_schemes = |cause: &Cause| {
+    let failed = schemes
+        .iter()
+        .filter_map(|it| Some((&it.scheme, it.requirements[index].causes_in_words()?)));
+    let failed = Vec::from_iter(failed);
+    let causes = Vec::from_iter(failed.iter().map(|(_, cause)| cause).unique());
+    let with_schemes = |&cause: &&String| {
         let schemes =
             failed.iter().filter(|it| it.1 == *cause).map(|it| shortened(it.0, MAX_NAME_WIDTH));
         format!("{}: {cause}", schemes.format(", "))

@@ -1,0 +1,115 @@
+//! Which reruns are done, where their figures are kept, and who reads them.
+
+use std::fs;
+
+use fabric_records::Run;
+use serde_json::Value;
+
+use super::{READ, TWO_LEAVES, assert_cause, evidence, json_in};
+use crate::harness::TestDir;
+
+const RERUNS: &str = "out/pfc-only/seed-1/reruns.json";
+
+/// A read that misses its limit only because a switch is frozen for a millisecond.
+fn frozen_read() -> TestDir {
+    let more = "[[faults]]\nkind = 'freeze'\na = 16\nat = '10us'\nfor = '1ms'\n\
+                [requirements]\nread_max = 'under 500us'\n";
+    let test_dir = TestDir::with_scenario(&[TWO_LEAVES, READ, more].concat());
+    test_dir.call("run scenario.toml --out out").exits(0);
+    test_dir
+}
+
+fn verdict_in(test_dir: &TestDir) -> Value {
+    json_in(test_dir, "out/verdict.json")
+}
+
+fn reported(test_dir: &TestDir) -> Value {
+    test_dir.call("report out").exits(0);
+    verdict_in(test_dir)
+}
+
+#[test]
+fn run_does_cheap_reruns_which_report_repeats_and_which_are_not_taken_for_runs() {
+    let test_dir = frozen_read();
+    let verdict = verdict_in(&test_dir);
+    assert_cause(&verdict, "fault");
+    assert_eq!(reported(&test_dir), verdict);
+    assert_eq!(Run::find(&test_dir.path("")).unwrap().len(), 1);
+    test_dir.call("check out").exits(0);
+
+    let stored = fs::read(test_dir.path(RERUNS)).unwrap();
+    test_dir.call("explain out --causes").exits(0).prints("fault. A rerun without faults gives");
+    assert_eq!(fs::read(test_dir.path(RERUNS)).unwrap(), stored);
+}
+
+#[test]
+fn a_large_run_shows_its_waits_and_has_no_cause_until_explain_is_asked() {
+    // The reads make 400,000 messages, which is more work than `run` spends on reruns.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 101 }
+        requirements.read_max = 'under 500us'
+        faults = [{ kind = 'freeze', a = 101, at = '10us', for = '1ms' }]
+        reads = [{ servers = 100, clients = 1, bytes = '1B', count = 4000, every = '2us' }]";
+    let test_dir = TestDir::with_scenario(scenario);
+    let ended = test_dir.call("run scenario.toml --out out").exits(0);
+    ended.prints("unknown (").prints("explain DIR --causes");
+    let failed = assert_cause(&verdict_in(&test_dir), "unknown");
+    assert_eq!(failed["needs_reruns"], true);
+    assert!(evidence(&failed).contains("at failed links or nodes"), "{failed}");
+    assert!(!test_dir.path(RERUNS).exists());
+
+    test_dir.call("explain out --causes --threads 2").exits(0);
+    let verdict = verdict_in(&test_dir);
+    assert_eq!(assert_cause(&verdict, "fault")["needs_reruns"], false);
+    assert!(fs::read_to_string(test_dir.path("out/report.html")).unwrap().contains("cause: fault"));
+    assert_eq!(reported(&test_dir), verdict);
+}
+
+#[test]
+fn explain_takes_the_folder_of_one_run_and_writes_no_report_there() {
+    let test_dir = frozen_read();
+    fs::remove_file(test_dir.path(RERUNS)).unwrap();
+    assert_cause(&reported(&test_dir), "unknown");
+    test_dir.call("explain out/pfc-only/seed-1 --causes").exits(0).prints(": fault.");
+    assert!(!test_dir.path("out/pfc-only/seed-1/verdict.json").exists());
+    assert_cause(&reported(&test_dir), "fault");
+}
+
+#[test]
+fn reruns_that_are_damaged_or_of_another_run_are_not_believed_and_are_done_again() {
+    let test_dir = frozen_read();
+    let sound = fs::read_to_string(test_dir.path(RERUNS)).unwrap();
+    test_dir.call("run scenario.toml --set faults.0.for=2ms --out other").exits(0);
+    let foreign = fs::read_to_string(test_dir.path("other/pfc-only/seed-1/reruns.json")).unwrap();
+    for text in [sound.replace("\"read_max\":3", "\"read_max\":2"), foreign] {
+        assert_ne!(text, sound);
+        test_dir.write(RERUNS, text);
+        assert_cause(&reported(&test_dir), "unknown");
+        test_dir.call("explain out --causes").exits(0);
+        assert_eq!(fs::read_to_string(test_dir.path(RERUNS)).unwrap(), sound);
+    }
+}
+
+#[test]
+fn a_users_own_file_of_that_name_is_kept() {
+    let test_dir = frozen_read();
+    test_dir.write(RERUNS, "my notes");
+    test_dir.call("explain out --causes").exits(3).complains("move it away");
+    assert_eq!(fs::read_to_string(test_dir.path(RERUNS)).unwrap(), "my notes");
+}
+
+#[test]
+fn a_run_of_another_build_is_rerun_only_if_this_build_repeats_it() {
+    for (is_same, code, cause) in [(true, 0, "fault"), (false, 3, "unknown")] {
+        let test_dir = frozen_read();
+        fs::remove_file(test_dir.path(RERUNS)).unwrap();
+        let mut run = Run::open(&test_dir.path("out/pfc-only/seed-1")).unwrap();
+        run.summary.build = Some("0123456789abcdef".to_owned());
+        if !is_same {
+            run.summary.digest = run.summary.digest.map(|it| it.chars().rev().collect());
+        }
+        run.write_summary().unwrap();
+        test_dir.call("explain out --causes").exits(code);
+        assert_cause(&verdict_in(&test_dir), cause);
+    }
+}

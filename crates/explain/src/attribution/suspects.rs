@@ -1,0 +1,142 @@
+//! Lists what a run has that could be to blame for a miss. Reruns then decide which of it is.
+
+use std::collections::BTreeSet;
+
+use fabric_measure::{Metric, deadlocks};
+use fabric_model::schemes::AnyScheme;
+use fabric_model::settings::{Balance, Headroom, Recovery};
+use fabric_model::workload::{Load, LoadKind, WriteStarts, Writes};
+use fabric_records::Error;
+use rustc_hash::FxHashSet;
+
+use super::costs::Costs;
+use super::{Context, Miss};
+use crate::Cause;
+use crate::inquiry::Suspect;
+use crate::reruns::Removal;
+use crate::waits::counts_congestion;
+
+/// The suspects, from the most exceptional to the most ordinary. If the figure is that of one `job`, the
+/// other jobs of its tag are other loads.
+pub(super) fn of(
+    cx: &Context,
+    miss: &Miss,
+    job: Option<u32>,
+    waits: &Costs,
+) -> Result<Vec<Suspect>, Error> {
+    let (fabric, summary, metric) = (cx.fabric, cx.run_index.summary, miss.requirement.metric);
+    let (settings, is_congestion) = (&fabric.settings, counts_congestion(metric));
+    let tag = match metric {
+        // These two cover all loads together, whichever of them has the last or the most.
+        Metric::LastDelivery | Metric::Undelivered => miss.requirement.load.as_deref(),
+        Metric::VictimShare => Some("victim"),
+        _ => miss.tag,
+    };
+    let other_loads = tag.and_then(|tag| other_loads(cx, metric, tag, job));
+    let mut pairs = FxHashSet::default();
+    cx.run_index.records.messages.for_each(|message| {
+        if message.uses_network() && cx.is_under(&message.tag, tag) {
+            pairs.insert((message.src, message.dst));
+        }
+    })?;
+
+    let mut suspects = Vec::new();
+    let mut add = |is_present: bool, cause, removal| {
+        if is_present {
+            suspects.push(Suspect { cause, removal });
+        }
+    };
+    let has_faults = !fabric.faults.is_empty() || fabric.topology.cables().any(|it| it.loss > 0.0);
+    add(has_faults, Cause::Fault, Removal::Faults);
+
+    let is_limited =
+        settings.switch.headroom != Headroom::Auto || settings.switch.shared_headroom.is_some();
+    add(is_limited && summary.drops.overflow > 0, Cause::Headroom, Removal::HeadroomLimits);
+
+    let slow = settings.nic.slow_receivers.iter().enumerate();
+    let own = slow.filter(|(_, it)| {
+        pairs.iter().any(|&(_, dst)| it.hosts.0.iter().any(|ids| ids.contains(&dst)))
+    });
+    let own = Vec::from_iter(own.map(|(position, _)| position));
+    add(!own.is_empty(), Cause::SlowReceiver, Removal::SlowReceivers(own));
+
+    let has_stragglers = fabric.loads.iter().any(|load| match &load.kind {
+        LoadKind::Collective(job) => !job.stragglers.ranks.is_empty(),
+        LoadKind::Job(job) => !job.stragglers.ranks.is_empty(),
+        _ => false,
+    });
+    add(has_stragglers, Cause::Straggler, Removal::Stragglers);
+    let has_flows = summary.loads.iter().any(|it| it.kind == fabric_records::LoadKind::Flows);
+    let has_late_sender = has_flows && !has_stragglers && waits.amount(Cause::Straggler) > 0.0;
+    add(has_late_sender, Cause::Straggler, Removal::LateSenders);
+
+    // Selective repeat, which the reruns for reordering and for collisions need, also repairs drops
+    // sooner. If go-back-N met a full buffer, those reruns would therefore show nothing.
+    let goes_back = settings.nic.recovery == Recovery::GoBackN;
+    let is_confounded = goes_back && summary.drops.lossy + summary.drops.overflow > 0;
+    let has_resent = cx.run_index.records.nodes.iter().any(|it| it.resent_packets > 0);
+    let may_reorder = goes_back && settings.routing.balance.has_flowlets() && has_resent;
+    add(may_reorder && !is_confounded, Cause::Reordering, Removal::Reordering);
+
+    // Pauses that began at a load's own bottleneck only move its queue upstream. And unlimited buffers
+    // would meet any limit on pauses or drops, which explains nothing.
+    let may_be_from_elsewhere =
+        other_loads.is_some() || waits.amount(Cause::Pauses) > 0.0 || deadlocks(summary) > 0;
+    let may_pause = summary.pause.frames > 0
+        && may_be_from_elsewhere
+        && (!is_congestion || metric == Metric::Deadlocks);
+    add(may_pause, Cause::Pauses, Removal::Pauses);
+
+    let has_choice = |&(src, dst): &(u32, u32)| {
+        cx.cuts.between(src, dst).into_iter().any(|cut| cx.cuts.links(cut).len() > 1)
+    };
+    let may_collide =
+        settings.routing.balance != Balance::AdaptivePacket && pairs.iter().any(has_choice);
+    add(may_collide && !is_confounded, Cause::PathCollisions, Removal::Collisions);
+
+    // Other loads hold a load up with their data or with the pauses that they cause, and the waits show which.
+    let is_by_pauses = waits.amount(Cause::Pauses) > waits.amount(Cause::OtherTraffic);
+    let cause = if is_by_pauses { Cause::Pauses } else { Cause::OtherTraffic };
+    if let Some(removal) = other_loads {
+        add(true, cause, removal);
+    }
+    Ok(suspects)
+}
+
+/// The change that leaves only the load with this `tag`, unless the run has no other.
+fn other_loads(cx: &Context, metric: Metric, tag: &str, job: Option<u32>) -> Option<Removal> {
+    let (loads, described) = (&cx.fabric.loads, &cx.run_index.summary.loads);
+    let (listed, generated): (Vec<_>, Vec<_>) =
+        described.iter().partition(|it| it.kind == fabric_records::LoadKind::Flows);
+    let has_tag = |load: &Load| {
+        let own = generated.iter().find(|it| it.first_id == load.first_id.0);
+        own.is_some_and(|own| cx.is_under(tag, Some(&own.tag)))
+    };
+    // A job and its checkpoints stay or go together.
+    let family = |position: usize| match &loads[position].kind {
+        LoadKind::Writes(Writes { starts: WriteStarts::Checkpoints(it), .. }) => it.job as usize,
+        _ => position,
+    };
+    let kept = match job {
+        Some(job) => BTreeSet::from([job as usize]),
+        None => (0..loads.len()).filter(|&it| has_tag(&loads[it])).map(family).collect(),
+    };
+    let loads = Vec::from_iter((0..loads.len()).filter(|&it| !kept.contains(&family(it))));
+    let mut kept_flows = vec![tag.to_owned()];
+    if metric == Metric::VictimShare {
+        kept_flows.push("control".to_owned());
+    }
+    let has_others = !loads.is_empty() || listed.iter().any(|it| !kept_flows.contains(&it.tag));
+    has_others.then(|| Removal::OtherLoads { judged: tag.to_owned(), loads, kept_flows })
+}
+
+/// The schemes to try in place of the run's own. `pfc-only` never leaves a link idle, `credit` keeps an
+/// incast's queue short and its shares equal, and `hpcc-pint` keeps every queue short on any routing.
+pub(super) fn other_schemes(cx: &Context, metric: Metric) -> Vec<&'static str> {
+    let is_lossy = cx.run_index.summary.drops.lossy + cx.run_index.summary.trimmed_packets > 0;
+    let wants_short_queues =
+        counts_congestion(metric) || matches!(metric, Metric::Fairness | Metric::FairnessMin);
+    let first = if wants_short_queues || is_lossy { "credit" } else { "pfc-only" };
+    let is_other = |name: &&str| AnyScheme::named(name).as_ref() != Some(&cx.fabric.scheme);
+    [first, "hpcc-pint"].into_iter().filter(is_other).collect()
+}

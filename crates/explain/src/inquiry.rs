@@ -1,0 +1,364 @@
+//! The rule that names causes. `docs/causes.md` describes it.
+//!
+//! A cause is named only if a bound proves it, if a rerun without it closes most of the gap, or if it
+//! misses the limit in a rerun from which the other causes have been taken away. The rule simulates
+//! nothing. It reads the [`Reruns`] that have been done, and asks for the next one that it needs.
+
+use fabric_measure::phrases::{capitalised, listed};
+use fabric_measure::{Better, Metric, Metrics, Provenances, Requirement, Unit, show};
+use itertools::Itertools;
+
+use crate::reruns::{Removal, Rerun, RerunFigures, Reruns};
+use crate::waits::Waits;
+use crate::{Bound, Cause, Diagnoses, Diagnosis};
+
+/// A requirement that one run missed, with all that its own records say about that.
+#[derive(Clone, Debug)]
+pub struct Inquiry {
+    /// What was missed.
+    pub requirement: Requirement,
+    /// The run's figure, which is the worst possible if its load never finished.
+    pub(crate) figure: f64,
+    /// The best possible figure, and the cause that sets it.
+    pub(crate) bound: Option<(Bound, Cause)>,
+    /// What the run has that could be to blame, from the most exceptional to the most ordinary.
+    pub(crate) suspects: Vec<Suspect>,
+    /// The schemes that are tried in place of the run's own.
+    pub(crate) other_schemes: Vec<&'static str>,
+    pub(crate) waits: Waits,
+}
+
+/// A possible cause, and the change that takes it away.
+#[derive(Clone, Debug)]
+pub(crate) struct Suspect {
+    pub cause: Cause,
+    pub removal: Removal,
+}
+
+/// A cause that has been shown.
+struct Finding {
+    cause: Cause,
+    /// How much of the gap it explains, in the metric's unit.
+    explains: f64,
+    proof: String,
+}
+
+/// Each step of the rule gives its answer, or the rerun that it lacks.
+type Step<T> = Result<T, Rerun>;
+
+/// A rerun that has a figure.
+#[derive(Clone)]
+struct Trial {
+    rerun: Rerun,
+    figure: f64,
+}
+
+impl Inquiry {
+    /// The next rerun that is needed, unless these `reruns` settle the causes.
+    pub fn next_rerun(&self, reruns: &Reruns) -> Option<Rerun> {
+        self.find(reruns, &mut Vec::new()).err()
+    }
+
+    /// The [diagnosis](Self::diagnosis) of each of the `inquiries`.
+    pub fn diagnoses(inquiries: &[Self], reruns: &Reruns) -> Diagnoses {
+        inquiries.iter().map(|it| (it.requirement.clone(), it.diagnosis(reruns))).collect()
+    }
+
+    /// The causes that the bound and these `reruns` show.
+    pub fn diagnosis(&self, reruns: &Reruns) -> Diagnosis {
+        let mut findings = Vec::new();
+        let needs_reruns = self.find(reruns, &mut findings).is_err();
+        findings.extend(self.proved_by_bound());
+        findings.sort_by(|a, b| b.explains.total_cmp(&a.explains));
+        let findings = Vec::from_iter(findings.into_iter().unique_by(|it| it.cause as u8));
+        let causes = Vec::from_iter(findings.iter().map(|it| it.cause));
+
+        let mut sentences = Vec::from_iter(findings.into_iter().map(|it| it.proof).dedup());
+        if causes.is_empty() && !needs_reruns {
+            sentences.extend(self.no_single_cause(reruns));
+        }
+        sentences.extend(self.waits.sentences(&causes));
+        if causes.contains(&Cause::PathCollisions) {
+            let cure = "More `nic.qps`, spraying or packed placement would reduce the collisions.";
+            sentences.push(cure.to_owned());
+        }
+        if needs_reruns {
+            let sought = if causes.is_empty() { "the cause" } else { "any further cause" };
+            sentences
+                .push(format!("`fabric-bench explain RUN --causes` finds {sought} by reruns."));
+        }
+        Diagnosis {
+            cause: causes.first().copied().unwrap_or_default(),
+            causes,
+            needs_reruns,
+            evidence: sentences.join(" "),
+            waits: self.waits.shares.clone(),
+            seed: None,
+            best_possible: self.bound.as_ref().map(|(bound, _)| bound.clone()),
+        }
+    }
+
+    /// Adds the causes that reruns show to the `findings`, as far as these `reruns` go.
+    fn find(&self, reruns: &Reruns, findings: &mut Vec<Finding>) -> Step<()> {
+        // No rerun beats a bound whose cause it cannot take away, so none would close most of the gap.
+        let floor = self.proved_by_bound().filter(|it| !self.is_suspect(it.cause));
+        if floor.as_ref().is_some_and(|it| self.is_most(it.explains)) {
+            return Ok(());
+        }
+        let mut closing = None;
+        for (cause, rerun) in self.single_removals() {
+            let Some(trial) = self.trial_alone(reruns, rerun)? else { continue };
+            let proof = format!("{}.", capitalised(&self.outcome(&trial)));
+            let finding = Finding { cause, explains: f64::INFINITY, proof };
+            // Everything else is still there in this rerun, so nothing else misses the limit by itself.
+            if self.is_met(&trial) {
+                findings.push(finding);
+                return Ok(());
+            }
+            if self.closes_most(trial.figure) {
+                closing.get_or_insert(finding);
+            }
+        }
+        findings.extend(closing);
+        let Some(clean) = self.clean_trial(reruns)? else { return Ok(()) };
+        let mut others = self.put_back(reruns, &clean)?;
+        if !self.is_met(&clean) && floor.is_none() {
+            others.extend(self.floor(reruns, &clean)?);
+        }
+        findings.extend(others);
+        Ok(())
+    }
+
+    /// The trial of a `rerun` that takes one suspect away. If the run's scheme does not allow that, the
+    /// last of the other schemes stands in, unless it closes most of the gap by itself.
+    fn trial_alone(&self, reruns: &Reruns, rerun: Rerun) -> Step<Option<Trial>> {
+        let trial = self.trial(reruns, rerun.clone())?;
+        if trial.is_some() || rerun.scheme.is_some() {
+            return Ok(trial);
+        }
+        let scheme = self.other_schemes.last().map(|&name| name.to_owned());
+        match self.trial(reruns, Rerun { without: Vec::new(), scheme: scheme.clone() })? {
+            Some(control) if !self.is_met(&control) && !self.closes_most(control.figure) => {
+                self.trial(reruns, Rerun { scheme, ..rerun })
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// The reruns that each take one suspect away. The scheme comes last, because it may only be
+    /// reacting to one of the others.
+    fn single_removals(&self) -> impl Iterator<Item = (Cause, Rerun)> {
+        let without = self.suspects.iter().map(|suspect| {
+            (suspect.cause, Rerun { without: vec![suspect.removal.clone()], scheme: None })
+        });
+        let under = self.other_schemes.iter().map(|&name| {
+            (Cause::CongestionControl, Rerun { without: Vec::new(), scheme: Some(name.to_owned()) })
+        });
+        without.chain(under)
+    }
+
+    /// Takes every suspect away. Returns the first trial that meets the limit, under the run's own scheme
+    /// or another, or else the best.
+    fn clean_trial(&self, reruns: &Reruns) -> Step<Option<Trial>> {
+        let all = Vec::from_iter(self.suspects.iter().map(|it| it.removal.clone()));
+        let others = self.other_schemes.iter().map(|&name| Some(name.to_owned()));
+        let mut trials = Vec::new();
+        for scheme in [None].into_iter().chain(others) {
+            trials.extend(self.trial(reruns, Rerun { without: all.clone(), scheme })?);
+            if trials.last().is_some_and(|it| self.is_met(it)) {
+                break;
+            }
+        }
+        Ok(trials
+            .into_iter()
+            .min_by(|a, b| self.excess(a.figure).total_cmp(&self.excess(b.figure))))
+    }
+
+    /// Puts the run's own scheme and then each suspect back into the `clean` trial, the most ordinary
+    /// first. One that makes the trial miss the limit is a cause, and is left out again. So taking all
+    /// those causes away is enough, and none that misses the limit by itself is overlooked.
+    fn put_back(&self, reruns: &Reruns, clean: &Trial) -> Step<Vec<Finding>> {
+        let suspects = self.suspects.iter().rev().map(|it| (it.cause, Some(&it.removal)));
+        let (mut base, mut findings) = (clean.clone(), Vec::new());
+        for (cause, removal) in [(Cause::CongestionControl, None)].into_iter().chain(suspects) {
+            let mut rerun = base.rerun.clone();
+            match removal {
+                Some(removal) => rerun.without.retain(|it| it != removal),
+                None => rerun.scheme = None,
+            }
+            let Some(trial) = self.trial(reruns, rerun)? else { continue };
+            let explains = self.excess(trial.figure) - self.excess(base.figure).max(0.0);
+            if (self.is_met(&base) && !self.is_met(&trial)) || self.is_most(explains) {
+                let [with, without] = [trial.figure, base.figure].map(|it| self.shown(it));
+                let proof = format!(
+                    "Even with the other causes taken away, a rerun with {cause} gives {with}, \
+                     against {without}."
+                );
+                findings.push(Finding {
+                    cause,
+                    explains: explains.min(self.excess(self.figure)),
+                    proof,
+                });
+            } else {
+                base = trial;
+            }
+        }
+        Ok(findings)
+    }
+
+    /// Explains a `clean` rerun that still misses the limit. Faster links divide its time into the part
+    /// that the line rate sets and the rest, which is latency, computation or the wait for the start.
+    fn floor(&self, reruns: &Reruns, clean: &Trial) -> Step<Vec<Finding>> {
+        let metric = self.requirement.metric;
+        let is_slowdown = matches!(metric, Metric::SlowdownP50 | Metric::SlowdownP99);
+        let is_time = matches!(
+            metric.unit(),
+            Unit::Nanoseconds | Unit::GigabytesPerSecond | Unit::GigabitsPerSecond
+        );
+        if !(is_slowdown || is_time) || metric == Metric::LongestPause {
+            return Ok(Vec::new());
+        }
+        let without = clean.rerun.without.iter().cloned().chain([Removal::LineRate]).collect();
+        // Another scheme's parameters would not suit the faster links.
+        let rerun = Rerun { without, scheme: Some("pfc-only".to_owned()) };
+        let Some(fast) = self.trial(reruns, rerun)? else { return Ok(Vec::new()) };
+
+        // A bandwidth is the inverse of a time, so one function converts both ways.
+        let as_time = |it: f64| if metric.better() == Better::Higher { it.recip() } else { it };
+        let (time, limit) = (as_time(clean.figure), as_time(self.requirement.limit));
+        let sending = (time - as_time(fast.figure)) / (1.0 - Removal::SPEED_UP.recip());
+        // A slowdown is relative to the latency, so the rest of it is no cause.
+        let rest = if is_slowdown { 0.0 } else { time - sending };
+        let closes_most = self.excess(fast.figure) < self.excess(clean.figure) / 2.0;
+        let mut parts = Vec::new();
+        if closes_most || (sending > limit && time.is_finite()) {
+            parts.push((Cause::LineRate, sending));
+        }
+        if rest > limit {
+            parts.push((self.waits.apart_from_links(1.0 - time / as_time(self.figure)), rest));
+        }
+        parts.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let proof = format!(
+            "With no other trouble it is still {}, and a rerun with links {} times as fast gives {}.",
+            self.shown(clean.figure),
+            Removal::SPEED_UP,
+            self.shown(fast.figure)
+        );
+        let explains = self.excess(clean.figure);
+        let known =
+            parts.into_iter().map(|(cause, _)| cause).filter(|&cause| cause != Cause::Unknown);
+        Ok(known.map(|cause| Finding { cause, explains, proof: proof.clone() }).collect())
+    }
+
+    fn proved_by_bound(&self) -> Option<Finding> {
+        let (Bound { figure, reason, .. }, cause) = self.bound.as_ref()?;
+        (!self.requirement.is_met_by(figure.0)).then(|| Finding {
+            cause: *cause,
+            explains: self.excess(figure.0),
+            proof: format!("The best possible is {}, because {reason}", self.shown(figure.0)),
+        })
+    }
+
+    /// Says what the reruns gave, if none of them shows a cause.
+    fn no_single_cause(&self, reruns: &Reruns) -> Option<String> {
+        let trials = self.single_removals().filter_map(|(_, it)| self.trial(reruns, it).ok()?);
+        let outcomes = listed(trials.map(|it| self.outcome(&it)))?;
+        Some(format!("No single cause explains most of the gap: {outcomes}."))
+    }
+
+    /// The figure of a `rerun`, unless it could not be simulated or has no such figure.
+    fn trial(&self, reruns: &Reruns, rerun: Rerun) -> Step<Option<Trial>> {
+        if rerun == Rerun::default() {
+            return Ok(Some(Trial { rerun, figure: self.figure }));
+        }
+        let Some(figures) = reruns.get(&rerun) else { return Err(rerun) };
+        let figure = figures.and_then(|figures| self.figure_in(&rerun, figures));
+        Ok(figure.map(|figure| Trial { rerun, figure }))
+    }
+
+    fn figure_in(&self, rerun: &Rerun, (metrics, sources): &RerunFigures) -> Option<f64> {
+        // Other loads may leave empty messages behind, which must not count.
+        let of_judged = rerun.without.iter().find_map(|removal| match removal {
+            Removal::OtherLoads { judged, .. } => {
+                Some(Requirement { load: Some(judged.clone()), ..self.requirement.clone() })
+            }
+            _ => None,
+        });
+        let mut requirements = of_judged.iter().chain([&self.requirement]);
+        requirements.find_map(|it| judged_figure(it, metrics, sources))
+    }
+
+    fn is_suspect(&self, cause: Cause) -> bool {
+        self.suspects.iter().any(|it| it.cause == cause)
+    }
+
+    fn is_met(&self, trial: &Trial) -> bool {
+        self.requirement.is_met_by(trial.figure)
+    }
+
+    /// How far `figure` lies beyond the limit. For the run's own figure, this is the gap.
+    fn excess(&self, figure: f64) -> f64 {
+        self.requirement.metric.better().lead(self.requirement.limit, figure)
+    }
+
+    /// Whether this `amount` is most of the gap.
+    fn is_most(&self, amount: f64) -> bool {
+        amount >= self.excess(self.figure) / 2.0
+    }
+
+    fn closes_most(&self, figure: f64) -> bool {
+        !self.is_most(self.excess(figure))
+    }
+
+    fn shown(&self, figure: f64) -> String {
+        match self.requirement.metric {
+            Metric::Overflow | Metric::Drops if figure == at_queue_limit(&self.requirement) => {
+                "a queue at its limit".to_owned()
+            }
+            _ if figure.is_infinite() => "a load that never finishes".to_owned(),
+            metric => show(metric.unit(), figure),
+        }
+    }
+
+    /// "a rerun without the faults gives 1.2 ms".
+    fn outcome(&self, Trial { rerun, figure }: &Trial) -> String {
+        let without = rerun.without.iter().map(|removal| match removal {
+            Removal::Faults => "without faults",
+            Removal::HeadroomLimits => "with enough headroom",
+            Removal::SlowReceivers(_) => "without its slow receivers",
+            Removal::Stragglers | Removal::LateSenders => "in which no sender starts late",
+            Removal::Reordering => "with selective repeat",
+            Removal::Pauses => "with buffers so large that switches never pause",
+            Removal::Collisions => "that avoids collisions by choosing a path for each packet",
+            Removal::OtherLoads { .. } => "without the other loads",
+            Removal::LineRate => "with faster links",
+        });
+        let under = rerun.scheme.iter().map(|scheme| format!("under `{scheme}`"));
+        let changes = without.map(str::to_owned).chain(under).join(" and ");
+        format!("a rerun {changes} gives {}", self.shown(*figure))
+    }
+}
+
+/// Stands for the drops of a run that has few enough, but fails because a lossless queue reached its limit.
+pub(crate) fn at_queue_limit(requirement: &Requirement) -> f64 {
+    requirement.limit + 0.5
+}
+
+/// The figure for a `requirement`. One that would pass, but misses because its load never finished, is
+/// replaced by the worst possible.
+pub(crate) fn judged_figure(
+    requirement: &Requirement,
+    metrics: &Metrics,
+    sources: &Provenances,
+) -> Option<f64> {
+    let figure = metrics.get(requirement.key())?;
+    let is_void = requirement.is_met_by(figure) && !metrics.meets(requirement, sources)?;
+    Some(match requirement.metric.better() {
+        _ if is_void && matches!(requirement.metric, Metric::Overflow | Metric::Drops) => {
+            at_queue_limit(requirement)
+        }
+        Better::Lower if is_void => f64::INFINITY,
+        Better::Higher if is_void => 0.0,
+        _ => figure,
+    })
+}

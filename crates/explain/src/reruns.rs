@@ -1,0 +1,116 @@
+//! Reruns, each of which repeats a run with something taken away, and the file that keeps their figures.
+//!
+//! A rerun leaves no run folder, so nothing can take it for one of the user's runs. Its figures are kept
+//! in the folder of the run that it repeats, under that run's digest.
+
+use std::io::{self, ErrorKind};
+
+use fabric_measure::{Metrics, Provenances};
+use fabric_records::{Error, Run, add_checksum, has_valid_checksum, read_plain};
+use serde::{Deserialize, Serialize};
+
+/// How a rerun differs from its run. The default is the run itself.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rerun {
+    /// What is taken away.
+    pub without: Vec<Removal>,
+    /// The scheme that replaces the run's own, with its default parameters.
+    pub scheme: Option<String>,
+}
+
+/// Something that a rerun takes away.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Removal {
+    /// No node or link fails, and no link corrupts packets.
+    Faults,
+    /// Every port has all the headroom that it needs.
+    HeadroomLimits,
+    /// These entries of `nic.slow_receivers` are left out.
+    SlowReceivers(Vec<usize>),
+    /// No rank of a job starts late.
+    Stragglers,
+    /// No host of a flow file starts later than the median host.
+    LateSenders,
+    /// Receivers accept packets out of order.
+    Reordering,
+    /// Switches have so much buffer that they never pause.
+    Pauses,
+    /// Every packet takes one of the least congested paths.
+    Collisions,
+    /// Only the load that is judged runs.
+    OtherLoads {
+        /// The tag of that load.
+        judged: String,
+        /// The positions of the generated loads that are left out.
+        loads: Vec<usize>,
+        /// The tags of the messages of flow files that stay.
+        kept_flows: Vec<String>,
+    },
+    /// Every link is [`Self::SPEED_UP`] times as fast.
+    LineRate,
+}
+
+impl Removal {
+    /// The factor by which [`Self::LineRate`] speeds the links up.
+    pub const SPEED_UP: f64 = 16.0;
+}
+
+/// A rerun's figures, and what they were taken from.
+pub type RerunFigures = (Metrics, Provenances);
+
+/// The reruns of one run that have been done.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reruns {
+    /// The digest of the run.
+    reruns_of: Option<String>,
+    /// A rerun has no figures if its changes cannot be made together, as when a scheme cannot spray.
+    done: Vec<(Rerun, Option<RerunFigures>)>,
+}
+
+/// How the file begins. One that begins otherwise is the user's own.
+const FILE_START: &[u8] = b"{\"reruns_of\":";
+
+impl Reruns {
+    /// The name of the file in a run's folder.
+    pub const FILE: &str = "reruns.json";
+
+    /// Reads the reruns of `run`. They can be done again, so a file that is damaged, or that was
+    /// written for another run, counts as empty.
+    pub fn of(run: &Run) -> Result<Self, Error> {
+        let path = run.dir.join(Self::FILE);
+        let json = match read_plain(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
+            read => read.map_err(|error| Error::Read(path, error.into()))?,
+        };
+        let none = Self { reruns_of: run.summary.digest.clone(), done: Vec::new() };
+        let stored = serde_json::from_slice::<Self>(&json).ok();
+        let is_sound = |it: &Self| has_valid_checksum(&json) && it.reruns_of == none.reruns_of;
+        Ok(stored.filter(is_sound).unwrap_or(none))
+    }
+
+    /// Adds a `rerun`, and stores all of them in the folder of their `run`.
+    pub fn add(
+        &mut self,
+        run: &Run,
+        rerun: Rerun,
+        figures: Option<RerunFigures>,
+    ) -> io::Result<()> {
+        let path = run.dir.join(Self::FILE);
+        if read_plain(&path).is_ok_and(|it| !it.is_empty() && !it.starts_with(FILE_START)) {
+            return Err(io::Error::other("another program wrote it; move it away"));
+        }
+        self.done.push((rerun, figures));
+        fabric_durable::write(&path, &add_checksum(&serde_json::to_vec(self)?))
+    }
+
+    /// How many of them were simulated.
+    pub fn simulated(&self) -> usize {
+        self.done.iter().filter(|(_, figures)| figures.is_some()).count()
+    }
+
+    /// The outcome of `rerun`, or `None` if it has not been done.
+    pub(crate) fn get(&self, rerun: &Rerun) -> Option<Option<&RerunFigures>> {
+        self.done.iter().find(|(done, _)| done == rerun).map(|(_, figures)| figures.as_ref())
+    }
+}

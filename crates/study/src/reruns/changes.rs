@@ -1,0 +1,148 @@
+//! Builds the experiment of a rerun from that of its run.
+//!
+//! The changes are made to the experiment and not to the scenario, so that every host keeps its role and
+//! every load keeps its random numbers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use fabric_explain::{Removal, Rerun};
+use fabric_model::Experiment;
+use fabric_model::schemes::AnyScheme;
+use fabric_model::settings::{Balance, Headroom, PathSelection, Recovery, Settings};
+use fabric_model::topology::Topology;
+use fabric_model::units::Bytes;
+use fabric_model::workload::{Flow, LoadKind, Reads, Traffic};
+
+/// No load fills a buffer of this size.
+const UNLIMITED_BUFFER: Bytes = Bytes(1 << 40);
+
+/// Returns the experiment of `rerun`, unless its changes cannot be made together.
+pub(super) fn apply(rerun: &Rerun, original: &Experiment) -> Option<Experiment> {
+    let Experiment { fabric, flows, steps, tags } = original.clone();
+    let mut traffic = Traffic { tags, loads: fabric.loads, flows, steps };
+    let (mut topology, mut settings, mut faults) =
+        (fabric.topology, fabric.settings, fabric.faults);
+    settings.watchdog.bound = fabric.promised_bound;
+    for removal in &rerun.without {
+        match removal {
+            Removal::Faults => {
+                faults.clear();
+                topology.remove_loss();
+            }
+            Removal::HeadroomLimits => give_headroom(&mut settings, &topology, original),
+            Removal::SlowReceivers(entries) => {
+                let all = settings.nic.slow_receivers.drain(..).enumerate();
+                let kept = all.filter(|(position, _)| !entries.contains(position));
+                settings.nic.slow_receivers = kept.map(|(_, entry)| entry).collect();
+            }
+            Removal::Stragglers => remove_stragglers(&mut traffic),
+            Removal::LateSenders => start_late_senders_sooner(&mut traffic),
+            Removal::Reordering => settings.nic.recovery = Recovery::SelectiveRepeat,
+            Removal::Pauses => unlimit_buffers(&mut settings),
+            Removal::Collisions => {
+                settings.routing.balance = Balance::AdaptivePacket;
+                settings.routing.adaptive = Default::default();
+                settings.nic.path_selection = PathSelection::Fixed;
+                settings.nic.recovery = Recovery::SelectiveRepeat;
+            }
+            Removal::OtherLoads { loads, kept_flows, .. } => {
+                remove_loads(&mut traffic, loads);
+                keep_flows(&mut traffic, kept_flows, fabric.has_dependencies);
+            }
+            Removal::LineRate => {
+                speed_up(&mut topology, &mut traffic);
+                unlimit_buffers(&mut settings);
+            }
+        }
+    }
+    let scheme = match &rerun.scheme {
+        Some(name) => AnyScheme::named(name)?,
+        None => fabric.scheme,
+    };
+    let mut experiment = Experiment::new(topology, settings, scheme, traffic, fabric.seed).ok()?;
+    experiment.fabric.faults = faults;
+    Some(experiment)
+}
+
+/// Gives every port the headroom that it needs, and adds that to the buffer, so that it is sure to fit.
+fn give_headroom(settings: &mut Settings, topology: &Topology, original: &Experiment) {
+    settings.switch.headroom = Headroom::Auto;
+    settings.switch.shared_headroom = None;
+    let (frame, groups) =
+        (original.fabric.largest_frame(), settings.priorities.lossless.iter().count());
+    let needed = |switch| {
+        let links = topology.port_ids(switch).map(|port| topology.incoming(switch, port));
+        links.map(|link| Headroom::Auto.on(link, settings, frame).0).sum::<u64>()
+    };
+    let most = topology.nodes().filter(|&node| !topology.is_host(node)).map(needed).max();
+    settings.switch.buffer += Bytes(most.unwrap_or(0) * groups as u64);
+}
+
+fn unlimit_buffers(settings: &mut Settings) {
+    settings.switch.buffer = UNLIMITED_BUFFER;
+    settings.switch.queue_limit = None;
+    settings.switch.xoff = None;
+}
+
+fn remove_stragglers(traffic: &mut Traffic) {
+    for load in &mut traffic.loads {
+        match &mut load.kind {
+            LoadKind::Collective(job) => job.stragglers = Default::default(),
+            LoadKind::Job(job) => job.stragglers = Default::default(),
+            _ => {}
+        }
+    }
+}
+
+/// Brings forward the flows of each host that begins later than the median host, by that much.
+fn start_late_senders_sooner(traffic: &mut Traffic) {
+    let mut first_starts = BTreeMap::new();
+    for flow in traffic.flows.iter().filter(|flow| flow.after.is_empty()) {
+        let first = first_starts.entry(flow.src).or_insert(flow.delay);
+        *first = flow.delay.min(*first);
+    }
+    let mut starts = Vec::from_iter(first_starts.values().copied());
+    starts.sort();
+    let Some(&median) = starts.get(starts.len().saturating_sub(1) / 2) else { return };
+    let sooner = |mut flow: Flow| {
+        if flow.after.is_empty() && first_starts[&flow.src] > median {
+            flow.delay = flow.delay - (first_starts[&flow.src] - median);
+        }
+        flow
+    };
+    traffic.flows = Arc::new(Vec::from_iter(traffic.flows.iter().cloned().map(sooner)).into());
+}
+
+/// A load's position seeds its random numbers, so each of those at these `positions` is replaced by one
+/// that sends nothing.
+fn remove_loads(traffic: &mut Traffic, positions: &[usize]) {
+    for &position in positions {
+        traffic.loads[position].kind =
+            LoadKind::Reads(Reads { bytes: Bytes(1), fan_in: 1, reads: Vec::new() });
+    }
+}
+
+/// Takes away the flows that have none of the `kept` tags. If the flow files have dependencies, those
+/// flows shrink to one byte instead, because others may wait for them.
+fn keep_flows(traffic: &mut Traffic, kept: &[String], has_dependencies: bool) {
+    let flows = traffic.flows.iter().cloned().filter_map(|mut flow| {
+        if kept.contains(&traffic.tags[flow.message.tag.0 as usize]) {
+            return Some(flow);
+        }
+        flow.message.bytes = Bytes(1);
+        has_dependencies.then_some(flow)
+    });
+    traffic.flows = Arc::new(Vec::from_iter(flows).into());
+}
+
+/// Speeds up every link. Background traffic is given as a share of a link, so that share shrinks.
+fn speed_up(topology: &mut Topology, traffic: &mut Traffic) {
+    topology.scale_rates(Removal::SPEED_UP);
+    topology.scale_rate_in_domains(Removal::SPEED_UP);
+    for load in &mut traffic.loads {
+        if let LoadKind::Background(background) = &mut load.kind {
+            background.load /= Removal::SPEED_UP;
+        }
+    }
+}

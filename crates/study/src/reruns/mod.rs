@@ -1,0 +1,195 @@
+//! Does the reruns that show why requirements were missed. `docs/causes.md` describes them.
+//!
+//! Each rerun is simulated in a temporary folder, and only its figures are kept. Whether reruns are
+//! cheap follows from counted work, so every machine does the same ones.
+
+mod changes;
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fabric_engine::{Placement, RunControl, RunOutput};
+use fabric_explain::{Inquiry, Rerun, RerunFigures, Reruns};
+use fabric_measure::{Metrics, Setup, load_scenario};
+use fabric_model::Experiment;
+use fabric_records::{Records, Run, RunWriter, Summary};
+use fabric_verdict::Termination;
+
+use crate::cores::run_on_cores;
+use crate::error::At;
+use crate::{BUILD, Error};
+
+/// The most work, in link transmissions, that the cheap reruns of one run may take between them.
+const CHEAP_WORK: f64 = 20e6;
+/// Recording and measuring a message takes about as long as this many link transmissions.
+const WORK_OF_MESSAGE: f64 = 50.0;
+/// So does building a node.
+const WORK_OF_NODE: f64 = 1000.0;
+/// A change can make a load resend without end. So a cheap rerun is given up once it has been busy for this
+/// many epochs more than its run lasted. An epoch is 100 µs, and ends with a barrier.
+const MAX_EXTRA_EPOCHS: u64 = 2000;
+
+/// Which reruns are done.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Effort {
+    /// Only as many as take a few seconds of one core for each run.
+    Cheap,
+    /// All that the causes need.
+    Full,
+}
+
+/// A run, and the misses of it whose causes are wanted.
+pub type RunInquiries<'a> = (&'a Run, Vec<&'a Inquiry>);
+
+/// What [`do_reruns`] did.
+#[derive(Debug, Default)]
+pub struct RerunOutcome {
+    /// How many reruns it added to the runs' folders.
+    pub added: usize,
+    /// For each run whose reruns could not be done, a sentence that says why.
+    pub failures: Vec<String>,
+}
+
+/// Does the reruns that the `runs` lack, on so many `cores`, and stores their figures with each run.
+pub fn do_reruns(
+    runs: &[RunInquiries<'_>],
+    effort: Effort,
+    cores: usize,
+    should_stop: &AtomicBool,
+) -> RerunOutcome {
+    let is_affordable = |(run, _): &&RunInquiries<'_>| {
+        effort == Effort::Full || counted_work(&run.summary) <= CHEAP_WORK
+    };
+    let runs = Vec::from_iter(runs.iter().filter(is_affordable));
+    let done = run_on_cores(&runs, cores, should_stop, |(run, inquiries), allocation| {
+        let mut added = 0;
+        let ended = Repeater::new(run, inquiries, effort, should_stop).and_then(|repeater| {
+            let threads = fabric_engine::useful_threads(&repeater.original.fabric.topology);
+            repeater.answer(inquiries, &allocation.placement(threads), &mut added)
+        });
+        let failure = ended.err().map(|it| format!("{} was not rerun: {it}.", run.dir.display()));
+        Ok::<_, std::convert::Infallible>((added, failure))
+    });
+    let Ok(done) = done;
+    let added = done.iter().map(|(added, _)| added).sum();
+    RerunOutcome { added, failures: done.into_iter().filter_map(|(_, it)| it).collect() }
+}
+
+/// The work that a run took, in link transmissions.
+fn counted_work(summary: &Summary) -> f64 {
+    summary.link_transmissions as f64 + WORK_OF_MESSAGE * summary.messages.total as f64
+}
+
+/// Repeats one run with changes.
+struct Repeater<'a> {
+    run: &'a Run,
+    original: Experiment,
+    setup: Setup,
+    effort: Effort,
+    should_stop: &'a AtomicBool,
+}
+
+impl<'a> Repeater<'a> {
+    fn new(
+        run: &'a Run,
+        inquiries: &[&Inquiry],
+        effort: Effort,
+        should_stop: &'a AtomicBool,
+    ) -> Result<Self, Error> {
+        let scenario = load_scenario(run)?;
+        let requirements = inquiries.iter().map(|it| it.requirement.clone()).collect();
+        let setup = Setup { requirements, ..Setup::given(&scenario, run)? };
+        let original = scenario.build(&run.summary.scheme, run.summary.seed)?;
+        Ok(Self { run, original, setup, effort, should_stop })
+    }
+
+    /// Does one rerun after another until the `inquiries` need no more, and counts those that it has `added`.
+    fn answer(
+        &self,
+        inquiries: &[&Inquiry],
+        placement: &Placement,
+        added: &mut usize,
+    ) -> Result<(), Error> {
+        let mut reruns = Reruns::of(self.run)?;
+        let mut is_repeatable = self.run.summary.build.as_deref() == Some(BUILD);
+        while let Some(rerun) = inquiries.iter().find_map(|it| it.next_rerun(&reruns)) {
+            if !self.can_afford(reruns.simulated() + 1) {
+                break;
+            }
+            // A rerun differs from its run by the changes alone only if this build repeats that run.
+            if !is_repeatable {
+                let Some((same, _)) = self.simulate(&self.original, placement)? else { break };
+                if same.digest != self.run.summary.digest {
+                    let problem =
+                        "this build gives other results for it, so run its scenario again";
+                    return Err(Error::Refused(problem.to_owned()));
+                }
+                is_repeatable = true;
+            }
+            let Some(figures) = self.figures_of(&rerun, placement)? else { break };
+            reruns.add(self.run, rerun, figures).at(&self.run.dir.join(Reruns::FILE))?;
+            *added += 1;
+        }
+        Ok(())
+    }
+
+    /// A fault may have cut the run's load short, so a rerun is taken to send each packet at least twice.
+    fn can_afford(&self, reruns: usize) -> bool {
+        let (summary, fabric) = (&self.run.summary, &self.original.fabric);
+        let packets = self.original.expected_payload() / fabric.settings.packet.payload.as_f64();
+        let delivered = summary.messages.delivered == summary.messages.total;
+        let work = counted_work(summary).max(if delivered { 0.0 } else { 2.0 * packets })
+            + WORK_OF_NODE * fabric.topology.node_count() as f64;
+        self.effort == Effort::Full || reruns as f64 * work <= CHEAP_WORK
+    }
+
+    /// Returns what is to be stored for `rerun`, or `None` if it was stopped.
+    fn figures_of(
+        &self,
+        rerun: &Rerun,
+        placement: &Placement,
+    ) -> Result<Option<Option<RerunFigures>>, Error> {
+        match changes::apply(rerun, &self.original) {
+            Some(experiment) => Ok(self.simulate(&experiment, placement)?.map(|(_, it)| it)),
+            None => Ok(Some(None)),
+        }
+    }
+
+    /// Returns the summary of `experiment` and its figures if it has any, or `None` if it was stopped.
+    fn simulate(
+        &self,
+        experiment: &Experiment,
+        placement: &Placement,
+    ) -> Result<Option<(Summary, Option<RerunFigures>)>, Error> {
+        // If this process is killed, the prefix keeps the folder from being taken for a run.
+        let scratch = tempfile::Builder::new().prefix(fabric_durable::STAGING_PREFIX).tempdir();
+        let scratch = scratch.at(&std::env::temp_dir())?;
+        let dir = scratch.path().join("rerun");
+        let Summary { scenario, scheme, simulated_time_ns, .. } = &self.run.summary;
+        let summary = fabric_engine::initial_summary(experiment, scenario, scheme);
+        let output = RunOutput { writer: RunWriter::create(&dir, &summary, "")?, summary };
+
+        let barriers_left = Cell::new(match self.effort {
+            Effort::Cheap => simulated_time_ns / 100_000 + MAX_EXTRA_EPOCHS,
+            Effort::Full => u64::MAX,
+        });
+        let should_stop = &AtomicBool::new(false);
+        let on_progress = &|_| {
+            barriers_left.set(barriers_left.get().saturating_sub(1));
+            let is_over = barriers_left.get() == 0 || self.should_stop.load(Ordering::Relaxed);
+            should_stop.store(is_over, Ordering::Relaxed);
+        };
+        let control = RunControl { on_progress, should_stop };
+        let summary = fabric_engine::run(experiment, placement, output, &control)?;
+        let figures = match Termination::of(&summary) {
+            Termination::Interrupted => return Ok(None),
+            Termination::Refused | Termination::InvariantViolated => None,
+            Termination::Finished | Termination::Stuck => {
+                let records = Records::read(&Run::with_summary(&dir, summary.clone())?)?;
+                let setup = Setup { fabric: experiment.fabric.clone(), ..self.setup.clone() };
+                Some(Metrics::of(&summary, &records, Some(&setup))?)
+            }
+        };
+        Ok(Some((summary, figures)))
+    }
+}
