@@ -13,7 +13,7 @@ use fabric_records::Summary;
 use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
 use crate::batcher::RecordBatcher;
 use crate::control::RunControl;
-use crate::deadlock::{self, DeadlockTest};
+use crate::deadlock::{self, DeadlockTest, Work};
 use crate::error::Error;
 use crate::executor::Executor;
 use crate::partitioning::useful_threads;
@@ -82,7 +82,10 @@ impl Coordinator<'_> {
             experiment,
             control,
             threads: batcher.threads().min(useful_threads(&experiment.fabric.topology)),
-            transmissions: progress.transmissions,
+            work: Work {
+                transmissions: progress.transmissions,
+                barriers: now.elapsed().as_picos() / interval.as_picos(),
+            },
             progress: share_done(progress),
         };
         let reports = match test.judge(&cycles) {

@@ -10,6 +10,7 @@ use fabric_model::settings::WatchdogAction;
 use fabric_model::units::{Bytes, Time};
 
 use super::waits::Waits;
+use super::work::Work;
 use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
 use crate::error::Error;
 use crate::executor::Executor;
@@ -18,8 +19,6 @@ use crate::threads::{ThreadBudget, with_executor};
 
 /// Copying one port takes about as long as this many link transmissions.
 const WORK_TO_COPY_A_PORT: u64 = 64;
-/// So does a barrier, with the refreshes of pauses that keep a fabric that stands still from skipping it.
-const WORK_OF_A_BARRIER: u64 = 100;
 
 /// What became of a copy.
 pub(super) enum Outcome {
@@ -37,8 +36,8 @@ pub(super) struct Copier<'a> {
     pub threads: usize,
     /// Is called at every barrier, and ends the copy if it fails.
     pub on_barrier: &'a dyn Fn() -> Result<(), Error>,
-    /// The work of all copies so far, in link transmissions. It is the same in every placement.
-    pub work: u64,
+    /// The work of all copies so far.
+    pub work: Work,
 }
 
 impl Copier<'_> {
@@ -48,7 +47,7 @@ impl Copier<'_> {
         &mut self,
         snapshots: Vec<Snapshot>,
         start: Time,
-        max_work: u64,
+        max_work: Work,
     ) -> Result<Outcome, Error> {
         let mut fabric = self.fabric.clone();
         fabric.settings.watchdog.is_passive = true;
@@ -74,7 +73,8 @@ impl Copier<'_> {
             node.replace_faults(fabric, start);
             let progress = node.progress(fabric);
             transmissions += progress.transmissions;
-            self.work += fabric.topology.ports(node.id()).len() as u64 * WORK_TO_COPY_A_PORT
+            self.work.transmissions += fabric.topology.ports(node.id()).len() as u64
+                * WORK_TO_COPY_A_PORT
                 + progress.buffered.0 / fabric.largest_frame().0;
             InitialState::Moved(node, arrivals)
         });
@@ -86,19 +86,20 @@ impl Copier<'_> {
         executor: &mut dyn Executor,
         start: Time,
         mut transmissions: u64,
-        max_work: u64,
+        max_work: Work,
     ) -> Result<Outcome, Error> {
         let fabric = self.fabric;
         let (quiet_periods, interval) = (quiet_periods(fabric), barrier_interval(fabric));
         let (mut barrier, settle) = (BarrierState::starting_at(start), fabric.time_to_settle());
         let mut next_look = next_fault(fabric, start);
-        while self.work <= max_work {
+        while self.work.is_within(max_work) {
             (self.on_barrier)()?;
             let now = barrier.next(interval);
             let mut report = executor.advance(barrier.from, now)?;
             report.ensure_no_violation(fabric, now)?;
             let progress = &mut report.progress;
-            self.work += progress.transmissions - transmissions + WORK_OF_A_BARRIER;
+            self.work.transmissions += progress.transmissions - transmissions;
+            self.work.barriers += 1;
             transmissions = progress.transmissions;
             // Senders give up on messages that are in a deadlock, so the copy goes on while packets wait.
             progress.busy_hosts += u64::from(progress.buffered > Bytes::ZERO);

@@ -3,7 +3,8 @@
 //! Whether a cycle would end by itself depends on the future of the whole fabric, so the engine tries
 //! it out. After the run, the records show the `cycles` on which a watchdog acted. The engine simulates
 //! the run again up to the instant before such an action, and continues a `copy` without the watchdog's
-//! help. The cycle is a deadlock if the copy locks.
+//! help. The cycle is a deadlock if the copy locks, and its `waits` then name the ports. The `work` of
+//! all copies is limited.
 //!
 //! Runs are deterministic, so the answer depends on neither the placement nor a checkpoint. The run
 //! itself does no work for this, and one without such a cycle is not simulated again.
@@ -11,6 +12,7 @@
 mod copy;
 mod cycles;
 mod waits;
+mod work;
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering;
@@ -20,6 +22,7 @@ use fabric_model::record::Incident;
 use fabric_model::units::Time;
 
 pub(crate) use cycles::{Cycle, CycleFinder};
+pub(crate) use work::Work;
 
 use crate::barrier::barrier_interval;
 use crate::control::RunControl;
@@ -28,14 +31,6 @@ use crate::executor::Executor;
 use crate::initial_state::InitialState;
 use crate::threads::{ThreadBudget, with_executor};
 use copy::{Copier, Outcome, next_fault};
-
-/// Until a deadlock is found, copies may take this many times the run's link transmissions, and
-/// [`WORK_TO_FIND`] more. The answer decides whether the scheme is ranked, so this is generous.
-const RUNS_TO_FIND: u64 = 4;
-const WORK_TO_FIND: u64 = 100_000_000;
-/// Further deadlocks only add to a count. So once one is found, copies may take the run's link
-/// transmissions once more, or this many if that is more.
-const MIN_WORK_TO_COUNT: u64 = 1_000_000;
 
 /// What is known of a cycle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -68,8 +63,8 @@ pub(crate) struct DeadlockTest<'a> {
     pub experiment: &'a Experiment,
     pub control: &'a RunControl<'a>,
     pub threads: usize,
-    /// The run's link transmissions.
-    pub transmissions: u64,
+    /// The work that the run has taken.
+    pub work: Work,
     /// The share of its load that the run has done, which stays its progress.
     pub progress: f64,
 }
@@ -92,8 +87,9 @@ impl DeadlockTest<'_> {
 
     fn find(&self, replay: &mut dyn Executor, cycles: &mut [Cycle]) -> Result<Vec<Finding>, Error> {
         let (fabric, on_barrier) = (&self.experiment.fabric, &|| self.on_barrier());
-        let mut copier = Copier { fabric, threads: self.threads, on_barrier, work: 0 };
-        let mut max_work = self.transmissions * RUNS_TO_FIND + WORK_TO_FIND;
+        let mut copier =
+            Copier { fabric, threads: self.threads, on_barrier, work: Work::default() };
+        let mut max_work = self.work.limit_to_find();
         let (mut findings, mut locked_pauses) = (Vec::new(), BTreeSet::new());
         let mut next_event = Time::ZERO;
         while let Some(cycle) = cycles.get(findings.len()) {
@@ -111,7 +107,7 @@ impl DeadlockTest<'_> {
                 Outcome::Free => findings.extend(covered.iter().map(|_| Finding::Harmless)),
                 Outcome::Locked(waits) => {
                     if locked_pauses.is_empty() {
-                        max_work = copier.work + self.transmissions.max(MIN_WORK_TO_COUNT);
+                        max_work = self.work.limit_to_count(copier.work);
                     }
                     let index = waits.blame(covered, &locked_pauses);
                     findings.extend(std::iter::repeat_n(Finding::Harmless, index));
