@@ -57,6 +57,7 @@ With equal seeds there are no cycles, so every variant has a rank.
 ### A fabric without PFC
 
 Time paused used to leave the score if any variant had no PFC. Now such a fabric counts as never paused, which is true, and a note says so. That is worth up to a factor of two to it.
+On five seeds of `trimming`, the old rule and the new both give `trim`, `drop`, `pfc` and `roce`, in that order.
 
 ### Certainty
 

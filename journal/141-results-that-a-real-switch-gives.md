@@ -14,6 +14,7 @@ Both set `switch.queue_limit`, at which the model pauses a lossless queue's send
 ## The scenarios
 
 `kestrel`, `kestrel-lean` and `starter` have no limit now, and a test keeps it out of every shipped scenario that states requirements. The Kestrel study no longer asks what lifting it would do.
+On seed 1 of `kestrel`, no queue overflows and the lossless watchdog never acts, so the verdict has no caveat. `dcqcn` meets two of the five requirements, and comes first.
 
 `incast` keeps its limit to show one queue filling, and `kestrel-pinned` never changes. `victim`, `deadlock`, `pause-storm` and `live` keep theirs too. They state no requirements, and show a mechanism.
 We tried `victim` without it. Its victims still got 0.263% of their controls' throughput, but the lossless watchdog acted under two of its three schemes, so that result is no nearer to a real switch.

@@ -5,7 +5,7 @@ use fabric_scenario::{Metric, MetricKey};
 use serde::Serialize;
 
 use crate::assessment::{Assessment, RequirementStatus};
-use crate::gap::{Gap, RelativeRank, WIDE_FACTOR, log_utility};
+use crate::gap::{Gap, MIN_SEEDS_IF_SURE, RelativeRank, WIDE_FACTOR, log_utility};
 use crate::rank_key::{RankKey, unexcused_losses};
 use crate::ranking::Standing;
 use crate::score::{Score, aspects, figures, figures_of_finished, is_finite};
@@ -155,7 +155,7 @@ impl Lead {
 
 /// Whether a requirement fails for a reason that its figure does not show, on more seeds than luck explains.
 fn is_sure_failure(miss: &Assessment) -> bool {
-    miss.objection().is_some() && miss.seeds_met == 0 && miss.seeds >= crate::gap::MIN_SEEDS_IF_SURE
+    miss.objection().is_some() && miss.seeds_met == 0 && miss.seeds >= MIN_SEEDS_IF_SURE
 }
 
 fn scores_far_better_on_every_seed(leader: &Standing, rival: &Standing) -> bool {

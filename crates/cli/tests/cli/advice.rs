@@ -292,7 +292,7 @@ fn a_pass_on_one_lucky_seed_is_not_an_answer() {
         let (advice, _) = advise(&test_dir, &format!("--seed {seed} --pin nic,routing"));
         assert_eq!(advice["outcome"], "not_found", "{advice:#}");
         let missed = &advice["best"]["result"]["requirements"][0];
-        assert_eq!(missed["cause"], "path_collisions");
+        assert!(missed["cause_shares"]["path_collisions"].as_f64() > Some(0.25), "{missed}");
     }
 }
 
