@@ -62,15 +62,8 @@ impl NextStep {
         let schemes = &args.what.schemes;
         // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
         let is_own = |scheme: &String| own.iter().any(|run| run.summary.scheme == *scheme);
-        // These inputs may no longer define an earlier command's variants.
-        let is_defined = |scheme: &String| {
-            scenario.is_some_and(|it| it.with_schemes(it.schemes().iter().chain([scheme])).is_ok())
-        };
-        let is_known =
-            |scheme: &String| is_own(scheme) || is_built_in(scheme) || is_defined(scheme);
-        let known =
-            Vec::from_iter(verdict.schemes.iter().map(|it| it.scheme.clone()).filter(is_known));
-        let can_run_chosen = !is_folder && is_known(&chosen.scheme);
+        let known = known_schemes(verdict, scenario, is_own);
+        let can_run_chosen = !is_folder && known.contains(&chosen.scheme);
 
         let lifted = unmeasurable(verdict);
         if !lifted.is_empty() {
@@ -85,14 +78,11 @@ impl NextStep {
             words.push(format!("--seed {first}"));
             return Self::new("to run every scheme on the same seeds", words);
         }
-        let needs_watchdog = verdict.schemes.iter().any(|it| it.watchdog.lossless_count() > 0);
-        if needs_watchdog && !is_on_sale(chosen) && chosen.undelivered == 0 {
+        if lacks_real_watchdog(verdict, chosen) {
             let sets = REAL_WATCHDOG.iter().map(|set| flag("set", set));
             let more = sets.chain(seeds(args.seeds)).collect();
-            return Self::new(
-                "to see it with a real switch's watchdog",
-                again("run", schemes, more),
-            );
+            let purpose = "to see it with a real switch's watchdog";
+            return Self::new(purpose, again("run", schemes, more));
         }
         if chosen.grade != Grade::Passes {
             let purpose = "to find the cheapest change that meets the requirements";
@@ -177,6 +167,26 @@ impl Serialize for NextStep {
     fn serialize<S: Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
         json!({"purpose": self.purpose, "command": self.command()}).serialize(to)
     }
+}
+
+/// The schemes of the `verdict` that this command's inputs can run. They may no longer define the
+/// variants of an earlier command.
+fn known_schemes(
+    verdict: &Verdict,
+    scenario: Option<&Scenario>,
+    is_own: impl Fn(&String) -> bool,
+) -> Vec<String> {
+    let is_defined = |scheme: &String| {
+        scenario.is_some_and(|it| it.with_schemes(it.schemes().iter().chain([scheme])).is_ok())
+    };
+    let all = verdict.schemes.iter().map(|it| it.scheme.clone());
+    all.filter(|it| is_own(it) || is_built_in(it) || is_defined(it)).collect()
+}
+
+/// Whether no result is on sale, and the lossless watchdog has shaped one. Lost messages come first.
+fn lacks_real_watchdog(verdict: &Verdict, chosen: &SchemeResult) -> bool {
+    let has_acted = verdict.schemes.iter().any(|it| it.watchdog.lossless_count() > 0);
+    has_acted && !is_on_sale(chosen) && chosen.undelivered == 0
 }
 
 fn is_built_in(label: &str) -> bool {
