@@ -18,6 +18,7 @@ pub(crate) enum InitialState {
     /// The run resumes from a checkpoint, which may have been taken in any placement.
     Snapshot(Snapshot),
     /// The node is migrating from another thread of this process, with its pending arrivals.
+    #[serde(skip)]
     Moved(Node, Vec<Arrival>),
 }
 

@@ -105,7 +105,8 @@ pub(super) struct Reply {
 }
 
 pub(super) fn write_file(path: &Path, value: &impl Serialize) -> io::Result<()> {
-    std::fs::write(path, postcard::to_stdvec(value).map_err(io::Error::other)?)
+    // As in `wire`, so that the encoders of the fabric and the workloads are compiled only once.
+    std::fs::write(path, postcard::to_extend(value, Vec::new()).map_err(io::Error::other)?)
 }
 
 pub(super) fn read_file<T: DeserializeOwned>(path: &Path) -> io::Result<T> {

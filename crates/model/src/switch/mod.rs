@@ -394,6 +394,7 @@ impl Device for Switch {
         }
     }
 
+    #[inline]
     fn next_timer(&self) -> Time {
         let cold = self.changes.next_time().min(self.router.install_at());
         let often = self.wakes.next_time().min(self.pfc_timers.next_time());
