@@ -30,7 +30,8 @@ The loop needs to know how many rings NVLink carries. We first meant to divide i
 NCCL's own bound (`ncclTopoGraphMaxGpuLoad`) counts one ring fewer for each GPU, since a ring leaves its last GPU by the network. That gives both eight rings, so we use it.
 It is a lower bound on the load, so the real search may find fewer rings where NVLink is the limit. We had no GPUs to check that on.
 
-The list of speeds depends on the GPU. An NVLink of over 450 GB/s gets Blackwell's list, and any other gets Hopper's. With Hopper's list alone, an NVL72 at 800G would use 15 NICs and not 8.
+The list of speeds depends on the GPU. An NVLink of over 450 GB/s gets Blackwell's list, and any other gets Hopper's. With Hopper's list alone, an NVL72 would use 15 NICs and not 16.
+We expected it to use 8 NICs at 800G. But 16 rings of 45.1 GB/s carry a little more than 8 of 90.1, so the search prefers them.
 
 ## What each change does
 

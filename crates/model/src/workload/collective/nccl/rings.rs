@@ -162,7 +162,7 @@ mod tests {
             (8, 800.0, B200, (8, 32)),
             (72, 100.0, B200, (32, 64)),
             (72, 400.0, B200, (16, 32)),
-            (72, 800.0, B200, (8, 32)),
+            (72, 800.0, B200, (16, 32)),
         ] {
             let rings =
                 Rings::between(Server { gpus, nics: gpus, nic_rate: gbps / 8.0, link_rate });
