@@ -16,7 +16,7 @@ pub struct TrimmingSettings {
     /// Whether switches trim packets. It needs data on a lossy priority, and selective repeat.
     // Off by default, because it needs special switches and NICs, and data without PFC. Turn it on
     // to ask whether PFC is needed. In the scenario `trimming`, victims keep 100% of their
-    // throughput instead of 36.2%, and the slowest read is 8% slower. See docs/trimming.md and
+    // throughput instead of 36.3%, and the slowest read is 7% slower. See docs/trimming.md and
     // journal/077-trimming.md.
     pub enabled: bool,
     /// The size of a trimmed frame. The default is that of Spectrum-4, and uet-htsim has 64 B.
