@@ -37,7 +37,7 @@ class Program:
     def schemes(self):
         return json.loads(self._output("schemes", "--json"))
 
-    def run(self, name, scenario, schemes, sets, seeds=None):
+    def run(self, name, scenario, schemes, sets, seeds=None, with_causes=False):
         """Returns what `run --json` prints. Unlike a sweep's verdict, it also follows every incast."""
         words = [*_inputs(scenario, schemes, sets), "--seed", 1, "--seeds", seeds or self.seeds]
         # A folder of `run` belongs to one command, so other inputs or another build need another folder.
@@ -48,7 +48,11 @@ class Program:
             shutil.rmtree(folder, ignore_errors=True)
         else:
             words.append("--resume")
-        return json.loads(self._simulate(name, "run", *words, "--json", "--out", folder))
+        results = json.loads(self._simulate(name, "run", *words, "--json", "--out", folder))
+        if with_causes:
+            self._output("explain", folder, "--causes", *(["--threads", self.threads] if self.threads else []))
+            results["verdict"] = json.loads((folder / "verdict.json").read_text(encoding="utf-8"))
+        return results
 
     def compare(self, name, scenario, schemes, sets):
         """Returns the verdict on the schemes, or under "refused" why they cannot be run with these settings."""

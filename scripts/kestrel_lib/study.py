@@ -169,7 +169,7 @@ def _run_scenario(program, base, schemes):
     searching = {name: functools.partial(_search, program, name, sets) for name in SEARCHES if name != SPECIAL}
     done = program.together(
         {
-            "pair": lambda: program.run("pair", KESTREL, PAIR, sets),
+            "pair": lambda: program.run("pair", KESTREL, PAIR, sets, with_causes=True),
             "searches": lambda: program.together(searching),
             "verdicts": lambda: _compare(program, comparisons),
         }

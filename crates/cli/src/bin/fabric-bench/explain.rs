@@ -10,7 +10,7 @@ use fabric_measure::comparable_groups;
 use fabric_records::{Run, run_dir};
 use fabric_verdict::Comparison;
 
-use crate::exit::{Exit, Failure, Outcome, print_line};
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 use crate::signals::Interrupts;
 
 #[derive(clap::Args)]
@@ -53,6 +53,11 @@ fn find_causes(args: &Args) -> Outcome {
         options = options.threads(threads.get());
     }
     let mut results = Results::open(&args.run)?;
+    if results.verdict().failures().any(|(.., diagnosis)| diagnosis.needs_reruns) {
+        eprint_line(
+            "Each rerun takes about as long as its run. If you stop this, those done are kept.",
+        );
+    }
     interrupts.install()?;
     // The causes that were found are worth having, even if some run could not be repeated.
     let found = results.find_causes(&options);

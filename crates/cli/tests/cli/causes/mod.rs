@@ -372,6 +372,27 @@ fn a_bound_agrees_with_its_reason_and_needs_no_rerun() {
 }
 
 #[test]
+fn parallel_links_from_hosts_to_their_leaf_do_not_make_a_full_uplink_a_collision() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'file', file = 'links.txt' }\nflows = [{ file = 'flows.csv' }]\n",
+    );
+    let to_leaf = (0..16).map(|it| format!("{} {} 100Gbps 1us 0\n", it / 2, 8 + it / 8));
+    let uplinks = "8 10 100Gbps 1us 0\n9 10 100Gbps 1us 0\n";
+    test_dir
+        .write("links.txt", format!("11 3 18\n8 9 10\n{}{uplinks}", String::from_iter(to_leaf)));
+    let flows = (0..4).map(|src| format!("{src},{},2500000,0\n", src + 4));
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns\n{}", String::from_iter(flows)));
+    // The uplink needs 817 µs, so the bound proves the first miss, and only reruns explain the second.
+    for limit in ["500us", "820us"] {
+        let asked = format!("--set requirements.last_delivery={limit}");
+        test_dir.call(&format!("run scenario.toml --scheme pfc-only {asked} --out {limit}"));
+        let failed =
+            assert_cause(&json_in(&test_dir, &format!("{limit}/verdict.json")), "line_rate");
+        assert_eq!(failed["causes"], json!(["line_rate"]));
+    }
+}
+
+#[test]
 fn a_second_job_on_the_same_uplinks_is_other_traffic_although_it_has_the_same_tag() {
     // One ring alone can reach 12 GB/s over the uplink, and two together half of that.
     let ring = |ranks| format!("[[training]]\nranks = '{ranks}'\nbytes = '4MB'\n");
