@@ -1,6 +1,7 @@
 //! Which cycles of pauses are reported as deadlocks, and what it costs to find that out.
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput};
@@ -18,10 +19,6 @@ fn locks_unwatched(setup: &Setup) -> bool {
     !setup.clone().set("watchdog.action", "off").run().summary().cycle.is_empty()
 }
 
-fn deadlocks(setup: &Setup) -> u64 {
-    setup.run().summary().watchdog.deadlocks
-}
-
 /// Returns the number of barriers of a run that is never idle. Progress is reported at each, and at each
 /// barrier of a replay or a copy.
 fn barriers(summary: &Summary) -> u64 {
@@ -37,8 +34,13 @@ fn assert_reported_if_locked(setup: impl Fn(u64) -> Setup, seeds: std::ops::Rang
     }
     let locked = seeds.filter(|&seed| {
         let is_locked = locks_unwatched(&setup(seed));
-        let reported = deadlocks(&setup(seed).set("watchdog.action", "drop"));
-        assert_eq!(reported > 0, is_locked, "seed {seed}");
+        let rows = setup(seed).set("watchdog.action", "drop").run().rows::<WatchdogRow>();
+        let pauses = |incident| {
+            let rows = rows.iter().filter(|row| row.incident == incident);
+            BTreeSet::from_iter(rows.map(|it| (it.node, it.port, it.priority, it.paused_since_ns)))
+        };
+        assert_eq!(!pauses(Incident::Deadlock).is_empty(), is_locked, "seed {seed}");
+        assert!(pauses(Incident::Deadlock).is_disjoint(&pauses(Incident::Storm)), "seed {seed}");
         is_locked
     });
     assert!(locked.count() > 0);
@@ -124,6 +126,26 @@ fn a_cycle_that_ends_by_itself_does_not_hide_the_deadlock_of_a_later_fault() {
         |incident| rows.iter().filter(move |row| row.incident == incident).map(|row| row.at_ns);
     assert_within(times(Incident::SlowCycle).min().unwrap(), ..500_000_000);
     assert_within(times(Incident::Deadlock).min().unwrap(), 500_000_000..);
+}
+
+#[test]
+fn a_cycle_that_only_waits_for_hosts_that_have_hung_is_no_deadlock() {
+    let setup = slow_cycle();
+    let rows = setup.run().rows::<WatchdogRow>();
+    let at_ns = rows.iter().find(|row| row.incident == Incident::SlowCycle).unwrap().at_ns - 1_000;
+    let faults = format!(
+        "[{{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '0us' }}, \
+          {{ kind = 'link_down', a = 'leaf-1', b = 'spine-1', at = '0us' }}, \
+          {{ kind = 'pause_storm', a = 0, at = '{at_ns}ns' }}, \
+          {{ kind = 'pause_storm', a = 2, at = '{at_ns}ns' }}]"
+    );
+    let setup = setup.set("faults", faults);
+    assert!(locks_unwatched(&setup));
+    for action in ["lossless", "drop"] {
+        let rows = setup.clone().set("watchdog.action", action).run().rows::<WatchdogRow>();
+        assert!(rows.iter().any(|row| row.incident == Incident::SlowCycle), "{action}");
+        assert!(rows.iter().all(|row| row.incident != Incident::Deadlock), "{action}");
+    }
 }
 
 #[test]
