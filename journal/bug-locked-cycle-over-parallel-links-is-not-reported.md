@@ -1,4 +1,6 @@
-# Open: a cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock
+# A cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock
+
+This has since been fixed, by [a copy of the run](146-a-copy-decides-what-is-a-deadlock.md). What follows is the account from when it was open.
 
 ## How it showed
 
