@@ -36,7 +36,7 @@ The price is that a new comparison further down does not mark it as outdated. It
 
 **Where to keep the order of runs.** The hidden receipts are lost by `cp -r o/* copy`. A stored verdict cannot keep the order, because `--like` writes other requirements into it. So the time is in each run's summary, as `asked_unix_micros`.
 It is written with the folder, so nothing has to be recorded before or after. It is never less than that of a run already in the folder, so a clock that is behind does not matter.
-A cluster's bundle leaves it out, so a fetched run that is saved again keeps its key. The reader of the old receipts stays, in `measure/comparable/latest.rs`, for folders of 578639dc.
+A cluster's bundle leaves it out, so a fetched run that is saved again keeps its key. The reader of the old receipts stays, in `measure/latest.rs`, for folders of 578639dc.
 
 **How `serve` marks a row.** My first plan was to hold the row's cached figures to the verdict's requirements. That is wrong for a run with many tags, which has figures only for the loads that its own requirements name. So the verdict records `met` for each run,
 and the row repeats that.

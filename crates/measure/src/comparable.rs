@@ -1,7 +1,5 @@
 //! Which of a folder's runs may stand side by side.
 
-mod latest;
-
 use std::collections::{BTreeMap, BTreeSet};
 use std::ffi::OsString;
 use std::path::Path;
@@ -13,7 +11,6 @@ use toml::{Table, Value};
 
 use crate::setup::load_scenario;
 use crate::unless_read_failed;
-pub use latest::latest_run;
 
 /// The tables of a scenario that say what hosts and links there are. No variant may set them.
 const HARDWARE_TABLES: [&str; 3] = ["topology", "servers", "storage"];
