@@ -605,6 +605,32 @@ fn an_answers_losses_on_fresh_seeds_are_compared_with_those_of_every_scheme() {
 }
 
 #[test]
+fn the_closest_candidate_is_the_one_that_a_run_on_the_same_seeds_puts_first() {
+    // `hasty` is the faster on the first seed, but gives up on hosts that later seeds draw.
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['hasty', 'patient']
+        topology = { kind = 'star', hosts = 12 }
+        nic = { rto = '100us', give_up_after = '2ms' }
+        reads = [{ servers = 2, clients = 1, within = '200us', bytes = '200KiB' }]
+        faults = [{ kind = 'isolate', a = 5, at = '0us', for = '6ms' }]
+        scheme.hasty.base = 'pfc-only'
+        scheme.patient = { base = 'hpcc', set.nic.give_up_after = '10ms' }
+        requirements.fairness = 'over 0.9999999'
+        requirements.slowdown_p99 = 'under 1.01'",
+    );
+    let first = |seeds| {
+        test_dir
+            .call(&format!("run scenario.toml --threads 2 --seeds {seeds} --out {seeds}"))
+            .exits(0);
+        read_json(&test_dir, &format!("{seeds}/verdict.json"))["best"].take()
+    };
+    assert_eq!([first(1), first(5)], ["hasty", "patient"]);
+    let (advice, _) = advise(&test_dir, "--seeds 5 --pin scheme,switch,priorities,nic,routing");
+    assert_eq!(advice["outcome"], "not_found", "{advice:#}");
+    assert_eq!(advice["best"]["scheme"], "patient", "{advice:#}");
+}
+
+#[test]
 fn a_stress_test_is_not_passed_by_losing_more_messages() {
     // The only link between the leaves carries the first read. The fault always costs the second.
     let test_dir = TestDir::with_scenario(

@@ -214,8 +214,7 @@ impl Driver {
         search_runs: &mut SearchRuns<'_>,
         id: TrialId,
     ) -> Result<Option<Ending>, Error> {
-        let seeds = self.trials.search_seeds.iter().copied();
-        let missing = Vec::from_iter(seeds.filter(|seed| !self.trials[id].runs.contains_key(seed)));
+        let missing = self.trials.missing_seeds(id);
         if missing.len() as u64 + MIN_SEEDS > self.trials.remaining() {
             return Ok(Some(Ending::GaveUp(Reason::Unconfirmed(id))));
         }
@@ -420,8 +419,24 @@ impl Driver {
         {
             return Ok(None);
         }
+        if self.complete_best(search_runs)? {
+            return Ok(None);
+        }
         let reason = if self.stages.is_empty() { Reason::Exhausted } else { Reason::OutOfBudget };
         Ok(Some(Ending::GaveUp(reason)))
+    }
+
+    /// Runs the best trial so far on the rest of the search's seeds, since a verdict on those may put it
+    /// behind another. Returns whether it ran any.
+    fn complete_best(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<bool, Error> {
+        let Some(id) = self.trials.best_of(|_| true) else { return Ok(false) };
+        let missing = self.trials.missing_seeds(id);
+        if missing.is_empty() || missing.len() as u64 > self.trials.remaining() {
+            return Ok(false);
+        }
+        search_runs.announce("checking the closest on the search's other seeds".to_owned());
+        self.trials.run(search_runs, missing.into_iter().map(|seed| (id, seed)))?;
+        Ok(true)
     }
 
     fn propose(&mut self, scope: Scope) -> Vec<TrialId> {

@@ -50,7 +50,7 @@ pub(crate) struct Trials {
     /// The seed that the user gave, or else the scenario's.
     pub first_seed: u64,
     /// The seeds on which candidates are compared. A new candidate is run on the first of them, and
-    /// on the others only if it passes there.
+    /// on the others only if it passes there, or is the best when the search gives up.
     pub search_seeds: Vec<u64>,
     trials: Vec<Trial>,
     /// For each scheme and list of overrides that was proposed, its trial or why it was refused.
@@ -193,10 +193,22 @@ impl Trials {
         ids
     }
 
-    /// The trial to report if none is confirmed. It has the best [score](Goal::score), and of equal ones
-    /// the fewest changes. One that has not met the first of the search's seeds comes last.
+    /// The trial to report if none is confirmed. Those that have been run on all the search's seeds
+    /// come first, because any other may only have been spared a hard one.
     pub fn best(&self) -> Option<TrialId> {
-        let scored = self.tried().map(|(id, trial)| {
+        self.best_of(|id| self.missing_seeds(id).is_empty()).or_else(|| self.best_of(|_| true))
+    }
+
+    /// The search's seeds on which the trial `id` has not been run.
+    pub fn missing_seeds(&self, id: TrialId) -> Vec<u64> {
+        let seeds = self.search_seeds.iter().copied();
+        seeds.filter(|seed| !self[id].runs.contains_key(seed)).collect()
+    }
+
+    /// Of the trials that `counts` accepts, the one with the best [score](Goal::score), and of equal ones
+    /// the fewest changes. One that has not met the first of the search's seeds comes last.
+    pub fn best_of(&self, counts: impl Fn(TrialId) -> bool) -> Option<TrialId> {
+        let scored = self.tried().filter(|&(id, _)| counts(id)).map(|(id, trial)| {
             let score = self.goal.score(&Vec::from_iter(trial.runs.values()));
             let is_lucky = !trial.runs.contains_key(&self.lead_seed());
             ((is_lucky, score, trial.candidate.changes.len()), id)
