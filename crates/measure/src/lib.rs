@@ -62,7 +62,7 @@ pub use latest::latest_run;
 pub use metrics::{Figure, Metrics, show};
 pub use operations::Loads;
 pub use paused_share::paused_shares;
-pub use provenance::{Provenance, Provenances, maximum_note, with_note};
+pub use provenance::{Provenance, Provenances, maximum_note, note_queues_at_limit, with_note};
 pub use samples::Samples;
 pub use setup::{Setup, load_scenario, stated_requirements, unless_read_failed};
 pub use throughput::Throughput;

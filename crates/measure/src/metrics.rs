@@ -8,6 +8,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
 use crate::lost_operations::note_lost_operations;
+use crate::provenance::note_queues_at_limit;
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 use crate::{
     Backgrounds, Congestion, HostGroups, JobIterations, Provenance, Provenances, Setup, Traffic,
@@ -140,12 +141,7 @@ impl Measures {
         }
         note_unfinished_loads(&metrics, &mut sources);
         note_lost_operations(run, messages, &metrics, &mut sources)?;
-        if congestion.lossless_queues_at_limit > 0 {
-            for metric in [Metric::Overflow, Metric::Drops] {
-                sources.entry(metric.into()).or_default().queues_at_limit =
-                    Some(congestion.lossless_queues_at_limit);
-            }
-        }
+        note_queues_at_limit(&mut sources, congestion.lossless_queues_at_limit);
         Ok(Self { metrics, sources, traffic, congestion, jobs })
     }
 }

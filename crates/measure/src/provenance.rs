@@ -50,6 +50,15 @@ pub struct Provenance {
     pub queues_at_limit: Option<u64>,
 }
 
+/// Marks the figures that count drops, if `count` lossless queues have reached `switch.queue_limit`.
+pub fn note_queues_at_limit(sources: &mut Provenances, count: u64) {
+    if count > 0 {
+        for metric in [Metric::Overflow, Metric::Drops] {
+            sources.entry(metric.into()).or_default().queues_at_limit = Some(count);
+        }
+    }
+}
+
 impl Provenance {
     /// Whether the figure meets no requirement, whatever it is.
     pub fn fails_every_limit(&self) -> bool {

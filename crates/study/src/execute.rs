@@ -10,7 +10,7 @@ use fabric_engine::{
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
     Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
-    stated_requirements, unless_read_failed,
+    note_queues_at_limit, stated_requirements, unless_read_failed,
 };
 use fabric_model::Experiment;
 use fabric_model::hardware::Hardware;
@@ -221,10 +221,18 @@ impl MeasuredRun {
         Ok(measured)
     }
 
+    /// The sources by which its figures are judged. Figures that an earlier build stored count the
+    /// queues that reached their limit, but lack the mark which makes that an overflow.
+    pub fn judged_sources(&self) -> Provenances {
+        let mut sources = self.sources.clone();
+        note_queues_at_limit(&mut sources, self.lossless_queues_at_limit);
+        sources
+    }
+
     /// The run, as a verdict takes it.
     pub fn result(&self) -> RunResult {
-        let Self { summary, metrics, sources, diagnoses, broken_promises, hardware, .. } =
-            self.clone();
+        let Self { summary, metrics, diagnoses, broken_promises, hardware, .. } = self.clone();
+        let sources = self.judged_sources();
         RunResult {
             hardware,
             lossless_queues_at_limit: self.lossless_queues_at_limit,
@@ -242,4 +250,28 @@ impl MeasuredRun {
 
 fn key_in_name(stored: &Path) -> Option<&str> {
     stored.file_stem()?.to_str()
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_measure::Metric;
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn figures_that_an_earlier_build_stored_overflow_if_a_queue_reached_its_limit() {
+        let none = Requirement::parse(Metric::Overflow, "none").unwrap();
+        let meets = |at_limit: u64| {
+            let metrics = Metrics::from_iter([(Metric::Overflow, 0.0)]);
+            let stored = json!({
+                "summary": Summary::default(),
+                "metrics": metrics,
+                "lossless_queues_at_limit": at_limit,
+            });
+            let run = serde_json::from_value::<MeasuredRun>(stored).unwrap().result();
+            run.metrics.meets(&none, &run.sources)
+        };
+        assert_eq!([meets(0), meets(1)], [Some(true), Some(false)]);
+    }
 }

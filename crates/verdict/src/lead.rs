@@ -42,6 +42,9 @@ pub(crate) struct Lead {
     pub gaps: Vec<Gap>,
     /// The metrics that are compared on what did finish, because neither finished all.
     pub of_finished: Vec<MetricKey>,
+    /// The requirements that one of the two passes and the other fails on every seed, for a reason that
+    /// no figure shows. Each comes with where that puts the rival.
+    pub objections: Vec<(MetricKey, RelativeRank)>,
     /// Where the rival stands on the losses that no requirement excuses.
     pub losses: Gap,
     /// Whether the rival lost fewer operations, if the excused ones count too.
@@ -67,6 +70,7 @@ impl Lead {
             rivals_key: rival.key,
             gaps: Vec::new(),
             of_finished: Vec::new(),
+            objections: objections(leader, rival),
             losses: Gap::paired(&Metric::Undelivered.into(), &losses[0], &losses[1], family),
             rival_delivers_more: rival.lost < leader.lost,
         };
@@ -83,6 +87,12 @@ impl Lead {
     /// Whether the rival ranks behind for what it lost.
     pub fn is_by_losses(&self) -> bool {
         self.rivals_key.losses > self.leaders_key.losses
+    }
+
+    /// Whether the two are far apart on every seed, on some metric or by an objection.
+    pub fn is_wide_on_every_seed(&self) -> bool {
+        let mut gaps = self.gaps.iter().chain([&self.losses]);
+        !self.objections.is_empty() || gaps.any(|gap| gap.is_wide_on_every_seed)
     }
 
     fn add_gap(&mut self, key: MetricKey, both: [&Standing; 2], family: usize) {
@@ -104,11 +114,15 @@ impl Lead {
 
     fn call(&self, leader: &Standing, rival: &Standing) -> Certainty {
         let is_surely_behind = |gap: &Gap| gap.is_sure && gap.lead == RelativeRank::Behind;
+        let is_sure_objection = |key: &MetricKey, side| {
+            self.seeds >= MIN_SEEDS_IF_SURE && self.objections.contains(&(key.clone(), side))
+        };
         let wins = |(theirs, ours): (&Assessment, &Assessment)| match theirs.status {
             RequirementStatus::Pass => false,
             RequirementStatus::Fail => {
-                self.gap(&theirs.requirement.key()).is_some_and(is_surely_behind)
-                    || (ours.status == RequirementStatus::Pass && is_sure_failure(theirs))
+                let key = theirs.requirement.key();
+                self.gap(&key).is_some_and(is_surely_behind)
+                    || is_sure_objection(&key, RelativeRank::Behind)
             }
             RequirementStatus::Unmeasured => ours.status == RequirementStatus::Pass,
         };
@@ -120,10 +134,13 @@ impl Lead {
         let any = |lead| all().any(|gap| gap.is_sure && gap.lead == lead);
         let wins =
             wins_on_requirement || is_surely_behind(&self.losses) || self.wins_on_score(leader);
-        match (any(RelativeRank::Behind), any(RelativeRank::Ahead)) {
+        let mut objections = self.objections.iter();
+        let loses = any(RelativeRank::Ahead)
+            || objections.any(|(key, _)| is_sure_objection(key, RelativeRank::Ahead));
+        match (any(RelativeRank::Behind), loses) {
             (true, true) => Certainty::TradeOff,
             (true, false) if wins => Certainty::Clear,
-            _ if all().any(|gap| gap.is_wide_on_every_seed) => Certainty::Unsure,
+            _ if self.is_wide_on_every_seed() => Certainty::Unsure,
             _ if scores_far_better_on_every_seed(leader, rival) => Certainty::Unsure,
             _ => Certainty::TooClose,
         }
@@ -153,9 +170,17 @@ impl Lead {
     }
 }
 
-/// Whether a requirement fails for a reason that its figure does not show, on more seeds than luck explains.
-fn is_sure_failure(miss: &Assessment) -> bool {
-    miss.objection().is_some() && miss.seeds_met == 0 && miss.seeds >= MIN_SEEDS_IF_SURE
+/// See [`Lead::objections`].
+fn objections(leader: &Standing, rival: &Standing) -> Vec<(MetricKey, RelativeRank)> {
+    let loses = |one: &Assessment, other: &Assessment| {
+        one.objection().is_some() && one.seeds_met == 0 && other.status == RequirementStatus::Pass
+    };
+    let of = |(ours, theirs): (&Assessment, &Assessment)| {
+        let behind = loses(theirs, ours).then_some(RelativeRank::Behind);
+        let side = behind.or(loses(ours, theirs).then_some(RelativeRank::Ahead))?;
+        Some((ours.requirement.key(), side))
+    };
+    leader.assessments.iter().zip(&rival.assessments).filter_map(of).collect()
 }
 
 fn scores_far_better_on_every_seed(leader: &Standing, rival: &Standing) -> bool {

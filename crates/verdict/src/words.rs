@@ -302,9 +302,8 @@ fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
             }
         }
         Certainty::Unsure => {
-            let is_wide: fn(&Gap) -> bool = |gap| gap.is_wide_on_every_seed;
-            let evidence = match lead.gaps.iter().chain([&lead.losses]).any(is_wide) {
-                true => evidence(is_wide),
+            let evidence = match lead.is_wide_on_every_seed() {
+                true => evidence(|gap| gap.is_wide_on_every_seed),
                 false => format!("{scheme} has a better score than {}", rival.scheme),
             };
             format!("On each of {seeds}, {evidence}. Their order is not sure, though{too_few}.")
@@ -340,16 +339,11 @@ fn against(
     let metrics = |side| {
         let is_named = |gap: &&Gap| gap.lead == side && counts(gap);
         let losses = Some(&lead.losses).filter(is_named).map(|_| "losses".to_owned());
-        let others = lead.gaps.iter().filter(is_named).map(|gap| gap.key().title());
-        let objections =
-            rival.requirements.iter().zip(&leader.requirements).filter(|(theirs, ours)| {
-                side == RelativeRank::Behind
-                    && theirs.source.queues_at_limit.is_some()
-                    && theirs.seeds_met == 0
-                    && theirs.objection().is_some()
-                    && ours.status == RequirementStatus::Pass
-            });
-        let objections = objections.map(|(it, _)| it.requirement.key().title());
+        let is_objected = |key: &MetricKey| lead.objections.iter().any(|(it, _)| it == key);
+        let others = lead.gaps.iter().filter(is_named).map(Gap::key);
+        let others = others.filter(|key| !is_objected(key)).map(|key| key.title());
+        let objections = lead.objections.iter().filter(|(_, it)| *it == side);
+        let objections = objections.map(|(key, _)| key.title());
         listed_briefly(losses.into_iter().chain(objections).chain(others))
     };
     let (one, other) = (&leader.scheme, &rival.scheme);

@@ -139,15 +139,40 @@ fn a_result_that_the_lossless_watchdog_has_shaped_is_not_on_sale() {
 
 #[test]
 fn a_lossless_queue_at_its_limit_fails_any_limit_on_overflow_and_surely_loses() {
-    let mut limited = with(reads("limited", &[5.0; 3]), Metric::Overflow, 0.0);
-    for run in &mut limited {
-        run.sources.entry(Metric::Overflow.into()).or_default().queues_at_limit = Some(1);
-    }
-    let real = with(reads("real", &[5.0; 3]), Metric::Overflow, 0.0);
-    let verdict = judge([limited, real], &[(Metric::Overflow, "at most 100")]);
+    let real = limited(reads("real", &[5.0; 3]), false);
+    let verdict = judge(
+        [limited(reads("limited", &[5.0; 3]), true), real],
+        &[(Metric::Overflow, "at most 100")],
+    );
     assert_eq!(result(&verdict, "limited").grade, Grade::Fails);
     assert_eq!(verdict.certainty, Certainty::Clear);
     assert!(verdict.sentences[1].ends_with("real beats limited on overflow."), "{verdict:?}");
+}
+
+/// The `runs` with no overflow, but with a lossless queue at its limit if `is_at_limit`.
+fn limited(runs: Vec<RunResult>, is_at_limit: bool) -> Vec<RunResult> {
+    let mut runs = with(runs, Metric::Overflow, 0.0);
+    for run in &mut runs {
+        fabric_measure::note_queues_at_limit(&mut run.sources, is_at_limit.into());
+    }
+    runs
+}
+
+#[test]
+fn a_scheme_whose_queues_are_at_their_limit_on_every_seed_is_not_too_close_to_call() {
+    let both = [limited(reads("a", &[5.0; 2]), true), limited(reads("b", &[5.0; 2]), false)];
+    let verdict = judge(both, &[(Metric::Overflow, "none")]);
+    assert_eq!(verdict.certainty, Certainty::Unsure);
+    assert!(verdict.sentences[1].starts_with("On each of 2 seeds, b beats a on overflow."));
+}
+
+#[test]
+fn a_leader_whose_queues_are_at_their_limit_loses_on_overflow() {
+    let slow = limited(reads("slow", &[f64::INFINITY; 5]), false);
+    let both = [limited(reads("fast", &[5.0; 5]), true), slow];
+    let verdict = judge(both, &[UNDER_8_MS, (Metric::Overflow, "none")]);
+    assert_eq!(verdict.certainty, Certainty::TradeOff);
+    assert!(verdict.sentences[1].ends_with("on read p99, but loses on overflow."), "{verdict:?}");
 }
 
 #[test]
@@ -571,8 +596,7 @@ fn among_equal_schemes_one_is_surely_first_at_most_one_time_in_twenty() {
     let mut random = fabric_model::random::Random::new(1, "equal schemes", 0);
     // The sum of twelve uniform draws is close to normal.
     let mut time = || (0..12).map(|_| random.unit() / 10.0).sum::<f64>().exp();
-    // Of 2,000 draws of two schemes, 100 are expected to be wrong, with a deviation of 10.
-    for (schemes, most) in [(2, 130), (3, 100), (12, 100)] {
+    for schemes in [2, 3, 12] {
         let is_sure = |_: &u32| {
             let copy = |it| reads(&format!("copy-{it}"), &[(); 5].map(|()| time()));
             let runs = Vec::from_iter((0..schemes).flat_map(copy));
@@ -580,7 +604,7 @@ fn among_equal_schemes_one_is_surely_first_at_most_one_time_in_twenty() {
         };
         let wrong = (0..2000).filter(is_sure).count();
         println!("{schemes} schemes: {wrong} of 2,000");
-        assert!(wrong <= most);
+        assert!(wrong <= 100);
     }
 }
 

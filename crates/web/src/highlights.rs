@@ -36,7 +36,8 @@ pub struct Highlights {
 
 impl Highlights {
     pub fn of(run: &MeasuredRun) -> Self {
-        let MeasuredRun { metrics, sources, requirements, .. } = run;
+        let MeasuredRun { metrics, requirements, .. } = run;
+        let sources = &run.judged_sources();
         let met = requirements.iter().filter(|it| metrics.meets(it, sources) == Some(true));
         // A requirement such as "no overflow" has a figure that is nearly always 0.
         let required = requirements.iter().filter(|it| it.limit > 0.0).map(|it| it.key());

@@ -105,7 +105,7 @@ impl Row<'_> {
             trouble: self.warning(),
             is_missing: measured.is_none(),
             metrics: measured.map(|it| it.metrics.clone()).unwrap_or_default(),
-            sources: measured.map(|it| it.sources.clone()).unwrap_or_default(),
+            sources: measured.map(|it| it.judged_sources()).unwrap_or_default(),
             requirements: self.requirements().to_vec(),
             watchdog: self.watchdog(),
             lossless_queues_at_limit: measured.map_or(0, |it| it.lossless_queues_at_limit),
