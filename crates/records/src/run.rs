@@ -203,6 +203,11 @@ impl Run {
         self.dir.join(SCENARIO)
     }
 
+    /// The hash that its summary has for that scenario, if it has any.
+    pub fn scenario_hash(&self) -> Option<&str> {
+        self.hashes.as_ref()?.files.get(SCENARIO).map(String::as_str)
+    }
+
     /// The text of a `summary.json` with [`Self::summary`] and the hashes that the run recorded.
     pub fn summary_json(&self) -> Vec<u8> {
         summary_json(&self.summary, self.format, self.hashes.as_ref().map(|hashes| &hashes.files))

@@ -46,7 +46,7 @@ pub use execute::{MeasuredRun, PreparedRun};
 pub use files::{read_small_text, read_small_toml};
 pub use job::{BUILD, InputFile, Job, JobFactory, Key};
 pub use local::{LocalRunner, Retention};
-pub use plan_file::{Plan, PlanFile};
+pub use plan_file::{Plan, PlanFile, planned_beside};
 pub use planner::{Overrides, Planner, Seeds};
 pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage};
 pub use progress_file::ProgressFile;

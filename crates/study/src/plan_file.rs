@@ -1,16 +1,20 @@
 //! Which runs a comparison is to have, for other processes to see.
 //!
 //! A run has no folder until it begins. Without its plan, a comparison that was stopped between two
-//! runs would look complete.
+//! runs would look complete. A comparison keeps its plan in a [`PlanFile`], and a sweep in its state.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File, TryLockError};
 use std::io::BufReader;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
 use fabric_durable::AtomicFile;
-use fabric_records::open_plain;
+use fabric_records::{Run, open_plain, run_dir};
 use serde::{Deserialize, Serialize};
+
+use crate::sweep::SweepFolder;
+use crate::{Batch, RunCounts};
 
 const PREFIX: &str = ".planned-";
 
@@ -18,12 +22,15 @@ const PREFIX: &str = ".planned-";
 const MAX_RUNS: usize = 1_000_000;
 
 /// The runs of one command: each of some schemes on each of some seeds.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Plan {
     /// The schemes' labels.
     pub schemes: Vec<String>,
     /// The seeds.
     pub seeds: RangeInclusive<u64>,
+    /// When its command asked for the runs, in microseconds since 1970, if their summaries say that.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub asked_unix_micros: Option<u64>,
 }
 
 /// A file with a [`Plan`], in the folder of its runs. It is locked for as long as its command is
@@ -36,14 +43,31 @@ pub struct PlanFile {
 }
 
 impl Plan {
+    /// The plan that each point of a sweep's `batch` has.
+    pub fn of_each_point(batch: &Batch) -> Option<Self> {
+        let jobs = || batch.jobs.iter().map(|(job, _)| job);
+        let seeds = jobs().map(|job| job.seed).min()?..=jobs().map(|job| job.seed).max()?;
+        let schemes = BTreeSet::from_iter(jobs().map(|job| &job.label));
+        Some(Self {
+            schemes: schemes.into_iter().cloned().collect(),
+            seeds,
+            asked_unix_micros: None,
+        })
+    }
+
     /// The scheme and seed of each of its runs.
     pub fn runs(&self) -> impl Iterator<Item = (&str, u64)> {
         let on_seed = |seed| self.schemes.iter().map(move |scheme| (scheme.as_str(), seed));
         self.seeds.clone().take(MAX_RUNS).flat_map(on_seed).take(MAX_RUNS)
     }
 
-    /// Whether this scheme and seed are among its runs.
-    pub fn has(&self, scheme: &String, seed: u64) -> bool {
+    /// Whether a run with this scheme and seed, which was `asked` for at that time, is one of its own.
+    /// A later command may have made another in its place, after the plan's runs were removed.
+    pub fn owns(&self, scheme: &String, seed: u64, asked: Option<u64>) -> bool {
+        self.has(scheme, seed) && self.asked_unix_micros.is_none_or(|own| asked <= Some(own))
+    }
+
+    fn has(&self, scheme: &String, seed: u64) -> bool {
         self.schemes.contains(scheme) && self.seeds.contains(&seed)
     }
 
@@ -55,12 +79,53 @@ impl Plan {
     }
 }
 
+/// The scheme and seed of each run that is to lie in or below `dir`, by the unfinished plans of which one
+/// of these `runs` is part. Those lie in or below `dir` too, but a plan may lie above it.
+pub fn planned_beside(runs: &[Run], dir: &Path) -> Vec<(String, u64)> {
+    let real_dir = dir.canonicalize().unwrap_or_else(|_| dir.to_owned());
+    let mut by_folder = BTreeMap::<PathBuf, Vec<&Run>>::new();
+    for run in runs {
+        let place = real_dir.join(run.dir.strip_prefix(dir).unwrap_or(&run.dir));
+        if let Some(out) = place.ancestors().nth(2) {
+            by_folder.entry(out.to_owned()).or_default().push(run);
+        }
+    }
+    let mut planned = Vec::new();
+    for (out, runs) in by_folder {
+        let is_theirs = |plan: &Plan| {
+            let mut summaries = runs.iter().map(|run| &run.summary);
+            summaries.any(|it| plan.owns(&it.scheme, it.seed, it.asked_unix_micros))
+        };
+        let is_below = |&(scheme, seed): &(&str, u64)| {
+            let homes = [run_dir(&out, scheme, seed), out.join(SweepFolder::RUNS)];
+            homes.iter().any(|it| it.starts_with(&real_dir))
+        };
+        let of_comparisons = PlanFile::read_all(&out).into_iter().map(|(plan, _)| plan);
+        for plan in of_comparisons.chain(of_unfinished_sweep(&out)).filter(is_theirs) {
+            planned.extend(plan.runs().filter(is_below).map(|(it, seed)| (it.to_owned(), seed)));
+        }
+    }
+    planned
+}
+
+/// The plan of each point of the sweep in `dir`, unless all the sweep's runs have a result.
+fn of_unfinished_sweep(dir: &Path) -> Option<Plan> {
+    #[derive(Deserialize)]
+    struct State {
+        progress: Option<RunCounts>,
+        plan: Plan,
+    }
+    let State { progress, plan } = SweepFolder(dir.to_owned()).state().ok()??;
+    progress.is_none_or(|counts| counts.done < counts.total).then_some(plan)
+}
+
 impl PlanFile {
     /// Returns `None` if the file cannot be made, which is no reason to stop the runs. It is named
-    /// after the plan, so a command that is repeated takes it over.
+    /// after the plan's runs, so a command that is repeated takes it over.
     pub fn write(dir: &Path, plan: &Plan) -> Option<Self> {
         let json = serde_json::to_vec(plan).ok()?;
-        let path = dir.join(format!("{PREFIX}{}", &blake3::hash(&json).to_hex()[..16]));
+        let runs = serde_json::to_vec(&Plan { asked_unix_micros: None, ..plan.clone() }).ok()?;
+        let path = dir.join(format!("{PREFIX}{}", &blake3::hash(&runs).to_hex()[..16]));
         let new_folders =
             dir.ancestors().take_while(|it| !it.exists()).map(Path::to_owned).collect();
         fabric_durable::create_dir_all(dir).ok()?;

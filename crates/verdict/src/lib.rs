@@ -42,7 +42,7 @@ pub use lead::Certainty;
 pub use prediction::predicted_worst;
 pub use rank_key::{RankKey, lost_operations, unexcused_losses};
 pub use run_result::{RunResult, Termination};
-pub use scope::{NamedRun, Scope, shortfall};
+pub use scope::{NamedRun, RunIdentity, Scope, shortfall};
 pub use text::gap_word;
 pub use watchdog::WatchdogActions;
 pub use words::{LOSSES, Statements, note_on_domains};

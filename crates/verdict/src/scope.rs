@@ -33,10 +33,22 @@ pub struct NamedRun {
     pub seed: u64,
     /// Its digest, if it has one.
     pub digest: Option<String>,
+    /// The hash of its `scenario.toml`, if it has a folder with hashes.
+    pub scenario_hash: Option<String>,
     /// Its folder, relative to that of the verdict, if it has one there.
     pub dir: Option<String>,
     /// How many of the requirements it meets, if it was judged.
     pub met: Option<usize>,
+}
+
+/// What tells a run from another that has taken its place. The digest alone does not, because a run
+/// with other requirements or on another chip can have the same.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct RunIdentity<'a> {
+    /// See [`NamedRun::digest`].
+    pub digest: Option<&'a str>,
+    /// See [`NamedRun::scenario_hash`].
+    pub scenario_hash: Option<&'a str>,
 }
 
 impl Scope {
@@ -76,24 +88,27 @@ impl Scope {
     }
 
     /// Counts the runs that have changed since the verdict was made, which is out of date unless there
-    /// are none. It is given the folder and the digest of each run that is now `present` below it.
+    /// are none. It is given the folder and the identity of each run that is now `present` below it.
     pub fn changes<'a>(
         &self,
-        present: impl IntoIterator<Item = (&'a str, Option<&'a str>)>,
+        present: impl IntoIterator<Item = (&'a str, RunIdentity<'a>)>,
     ) -> usize {
         let (present, covers) = (BTreeMap::from_iter(present), self.covering());
-        let known = BTreeSet::from_iter(self.named().filter_map(NamedRun::identity));
-        let judged = self.runs.iter().filter_map(NamedRun::identity);
-        let gone = judged.filter(|(dir, digest)| present.get(dir) != Some(digest));
-        let results = present.iter().map(|(&dir, &digest)| (dir, digest));
-        let new = results.filter(|run| run.1.is_some() && covers(run.0) && !known.contains(run));
+        let known = BTreeSet::from_iter(self.named().filter_map(NamedRun::placed));
+        let judged = self.runs.iter().filter_map(NamedRun::placed);
+        let gone = judged.filter(|(dir, identity)| present.get(dir) != Some(identity));
+        let results = present.iter().map(|(&dir, &identity)| (dir, identity));
+        let new =
+            results.filter(|run| run.1.digest.is_some() && covers(run.0) && !known.contains(run));
         BTreeSet::from_iter(gone.chain(new).map(|(dir, _)| dir)).len()
     }
 }
 
 impl NamedRun {
-    fn identity(&self) -> Option<(&str, Option<&str>)> {
-        Some((self.dir.as_deref()?, self.digest.as_deref()))
+    /// Its folder and its identity, if it has a folder.
+    pub fn placed(&self) -> Option<(&str, RunIdentity<'_>)> {
+        let (digest, scenario_hash) = (self.digest.as_deref(), self.scenario_hash.as_deref());
+        Some((self.dir.as_deref()?, RunIdentity { digest, scenario_hash }))
     }
 }
 
@@ -133,7 +148,12 @@ mod tests {
             (vec![judged, ("o/hpcc/seed-2", Some("c"))], 1),
             (vec![judged, ("o/dctcp/seed-1", Some("c")), ("dctcp/seed-1", Some("c"))], 2),
         ] {
-            assert_eq!(scope.changes(present.clone()), changes, "{present:?}");
+            let runs = Vec::from_iter(present.iter().map(|&(dir, digest)| run(dir, digest)));
+            assert_eq!(
+                scope.changes(runs.iter().filter_map(NamedRun::placed)),
+                changes,
+                "{present:?}"
+            );
         }
     }
 }

@@ -104,8 +104,7 @@ fn are_runs_sound(dir: &Path, scope: &Scope) -> bool {
 
 /// Each folder but `out` whose verdict covers one of the `runs`, with what that judged.
 fn covering(runs: &[&Path], out: &Path) -> Vec<(PathBuf, Scope)> {
-    // A new `out` has no verdict in it or below, and none further up has taken runs from it.
-    let Ok(real_out) = out.canonicalize() else { return Vec::new() };
+    let Some(real_out) = real_path(out) else { return Vec::new() };
     let runs = runs.iter().filter_map(|run| Some(real_out.join(run.strip_prefix(out).ok()?)));
     let mut below = BTreeMap::<PathBuf, Vec<String>>::new();
     for run in runs {
@@ -121,4 +120,12 @@ fn covering(runs: &[&Path], out: &Path) -> Vec<(PathBuf, Scope)> {
         covers.then_some((dir, scope))
     });
     covering.collect()
+}
+
+/// The path of `dir` from the root and without links. The folder need not exist, since a verdict
+/// further up may be about the runs of one that was removed.
+fn real_path(dir: &Path) -> Option<PathBuf> {
+    let dir = std::path::absolute(dir).ok()?;
+    let mut above = dir.ancestors();
+    above.find_map(|it| Some(it.canonicalize().ok()?.join(dir.strip_prefix(it).ok()?)))
 }

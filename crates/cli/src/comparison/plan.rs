@@ -121,8 +121,10 @@ impl ComparisonPlan {
         }
         // With one run, there is no moment at which some have begun and others have not.
         let plan = self.plan().filter(|_| self.runs.len() > 1 && self.out.is_kept());
+        let asked = self.time_of_asking();
+        let plan = plan.map(|plan| Plan { asked_unix_micros: Some(asked), ..plan });
         let plan_file = plan.and_then(|plan| PlanFile::write(out, &plan));
-        let folders = backend.fill_folders(&self.runs, &self.options, self.time_of_asking());
+        let folders = backend.fill_folders(&self.runs, &self.options, asked);
 
         let stages = self.stages();
         let absent = stages.iter().filter(|&&stage| stage == Stage::Absent).count();
@@ -157,7 +159,8 @@ impl ComparisonPlan {
     pub(super) fn plan(&self) -> Option<Plan> {
         let (first, last) = (self.runs.first()?, self.runs.last()?);
         let schemes = first.scenario.labels().to_vec();
-        self.ended_before.is_none().then_some(Plan { schemes, seeds: first.seed..=last.seed })
+        let plan = Plan { schemes, seeds: first.seed..=last.seed, asked_unix_micros: None };
+        self.ended_before.is_none().then_some(plan)
     }
 }
 

@@ -6,12 +6,13 @@ use std::{fmt, io};
 
 use fabric_measure::{Description, Metrics, Setup};
 use fabric_records::{Row, Run, Summary};
+use fabric_study::sweep::SweepFolder;
 use fabric_study::{Effort, RerunOutcome, do_reruns, reports};
 use fabric_verdict::{Comparison, SetupOf, Verdict};
 
 use super::selection::{Lead, Selection};
 use crate::output::OutputDir;
-use crate::{Error, Options, Result};
+use crate::{Error, Options, Result, SweepHandle};
 
 /// How often a report is made again, while other commands keep adding runs to its folder.
 const MAX_REWRITES: usize = 8;
@@ -67,12 +68,23 @@ impl Results {
     }
 
     fn open_selected(dir: &Path, lead: Lead) -> Result<Self> {
-        if dir.join("sweep.csv").exists() {
-            return Err(Error::invalid_input(
+        let of_sweep = || {
+            Error::invalid_input(
                 "this folder's report.html is a sweep's; name a folder of runs below it",
-            ));
+            )
+        };
+        if dir.join("sweep.csv").exists() {
+            return Err(of_sweep());
         }
-        Self::of(Selection::of(dir, &lead)?, lead, &OutputDir::Named(dir.to_owned()), &Setup::of)
+        let selection = Selection::of(dir, &lead)?;
+        // A sweep that is under way, or was killed, has no table yet.
+        let runs = dir.join(SweepFolder::RUNS);
+        if selection.runs.iter().all(|run| run.dir.starts_with(&runs))
+            && SweepHandle::new(dir).last_status().is_ok()
+        {
+            return Err(of_sweep());
+        }
+        Self::of(selection, lead, &OutputDir::Named(dir.to_owned()), &Setup::of)
     }
 
     pub(super) fn of(

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use fabric_measure::{comparable_groups, latest_run};
 use fabric_records::Run;
-use fabric_study::{Plan, PlanFile};
+use fabric_study::{Plan, planned_beside};
 use fabric_verdict::{NamedRun, Scope};
 
 use super::search::{Present, runs_below, runs_in};
@@ -35,8 +35,8 @@ pub(super) struct Selection {
     pub judged_by: Option<Run>,
     /// The other runs in their folder.
     left_out: Vec<Run>,
-    /// What the commands that made the runs had planned.
-    plans: Vec<Plan>,
+    /// The schemes and seeds that the commands which made the runs had planned.
+    planned: Vec<(String, u64)>,
     /// What the verdict must say of the other runs in their folder.
     pub notes: Vec<String>,
 }
@@ -76,9 +76,7 @@ impl Lead {
     /// Whether the runs in `dir` are still as a verdict with this `scope` found them.
     pub fn is_current(&self, scope: &Scope, dir: &Path) -> Result<bool> {
         let present = Vec::from_iter(self.search(dir)?.runs.iter().map(|run| named(run, dir)));
-        let present =
-            present.iter().filter_map(|run| Some((run.dir.as_deref()?, run.digest.as_deref())));
-        Ok(scope.changes(present) == 0)
+        Ok(scope.changes(present.iter().filter_map(NamedRun::placed)) == 0)
     }
 }
 
@@ -102,14 +100,14 @@ impl Selection {
             Lead::Like(_) => Some(first),
             _ => latest_run(&runs).map_err(Error::incomplete)?.cloned(),
         };
-        let mut plans = plans_of(&runs, dir);
+        let mut planned = planned_beside(&runs, dir);
         if let Lead::Planned(_, plan) = lead {
-            plans.push(plan.clone());
+            planned.extend(plan.runs().map(|(scheme, seed)| (scheme.to_owned(), seed)));
         }
         let mut notes = notes_on_left_out(&runs, &left_out);
         notes.extend(note_on("in these folders", "you may not read them", &forbidden));
         notes.extend(note_on("behind these links", "they cannot be followed", &broken_links));
-        Ok(Self { runs, judged_by, left_out, plans, notes })
+        Ok(Self { runs, judged_by, left_out, planned, notes })
     }
 
     /// Adds to the `scope` of the verdict on these runs what only their folder `dir` shows.
@@ -117,10 +115,11 @@ impl Selection {
         let places: HashMap<_, _> =
             self.runs.iter().map(|it| ((&it.summary.scheme, it.summary.seed), it)).collect();
         for run in scope.runs.iter_mut().chain(&mut scope.missing) {
-            run.dir =
-                places.get(&(&run.scheme.clone(), run.seed)).and_then(|it| named(it, dir).dir);
+            if let Some(found) = places.get(&(&run.scheme.clone(), run.seed)) {
+                *run = NamedRun { met: run.met, ..named(found, dir) };
+            }
         }
-        scope.expect(self.plans.iter().flat_map(Plan::runs));
+        scope.expect(self.planned.iter().map(|(scheme, seed)| (scheme.as_str(), *seed)));
         scope.left_out = self.left_out.iter().map(|run| named(run, dir)).collect();
         scope.left_out.sort();
     }
@@ -139,21 +138,12 @@ fn join(mut leading: Vec<Run>, others: Vec<Run>) -> Result<(Vec<Run>, Vec<Run>)>
     Ok((leading, left_out))
 }
 
-/// The plans that are stored at or below `dir`, and of which one of these `runs` is part.
-fn plans_of(runs: &[Run], dir: &Path) -> Vec<Plan> {
-    let comparisons = BTreeSet::from_iter(runs.iter().filter_map(|run| run.dir.ancestors().nth(2)));
-    let comparisons = comparisons.into_iter().filter(|it| it.starts_with(dir));
-    let plans = comparisons.flat_map(PlanFile::read_all).map(|(plan, _)| plan);
-    plans
-        .filter(|plan| runs.iter().any(|it| plan.has(&it.summary.scheme, it.summary.seed)))
-        .collect()
-}
-
 fn named(run: &Run, dir: &Path) -> NamedRun {
     NamedRun {
         scheme: run.summary.scheme.clone(),
         seed: run.summary.seed,
         digest: run.summary.digest.clone(),
+        scenario_hash: run.scenario_hash().map(str::to_owned),
         dir: run.dir.strip_prefix(dir).ok().map(|it| it.to_string_lossy().into_owned()),
         met: None,
     }

@@ -5,7 +5,7 @@ use std::thread::{self, sleep};
 use std::time::Duration;
 
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{Key, SearchKind};
+use fabric_study::{Batch, Key, Plan, SearchKind};
 use serde::{Deserialize, Serialize};
 
 use super::submission::{Submission, short};
@@ -30,6 +30,8 @@ pub struct SweepStatus {
     /// The sweep's table and the names of its files, once it has ended in good order.
     #[serde(rename = "ending")]
     pub summary: Option<String>,
+    /// The schemes and seeds of each point, from which a verdict on its runs knows those that it lacks.
+    plan: Option<Plan>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -38,14 +40,15 @@ struct RunnerLocation {
 }
 
 impl SweepStatus {
-    pub(super) fn at_start(batch: Key, options: &Options) -> Result<Self> {
+    pub(super) fn at_start(batch: &Batch, options: &Options) -> Result<Self> {
         Ok(Self {
             process: std::process::id(),
-            batch,
+            batch: batch.id(),
             runner: RunnerLocation { cluster: options.cluster.clone() },
             working_dir: std::env::current_dir().map_err(Error::incomplete)?,
             counts: None,
             summary: None,
+            plan: Plan::of_each_point(batch),
         })
     }
 

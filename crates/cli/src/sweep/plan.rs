@@ -54,12 +54,12 @@ impl SweepPlan {
         let folder = SweepFolder(out.path().to_owned());
         let lock = folder.lock()?;
         let runner = Backend::open(&self.options)?.into_runner(out.path(), self.sweep.retention)?;
-        let batch_id = self.jobs.batch.id();
-        let status = SweepStatus::at_start(batch_id, &self.options)?;
+        let status = SweepStatus::at_start(&self.jobs.batch, &self.options)?;
         let earlier = folder.state::<SweepStatus>().ok().flatten();
         // A sweep that was never accepted has left the reports of the one before it, and
         // `sweeps attach` can have put another's there since.
-        let has_own_reports = earlier.is_some_and(|it| it.batch == batch_id && it.counts.is_some())
+        let has_own_reports = earlier
+            .is_some_and(|it| it.batch == status.batch && it.counts.is_some())
             && lock.has_table_of(&self.jobs.batch);
         lock.publish(&status)?;
         let (outcomes, reused) =

@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, SystemTime};
 
-use fabric_bench::{CancellationToken, ComparisonPlan, Options, Scenario};
+use fabric_bench::{CancellationToken, ComparisonPlan, Options, Scenario, Sweep};
 use serde_json::{Value, json};
 
 use crate::harness::{INCAST, TestDir, wait_for};
@@ -33,23 +33,29 @@ fn a_verdict_names_its_runs_and_requirements() {
     let named = ["dcqcn", "hpcc"].map(|scheme| {
         let (digest, dir) =
             (test_dir.run_folder("o", scheme, 1).digest(), format!("{scheme}/seed-1"));
-        json!({"scheme": scheme, "seed": 1, "digest": digest, "dir": dir, "met": 0})
+        let hash = &test_dir.run_folder("o", scheme, 1).summary()["files"]["scenario.toml"];
+        json!({"scheme": scheme, "seed": 1, "digest": digest, "scenario_hash": hash, "dir": dir, "met": 0})
     });
     let scope = scope(&test_dir, "o");
     assert_eq!([&scope["runs"], &scope["missing"]], [&json!(named), &json!([])]);
     assert_eq!(scope["requirements"][0]["written"], "10us");
 }
 
-#[test]
-fn every_reader_is_told_of_the_runs_that_never_began() {
-    let (test_dir, token) = (TestDir::with_scenario(INCAST), CancellationToken::new());
+/// Options for three seeds in `results/o`, which stop once two runs are done.
+fn stopping_early(test_dir: &TestDir) -> Options {
+    let token = CancellationToken::new();
     let options = Options::new().threads(1).seeds(3).out(test_dir.path("results/o"));
-    let options = options.cancellation(&token).on_progress(move |progress| {
+    options.cancellation(&token).on_progress(move |progress| {
         if progress.counts.done == 2 {
             token.cancel();
         }
-    });
-    let plan = ComparisonPlan::new(&INCAST.parse().unwrap(), &options).unwrap();
+    })
+}
+
+#[test]
+fn every_reader_is_told_of_the_runs_that_never_began() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let plan = ComparisonPlan::new(&INCAST.parse().unwrap(), &stopping_early(&test_dir)).unwrap();
     let brief = plan.simulate().unwrap().judge().unwrap().brief(40);
     assert!(brief.contains("INCOMPLETE: 4 of 6 runs did not finish"), "{brief}");
 
@@ -59,6 +65,57 @@ fn every_reader_is_told_of_the_runs_that_never_began() {
     let site = Site::serve(&test_dir, "");
     assert!(site.get("/").contains(partial));
     assert!(site.get("/report?sweep=o").contains("4 of 6 runs did not finish"));
+
+    test_dir.call("report results/o/hpcc").exits(0).prints("This is partial: 2 of 3 runs");
+    assert!(!test_dir.call("report results/o/hpcc/seed-1").exits(0).stdout.contains("partial"));
+}
+
+#[test]
+fn the_plan_of_runs_that_were_removed_does_not_make_later_ones_partial() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let plan = ComparisonPlan::new(&INCAST.parse().unwrap(), &stopping_early(&test_dir)).unwrap();
+    plan.simulate().unwrap();
+    for scheme in ["dcqcn", "hpcc"] {
+        fs::remove_dir_all(test_dir.path(&format!("results/o/{scheme}"))).unwrap();
+    }
+    test_dir.call(&format!("{RUN} --out results/o")).exits(0);
+    assert_eq!(scope(&test_dir, "results/o")["missing"], json!([]));
+    let page = Site::serve(&test_dir, "").get("/");
+    assert!(page.contains("ended") && !page.contains("cut short"), "{page}");
+}
+
+#[test]
+fn a_verdict_on_the_runs_of_an_unfinished_sweep_is_partial() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let sweep = Sweep::new(&INCAST.parse().unwrap());
+    sweep.plan(&stopping_early(&test_dir)).unwrap().simulate().unwrap();
+    // A sweep that is killed, or is still under way, has no table.
+    fs::remove_file(test_dir.path("results/o/sweep.csv")).unwrap();
+    test_dir.call("report results/o").exits(2).complains("is a sweep's");
+    for dir in ["results", "results/o/runs"] {
+        test_dir.call(&format!("report {dir}")).exits(0).prints("This is partial: 4 of 6 runs");
+    }
+}
+
+#[test]
+fn a_run_removes_a_verdict_on_the_runs_that_were_in_its_folder_before() {
+    let test_dir = with_two_limits("all/o");
+    test_dir.call("report all").exits(0);
+    fs::remove_dir_all(test_dir.path("all/o")).unwrap();
+    test_dir.call(&format!("{RUN} --out all/o")).exits(0).complains("was removed");
+    assert!(!test_dir.path("all/verdict.json").exists());
+}
+
+#[test]
+fn a_page_does_not_repeat_a_verdict_whose_run_now_has_other_requirements() {
+    let test_dir = with_two_limits("results/o");
+    test_dir.call(&format!("{RUN} --scheme hpcc --set requirements.read_p99=9ms --out p")).exits(0);
+    let digest = |out| test_dir.run_folder(out, "hpcc", 1).digest();
+    assert_eq!(digest("p"), digest("results/o"));
+    fs::remove_dir_all(test_dir.path("results/o/hpcc")).unwrap();
+    fs::rename(test_dir.path("p/hpcc"), test_dir.path("results/o/hpcc")).unwrap();
+    let page = Site::serve(&test_dir, "").get("/");
+    assert!(page.contains("is out of date") && !page.contains("No scheme meets"), "{page}");
 }
 
 #[test]

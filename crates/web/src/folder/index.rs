@@ -13,10 +13,11 @@ use fabric_records::{Run, Status, Summary};
 use fabric_study::reports::VERDICT;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
+use fabric_verdict::RunIdentity;
 use jiff::Timestamp;
 use serde::Deserialize;
 
-use super::verdict::{Digests, StoredVerdict};
+use super::verdict::{Identities, StoredVerdict};
 use crate::source::{Durability, RunEntry, SweepEntry, SweepState};
 
 pub const REPORT: &str = "report.html";
@@ -56,6 +57,8 @@ pub struct IndexedRun {
     /// Its summary, or all that a sweep has kept of it.
     pub file: PathBuf,
     digest: Option<String>,
+    scenario_hash: Option<String>,
+    asked_unix_micros: Option<u64>,
     /// The id of the folder two levels up, where its report is.
     pub sweep: Option<String>,
     /// What searches look in.
@@ -145,9 +148,9 @@ impl IndexedRun {
         // First, so that a run that ends meanwhile is not taken for dead.
         let percent = run_folder(&file).and_then(ProgressFile::read);
         let (when, home) = (changed(&file)?, run_folder(&file).unwrap_or(&file));
-        let summary = read_summary(&file).unwrap_or_else(|why| Summary {
-            reason: Some(format!("its summary cannot be read: {why}")),
-            ..Summary::default()
+        let (summary, scenario_hash) = read_summary(&file).unwrap_or_else(|why| {
+            let reason = Some(format!("its summary cannot be read: {why}"));
+            (Summary { reason, ..Summary::default() }, None)
         });
         let (state, reason) = match summary.status {
             Status::Finished => (State::Finished, None),
@@ -172,7 +175,12 @@ impl IndexedRun {
             state,
             reason,
         };
-        Some(Self { entry, file, digest: summary.digest, sweep, text })
+        let Summary { digest, asked_unix_micros, .. } = summary;
+        Some(Self { entry, file, digest, scenario_hash, asked_unix_micros, sweep, text })
+    }
+
+    fn identity(&self) -> RunIdentity<'_> {
+        RunIdentity { digest: self.digest.as_deref(), scenario_hash: self.scenario_hash.as_deref() }
     }
 
     /// Orders runs, and marks where a page ends.
@@ -186,12 +194,16 @@ pub fn run_folder(file: &Path) -> Option<&Path> {
     file.parent().filter(|_| file.ends_with(SUMMARY))
 }
 
-fn read_summary(file: &Path) -> Result<Summary, Box<dyn Error>> {
-    let Some(dir) = run_folder(file) else { return Ok(MeasuredRun::read_stored(file)?.summary) };
+/// Returns a run's summary, and the hash of its scenario if it has a folder.
+fn read_summary(file: &Path) -> Result<(Summary, Option<String>), Box<dyn Error>> {
+    let Some(dir) = run_folder(file) else {
+        return Ok((MeasuredRun::read_stored(file)?.summary, None));
+    };
     // A list shows nothing but the summary, and hashing the inputs of every run in it would be slow.
     let run = Run::open_unverified(dir)?;
     run.verify_summary()?;
-    Ok(run.summary)
+    let scenario_hash = run.scenario_hash().map(str::to_owned);
+    Ok((run.summary, scenario_hash))
 }
 
 fn sweeps(
@@ -200,21 +212,21 @@ fn sweeps(
     runs: &[Arc<IndexedRun>],
     earlier: Option<&Index>,
 ) -> BTreeMap<String, IndexedSweep> {
-    let mut members: BTreeMap<String, (PathBuf, Vec<&RunEntry>)> = BTreeMap::new();
+    let mut members: BTreeMap<String, (PathBuf, Vec<&IndexedRun>)> = BTreeMap::new();
     members
         .extend(dirs.into_iter().filter_map(|dir| Some((id_of(&dir, root)?, (dir, Vec::new())))));
     for run in runs {
         let Some(id) = &run.sweep else { continue };
-        members.entry(id.clone()).or_insert_with(|| (root.join(id), Vec::new())).1.push(&run.entry);
+        members.entry(id.clone()).or_insert_with(|| (root.join(id), Vec::new())).1.push(run);
     }
-    let digests: LazyCell<Digests<'_>, _> =
-        LazyCell::new(|| runs.iter().map(|run| (&*run.entry.id, run.digest.as_deref())).collect());
+    let identities: LazyCell<Identities<'_>, _> =
+        LazyCell::new(|| runs.iter().map(|run| (&*run.entry.id, run.identity())).collect());
     let indexed = |(id, (dir, runs)): (String, (PathBuf, Vec<_>))| {
         let earlier = earlier.and_then(|index| index.sweeps.get(&id)?.verdict.as_ref());
         // A sweep writes its page over that of a comparison, but leaves the comparison's verdict.
         let verdict = changed(&dir.join(VERDICT))
             .filter(|&written| changed(&dir.join("state.json")).is_none_or(|it| it <= written))
-            .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &digests));
+            .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &identities));
         (id.clone(), IndexedSweep { entry: sweep(id, &dir, &runs), dir, verdict })
     };
     members.into_iter().map(indexed).collect()
@@ -228,12 +240,18 @@ struct Published {
 }
 
 /// `runs` are those in the folder, newest first. A sweep's driver knows of those still to come too.
-fn sweep(id: String, dir: &Path, runs: &[&RunEntry]) -> SweepEntry {
+fn sweep(id: String, dir: &Path, runs: &[&IndexedRun]) -> SweepEntry {
     let (folder, published_at) = (SweepFolder(dir.to_owned()), changed(&dir.join("state.json")));
     let is_driven = published_at.is_some() && folder.is_locked();
     let Published { progress: published, budget } =
         published_at.and_then(|_| folder.state().ok()?).unwrap_or_default();
-    let plans = PlanFile::read_all(dir);
+    let mut plans = PlanFile::read_all(dir);
+    plans.retain(|(plan, is_alive)| {
+        let is_own =
+            |run: &&IndexedRun| plan.owns(&run.entry.scheme, run.entry.seed, run.asked_unix_micros);
+        *is_alive || runs.iter().any(is_own)
+    });
+    let runs = Vec::from_iter(runs.iter().map(|run| &run.entry));
     let present = || runs.iter().map(|run| (&run.scheme, run.seed));
     let not_begun = plans.iter().map(|(plan, _)| plan.missing(present())).max().unwrap_or(0);
     let is_driven = is_driven || plans.iter().any(|&(_, is_alive)| is_alive);

@@ -6,11 +6,11 @@ use std::sync::Arc;
 
 use fabric_measure::phrases::counted;
 use fabric_study::reports;
-use fabric_verdict::Scope;
+use fabric_verdict::{RunIdentity, Scope};
 use jiff::Timestamp;
 
-/// The digest of each run below the served folder, by the run's id.
-pub type Digests<'a> = BTreeMap<&'a str, Option<&'a str>>;
+/// The identity of each run below the served folder, by the run's id.
+pub type Identities<'a> = BTreeMap<&'a str, RunIdentity<'a>>;
 
 /// The `verdict.json` of a folder.
 pub struct StoredVerdict {
@@ -29,13 +29,13 @@ impl StoredVerdict {
         id: &str,
         written: Timestamp,
         earlier: Option<&Self>,
-        digests: &Digests<'_>,
+        identities: &Identities<'_>,
     ) -> Self {
         let known = earlier.filter(|it| it.written == written).and_then(|it| it.scope.clone());
         let scope = known.or_else(|| reports::stored_scope(dir).map(Arc::new));
         let prefix = prefix_of(id);
-        let below = (digests.range(prefix.as_str()..))
-            .map_while(|(run, &digest)| Some((run.strip_prefix(&prefix)?, digest)));
+        let below = (identities.range(prefix.as_str()..))
+            .map_while(|(run, &identity)| Some((run.strip_prefix(&prefix)?, identity)));
         let changes = scope.as_ref().map_or(0, |scope| scope.changes(below));
         Self { written, scope, changes }
     }
