@@ -125,6 +125,19 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A second campaign of hostile scenarios](132-a-second-campaign-of-hostile-scenarios.md)
 - [The testers' leads](133-the-testers-leads.md)
 - [The whole suite under load, and on two cores](134-the-whole-suite-under-load.md)
+- [One key for the ranking](140-one-key-for-the-ranking.md)
+- [Results that a real switch gives](141-results-that-a-real-switch-gives.md)
+- [Causes by reruns](142-causes-by-reruns.md)
+- [A verdict names its runs](144-a-verdict-names-its-runs.md)
+- [Leads about files, and the run folder's format](145-leads-about-files-and-the-folders-format.md)
+- [A copy of the run decides what is a deadlock](146-a-copy-decides-what-is-a-deadlock.md)
+- [The testers' leads about deadlocks and ideal times](147-leads-about-deadlocks-and-ideal-times.md)
+- [NCCL's channels and Megatron-LM's buckets](148-nccls-channels-and-megatrons-buckets.md)
+- [A job's timers](149-a-jobs-timers.md)
+- [NCCL's lists, and which scheme a NIC runs](150-nccls-lists-and-a-nics-scheme.md)
+- [Imports that misread in silence](155-imports-that-misread-in-silence.md)
+- [The live fabric's token, and the limit of its promise](156-the-live-fabrics-token-and-its-limit.md)
+- [Upgrading a live fabric's folder](157-upgrading-a-live-folder.md)
 
 ## Bugs
 
@@ -418,7 +431,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`check` called a sound run broken when it ran out of file descriptors](bug-check-blames-a-run-for-lack-of-file-descriptors.md)
 - [`serve` said that a comparison had ended of which only some runs had been fetched](bug-serve-calls-a-partly-fetched-comparison-ended.md)
 - [A NIC that restarted while a plane was dead served nobody](bug-restart-beside-a-dead-plane-stalls-a-nic.md)
-- [Open: a change is lost if every disk that knew of it is rolled back together](bug-every-disk-that-knew-is-rolled-back-together.md)
+- [A limit: a change is lost if every disk that knew of it is rolled back together](bug-every-disk-that-knew-is-rolled-back-together.md)
 - [A live fabric with a load never started if two hosts had a cable between them](bug-live-hosts-with-a-direct-cable-never-start.md)
 - [A load stayed in a scale-up domain on a later seed, without a warning](bug-load-stays-in-a-domain-on-a-later-seed-without-a-warning.md)
 - [An import took the smallest MTU of a script in silence](bug-import-takes-the-smallest-mtu-in-silence.md)
@@ -457,7 +470,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A server gave up its vote to a quorum that counted on a silent server's member of another history](bug-silent-servers-member-makes-a-false-quorum.md)
 - [A leaf that knew only a successor's epoch vouched for the NIC that it had replaced](bug-leaf-that-knows-only-a-later-epoch-vouches-for-a-replaced-nic.md)
 - [A deadlock in a crowded pool was not reported if a host could take some of its ports' packets](bug-deadlock-in-a-crowded-pool-is-not-reported.md)
-- [Open: a cycle that moving traffic keeps paused until it locks is not reported as a deadlock](bug-deadlock-that-moving-traffic-holds-is-not-reported.md)
+- [A cycle that moving traffic keeps paused until it locks is not reported as a deadlock](bug-deadlock-that-moving-traffic-holds-is-not-reported.md)
 - [A backup forgot a new NIC's epoch before a leaf had heard of it, and an accepted message was overwritten](bug-backup-forgets-an-epoch-before-a-leaf-hears-of-it.md)
 - [A trusted old disk won the election although the good one was back](bug-trusted-old-disk-wins-an-election-beside-the-good-one.md)
 - [Last probes missed some deadlocks that a queue's limit or a crowded pool holds](bug-last-probes-miss-some-deadlocks.md)
@@ -512,7 +525,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A path with a fast first cable hid a quicker one, so a message beat its ideal time](bug-path-with-a-fast-first-cable-hides-a-quicker-one.md)
 - [`credit` and `rccc` gave a slow receiver with several links only a part of its rate](bug-credit-gives-a-slow-receiver-with-two-links-half-its-rate.md)
 - [The import of an export lost trimming, took a host for storage, or let senders try for longer](bug-import-of-an-export-loses-trimming-or-a-host.md)
-- [Open: a cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock](bug-locked-cycle-over-parallel-links-is-not-reported.md)
+- [A cycle that waits for a queue which moves once more, and then locks too, is not reported as a deadlock](bug-locked-cycle-over-parallel-links-is-not-reported.md)
 - [A `recv` that was done could exit with 2 after a later `ack`](bug-recv-that-is-done-exits-with-2-after-a-later-ack.md)
 - [The Python client freed messages that had been sent to no client](bug-python-receive-after-frees-messages-sent-to-nobody.md)
 - [The Python client ignored its `patience` once it was connected](bug-python-client-ignores-patience-while-connected.md)
@@ -538,7 +551,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An iteration time was still explained by another job's collective](bug-iteration-time-is-still-explained-by-another-jobs-collective.md)
 - [The command for the same seeds named an unknown variant](bug-command-for-the-same-seeds-names-an-unknown-variant.md)
 - [`run --resume` was refused for a verdict in a folder above](bug-resume-is-refused-for-a-verdict-in-a-folder-above.md)
-- [Open: a verdict far above a resumed folder stays outdated](bug-verdict-far-above-a-resumed-folder-stays-outdated.md)
+- [A verdict far above a resumed folder stayed outdated](bug-verdict-far-above-a-resumed-folder-stays-outdated.md)
 - [A slow server of an upgrade ended the dispute of a deleted result](bug-slow-server-of-an-upgrade-ends-the-dispute-of-a-deleted-result.md)
 - [A sweep that was given just after an unnoticed restore was taken by its earlier deletion](bug-sweep-given-after-an-unnoticed-restore-is-taken-by-its-earlier-deletion.md)
 - [A server that had been away said that it lacked no file, although it did](bug-server-reports-what-it-lacked-before-it-was-away.md)
