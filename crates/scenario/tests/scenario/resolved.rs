@@ -70,3 +70,16 @@ fn rates_that_storage_takes_from_other_links_repeat_from_their_resolved_form() {
         assert_repeatable(&Folder::new().load(toml, &[rate]).unwrap(), 1);
     }
 }
+
+#[test]
+fn a_resolved_scenario_without_the_keys_for_paths_and_planes_keeps_the_rules_of_its_version() {
+    let resolved = Folder::new().load(SMALL, &[]).unwrap();
+    let resolved = resolved.resolved(&resolved.labels()[0], 1).toml;
+    let keys = ["base_rtt_per_qp = true\n", "sprays_over_planes = true\n"];
+    let earlier = resolved.replace(keys[0], "").replace(keys[1], "");
+    for (text, is_current) in [(resolved, true), (earlier, false)] {
+        let nic = first_run(Folder::new().load(&text, &[])).fabric.settings.nic;
+        assert_eq!([nic.base_rtt_per_qp, nic.sprays_over_planes], [is_current; 2]);
+        assert_eq!(fabric_scenario::is_resolved_by_earlier_version(&text), !is_current);
+    }
+}
