@@ -33,6 +33,9 @@ pub struct Inquiry {
 pub(crate) struct Suspect {
     pub cause: Cause,
     pub removal: Removal,
+    /// Whether the change brings selective repeat to a run that resent dropped packets by go-back-N. It
+    /// then also repairs drops sooner, so it shows its cause only if the other changes end the drops.
+    pub repairs_drops: bool,
 }
 
 /// A cause that has been shown.
@@ -110,9 +113,9 @@ impl Inquiry {
             let Some(trial) = self.trial_alone(reruns, rerun)? else { continue };
             let proof = format!("{}.", capitalised(&self.outcome(&trial)));
             let finding = Finding { cause, explains: f64::INFINITY, proof };
-            // Everything else is still there in this rerun, so nothing else misses the limit by itself.
+            // Everything else is still there in this rerun, so no further rerun is needed.
             if self.is_met(&trial) {
-                findings.push(finding);
+                findings.extend(closing.into_iter().chain([finding]));
                 return Ok(());
             }
             if self.closes_most(trial.figure) {
@@ -120,13 +123,31 @@ impl Inquiry {
             }
         }
         findings.extend(closing);
-        let Some(clean) = self.clean_trial(reruns)? else { return Ok(()) };
-        let mut others = self.put_back(reruns, &clean)?;
-        if !self.is_met(&clean) && floor.is_none() {
+        let suspects = self.testable_suspects(reruns)?;
+        let Some(clean) = self.clean_trial(reruns, &suspects)? else { return Ok(()) };
+        let (mut others, cured) = self.put_back(reruns, &suspects, clean)?;
+        if floor.is_none()
+            && !self.is_met(&cured)
+            && let Some(clean) = self.clean_trial(reruns, &self.suspects)?
+            && !self.is_met(&clean)
+        {
             others.extend(self.floor(reruns, &clean)?);
         }
         findings.extend(others);
         Ok(())
+    }
+
+    /// The suspects, less those whose removal [repairs drops](Suspect::repairs_drops) that remain when
+    /// all the others are taken away.
+    fn testable_suspects(&self, reruns: &Reruns) -> Step<Vec<Suspect>> {
+        let others = Vec::from_iter(self.suspects.iter().filter(|it| !it.repairs_drops).cloned());
+        if others.is_empty() || others.len() == self.suspects.len() {
+            return Ok(others);
+        }
+        let rerun = Rerun { without: removals(&others), scheme: None };
+        let figures = reruns.get(&rerun, &self.requirement).ok_or(rerun)?;
+        let drops = figures.and_then(|(metrics, _)| metrics.get(Metric::Drops));
+        Ok(if drops == Some(0.0) { self.suspects.clone() } else { others })
     }
 
     /// The trial of a `rerun` that takes one suspect away. If the run's scheme does not allow that, the
@@ -148,7 +169,7 @@ impl Inquiry {
     /// The reruns that each take one suspect away. The scheme comes last, because it may only be
     /// reacting to one of the others.
     fn single_removals(&self) -> impl Iterator<Item = (Cause, Rerun)> {
-        let without = self.suspects.iter().map(|suspect| {
+        let without = self.suspects.iter().filter(|it| !it.repairs_drops).map(|suspect| {
             (suspect.cause, Rerun { without: vec![suspect.removal.clone()], scheme: None })
         });
         let under = self.other_schemes.iter().map(|&name| {
@@ -157,14 +178,13 @@ impl Inquiry {
         without.chain(under)
     }
 
-    /// Takes every suspect away. Returns the first trial that meets the limit, under the run's own scheme
+    /// Takes all the `suspects` away. Returns the first trial that meets the limit, under the run's own scheme
     /// or another, or else the best.
-    fn clean_trial(&self, reruns: &Reruns) -> Step<Option<Trial>> {
-        let all = Vec::from_iter(self.suspects.iter().map(|it| it.removal.clone()));
+    fn clean_trial(&self, reruns: &Reruns, suspects: &[Suspect]) -> Step<Option<Trial>> {
         let others = self.other_schemes.iter().map(|&name| Some(name.to_owned()));
         let mut trials = Vec::new();
         for scheme in [None].into_iter().chain(others) {
-            trials.extend(self.trial(reruns, Rerun { without: all.clone(), scheme })?);
+            trials.extend(self.trial(reruns, Rerun { without: removals(suspects), scheme })?);
             if trials.last().is_some_and(|it| self.is_met(it)) {
                 break;
             }
@@ -174,21 +194,38 @@ impl Inquiry {
             .min_by(|a, b| self.excess(a.figure).total_cmp(&self.excess(b.figure))))
     }
 
-    /// Puts the run's own scheme and then each suspect back into the `clean` trial, the most ordinary
-    /// first. One that makes the trial miss the limit is a cause, and is left out again. So taking all
-    /// those causes away is enough, and none that misses the limit by itself is overlooked.
-    fn put_back(&self, reruns: &Reruns, clean: &Trial) -> Step<Vec<Finding>> {
-        let suspects = self.suspects.iter().rev().map(|it| (it.cause, Some(&it.removal)));
-        let (mut base, mut findings) = (clean.clone(), Vec::new());
-        for (cause, removal) in [(Cause::CongestionControl, None)].into_iter().chain(suspects) {
+    /// Puts the run's own scheme and then each of the `suspects` back into the `clean` trial, the most
+    /// ordinary first. One that makes most of the resulting trial's gap is a cause, and is left out again.
+    /// Returns those causes, and the trial that lacks only them.
+    fn put_back(
+        &self,
+        reruns: &Reruns,
+        suspects: &[Suspect],
+        clean: Trial,
+    ) -> Step<(Vec<Finding>, Trial)> {
+        let own_scheme = (Cause::CongestionControl, None);
+        let mut steps = vec![own_scheme];
+        for Suspect { cause, removal, .. } in suspects.iter().rev() {
+            steps.push((*cause, Some(removal)));
+            // A scheme that needs one path for each QP can come back only with the run's own routing.
+            if matches!(removal, Removal::Collisions { .. }) {
+                steps.push(own_scheme);
+            }
+        }
+        let (mut base, mut findings) = (clean, Vec::new());
+        for (cause, removal) in steps {
             let mut rerun = base.rerun.clone();
             match removal {
                 Some(removal) => rerun.without.retain(|it| it != removal),
                 None => rerun.scheme = None,
             }
+            // Where switches never pause, other loads can hold a load up only with their data.
+            let is_by_data = cause == Cause::Pauses && rerun.without.contains(&Removal::Pauses);
+            let cause = if is_by_data { Cause::OtherTraffic } else { cause };
             let Some(trial) = self.trial(reruns, rerun)? else { continue };
-            let explains = self.excess(trial.figure) - self.excess(base.figure).max(0.0);
-            if (self.is_met(&base) && !self.is_met(&trial)) || self.is_most(explains) {
+            let remaining = self.excess(base.figure).max(0.0);
+            let explains = self.excess(trial.figure) - remaining;
+            if (self.is_met(&base) && !self.is_met(&trial)) || explains > remaining {
                 let [with, without] = [trial.figure, base.figure].map(|it| self.shown(it));
                 let proof = format!(
                     "Even with the other causes taken away, a rerun with {cause} gives {with}, \
@@ -203,7 +240,7 @@ impl Inquiry {
                 base = trial;
             }
         }
-        Ok(findings)
+        Ok((findings, base))
     }
 
     /// Explains a `clean` rerun that still misses the limit. Faster links divide its time into the part
@@ -271,7 +308,7 @@ impl Inquiry {
         if rerun == Rerun::default() {
             return Ok(Some(Trial { rerun, figure: self.figure }));
         }
-        let Some(figures) = reruns.get(&rerun) else { return Err(rerun) };
+        let Some(figures) = reruns.get(&rerun, &self.requirement) else { return Err(rerun) };
         let figure = figures.and_then(|figures| self.figure_in(&rerun, figures));
         Ok(figure.map(|figure| Trial { rerun, figure }))
     }
@@ -329,7 +366,9 @@ impl Inquiry {
             Removal::Stragglers | Removal::LateSenders => "in which no sender starts late",
             Removal::Reordering => "with selective repeat",
             Removal::Pauses => "with buffers so large that switches never pause",
-            Removal::Collisions => "that avoids collisions by choosing a path for each packet",
+            Removal::Collisions { .. } => {
+                "that avoids collisions by choosing a path for each packet"
+            }
             Removal::OtherLoads { .. } => "without the other loads",
             Removal::LineRate => "with faster links",
         });
@@ -337,6 +376,10 @@ impl Inquiry {
         let changes = without.map(str::to_owned).chain(under).join(" and ");
         format!("a rerun {changes} gives {}", self.shown(*figure))
     }
+}
+
+fn removals(suspects: &[Suspect]) -> Vec<Removal> {
+    suspects.iter().map(|it| it.removal.clone()).collect()
 }
 
 /// Stands for the drops of a run that has few enough, but fails because a lossless queue reached its limit.

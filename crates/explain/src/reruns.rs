@@ -4,8 +4,9 @@
 //! in the folder of the run that it repeats, under that run's digest.
 
 use std::io::{self, ErrorKind};
+use std::path::Path;
 
-use fabric_measure::{Metrics, Provenances};
+use fabric_measure::{Metrics, Provenances, Requirement};
 use fabric_records::{Error, Run, add_checksum, has_valid_checksum, read_plain};
 use serde::{Deserialize, Serialize};
 
@@ -36,8 +37,11 @@ pub enum Removal {
     Reordering,
     /// Switches have so much buffer that they never pause.
     Pauses,
-    /// Every packet takes one of the least congested paths.
-    Collisions,
+    /// Packets are spread over all paths, and the uplinks of each switch share their capacity equally.
+    Collisions {
+        /// Whether NICs spray, because a sender has several ports. If not, switches route adaptively.
+        by_nics: bool,
+    },
     /// Only the load that is judged runs.
     OtherLoads {
         /// The tag of that load.
@@ -64,8 +68,16 @@ pub type RerunFigures = (Metrics, Provenances);
 pub struct Reruns {
     /// The digest of the run.
     reruns_of: Option<String>,
-    /// A rerun has no figures if its changes cannot be made together, as when a scheme cannot spray.
-    done: Vec<(Rerun, Option<RerunFigures>)>,
+    done: Vec<DoneRerun>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+struct DoneRerun {
+    rerun: Rerun,
+    /// The loads that requirements named. If a run has many loads, only those get figures of their own.
+    loads: Vec<String>,
+    /// A rerun has none if its changes cannot be made together, as when a scheme cannot spray.
+    figures: Option<RerunFigures>,
 }
 
 /// How the file begins. One that begins otherwise is the user's own.
@@ -89,28 +101,42 @@ impl Reruns {
         Ok(stored.filter(is_sound).unwrap_or(none))
     }
 
-    /// Adds a `rerun`, and stores all of them in the folder of their `run`.
+    /// Whether the file at `path` holds reruns, and is not the user's own.
+    pub fn are_in(path: &Path) -> bool {
+        path.ends_with(Self::FILE) && read_plain(path).is_ok_and(|it| it.starts_with(FILE_START))
+    }
+
+    /// Adds a `rerun` that was measured for these `requirements`, and stores all of them in the folder of their `run`.
+    /// It is added even if they cannot be stored.
     pub fn add(
         &mut self,
         run: &Run,
         rerun: Rerun,
+        requirements: &[Requirement],
         figures: Option<RerunFigures>,
     ) -> io::Result<()> {
+        let loads = requirements.iter().filter_map(|it| it.load.clone()).collect();
+        self.done.push(DoneRerun { rerun, loads, figures });
         let path = run.dir.join(Self::FILE);
         if read_plain(&path).is_ok_and(|it| !it.is_empty() && !it.starts_with(FILE_START)) {
             return Err(io::Error::other("another program wrote it; move it away"));
         }
-        self.done.push((rerun, figures));
         fabric_durable::write(&path, &add_checksum(&serde_json::to_vec(self)?))
     }
 
     /// How many of them were simulated.
     pub fn simulated(&self) -> usize {
-        self.done.iter().filter(|(_, figures)| figures.is_some()).count()
+        self.done.iter().filter(|it| it.figures.is_some()).count()
     }
 
-    /// The outcome of `rerun`, or `None` if it has not been done.
-    pub(crate) fn get(&self, rerun: &Rerun) -> Option<Option<&RerunFigures>> {
-        self.done.iter().find(|(done, _)| done == rerun).map(|(_, figures)| figures.as_ref())
+    /// The outcome of `rerun`, or `None` if it has not been measured for the load of this `requirement`.
+    pub(crate) fn get(
+        &self,
+        rerun: &Rerun,
+        requirement: &Requirement,
+    ) -> Option<Option<&RerunFigures>> {
+        let has_load = |done: &DoneRerun| requirement.load.iter().all(|it| done.loads.contains(it));
+        let done = self.done.iter().find(|it| it.rerun == *rerun && has_load(it))?;
+        Some(done.figures.as_ref())
     }
 }

@@ -43,6 +43,7 @@ pub use busiest_link::BusiestLink;
 pub use cores::usable_cores;
 pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
+pub use fabric_explain::Reruns;
 pub use files::{read_small_text, read_small_toml};
 pub use job::{BUILD, InputFile, Job, JobFactory, Key};
 pub use local::{LocalRunner, Retention};

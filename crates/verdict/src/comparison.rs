@@ -177,15 +177,12 @@ impl Comparison {
 
     /// Names the causes again, after reruns have been added to these `runs`. Nothing else in the
     /// verdict depends on causes.
-    pub fn take_in_reruns<'a>(
-        &mut self,
-        runs: impl IntoIterator<Item = &'a Run>,
-    ) -> Result<(), Error> {
-        for run in runs {
+    pub fn take_in_reruns<'a>(&mut self, runs: impl IntoIterator<Item = (&'a Run, &'a Reruns)>) {
+        for (run, reruns) in runs {
             let Summary { scheme, seed, .. } = &run.summary;
             let own = self.variants.iter_mut().filter(|it| it.scheme == *scheme);
             for analysed in own.flat_map(|it| &mut it.seeds).filter(|it| it.summary.seed == *seed) {
-                analysed.diagnoses = diagnose(&analysed.inquiries, run)?;
+                analysed.diagnoses = Inquiry::diagnoses(&analysed.inquiries, reruns);
             }
         }
         let assessments = self.verdict.schemes.iter().take(1).flat_map(|it| &it.requirements);
@@ -194,7 +191,6 @@ impl Comparison {
         for (result, renewed) in self.verdict.schemes.iter_mut().zip(renewed.schemes) {
             result.requirements = renewed.requirements;
         }
-        Ok(())
     }
 
     /// The fabric and the load in words, with each scheme's buffer if they differ. It is `None` if no

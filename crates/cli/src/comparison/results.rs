@@ -123,7 +123,7 @@ impl Results {
     /// [`Error::Incomplete`] if some run could not be repeated. The causes of the others are still named.
     pub fn find_causes(&mut self, options: &Options) -> Result<()> {
         options.check()?;
-        let failures = self.do_reruns(Effort::Full, options)?;
+        let failures = self.do_reruns(Effort::Full, options);
         if options.cancellation.is_cancelled() {
             return Err(Error::Cancelled(
                 "not all reruns were done; those that were are kept".into(),
@@ -133,17 +133,17 @@ impl Results {
     }
 
     /// Returns a sentence for each run that could not be repeated.
-    pub(super) fn do_reruns(&mut self, effort: Effort, options: &Options) -> Result<Vec<String>> {
+    pub(super) fn do_reruns(&mut self, effort: Effort, options: &Options) -> Vec<String> {
         let all = self.runs.iter().map(|it| (&it.run, self.comparison.open_inquiries(&it.run)));
         let open = Vec::from_iter(all.filter(|(_, inquiries)| !inquiries.is_empty()));
         let should_stop = options.cancellation.stop_flag();
-        let RerunOutcome { added, failures } =
+        let RerunOutcome { reruns, failures, .. } =
             do_reruns(&open, effort, options.cores(), &should_stop);
-        if added > 0 {
-            let runs = self.runs.iter().map(|it| &it.run);
-            self.comparison.take_in_reruns(runs).map_err(Error::incomplete)?;
+        if !reruns.is_empty() {
+            let runs = self.runs.iter().filter_map(|it| Some((&it.run, reruns.get(&it.run.dir)?)));
+            self.comparison.take_in_reruns(runs);
         }
-        Ok(failures)
+        failures
     }
 
     /// Which scheme to choose, how sure that is, and why the others lost.

@@ -101,7 +101,7 @@ impl Simulated {
         }
         let mut results = results?;
         // A run that cannot be repeated keeps its unknown causes, and `explain --causes` says why.
-        within_threads(options.cores(), || results.do_reruns(Effort::Cheap, options))?;
+        within_threads(options.cores(), || Ok(results.do_reruns(Effort::Cheap, options)))?;
         if !out.is_kept() {
             return Ok(results);
         }

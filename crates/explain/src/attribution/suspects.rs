@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use fabric_measure::{Metric, deadlocks};
+use fabric_model::ids::NodeId;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{Balance, Headroom, Recovery};
 use fabric_model::workload::{Load, LoadKind, WriteStarts, Writes};
@@ -40,10 +41,14 @@ pub(super) fn of(
         }
     })?;
 
+    let goes_back = settings.nic.recovery == Recovery::GoBackN;
     let mut suspects = Vec::new();
     let mut add = |is_present: bool, cause, removal| {
         if is_present {
-            suspects.push(Suspect { cause, removal });
+            let repeats_selectively =
+                matches!(removal, Removal::Reordering | Removal::Collisions { .. });
+            let repairs_drops = repeats_selectively && goes_back && summary.drops.total() > 0;
+            suspects.push(Suspect { cause, removal, repairs_drops });
         }
     };
     let has_faults = !fabric.faults.is_empty() || fabric.topology.cables().any(|it| it.loss > 0.0);
@@ -70,13 +75,9 @@ pub(super) fn of(
     let has_late_sender = has_flows && !has_stragglers && waits.amount(Cause::Straggler) > 0.0;
     add(has_late_sender, Cause::Straggler, Removal::LateSenders);
 
-    // Selective repeat, which the reruns for reordering and for collisions need, also repairs drops
-    // sooner. If go-back-N met a full buffer, those reruns would therefore show nothing.
-    let goes_back = settings.nic.recovery == Recovery::GoBackN;
-    let is_confounded = goes_back && summary.drops.lossy + summary.drops.overflow > 0;
     let has_resent = cx.run_index.records.nodes.iter().any(|it| it.resent_packets > 0);
     let may_reorder = goes_back && settings.routing.balance.has_flowlets() && has_resent;
-    add(may_reorder && !is_confounded, Cause::Reordering, Removal::Reordering);
+    add(may_reorder, Cause::Reordering, Removal::Reordering);
 
     // Pauses that began at a load's own bottleneck only move its queue upstream. And unlimited buffers
     // would meet any limit on pauses or drops, which explains nothing.
@@ -90,9 +91,15 @@ pub(super) fn of(
     let has_choice = |&(src, dst): &(u32, u32)| {
         cx.cuts.between(src, dst).into_iter().any(|cut| cx.cuts.links(cut).len() > 1)
     };
-    let may_collide =
-        settings.routing.balance != Balance::AdaptivePacket && pairs.iter().any(has_choice);
-    add(may_collide && !is_confounded, Cause::PathCollisions, Removal::Collisions);
+    let mut levelled = fabric.topology.clone();
+    levelled.level_uplinks();
+    let is_even =
+        settings.routing.balance == Balance::AdaptivePacket && levelled == fabric.topology;
+    let by_nics = pairs
+        .iter()
+        .any(|&(src, dst)| fabric.topology.ports_towards(NodeId(src), NodeId(dst)).count() > 1);
+    let may_collide = (by_nics || !is_even) && pairs.iter().any(has_choice);
+    add(may_collide, Cause::PathCollisions, Removal::Collisions { by_nics });
 
     // Other loads hold a load up with their data or with the pauses that they cause, and the waits show which.
     let is_by_pauses = waits.amount(Cause::Pauses) > waits.amount(Cause::OtherTraffic);

@@ -209,6 +209,21 @@ impl Topology {
         self.ports.iter_mut().flatten().for_each(|port| port.cable.rate = port.cable.rate * factor);
     }
 
+    /// Gives all the uplinks of each switch their mean rate, so that they carry as much together as before.
+    pub fn level_uplinks(&mut self) {
+        for switch in (0..self.ports.len()).filter(|&it| self.tiers[it] != Tier::Host) {
+            let ports = self.ports[switch].iter().copied().enumerate();
+            let is_up = |port: &Attachment| self.tiers[port.peer.index()] > self.tiers[switch];
+            let uplinks = Vec::from_iter(ports.filter(|(_, port)| is_up(port)));
+            let total_bps: f64 = uplinks.iter().map(|(_, port)| port.cable.rate.as_bps()).sum();
+            for &(position, Attachment { peer, peer_port, .. }) in &uplinks {
+                let mean = Rate::from_bps(total_bps / uplinks.len() as f64);
+                self.ports[switch][position].cable.rate = mean;
+                self.ports[peer.index()][peer_port.index()].cable.rate = mean;
+            }
+        }
+    }
+
     /// Makes every link carry its packets without corrupting any.
     pub fn remove_loss(&mut self) {
         self.ports.iter_mut().flatten().for_each(|port| port.cable.loss = 0.0);

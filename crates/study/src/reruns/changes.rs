@@ -40,10 +40,16 @@ pub(super) fn apply(rerun: &Rerun, original: &Experiment) -> Option<Experiment> 
             Removal::LateSenders => start_late_senders_sooner(&mut traffic),
             Removal::Reordering => settings.nic.recovery = Recovery::SelectiveRepeat,
             Removal::Pauses => unlimit_buffers(&mut settings),
-            Removal::Collisions => {
-                settings.routing.balance = Balance::AdaptivePacket;
+            Removal::Collisions { by_nics } => {
+                // A switch sees only its own queues, so it could not avoid a slow link further on.
+                topology.level_uplinks();
+                (settings.routing.balance, settings.nic.path_selection) = if *by_nics {
+                    (Balance::Ecmp, PathSelection::Oblivious)
+                } else {
+                    (Balance::AdaptivePacket, PathSelection::Fixed)
+                };
                 settings.routing.adaptive = Default::default();
-                settings.nic.path_selection = PathSelection::Fixed;
+                settings.nic.sprays_over_planes = true;
                 settings.nic.recovery = Recovery::SelectiveRepeat;
             }
             Removal::OtherLoads { loads, kept_flows, .. } => {
@@ -107,7 +113,7 @@ fn start_late_senders_sooner(traffic: &mut Traffic) {
     let Some(&median) = starts.get(starts.len().saturating_sub(1) / 2) else { return };
     let sooner = |mut flow: Flow| {
         if flow.after.is_empty() && first_starts[&flow.src] > median {
-            flow.delay = flow.delay - (first_starts[&flow.src] - median);
+            flow.delay -= first_starts[&flow.src] - median;
         }
         flow
     };

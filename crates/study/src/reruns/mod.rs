@@ -6,6 +6,8 @@
 mod changes;
 
 use std::cell::Cell;
+use std::collections::BTreeMap;
+use std::path::PathBuf;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{Placement, RunControl, RunOutput};
@@ -44,9 +46,11 @@ pub type RunInquiries<'a> = (&'a Run, Vec<&'a Inquiry>);
 /// What [`do_reruns`] did.
 #[derive(Debug, Default)]
 pub struct RerunOutcome {
-    /// How many reruns it added to the runs' folders.
+    /// How many reruns it did.
     pub added: usize,
-    /// For each run whose reruns could not be done, a sentence that says why.
+    /// All the reruns of each run that got more, by the run's folder. That folder may be read-only.
+    pub reruns: BTreeMap<PathBuf, Reruns>,
+    /// For each run whose reruns could not be done or kept, a sentence that says why.
     pub failures: Vec<String>,
 }
 
@@ -62,17 +66,23 @@ pub fn do_reruns(
     };
     let runs = Vec::from_iter(runs.iter().filter(is_affordable));
     let done = run_on_cores(&runs, cores, should_stop, |(run, inquiries), allocation| {
-        let mut added = 0;
+        let mut outcome = RerunOutcome::default();
         let ended = Repeater::new(run, inquiries, effort, should_stop).and_then(|repeater| {
             let threads = fabric_engine::useful_threads(&repeater.original.fabric.topology);
-            repeater.answer(inquiries, &allocation.placement(threads), &mut added)
+            repeater.answer(inquiries, &allocation.placement(threads), &mut outcome)
         });
         let failure = ended.err().map(|it| format!("{} was not rerun: {it}.", run.dir.display()));
-        Ok::<_, std::convert::Infallible>((added, failure))
+        outcome.failures.extend(failure);
+        Ok::<_, std::convert::Infallible>(outcome)
     });
     let Ok(done) = done;
-    let added = done.iter().map(|(added, _)| added).sum();
-    RerunOutcome { added, failures: done.into_iter().filter_map(|(_, it)| it).collect() }
+    let mut all = RerunOutcome::default();
+    for RerunOutcome { added, reruns, failures } in done {
+        all.added += added;
+        all.reruns.extend(reruns);
+        all.failures.extend(failures);
+    }
+    all
 }
 
 /// The work that a run took, in link transmissions.
@@ -103,12 +113,12 @@ impl<'a> Repeater<'a> {
         Ok(Self { run, original, setup, effort, should_stop })
     }
 
-    /// Does one rerun after another until the `inquiries` need no more, and counts those that it has `added`.
+    /// Does one rerun after another until the `inquiries` need no more, and notes each in the `outcome`.
     fn answer(
         &self,
         inquiries: &[&Inquiry],
         placement: &Placement,
-        added: &mut usize,
+        outcome: &mut RerunOutcome,
     ) -> Result<(), Error> {
         let mut reruns = Reruns::of(self.run)?;
         let mut is_repeatable = self.run.summary.build.as_deref() == Some(BUILD);
@@ -127,8 +137,12 @@ impl<'a> Repeater<'a> {
                 is_repeatable = true;
             }
             let Some(figures) = self.figures_of(&rerun, placement)? else { break };
-            reruns.add(self.run, rerun, figures).at(&self.run.dir.join(Reruns::FILE))?;
-            *added += 1;
+            let stored = reruns.add(self.run, rerun, &self.setup.requirements, figures);
+            let unkept = stored.at(&self.run.dir.join(Reruns::FILE)).err();
+            outcome.failures =
+                Vec::from_iter(unkept.map(|it| format!("Reruns were not kept: {it}.")));
+            outcome.reruns.insert(self.run.dir.clone(), reruns.clone());
+            outcome.added += 1;
         }
         Ok(())
     }

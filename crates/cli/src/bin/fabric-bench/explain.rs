@@ -61,12 +61,11 @@ fn find_causes(args: &Args) -> Outcome {
     interrupts.install()?;
     // The causes that were found are worth having, even if some run could not be repeated.
     let found = results.find_causes(&options);
-    if !Run::is_run_folder(&args.run) {
-        results.write_report(&args.run)?;
-    }
+    let written =
+        if Run::is_run_folder(&args.run) { Ok(()) } else { results.write_report(&args.run) };
     let none = || "No requirement is missed, so there is no cause to find.".to_owned();
     let printed = print_line(results.verdict().causes_text().unwrap_or_else(none));
-    found.map_err(Failure::from).and(printed)
+    found.and(written).map_err(Failure::from).and(printed)
 }
 
 /// Runs share a verdict only if they would share a report: if they are in the same `--out`, and

@@ -1,5 +1,7 @@
 //! Which reruns are done, where their figures are kept, and who reads them.
 
+mod several;
+
 use std::fs;
 
 use fabric_records::Run;
@@ -94,7 +96,8 @@ fn reruns_that_are_damaged_or_of_another_run_are_not_believed_and_are_done_again
 fn a_users_own_file_of_that_name_is_kept() {
     let test_dir = frozen_read();
     test_dir.write(RERUNS, "my notes");
-    test_dir.call("explain out --causes").exits(3).complains("move it away");
+    let ended = test_dir.call("explain out --causes").exits(3);
+    ended.complains("move it away").prints("fault. A rerun without faults gives");
     assert_eq!(fs::read_to_string(test_dir.path(RERUNS)).unwrap(), "my notes");
 }
 
@@ -112,4 +115,30 @@ fn a_run_of_another_build_is_rerun_only_if_this_build_repeats_it() {
         test_dir.call("explain out --causes").exits(code);
         assert_cause(&verdict_in(&test_dir), cause);
     }
+}
+
+#[test]
+fn reruns_are_done_again_for_a_load_that_they_did_not_measure() {
+    // With so many tags, only those that a requirement names get figures of their own.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 2 }
+        flows = [{ file = 'flows.csv' }]
+        faults = [{ kind = 'freeze', a = 2, at = '0us', for = '1ms' }]";
+    let test_dir = TestDir::with_scenario(scenario);
+    let rows = String::from_iter((0..40).map(|it| format!("0,1,1000,0,load{it}\n")));
+    test_dir.write("flows.csv", format!("src,dst,bytes,start_ns,tag\n{rows}"));
+    for seed in [1, 2] {
+        let asked = format!("--seed {seed} --set requirements.load{seed}.last_delivery=100us");
+        test_dir.call(&format!("run scenario.toml {asked} --out out")).exits(0);
+        let failed = assert_cause(&verdict_in(&test_dir), "fault");
+        assert_eq!(failed["seed"], 1);
+    }
+}
+
+#[test]
+fn the_causes_are_printed_although_the_report_cannot_be_written() {
+    let test_dir = frozen_read();
+    test_dir.write("out/report.html", "my notes");
+    let ended = test_dir.call("explain out --causes");
+    ended.prints("fault. A rerun without faults gives").complains("report.html");
 }

@@ -87,10 +87,8 @@ fn one_slow_link_among_those_that_packets_are_spread_over_is_named() {
             let test_dir = TestDir::with_scenario(&[THREE_FLOWS, &slow].concat());
             test_dir.write("flows.csv", flows);
             test_dir.call(&format!("run scenario.toml --out out --scheme {variant}"));
-            // Only the leaf that sends can see that its link is slow, and choose another.
-            if leaf == 8 {
-                assert_cause(&json_in(&test_dir, "out/verdict.json"), "path_collisions");
-            }
+            let failed = assert_cause(&json_in(&test_dir, "out/verdict.json"), "path_collisions");
+            assert!(!failed["causes"].to_string().contains("line_rate"), "{failed}");
 
             // Only the packets that met a queue are recorded, so they give no share of the link.
             let trace = explained(&test_dir, "1");

@@ -1,0 +1,117 @@
+//! Runs that have several troubles, of which one could hide another or be taken for it.
+
+use serde_json::{Value, json};
+
+use crate::causes::{json_in, verdict};
+
+/// The causes of the first requirement.
+fn causes(scenario: &str, flows: &str, args: &str) -> Value {
+    verdict(scenario, flows, args)["standings"][0]["requirements"][0]["causes"].clone()
+}
+
+/// Three leaves of four hosts. On this seed, the hash puts two of [`THREE_FLOWS`] on one link.
+const LEAVES: &str = "seed = 1
+    schemes = ['pfc-only']
+    topology = { kind = 'clos', leaves = 3, hosts_per_leaf = 4, spines = 4 }
+    flows = [{ file = 'flows.csv' }]\n";
+
+/// Each takes 165 µs alone.
+const THREE_FLOWS: &str =
+    "src,dst,bytes,start_ns,tag\n4,0,2000000,0,mine\n5,1,2000000,0,mine\n8,2,2000000,0,mine\n";
+
+/// Four flows to one host, which overflow a small headroom.
+fn with_incast(host: u32) -> String {
+    let incast = [6, 7, 10, 11].map(|src| format!("{src},{host},2000000,0,other\n"));
+    THREE_FLOWS.to_owned() + &incast.concat()
+}
+
+#[test]
+fn a_second_trouble_is_named_although_the_links_alone_just_miss_the_limit() {
+    // The ring takes 250 µs without any trouble.
+    let scenario = "schemes = ['pfc-only']
+        topology = { kind = 'star', hosts = 4 }
+        requirements.collective_time = '150us'
+        training = [{ ranks = '0-3', bytes = '1.5MB', stragglers = { ranks = 1, delay = '1ms' } }]
+        faults = [{ kind = 'freeze', a = 4, at = '5us', for = '4ms' }]";
+    let named = causes(scenario, "", "");
+    assert_eq!([&named[0], &named[1]], ["fault", "straggler"], "{named}");
+}
+
+#[test]
+fn collisions_are_named_beside_a_want_of_headroom_and_are_not_taken_for_the_line_rate() {
+    let more = "switch = { headroom = '6kB', xoff = '60kB' }\nrequirements.last_delivery = '220us'";
+    assert_eq!(
+        causes(&[LEAVES, more].concat(), THREE_FLOWS, "--set switch.headroom=auto"),
+        json!(["path_collisions"])
+    );
+    assert_eq!(
+        causes(&[LEAVES, more].concat(), THREE_FLOWS, ""),
+        json!(["headroom", "path_collisions"])
+    );
+}
+
+#[test]
+fn selective_repeat_is_not_credited_to_the_routing_when_a_link_corrupts_packets() {
+    // One flow cannot collide. It is also held up by a slow receiver, so it misses without the losses too.
+    let scenario = "schemes = ['pfc-only']
+        requirements.last_delivery = '1ms'
+        flows = [{ file = 'flows.csv' }]
+        [topology]
+        kind = 'clos'
+        leaves = 2
+        hosts_per_leaf = 2
+        spines = 2
+        delay = '10us'
+        links = [{ a = 0, b = 4, loss = 0.02 }]
+        [[nic.slow_receivers]]
+        hosts = '2'
+        rate = '10Gbps'";
+    let flows = "src,dst,bytes,start_ns\n0,2,2000000,0\n";
+    let named = causes(scenario, flows, "").to_string();
+    assert!(named.contains("fault") && !named.contains("path_collisions"), "{named}");
+}
+
+#[test]
+fn another_load_at_the_same_receiver_is_not_called_pauses_because_a_slow_receiver_paused_both() {
+    let more = "switch.xoff = '60kB'
+        nic.slow_receivers = [{ hosts = '0', rate = '30Gbps' }]
+        requirements.mine.last_delivery = '250us'";
+    let one_spine = "--set topology.spines=1 --set topology.leaf_uplinks=1 --set topology.leaf_aggregation.rate=400Gbps";
+    let named = causes(&[LEAVES, more].concat(), &with_incast(0), one_spine).to_string();
+    assert!(named.contains("slow_receiver") && named.contains("other_traffic"), "{named}");
+}
+
+#[test]
+fn a_trouble_that_makes_most_of_the_gap_is_named_although_another_scheme_would_meet_the_limit() {
+    let scenario = "schemes = ['credit']
+        scheme.credit.link_share = 0.4
+        topology = { kind = 'star', hosts = 2 }
+        flows = [{ file = 'flows.csv' }]
+        faults = [{ kind = 'freeze', a = 2, at = '5us', for = '100us' }]
+        requirements.last_delivery = '400us'";
+    let flows = "src,dst,bytes,start_ns\n0,1,2000000,0\n";
+    assert_eq!(causes(scenario, flows, ""), json!(["fault", "congestion_control"]));
+}
+
+#[test]
+fn a_scheme_that_needs_one_path_is_named_beside_a_fault() {
+    let more = "scheme.hpcc.target_utilisation = 0.3
+        faults = [{ kind = 'freeze', a = 'leaf-0', at = '5us', for = '3ms' }]
+        requirements.last_delivery = '300us'";
+    let flows = "src,dst,bytes,start_ns\n4,0,2000000,0\n";
+    let named = causes(&[LEAVES, more].concat(), flows, "--scheme hpcc");
+    assert_eq!(named, json!(["fault", "congestion_control"]));
+}
+
+#[test]
+fn flows_that_are_hashed_onto_one_port_of_their_sender_collide() {
+    let test_dir = crate::harness::TestDir::new();
+    let links = "0 3 100Gbps 1us 0\n0 3 100Gbps 1us 0\n1 3 100Gbps 1us 0\n2 3 100Gbps 1us 0\n";
+    test_dir.write("links.txt", format!("4 1 4\n3\n{links}"));
+    test_dir.write("flows.csv", "src,dst,bytes,start_ns\n0,1,2000000,0\n0,2,2000000,0\n");
+    let args = "run --topology links.txt --flows flows.csv --scheme pfc-only --out out \
+                --set requirements.last_delivery=220us";
+    test_dir.call(args).exits(0);
+    let failed = &json_in(&test_dir, "out/verdict.json")["standings"][0]["requirements"][0];
+    assert_eq!(failed["causes"], json!(["path_collisions"]));
+}
