@@ -179,6 +179,9 @@ pub(crate) enum QpProbe {
     /// Is never asked. It marks the answer to the last packet of a message that the receiver cannot
     /// take yet, like RDMA's RNR NAK. See `runner/resumption.rs`.
     NotReady,
+    /// Asks whether a plane still leads to the receiver. It bypasses the data's queues as a keepalive
+    /// does, but gives no message more time. See `nic/qp/spraying.rs`.
+    Plane,
 }
 
 /// A sender's credit and backlog under a receiver-driven scheme, as offsets in its QP's stream.
@@ -310,7 +313,12 @@ impl Packet {
     /// Returns whether a slow receiver must keep this packet in its buffer until its turn comes. A
     /// keepalive is there to overtake queued data, so it never waits.
     pub(crate) fn waits_at_slow_receiver(&self) -> bool {
-        self.kind == Kind::Data && !self.is_urgent() && self.probe() != Some(QpProbe::Keepalive)
+        self.kind == Kind::Data && !self.is_urgent() && !self.overtakes_data()
+    }
+
+    /// Returns whether this is a probe that bypasses the data's queues, in both directions.
+    pub(crate) fn overtakes_data(&self) -> bool {
+        matches!(self.probe(), Some(QpProbe::Keepalive | QpProbe::Plane))
     }
 
     /// Returns whether this packet is [`Urgent`].

@@ -333,6 +333,14 @@ fn trimming_comes_back_if_lossy_roce_has_the_queue_of_trimmed_packets() {
 }
 
 #[test]
+fn a_busy_lossless_priority_counts_against_the_share_of_trimmed_packets() {
+    let reads =
+        |it| format!("[[reads]]\npriority = {it}\nclients = '0'\nservers = '1-7'\nbytes = '1MB'\n");
+    let imported = import_edited(&format!("{TRIMMING_STAR}\n{}{}", reads(0), reads(3)), |_| {});
+    assert!(imported.contains("link_share = 0.25 "), "{imported}");
+}
+
+#[test]
 fn idle_queues_that_trim_do_not_lower_the_share_of_trimmed_packets() {
     let scenario = format!("{TRIMMING_STAR}\npriorities.lossless = []\n{}", job_and_reads(&[]));
     let imported = import_edited(&scenario, |config| {

@@ -103,6 +103,29 @@ fn one_timeout_finds_the_only_plane_that_works() {
 }
 
 #[test]
+fn a_dead_plane_costs_no_timeout_on_a_lossless_priority() {
+    for scheme in SCHEMES {
+        let ring = "ranks = 'all', bytes = '16MiB', iterations = 2";
+        let healthy = eight_planes().scheme(scheme).load("training", ring);
+        let before_ns = healthy.deliver().last_delivery_ns();
+        let fault = "kind = 'link_down', a = 7, b = 'leaf-1', at = '50us'".to_owned();
+        let after_ns = faults(healthy, [fault]).deliver().last_delivery_ns();
+        assert!(after_ns < before_ns + 2_000_000, "{scheme}: {before_ns} and {after_ns} ns");
+    }
+}
+
+#[test]
+fn pauses_are_not_taken_for_a_dead_plane() {
+    let incast = eight_planes().flows((0..7).map(|src| flow(src, 7, BYTES)));
+    let slow = incast.clone().set("nic.slow_receivers", "[{ hosts = '7', rate = '40Gbps' }]");
+    for setup in [incast.set("switch.xoff", "20kB"), slow] {
+        let results = setup.deliver();
+        assert!(results.summary().pause.frames > 0);
+        assert_eq!(resent(&results), 0);
+    }
+}
+
+#[test]
 fn a_plane_that_recovers_is_used_again() {
     let flows = [flow(0, 7, 8 * BYTES), flow(0, 7, BYTES).after([0])];
     let fault = "kind = 'link_down', a = 7, b = 'leaf-1', at = '50us', for = '500us'".to_owned();

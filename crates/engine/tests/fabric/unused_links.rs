@@ -83,3 +83,12 @@ fn every_qp_has_the_fabrics_longest_round_trip_under_the_ideal_profile() {
     );
     assert_eq!(fabric.out_of_band_delay.as_nanos(), 50_000);
 }
+
+#[test]
+fn near_senders_do_not_yield_a_receiver_to_far_ones_under_nscc() {
+    let flows = [1, 2, 3, 8, 9, 10].map(|src| flow(src, 0, 10_000_000));
+    let messages = two_pods("5us").scheme("nscc").flows(flows).deliver().messages();
+    let [near, far] =
+        [&messages[..3], &messages[3..]].map(|it| it.iter().map(took_ns).sum::<u64>());
+    assert_within(near as f64 / far as f64, 0.5..1.2);
+}

@@ -71,6 +71,11 @@ impl LossDetector {
         }
     }
 
+    /// Returns whether the detector finds losses at all, if the QP's packets take different paths.
+    pub fn expects_loss(&self) -> bool {
+        self.expects_loss
+    }
+
     pub fn on_sent(&mut self, now: Time) {
         self.last_activity_at = now;
     }

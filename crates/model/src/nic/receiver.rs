@@ -372,15 +372,15 @@ impl ReceiveState {
         }
     }
 
-    /// Turns a probe into its answer. A keepalive or a path probe always gets an ACK. A loss probe
-    /// gets an ACK if everything that was sent before it has arrived, and otherwise a NAK. Data is
+    /// Turns a probe into its answer. A loss probe gets an ACK if everything that was sent before
+    /// it has arrived, and otherwise a NAK. Any other probe always gets an ACK. Data is
     /// told that the receiver is not ready.
     #[cold]
     fn answer_without_accepting(&self, mut probe: Box<Packet>, cx: &Context<'_>) -> Box<Packet> {
         if probe.probe().is_none() {
             *probe = reply(Kind::Ack, &probe, self.rcv_nxt, cx);
             probe.ext.get_or_insert_default().probe = Some(QpProbe::NotReady);
-        } else if probe.probe() == Some(QpProbe::Keepalive) {
+        } else if probe.overtakes_data() {
             let (ext, priority) = (probe.ext.take(), probe.priority);
             *probe = Packet { ext, priority, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
         } else if probe.probe() == Some(QpProbe::Path) {

@@ -23,7 +23,7 @@ impl Nic {
         }
         if let Some(grant_scheduler) = &mut self.grant_scheduler
             && packet.kind != Kind::TrimNack
-            && packet.probe() != Some(QpProbe::Path)
+            && !matches!(packet.probe(), Some(QpProbe::Path | QpProbe::Plane))
         {
             let response = grant_scheduler.on_demand(port, &packet, cx.now);
             self.next_slow_path_timer = self.next_slow_path_timer.min(grant_scheduler.next_due());

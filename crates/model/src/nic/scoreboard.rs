@@ -186,11 +186,30 @@ impl Scoreboard {
             } else {
                 break;
             }
-            self.send_order.pop_front();
-            self.in_flight -= packet.span;
-            self.lost.insert(packet.offset);
+            self.lose_oldest(packet);
         }
         starts_round
+    }
+
+    /// Marks the packets in flight that were sent by `time` as lost, and returns whether there were any.
+    pub fn lose_sent_by(&mut self, time: Time) -> bool {
+        let before = self.in_flight;
+        while let Some((_, packet)) = self.oldest_in_flight().filter(|&(at, _)| at <= time) {
+            self.lose_oldest(packet);
+        }
+        self.in_flight < before
+    }
+
+    /// Marks the `packet` that [`Self::oldest_in_flight`] has returned as lost.
+    fn lose_oldest(&mut self, packet: SentPacket) {
+        self.send_order.pop_front();
+        self.in_flight -= packet.span;
+        self.lost.insert(packet.offset);
+    }
+
+    /// See [`LossDetector::expects_loss`].
+    pub fn expects_loss(&self) -> bool {
+        self.detector.expects_loss()
     }
 
     /// Returns when [`Self::find_losses`] must be called again, if no packet or ACK comes first.

@@ -543,10 +543,10 @@ impl QpEntry {
         if self.is_queued {
             return;
         }
-        let (ready_at, next_tick) = self.qp.next_send_time(cx);
-        if self.qp.has_several_ports() {
-            self.qp.take_best_port(ready_at, tx_ports, cx);
-        }
+        let (ready_at, next_tick) = match self.qp.has_several_ports() {
+            true => self.qp.next_send_time_and_port(tx_ports, cx),
+            false => self.qp.next_send_time(cx),
+        };
         let QpAttrs { id, port, .. } = self.qp.attrs;
         let tx_port = &mut tx_ports[port.index()];
         if ready_at <= cx.now.max(tx_port.link.free_at()) {

@@ -18,11 +18,22 @@ use crate::units::{Duration, Rate, Time};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Sprayer {
     /// If there is only one, it stands for whichever port the QP is on.
-    ports: SmallVec<[(PortId, PathSelector); 1]>,
+    ports: SmallVec<[SprayedPort; 1]>,
     /// The index of the port that is first in turn, among those that are equally good.
     next: usize,
     /// Whether the QP has lost a packet without a trace, and has not yet probed its ports for that.
     pub suspects_a_port: bool,
+    /// When the QP last probed its ports because it was stalled, and whether it has acted on that since.
+    pub stall_probed_at: Time,
+    pub awaits_probes: bool,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct SprayedPort {
+    port: PortId,
+    selector: PathSelector,
+    /// When the QP last sent data on this port.
+    used_at: Option<Time>,
 }
 
 impl Sprayer {
@@ -34,8 +45,17 @@ impl Sprayer {
             false => SmallVec::from_slice(&[port]),
         };
         let next = ports.iter().position(|&it| it == port).unwrap_or_default();
-        let ports = ports.into_iter().map(|port| (port, selector.clone())).collect();
-        Some(Self { ports, next, suspects_a_port: false })
+        let ports = ports
+            .into_iter()
+            .map(|port| SprayedPort { port, selector: selector.clone(), used_at: None })
+            .collect();
+        Some(Self {
+            ports,
+            next,
+            suspects_a_port: false,
+            stall_probed_at: Time::ZERO,
+            awaits_probes: false,
+        })
     }
 
     #[inline(always)]
@@ -44,7 +64,12 @@ impl Sprayer {
     }
 
     pub fn ports(&self) -> impl Iterator<Item = PortId> {
-        self.ports.iter().map(|&(port, _)| port)
+        self.ports.iter().map(|it| it.port)
+    }
+
+    /// Returns when the QP last sent data on `port`.
+    pub fn used_at(&self, port: PortId) -> Option<Time> {
+        self.ports[self.index_of(port)].used_at
     }
 
     /// Returns the rate of all the QP's ports together, if it has several.
@@ -71,7 +96,7 @@ impl Sprayer {
         let links = cx.fabric.topology.ports(cx.node);
         // A receiver that grants credit paces the links that a QP has lately used, so those must be all.
         let follows_acks = cx.fabric.needs.granting.is_none();
-        let cost = |(port, selector): &&(PortId, PathSelector)| {
+        let cost = |SprayedPort { port, selector, .. }: &&SprayedPort| {
             let tx_port = &tx_ports[port.index()];
             let turn = links[port.index()].cable.rate.byte_time().times(cx.fabric.full_span());
             let queued = turn * tx_port.waiting_qps(priority) as u64;
@@ -84,7 +109,7 @@ impl Sprayer {
             )
         };
         let (earlier, later) = self.ports.split_at(self.next);
-        later.iter().chain(earlier).min_by_key(cost).expect("a QP has a port").0
+        later.iter().chain(earlier).min_by_key(cost).expect("a QP has a port").port
     }
 
     /// Returns the entropy value of a packet that leaves by `port`, if the QP's values begin at `first`.
@@ -93,18 +118,19 @@ impl Sprayer {
         let index = self.index_of(port);
         self.next = (index + 1) % self.ports.len();
         let offset = (index as u32).wrapping_mul(cx.fabric.settings.nic.entropy_values);
-        self.ports[index].1.next_entropy(first.wrapping_add(offset as u16), cx)
+        self.ports[index].used_at = Some(cx.now);
+        self.ports[index].selector.next_entropy(first.wrapping_add(offset as u16), cx)
     }
 
     /// Returns the selector that must hear of a reply which has arrived on `port`. A reply stays in the
     /// plane of its packet.
     pub fn selector_of(&mut self, port: PortId) -> &mut PathSelector {
         let index = self.index_of(port);
-        &mut self.ports[index].1
+        &mut self.ports[index].selector
     }
 
     pub fn selectors(&mut self) -> impl Iterator<Item = &mut PathSelector> {
-        self.ports.iter_mut().map(|(_, selector)| selector)
+        self.ports.iter_mut().map(|it| &mut it.selector)
     }
 
     fn index_of(&self, port: PortId) -> usize {
@@ -113,6 +139,6 @@ impl Sprayer {
 
     pub fn check_invariants(&self) -> Checked {
         invariant!(self.next < self.ports.len(), "has lost its turn among its ports");
-        self.ports.iter().try_for_each(|(_, selector)| selector.check_invariants())
+        self.ports.iter().try_for_each(|it| it.selector.check_invariants())
     }
 }

@@ -494,15 +494,37 @@ fn describe_trimming(
     if let Some(limit) = limit_of_trimmed_packets(ports, class, notes)? {
         draft.set_text("switch.trimming.queue_limit", limit, "BUFFER_PROFILE static_th");
     }
-    let weight = |priority: Priority| schedule?.0[priority.index()];
+    if let Some(schedule) = schedule {
+        describe_link_share(schedule, classes, (class, &trimming), others, draft, notes);
+    }
+    let decide = |((faces_host, _), (rate, tally)): ((bool, _), (Rate, Tally<_>))| {
+        Some((faces_host, rate, tally.decide(&format!("The depth for trimming at {rate}"), notes)?))
+    };
+    let by_port = depths.into_iter().filter_map(decide).collect();
+    Ok(Some(TrimmingDepths { priority: first, by_port }))
+}
+
+/// Sets the share of a link that the `class` of trimmed packets has. `trimming` lists the classes that trim,
+/// with that of the example load first.
+fn describe_link_share(
+    schedule: &Schedule,
+    classes: &Classes,
+    (class, trimming): (Priority, &[Priority]),
+    others: OtherQueues,
+    draft: &mut Draft,
+    notes: &mut Notes,
+) {
+    let weight = |priority: Priority| schedule.0[priority.index()];
     let beside_roce = |busy: &[Priority]| {
         let is_busy = |it: &Priority| *it != class && (*it == classes.data || busy.contains(it));
         all().filter(is_busy).filter_map(weight).reduce(|a, b| a + b)
     };
     // Unless they have been edited, an export's weights are percentages for the priorities in use.
-    let total = weight(class).zip(beside_roce(&trimming)).map(|(own, data)| own + data);
-    let are_all_busy = others == OtherQueues::Exported && total == Some(100);
-    let (busy, idle) = trimming.split_at(if are_all_busy { trimming.len() } else { 1 });
+    let with_some_lossless = classes.lossless.iter().powerset().map(|it| [trimming, &it].concat());
+    let in_use = with_some_lossless.filter(|_| others == OtherQueues::Exported).find(|busy| {
+        weight(class).zip(beside_roce(busy)).is_some_and(|(own, data)| own + data == 100)
+    });
+    let (busy, idle) = in_use.as_deref().map_or(trimming.split_at(1), |busy| (busy, &[]));
     if let Some((own, data)) = weight(class).zip(beside_roce(busy)) {
         if !idle.is_empty() {
             notes.assumed(format!(
@@ -522,11 +544,6 @@ fn describe_trimming(
             notes.check(format!("Trimmed packets have a share of {share:.2} of a link, but the model needs {allowed}."));
         }
     }
-    let decide = |((faces_host, _), (rate, tally)): ((bool, _), (Rate, Tally<_>))| {
-        Some((faces_host, rate, tally.decide(&format!("The depth for trimming at {rate}"), notes)?))
-    };
-    let by_port = depths.into_iter().filter_map(decide).collect();
-    Ok(Some(TrimmingDepths { priority: first, by_port }))
 }
 
 /// The depths at which the queues of one priority trim.

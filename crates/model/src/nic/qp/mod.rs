@@ -228,15 +228,7 @@ impl QueuePair {
                 let snd_una = self.send_queue.snd_una();
                 scoreboard.set_ack_deferred(requests.is_deferred(snd_una, scoreboard.unresolved()));
             }
-            if scoreboard.find_losses(cx.now, cx.fabric) {
-                self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
-                if let Some(credit_requester) = &mut self.credit_requester {
-                    credit_requester.on_loss();
-                }
-                if let Some(sprayer) = &mut self.sprayer {
-                    sprayer.suspects_a_port = true;
-                }
-            }
+            let has_found_loss = scoreboard.find_losses(cx.now, cx.fabric);
             has_work |= scoreboard.has_lost();
             in_flight = scoreboard.in_flight();
             // If the receiver is holding back its ACK, only more packets can bring one.
@@ -244,6 +236,10 @@ impl QueuePair {
                 has_work &= scoreboard.is_ack_deferred();
             }
             deadline = scoreboard.next_deadline(cx.fabric);
+            if has_found_loss {
+                self.signal_loss(cx);
+                self.suspect_ports();
+            }
         }
         if !has_work || self.has_exhausted_its_account() {
             return (Time::NEVER, deadline);
@@ -350,6 +346,7 @@ impl QueuePair {
             Some(QpProbe::Keepalive) => return self.on_keepalive(reply, cx),
             Some(QpProbe::Path) => return self.note_sign_of_life(reply, rtt, cx),
             Some(QpProbe::NotReady) => return self.kept_alive_at = cx.now,
+            Some(QpProbe::Plane) => return,
             Some(QpProbe::Loss) | None => {}
         }
         self.stop_speculating();
@@ -412,6 +409,17 @@ impl QueuePair {
         if self.rate_limiter.is_backed_off(rtt) {
             self.record_backoff(cx);
         }
+        self.complete_acked(newly_acked, cq, cx);
+    }
+
+    /// Ends the messages that a reply has completed, which acknowledged so many bytes for the first time.
+    #[inline(always)]
+    fn complete_acked(
+        &mut self,
+        newly_acked: Bytes,
+        cq: &mut CompletionQueue,
+        cx: &mut Context<'_>,
+    ) {
         let mut has_completed_any = false;
         while let Some(wqe) = self.send_queue.take_acked() {
             self.complete(&wqe, CompletionStatus::Succeeded, cq, cx);
@@ -419,6 +427,14 @@ impl QueuePair {
         }
         if self.has_work_requests && newly_acked > Bytes::ZERO && !has_completed_any {
             self.report_progress(cx);
+        }
+    }
+
+    /// Tells the scheme, and the receiver if it grants credit, that a packet has been lost.
+    fn signal_loss(&mut self, cx: &Context<'_>) {
+        self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
+        if let Some(credit_requester) = &mut self.credit_requester {
+            credit_requester.on_loss();
         }
     }
 

@@ -116,7 +116,7 @@ impl QueuePair {
         let packet = Packet {
             priority: match probe {
                 QpProbe::Loss | QpProbe::Path | QpProbe::NotReady => self.attrs.priority,
-                QpProbe::Keepalive => cx.fabric.settings.nic.cnp_priority,
+                QpProbe::Keepalive | QpProbe::Plane => cx.fabric.settings.nic.cnp_priority,
             },
             ext: Some(Box::new(PacketExt { probe: Some(probe), urgent, ..PacketExt::default() })),
             ..self.data_packet(self.send_queue.snd_nxt(), cx.fabric.data_header, cx)

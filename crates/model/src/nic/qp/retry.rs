@@ -9,7 +9,6 @@ use crate::nic::send_queue::Wqe;
 use crate::nic::tx_port::TxPort;
 use crate::packet::{Kind, OutOfBandEvent, Packet};
 use crate::random::Random;
-use crate::schemes::CcEvent;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::CompletionStatus;
 
@@ -225,10 +224,7 @@ impl QueuePair {
     /// Tells the scheme of a loss at `snd_una`, counts the retry, and decides when it may begin.
     fn begin_retry(&mut self, cx: &Context<'_>) {
         self.went_back_at = cx.now;
-        self.rate_limiter.signal(cx.now, CcEvent::Loss, cx.fabric);
-        if let Some(credit_requester) = &mut self.credit_requester {
-            credit_requester.on_loss();
-        }
+        self.signal_loss(cx);
         // If every retry followed at once, it could reach a full queue at the same point of that
         // queue's cycle for ever. From the second loss of the same packet on, the QP therefore
         // waits for a random time whose range doubles, like Ethernet's binary exponential back-off.
