@@ -55,7 +55,7 @@ One bucket on the second stage leaves it at 17.48 ms, because that sum is hidden
 | `rails` | 16 channels in place of 8. The digest changes, and bus bandwidth stays at 141 GB/s |
 | `collectives` | The all-to-all has one channel for each peer. On seed 1, DCQCN goes from 3.27 to 3.1 GB/s and HPCC from 3.47 to 2.8, so they swap places |
 | `trimming` | The same change. Over five seeds, bus bandwidth rises from 11.0–11.6 to 11.5–12 GB/s. On seed 1, `trim` now ranks before `drop` |
-| `llama-70b` | The data traffic grows from 19.0 to 26.8 TB, and has four channels in place of two |
+| `llama-70b` | The data traffic grows from 19.0 to 26.8 TB, and has four channels in place of two. It still meets its requirements. An iteration takes 3.05 s, against 3.04 s at c413d341, and data collectives have 246 ms of its critical path in place of 110 ms |
 
 `validate hardware` prints exactly what it did: 61 of 61 figures in gates, and 37 of 42 in guides. So no measurement that we have tells the old rules from the new.
 `validate simai` is unchanged in all 39 rows, because it has its own schedule.
