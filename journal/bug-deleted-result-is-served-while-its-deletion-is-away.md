@@ -1,4 +1,4 @@
-# Open: a deleted result is served while every store that recorded its deletion is absent
+# A deleted result is served while every store that recorded its deletion is absent
 
 ## How it showed
 
@@ -17,7 +17,7 @@ that the ledger may lack deletions.
 
 ## Test
 
-`known-issues/cluster/deleted-result-is-served-while-its-deletion-is-away/repro` is expected to fail.
+It is now [a limit of the promise](162-what-no-cluster-can-know.md).
 
 ## Cost
 
@@ -32,7 +32,7 @@ That includes a team's etcd that is restored together with a server's disk, whic
 It did not hold for [five servers on a team's etcd](bug-three-of-five-servers-miss-a-deletion.md), with no old disk. That case is fixed,
 and so is a worse consequence of this bug: [the deletion took a result that had been saved again](bug-unheard-store-deletes-a-result-saved-again.md).
 
-A second reviewer asked the same of [`disputed`](../docs/cluster.md#disputed-runs), by reading. The servers have nothing that sets the deleted result apart, so every result would be disputed after a rescue,
+A second reviewer asked the same of `disputed`, by reading. The servers have nothing that sets the deleted result apart, so every result would be disputed after a rescue,
 and one of an earlier build could never be taken back. The argument stands. The script was run, and failed as expected.
 
 A third reviewer read the argument, and it is sound. A worker or a client might have seen the deletion, but none need be alive, so no fix can rest on one.

@@ -13,7 +13,7 @@ The stores hold the same records as when server 2 had the result first, and the 
 ## Fix
 
 The cluster does neither. Each record names the deletions for unheard stores that it has met, and one that is made after such a deletion meets it at once. When the ledger gets a result and a deletion that it has not met,
-in either order, the same transaction makes the run [`disputed`](../docs/cluster.md#disputed-runs) (`RunRecord::meet`). Its files stay in use, it can be fetched, and submitting or deleting it again settles it.
+in either order, the same transaction makes the run `disputed` (`RunRecord::meet`). Its files stay in use, it can be fetched, and submitting or deleting it again settles it.
 
 A result is removed in one case only: it was made with no store unheard, and its store's absence has been unbroken since the deletion. The rule that asked every other store is gone, with its wait for slow stores,
 and so is the rule for results from an absence. A run is denied during an absence only if it was deleted during that very absence, and not if an older deletion has been put back.

@@ -1,4 +1,4 @@
-# Open: a leader that has skipped part of a long log is copied to an empty disk, and outvotes the sound one
+# A leader that has skipped part of a long log is copied to an empty disk, and outvotes the sound one
 
 ## How it showed
 
@@ -17,7 +17,7 @@ What is left is to stop the cluster until an operator chooses a database with `-
 
 ## Test
 
-`known-issues/cluster/leader-that-skipped-its-log-is-copied-to-an-empty-disk/repro` is expected to fail.
+It was fixed by [one truth](160-one-truth.md), since no sweep is in etcd.
 
 ## Cost
 

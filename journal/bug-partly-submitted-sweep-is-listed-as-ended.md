@@ -1,4 +1,4 @@
-# Open: a sweep that was only partly submitted is listed as ended
+# A sweep that was only partly submitted is listed as ended
 
 ## How it showed
 
@@ -15,7 +15,7 @@ No result is lost or wrong. [`runs fetch --sweep` says what is missing](bug-fetc
 
 ## Test
 
-`known-issues/cluster/partly-submitted-sweep-is-listed-as-ended/repro` is expected to fail.
+It was fixed by [one truth](160-one-truth.md).
 
 ## Cost
 

@@ -10,7 +10,7 @@ That build recorded a deletion nowhere. It removed the ledger's entry and the fi
 
 ## Fix
 
-It was first listed as open, because [disputing](../docs/cluster.md#disputed-runs) such results would hide all those of a cluster that has lost two disks. A reviewer found that the two cases differ: a lost disk's store is new.
+It was first listed as open, because disputing such results would hide all those of a cluster that has lost two disks. A reviewer found that the two cases differ: a lost disk's store is new.
 A server now asks the others which of its unnamed files they have. A result that most stores do not have, and that a store which is not new lacks, is taken in as disputed.
 
 If every disk that a result was deleted from is lost or absent, it is still served again. That is the open bug of [a deletion that is away](bug-deleted-result-is-served-while-its-deletion-is-away.md).

@@ -1,4 +1,4 @@
-# Open: a run of an unknown build gets another id if that build's ledger is lost
+# A run of an unknown build gets another id if that build's ledger is lost
 
 ## How it showed
 
@@ -15,7 +15,7 @@ A guess from them could give one run's result as another's, which is worse than 
 
 ## Test
 
-`known-issues/cluster/run-of-an-unknown-build-gets-another-id-with-a-lost-ledger/repro` is expected to fail.
+It is now [a limit of the promise](162-what-no-cluster-can-know.md).
 
 ## Cost
 

@@ -1,4 +1,4 @@
-# Open: servers that are rolled back with their memory deny a result that only an absent server has
+# Servers that are rolled back with their memory deny a result that only an absent server has
 
 ## How it showed
 
@@ -19,7 +19,7 @@ A cluster would then answer nothing after a single crash, although it promises t
 
 ## Test
 
-`known-issues/cluster/servers-rolled-back-with-their-memory-deny-a-result/repro` is expected to fail. It also shows that nothing is lost: the result is fetched once server 2 is back.
+It was fixed by [hearing every store before a denial](162-what-no-cluster-can-know.md). Its reproduction also showed that nothing is lost: the result is fetched once server 2 is back.
 
 ## Cost
 

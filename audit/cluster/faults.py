@@ -277,13 +277,33 @@ def change_figures_in_one_ledger(stage):
     server.disk.sync()
 
 
+def change_figures_in_one_store(stage):
+    """The same, in the records of a store, which are what the figures are served from."""
+    team, server = stage.team, stage.servers()[0]
+    stage.note("power loss", *team.servers)
+    with powered_off(team.servers):
+        stage.take_census("after a power loss", needs=2)
+    stage.note("corrupt records", server)
+    for record in team.data_of(server).glob("store/records/*"):
+        data = bytearray(record.read_bytes())
+        for found in list(re.finditer(rb'"seed":\d+', data)):
+            data[found.end() - 1] ^= 1
+        record.write_bytes(data)
+    server.disk.sync()
+
+
 def lose_a_disk_while_a_server_rejoins(stage):
     """The server that rejoins has given up its vote, so the one that is left has no quorum."""
     team, (rejoining, lost, *_) = stage.team, stage.servers()
     stage.note("restart", rejoining)
     team.stop(rejoining)
+    logged = team.log_of(rejoining).stat().st_size
     team.start(rejoining)
-    etcd = until(lambda: (team.data_of(rejoining) / "etcd/joining").exists() and team.children_on(rejoining), 30, 0.005)
+
+    def is_rejoining():
+        return b"rejoining etcd" in team.log_of(rejoining).read_bytes()[logged:] and team.children_on(rejoining)
+
+    etcd = until(is_rejoining, 30, 0.005)
     stage.note("empty disk", lost)
     with paused(etcd or []), powered_off([lost]):
         lost.disk.replace(team.data_of(lost))
@@ -369,6 +389,7 @@ FAULTS = [
     empty_disk_beside_a_stale_server,
     corrupt_the_ledger,
     change_figures_in_one_ledger,
+    change_figures_in_one_store,
     lose_a_disk_while_a_server_rejoins,
     call_a_stale_server_the_last_survivor,
     corrupt_stored_files,

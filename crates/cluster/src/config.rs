@@ -138,6 +138,14 @@ impl ServerFile {
         self.number - 1
     }
 
+    /// Its own member's client URL, or all those of a team's etcd.
+    pub(crate) fn own_etcd_endpoints(&self) -> Vec<String> {
+        match self.runs_etcd() {
+            true => vec![self.etcd.endpoints[self.index()].clone()],
+            false => self.etcd.endpoints.clone(),
+        }
+    }
+
     pub(crate) fn http_for_etcd(&self) -> Result<reqwest::Client> {
         let (authority, pair) = self.keys_for_etcd();
         http(authority, pair)

@@ -25,6 +25,15 @@ impl Hash {
         Ok(blake3::Hasher::new().update_reader(File::open(path)?)?.finalize().into())
     }
 
+    /// The least hash whose hex begins so.
+    pub(crate) fn first_starting_with(start: &str) -> Option<Self> {
+        format!("{start:0<64}").parse().ok()
+    }
+
+    pub(crate) fn starts_with(&self, start: &str) -> bool {
+        self.to_string().starts_with(start)
+    }
+
     /// Enough of it to name one thing among millions. Commands accept any unambiguous start.
     pub fn short(&self) -> String {
         self.to_string()[..12].to_owned()

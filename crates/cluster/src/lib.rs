@@ -1,25 +1,29 @@
 //! A team's cluster. See `docs/cluster.md`.
 //!
-//! A [`server`] has an etcd member, a store of files named by their checksums, and the [`api`]. All
-//! that must be agreed on is in etcd, as the ledger, and the stores put back whatever results and
-//! deletions it forgets. etcd provides consensus and the leases that detect failures. This crate
-//! manages etcd's membership, and decides whether a restarted member may vote with its own log. A
-//! [`worker`] pulls runs and keeps nothing. A [`Client`] asks whichever server answers, and
+//! A [`server`] has a store, an etcd member and the [`api`]. Results, deletions and sweeps are
+//! immutable records in the stores, which are merged by union and are the only truth. etcd holds the
+//! ledger: the leases, and who is attempting which run. When it is lost, the servers found a new
+//! one. A [`worker`] pulls runs and keeps nothing. A [`Client`] asks whichever server answers, and
 //! [`Remote`] makes it a [`fabric_study::Runner`].
 //!
 //! | Part | Holds |
 //! |---|---|
 //! | [`setup`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
-//! | `record` | the rules of a run's life, without I/O |
-//! | `ledger`, over `etcd` | runs, sweeps and leases, changed in transactions |
-//! | `store`, `bundle` | a server's files and its record of what was saved, and a run folder packed as one |
+//! | `run` | the rules of a run's attempts, without I/O |
+//! | `catalog` | the records, and what their union says, without I/O |
+//! | `replica` | how servers exchange records and catch up, without I/O |
+//! | `ledger`, over `etcd` | attempts and leases, changed in transactions |
+//! | `store`, `bundle` | a server's files and records, and a run folder packed as one |
+//! | `earlier` | the readers of earlier versions' stores and ledgers |
 //! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
 //! | `gang` | the workers that share one split run |
 
 pub mod api;
 mod bundle;
+mod catalog;
 mod client;
 mod config;
+mod earlier;
 mod error;
 mod etcd;
 #[doc(hidden)]
@@ -31,7 +35,8 @@ pub mod listener;
 pub mod local;
 mod machine;
 pub mod process;
-mod record;
+mod replica;
+mod run;
 pub mod server;
 mod server_client;
 pub mod setup;
@@ -45,6 +50,6 @@ pub use client::{Client, Remote};
 pub use config::{ClusterFile, ServerFile};
 pub use error::{Error, Kind};
 pub use hash::Hash;
-pub use record::{
+pub use run::{
     Attempt, AttemptId, Cause, Ending, RunRecord, RunResult, State, SweepRequest, WorkerId,
 };

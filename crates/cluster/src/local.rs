@@ -62,7 +62,7 @@ impl Folder {
 
     /// Starts whatever is not running, and waits until all of it answers.
     pub fn up(&self, options: &UpOptions) -> Result<ClusterStatus> {
-        crate::server::check_installed()?;
+        crate::server::etcd_version()?;
         let first = self.set_up(options)?;
         let servers = (0..first.cluster.servers.len()).map(|index| {
             let (name, mut command) = (server_name(index), own_command("server"));

@@ -45,12 +45,8 @@ impl ServerClient {
     pub async fn call_although_unhealthy<C: Call>(&self, call: &C) -> Result<C::Reply> {
         let mut request = self.post(call);
         if C::IS_DATED {
-            match send(self.post(&GetRevision {})).await {
-                Ok(answer) => request = request.header(AS_OF, answer.json::<i64>().await?),
-                // A server of an earlier build has no such call.
-                Err(error) if error.kind == Kind::Invalid => {}
-                Err(error) => return Err(error),
-            }
+            let revision: i64 = send(self.post(&GetRevision {})).await?.json().await?;
+            request = request.header(AS_OF, revision);
         }
         Ok(send(request).await?.json().await?)
     }

@@ -47,7 +47,6 @@ pub const TARGETS: &[Target] = &[
     wires::api::TARGET,
     wires::cluster_files::BUNDLE,
     wires::cluster_files::SETTINGS,
-    wires::cluster_files::ETCD_LOG,
 ];
 
 /// One way in for bad input.

@@ -1,12 +1,12 @@
 //! A cluster's runs, through its API.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use fabric_cluster::api::{
-    Call, ClusterStatus, FindRun, FindSweep, Follow, GetStatus, ListRuns, ListSweeps, MAX_RUNS,
-    ReadRuns, SweepStatus, VerifyRun,
+    Call, ClusterStatus, FindRun, FindSweep, Follow, GetStatus, ListRuns, ListSweeps, SweepStatus,
+    VerifyRun,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
 use fabric_records::Run;
@@ -24,7 +24,7 @@ use crate::source::{
 /// A full report needs every run's tables, so more runs than this get a sweep's page instead.
 const MAX_RUNS_IN_A_REPORT: usize = 120;
 
-/// Counting reads an entry of the ledger for each run, every time that the page is renewed.
+/// Counting reads the state of each run, every time that the page is renewed.
 const MAX_RUNS_TO_COUNT: usize = 10_000;
 
 /// A sweep with more runs than this gets no verdict in the list, which would have to read them all.
@@ -44,8 +44,6 @@ struct Known {
     deletion_mark: i64,
     /// The verdict of each sweep whose runs all have results, by the sweep's id.
     headlines: HashMap<String, Option<Headline>>,
-    /// The runs that were found not to be deleted.
-    present: HashSet<Hash>,
 }
 
 impl Cluster {
@@ -117,22 +115,6 @@ impl Cluster {
         let outcomes = wait(self.client.outcomes_so_far(&outline))?;
         Ok((outline, outcomes))
     }
-
-    /// Those of these runs that have been deleted.
-    fn deleted(&self, runs: impl Iterator<Item = Hash>) -> Result<HashSet<Hash>> {
-        let (deletion_mark, unknown) = {
-            let known = self.known();
-            (known.deletion_mark, Vec::from_iter(runs.filter(|it| !known.present.contains(it))))
-        };
-        let mut deleted = HashSet::new();
-        for runs in unknown.chunks(MAX_RUNS) {
-            let records = self.call(&ReadRuns { runs: runs.to_vec(), ledger_only: true })?;
-            deleted.extend(runs.iter().zip(records).filter(|it| it.1.is_none()).map(|it| *it.0));
-        }
-        let present = unknown.into_iter().filter(|run| !deleted.contains(run));
-        self.remember(deletion_mark, |known| known.present.extend(present));
-        Ok(deleted)
-    }
 }
 
 /// The scheme and seed of each of a sweep's runs.
@@ -181,7 +163,7 @@ impl Source for Cluster {
         Ok(Page { rows: self.entries(&page.runs)?, next: page.next, warnings: page.warnings })
     }
 
-    /// The ledger knows how many copies there were at the commit. This checks how many there are.
+    /// A record says how many copies there were at the commit. This checks how many there are.
     fn run(&self, id: &str) -> Result<RunDetails> {
         let run = parse(id, "run")?;
         let (mut record, mut warning) = (self.call(&FindRun { key: run.to_string() })?, None);
@@ -264,18 +246,16 @@ impl Source for Cluster {
             return Ok(None);
         }
         let update = self.call(&Follow { sweep: parse(&sweep.id, "sweep")?, since: 0 })?;
-        // The ledger's list of a sweep's runs keeps the last state of one that has been deleted.
-        let ended = update.changed.iter().filter(|(_, state)| !state.is_pending());
-        let deleted = self.deleted(ended.map(|&(run, _)| run))?;
         let mut tally = BTreeMap::new();
-        for (_, state) in update.changed.into_iter().filter(|(run, _)| !deleted.contains(run)) {
+        for (_, state) in update.changed {
             *tally.entry(state).or_default() += 1;
         }
-        // The ledger's list of a sweep's runs does not tell those under way from those that wait.
+        // A sweep's list of its runs does not tell those under way from those that wait.
         let pending = tally.remove(&State::Queued).unwrap_or(0);
         let running = update.status.running.min(pending);
         tally.extend([(State::Queued, pending - running), (State::Running, running)]);
-        Ok(Some(StateCounts { by_state: tally, deleted: deleted.len() }))
+        let deleted = tally.remove(&State::Deleted).unwrap_or(0);
+        Ok(Some(StateCounts { by_state: tally, deleted }))
     }
 
     /// A plain comparison gets its verdict, on the runs that have results.

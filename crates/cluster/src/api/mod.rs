@@ -6,13 +6,11 @@ mod splits;
 mod users;
 mod workers;
 
-use std::collections::BTreeSet;
 use std::time::Duration;
 
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
-use crate::store::{RecordName, StoredRecord};
 pub(crate) use peers::*;
 pub use splits::*;
 pub use users::*;
@@ -22,7 +20,7 @@ pub use workers::*;
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// The largest input file or packed run folder.
 pub const MAX_FILE_BYTES: u64 = 32 << 30;
-/// The largest resolved scenario, or summary. Each must fit in one of etcd's requests.
+/// The largest resolved scenario, or summary.
 pub const MAX_TEXT_BYTES: usize = 512 << 10;
 /// The most runs that one request may name.
 pub const MAX_RUNS: usize = 500;
@@ -37,7 +35,7 @@ pub(crate) const OWN_FILES: &str = "/api/peer/files";
 /// The header in which a request gives the answer to [`GetRevision`].
 pub(crate) const AS_OF: &str = "as-of-revision";
 
-/// For requests that touch only the ledger.
+/// For requests that copy no files.
 const SHORT_DEADLINE: Duration = Duration::from_secs(20);
 /// For requests that copy files. A server that stops is noticed long before: see
 /// `ServerClient::with_health_checks`.
@@ -50,10 +48,30 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// How long one server gets.
     const DEADLINE: Duration;
     /// Whether it could undo what was asked for after it, if a pause or a partition held it up until
-    /// its caller had gone on. It then says which revision the ledger had when it was sent.
+    /// its caller had gone on. It then gives the cluster's revision when it was sent.
     const IS_DATED: bool = false;
     /// The answer.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Names a request, and is the same in every try of it. A try that arrives late is then known to
+/// have been done. The default is a new one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestId(pub(crate) u64);
+
+impl Default for RequestId {
+    fn default() -> Self {
+        let (high, low) = uuid::Uuid::new_v4().as_u64_pair();
+        Self(high ^ low)
+    }
+}
+
+impl RequestId {
+    /// The id of a request that can be made only once for its `cause`.
+    pub(crate) fn of(cause: &impl Serialize) -> Self {
+        let hash = blake3::hash(&serde_json::to_vec(cause).expect("it is plain data"));
+        Self(u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash is longer")))
+    }
 }
 
 macro_rules! calls {
@@ -70,8 +88,8 @@ macro_rules! calls {
 calls! {
     "status" GetStatus => ClusterStatus, SHORT_DEADLINE;
     "revision" GetRevision => i64, SHORT_DEADLINE;
-    "sweeps/open" OpenSweep => (), LONG_DEADLINE, dated: true;
-    "sweeps/submit" Submit => Submitted, LONG_DEADLINE, dated: true;
+    "sweeps/submit" Submit => crate::Hash, LONG_DEADLINE;
+    "sweeps/open" OpenSweep => Submitted, LONG_DEADLINE, dated: true;
     "sweeps/follow" Follow => SweepUpdate, SHORT_DEADLINE;
     "sweeps/list" ListSweeps => Vec<SweepStatus>, SHORT_DEADLINE;
     "sweeps/find" FindSweep => Sweep, SHORT_DEADLINE;
@@ -97,12 +115,7 @@ calls! {
     "checkpoints/publish" PublishCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
-    "peer/records/hold" StoreRecords => CopyLocation, LONG_DEADLINE;
-    "peer/records/list" ListRecords => BTreeSet<RecordName>, Duration::from_secs(8);
-    "peer/find" FindFiles => FoundFiles, SHORT_DEADLINE;
-    "peer/records/read" ReadRecords => Vec<StoredRecord>, SHORT_DEADLINE;
+    "peer/find" FindFiles => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
-    "peer/standing" GetPeerStatus => PeerStatus, Duration::from_secs(1);
-    "peer/log" GetLog => Log, SHORT_DEADLINE;
-    "peer/committed" GetCommitted => Option<CommittedEntry>, Duration::from_secs(8);
+    "peer/status" GetPeerStatus => PeerStatus, Duration::from_secs(1);
 }

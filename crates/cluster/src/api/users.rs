@@ -6,7 +6,7 @@ use fabric_study::{BUILD, Job};
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::WorkerStatus;
+use super::{RequestId, WorkerStatus};
 use crate::{Hash, RunRecord, RunResult, State};
 
 /// Who is there, and how much is there to do?
@@ -40,8 +40,7 @@ pub struct ServerStatus {
     pub name: String,
     /// Its API.
     pub url: String,
-    /// Its build. It is empty for a server that is too old to say.
-    #[serde(default)]
+    /// Its build.
     pub build: String,
     /// What counts it as a machine, or `unknown`.
     pub machine: String,
@@ -62,7 +61,7 @@ pub struct ServerStatus {
     pub lacking: Option<u64>,
     /// Those that it tried to copy, and could not.
     pub unobtainable: u64,
-    /// Files that it keeps although the ledger does not name them, since no deletion does either.
+    /// Files that it keeps although no record uses them, since no deletion names them either.
     #[serde(default)]
     pub unnamed: u64,
 }
@@ -86,13 +85,19 @@ pub struct Sweep {
     pub is_cancelled: bool,
 }
 
-/// Make a sweep, or take up one that was cancelled. Its outline has been uploaded.
+/// Make a sweep, or submit it again. Its outline has been uploaded, and its parts submitted. It is
+/// answered once the whole of it is on two machines.
 #[derive(Serialize, Deserialize)]
 pub struct OpenSweep {
     /// The caller's build.
     pub build: String,
     /// The sweep.
     pub sweep: Sweep,
+    /// The answers to [`Submit`] that hold all of its jobs, in order.
+    pub parts: Vec<Hash>,
+    /// The same in every try.
+    #[serde(default)]
+    pub request: RequestId,
 }
 
 /// A job whose files are in the store.
@@ -115,20 +120,16 @@ pub struct JobSpec {
     pub job_options: super::JobOptions,
 }
 
-/// Add jobs to an open sweep.
+/// Store some of a sweep's jobs. The answer names that part. Nothing is run until [`OpenSweep`].
 #[derive(Serialize, Deserialize)]
 pub struct Submit {
     /// The caller's build.
     pub build: String,
-    /// The sweep.
-    pub sweep: Hash,
-    /// The first job's position in it.
-    pub first: usize,
     /// The jobs.
     pub jobs: Vec<JobSpec>,
 }
 
-/// The answer to [`Submit`].
+/// The answer to [`OpenSweep`].
 #[derive(Serialize, Deserialize)]
 pub struct Submitted {
     /// How many had a result already.
@@ -148,9 +149,9 @@ pub struct Follow {
 /// The answer to [`Follow`].
 #[derive(Serialize, Deserialize)]
 pub struct SweepUpdate {
-    /// The ledger's revision.
+    /// What to give as `since` next time.
     pub revision: i64,
-    /// The runs that were added or have ended since. One that is under way shows as `queued`.
+    /// The runs that may have changed since, or all of them. One that is under way shows as `queued`.
     pub changed: Vec<(Hash, State)>,
     /// The sweep now.
     pub status: SweepStatus,
@@ -188,7 +189,7 @@ pub struct FindSweep {
     pub id: String,
 }
 
-/// Ask for the ledger's revision, with which to date a request. See [`super::Call::IS_DATED`].
+/// Ask for the cluster's revision, with which to date a request. See [`super::Call::IS_DATED`].
 #[derive(Serialize, Deserialize)]
 pub struct GetRevision {}
 
@@ -246,7 +247,7 @@ pub struct FindRun {
 pub struct ReadRuns {
     /// Their keys.
     pub runs: Vec<Hash>,
-    /// Gives no record for a run that the ledger lacks, even if an unheard store may have one.
+    /// Gives `null` for a run of which most stores have no record, without hearing the rest.
     #[serde(default)]
     pub ledger_only: bool,
 }
@@ -265,6 +266,9 @@ pub struct SaveRun {
     pub owner: String,
     /// The result.
     pub result: RunResult,
+    /// The same in every try.
+    #[serde(default)]
+    pub request: RequestId,
 }
 
 /// Delete runs that have ended, and their files. The answer is how many there were.

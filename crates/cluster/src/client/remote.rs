@@ -13,8 +13,8 @@ use tokio::time::sleep;
 
 use super::{Client, upload_again};
 use crate::api::{
-    Call, CancelSweep, Follow, GetRevision, JobSpec, MAX_REQUEST_BYTES, MAX_RUNS, OpenSweep,
-    ReadRuns, Submit, Sweep,
+    Call, CancelSweep, Follow, JobSpec, MAX_REQUEST_BYTES, MAX_RUNS, OpenSweep, ReadRuns,
+    RequestId, Submit, Sweep,
 };
 use crate::error::{At, Kind, Result};
 use crate::process::{local, single_threaded_runtime};
@@ -32,15 +32,6 @@ pub struct Remote {
     /// Who the cluster is told is asking: `FABRIC_BENCH_USER`, or else the login name.
     pub owner: String,
     runtime: tokio::runtime::Runtime,
-}
-
-/// What a client knows of a sweep that it has submitted in full.
-#[derive(Clone, Copy, Default)]
-struct Submission {
-    /// The ledger's revision before it. Each of the sweep's runs has been added since.
-    after: i64,
-    /// How many of the runs had a result already.
-    reused: usize,
 }
 
 impl Remote {
@@ -87,7 +78,7 @@ impl Remote {
     ) -> Result<(BatchManifest, Vec<Outcome>)> {
         let outline = self.wait_unless_stopped(self.client.outline(sweep), watch);
         let outline = outline.ok_or(Kind::Local.because("it was stopped; the sweep goes on"))??;
-        let outcomes = self.wait(self.client.follow(sweep.id, &outline, None, watch))?;
+        let outcomes = self.wait(self.client.follow(sweep.id, &outline, 0, watch))?;
         Ok((outline, outcomes))
     }
 }
@@ -100,17 +91,17 @@ impl Runner for Remote {
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
         let outline = batch.manifest();
         let submit_and_follow = || async {
-            let submitted = tokio::select! {
-                submitted = self.client.submit(batch, &outline, &self.owner) => submitted?,
+            let reused = tokio::select! {
+                reused = self.client.submit(batch, &outline, &self.owner) => reused?,
                 () = stopped(watch) => return Ok(vec![Outcome::Pending; outline.jobs.len()]),
             };
-            self.client.follow(batch.id().into(), &outline, Some(submitted), watch).await
+            self.client.follow(batch.id().into(), &outline, reused, watch).await
         };
-        // The stores put back the results that a ledger forgets, but only a client has the jobs.
+        // A cluster lacks a sweep that it has confirmed only if most of its disks are lost.
         for _ in 0..MAX_RESUBMISSIONS {
             match self.wait(submit_and_follow()) {
                 Err(error) if error.kind == Kind::NotFound => {
-                    tracing::warn!("the ledger has forgotten the sweep, so it is submitted again");
+                    tracing::warn!("the cluster lacks part of the sweep, so it is submitted again");
                 }
                 outcomes => return Ok(outcomes?),
             }
@@ -159,8 +150,7 @@ impl Client {
         self.read_records(runs, false).await
     }
 
-    /// A sweep's runs are read from the `ledger_only`. That has the sweep, so it has lost none of
-    /// them but by a deletion, and the sweep need not wait for a store that is unheard.
+    /// A sweep names its runs, so they are read without waiting for the stores that are away.
     async fn read_records(
         &self,
         runs: &[Hash],
@@ -173,13 +163,8 @@ impl Client {
         Ok(records)
     }
 
-    async fn submit(
-        &self,
-        batch: &Batch,
-        outline: &BatchManifest,
-        owner: &str,
-    ) -> Result<Submission> {
-        let after = self.call(&GetRevision {}).await?;
+    /// Returns how many of the runs had a result already.
+    async fn submit(&self, batch: &Batch, outline: &BatchManifest, owner: &str) -> Result<usize> {
         let mut seen = HashSet::new();
         let distinct =
             batch.jobs.iter().zip(&outline.jobs).filter(|(_, entry)| seen.insert(entry.key));
@@ -194,29 +179,30 @@ impl Client {
             outline: Hash::of(&outline),
             is_cancelled: false,
         };
-        let id = sweep.id;
-        let files = BTreeMap::from([(sweep.outline, &outline[..])]);
-        self.call_with(&OpenSweep { build: BUILD.into(), sweep }, &files).await?;
-
         let longest = jobs.iter().map(|(job, _)| job.scenario.len()).max().unwrap_or(0);
         let size = (MAX_REQUEST_BYTES / 4 / longest.max(1)).clamp(1, JOBS_IN_A_REQUEST);
-        let mut requests =
-            jobs.chunks(size).enumerate().map(|(at, jobs)| self.add(batch, id, at * size, jobs));
+        let mut requests = jobs.chunks(size).map(|jobs| self.add(batch, jobs));
         // The first goes alone, so that the inputs that all share are sent once.
-        let Some(first) = requests.next() else { return Ok(Submission { after, reused: 0 }) };
-        let reused = first.await?;
-        let rest = stream::iter(requests).buffer_unordered(REQUESTS_AT_ONCE);
-        let reused = rest.try_fold(reused, |sum, reused| async move { Ok(sum + reused) }).await?;
-        Ok(Submission { after, reused })
+        let mut parts = Vec::new();
+        if let Some(first) = requests.next() {
+            parts.push(first.await?);
+        }
+        let rest: Vec<_> = stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+        parts.extend(rest);
+
+        let open = OpenSweep { build: BUILD.into(), sweep, parts, request: RequestId::default() };
+        let (open, outline) = (&open, &outline);
+        let opened = self.on_any_server(|server_client| async move {
+            server_client.upload(open.sweep.outline, outline.clone().into()).await?;
+            server_client.call(open).await
+        });
+        match opened.await {
+            Err(error) if error.kind == Kind::MissingFile => Err(Kind::NotFound.because(error)),
+            opened => Ok(opened?.reused),
+        }
     }
 
-    async fn add(
-        &self,
-        batch: &Batch,
-        sweep: Hash,
-        first: usize,
-        jobs: &[&(Job, Vec<String>)],
-    ) -> Result<usize> {
+    async fn add(&self, batch: &Batch, jobs: &[&(Job, Vec<String>)]) -> Result<Hash> {
         let files = jobs.iter().flat_map(|(job, _)| job.files.values());
         let files = files.map(|file| (file.hash().into(), file.contents())).collect();
         let spec = |(job, values): &(Job, Vec<String>)| JobSpec {
@@ -225,8 +211,7 @@ impl Client {
             ..job.into()
         };
         let jobs = jobs.iter().copied().map(spec).collect();
-        let submit = Submit { build: BUILD.into(), sweep, first, jobs };
-        Ok(self.call_with(&submit, &files).await?.reused)
+        self.call_with(&Submit { build: BUILD.into(), jobs }, &files).await
     }
 
     /// Makes a call that needs `files`, which are sent only if the cluster lacks one.
@@ -248,36 +233,34 @@ impl Client {
         .await
     }
 
-    /// Waits for as long as it takes: the sweep is safe in the ledger, whatever else is down.
-    ///
-    /// A caller that has submitted all of the sweep gives its `submission`. It gets
-    /// [`Kind::NotFound`] if the ledger then forgets any part of that, even if it has an earlier one.
+    /// Waits for as long as it takes: the sweep is safe in the stores, whatever else is down.
     async fn follow(
         &self,
         sweep: Hash,
         outline: &BatchManifest,
-        submission: Option<Submission>,
+        reused: usize,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
         let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
-        let Submission { after, reused } = submission.unwrap_or_default();
         let follow = async {
-            let (mut since, mut pending, mut said) = (after, HashSet::new(), Vec::new());
+            let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
             loop {
                 let asked = Instant::now();
                 let update = retrying.call(&Follow { sweep, since }).await?;
                 let rest = MIN_POLL_INTERVAL.max(asked.elapsed().min(MIN_POLL_INTERVAL * 2) * 4);
-                // A ledger that is rebuilt from an older disk uses its revisions again. If it has
-                // passed ours since, the only sign is that nothing is left of what we wait for.
+                // Two servers' revisions are told apart by a random tag, which may be the same.
                 let is_idle = update.status.queued + update.status.running == 0;
-                let is_stuck = is_idle && update.changed.is_empty();
-                if since != after && (update.revision < since || is_stuck) {
-                    (since, pending, ended) = (after, HashSet::new(), HashMap::new());
+                if since != 0 && is_idle && update.changed.is_empty() {
+                    since = 0;
                     continue;
                 }
-                let (waiting, settled): (Vec<_>, Vec<_>) =
+                let (waiting, mut settled): (Vec<_>, Vec<_>) =
                     update.changed.into_iter().partition(|(_, state)| state.is_pending());
-                pending.extend(waiting.into_iter().map(|(run, _)| run));
+                for (run, _) in waiting {
+                    pending.insert(run);
+                    ended.remove(&run);
+                }
+                settled.retain(|(run, _)| !matches!(ended.get(run), Some(Outcome::Done(_))));
                 let runs: Vec<_> = settled.iter().map(|&(run, _)| run).collect();
                 let records = retrying.read_records(&runs, true).await?;
                 for ((run, state), record) in settled.into_iter().zip(records) {
@@ -289,9 +272,6 @@ impl Client {
                     &RunCounts { reused, running, ..tally(outline, &ended) }.into(),
                 );
                 if pending.is_empty() {
-                    if submission.is_some() && ended.len() < update.status.sweep.runs {
-                        return Err(Kind::NotFound.because("the ledger has lost part of the sweep"));
-                    }
                     return Ok(());
                 }
                 let fresh = update.warnings.iter().filter(|warning| !said.contains(*warning));
@@ -316,7 +296,6 @@ impl Client {
 
 fn outcome(state: State, record: Option<RunRecord>) -> Outcome {
     match record {
-        Some(record) if record.is_disputed() => Outcome::Failed(record.reason.unwrap_or_default()),
         Some(RunRecord { result: Some(result), .. }) => Outcome::Done(result.measured.into()),
         _ if state == State::Cancelled => Outcome::Pending,
         Some(record) => Outcome::Failed(record.reason.unwrap_or("it is being tried again".into())),

@@ -9,7 +9,7 @@ use fabric_study::MeasuredRun;
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Client;
-use crate::api::{ListRuns, RunPage, SaveRun, VerifyRun};
+use crate::api::{ListRuns, RequestId, RunPage, SaveRun, VerifyRun};
 use crate::bundle::{self, is_plain_name};
 use crate::error::{At, Error, Kind, Result};
 use crate::process::{local, run_blocking};
@@ -94,13 +94,20 @@ impl Client {
             );
         }
         let (result, figures) = RunResult::for_ledger(bundle, measured);
-        let save = SaveRun { owner: owner.to_owned(), result };
-        let (save, packed, figures) = (&save, &packed, figures.as_deref());
-        let saved = self.on_any_server(|server_client| async move {
-            server_client.upload_result(&save.result, packed, figures).await?;
-            server_client.call(save).await.map_err(upload_again)
-        });
-        let (record, mut run) = (saved.await?, run.clone());
+        let mut save = SaveRun { owner: owner.to_owned(), result, request: RequestId::default() };
+        let record = loop {
+            let (call, packed, figures) = (&save, &packed, figures.as_deref());
+            let saved = self.on_any_server(|server_client| async move {
+                server_client.upload_result(&call.result, packed, figures).await?;
+                server_client.call(call).await.map_err(upload_again)
+            });
+            match saved.await {
+                // A try whose answer was lost has saved it, and somebody has deleted that since.
+                Err(error) if error.kind == Kind::Gone => save.request = RequestId::default(),
+                saved => break saved?,
+            }
+        };
+        let mut run = run.clone();
         if let Some(RunResult { measured, .. }) = &record.result {
             (run.summary.saved, run.summary.copies) =
                 (measured.summary.saved, measured.summary.copies);

@@ -3,7 +3,6 @@
 use serde::Deserialize;
 use serde::de::IgnoredAny;
 use serde_json::json;
-use serde_with::{DisplayFromStr, serde_as};
 
 use super::Etcd;
 use crate::error::Result;
@@ -25,20 +24,11 @@ struct Members {
 }
 
 /// What a member says of itself.
-#[serde_as]
 #[derive(Deserialize)]
 #[serde(rename_all = "camelCase")]
 pub(crate) struct MemberStatus {
     header: Header,
     leader: Option<String>,
-    /// How much of the log it knows to be committed.
-    #[serde_as(as = "DisplayFromStr")]
-    #[serde(default)]
-    pub raft_index: u64,
-    /// How much of it is in its database. Unlike the committed part, that is on its own disk too.
-    #[serde_as(as = "DisplayFromStr")]
-    #[serde(default, rename = "raftAppliedIndex")]
-    pub applied_index: u64,
     #[serde(default)]
     pub is_learner: bool,
 }
@@ -63,13 +53,6 @@ impl Etcd {
         self.post("maintenance/status", &json!({})).await
     }
 
-    /// Whether a member answers at `peer_url`, which it does once it has loaded its data, and needs
-    /// no quorum for.
-    pub async fn answers_at(&self, peer_url: &str) -> bool {
-        let url = format!("{}/version", peer_url.trim_end_matches('/'));
-        self.http.get(url).timeout(super::DEADLINE).send().await.is_ok()
-    }
-
     pub async fn members(&self) -> Result<Vec<Member>> {
         Ok(self.post::<Members>("cluster/member/list", &json!({})).await?.members)
     }
@@ -82,17 +65,6 @@ impl Etcd {
 
     pub async fn remove_member(&self, id: &str) -> Result<()> {
         self.post::<IgnoredAny>("cluster/member/remove", &json!({"ID": id})).await.map(drop)
-    }
-
-    pub async fn move_member(&self, id: &str, peer_url: &str) -> Result<()> {
-        let request = json!({"ID": id, "peerURLs": [peer_url]});
-        self.post::<IgnoredAny>("cluster/member/update", &request).await.map(drop)
-    }
-
-    /// Only the leader takes this.
-    pub async fn hand_leadership_to(&self, id: &str) -> Result<()> {
-        let request = json!({"targetID": id});
-        self.post::<IgnoredAny>("maintenance/transfer-leadership", &request).await.map(drop)
     }
 
     pub async fn promote(&self, id: &str) -> Result<()> {

@@ -2,29 +2,22 @@
 //! `protoc`, and is the same from etcd 3.4 on.
 
 mod checksum;
-mod database;
 mod members;
-mod wal;
 mod wire;
 
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::de::{DeserializeOwned, IgnoredAny};
 use serde_json::{Value, json};
-use tokio::sync::Notify;
 
-pub(crate) use database::Database;
-pub(crate) use wal::{commit_whole_log, enter_unused_term, last_committed, log_end, member_id};
 pub(crate) use wire::{Entry, Event, Guard, Op, Page, Range};
 
 use crate::error::{Error, Kind, Result};
 
 /// Long enough for an election, and short enough that a lost request does not hold up work.
 const DEADLINE: Duration = Duration::from_secs(4);
-/// So much is read well within the deadline.
-const BYTES_VERIFIED_AT_ONCE: usize = 4 << 20;
-/// etcd takes 128 operations at one level of a transaction, less those of the levels above.
+/// etcd takes 128 operations in a transaction, unless it is told otherwise.
 const MAX_OPS_IN_A_GROUP: usize = 64;
 
 /// Every read that gives entries is linearizable, and verifies their checksums. Keys are relative to the cluster's prefix.
@@ -34,7 +27,12 @@ pub(crate) struct Etcd {
     /// Moves on whenever a request fails.
     current: AtomicUsize,
     prefix: String,
-    damage: Notify,
+    /// Whether a value without a checksum is damaged.
+    pub requires_checksums: bool,
+    /// Set when a value fails its checksum.
+    pub is_damaged: AtomicBool,
+    /// Set when etcd refuses a write because its quota is used up.
+    pub is_full: AtomicBool,
 }
 
 /// The changes to some keys, in order.
@@ -46,60 +44,12 @@ pub(crate) struct Watch<'a> {
 
 impl Etcd {
     pub fn new(http: reqwest::Client, endpoints: Vec<String>, prefix: &str) -> Self {
-        let (current, damage) = Default::default();
-        Self { http, endpoints, current, prefix: prefix.to_owned(), damage }
+        let ((current, is_damaged, is_full), prefix) = (Default::default(), prefix.to_owned());
+        Self { http, endpoints, current, prefix, requires_checksums: true, is_damaged, is_full }
     }
 
     pub async fn range(&self, range: &Range) -> Result<Page> {
         self.verified(self.post("kv/range", &range.request(&self.prefix)).await?)
-    }
-
-    /// Reads all that the member itself has, which needs no quorum, and which a learner allows.
-    /// A value may have 4 bytes or a million, so each page is sized by the one before.
-    pub async fn verify_own_copy(&self) -> Result<()> {
-        let mut range = Range::under("");
-        let most = std::mem::replace(&mut range.limit, 64);
-        loop {
-            let mut request = range.request(&self.prefix);
-            request["serializable"] = json!(true);
-            let page = match self.post("kv/range", &request).await {
-                Ok(page) => self.verified(page)?,
-                Err(error) if range.limit == 1 => return Err(error),
-                Err(_) => {
-                    range.limit = 1;
-                    continue;
-                }
-            };
-            let Some(last) = page.entries.last().filter(|_| page.more) else { return Ok(()) };
-            let bytes: usize = page.entries.iter().map(Entry::bytes).sum();
-            let fitting = (BYTES_VERIFIED_AT_ONCE * page.entries.len()).div_ceil(bytes);
-            let limit = fitting.min(4 * range.limit).min(most);
-            range = range.after(&last.key).at_most(limit);
-        }
-    }
-
-    /// Whether the member itself has as many keys at its revision as the first of the `others` that
-    /// can tell. It has more if it was sent a database with a damaged deletion, which no checksum
-    /// covers. One that has skipped part of its log cannot tell, since it lacks that revision.
-    pub async fn verify_key_count(&self, others: &[&Self]) -> Result<()> {
-        let mut request = Range::under("").keys(&self.prefix);
-        (request["count_only"], request["serializable"]) = (json!(true), json!(true));
-        let own: Page = self.post("kv/range", &request).await?;
-        (request["revision"], request["serializable"]) = (json!(own.revision()), json!(false));
-        for other in others {
-            let Ok(theirs) = other.post::<Page>("kv/range", &request).await else { continue };
-            if theirs.count == own.count {
-                return Ok(());
-            }
-            self.damage.notify_waiters();
-            return Err(etcd_error("two members have different keys"));
-        }
-        Err(etcd_error("no other member can count its keys at this revision"))
-    }
-
-    /// Returns when some read next meets damage, such as an entry that fails its checksum.
-    pub async fn until_damage_is_read(&self) {
-        self.damage.notified().await;
     }
 
     /// All of a range, as it was at one revision.
@@ -115,20 +65,16 @@ impl Etcd {
         Ok(whole)
     }
 
-    /// The first entry in each range, if it has one.
-    pub async fn first_of_each(&self, ranges: Vec<Range>) -> Result<Vec<Option<Entry>>> {
-        Ok(self.page_of_each(ranges).await?.into_iter().map(|it| it.into_iter().next()).collect())
-    }
-
-    /// The entries in each range, up to its limit.
-    pub async fn page_of_each(&self, ranges: Vec<Range>) -> Result<Vec<Vec<Entry>>> {
+    /// The entry of each key, if it has one.
+    pub async fn get_each(&self, keys: Vec<String>) -> Result<Vec<Option<Entry>>> {
+        let ranges = Vec::from_iter(keys.into_iter().map(Range::only));
         let mut found = Vec::new();
         for ranges in ranges.chunks(MAX_OPS_IN_A_GROUP) {
             let reads = ranges.iter().map(|it| json!({"request_range": it.request(&self.prefix)}));
             let request = json!({"success": reads.collect::<Vec<_>>()});
             let reply: wire::Reads = self.post("kv/txn", &request).await?;
             for read in reply.responses {
-                found.push(self.verified(read.response_range)?.entries);
+                found.push(self.verified(read.response_range)?.entries.pop());
             }
         }
         Ok(found)
@@ -138,16 +84,12 @@ impl Etcd {
         Ok(self.range(&Range::only(key)).await?.entries.pop())
     }
 
-    /// Does all of `ops` if every guard holds, and says whether they did.
-    pub async fn transact(&self, guards: &[Guard], ops: &[Op]) -> Result<bool> {
+    /// Does all of `ops` if every guard holds, and then returns the revision that they have.
+    pub async fn transact(&self, guards: &[Guard], ops: &[Op]) -> Result<Option<i64>> {
         let guards: Vec<_> = guards.iter().map(|guard| guard.request(&self.prefix)).collect();
-        let mut ops: Vec<_> = ops.iter().map(|op| op.request(&self.prefix)).collect();
-        if ops.len() > MAX_OPS_IN_A_GROUP {
-            let groups = ops.chunks(MAX_OPS_IN_A_GROUP);
-            ops = groups.map(|group| json!({"request_txn": {"success": group}})).collect();
-        }
+        let ops: Vec<_> = ops.iter().map(|op| op.request(&self.prefix)).collect();
         let request = json!({"compare": guards, "success": ops});
-        Ok(self.post::<wire::Transacted>("kv/txn", &request).await?.succeeded)
+        Ok(self.post::<wire::Transacted>("kv/txn", &request).await?.revision())
     }
 
     pub async fn apply(&self, ops: &[Op]) -> Result<()> {
@@ -185,12 +127,12 @@ impl Etcd {
     }
 
     fn verify(&self, entry: &mut Entry, is_deletion: bool) -> Result<()> {
-        if entry.verify(&self.prefix, is_deletion) {
+        if entry.verify(&self.prefix, is_deletion, self.requires_checksums) {
             return Ok(());
         }
         // Another of a team's members may have it intact.
         self.current.fetch_add(1, Relaxed);
-        self.damage.notify_waiters();
+        self.is_damaged.store(true, Relaxed);
         Err(etcd_error(format_args!("the value of {} is damaged", entry.key.escape_debug())))
     }
 
@@ -207,6 +149,7 @@ impl Etcd {
         }
         let text = response.text().await?;
         let refusal = serde_json::from_str::<wire::Refusal>(&text).map_or(text, |it| it.message);
+        self.is_full.fetch_or(refusal.contains("database space exceeded"), Relaxed);
         Err(Kind::Unavailable.because(refusal.trim()))
     }
 

@@ -7,7 +7,7 @@ use serde::{Deserialize, Deserializer, Serialize};
 use serde_json::{Value, json};
 use serde_with::{DisplayFromStr, serde_as};
 
-use super::checksum::{has_checksum, verified, with_checksum};
+use super::checksum::{verified, with_checksum};
 use crate::error::{Kind, Result};
 
 /// A page of small values is then a megabyte or two, and well within the deadline.
@@ -20,7 +20,6 @@ pub(crate) struct Range {
     /// Absent for a single key.
     before: Option<String>,
     pub limit: usize,
-    pub changed_after: i64,
     /// Zero is now.
     pub at_revision: i64,
 }
@@ -48,22 +47,12 @@ pub(crate) struct Entry {
     #[serde_as(as = "DisplayFromStr")]
     #[serde(rename = "mod_revision")]
     pub revision: i64,
-    /// The revision at which the key was created.
-    #[serde_as(as = "DisplayFromStr")]
-    #[serde(default, rename = "create_revision")]
-    pub created: i64,
-    /// Builds from before the checksums wrote none.
-    #[serde(skip)]
-    pub has_checksum: bool,
 }
 
-#[serde_as]
 #[derive(Default, Deserialize)]
 #[serde(default)]
 pub(crate) struct Page {
     header: Header,
-    #[serde_as(as = "DisplayFromStr")]
-    pub(super) count: u64,
     #[serde(rename = "kvs")]
     pub entries: Vec<Entry>,
     pub more: bool,
@@ -97,8 +86,9 @@ pub(super) struct Read {
 
 #[derive(Deserialize)]
 pub(super) struct Transacted {
+    header: Header,
     #[serde(default)]
-    pub succeeded: bool,
+    succeeded: bool,
 }
 
 #[serde_as]
@@ -144,10 +134,6 @@ impl Range {
         Self { from: format!("{key}\0"), ..self }
     }
 
-    pub fn at_most(self, limit: usize) -> Self {
-        Self { limit, ..self }
-    }
-
     pub(super) fn keys(&self, prefix: &str) -> Value {
         let end = self.before.as_ref().map(|key| encode(prefix, key)).unwrap_or_default();
         json!({"key": encode(prefix, &self.from), "range_end": end})
@@ -157,9 +143,6 @@ impl Range {
         let mut request = self.keys(prefix);
         request["limit"] = json!(self.limit);
         request["revision"] = json!(self.at_revision);
-        if self.changed_after > 0 {
-            request["min_mod_revision"] = json!(self.changed_after.saturating_add(1));
-        }
         request
     }
 }
@@ -202,12 +185,6 @@ impl Op {
 }
 
 impl Entry {
-    /// Whether two members have the same in it, with or without a checksum.
-    pub fn says_the_same_as(&self, other: &Self) -> bool {
-        (&self.key, self.revision, self.value.trim_ascii_end())
-            == (&other.key, other.revision, other.value.trim_ascii_end())
-    }
-
     pub fn parse<T: DeserializeOwned>(&self) -> Result<T> {
         serde_json::from_slice(&self.value).map_err(|error| self.unreadable(error))
     }
@@ -222,23 +199,15 @@ impl Entry {
         Kind::Local.because(format!("cannot read {} in the ledger: {why}", self.key))
     }
 
-    /// Writes it again as it is, with a checksum and without a lease, unless it has changed.
-    pub fn rewrite(&self) -> (Guard, Op) {
-        let (key, value) = (self.key.clone(), self.value.clone());
-        (Guard::Unchanged(key.clone(), self.revision), Op::Put { key, value, lease: 0 })
-    }
-
-    pub fn bytes(&self) -> usize {
-        self.key.len() + self.value.len()
-    }
-
     /// Takes the prefix off its key and the checksum off its value, and says whether both were
     /// sound. The entry of a deletion has no value.
-    pub(super) fn verify(&mut self, prefix: &str, is_deletion: bool) -> bool {
-        let json =
-            if is_deletion { Some(&[][..]) } else { verified(self.key.as_bytes(), &self.value) };
+    pub(super) fn verify(&mut self, prefix: &str, is_deletion: bool, is_strict: bool) -> bool {
+        let json = if is_deletion {
+            Some(&[][..])
+        } else {
+            verified(self.key.as_bytes(), &self.value, is_strict)
+        };
         let Some(json) = json.filter(|_| self.key.starts_with(prefix)) else { return false };
-        self.has_checksum = has_checksum(&self.value);
         self.value.truncate(json.len());
         self.key.drain(..prefix.len());
         true
@@ -248,6 +217,12 @@ impl Entry {
 impl Page {
     pub fn revision(&self) -> i64 {
         self.header.revision
+    }
+}
+
+impl Transacted {
+    pub fn revision(&self) -> Option<i64> {
+        self.succeeded.then_some(self.header.revision)
     }
 }
 

@@ -9,15 +9,18 @@ use crate::etcd::{Guard, Op};
 
 impl Ledger {
     /// What opens a rendezvous within another change, and fails that change if one is open already.
-    pub(super) async fn open_rendezvous(&self, rendezvous: &Rendezvous) -> Result<(Fence, Op)> {
+    pub async fn open_rendezvous(&self, rendezvous: &Rendezvous) -> Result<(Fence, Op)> {
         let fence = Fence { guard: Guard::Unchanged(keys::RENDEZVOUS.into(), 0), broken: taken() };
         Ok((fence, self.put_rendezvous(rendezvous).await?))
     }
 
     pub async fn renew_rendezvous(&self, rendezvous: &Rendezvous) -> Result<()> {
         let guard = self.own_rendezvous_guard(rendezvous.attempt).await?.ok_or_else(taken)?;
-        let is_renewed =
-            self.etcd.transact(&[guard], &[self.put_rendezvous(rendezvous).await?]).await?;
+        let is_renewed = self
+            .etcd
+            .transact(&[guard], &[self.put_rendezvous(rendezvous).await?])
+            .await?
+            .is_some();
         if is_renewed { Ok(()) } else { Err(taken()) }
     }
 

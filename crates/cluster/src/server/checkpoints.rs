@@ -1,7 +1,7 @@
 //! The checkpoints of pending runs, in `pending/<run>/` beside the store.
 //!
 //! They promise nothing: one that is lost or damaged only costs time, and its reader checks it. So
-//! they are not in the ledger, nobody repairs them, and a worker makes the copies itself.
+//! they have no records, nobody repairs them, and a worker makes the copies itself.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -40,7 +40,7 @@ impl Server {
         self: Arc<Self>,
         PublishCheckpoints { attempt, checkpoints, needed }: PublishCheckpoints,
     ) -> Result<Vec<Hash>> {
-        self.ledger.check_may_checkpoint(attempt).await?;
+        self.check_may_checkpoint(attempt).await?;
         let folder = self.checkpoints_of(attempt.run);
         let lacking = run_blocking(move || {
             let lacking =
@@ -54,7 +54,7 @@ impl Server {
         })
         .await?;
         if lacking.is_empty() {
-            self.ledger.note_progress(attempt).await?;
+            self.note_progress(attempt).await?;
         }
         Ok(lacking)
     }

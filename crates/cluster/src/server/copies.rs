@@ -1,7 +1,7 @@
 //! Making copies, counting them, and removing them.
 //!
 //! Every server is meant to hold every file, so there is no placement to keep track of: a server
-//! repairs itself by getting whatever the ledger names and it lacks.
+//! repairs itself by getting whatever the records use and it lacks.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -12,9 +12,9 @@ use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
 use super::Server;
-use crate::api::{Call, CollectGarbage, CopyLocation, StoreCopies};
+use super::limits::check_limit;
+use crate::api::{CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies};
 use crate::error::{Kind, Result};
-use crate::ledger::GcRevision;
 use crate::process::run_blocking;
 use crate::server_client::ServerClient;
 use crate::{Hash, RunResult, machine};
@@ -25,24 +25,30 @@ const WAIT_FOR_MORE: Duration = Duration::from_millis(200);
 /// Longer than servers take to find each other again after an election.
 const WAIT_FOR_ANOTHER_COPY: Duration = Duration::from_secs(10);
 
+/// A file may be about to be used for this long after it was written or confirmed.
+pub(super) const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
+
+/// The subject and the id of a record that is about to be written. Its files are kept until it is.
+pub(super) type Promise = Option<(Hash, RequestId)>;
+
+/// Files that have been confirmed for a record which the catalog may not have yet.
+pub(super) struct Pin {
+    record: (Hash, RequestId),
+    files: BTreeSet<Hash>,
+    since: Instant,
+}
+
 /// The servers that have just checked and fsynced some files.
 pub(super) struct Copies {
     /// Each one's machine. The server that counts is among them, and was alive while the others
     /// answered, so one with another boot id is not this machine after a reboot.
     holders: Vec<String>,
-    pub made_after: GcRevision,
     last_error: Option<crate::Error>,
 }
 
 impl Copies {
     fn machines(&self) -> usize {
         machine::count(&self.holders)
-    }
-
-    pub fn require(&self, stores: usize) -> Result<()> {
-        let held = self.holders.len();
-        let problem = || format!("{stores} servers' stores must record it, and only {held} have");
-        (held >= stores).then_some(()).ok_or_else(|| Kind::Unavailable.because(problem()))
     }
 
     pub fn record_in(&self, result: &mut RunResult) {
@@ -53,11 +59,8 @@ impl Copies {
 
 impl Server {
     /// Puts files on two machines, or fails. If all the servers are on one, two of them will do.
-    pub(super) async fn replicate(&self, files: BTreeSet<Hash>) -> Result<Copies> {
-        self.require_enough(self.copy_to_all_servers(files).await?)
-    }
-
-    pub(super) fn require_enough(&self, copies: Copies) -> Result<Copies> {
+    pub(super) async fn replicate(&self, files: BTreeSet<Hash>, user: Promise) -> Result<Copies> {
+        let copies = self.copy_to_all_servers(files, user).await?;
         if self.is_enough(&copies) {
             return Ok(copies);
         }
@@ -73,6 +76,7 @@ impl Server {
     pub(super) async fn replicate_or_request_upload(
         &self,
         files: BTreeSet<Hash>,
+        user: Promise,
     ) -> Result<Copies> {
         for &file in files.iter().filter(|&&file| !self.store.path(file).exists()) {
             self.ensure_local_copy(file, self.file.index()).await.map_err(|error| {
@@ -82,15 +86,15 @@ impl Server {
                 }
             })?;
         }
-        self.replicate(files).await
+        self.replicate(files, user).await
     }
 
-    /// Counts the copies of files that have been saved. A stall in etcd ends the others' leases, and
-    /// so hides their copies for a moment. It therefore tries for a while before it says "only one".
+    /// Counts the copies of files that have been saved. A stall hides the others' copies
+    /// for a moment. It therefore tries for a while before it says "only one".
     pub(super) async fn recount(&self, files: BTreeSet<Hash>) -> Result<Copies> {
         let began = Instant::now();
         loop {
-            let copies = self.copy_to_all_servers(files.clone()).await?;
+            let copies = self.copy_to_all_servers(files.clone(), None).await?;
             if self.is_enough(&copies) || began.elapsed() >= WAIT_FOR_ANOTHER_COPY {
                 return Ok(copies);
             }
@@ -99,75 +103,70 @@ impl Server {
     }
 
     /// Has every server that is up hold the files.
-    async fn copy_to_all_servers(&self, files: BTreeSet<Hash>) -> Result<Copies> {
-        let (made_after, source) = (self.mirror().gc_revision, self.file.index());
-        self.ensure_durable(&files, source).await?;
-        Ok(Copies { made_after, ..self.ask_peers_to_hold(StoreCopies { files, source }, 1).await })
-    }
-
-    /// Has every other server that is up hold something that this one holds already. It
-    /// waits for two machines, and for at least so many `stores`.
-    pub(super) async fn ask_peers_to_hold<C>(&self, request: C, stores: usize) -> Copies
-    where
-        C: Call<Reply = CopyLocation> + Clone,
-    {
-        let (holders, made_after) = (vec![self.machine.clone()], GcRevision::default());
-        let mut copies = Copies { holders, made_after, last_error: None };
-
+    async fn copy_to_all_servers(&self, files: BTreeSet<Hash>, user: Promise) -> Result<Copies> {
+        let request = StoreCopies { files, source: self.file.index(), user };
+        self.ensure_durable(&request).await?;
+        let mut copies = Copies { holders: vec![self.machine.clone()], last_error: None };
         // These are tasks, so that a slow server still gets its copy.
-        let ask = |server_client: ServerClient, request: C| {
+        let ask = |server_client: ServerClient| {
+            let request = request.clone();
             tokio::spawn(async move { server_client.call(&request).await })
         };
-        let mut answers: FuturesUnordered<_> = self
-            .peers()
-            .into_iter()
-            .map(|server_client| ask(server_client, request.clone()))
-            .collect();
+        let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
         loop {
-            let is_enough = self.is_enough(&copies) && copies.holders.len() >= stores;
+            let is_enough = self.is_enough(&copies);
             let timeout_duration = if is_enough { WAIT_FOR_MORE } else { Duration::MAX };
             match tokio::time::timeout(timeout_duration, answers.next()).await {
                 Ok(Some(Ok(Ok(holder)))) => copies.holders.push(holder.machine),
                 Ok(Some(Ok(Err(error)))) => copies.last_error = Some(error),
-                _ => return copies,
+                _ => return Ok(copies),
             }
         }
     }
 
     fn is_enough(&self, copies: &Copies) -> bool {
-        let (mirror, servers) = (self.mirror(), self.server_clients.len());
-        let all = mirror.machines.values().chain([&self.machine]);
-        if mirror.machines.len() == servers && machine::count(all) == 1 {
-            copies.holders.len() >= servers.min(2)
+        if self.replica().is_one_machine() {
+            copies.holders.len() >= self.server_clients.len().min(2)
         } else {
             copies.machines() >= 2
         }
     }
 
-    /// The other servers whose leases hold.
+    /// The other servers that are in touch.
     fn peers(&self) -> Vec<ServerClient> {
-        let mirror = self.mirror();
-        let others = mirror.servers.keys().filter(|&&index| index != self.file.index());
-        others.filter_map(|&index| self.server_clients.get(index).cloned()).collect()
+        let replica = self.replica();
+        replica.partners(self.uptime()).map(|index| self.server_clients[index].clone()).collect()
     }
 
     pub(super) async fn store_copies(
         self: Arc<Self>,
         request: StoreCopies,
     ) -> Result<CopyLocation> {
-        self.ensure_durable(&request.files, request.source).await?;
+        self.ensure_durable(&request).await?;
         Ok(CopyLocation { machine: self.machine.clone() })
     }
 
-    async fn ensure_durable(&self, files: &BTreeSet<Hash>, source: usize) -> Result<()> {
-        for &file in files {
-            self.ensure_local_copy(file, source).await?;
-            // Either a collection has ended and this sees what it left, or its write to the ledger
-            // is still to come and will fail the commit.
-            let (_no_gc, store) = (self.gc_lock.read().await, self.store.clone());
+    async fn ensure_durable(&self, request: &StoreCopies) -> Result<()> {
+        if let Some(record) = request.user {
+            let pin = Pin { record, files: request.files.clone(), since: Instant::now() };
+            self.pins.lock().await.push(pin);
+        }
+        for &file in &request.files {
+            self.ensure_local_copy(file, request.source).await?;
+            let store = self.store.clone();
             run_blocking(move || store.confirm(file)).await?;
         }
         Ok(())
+    }
+
+    pub(super) async fn find_files(self: Arc<Self>, find: FindFiles) -> Result<Vec<Hash>> {
+        let (FindFiles { mut files }, store) = (find, self.store.clone());
+        check_limit("files", files.len(), MAX_RUNS)?;
+        run_blocking(move || {
+            files.retain(|&file| store.path(file).exists());
+            Ok(files)
+        })
+        .await
     }
 
     /// Makes sure that this server has an intact copy of `file`, and returns whether it had to
@@ -212,20 +211,27 @@ impl Server {
         self: Arc<Self>,
         CollectGarbage { files }: CollectGarbage,
     ) -> Result<()> {
-        // A task of its own holds the lock to the end, even if the caller hangs up.
-        let task = tokio::spawn(async move {
-            let (_alone, store) = (self.gc_lock.write().await, self.store.clone());
-            let unused = self.ledger.begin_garbage_collection(&files).await?;
-            run_blocking(move || {
-                unused.into_iter().for_each(|file| store.remove(file));
-                Ok(())
-            })
-            .await
-        });
-        task.await.map_err(|error| Kind::Local.because(error))?
+        self.read().await?;
+        let mut pins = self.pins.clone().lock_owned().await;
+        let (store, mut unused) = (self.store.clone(), BTreeSet::new());
+        {
+            let catalog = &self.replica().catalog;
+            let is_known = |(subject, id)| catalog.knows(subject, id);
+            pins.retain(|pin| !is_known(pin.record) && pin.since.elapsed() < KEEP_UNUSED_FOR);
+            if !files.is_empty() {
+                unused = &(&files & &catalog.released_files()) - &catalog.files_in_use();
+            }
+        }
+        // No file is pinned until this has ended, even if the caller hangs up.
+        run_blocking(move || {
+            unused.retain(|file| pins.iter().all(|pin| !pin.files.contains(file)));
+            unused.into_iter().for_each(|file| store.remove(file));
+            Ok(())
+        })
+        .await
     }
 
-    /// A server that misses this finds the deletion in the ledger when it next scrubs.
+    /// A server that misses this finds the deletion when it next scrubs.
     pub(super) async fn collect_garbage_everywhere(self: &Arc<Self>, files: BTreeSet<Hash>) {
         let (peers, collect) = (self.peers(), CollectGarbage { files: files.clone() });
         let others = join_all(

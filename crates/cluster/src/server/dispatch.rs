@@ -6,15 +6,14 @@ use std::time::Duration;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::Server;
+use super::limits::{check_build, check_limit, check_name, check_result};
 use super::mirror::Mirror;
-use super::runs::{check_limit, check_name, check_result};
-use super::{Server, check_build};
 use crate::api::{
-    Assignment, Claim, Commit, Heartbeat, Interrupt, Join, Leave, Role, WorkerStatus,
+    Assignment, Claim, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, Role, WorkerStatus,
 };
 use crate::error::{Kind, Result};
-use crate::store::StoredRecord;
-use crate::{AttemptId, Cause, Hash, RunRecord, RunResult, WorkerId};
+use crate::{AttemptId, Cause, Hash, WorkerId};
 
 const LONG_POLL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -35,12 +34,11 @@ const MAX_TROUBLE_BYTES: usize = 8 << 10;
 impl Server {
     pub(super) async fn join(self: Arc<Self>, join: Join) -> Result<WorkerId> {
         check_build(&join.build)?;
-        self.confirm_admission().await?;
         let WorkerStatus { name, machine, threads, progress, trouble, .. } = &join.status;
         check_name(name).and(check_name(machine))?;
         check_limit("threads", *threads, MAX_THREADS)?;
         check_report(progress, trouble.as_deref())?;
-        self.ledger.register_worker(&join.status).await
+        self.ledger()?.register_worker(&join.status).await
     }
 
     pub(super) async fn claim(self: Arc<Self>, claim: Claim) -> Result<Option<Assignment>> {
@@ -50,11 +48,11 @@ impl Server {
         let known = self.mirror().workers.get(&worker).cloned();
         let status = match known {
             Some(status) => status,
-            None => self.ledger.worker(worker).await?,
+            None => self.ledger()?.worker(worker).await?,
         };
         while let Ok(slot) = timeout_at(deadline, self.wait_for_rendezvous_slot(worker)).await {
             if let Some((attempt, invitation)) = slot
-                && let Some(job) = self.ledger.job(attempt.run).await?
+                && let Ok(job) = self.job(attempt.run).await?
             {
                 let role = Role::Follower(invitation);
                 return Ok(Some(Assignment { attempt, job, role, threads: 1 }));
@@ -62,7 +60,7 @@ impl Server {
             let Ok(work) = timeout_at(deadline, self.wait_for_work(&status)).await else { break };
             let Some((run, open_attempt_count)) = work else { continue };
             let attempt = AttemptId { worker, claim, run };
-            let begun = self.ledger.begin(attempt, &status.name, open_attempt_count).await;
+            let begun = self.begin(attempt, &status.name, open_attempt_count).await;
             if let Some((job, role)) = begun.inspect_err(|_| self.mirror().queue.release(run))? {
                 let threads = self.mirror().cores_for_each_run();
                 return Ok(Some(Assignment { attempt, job, role, threads }));
@@ -96,22 +94,23 @@ impl Server {
 
     pub(super) async fn heartbeat(self: Arc<Self>, beat: Heartbeat) -> Result<Vec<AttemptId>> {
         let Heartbeat { worker, attempts, next_claim, trouble } = beat;
-        self.check_admission()?;
         check_report(&attempts, trouble.as_deref())?;
-        self.ledger.renew(worker).await?;
+        self.ledger()?.renew(worker).await?;
         let held: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
         let (to_release, in_doubt) = self.mirror().compare(worker, &held, next_claim);
         for &(id, reason) in &to_release {
-            self.ledger.interrupt(id, Cause::Released, reason).await?;
+            self.end_attempt(id, Cause::Released, reason).await?;
         }
-        let records = self.ledger.read(&Vec::from_iter(in_doubt.iter().map(|id| id.run))).await?;
-        let open: Vec<_> = records.iter().flatten().flat_map(|it| it.open_attempts()).collect();
+        let runs = Vec::from_iter(in_doubt.iter().map(|id| id.run));
+        let slots = self.ledger()?.slots(&runs).await?;
+        let records = slots.iter().filter_map(|slot| slot.run.as_ref());
+        let open: Vec<_> = records.flat_map(|it| it.open_attempts()).collect();
         let ended = in_doubt.into_iter().filter(|id| !open.contains(id));
 
         let progress: Vec<_> = attempts.into_iter().filter(|&(_, tenths)| tenths > 0).collect();
         let status = self.mirror().workers.get(&worker).cloned();
         if let Some(status) = status.filter(|it| it.progress != progress || it.trouble != trouble) {
-            self.ledger
+            self.ledger()?
                 .put_worker_status(worker, &WorkerStatus { progress, trouble, ..status })
                 .await?;
         }
@@ -119,28 +118,15 @@ impl Server {
     }
 
     pub(super) async fn commit(self: Arc<Self>, commit: Commit) -> Result<()> {
-        let Commit { attempt, mut result } = commit;
+        let Commit { attempt, result } = commit;
         check_result(&result)?;
-        match self.commit_to_ledger(attempt, &mut result).await {
-            Ok(record) => self.record(&[StoredRecord::Result(record.into())]).await,
-            Err(error) if error.kind == Kind::Gone => {
-                self.ledger.discard_upload(result.bundle, result.files()).await.and(Err(error))
-            }
-            Err(error) => Err(error),
+        let files = result.files();
+        let committed = self.commit_result(attempt, result).await;
+        if committed.as_ref().is_err_and(|error| error.kind == Kind::Gone) {
+            let discard = self.replica().catalog.discard(RequestId::of(&attempt), files);
+            self.write(vec![discard]).await?;
         }
-    }
-
-    async fn commit_to_ledger(
-        &self,
-        attempt: AttemptId,
-        result: &mut RunResult,
-    ) -> Result<RunRecord> {
-        let record = self.ledger.read(&[attempt.run]).await?.pop().flatten();
-        let mut files = record.ok_or(Kind::Gone.because("the run was deleted"))?.files();
-        files.extend(result.files());
-        let copies = self.replicate(files).await?;
-        copies.record_in(result);
-        self.ledger.commit(attempt, result, self.occasion(), copies.made_after).await
+        committed
     }
 
     pub(super) async fn interrupt(self: Arc<Self>, interrupt: Interrupt) -> Result<()> {
@@ -148,25 +134,26 @@ impl Server {
             return Err(Kind::Invalid.because("only a commit commits"));
         }
         let reason: String = interrupt.reason.chars().take(MAX_REASON_CHARS).collect();
-        self.ledger.close_rendezvous(interrupt.attempt).await?;
-        self.ledger.interrupt(interrupt.attempt, interrupt.cause, &reason).await
+        self.ledger()?.close_rendezvous(interrupt.attempt).await?;
+        self.end_attempt(interrupt.attempt, interrupt.cause, &reason).await
     }
 
     pub(super) async fn leave(self: Arc<Self>, Leave { worker }: Leave) -> Result<()> {
         let held: Vec<_> = self.mirror().queue.attempts_of(worker).collect();
         for id in held {
-            self.ledger.interrupt(id, Cause::Released, "its worker was told to stop").await?;
+            self.end_attempt(id, Cause::Released, "its worker was told to stop").await?;
         }
         // It fails if the lease has gone already, and otherwise the lease soon will.
-        _ = self.ledger.etcd.revoke_lease(worker.0).await;
+        _ = self.ledger()?.etcd.revoke_lease(worker.0).await;
         Ok(())
     }
 
-    /// etcd decides that a worker is lost. Every server acts on it, and the first one counts.
-    pub(super) async fn detect_lost_workers(&self) {
+    /// etcd decides that a worker is lost. Every server acts on it, and the first one counts. They
+    /// likewise clear the entries that a server which has died left in the ledger.
+    pub(super) async fn tidy_ledger(&self) {
         loop {
             sleep(POLL_INTERVAL).await;
-            if self.check_admission().is_err() {
+            if self.check_health().is_err() {
                 continue;
             }
             let mut lost: Vec<_> = {
@@ -179,9 +166,11 @@ impl Server {
             fastrand::shuffle(&mut lost);
             let record = |id| async move {
                 let reason = "its worker's lease ran out: it was killed, stopped or cut off";
-                _ = self.ledger.interrupt(id, Cause::Lost, reason).await;
+                _ = self.end_attempt(id, Cause::Lost, reason).await;
             };
             stream::iter(lost).for_each_concurrent(16, record).await;
+            let left_over = self.mirror().left_over();
+            _ = self.tidy(&left_over).await;
         }
     }
 }

@@ -1,4 +1,4 @@
-//! Reads back the figures of results that have too many for the ledger. See
+//! Reads back the figures of results that have too many for a record. See
 //! [`RunResult::figures`].
 
 use fabric_study::MeasuredRun;
@@ -18,7 +18,7 @@ impl Server {
         let path = self.store.path(*file);
         let read = move || serde_json::from_slice(&std::fs::read(&path).at(&path)?).at(&path);
         let whole: MeasuredRun = run_blocking(read).await?;
-        // The ledger's summary has `saved`, `copies` and `attempts` as the commit left them.
+        // The record's summary has `saved`, `copies` and `attempts` as the commit left them.
         let summary =
             fabric_records::Summary { loads: whole.summary.loads, ..measured.summary.clone() };
         *measured = MeasuredRun { summary, ..whole };

@@ -9,9 +9,8 @@ use std::path::Path;
 use std::time::Duration;
 
 use super::Disk;
+use crate::earlier::EarlierLedger;
 use crate::error::{At, Kind, Result};
-use crate::etcd::Etcd;
-use crate::ledger::Ledger;
 use crate::process::single_threaded_runtime;
 use crate::{Hash, ServerFile};
 
@@ -82,10 +81,9 @@ fn may_be_ours(dir: &Path, file: &ServerFile) -> Result<bool> {
     if file.runs_etcd() {
         return Ok(file.keys_for_etcd().0.is_none() || dir.join("etcd").exists());
     }
-    let etcd = Etcd::new(file.http_for_etcd()?, file.etcd.endpoints.clone(), &file.etcd.prefix);
-    let (ledger, runtime) = (Ledger::new(etcd), single_threaded_runtime()?);
+    let (etcd, runtime) = (EarlierLedger::client(file)?, single_threaded_runtime()?);
     loop {
-        match runtime.block_on(ledger.files_in_use()) {
+        match runtime.block_on(EarlierLedger::files_in_use(&etcd)) {
             Ok(in_use) => return Ok(!in_use.is_disjoint(&here)),
             Err(error) => tracing::warn!("cannot tell yet whose {} is: {error}", dir.display()),
         }

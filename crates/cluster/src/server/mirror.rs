@@ -1,4 +1,4 @@
-//! A server's copy of what is live in the ledger, kept by a watch.
+//! A server's copy of the ledger, kept by a watch, and the queue that follows from it and the catalog.
 //!
 //! It may lag, so it only ever suggests: which run to hand out, which attempt to look at. The
 //! transaction that follows decides.
@@ -7,28 +7,26 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use tokio::sync::broadcast::{self, error::RecvError};
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 
-use super::Server;
-use super::builds::Builds;
-use super::queue::Queue;
+use super::queue::{PendingRun, Queue};
 use super::rendezvous::RendezvousSlots;
+use super::{Server, lock};
 use crate::api::{ServerStatus, WorkerStatus};
 use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
-use crate::ledger::{GcRevision, LEASE, keys};
-use crate::record::{Era, Unheard};
-use crate::{Hash, WorkerId};
+use crate::ledger::{LEASE, Ledger, keys};
+use crate::replica::Boot;
+use crate::{Hash, RunRecord, WorkerId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A server writes a heartbeat to etcd, and sees it again through its own watch. If it has seen
 /// none for this long, it sends its callers to another server.
 const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
-/// A request that falls further behind may miss its own probe, and is then sent again.
-const MAX_UNREAD_PROBES: usize = 1024;
+/// The server that ends a run gets this long to clear its entry, before the others do.
+const TIME_TO_CLEAR: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub(super) struct Mirror {
@@ -37,17 +35,15 @@ pub(super) struct Mirror {
     pub workers: HashMap<WorkerId, WorkerStatus>,
     /// By index.
     pub servers: BTreeMap<usize, ServerStatus>,
-    pub machines: BTreeMap<usize, String>,
-    pub unheard: Unheard,
-    pub era: Option<Era>,
-    pub disputed: BTreeSet<Hash>,
-    pub gc_revision: GcRevision,
-    builds: Builds,
-    /// Why this server was refused when the watch began, if it was.
-    refusal: Option<String>,
+    /// The catalog's time when the watch began.
+    pub began_at: i64,
+    /// The runs that have entries, and when each was last written.
+    attempted: HashMap<Hash, (PendingRun, Instant)>,
+    /// The runs for which the queue is out of date.
+    changed_runs: BTreeSet<Hash>,
+    /// The reading of the store whose catalog the queue follows.
+    boot: Option<Boot>,
     last_own_heartbeat: Option<Instant>,
-    /// Passes on each [`keys::PROBE`], for as long as the watch lasts.
-    probes: Option<broadcast::Sender<u64>>,
     /// Why the last heartbeat failed.
     last_error: Option<crate::Error>,
     /// Why the ledger is not being followed.
@@ -55,12 +51,35 @@ pub(super) struct Mirror {
 }
 
 impl Mirror {
+    pub fn attempted(&self) -> Vec<Hash> {
+        self.attempted.keys().copied().collect()
+    }
+
+    pub fn running(&self) -> BTreeSet<Hash> {
+        self.queue.attempts().map(|id| id.run).collect()
+    }
+
+    /// The runs whose entries should have left the ledger.
+    pub fn left_over(&self) -> Vec<Hash> {
+        let left_over = self.attempted.iter().filter(|&(&run, (entry, written))| {
+            (entry.is_ending || !self.queue.has(run)) && written.elapsed() > TIME_TO_CLEAR
+        });
+        left_over.map(|(&run, _)| run).collect()
+    }
+
     fn apply(&mut self, entry: &Entry, is_gone: bool) -> Result<()> {
-        self.builds.apply(entry)?;
         let is_in = |folder| entry.key.starts_with(folder);
-        if is_in(keys::PENDING_RUNS) {
-            let pending_run = (!is_gone).then(|| entry.parse()).transpose()?;
-            self.queue.set(entry.key_part(2)?, pending_run);
+        if is_in(keys::RUNS) {
+            let key = entry.key_part(2)?;
+            self.changed_runs.insert(key);
+            self.attempted.remove(&key);
+            if !is_gone {
+                let run: RunRecord = entry.parse()?;
+                let (open, crashed_on) = (run.open_attempts(), run.crashed_on());
+                let is_ending = !run.state.is_pending();
+                let run = PendingRun { wanted_by: Vec::new(), open, crashed_on, is_ending };
+                self.attempted.insert(key, (run, Instant::now()));
+            }
         } else if is_in(keys::WORKERS) && is_gone {
             self.workers.remove(&WorkerId(entry.key_part(2)?));
         } else if is_in(keys::WORKERS) {
@@ -69,125 +88,92 @@ impl Mirror {
             self.servers.remove(&entry.key_part(2)?);
         } else if is_in(keys::SERVERS) {
             self.servers.insert(entry.key_part(2)?, entry.parse()?);
-        } else if is_in(keys::MACHINES) {
-            self.machines.insert(entry.key_part(2)?, entry.parse()?);
-        } else if is_in(keys::UNHEARD) && is_gone {
-            self.unheard.remove(&entry.key_part(2)?);
-        } else if is_in(keys::UNHEARD) {
-            self.unheard.insert(entry.key_part(2)?, entry.parse()?);
-        } else if is_in(keys::ERA) {
-            self.era = (!is_gone).then(|| entry.parse()).transpose()?;
-        } else if is_in(keys::DISPUTED) && is_gone {
-            self.disputed.remove(&entry.key_part(2)?);
-        } else if is_in(keys::DISPUTED) {
-            self.disputed.insert(entry.key_part(2)?);
         } else if is_in(keys::RENDEZVOUS) {
             self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
-        } else if is_in(keys::GC_REVISION) {
-            self.gc_revision = GcRevision(entry.revision);
-        } else if let Some(probes) = self.probes.as_ref().filter(|_| is_in(keys::PROBE) && !is_gone)
-        {
-            _ = probes.send(entry.parse()?);
         }
         Ok(())
     }
 }
 
 impl Server {
+    /// Fails unless this server has caught up, is in touch with most stores, and follows a ledger. A
+    /// heartbeat that comes back shows that etcd has a quorum, and takes writes.
     pub(super) fn check_health(&self) -> Result<()> {
-        self.check_admission().and_then(|()| self.check_quorum())
-    }
-
-    /// Gives the `answer` only if it came from the ledger that this server has caught up with.
-    ///
-    /// A team's etcd can be restored before the server notices that its watch has broken. So the watch
-    /// that was there before the answer was read must deliver a probe that is written after it.
-    pub(super) async fn if_ledger_is_followed<T>(
-        &self,
-        answer: impl Future<Output = T>,
-    ) -> Result<T> {
-        if self.file.runs_etcd() {
-            return Ok(answer.await);
-        }
-        let name = server_name(self.file.index());
-        let lost_sight =
-            || Kind::Unavailable.because(format!("{name} has lost sight of the ledger"));
-        let probes = self.mirror().probes.as_ref().map(broadcast::Sender::subscribe);
-        let mut probes = probes.ok_or_else(lost_sight)?;
-        let (answer, probe) = (answer.await, fastrand::u64(..));
-        self.ledger.etcd.apply(&[Op::put(keys::PROBE.into(), &probe)]).await?;
-        let is_seen = async {
-            loop {
-                match probes.recv().await {
-                    Ok(seen) if seen == probe => return true,
-                    Ok(_) | Err(RecvError::Lagged(_)) => {}
-                    Err(RecvError::Closed) => return false,
-                }
-            }
-        };
-        let is_seen = timeout(HEARTBEAT_TIMEOUT, is_seen).await.unwrap_or(false);
-        is_seen.then_some(answer).ok_or_else(lost_sight)
-    }
-
-    /// Fails if this server is not of the cluster's build.
-    pub(super) fn check_admission(&self) -> Result<()> {
-        self.mirror().refusal.as_ref().map_or(Ok(()), |why| Err(Kind::Unavailable.because(why)))
-    }
-
-    /// As [`Self::check_admission`], but from the ledger itself, since the mirror may lag.
-    pub(super) async fn confirm_admission(&self) -> Result<()> {
-        let etcd = &self.ledger.etcd;
-        match Builds::read(etcd).await?.refusal(self.file.index()) {
-            Some(why) if !self.member.is_only_voter(etcd).await? => {
-                Err(Kind::Unavailable.because(why))
-            }
-            _ => Ok(()),
-        }
-    }
-
-    /// A heartbeat that comes back shows that etcd has a quorum, takes writes, and that the mirror has
-    /// caught up with it.
-    fn check_quorum(&self) -> Result<()> {
         let mirror = self.mirror();
-        if mirror.last_own_heartbeat.is_some_and(|seen| seen.elapsed() < HEARTBEAT_TIMEOUT) {
-            return Ok(());
-        }
-        let name = server_name(self.file.index());
-        let last_error = mirror.last_error.as_ref().or(mirror.watch_error.as_ref());
-        let last_error = last_error.map(|it| it.message.clone());
-        let why = self.member.peer_status().waiting_because.or(last_error);
+        let replica = self.replica();
+        let is_followed = mirror.boot == Some(replica.standing().boot)
+            && mirror.last_own_heartbeat.is_some_and(|seen| seen.elapsed() < HEARTBEAT_TIMEOUT);
+        let why = match replica.check(self.uptime()) {
+            Ok(()) if is_followed => return Ok(()),
+            Ok(()) => {
+                let last_error = mirror.last_error.as_ref().or(mirror.watch_error.as_ref());
+                let last_error = last_error.map(|it| it.message.clone());
+                lock(&self.member).trouble.clone().or(last_error)
+            }
+            Err(why) => Some(why),
+        };
         let why = why.map(|it| format!(" ({it})")).unwrap_or_default();
+        let name = server_name(self.file.index());
         Err(Kind::Unavailable.because(format!("{name} has no quorum, or is catching up{why}")))
     }
 
+    /// Brings the queue up to date with the catalog and the mirror.
+    pub(super) fn refresh_queue(&self) {
+        let mirror = &mut *self.mirror();
+        let mut replica = self.replica();
+        if mirror.boot != Some(replica.standing().boot) {
+            return;
+        }
+        let mut changed = replica.catalog.take_changed_runs();
+        changed.append(&mut mirror.changed_runs);
+        for &run in &changed {
+            let wanted_by = replica.catalog.run(run).map(|entry| entry.wanted_by.clone());
+            let pending_run = wanted_by.filter(|it| !it.is_empty()).map(|wanted_by| {
+                let attempted = mirror.attempted.get(&run).map(|it| it.0.clone());
+                PendingRun { wanted_by, ..attempted.unwrap_or_default() }
+            });
+            mirror.queue.set(run, pending_run);
+        }
+        if !changed.is_empty() {
+            self.mirror_changed.notify_one();
+        }
+    }
+
     pub(super) async fn send_heartbeats(&self) {
-        let mut lease = None;
+        let (mut lease, mut ledgers) = (None, self.ledger.subscribe());
         loop {
-            let last_error = self.send_heartbeat(&mut lease).await.err();
-            let is_healthy = last_error.is_none() && self.check_quorum().is_ok();
-            self.mirror().last_error = last_error;
+            if self.check_health().is_err() {
+                self.lacking().forget();
+            }
+            tokio::select! {
+                sent = self.send_heartbeat(&mut lease) => self.mirror().last_error = sent.err(),
+                _ = ledgers.changed() => lease = None,
+            }
+            let is_healthy = self.mirror().last_error.is_none();
+            let is_healthy = is_healthy && self.check_health().is_ok();
             sleep(if is_healthy { HEARTBEAT_INTERVAL } else { RETRY_AFTER }).await;
         }
     }
 
     async fn send_heartbeat(&self, lease: &mut Option<i64>) -> Result<()> {
-        let (etcd, index) = (&self.ledger.etcd, self.file.index());
+        self.replica().check(self.uptime()).map_err(|why| Kind::Unavailable.because(why))?;
+        let etcd = &self.ledger()?.etcd;
         let held = match *lease {
             Some(held) if etcd.renew_lease(held).await? => held,
             _ => *lease.insert(etcd.grant_lease(LEASE).await?),
         };
-        if self.check_health().is_err() {
-            self.lacking().forget();
-        }
-        let peer_status = self.member.peer_status();
+        let (etcd_pid, is_leader) = {
+            let member = lock(&self.member);
+            (member.pid, member.is_leader)
+        };
         let status = ServerStatus {
-            name: server_name(index),
+            name: server_name(self.file.index()),
             url: self.url().to_owned(),
             build: fabric_study::BUILD.into(),
             machine: self.machine.clone(),
             pid: std::process::id(),
-            etcd_pid: peer_status.etcd_pid,
-            is_leader: peer_status.is_leader,
+            etcd_pid,
+            is_leader,
             room_bytes: self.store.room_bytes().unwrap_or(0),
             is_full: self.store.is_full(),
             repaired: self.repaired.load(Relaxed),
@@ -195,9 +181,7 @@ impl Server {
             unobtainable: self.unobtainable.load(Relaxed),
             unnamed: self.unnamed.load(Relaxed),
         };
-        let machine = Op::put(format!("{}{index}", keys::MACHINES), &self.machine);
-        let build = Op::put(format!("{}{index}", keys::BUILDS), &fabric_study::BUILD);
-        etcd.apply(&[build, machine, Op::put_for(held, self.own_key(), &status)]).await
+        etcd.apply(&[Op::put_for(held, self.own_key(), &status)]).await
     }
 
     fn own_key(&self) -> String {
@@ -205,47 +189,50 @@ impl Server {
     }
 
     /// The ledger that comes back after a watch has broken may be an older one, or another. So the
-    /// server is unhealthy from that moment, until it has caught up and read the mirror afresh.
+    /// server is unhealthy from that moment, until it has read the mirror afresh.
     pub(super) async fn follow_ledger(&self) {
+        let mut ledgers = self.ledger.subscribe();
         loop {
-            let watch_error = self.watch().await.err();
-            self.lacking().forget();
-            {
-                let mut mirror = self.mirror();
-                if mirror.last_own_heartbeat.is_some() {
-                    tracing::warn!("lost sight of the ledger");
+            let ledger = ledgers.borrow_and_update().clone();
+            if let Some(ledger) = ledger {
+                tokio::select! {
+                    watched = self.watch(&ledger) => self.mirror().watch_error = watched.err(),
+                    _ = ledgers.changed() => {}
                 }
-                (mirror.last_own_heartbeat, mirror.watch_error) = (None, watch_error);
-                mirror.probes = None;
+            }
+            self.lacking().forget();
+            if self.mirror().last_own_heartbeat.take().is_some() {
+                tracing::warn!("lost sight of the ledger");
             }
             sleep(RETRY_AFTER).await;
         }
     }
 
-    /// It also ends when this server is admitted or refused. One that is refused leaves the ledger
-    /// and its store as they are, since another build may record things otherwise.
-    async fn watch(&self) -> Result<()> {
-        let (etcd, live, own_key) = (&self.ledger.etcd, Range::under(keys::LIVE), self.own_key());
-        let refusal = Builds::read(etcd).await?.refusal(self.file.index());
-        // The servers that a rescue has removed have no say until they are heard from again.
-        let is_alone = self.member.is_only_voter(etcd).await?;
-        let refusal = refusal.filter(|_| !is_alone);
-        if refusal.is_none() {
-            self.member.vouch_for(etcd).await?;
-            self.be_heard(self.catch_up()).await?;
-        }
-        let page = etcd.whole_range(live.clone()).await?;
-        let mut fresh = Mirror { refusal, ..Mirror::default() };
+    async fn watch(&self, ledger: &Ledger) -> Result<()> {
+        let (live, own_key) = (Range::under(keys::LIVE), self.own_key());
+        let boot = self.replica().standing().boot;
+        self.read().await?;
+        self.record_trust().await?;
+        self.take_in_unrecorded_results().await?;
+        let page = ledger.etcd.whole_range(live.clone()).await?;
+        let mut fresh = Mirror { boot: Some(boot), ..Mirror::default() };
         page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
-        if is_alone {
-            fresh.builds = Builds::default();
-        }
-        fresh.probes = Some(broadcast::Sender::new(MAX_UNREAD_PROBES));
-        *self.mirror() = fresh;
-        let mut watch = etcd.watch(&live, page.revision()).await?;
-        while let Some(events) = watch.next().await? {
+        {
             let mut mirror = self.mirror();
+            let catalog = &self.replica().catalog;
+            let wanted = catalog.runs_from(Hash::MIN).filter(|(_, it)| !it.wanted_by.is_empty());
+            fresh.changed_runs.extend(wanted.map(|(run, _)| run));
+            fresh.began_at = catalog.time();
+            *mirror = fresh;
+        }
+        self.refresh_queue();
+        let mut watch = ledger.etcd.watch(&live, page.revision()).await?;
+        while let Some(events) = watch.next().await? {
+            if self.replica().standing().boot != boot {
+                break;
+            }
             for event in events {
+                let mut mirror = self.mirror();
                 mirror.apply(&event.entry, event.is_deletion())?;
                 if event.entry.key == own_key && !event.is_deletion() {
                     // After a pause, a heartbeat from before it can arrive before the next is sent.
@@ -253,13 +240,9 @@ impl Server {
                     if previous.is_some_and(|seen| seen.elapsed() >= HEARTBEAT_TIMEOUT) {
                         self.lacking().forget();
                     }
-                    self.has_served.store(true, Relaxed);
                 }
             }
-            if mirror.builds.refusal(self.file.index()) != mirror.refusal {
-                mirror.last_own_heartbeat = None;
-                break;
-            }
+            self.refresh_queue();
             self.mirror_changed.notify_one();
         }
         Ok(())

@@ -1,56 +1,54 @@
-//! A server: an etcd member, a store and the API. Any server can answer anything, and none keeps
-//! state that the others lack.
+//! A server: a store, an etcd member and the API. Any server can answer anything.
 
-mod absent_stores;
-mod builds;
+mod attempts;
 mod checkpoints;
 mod copies;
 mod dispatch;
-mod election_gate;
+mod etcd_process;
 mod figures;
 mod folder;
-mod high_water_marks;
+mod founding;
+mod limits;
 mod member;
 mod mirror;
 mod queue;
-mod reconcile;
-mod recording;
 mod rendezvous;
+mod replication;
 mod routes;
 mod runs;
 mod scrub;
 mod status;
 mod sweeps;
-mod unrecorded;
+mod upgrade;
 
 use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use axum::Router;
 use tokio::runtime::Runtime;
-use tokio::sync::{Notify, RwLock};
+use tokio::sync::{Notify, watch};
 
 use crate::api::PeerStatus;
 use crate::config::listening_address;
+use crate::earlier::Version;
 use crate::error::{At, Kind, Result};
-use crate::etcd::Etcd;
 use crate::ledger::Ledger;
 use crate::listener::HttpListener;
 use crate::process::{raise_open_file_limit, set_process_name, shutdown_signal, start_runtime};
+pub use crate::replica::Disk;
+use crate::replica::Standing;
 use crate::server_client::ServerClient;
-use crate::store::{RecordName, Store};
+use crate::store::Store;
 use crate::{Hash, ServerFile, machine};
-pub use member::Disk;
-use member::Member;
-pub(crate) use member::check_installed;
+pub(crate) use etcd_process::etcd_version;
 use mirror::Mirror;
+use replication::Replication;
 
 /// Requests mostly wait, and a machine may have several servers and their etcd on it.
 const THREADS: usize = 4;
@@ -63,26 +61,31 @@ pub(crate) struct Server {
     machine: String,
     /// To every server, this one included.
     server_clients: Vec<ServerClient>,
-    ledger: Ledger,
-    member: Member,
+    dir: PathBuf,
+    started: Instant,
     store: Store,
+    /// `None` until an earlier version's ledger has been read, if there is one.
+    version: Mutex<Option<Version>>,
+    replication: Replication,
+    member: Mutex<member::Member>,
+    /// The ledger of the etcd that this server is part of, if it is part of one.
+    ledger: watch::Sender<Option<Arc<Ledger>>>,
+    /// The jobs of the parts that were last handed out from.
+    jobs: Mutex<sweeps::JobCache>,
     /// Holds the checkpoints of pending runs.
     pending_dir: PathBuf,
     mirror: Mutex<Mirror>,
     mirror_changed: Notify,
     /// Idle workers wait here in turn, so that new work wakes one of them and not a thousand.
     idle_workers: tokio::sync::Mutex<()>,
-    /// Held for writing while files are removed.
-    gc_lock: RwLock<()>,
+    /// Locked while files are removed.
+    pins: Arc<tokio::sync::Mutex<Vec<copies::Pin>>>,
     repaired: AtomicU64,
-    has_served: AtomicBool,
     lacking: Mutex<scrub::Lacking>,
     unobtainable: AtomicU64,
     /// Files that are in use, and that were found missing or damaged and could not be copied.
     unsound: Mutex<BTreeSet<Hash>>,
     unnamed: AtomicU64,
-    /// Records that this server has written, and that no second machine is known to have.
-    records_only_here: Mutex<BTreeSet<RecordName>>,
 }
 
 /// How to run a server.
@@ -108,16 +111,29 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     once_free("folder", || Ok(lock.try_lock()?)).map_err(|_| Kind::Invalid.because(in_use))?;
     folder::claim(&dir, &options.file, options.disk)?;
 
-    let server = Arc::new(Server::new(options.file, &dir)?);
+    let server = Arc::new(Server::new(options.file, &dir, options.disk)?);
     let runtime =
         start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS))?;
     // The member must not start while another server has this one's address.
     let listener = bind(&runtime, listening_address(server.url()))?;
+    let run = async {
+        if server.file.runs_etcd() {
+            etcd_version()?;
+        }
+        server.upgrade(options.disk).await?;
+        if options.disk == Disk::LastSurvivor {
+            server.go_on_as_last_survivor().await?;
+        }
+        let background = tokio::spawn(server.clone().run_background_tasks());
+        tokio::select! {
+            failed = server.keep_a_ledger() => failed,
+            _ = background => Err(Kind::Local.because("a background task failed")),
+        }
+    };
     let served = runtime.block_on(async {
         tokio::select! {
             failed = listen(&server, listener, options.pages) => failed,
-            failed = server.member.supervise(options.disk, &server.ledger.etcd) => failed,
-            _ = tokio::spawn(server.clone().run_background_tasks()) => Err(Kind::Local.because("a background task failed")),
+            failed = run => failed,
             stopped = shutdown_signal() => stopped,
         }
     });
@@ -156,45 +172,44 @@ async fn listen(server: &Arc<Server>, listener: TcpListener, pages: Router) -> R
 }
 
 impl Server {
-    pub(crate) fn new(file: ServerFile, dir: &Path) -> Result<Self> {
-        let (settings, server_clients) = (&file.etcd, ServerClient::to_each(&file.cluster)?);
-        let endpoints = match file.runs_etcd() {
-            true => vec![settings.endpoints[file.index()].clone()],
-            false => settings.endpoints.clone(),
-        };
-        let (machine, pending_dir) =
-            (file.machine.clone().or_else(machine::identity), dir.join("pending"));
+    pub(crate) fn new(file: ServerFile, dir: &Path, disk: Disk) -> Result<Self> {
+        let machine = file.machine.clone().or_else(machine::identity);
+        let machine = machine.unwrap_or_else(|| machine::UNKNOWN.into());
+        let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));
+        let (pending_dir, version) = (dir.join("pending"), Version::read(dir)?);
+        let store = Store::open(dir.join("store"), pending_dir.clone(), keep_free_bytes)?;
+        file.http_for_etcd()?;
         Ok(Self {
-            machine: machine.unwrap_or_else(|| machine::UNKNOWN.into()),
-            ledger: Ledger::new(Etcd::new(file.http_for_etcd()?, endpoints, &settings.prefix)),
-            member: Member::new(&file, dir, server_clients.clone())?,
-            store: Store::open(
-                dir.join("store"),
-                pending_dir.clone(),
-                file.keep_free_mb.map(|it| it.saturating_mul(1 << 20)),
-            )?,
+            server_clients: ServerClient::to_each(&file.cluster)?,
+            replication: Replication::open(&file, &store, &machine, disk)?,
+            machine,
+            dir: dir.to_owned(),
+            started: Instant::now(),
+            store,
+            version: Mutex::new(version),
+            member: Mutex::default(),
+            ledger: watch::Sender::new(None),
+            jobs: Mutex::default(),
             pending_dir,
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),
             idle_workers: tokio::sync::Mutex::default(),
-            gc_lock: RwLock::default(),
+            pins: Arc::default(),
             repaired: AtomicU64::new(0),
-            has_served: AtomicBool::new(false),
             lacking: Mutex::default(),
             unobtainable: AtomicU64::new(0),
             unsound: Mutex::default(),
             unnamed: AtomicU64::new(0),
-            records_only_here: Mutex::default(),
-            server_clients,
             file,
         })
     }
 
     async fn run_background_tasks(self: Arc<Self>) {
         tokio::join!(
+            self.replicate_records(),
             self.send_heartbeats(),
             self.follow_ledger(),
-            self.detect_lost_workers(),
+            self.tidy_ledger(),
             self.scrub(),
             self.clear_checkpoints()
         );
@@ -213,22 +228,32 @@ impl Server {
         (0..self.server_clients.len()).filter(|&index| index != self.file.index())
     }
 
+    fn uptime(&self) -> Duration {
+        self.started.elapsed()
+    }
+
+    fn ledger(&self) -> Result<Arc<Ledger>> {
+        self.ledger.borrow().clone().ok_or(Kind::Unavailable.because("it has no etcd member yet"))
+    }
+
     fn peer_status(&self) -> PeerStatus {
-        let (is_healthy, is_unrecorded) = (self.check_health().is_ok(), self.store.is_unrecorded());
-        let has_served = self.has_served.load(Relaxed);
-        PeerStatus { is_healthy, has_served, is_unrecorded, ..self.member.peer_status() }
+        let Standing { is_caught_up, high_water_mark, .. } = *self.replica().standing();
+        let earlier_ledger = lock(&self.version).map(|version| version.earlier_ledger);
+        let member = lock(&self.member);
+        PeerStatus {
+            is_caught_up,
+            high_water_mark,
+            earlier_ledger,
+            etcd_pid: member.pid,
+            member: member.state,
+        }
     }
 
     fn mirror(&self) -> MutexGuard<'_, Mirror> {
-        self.mirror.lock().expect("nothing panics while it is locked")
+        lock(&self.mirror)
     }
 }
 
-fn check_build(build: &str) -> Result<()> {
-    let ours = fabric_study::BUILD;
-    if build == ours {
-        return Ok(());
-    }
-    let problem = format!("this is build {build}, and the cluster runs {ours}; use the same one");
-    Err(Kind::OtherBuild.because(problem))
+fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.lock().expect("nothing panics while it is locked")
 }

@@ -3,8 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::time::{Duration, Instant};
 
-use crate::ledger::PendingRun;
-use crate::{AttemptId, Hash, WorkerId};
+use crate::{AttemptId, Hash, SweepRequest, WorkerId};
 
 /// Servers choose at the same time. Each looks this far into a sweep for a run that the others
 /// will leave to it.
@@ -25,6 +24,23 @@ pub(super) struct Queue {
     turns: u64,
 }
 
+/// What a server needs in order to hand a run out.
+#[derive(Debug, Clone, Default)]
+pub(super) struct PendingRun {
+    pub wanted_by: Vec<SweepRequest>,
+    /// Oldest first. Any but the first is a backup attempt.
+    pub open: Vec<AttemptId>,
+    pub crashed_on: Vec<WorkerId>,
+    /// It has ended in the ledger, and its record is on its way to the stores.
+    pub is_ending: bool,
+}
+
+impl PendingRun {
+    fn is_taken(&self) -> bool {
+        self.is_ending || !self.open.is_empty()
+    }
+}
+
 struct Entry {
     pending_run: PendingRun,
     is_taken: bool,
@@ -41,7 +57,7 @@ struct SweepQueue {
 }
 
 impl Queue {
-    /// Takes in the ledger's word on a run.
+    /// Takes in what the catalog and the ledger say of a run.
     pub fn set(&mut self, run: Hash, pending_run: Option<PendingRun>) {
         self.reserved.remove(&run);
         let before =
@@ -51,8 +67,7 @@ impl Queue {
         after.iter().for_each(|&id| _ = self.open.entry(id).or_insert_with(Instant::now));
         self.replace(
             run,
-            pending_run
-                .map(|pending_run| Entry { is_taken: !pending_run.open.is_empty(), pending_run }),
+            pending_run.map(|pending_run| Entry { is_taken: pending_run.is_taken(), pending_run }),
         );
     }
 
@@ -160,7 +175,7 @@ impl Queue {
         };
         self.replace(
             run,
-            Some(Entry { is_taken: is_reserved || !pending_run.open.is_empty(), pending_run }),
+            Some(Entry { is_taken: is_reserved || pending_run.is_taken(), pending_run }),
         );
     }
 
@@ -203,7 +218,6 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::SweepRequest;
 
     /// Queues a sweep, and gives its runs.
     fn submit(queue: &mut Queue, owner: &str, name: &str, runs: usize) -> Vec<Hash> {

@@ -9,10 +9,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Server;
-use super::runs::check_limit;
+use super::limits::{check_limit, json_bytes};
 use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous};
 use crate::error::Result;
-use crate::ledger::json_bytes;
 use crate::{AttemptId, WorkerId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -68,11 +67,11 @@ impl Server {
 
     pub(super) async fn invite(self: Arc<Self>, Invite(rendezvous): Invite) -> Result<usize> {
         check_limit("bytes in an invitation", json_bytes(&rendezvous), MAX_INVITATION_BYTES)?;
-        self.ledger.renew_rendezvous(&rendezvous).await?;
+        self.ledger()?.renew_rendezvous(&rendezvous).await?;
         Ok(self.mirror().workers.len())
     }
 
     pub(super) async fn close_rendezvous(self: Arc<Self>, close: CloseRendezvous) -> Result<()> {
-        self.ledger.close_rendezvous(close.attempt).await
+        self.ledger()?.close_rendezvous(close.attempt).await
     }
 }

@@ -14,11 +14,10 @@ use futures_util::TryStreamExt;
 use super::Server;
 use crate::Hash;
 use crate::api::{
-    AS_OF, Call, FILES, GetCommitted, GetLog, GetPeerStatus, GetRevision, HEALTH,
-    MAX_REQUEST_BYTES, OWN_FILES,
+    AS_OF, Call, FILES, GetPeerStatus, GetRevision, HEALTH, MAX_REQUEST_BYTES, OWN_FILES,
 };
+use crate::catalog::AsOf;
 use crate::error::{Error, Kind, Result};
-use crate::ledger::AsOf;
 use crate::transfer::chunks_of;
 
 type Shared = State<Arc<Server>>;
@@ -30,16 +29,16 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::read_runs)
         .answer(Server::verify_run)
         .answer_dated(Server::open_sweep)
-        .answer_dated(Server::submit)
+        .answer(Server::submit)
         .answer_dated(Server::save_run)
         .answer_dated(Server::delete_runs)
-        // The answers above depend on which results there are.
-        .route_layer(from_fn_with_state(server.clone(), require_followed_ledger))
         .route(HEALTH, get(()))
         .route(&format!("{FILES}/{{hash}}"), get(download).put(upload))
-        .route(&format!("{OWN_FILES}/{{hash}}"), get(download_own))
         .answer(Server::status)
-        .answer(|server, _: GetRevision| async move { server.ledger.revision().await })
+        .answer(|server, _: GetRevision| async move {
+            server.read().await?;
+            Ok(server.replica().catalog.time())
+        })
         .answer(Server::follow)
         .answer(Server::list_sweeps)
         .answer(Server::find_sweep)
@@ -56,20 +55,17 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::get_blob)
         .answer(Server::publish_checkpoints)
         .answer(Server::list_checkpoints)
-        .answer(Server::store_copies)
-        .answer(Server::store_records)
         .answer(Server::collect_garbage)
         .route_layer(from_fn_with_state(server.clone(), require_quorum))
         // A server that is only slow must not cost its workers their leases. etcd decides on those.
         .answer(Server::heartbeat)
-        .answer(Server::list_records)
+        // The stores do without etcd.
+        .route(&format!("{OWN_FILES}/{{hash}}"), get(download_own))
+        .answer(Server::store_copies)
+        .answer(Server::exchange)
         .answer(Server::read_records)
         .answer(Server::find_files)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
-        .answer(|server, _: GetLog| async move { server.member.log().await })
-        .answer(
-            |server, GetCommitted { up_to }| async move { server.member.committed(up_to).await },
-        )
         .route_layer(from_fn(keep_from_browsers))
         .with_state(server.clone())
         .merge(pages)
@@ -104,18 +100,17 @@ impl Answer for Router<Arc<Server>> {
         method: fn(Arc<Server>, C, AsOf) -> F,
     ) -> Self {
         let handler = move |State(server): Shared, headers: HeaderMap, Json(call): Json<C>| async move {
-            let as_of = as_of(&headers)?;
-            server.ledger.check_date(as_of).await?;
-            method(server, call, as_of).await.map(Json)
+            method(server, call, as_of(&headers)?).await.map(Json)
         };
         self.route(C::PATH, post(handler))
     }
 }
 
 fn as_of(headers: &HeaderMap) -> Result<AsOf> {
-    let Some(header) = headers.get(AS_OF) else { return Ok(AsOf::UNDATED) };
+    let Some(header) = headers.get(AS_OF) else { return Ok(AsOf::NOW) };
     let revision = header.to_str().ok().and_then(|text| text.parse().ok());
-    revision.map(AsOf).ok_or_else(|| Kind::Invalid.because(format!("`{AS_OF}` is not a revision")))
+    let as_of = revision.map(|revision| AsOf(Some(revision)));
+    as_of.ok_or_else(|| Kind::Invalid.because(format!("`{AS_OF}` is not a revision")))
 }
 
 impl IntoResponse for Error {
@@ -152,14 +147,6 @@ async fn keep_from_browsers(request: Request, next: Next) -> Result<Response> {
 async fn require_quorum(State(server): Shared, request: Request, next: Next) -> Result<Response> {
     server.check_health()?;
     Ok(next.run(request).await)
-}
-
-async fn require_followed_ledger(
-    State(server): Shared,
-    request: Request,
-    next: Next,
-) -> Result<Response> {
-    server.if_ledger_is_followed(next.run(request)).await
 }
 
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {

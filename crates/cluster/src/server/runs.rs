@@ -1,42 +1,45 @@
 //! Listing, showing, checking, saving and deleting runs.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use super::Server;
-use crate::api::{
-    DeleteRuns, FindRun, ListRuns, MAX_RUNS, MAX_TEXT_BYTES, ReadRuns, RunPage, SaveRun, VerifyRun,
-};
-use crate::bundle::is_plain_name;
-use crate::error::{Kind, Result};
-use crate::ledger::{AsOf, json_bytes};
-use crate::record::RecordId;
-use crate::store::StoredRecord;
-use crate::{Hash, RunRecord, RunResult};
+use jiff::Timestamp;
 
-const MAX_NAME_BYTES: usize = 200;
+use super::Server;
+use super::limits::{check_limit, check_name, check_result};
+use crate::api::{
+    DeleteRuns, FindRun, ListRuns, MAX_RUNS, ReadRuns, RequestId, RunPage, SaveRun, VerifyRun,
+};
+use crate::catalog::{AsOf, Catalog, Name};
+use crate::error::{Error, Kind, Result};
+use crate::ledger::keys;
+use crate::process::run_blocking;
+use crate::replica::Reading;
+use crate::{Hash, RunRecord, State};
+
 const MAX_SEARCH_BYTES: usize = 1000;
 
 impl Server {
     pub(super) async fn list_runs(self: Arc<Self>, query: ListRuns) -> Result<RunPage> {
         check_name(query.after.as_deref().unwrap_or_default())?;
         check_limit("bytes in a search", query.search.len(), MAX_SEARCH_BYTES)?;
-        let warnings = self.warnings_of_doubt();
-        let mut page = self.ledger.list(&query).await?;
-        self.record_results(page.runs.iter().collect()).await?;
-        for record in &mut page.runs {
+        self.read().await?;
+        let running = self.mirror().running();
+        let (keys, next) = page(&self.replica().catalog, &query, &running)?;
+        let mut runs = Vec::from_iter(self.runs(&keys).await?.0.into_iter().flatten());
+        runs.retain(|run| query.state.is_none_or(|state| state == run.state));
+        for run in &mut runs {
             // A result whose files are lost must still be there to see, and to delete.
-            _ = self.load_figures(record).await;
+            _ = self.load_figures(run).await;
         }
-        Ok(RunPage { warnings, ..page })
+        Ok(RunPage { runs, next, warnings: self.warnings_of_doubt() })
     }
 
     pub(super) async fn find_run(self: Arc<Self>, find: FindRun) -> Result<RunRecord> {
         check_name(&find.key)?;
-        let mut record = self.find_or_deny(&find.key).await?;
-        self.record_results(vec![&record]).await?;
-        _ = self.load_figures(&mut record).await;
-        Ok(record)
+        let mut run = self.run_starting_with(&find.key).await?;
+        _ = self.load_figures(&mut run).await;
+        Ok(run)
     }
 
     pub(super) async fn read_runs(
@@ -44,20 +47,19 @@ impl Server {
         read: ReadRuns,
     ) -> Result<Vec<Option<RunRecord>>> {
         check_limit("runs", read.runs.len(), MAX_RUNS)?;
-        let mut records = match read.ledger_only {
-            true => self.ledger.read(&read.runs).await?,
-            false => self.read_or_deny(&read.runs).await?,
-        };
-        self.record_results(records.iter().flatten().collect()).await?;
-        for record in records.iter_mut().flatten() {
-            self.load_figures(record).await?;
+        let (mut runs, reading) = self.runs(&read.runs).await?;
+        if !read.ledger_only && runs.contains(&None) {
+            self.check_may_deny_absent(&reading, &read.runs).await?;
+            runs = self.runs(&read.runs).await?.0;
         }
-        Ok(records)
+        for run in runs.iter_mut().flatten() {
+            self.load_figures(run).await?;
+        }
+        Ok(runs)
     }
 
     pub(super) async fn verify_run(self: Arc<Self>, verify: VerifyRun) -> Result<RunRecord> {
-        let mut record = self.find_or_deny(&verify.run.to_string()).await?;
-        self.record_results(vec![&record]).await?;
+        let mut record = self.run_starting_with(&verify.run.to_string()).await?;
         let files = record.files();
         let Some(result) = &mut record.result else {
             let (run, state) = (record.key.short(), record.state);
@@ -69,94 +71,252 @@ impl Server {
     }
 
     pub(super) async fn save_run(self: Arc<Self>, save: SaveRun, as_of: AsOf) -> Result<RunRecord> {
-        let SaveRun { owner, mut result } = save;
+        let SaveRun { owner, mut result, request } = save;
         check_result(&result)?;
         check_name(&owner)?;
-        let copies = self.replicate(result.files()).await?;
-        as_of.check_nothing_deleted(copies.made_after)?;
+        let (key, summary) = (result.bundle, result.measured.summary.clone());
+        let copies = self.replicate(result.files(), Some((key, request))).await?;
         copies.record_in(&mut result);
-        let now = self.occasion();
-        self.ledger.renew_records(&[result.bundle], now).await?;
-        let mut record = self.ledger.import(&owner, result, now, copies.made_after).await?;
-        if record.result.is_some() {
-            self.record(&[StoredRecord::Result(record.clone().into())]).await?;
+        self.read().await?;
+        if !self.replica().catalog.knows(key, request) {
+            let before = self.catalogued(&[key]).await?.pop().flatten();
+            let fresh =
+                RunRecord::new(key, &summary.scenario, &summary.scheme, summary.seed, &owner);
+            let mut run = before.unwrap_or(fresh);
+            run.keep(result);
+            let record = self.replica().catalog.save(request, &run, as_of)?;
+            self.write(vec![record]).await?;
         }
-        record.result.iter_mut().for_each(|result| copies.record_in(result));
-        self.load_figures(&mut record).await?;
-        Ok(record)
+        let run = self.catalogued(&[key]).await?.pop().flatten();
+        let mut run = run.ok_or(Kind::Gone.because("the result has been deleted since"))?;
+        if let Some(result) = &mut run.result {
+            copies.record_in(result);
+        }
+        self.load_figures(&mut run).await?;
+        Ok(run)
     }
 
     pub(super) async fn delete_runs(
         self: Arc<Self>,
-        delete: DeleteRuns,
+        DeleteRuns { runs, submitted }: DeleteRuns,
         as_of: AsOf,
     ) -> Result<usize> {
-        let DeleteRuns { runs, submitted } = delete;
         check_limit("runs", runs.len(), MAX_RUNS)?;
         if submitted.as_ref().is_some_and(|times| times.len() != runs.len()) {
             return Err(Kind::Invalid.because("`submitted` needs a time for each run"));
         }
-        let named = submitted.map(|times| {
-            BTreeSet::from_iter(runs.iter().zip(times).map(|(&run, at)| RecordId::new(run, at)))
-        });
-        let unheard = self.check_may_delete(&runs, named.as_ref()).await?;
-        let mut seen =
-            Vec::from_iter(self.ledger.read_as_of(&runs, as_of).await?.into_iter().flatten());
-        seen.retain(|record| named.as_ref().is_none_or(|named| named.contains(&record.first_id())));
-        let mut deletions = self.ledger.delete(&seen, &unheard).await?;
-        let deleted = BTreeSet::from_iter(deletions.iter().map(|deletion| deletion.id.key));
-        // This may repeat a request that changed the ledger, and got no further.
-        let others = &BTreeSet::from_iter(runs) - &deleted;
-        deletions.extend(self.ledger.deletions_of(&Vec::from_iter(others)).await?);
-
-        let files = deletions.iter().flat_map(|deletion| &deletion.files).copied().collect();
-        let records = Vec::from_iter(deletions.into_iter().map(StoredRecord::Deletion));
-        self.record_in_at_least(self.stores_for_a_deletion(), &records).await?;
-        self.collect_garbage_everywhere(files).await;
-        Ok(deleted.len())
-    }
-
-    /// Names the records of those of `runs` whose result no server has a sound copy of, so that they
-    /// can be simulated again. The stores keep them, since a disk that has one may yet come back.
-    pub(super) async fn lost_results(&self, runs: &[Hash]) -> Result<BTreeSet<RecordId>> {
-        let (unsound, mut lost) = (self.unsound().clone(), BTreeSet::new());
-        if unsound.is_empty() {
-            return Ok(lost);
-        }
-        for record in self.ledger.read(runs).await?.iter().flatten() {
-            let files = record.result.as_ref().map(RunResult::files).unwrap_or_default();
-            for &file in files.intersection(&unsound) {
-                if self.is_lost(file).await? && lost.insert(record.id()) {
-                    tracing::warn!("run {} has no sound copy, and is done again", record.key);
+        self.check_may_deny_absent(&self.read().await?, &runs).await?;
+        let (mut deletions, mut files) = (BTreeMap::new(), BTreeSet::new());
+        {
+            let catalog = &self.replica().catalog;
+            for (at, &run) in runs.iter().enumerate() {
+                let submitted = submitted.as_ref().map(|times| times[at]);
+                if let Some(deletion) =
+                    catalog.delete(RequestId::default(), run, submitted, as_of)?
+                {
+                    files.extend(&deletion.record.released);
+                    deletions.insert(run, deletion);
                 }
             }
         }
-        Ok(lost)
+        let count = deletions.len();
+        self.write(deletions.into_values().collect()).await?;
+        self.collect_garbage_everywhere(files).await;
+        Ok(count)
+    }
+
+    /// Lets those of `runs` be simulated again whose result no server has a sound copy of. Each keeps
+    /// its record, since a disk that has one may yet come back.
+    pub(super) async fn give_up_lost_results(&self, runs: &[Hash]) -> Result<()> {
+        let unsound = self.unsound().clone();
+        let is_suspect = |run: &&Hash| {
+            let replica = self.replica();
+            let listing = replica.catalog.run(**run).map(|entry| &entry.listing);
+            listing.is_some_and(|it| it.state.has_result() && !it.files.is_disjoint(&unsound))
+        };
+        let suspects = Vec::from_iter(runs.iter().filter(is_suspect).copied());
+        for mut run in self.catalogued(&suspects).await?.into_iter().flatten() {
+            let files = run.result.as_ref().map(|result| result.files()).unwrap_or_default();
+            for &file in files.intersection(&unsound) {
+                if run.state.has_result() && self.is_lost(file).await? {
+                    tracing::warn!("run {} has no sound copy, and is done again", run.key);
+                    run.state = State::Queued;
+                    let record = self.replica().catalog.end(RequestId::default(), &run);
+                    self.write(vec![record]).await?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives new records to the results that a `request` reuses, where an absent disk may have the
+    /// deletion of the old ones.
+    pub(super) async fn renew_results(&self, runs: &[Hash], request: RequestId) -> Result<()> {
+        let is_due = |run: &Hash| self.replica().catalog.is_due_for_renewal(*run);
+        for due in Vec::from_iter(runs.iter().copied().filter(is_due)).chunks(MAX_RUNS) {
+            let runs = self.catalogued(due).await?.into_iter().flatten();
+            let renew = |run: RunRecord| {
+                self.replica().catalog.end(RequestId::of(&(request, run.key)), &run)
+            };
+            self.write(runs.filter(|run| is_due(&run.key)).map(renew).collect()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn restore_results_found_again(&self) -> Result<()> {
+        let lost = self.replica().catalog.lost_results();
+        for mut run in self.stored_runs(lost).await? {
+            let (store, files) = (self.store.clone(), run.files());
+            let is_sound = run_blocking(move || Ok(files.iter().all(|&it| store.is_intact(it))));
+            if let (true, Some(result)) = (is_sound.await?, run.result.clone()) {
+                let id = RequestId::default();
+                self.replicate(run.files(), Some((run.key, id))).await?;
+                run.keep(result);
+                self.read().await?;
+                let record = self.replica().catalog.restore(id, &run);
+                self.write(Vec::from_iter(record)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// The runs as the catalog has them now, without the attempts that are in the ledger.
+    pub(super) async fn catalogued(&self, keys: &[Hash]) -> Result<Vec<Option<RunRecord>>> {
+        let mut found = Vec::new();
+        {
+            let catalog = &self.replica().catalog;
+            for &key in keys {
+                found.push(catalog.run(key).map(|entry| {
+                    let planned = entry.record.is_none().then(|| catalog.planned(key)).flatten();
+                    (entry.record, planned, entry.listing.state, entry.wanted_by.clone())
+                }));
+            }
+        }
+        let names = found.iter().flatten().filter_map(|it| it.0).collect();
+        let mut stored = self.stored_runs(names).await?.into_iter();
+        let runs = found.into_iter().map(|found| {
+            let (name, planned, state, wanted_by) = found?;
+            let mut run = if name.is_some() { stored.next() } else { planned }?;
+            if matches!(state, State::Queued | State::Cancelled) {
+                run.queue();
+                (run.state, run.wanted_by) = (state, wanted_by);
+            }
+            Some(run)
+        });
+        Ok(runs.collect())
+    }
+
+    async fn stored_runs(&self, names: Vec<Name>) -> Result<Vec<RunRecord>> {
+        let unreadable = |key: Hash, error| Kind::Local.because(format!("run {key}: {error}"));
+        let records = self.load_records(names).await?;
+        records.iter().map(|it| it.run().map_err(|error| unreadable(it.name.0, error))).collect()
+    }
+
+    /// Reads runs linearizably, each with its attempts so far.
+    async fn runs(&self, keys: &[Hash]) -> Result<(Vec<Option<RunRecord>>, Reading)> {
+        let ledger = self.ledger()?;
+        if keys.is_empty() {
+            ledger.etcd.get(keys::RENDEZVOUS.into()).await?;
+        }
+        let slots = ledger.slots(keys).await?.into_iter();
+        let mut attempted = BTreeMap::from_iter(slots.filter_map(|it| Some((it.key, it.run?))));
+        let reading = self.read().await?;
+        let is_over = |(&key, run): (&Hash, &RunRecord)| {
+            let is_wanted = self.replica().catalog.wanted(key).is_some();
+            (!run.state.is_pending() || !is_wanted).then_some(key)
+        };
+        for slot in self.tidy(&Vec::from_iter(attempted.iter().filter_map(is_over))).await? {
+            attempted.remove(&slot.key);
+            attempted.extend(slot.run.map(|run| (slot.key, run)));
+        }
+        let mut runs = self.catalogued(keys).await?;
+        for run in runs.iter_mut().flatten().filter(|run| run.state.is_pending()) {
+            if let Some(entry) = attempted.get(&run.key) {
+                run.state = entry.state;
+                run.attempts.clone_from(&entry.attempts);
+                run.attempts_forgiven = entry.attempts_forgiven;
+            }
+        }
+        Ok((runs, reading))
+    }
+
+    async fn run_starting_with(&self, start: &str) -> Result<RunRecord> {
+        let find = || {
+            let replica = self.replica();
+            let first = Hash::first_starting_with(start);
+            let runs = first.into_iter().flat_map(|first| replica.catalog.runs_from(first));
+            only("run", start, runs.map(|(key, _)| key))
+        };
+        let reading = self.read().await?;
+        if find()?.is_none() {
+            self.check_may_deny(&reading, start).await?;
+        }
+        let run = self.runs(&Vec::from_iter(find()?)).await?.0.pop().flatten();
+        run.ok_or_else(|| Kind::NotFound.because(format!("there is no run `{start}`")))
+    }
+
+    async fn check_may_deny_absent(&self, reading: &Reading, runs: &[Hash]) -> Result<()> {
+        for &run in runs {
+            if self.replica().catalog.run(run).is_none() {
+                self.check_may_deny(reading, &run.to_string()).await?;
+            }
+        }
+        Ok(())
     }
 }
 
-pub(super) fn check_result(result: &RunResult) -> Result<()> {
-    if !result.measured.is_result() {
-        return Err(Kind::Invalid.because("an interrupted run is not a result"));
+/// The one key that starts so, of `keys` which begin with the least that could.
+pub(super) fn only(
+    what: &str,
+    start: &str,
+    keys: impl Iterator<Item = Hash>,
+) -> Result<Option<Hash>, Error> {
+    match Vec::from_iter(keys.take(2).filter(|key| key.starts_with(start)))[..] {
+        [] => Ok(None),
+        [key] if !start.is_empty() => Ok(Some(key)),
+        _ => Err(Kind::Invalid.because(format!("`{start}` could be more than one {what}"))),
     }
-    check_plain(&result.measured.summary.scheme)?;
-    check_name(&result.measured.summary.scenario)?;
-    check_limit("bytes in a summary", json_bytes(result), MAX_TEXT_BYTES)
 }
 
-/// Schemes and inputs give their names to folders and files on other people's machines.
-pub(super) fn check_plain(name: &str) -> Result<()> {
-    let refusal = || Kind::Invalid.because(format!("`{name}` is not a plain name"));
-    is_plain_name(name).then_some(()).ok_or_else(refusal)
+/// The keys on a page of runs, and the place after the last of them if the page is full.
+fn page(
+    catalog: &Catalog,
+    query: &ListRuns,
+    running: &BTreeSet<Hash>,
+) -> Result<(Vec<Hash>, Option<String>)> {
+    let words = Vec::from_iter(query.search.split_whitespace().map(str::to_lowercase));
+    let is_match = |&run: &Hash| {
+        catalog.run(run).is_some_and(|entry| {
+            let is_running = entry.listing.state.is_pending() && running.contains(&run);
+            let state = if is_running { State::Running } else { entry.listing.state };
+            query.state.is_none_or(|wanted| wanted == state)
+                && words.iter().all(|word| entry.listing.words.contains(word))
+        })
+    };
+    let limit = query.limit.clamp(1, MAX_RUNS);
+    let after = query.after.as_deref().filter(|after| !after.is_empty());
+    let no_place = || Kind::Invalid.because("`after` is not where a listing has ended");
+    let keys: Vec<_> = match query.sweep {
+        Some(sweep) => {
+            let after = after.map(|it| it.parse().map_err(|_| no_place())).transpose()?;
+            let runs = catalog.runs_from(after.unwrap_or(Hash::MIN)).map(|(run, _)| run);
+            let runs = runs.filter(|&run| Some(run) != after && catalog.is_in_sweep(run, sweep));
+            runs.filter(is_match).take(limit).collect()
+        }
+        None => {
+            let after = after.map(|it| parse_place(it).ok_or_else(no_place)).transpose()?;
+            catalog.runs_before(after).filter(is_match).take(limit).collect()
+        }
+    };
+    let place = |&run: &Hash| match query.sweep {
+        Some(_) => Some(run.to_string()),
+        None => Some(format!("{}/{run}", catalog.run(run)?.listing.submitted.as_nanosecond())),
+    };
+    let next = keys.get(limit - 1).and_then(place);
+    Ok((keys, next))
 }
 
-pub(super) fn check_name(name: &str) -> Result<()> {
-    check_limit("bytes in a name", name.len(), MAX_NAME_BYTES)
-}
-
-pub(super) fn check_limit(what: &str, count: usize, most: usize) -> Result<()> {
-    if count > most {
-        return Err(Kind::TooLarge.because(format!("there are {count} {what}; the most is {most}")));
-    }
-    Ok(())
+fn parse_place(place: &str) -> Option<(Timestamp, Hash)> {
+    let (nanos, run) = place.split_once('/')?;
+    Some((Timestamp::from_nanosecond(nanos.parse().ok()?).ok()?, run.parse().ok()?))
 }

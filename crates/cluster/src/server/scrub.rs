@@ -1,7 +1,7 @@
 //! Finds copies that are lost, damaged or unused, without waiting for anyone to ask for them.
 //!
-//! A ledger can forget, so a file that it does not name may be a result's last copy. Such a file is
-//! removed only if a recorded deletion names it.
+//! A file that no record uses may be a result's last copy, if that record is on an absent disk. So
+//! it is removed only if a record has released it.
 
 use std::collections::BTreeSet;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +12,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::sleep;
 
 use super::Server;
+use super::copies::KEEP_UNUSED_FOR;
 use crate::Hash;
 use crate::api::CollectGarbage;
 use crate::error::Result;
@@ -19,20 +20,16 @@ use crate::process::run_blocking;
 
 const MIN_PASS_INTERVAL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// It goes by count, since the time that comparing takes is mostly a wait for etcd.
 const PAUSE_PER_FILE: Duration = Duration::from_micros(200);
 /// Verifying checksums is followed by a pause this many times as long, so that a large store is not
 /// always busy.
 const PAUSE_FACTOR: u32 = 20;
-/// An unused file that is younger may be about to be committed, even if it was deleted before.
-/// Removing it would be safe, but would waste an upload.
-const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
 const COPIES_AT_ONCE: usize = 8;
 
 /// How many files a store lacks.
 #[derive(Default)]
 pub(super) struct Lacking {
-    /// `None` until a comparison with the ledger that began after the server's last absence.
+    /// `None` until a comparison with the catalog that began after the server's last absence.
     pub count: Option<u64>,
     absences: u64,
 }
@@ -49,7 +46,7 @@ impl Server {
     pub(super) async fn scrub(self: &Arc<Self>) {
         let has_been_away = || self.lacking().count.is_none();
         tokio::join!(
-            self.run_periodically(|| self.compare_with_ledger(), has_been_away),
+            self.run_periodically(|| self.compare_with_catalog(), has_been_away),
             self.run_periodically(|| self.verify_checksums(), || false)
         );
     }
@@ -82,10 +79,14 @@ impl Server {
         }
     }
 
-    async fn compare_with_ledger(self: &Arc<Self>) -> Result<Duration> {
-        let (store, deleted) = (self.store.clone(), self.be_heard(self.reconcile()).await?);
-        let absences = self.lacking().absences;
-        let in_use = self.ledger.files_in_use().await?;
+    async fn compare_with_catalog(self: &Arc<Self>) -> Result<Duration> {
+        let (store, absences) = (self.store.clone(), self.lacking().absences);
+        self.check_records(false).await?;
+        self.read().await?;
+        let (in_use, deleted) = {
+            let catalog = &self.replica().catalog;
+            (catalog.files_in_use(), catalog.released_files())
+        };
         let pause = PAUSE_PER_FILE * (in_use.len() + deleted.len()) as u32;
         self.unsound().retain(|file| in_use.contains(file));
         let (mut missing, unused) = run_blocking(move || {
@@ -110,28 +111,22 @@ impl Server {
         let failures =
             repairs.buffer_unordered(COPIES_AT_ONCE).filter(|&done| async move { !done });
         self.unobtainable.store(failures.count().await as u64, Relaxed);
-        let files = &unused & &deleted;
-        if !files.is_empty() {
-            self.clone().collect_garbage(CollectGarbage { files }).await?;
-        }
+        self.clone().collect_garbage(CollectGarbage { files: &unused & &deleted }).await?;
+        self.restore_results_found_again().await?;
         Ok(pause)
     }
 
     async fn verify_checksums(&self) -> Result<Duration> {
         let (started, store) = (Instant::now(), self.store.clone());
+        self.check_records(true).await?;
         let damaged = run_blocking(move || {
-            let unopened = store.records.set_damaged_results_aside();
-            let damaged = store.list().into_iter().filter(|&file| !store.is_intact(file));
-            Ok((unopened, Vec::from_iter(damaged)))
+            Ok(Vec::from_iter(store.list().into_iter().filter(|&file| !store.is_intact(file))))
         });
-        let ((unopened, damaged), spent) = (damaged.await?, started.elapsed());
+        let (damaged, spent) = (damaged.await?, started.elapsed());
         // It stays until there is a better one: most of a result may be more than none.
         for file in damaged.into_iter().filter(|&file| self.store.path(file).exists()) {
             tracing::warn!("file {file} is damaged");
             self.repair(file).await;
-        }
-        if let Err(error) = self.copy_results(&unopened, |it| self.record_here(it)).await {
-            tracing::warn!("cannot replace the records that cannot be opened: {error}");
         }
         Ok(spent * PAUSE_FACTOR)
     }

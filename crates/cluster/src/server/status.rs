@@ -8,7 +8,6 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::Server;
-use super::builds::describe_refusal;
 use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus};
 use crate::config::server_name;
 use crate::error::Result;
@@ -43,7 +42,7 @@ impl Server {
         let keepers = servers.values().filter(|it| it.unnamed > 0);
         warnings.extend(keepers.map(|ServerStatus { name, unnamed, .. }| {
             let files = if *unnamed == 1 { "file" } else { "files" };
-            format!("{name} keeps {unnamed} {files} that the ledger does not name")
+            format!("{name} keeps {unnamed} {files} that no record names")
         }));
         let mut workers: Vec<_> = mirror.workers.values().cloned().collect();
         workers.sort_by(|a, b| (a.name.len(), &a.name).cmp(&(b.name.len(), &b.name)));
@@ -52,13 +51,23 @@ impl Server {
         Ok(ClusterStatus { build, servers, workers, queued, running, warnings, slurm: Vec::new() })
     }
 
+    /// Says why a listing may not have every result.
+    pub(super) fn warnings_of_doubt(&self) -> Vec<String> {
+        let unheard = self.replica().never_heard();
+        let warning = format!(
+            "the cluster may lack results and deletions until it has heard the store of {}. If a \
+             disk is lost for good, start its server with an empty folder",
+            crate::replica::names(&unheard)
+        );
+        Vec::from_iter((!unheard.is_empty()).then_some(warning))
+    }
+
     pub(super) fn warnings(&self, up: &BTreeMap<usize, ServerStatus>) -> Vec<String> {
         let mut warnings = Vec::new();
         for (index, name) in (0..self.server_clients.len()).map(|index| (index, server_name(index)))
         {
-            let build = self.mirror().servers.get(&index).map(|server| server.build.clone());
-            if let Some(build) = build.filter(|build| build != fabric_study::BUILD) {
-                warnings.push(describe_refusal(index, &build, fabric_study::BUILD));
+            if let Some(refusal) = self.replica().refusal_of(index, self.uptime()) {
+                warnings.push(refusal);
                 continue;
             }
             let Some(server) = up.get(&index) else {

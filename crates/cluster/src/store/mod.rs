@@ -5,9 +5,8 @@ mod records;
 use std::fs;
 use std::future::ready;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
-use std::time::{Duration, Instant};
+use std::time::{Duration, Instant, SystemTime};
 
 use axum::body::Bytes;
 use futures_util::{Stream, TryStreamExt};
@@ -16,57 +15,30 @@ use crate::Hash;
 use crate::error::{At, Error, Kind, Result};
 use crate::process::run_blocking;
 use crate::transfer::{check_size, receive};
-use records::Records;
-pub(crate) use records::{RecordName, StoredRecord};
+pub(crate) use records::{Contents, Records};
 
 /// What is left for etcd, unless the disk is small or the operator says otherwise.
 const KEEP_FREE_BYTES: u64 = 1 << 30;
 const COUNT_AS_FULL_FOR: Duration = Duration::from_secs(5);
-/// A store that has this file holds no result from before the records that it has yet to take in.
-const RECORDED: &str = "recorded";
 
 /// Every method may wait for the disk.
 #[derive(Clone)]
 pub(crate) struct Store {
     pub records: Records,
-    /// There was none in its folder when it was opened.
-    pub is_new: bool,
-    dir: PathBuf,
+    pub dir: PathBuf,
     /// Each folder in this one is worth less than any file that the store is given.
     expendable: PathBuf,
     keep_free_bytes: Option<u64>,
     last_refusal: Arc<Mutex<Option<Instant>>>,
-    is_unrecorded: Arc<AtomicBool>,
 }
 
 impl Store {
     pub fn open(dir: PathBuf, expendable: PathBuf, keep_free_bytes: Option<u64>) -> Result<Self> {
-        let (records, is_new) = (Records::open(dir.join("records")), !is_store(&dir));
-        let (last_refusal, is_unrecorded) = Default::default();
-        let store =
-            Self { records, is_new, dir, expendable, keep_free_bytes, last_refusal, is_unrecorded };
+        let (records, last_refusal) = (Records(dir.join("records")), Arc::default());
+        let store = Self { records, dir, expendable, keep_free_bytes, last_refusal };
         _ = fs::remove_dir_all(store.incoming());
         store.make_folders()?;
-        let is_unrecorded = !store.dir.join(RECORDED).exists() && has_files(&store.dir);
-        match is_unrecorded {
-            true => store.is_unrecorded.store(true, Relaxed),
-            false => store.note_recorded(),
-        }
         Ok(store)
-    }
-
-    /// Whether it may hold results of a build whose stores had no records.
-    pub fn is_unrecorded(&self) -> bool {
-        self.is_unrecorded.load(Relaxed)
-    }
-
-    /// If the disk does not take the note, the store is only looked through again at the next start.
-    pub fn note_recorded(&self) {
-        let path = self.dir.join(RECORDED);
-        if !path.exists() {
-            _ = fabric_durable::write(&path, b"");
-        }
-        self.is_unrecorded.store(false, Relaxed);
     }
 
     /// A folder on the store's disk, which a crash does not leave behind for long.
@@ -139,12 +111,13 @@ impl Store {
         Kind::DiskFull.because(format!("the disk is full under {}", self.dir.display()))
     }
 
-    /// Makes an admitted file's name durable. It fails if the file has gone.
+    /// Makes an admitted file's name durable, and its age zero. It fails if the file has gone.
     pub fn confirm(&self, hash: Hash) -> Result<()> {
         let path = self.path(hash);
-        if !path.exists() {
+        let Ok(file) = fs::File::open(&path) else {
             return Err(Kind::MissingFile.because(format!("file {} has gone", hash.short())));
-        }
+        };
+        _ = file.set_modified(SystemTime::now());
         sync(path.parent().expect("a file is in a subdirectory"))
     }
 

@@ -53,8 +53,8 @@ impl Session<'_> {
         self.upload(b"input");
         let sweep = json!({"id": id, "name": "fuzz", "owner": "me", "runs": 1, "outline": outline,
             "submitted": "2020-01-01T00:00:00Z", "is_cancelled": false});
-        self.call("sweeps/open", json!({"build": BUILD, "sweep": sweep}));
-        self.call("sweeps/submit", json!({"build": BUILD, "sweep": id, "first": 0, "jobs": [job]}));
+        let part = self.call("sweeps/submit", json!({"build": BUILD, "jobs": [job]}));
+        self.call("sweeps/open", json!({"build": BUILD, "sweep": sweep, "parts": [part]}));
         (id, run)
     }
 
@@ -114,15 +114,18 @@ impl Session<'_> {
         self.call("runs/verify", json!({"run": run}));
         self.call("peer/hold", json!({"files": [bundle], "source": 0}));
         self.call("peer/collect", json!({"files": [bundle]}));
-        let id = json!({"key": bundle, "submitted_us": 1});
-        let deletion = json!({"deletion": {"id": id, "files": []}});
-        self.call("peer/records/hold", json!({"records": [deletion]}));
-        self.call("peer/records/list", json!({}));
-        self.call("peer/records/read", json!({"names": [{"deletion": id}]}));
+        let memory = json!({"high_water_marks": {"0": 1}, "machines": {}});
+        let standing = json!({"boot": 1, "build": BUILD, "machine": "m", "disk": "unverified",
+            "is_caught_up": true, "has_unrecorded_results": false, "high_water_mark": 1,
+            "memory": memory, "boots": [[0, 1]]});
+        let question = json!({"from": 0, "standing": standing, "round": 1, "known_boots": 0,
+            "since": {"boot": 1, "position": 0}});
+        let record = json!({"subject": bundle, "id": 1, "time": 1, "body": {"deletion": true}});
+        let offer = format!("{}\n", self.distortions.next_value(&record));
+        self.call("peer/exchange", json!({"question": question, "offers": [offer]}));
+        self.call("peer/records", json!({"names": [[bundle, 1, bundle]]}));
         self.call("peer/find", json!({"files": [bundle]}));
-        self.call("peer/standing", json!({}));
-        self.call("peer/log", json!({}));
-        self.call("peer/committed", json!({"up_to": 1}));
+        self.call("peer/status", json!({}));
         for files in ["files", "peer/files"] {
             self.page(&format!("/api/{files}/{}", bundle.as_str().unwrap()), json!({}));
         }

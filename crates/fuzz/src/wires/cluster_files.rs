@@ -1,8 +1,8 @@
-//! The files that a cluster reads: results as tar files, its settings, and etcd's log.
+//! The files that a cluster reads: results as tar files, and its settings.
 
 use std::fs;
 
-use fabric_cluster::fuzzing::{log_end, unpack_bundle};
+use fabric_cluster::fuzzing::unpack_bundle;
 use fabric_cluster::setup::{Setup, cluster_file};
 use fabric_cluster::{Client, ClusterFile, ServerFile};
 
@@ -21,13 +21,6 @@ pub const SETTINGS: Target = Target {
     run: settings,
     seeds: sound_settings,
     words: || words("keep_free_mb= machine= number= 9223372036854775807 https:// [::1] localhost"),
-};
-
-pub const ETCD_LOG: Target = Target {
-    name: "etcd-log",
-    run: etcd_log,
-    seeds: || vec![b"\x02\x04\x10\x02\x18\x08\x05\x04\x08\x09\x10\x02".into()],
-    words: Vec::new,
 };
 
 pub fn pack(files: &[(&str, &[u8])]) -> Vec<u8> {
@@ -76,24 +69,5 @@ fn settings(input: &[u8]) {
     _ = ClusterFile::read(&path).and_then(|file| Client::new(&file));
     if let Ok(file) = ServerFile::read(&path) {
         _ = fabric_cluster::fuzzing::prepare_server(file, dir.path());
-    }
-}
-
-/// The input is one segment as it stands. It is also read as kinds, lengths and contents, which
-/// make another whose checksums are right.
-fn etcd_log(input: &[u8]) {
-    let (mut segment, mut checksum, mut unread) = (Vec::new(), 0, input);
-    while let [kind, length, rest @ ..] = unread {
-        let data;
-        (data, unread) = rest.split_at(rest.len().min(usize::from(length % 128)));
-        checksum = crc32c::crc32c_append(checksum, data);
-        let sum = postcard::to_stdvec(&checksum).unwrap();
-        let record = [&[8, kind % 8, 16][..], &sum, &[26, data.len() as u8], data].concat();
-        segment.extend((record.len() as u64).to_le_bytes().into_iter().chain(record));
-    }
-    let dir = scratch();
-    for (name, bytes) in [("1.wal", &segment[..]), ("2.wal", input)] {
-        fs::write(dir.path().join(name), bytes).unwrap();
-        _ = log_end(dir.path());
     }
 }

@@ -20,14 +20,13 @@ pub use sweeps::{sweep, sweeps};
 
 use crate::source::{Error, Query, Source};
 
-const STATES: [State; 7] = [
+const STATES: [State; 6] = [
     State::Finished,
     State::Running,
     State::Queued,
     State::Incomplete,
     State::Failed,
     State::Cancelled,
-    State::Disputed,
 ];
 
 #[derive(Clone, Copy, PartialEq)]

@@ -4,7 +4,6 @@ use std::fs;
 use std::io::{Read, Write};
 use std::net::TcpStream;
 use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -56,7 +55,7 @@ impl Cluster {
     /// Leaves the disks as they are when everything happens between two high-water marks.
     pub(super) fn remove_high_water_marks(&self) {
         for server in SERVERS {
-            _ = fs::remove_file(self.test_dir.path(&format!("c/{server}/etcd/marks.json")));
+            _ = fs::remove_file(self.test_dir.path(&format!("c/{server}/store/peers.json")));
         }
     }
 
@@ -73,10 +72,10 @@ impl Cluster {
     /// How far `witness` has written down that server number `index + 1` has come.
     pub(super) fn high_water_mark(&self, witness: &str, index: usize) -> u64 {
         let high_water_marks =
-            fs::read(self.test_dir.path(witness).join("etcd/marks.json")).unwrap_or_default();
+            fs::read(self.test_dir.path(witness).join("store/peers.json")).unwrap_or_default();
         let high_water_marks: serde_json::Value =
             serde_json::from_slice(&high_water_marks).unwrap_or_default();
-        high_water_marks[index.to_string()].as_u64().unwrap_or(0)
+        high_water_marks["high_water_marks"][index.to_string()].as_u64().unwrap_or(0)
     }
 
     /// Nobody asks for the files, so it is the scrub that makes the copies.
@@ -185,8 +184,10 @@ fn an_old_disk_does_not_make_up_a_quorum_and_without_one_nothing_is_called_saved
     let cluster = Cluster::with_workers(1);
     cluster.snapshot("server-1");
     // Only servers 1 and 2 know of this run. Server 3 and the old disk could vote it away.
-    let is_witnessed =
-        || cluster.high_water_mark("c/server-3", 0) > cluster.high_water_mark("snapshot", 0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 2 --out witnessed").exits(0);
+    cluster.call("save witnessed").exits(0);
+    cluster.call(&format!("runs delete {}", cluster.runs()[0].key)).exits(0);
+    let is_witnessed = || cluster.high_water_mark("c/server-3", 0) > 0;
     wait_for("server 3 to hear of server 1", || is_witnessed().then_some(()));
     cluster.kill_server("server-3");
     cluster.confirm_a_run_that_server_1_then_forgets();
@@ -203,17 +204,16 @@ fn an_old_disk_does_not_make_up_a_quorum_and_without_one_nothing_is_called_saved
     assert_eq!(Vec::from_iter(cluster.runs().iter().map(|run| run.state)), [State::Finished]);
     let [mut old, _] = by_hand;
     old.child.kill().unwrap();
-    old.wait().complains("this disk is empty or old").complains("rejoining etcd as a new member");
+    old.wait().complains("The disk of server-1 is old or empty");
 }
 
 #[test]
 fn an_old_disk_does_not_make_up_a_quorum_with_a_server_that_was_away_when_it_was_copied() {
     let cluster = Cluster::with_workers(1);
     cluster.kill_server("server-3");
-    let left_at = cluster.high_water_mark("c/server-1", 0);
-    wait_for("time to pass", || {
-        (cluster.high_water_mark("c/server-1", 0) > left_at + 30).then_some(())
-    });
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 2 --out missed").exits(0);
+    cluster.call("save missed").exits(0);
+    cluster.call(&format!("runs delete {}", cluster.runs()[0].key)).exits(0);
     assert_a_result_outlives_a_copy_of_server_1_made_now(&cluster);
 }
 
@@ -270,23 +270,6 @@ fn a_longest_log_that_etcd_cannot_start_from_does_not_hold_up_the_others() {
 }
 
 #[test]
-fn a_server_whose_etcd_cannot_start_says_what_to_do_and_goes_on_once_it_can() {
-    let cluster = Cluster::new("--servers 1 --workers 0");
-    cluster.kill_server("server-1");
-    let database = "c/server-1/etcd/data/member/snap/db";
-    let sound = fs::read(cluster.test_dir.path(database)).unwrap();
-    cluster.test_dir.write(database, "rot".repeat(20_000));
-
-    let _server = cluster.start_server("server-1");
-    let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
-    let status = || cluster.remote.wait(impatient.call(&GetStatus {}));
-    wait_for("advice", || status().err().filter(|it| it.message.contains("etcd keeps ending")));
-
-    cluster.test_dir.write(database, sound);
-    wait_for("it to go on", || status().ok());
-}
-
-#[test]
 fn two_of_three_servers_go_on_after_a_power_loss_if_told_to_and_then_outlive_their_etcd() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
@@ -331,11 +314,9 @@ fn a_waiting_server_lets_an_upload_end_and_then_says_whom_it_waits_for() {
 fn a_server_that_has_been_away_says_that_it_lacks_nothing_only_once_that_is_so() {
     let cluster = Cluster::with_workers(1);
     let away = cluster.server("server 3", |server| server.name == "server-3");
-    let high_water_marks = || cluster.high_water_mark("c/server-1", 0);
     signal(away.pid, Signal::STOP);
-    // Once its lease has run out, it is asked to hold nothing.
-    let stopped_at = high_water_marks();
-    wait_for("its lease to run out", || (high_water_marks() > stopped_at + 30).then_some(()));
+    // Its lease lasts 8 s. By then it is asked to hold nothing.
+    std::thread::sleep(Duration::from_secs(10));
     cluster.call("sweep scenario.toml --seeds 5").exits(0);
     signal(away.pid, Signal::CONT);
 
@@ -388,8 +369,9 @@ fn a_server_that_is_unwell_but_has_a_lease_does_not_hold_up_a_new_sweep() {
 
     let sweep = Sweep { outline: Hash::of(b"not yet sent"), ..sweep };
     let impatient = cluster.remote.client.with_retry_timeout(Duration::ZERO);
-    let answer = cluster.remote.wait(impatient.call(&OpenSweep { build: BUILD.into(), sweep }));
-    assert_eq!(answer.unwrap_err().kind, Kind::MissingFile);
+    let (parts, request) = Default::default();
+    let open = OpenSweep { build: BUILD.into(), sweep, parts, request };
+    assert_eq!(cluster.remote.wait(impatient.call(&open)).err().unwrap().kind, Kind::MissingFile);
 }
 
 #[test]
@@ -411,9 +393,7 @@ fn an_operator_can_rebuild_a_cluster_from_its_last_server() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --out first").exits(0);
     cluster.wait_until_all_hold_everything();
-    let reached =
-        cluster.high_water_mark("c/server-1", 0).max(cluster.high_water_mark("c/server-2", 1));
-    wait_for("its log", || (cluster.high_water_mark("c/server-3", 2) > reached + 20).then_some(()));
+    cluster.wait_until_every_store_has_it();
     SERVERS.iter().for_each(|server| cluster.kill_server(server));
     SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
 
@@ -427,31 +407,11 @@ fn an_operator_can_rebuild_a_cluster_from_its_last_server() {
     cluster.wait_until_all_hold_everything();
 }
 
-/// etcd writes down that an entry is committed only along with the next one, so a crash loses that.
-fn cut_after_last_entry(log: &Path) {
-    const ENTRY: [u8; 2] = [8, 2];
-    let bytes = fs::read(log).unwrap();
-    let (mut at, mut end) = (0, 0);
-    while let length @ 1.. = u32::from_le_bytes(bytes[at..][..4].try_into().unwrap()) as usize {
-        let is_entry = bytes[at + 8..].starts_with(&ENTRY);
-        at += 8 + length.next_multiple_of(8);
-        end = if is_entry { at } else { end };
-    }
-    fs::write(log, &bytes[..end]).unwrap();
-}
-
 #[test]
-fn servers_agree_after_a_rebuild_from_a_log_that_lags_its_database() {
+fn servers_agree_after_a_rebuild() {
     let cluster = Cluster::with_workers(0);
-    cluster.wait_until_all_hold_everything();
-    cluster.status().servers.iter().for_each(|server| signal(server.pid, Signal::STOP));
-    // Time for etcd to put the last entry in its database.
-    std::thread::sleep(Duration::from_secs(1));
     SERVERS.iter().for_each(|server| cluster.kill_server(server));
     SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
-    let logs = cluster.test_dir.path("c/server-3/etcd/data/member/wal");
-    cut_after_last_entry(&logs.join("0000000000000000-0000000000000000.wal"));
-
     let _last =
         cluster.test_dir.start("cluster server c/server-3.toml --dir c/server-3 --last-survivor");
     let _others = ["server-1", "server-2"].map(|name| cluster.start_server(name));

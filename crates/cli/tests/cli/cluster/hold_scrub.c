@@ -1,5 +1,5 @@
-// Preloaded into a server. Once the file "hold" exists, the next comparison of its store with the ledger waits
-// between reading the ledger and listing the store, until that file has gone. It makes the file "held".
+// Preloaded into a server. Once the file "hold" exists, the next comparison of its store with the catalog waits
+// between reading the catalog and listing the store, until that file has gone. It makes the file "held".
 #define _GNU_SOURCE
 #include <fcntl.h>
 #include <string.h>

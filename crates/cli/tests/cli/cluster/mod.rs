@@ -1,7 +1,9 @@
 //! Clusters of real servers, etcd members and workers.
 
+mod earlier;
 mod faults;
 mod folders;
+mod histories;
 mod late;
 mod ledgers;
 mod library;
@@ -11,6 +13,7 @@ mod pages;
 mod results;
 mod searches;
 mod security;
+mod servers;
 mod slurm;
 mod splits;
 mod stores;

@@ -102,17 +102,31 @@ fn saving_names_what_it_leaves_out_of_a_run_folder() {
 }
 
 #[test]
-fn fetching_a_sweep_that_was_not_submitted_in_full_is_incomplete() {
+fn a_sweep_that_was_not_submitted_in_full_is_not_there_and_one_with_a_deleted_run_is_incomplete() {
     let cluster = Cluster::with_workers(1);
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
     let whole = cluster.remote.call(&ListSweeps { limit: 1 }).unwrap().remove(0).sweep;
     cluster.call(&format!("runs fetch --sweep {} --out whole", whole.id)).exits(0);
 
-    // This is all that a client has done if it is killed before it adds the sweep's jobs.
-    let id = Hash::of(b"another");
-    let open = OpenSweep { build: fabric_study::BUILD.into(), sweep: Sweep { id, ..whole } };
-    cluster.remote.call(&open).unwrap();
-    let fetched = cluster.call(&format!("runs fetch --sweep {id} --out part"));
+    let (sweep, (parts, request)) =
+        (Sweep { id: Hash::of(b"another"), ..whole.clone() }, Default::default());
+    let open = OpenSweep { build: fabric_study::BUILD.into(), sweep, parts, request };
+    assert!(cluster.remote.call(&open).err().unwrap().message.contains("1 runs, and its parts 0"));
+    // The cluster refuses this sweep's job for having more than 32 input files.
+    let flows = String::from_iter((1..=33).map(|flow| {
+        cluster
+            .test_dir
+            .write(&format!("{flow}.csv"), format!("src,dst,bytes,start_ns\n0,1,{flow},0\n"));
+        format!("[[flows]]\nfile = \"{flow}.csv\"\n")
+    }));
+    cluster
+        .test_dir
+        .write("many.toml", format!("topology = {{ kind = \"star\", hosts = 2 }}\n{flows}"));
+    cluster.call("run many.toml --scheme hpcc --out many").exits(2).complains("33 input files");
+    assert_eq!(cluster.remote.call(&ListSweeps { limit: 9 }).unwrap().len(), 1);
+
+    cluster.call(&format!("runs delete {}", cluster.runs()[0].key)).exits(0);
+    let fetched = cluster.call(&format!("runs fetch --sweep {} --out part", whole.id));
     fetched.exits(3).complains("has 0 of the sweep's 1 run");
 }
 

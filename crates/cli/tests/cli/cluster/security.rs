@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use fabric_cluster::api::{
     FindRun, FindSweep, Follow, GetStatus, Heartbeat, JobSpec, Join, ListRuns, MAX_REQUEST_BYTES,
-    MAX_TEXT_BYTES, Submit, WorkerStatus,
+    MAX_TEXT_BYTES, OpenSweep, Submit, Sweep, WorkerStatus,
 };
 use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, State};
 use fabric_study::BUILD;
@@ -96,13 +96,18 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
         varied: String::new(),
         job_options: Default::default(),
     };
-    let submit = |build: &str, job| {
-        cluster.remote.call(&Submit { build: build.into(), sweep, first: 0, jobs: vec![job] })
-    };
+    let submit =
+        |build: &str, job| cluster.remote.call(&Submit { build: build.into(), jobs: vec![job] });
     let refusal = |job| submit(BUILD, job).err().unwrap().kind;
 
     let scenario = format!("{INCAST}[[flows]]\nfile = {secret:?}\n");
-    submit(BUILD, JobSpec { scenario, ..job.clone() }).unwrap();
+    let parts = vec![submit(BUILD, JobSpec { scenario, ..job.clone() }).unwrap()];
+    let first = cluster.remote.call(&FindSweep { id: sweep.short() }).unwrap();
+    let (another, request) = (Sweep { id: Hash::of(b"another"), ..first }, Default::default());
+    cluster
+        .remote
+        .call(&OpenSweep { build: BUILD.into(), sweep: another, parts, request })
+        .unwrap();
     let failed = cluster.run_where("the job to fail", |run| run.state == State::Failed);
     assert!(failed.reason.unwrap().contains("not one of the attached files"));
 
@@ -115,7 +120,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     );
     let varied = "x".repeat(3 << 20);
     assert_eq!(refusal(JobSpec { varied, ..job.clone() }), Kind::TooLarge);
-    assert_eq!(cluster.remote.call(&Follow { sweep, since: i64::MAX }).unwrap().changed, []);
+    assert_eq!(cluster.remote.call(&Follow { sweep, since: i64::MAX }).unwrap().changed.len(), 1);
     assert_eq!(submit("another", job).err().unwrap().kind, Kind::OtherBuild);
     assert_eq!(cluster.join("another").unwrap_err().kind, Kind::OtherBuild);
 

@@ -408,9 +408,7 @@ fn servers_that_are_lost_for_good_do_not_outvote_the_build_of_the_last_survivor(
     cluster.call("run scenario.toml --scheme hpcc --out o").exits(0);
     cluster.wait_until_all_hold_everything();
     let saved = cluster.runs();
-    let reached =
-        cluster.high_water_mark("c/server-1", 0).max(cluster.high_water_mark("c/server-2", 1));
-    wait_for("its log", || (cluster.high_water_mark("c/server-3", 2) > reached + 20).then_some(()));
+    cluster.wait_until_every_store_has_it();
     SERVERS.iter().for_each(|server| cluster.kill_server(server));
     SERVERS[..2].iter().for_each(|server| cluster.wipe(server));
 

@@ -135,15 +135,16 @@ impl TestServer {
         answer
     }
 
-    /// Checks that the server is still well, and empties its ledger for the next session.
+    /// Checks that the server is still well, and empties its ledger for the next session. Its store
+    /// keeps whatever the session has not deleted.
     pub fn wipe(&self) {
         let (etcd, prefix) = &self.etcd;
         let delete = |(from, to): (&str, &str)| {
-            let [key, end] = [from, to].map(|it| BASE64_STANDARD.encode(format!("{prefix}{it}")));
+            let [key, end] = [from, to].map(|it| BASE64_STANDARD.encode(format!("{prefix}v2/0/{it}")));
             json!({"request_delete_range": {"key": key, "range_end": end}})
         };
         let all_but_servers =
-            [("a", "live/"), ("live/muster", "live/n"), ("live/t", "z")].map(delete);
+            [("a", "live/s"), ("live/t", "z")].map(delete);
         let began = Instant::now();
         while !self.is_healthy() {
             assert!(began.elapsed() < DEADLINE, "the server is unwell");

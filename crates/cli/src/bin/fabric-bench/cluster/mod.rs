@@ -97,15 +97,14 @@ pub struct ServerArgs {
     // Off by default, because results that only the other disks hold are lost with them. Use it
     // once, on the best disk and after copying the folders, if most disks are lost or old. The
     // cluster then goes on, where it would wait for ever. That gain was not measured. See
-    // journal/050-the-last-survivor.md.
+    // journal/161-catching-up.md.
     #[arg(long)]
     last_survivor: bool,
     /// This folder is as the server left it, and no backup: go on once a majority is up, not all
     // Off by default, because a server cannot tell that its disk is old, and trusting an old one
-    // can lose sweeps. Use it if a server will not be back soon and you know that the others'
-    // folders are current. Never leave it in a service file. It spares the wait for that server,
-    // which was not measured. See journal/017-returning-servers.md and
-    // journal/029-what-the-audit-found.md.
+    // hides what only the absent servers have. Use it if a server will not be back soon and you know
+    // that the others' folders are current. Never leave it in a service file. It spares the wait for
+    // that server, which was not measured. See journal/161-catching-up.md.
     #[arg(long, conflicts_with = "last_survivor")]
     trust_this_disk: bool,
 }

@@ -53,7 +53,7 @@ enum Command {
 struct ListArgs {
     /// Only runs with each of these words in their name, varied values, scheme or owner
     words: Vec<String>,
-    /// Only those that are queued, running, finished, incomplete, failed, cancelled or disputed
+    /// Only those that are queued, running, finished, incomplete, failed or cancelled
     #[arg(long, value_parser = |text: &str| State::deserialize(serde_json::Value::from(text)))]
     state: Option<State>,
     /// Only this sweep's
@@ -97,8 +97,7 @@ pub fn runs(args: &Args) -> Outcome {
             if record.result.is_some() {
                 record = remote.call(&VerifyRun { run: record.key })?;
             }
-            let shown = if *json { print_json(&record) } else { print_line(describe(&record)) }?;
-            Ok(if record.state == State::Disputed { Exit::Incomplete } else { shown })
+            if *json { print_json(&record) } else { print_line(describe(&record)) }
         }
         Command::Fetch { which, out } => {
             let records = which.records(&remote)?;
@@ -151,7 +150,7 @@ impl Which {
         let (found, wanted) = (records.len(), remote.call(&FindSweep { id })?.runs);
         if found < wanted {
             eprint_line(format_args!(
-                "the cluster has {found} of the sweep's {}; the rest were deleted, or have not been submitted",
+                "the cluster has {found} of the sweep's {}; the rest were deleted",
                 counted(wanted as u64, "run")
             ));
         }
@@ -196,10 +195,6 @@ fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
     missing.iter().for_each(|run| {
         eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
     });
-    for run in done.iter().filter(|run| run.state == State::Disputed) {
-        let reason = run.reason.as_deref().unwrap_or_default();
-        eprint_line(format_args!("warning: run {} is disputed: {reason}", run.key.short()));
-    }
     let mut places = HashSet::new();
     let is_crowded = !done.iter().all(|run| places.insert((&run.scheme, run.seed)));
     let place = |run: &&RunRecord| {

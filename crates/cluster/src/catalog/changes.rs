@@ -1,0 +1,197 @@
+//! The records with which a server answers a request. Each is made from a catalog that has all that
+//! was confirmed before the request arrived.
+
+use std::collections::BTreeSet;
+
+use jiff::Timestamp;
+
+use super::{Body, Catalog, Listing, Record, Sealed, Submission};
+use crate::api::{RequestId, Sweep};
+use crate::error::{Kind, Result};
+use crate::{Hash, RunRecord, State};
+
+/// The catalog's time when a request was sent, if it says. A request that is held up may arrive
+/// long after its caller has gone on through another server, and must not undo what was done since.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct AsOf(pub Option<i64>);
+
+impl AsOf {
+    pub const NOW: Self = Self(None);
+}
+
+impl Catalog {
+    /// Records that an operator has had the servers go on without some disks, which may know more.
+    ///
+    /// Its time is later than any that those disks have seen, so the stores that go on do not look
+    /// old if one of them turns up.
+    pub fn go_on_without_some_disks(&self, high_water_mark: i64, now: Timestamp) -> Sealed {
+        let date = high_water_mark.max(now.as_microsecond());
+        self.successor_at(overrides(), RequestId::default(), Body::Deletion(false), date).seal()
+    }
+
+    /// Whether a run has a result from before the servers last went on without some disks. Those may
+    /// have its deletion, which must not undo a later request for it.
+    pub fn is_due_for_renewal(&self, run: Hash) -> bool {
+        let result = self.last_ending(run).map(|(_, record)| record);
+        let result = result.filter(|it| it.listing().is_some_and(|it| it.state.has_result()));
+        result.is_some_and(|result| self.subjects.all(overrides()).any(|it| result.time < it.time))
+    }
+
+    /// Records a result that was made elsewhere. One that is there already gets a new record all the
+    /// same, so that no deletion on an absent disk has seen it.
+    pub fn save(&self, id: RequestId, run: &RunRecord, as_of: AsOf) -> Result<Sealed> {
+        let record = self.successor(run.key, id, Body::Run(Listing::of(run)), as_of)?;
+        Ok(record.seal_with(&json(run)))
+    }
+
+    /// Records how a run has ended in the queue, or that its result is lost.
+    pub fn end(&self, id: RequestId, run: &RunRecord) -> Sealed {
+        let asked_by = self.wanted(run.key).map(|it| it.submission);
+        let body = Body::Run(Listing { asked_by, ..Listing::of(run) });
+        let mut record = self.successor_at(run.key, id, body, self.time);
+        if run.state == State::Failed {
+            record.seen.extend(self.submissions_of(run.key));
+        }
+        record.seal_with(&json(run))
+    }
+
+    /// Records that a lost result has a sound copy after all, unless the run has gone on since.
+    pub fn restore(&self, id: RequestId, run: &RunRecord) -> Option<Sealed> {
+        self.last_ending(run.key).filter(|(_, it)| it.is_lost_result()).map(|_| self.end(id, run))
+    }
+
+    /// Deletes a run, unless it is not there or has another time of submission than the caller saw.
+    pub fn delete(
+        &self,
+        id: RequestId,
+        run: Hash,
+        submitted: Option<Timestamp>,
+        as_of: AsOf,
+    ) -> Result<Option<Sealed>> {
+        let Some(entry) = self.run(run) else { return Ok(None) };
+        let listings = self.subjects.live(run).filter_map(|(_, record)| record.listing());
+        let mut times = listings.chain([&entry.listing]).map(|listing| listing.submitted);
+        if submitted.is_some_and(|seen| !times.any(|at| at == seen)) {
+            return Ok(None);
+        }
+        let body = Body::Deletion(entry.listing.state.has_result());
+        let mut record = self.successor(run, id, body, as_of)?;
+        if entry.listing.state.is_pending() {
+            let problem =
+                format!("run {} is queued or running; cancel its sweep first", run.short());
+            return Err(Kind::Invalid.because(problem));
+        }
+        record.seen.extend(self.submissions_of(run));
+        Ok(Some(record.seal()))
+    }
+
+    /// Lets the stores remove the files that were uploaded for a commit which was then refused.
+    pub fn discard(&self, id: RequestId, released: BTreeSet<Hash>) -> Sealed {
+        let (subject, seen) = (Hash::of(json(&released).as_bytes()), BTreeSet::new());
+        Record { subject, id, time: self.time, seen, released, body: Body::Deletion(false) }.seal()
+    }
+
+    /// Records a sweep, if `parts` hold all of its runs. A sweep that is there already keeps its
+    /// time of submission, and its owner unless it was cancelled.
+    pub fn submit(
+        &self,
+        id: RequestId,
+        mut sweep: Sweep,
+        parts: Vec<Hash>,
+        as_of: AsOf,
+    ) -> Result<Sealed> {
+        if let Some(part) = parts.iter().find(|&&part| self.part(part).is_none()) {
+            return Err(Kind::MissingFile.because(format!("there is no part {}", part.short())));
+        }
+        let runs = BTreeSet::from_iter(self.runs_in(&parts));
+        if runs.len() != sweep.runs {
+            let problem =
+                format!("the sweep has {} runs, and its parts {}", sweep.runs, runs.len());
+            return Err(Kind::Invalid.because(problem));
+        }
+        let now = self.date(as_of)?;
+        let mut records = runs.iter().flat_map(|&run| self.subjects.all(run));
+        if records.any(|record| record.is_deletion() && record.time > now) {
+            return Err(overtaken());
+        }
+        let at = sweep.submitted;
+        sweep.is_cancelled = false;
+        if let Some(Submission { sweep: before, .. }) = self.sweep(sweep.id) {
+            sweep.submitted = before.submitted;
+            if !before.is_cancelled {
+                sweep.owner.clone_from(&before.owner);
+            }
+        }
+        let (subject, submission) = (sweep.id, Submission { sweep, id, at, parts });
+        Ok(self.successor(subject, id, Body::Sweep(submission), as_of)?.seal())
+    }
+
+    /// Returns `None` if the sweep is cancelled already.
+    pub fn cancel(&self, sweep: Hash, as_of: AsOf) -> Result<Option<Sealed>> {
+        let mut submission = self.sweep(sweep).ok_or_else(|| no_sweep(sweep))?.clone();
+        if std::mem::replace(&mut submission.sweep.is_cancelled, true) {
+            return Ok(None);
+        }
+        // Every try has the same id, so a late one cannot bring back a sweep that is forgotten.
+        let id = RequestId::of(&("cancel", submission.id));
+        Ok(Some(self.successor(sweep, id, Body::Sweep(submission), as_of)?.seal()))
+    }
+
+    pub fn forget(&self, id: RequestId, sweep: Hash, as_of: AsOf) -> Result<Sealed> {
+        let submission = self.sweep(sweep).ok_or_else(|| no_sweep(sweep))?;
+        let mut record = self.successor(sweep, id, Body::Deletion(true), as_of)?;
+        if self.runs_in(&submission.parts).any(|run| self.state_in(submission, run).is_pending()) {
+            return Err(Kind::Invalid.because("the sweep has runs left; cancel it first"));
+        }
+        record.seen.insert(RequestId::of(&("cancel", submission.id)));
+        Ok(record.seal())
+    }
+
+    /// Every submission so far of the sweeps that name `run`.
+    fn submissions_of(&self, run: Hash) -> impl Iterator<Item = RequestId> {
+        let sweeps = self.places.get(&run).into_iter().flatten().map(|place| place.sweep);
+        let records = sweeps.flat_map(|sweep| self.subjects.all(sweep));
+        records.flat_map(|record| record.seen.iter().copied().chain([record.id]))
+    }
+
+    /// A date that is later than now is from before every store was rolled back, and says nothing.
+    fn date(&self, AsOf(date): AsOf) -> Result<i64> {
+        Some(date.unwrap_or(self.time)).filter(|&date| date <= self.time).ok_or_else(overtaken)
+    }
+
+    /// Makes a record that replaces all of the subject's, unless one is later than the request.
+    fn successor(&self, subject: Hash, id: RequestId, body: Body, as_of: AsOf) -> Result<Record> {
+        let date = self.date(as_of)?;
+        if self.subjects.all(subject).any(|record| record.time > date) {
+            return Err(overtaken());
+        }
+        Ok(self.successor_at(subject, id, body, date))
+    }
+
+    fn successor_at(&self, subject: Hash, id: RequestId, body: Body, date: i64) -> Record {
+        let (mut seen, mut released) = (BTreeSet::new(), self.files_of(subject));
+        for record in self.subjects.all(subject) {
+            seen.extend(record.seen.iter().chain([&record.id]));
+            released.extend(&record.released);
+        }
+        let released = &released - &self.files_in(&body);
+        Record { subject, id, time: date.saturating_add(1), seen, released, body }
+    }
+}
+
+fn overrides() -> Hash {
+    Hash::of(b"going on without some disks")
+}
+
+fn json(value: &impl serde::Serialize) -> String {
+    serde_json::to_string(value).expect("it is plain data")
+}
+
+fn no_sweep(sweep: Hash) -> crate::Error {
+    Kind::NotFound.because(format!("there is no sweep `{sweep}`"))
+}
+
+/// A caller that still waits sends its request afresh.
+fn overtaken() -> crate::Error {
+    Kind::Unavailable.because("another request has overtaken this one")
+}

@@ -1,0 +1,197 @@
+//! The immutable records that the stores hold, and the rule by which one replaces another.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::api::{RequestId, Sweep};
+use crate::{Hash, RunRecord, State};
+
+/// Says one thing of a run, a sweep or a part of a sweep's manifest.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Record {
+    /// The run's key, the sweep's id, or the part's hash.
+    pub subject: Hash,
+    /// The request that made it. Two servers that take up one request may each make a record.
+    pub id: RequestId,
+    /// A Lamport time, which is later than that of every record that it has `seen`.
+    pub time: i64,
+    /// The ids of the subject's earlier records, and all that those had seen. A run that has failed
+    /// or was deleted also has the submissions that had asked for it, which then ask no more.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub seen: BTreeSet<RequestId>,
+    /// The files of those records. A store may remove them, unless something else uses them.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub released: BTreeSet<Hash>,
+    pub body: Body,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub(crate) enum Body {
+    /// A run has ended. Its whole [`RunRecord`] follows in the record's text.
+    Run(Listing),
+    Sweep(Submission),
+    Part(Part),
+    /// A run or a sweep was deleted. It says whether that had been saved, as a run without a result
+    /// has not.
+    Deletion(bool),
+}
+
+/// What a server keeps in memory of a run.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Listing {
+    /// The name, the varied values, the scheme and the owner, in lower case, for searches.
+    pub words: String,
+    pub submitted: Timestamp,
+    /// In a record, `queued` means that the result has no sound copy, and is to be made again.
+    pub state: State,
+    pub files: BTreeSet<Hash>,
+    /// When the attempt that ended it did so.
+    pub ended: Option<Timestamp>,
+    /// The submission that it was simulated for.
+    pub asked_by: Option<RequestId>,
+}
+
+/// A whole sweep, as it was asked for once.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Submission {
+    pub sweep: Sweep,
+    /// The request that submitted it. Cancelling it keeps this.
+    pub id: RequestId,
+    /// When that request was made.
+    pub at: Timestamp,
+    /// The subjects of its parts, in order.
+    pub parts: Vec<Hash>,
+}
+
+/// Some of a sweep's runs.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Part {
+    /// The stored file that has their scenarios. A sweep of an earlier version has none.
+    pub jobs: Option<Hash>,
+    pub runs: Vec<PlannedRun>,
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct PlannedRun {
+    pub key: Hash,
+    pub scheme: String,
+    pub seed: u64,
+    pub varied: String,
+    pub inputs: BTreeMap<String, Hash>,
+}
+
+/// A record's subject, its time, and the checksum of its text.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Name(pub Hash, pub i64, pub Hash);
+
+/// A record as it is stored and sent: a line of JSON, and for a run a second one. No server writes
+/// the text anew, so its checksum is the same on every disk and in every build.
+#[derive(Debug, Clone)]
+pub(crate) struct Sealed {
+    pub name: Name,
+    pub record: Arc<Record>,
+    pub text: String,
+}
+
+impl Record {
+    /// Whether `other`, which has the same subject, no longer counts.
+    ///
+    /// A record replaces only what it has seen, so no clock is asked, and a disk that returns after
+    /// any time takes nothing that was saved since. The deletion of a result also takes a second one
+    /// that was made for the same submission, and which only an absent server had.
+    pub fn replaces(&self, other: &Self) -> bool {
+        let asked_by = other.listing().and_then(|it| it.asked_by);
+        let asked_by = asked_by.filter(|_| self.body == Body::Deletion(true));
+        // A late try of a request may have the same time as the record that has seen another try.
+        (other.time, other.seen.len()) < (self.time, self.seen.len())
+            && [other.id].into_iter().chain(asked_by).any(|id| self.seen.contains(&id))
+    }
+
+    /// Whether a store that has this record can do without `other`, whatever else it comes to hold.
+    pub fn makes_obsolete(&self, other: &Self) -> bool {
+        self.replaces(other)
+            && self.seen.is_superset(&other.seen)
+            && (self.body == other.body || other.body != Body::Deletion(true))
+    }
+
+    pub fn is_deletion(&self) -> bool {
+        matches!(self.body, Body::Deletion(_))
+    }
+
+    pub fn is_lost_result(&self) -> bool {
+        self.listing().is_some_and(|it| it.state == State::Queued)
+    }
+
+    pub fn listing(&self) -> Option<&Listing> {
+        if let Body::Run(listing) = &self.body { Some(listing) } else { None }
+    }
+
+    pub fn submission(&self) -> Option<&Submission> {
+        if let Body::Sweep(submission) = &self.body { Some(submission) } else { None }
+    }
+
+    pub fn part(&self) -> Option<&Part> {
+        if let Body::Part(part) = &self.body { Some(part) } else { None }
+    }
+
+    pub fn seal(self) -> Sealed {
+        self.seal_with("")
+    }
+
+    /// Seals it together with `details`, which is a [`RunRecord`] as one line of JSON.
+    pub fn seal_with(self, details: &str) -> Sealed {
+        let head = serde_json::to_string(&self).expect("it is plain data");
+        Sealed::new(self, format!("{head}\n{details}"))
+    }
+}
+
+impl Listing {
+    pub fn of(run: &RunRecord) -> Self {
+        let RunRecord { name, varied, scheme, owner, .. } = run;
+        let endings = run.attempts.iter().filter_map(|attempt| attempt.ending.as_ref());
+        Self {
+            words: format!("{name} {varied} {scheme} {owner}").to_lowercase(),
+            submitted: run.submitted,
+            state: run.state,
+            files: run.files(),
+            ended: endings.map(|ending| ending.at).max(),
+            asked_by: None,
+        }
+    }
+}
+
+impl Part {
+    /// Its record, which is the same whoever makes it.
+    pub fn seal(self, subject: Hash) -> Sealed {
+        let (id, seen, released) = (RequestId::of(&subject), BTreeSet::new(), BTreeSet::new());
+        Record { subject, id, time: 0, seen, released, body: Body::Part(self) }.seal()
+    }
+
+    pub fn files(&self) -> impl Iterator<Item = Hash> {
+        self.runs.iter().flat_map(|run| run.inputs.values().copied()).chain(self.jobs)
+    }
+}
+
+impl Sealed {
+    fn new(record: Record, text: String) -> Self {
+        Self {
+            name: Name(record.subject, record.time, Hash::of(text.as_bytes())),
+            record: record.into(),
+            text,
+        }
+    }
+
+    pub fn parse(text: String) -> Option<Self> {
+        let record = serde_json::from_str(text.split_once('\n')?.0).ok()?;
+        Some(Self::new(record, text))
+    }
+
+    /// The whole of a run that has ended.
+    pub fn run(&self) -> serde_json::Result<RunRecord> {
+        serde_json::from_str(self.text.split_once('\n').map_or("", |(_, details)| details))
+    }
+}

@@ -1,0 +1,202 @@
+use super::*;
+use crate::api::Sweep;
+use crate::error::Kind;
+
+/// One history of a cluster: its catalog, and every record that it has made.
+#[derive(Default)]
+struct History {
+    catalog: Catalog,
+    records: Vec<Sealed>,
+}
+
+fn hash(name: &str) -> Hash {
+    Hash::of(name.as_bytes())
+}
+
+fn part(run: &str) -> Sealed {
+    let (scheme, varied, inputs) = Default::default();
+    let runs = vec![PlannedRun { key: hash(run), scheme, seed: 1, varied, inputs }];
+    Part { jobs: None, runs }.seal(hash(&format!("the part of {run}")))
+}
+
+fn sweep(name: &str, runs: usize) -> Sweep {
+    let (id, owner, submitted) = (hash(name), "ann".into(), Timestamp::now());
+    Sweep { id, name: name.into(), owner, submitted, runs, outline: id, is_cancelled: false }
+}
+
+fn run(name: &str, state: State) -> RunRecord {
+    RunRecord { state, ..RunRecord::new(hash(name), name, "hpcc", 1, "ann") }
+}
+
+impl History {
+    fn of(records: impl IntoIterator<Item = Sealed>) -> Self {
+        let mut history = Self::default();
+        records.into_iter().for_each(|sealed| history.add(sealed));
+        history
+    }
+
+    fn add(&mut self, sealed: Sealed) {
+        if self.records.iter().all(|it| it.name != sealed.name) {
+            self.catalog.insert(sealed.name, sealed.record.clone());
+            self.records.push(sealed);
+        }
+    }
+
+    fn fork(&self) -> Self {
+        Self::of(self.records.clone())
+    }
+
+    fn merge(&mut self, other: Self) {
+        other.records.into_iter().for_each(|sealed| self.add(sealed));
+    }
+
+    fn submit(&mut self, name: &str, runs: &[&str]) {
+        runs.iter().for_each(|run| self.add(part(run)));
+        let (sweep, parts) = (sweep(name, runs.len()), runs.iter().map(|run| part(run).name.0));
+        self.add(
+            self.catalog.submit(RequestId::default(), sweep, parts.collect(), AsOf::NOW).unwrap(),
+        );
+    }
+
+    fn cancel(&mut self, name: &str) {
+        if let Ok(Some(record)) = self.catalog.cancel(hash(name), AsOf::NOW) {
+            self.add(record);
+        }
+    }
+
+    fn end(&mut self, name: &str, state: State) {
+        self.add(self.catalog.end(RequestId::default(), &run(name, state)));
+    }
+
+    fn delete(&mut self, name: &str) {
+        if let Ok(Some(record)) =
+            self.catalog.delete(RequestId::default(), hash(name), None, AsOf::NOW)
+        {
+            self.add(record);
+        }
+    }
+
+    fn state(&self, name: &str) -> Option<State> {
+        Some(self.catalog.run(hash(name))?.listing.state)
+    }
+
+    fn state_in(&self, sweep: &str, run: &str) -> Option<State> {
+        Some(self.catalog.state_in(self.catalog.sweep(hash(sweep))?, hash(run)))
+    }
+}
+
+#[test]
+fn a_sweep_is_refused_unless_its_parts_hold_all_of_its_runs() {
+    let history = History::of([part("a")]);
+    let submit = |parts: &[&str]| {
+        let parts = parts.iter().map(|run| part(run).name.0).collect();
+        history
+            .catalog
+            .submit(RequestId::default(), sweep("s", 2), parts, AsOf::NOW)
+            .unwrap_err()
+            .kind
+    };
+    assert_eq!([submit(&["a"]), submit(&["a", "b"])], [Kind::Invalid, Kind::MissingFile]);
+    assert_eq!(history.state("a"), None);
+}
+
+#[test]
+fn a_sweep_asks_for_no_run_until_its_last_part_has_arrived() {
+    let mut whole = History::default();
+    whole.submit("s", &["a", "b"]);
+    let mut half =
+        History::of(whole.records.iter().filter(|it| it.name != part("b").name).cloned());
+    assert!(half.catalog.is_partial(hash("s")) && half.state("a").is_none());
+    half.add(part("b"));
+    assert_eq!([half.state("a"), half.state("b")], [Some(State::Queued); 2]);
+}
+
+#[test]
+fn a_run_is_wanted_while_any_sweep_waits_for_it() {
+    let mut history = History::default();
+    ["first", "second"].iter().for_each(|name| history.submit(name, &["a"]));
+    history.cancel("first");
+    assert_eq!(history.state("a"), Some(State::Queued));
+    assert_eq!(history.state_in("first", "a"), Some(State::Cancelled));
+    history.cancel("second");
+    assert_eq!(history.state("a"), Some(State::Cancelled));
+}
+
+#[test]
+fn a_run_that_failed_or_was_deleted_is_wanted_again_only_by_a_later_submission() {
+    let mut history = History::default();
+    history.submit("s", &["failed", "deleted"]);
+    history.end("failed", State::Failed);
+    history.end("deleted", State::Finished);
+    history.delete("deleted");
+    history.cancel("s");
+    assert_eq!([history.state("failed"), history.state("deleted")], [Some(State::Failed), None]);
+    assert_eq!(history.state_in("s", "deleted"), Some(State::Deleted));
+
+    history.submit("s", &["failed", "deleted"]);
+    assert_eq!([history.state("failed"), history.state("deleted")], [Some(State::Queued); 2]);
+}
+
+#[test]
+fn an_unconfirmed_result_that_turns_up_neither_replaces_the_confirmed_one_nor_outlives_its_deletion()
+ {
+    for is_deleted in [false, true] {
+        let mut history = History::default();
+        history.submit("s", &["a"]);
+        let mut away = history.fork();
+        away.end("a", State::Incomplete);
+        history.submit("other", &["b"]);
+        history.end("a", State::Finished);
+        if is_deleted {
+            history.delete("a");
+        }
+        history.merge(away);
+        assert_eq!(history.state("a"), (!is_deleted).then_some(State::Finished));
+    }
+}
+
+#[test]
+fn the_deletion_of_a_cancelled_run_spares_a_result_that_it_had_not_seen() {
+    let mut history = History::default();
+    history.submit("s", &["a"]);
+    let mut away = history.fork();
+    away.cancel("s");
+    away.delete("a");
+    history.end("a", State::Finished);
+    history.merge(away);
+    assert_eq!(history.state("a"), Some(State::Finished));
+}
+
+#[test]
+fn any_order_of_the_records_of_parted_histories_gives_one_catalog() {
+    const RUNS: [&str; 3] = ["a", "b", "c"];
+    for seed in 0..2000 {
+        let mut rng = fastrand::Rng::with_seed(seed);
+        let mut sides = [History::default(), History::default()];
+        for _ in 0..30 {
+            let (side, run, is_first) = (rng.usize(..2), RUNS[rng.usize(..3)], rng.bool());
+            let (name, runs) = if is_first { ("s", &RUNS[..2]) } else { ("t", &RUNS[1..]) };
+            let other = sides[1 - side].fork();
+            match (rng.u8(..8), &mut sides[side]) {
+                (0 | 1, history) => history.submit(name, runs),
+                (2, history) => history.cancel(name),
+                (3, history) => history.end(run, State::Failed),
+                (4, history) => history.end(run, State::Finished),
+                (5 | 6, history) => history.delete(run),
+                (_, history) => history.merge(other),
+            }
+        }
+        let [mut all, other] = sides;
+        all.merge(other);
+        let mut shuffled = all.records.clone();
+        rng.shuffle(&mut shuffled);
+        let view = |history: &History| {
+            RUNS.map(|run| {
+                let entry = history.catalog.run(hash(run));
+                let entry = entry.map(|it| (it.listing.clone(), it.record, it.wanted_by.clone()));
+                (entry, history.state_in("s", run), history.state_in("t", run))
+            })
+        };
+        assert_eq!(view(&History::of(shuffled)), view(&all), "seed {seed}");
+    }
+}

@@ -1,0 +1,86 @@
+//! The versions of a server's folder, and the only readers of the earlier ones.
+//!
+//! | Version | Last written by | Results | Sweeps |
+//! |---|---|---|---|
+//! | 0 | 95afe40e | in the ledger | in the ledger |
+//! | 1 | 578639dc | in the ledger, and in `store/records/*.result` | in the ledger |
+//! | 2 | | records in the store | records in the store |
+//!
+//! An earlier record becomes the same record on every server, so they can all be merged by union.
+
+pub(crate) mod bundles;
+mod ledger;
+mod records;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+pub(crate) use ledger::EarlierLedger;
+pub(crate) use records::{records_in, remove_records};
+use serde::{Deserialize, Serialize};
+
+use crate::error::{At, Kind, Result};
+use crate::store::{Store, has_files};
+
+const STORE_VERSION: u32 = 2;
+const STORE_VERSION_FILE: &str = "store/version.json";
+const LEDGER_VERSION_FILE: &str = "etcd/version";
+
+/// What `store/version.json` says. Versions 0 and 1 have no such file.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Version {
+    pub version: u32,
+    /// The revision of the earlier ledger that the server had, or 0.
+    #[serde(default)]
+    pub earlier_ledger: i64,
+    /// The store is from version 0, and its files have yet to be looked through.
+    #[serde(default)]
+    pub has_unrecorded_results: bool,
+}
+
+impl Version {
+    /// Returns `None` for a folder that is new, or of an earlier version. It refuses a later one.
+    pub fn read(dir: &Path) -> Result<Option<Self>> {
+        let json = fs::read(dir.join(STORE_VERSION_FILE)).unwrap_or_default();
+        match serde_json::from_slice(&json).ok() {
+            Some(Self { version, .. }) if version > STORE_VERSION => Err(Kind::Invalid.because(format!(
+                "the store in {} has version {version}, and this build reads up to {STORE_VERSION}",
+                dir.display()
+            ))),
+            version => Ok(version),
+        }
+    }
+
+    /// The version that a store has once its earlier records are taken in.
+    pub fn of_earlier(store: &Store, earlier_ledger: i64) -> Self {
+        let has_unrecorded_results = !store.dir.join("recorded").exists() && has_files(&store.dir);
+        Self { version: STORE_VERSION, earlier_ledger, has_unrecorded_results }
+    }
+
+    pub fn write(self, dir: &Path) -> Result<()> {
+        let (path, json) = (dir.join(STORE_VERSION_FILE), serde_json::to_vec(&self));
+        fabric_durable::write(&path, &json.expect("it is plain data")).at(&path)
+    }
+}
+
+/// Moves an earlier version's member out of the way of the next one, and returns where it is.
+pub(crate) fn set_ledger_aside(dir: &Path) -> Result<Option<PathBuf>> {
+    let (data, aside) = (dir.join("etcd/data"), dir.join("etcd/earlier"));
+    if !dir.join(LEDGER_VERSION_FILE).exists()
+        && data.join("member/wal").exists()
+        && !aside.exists()
+    {
+        fabric_durable::rename(&data, &aside).at(&data)?;
+    }
+    Ok(aside.exists().then_some(aside))
+}
+
+/// Says that what is in `etcd/data` from now on is not needed at the next start.
+pub(crate) fn note_ledger_version(dir: &Path) -> Result<()> {
+    let path = dir.join(LEDGER_VERSION_FILE);
+    if path.exists() {
+        return Ok(());
+    }
+    fabric_durable::create_dir_all(fabric_durable::folder_of(&path)).at(&path)?;
+    fabric_durable::write(&path, format!("{}\n", crate::ledger::VERSION).as_bytes()).at(&path)
+}

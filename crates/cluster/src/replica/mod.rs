@@ -1,0 +1,480 @@
+//! One server's part in keeping the records. It does no I/O, and is told the time.
+//!
+//! Each server lists its records in the order in which it got them, and each of the others follows
+//! that *feed*. A record is *settled* once most stores have it, on two machines, and only then does
+//! it enter the [`Catalog`]. A [`Reading`] hears the feeds of most servers, and waits until all that
+//! it has found is settled. It therefore has every record that any answer has shown before, as in
+//! the register of Attiya, Bar-Noy and Dolev. To write is to store a record and then to read.
+
+#[cfg(test)]
+mod simulation;
+mod standing;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+pub use standing::Disk;
+pub(crate) use standing::{Boot, Memory, Standing, majority, names};
+
+use crate::catalog::{Catalog, Name, Record, Sealed};
+use crate::config::server_name;
+use crate::error::{Kind, Result};
+use crate::machine;
+
+/// A server that has not answered for this long counts as away.
+const SILENCE: Duration = Duration::from_secs(5);
+const NAMES_IN_A_PAGE: usize = 500;
+const MAX_OFFERS: usize = 64;
+const BOOTS_TOLD: usize = 4;
+
+pub(crate) struct Replica {
+    index: usize,
+    own: Standing,
+    /// By index. This server's own place is unused.
+    peers: Vec<Peer>,
+    feed: Vec<Name>,
+    /// The records in the store, with their positions in the feed.
+    held: HashMap<Name, usize>,
+    /// By position.
+    unsettled: BTreeMap<usize, Unsettled>,
+    /// Rises whenever there is a reason to ask every peer again.
+    round: u64,
+    obsolete: Vec<Name>,
+    pub catalog: Catalog,
+}
+
+#[derive(Default)]
+struct Peer {
+    /// What it last said, and when.
+    standing: Option<(Standing, Duration)>,
+    /// How much of its feed this store has.
+    cursor: Option<Cursor>,
+    /// The last round in which this store had the whole of that feed, and the peer's standing then.
+    heard: Option<(u64, Standing)>,
+    /// Its boots, in the order in which this server learnt of them.
+    boots: VecDeque<Boot>,
+}
+
+struct Unsettled {
+    record: Arc<Record>,
+    holders: BTreeSet<usize>,
+    /// The first round to begin after it was stored.
+    round: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    boot: Boot,
+    position: usize,
+}
+
+/// Asks a server for the rest of its feed.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Question {
+    pub from: usize,
+    pub standing: Standing,
+    since: Option<Cursor>,
+    round: u64,
+    /// How many boots of that server the caller had heard of.
+    known_boots: usize,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Answer {
+    standing: Standing,
+    names: Vec<Name>,
+    next: Cursor,
+    is_all: bool,
+}
+
+/// A wait until the catalog has every record that was settled anywhere when it began.
+pub(crate) struct Reading {
+    boot: Boot,
+    round: u64,
+    /// The length of the feed when most servers had been heard.
+    found: Option<usize>,
+}
+
+impl Replica {
+    /// Server `index` of so many `servers`, whose store has `records`.
+    pub fn open(
+        index: usize,
+        servers: usize,
+        own: Standing,
+        records: impl IntoIterator<Item = (Name, Arc<Record>)>,
+    ) -> Self {
+        let mut replica = Self {
+            index,
+            own,
+            peers: (0..servers).map(|_| Peer::default()).collect(),
+            feed: Vec::new(),
+            held: HashMap::new(),
+            unsettled: BTreeMap::new(),
+            round: 1,
+            obsolete: Vec::new(),
+            catalog: Catalog::default(),
+        };
+        replica.own.memory.machines.insert(index, replica.own.machine.clone());
+        for (name, record) in records {
+            replica.hold(name, record, None);
+        }
+        replica.try_to_catch_up();
+        replica
+    }
+
+    /// Begins again with a store that has lost records, and so must catch up as an old disk must.
+    pub fn reopen(&mut self, boot: Boot, high_water_mark: i64, records: Vec<(Name, Arc<Record>)>) {
+        let Standing { build, machine, memory, has_unrecorded_results, .. } = self.own.clone();
+        let own = Standing::new(boot, &build, &machine, Disk::Unverified, memory);
+        let own = Standing { has_unrecorded_results, high_water_mark, ..own };
+        *self = Self::open(self.index, self.peers.len(), own, records);
+    }
+
+    /// The record that says that the servers go on without some disks.
+    pub fn override_record(&self, now: jiff::Timestamp) -> Sealed {
+        self.catalog.go_on_without_some_disks(self.own.high_water_mark, now)
+    }
+
+    /// The operator's word is needed only until this server has caught up.
+    pub fn end_trust(&mut self) {
+        if self.own.disk == Disk::Trusted {
+            self.own.disk = Disk::Unverified;
+        }
+    }
+
+    pub fn declare_last_survivor(&mut self) {
+        self.own.disk = Disk::LastSurvivor;
+        self.try_to_catch_up();
+        self.settle_all();
+    }
+
+    pub fn standing(&self) -> &Standing {
+        &self.own
+    }
+
+    pub fn note_results_recorded(&mut self) {
+        self.own.has_unrecorded_results = false;
+    }
+
+    pub fn holds(&self, name: Name) -> bool {
+        self.held.contains_key(&name)
+    }
+
+    pub fn held(&self) -> Vec<Name> {
+        self.held.keys().copied().collect()
+    }
+
+    /// Whether the store lacks this record, and cannot do without it.
+    pub fn needs(&self, sealed: &Sealed) -> bool {
+        !self.holds(sealed.name) && !self.catalog.is_obsolete(&sealed.record)
+    }
+
+    /// Notes that a record is on this server's disk. It may have come with a peer's question.
+    pub fn hold(&mut self, name: Name, record: Arc<Record>, offer: Option<&Question>) {
+        if self.holds(name) {
+            return;
+        }
+        self.own.high_water_mark = self.own.high_water_mark.max(record.time);
+        let is_current = |it: &&Question| {
+            let cursor = self.peers.get(it.from).and_then(|peer| peer.cursor);
+            cursor.is_some_and(|cursor| cursor.boot == it.standing.boot)
+        };
+        let holders = offer.filter(is_current).map(|it| it.from).into_iter().chain([self.index]);
+        let position = self.feed.len();
+        self.feed.push(name);
+        self.held.insert(name, position);
+        let (holders, round) = (holders.collect(), self.round + 1);
+        self.unsettled.insert(position, Unsettled { record, holders, round });
+        if !self.settle(position) {
+            self.round += 1;
+        }
+    }
+
+    /// The records that the store may remove.
+    pub fn take_obsolete(&mut self) -> Vec<Name> {
+        std::mem::take(&mut self.obsolete)
+    }
+
+    /// Whether a peer should be asked now, and not only at the next tick.
+    pub fn is_due(&self, peer: usize) -> bool {
+        self.peers[peer].heard.as_ref().is_none_or(|&(round, _)| round < self.round)
+    }
+
+    /// What to ask a peer, and the unsettled records to send with the question.
+    pub fn question(&self, peer: usize) -> (Question, Vec<Name>) {
+        let Peer { cursor, heard, boots, .. } = &self.peers[peer];
+        let takes_offers =
+            self.own.is_caught_up && heard.as_ref().is_some_and(|it| self.counts(&it.1));
+        let lacking = self.unsettled.iter().filter(|(_, it)| !it.holders.contains(&peer));
+        let offers = lacking.map(|(&position, _)| self.feed[position]);
+        let question = Question {
+            from: self.index,
+            standing: self.own.clone(),
+            since: *cursor,
+            round: self.round,
+            known_boots: boots.len(),
+        };
+        (question, offers.take(if takes_offers { MAX_OFFERS } else { 0 }).collect())
+    }
+
+    /// Whether to store the records that come with a question. A store that has not caught up takes
+    /// none, since they would hide that it is old.
+    pub fn takes_offers_from(&self, question: &Question) -> bool {
+        self.own.is_caught_up && self.counts(&question.standing)
+    }
+
+    pub fn answer(&mut self, question: &Question) -> Answer {
+        self.learn_boots(question.from, &question.standing);
+        let since = question.since.filter(|it| it.boot == self.own.boot);
+        let start = since.map_or(0, |it| it.position.min(self.feed.len()));
+        let end = since.map_or(0, |_| self.feed.len().min(start + NAMES_IN_A_PAGE));
+        Answer {
+            standing: self.own.clone(),
+            names: self.feed[start..end].iter().copied().filter(|&it| self.holds(it)).collect(),
+            next: Cursor { boot: self.own.boot, position: end },
+            is_all: since.is_some() && end == self.feed.len(),
+        }
+    }
+
+    /// Takes in a peer's answer, and returns the names of the records to copy from it before
+    /// [`Self::complete`]. It returns `None` while this server may not catch up.
+    pub fn receive(&mut self, peer: usize, answer: &Answer, now: Duration) -> Option<Vec<Name>> {
+        let standing = &answer.standing;
+        self.learn_boots(peer, standing);
+        self.own.memory.machines.insert(peer, standing.machine.clone());
+        if standing.is_caught_up {
+            self.own.memory.high_water_marks.insert(peer, standing.high_water_mark);
+        }
+        self.peers[peer].standing = Some((standing.clone(), now));
+        let caught_up = self.answering(now).filter(|(_, it)| it.is_caught_up).count();
+        if self.is_alone() && 1 + caught_up >= majority(self.peers.len()) {
+            self.own.disk = Disk::Unverified;
+        }
+        let lacking = answer.names.iter().copied().filter(|&name| !self.holds(name));
+        (self.own.is_caught_up || self.obstacle(now).is_none()).then(|| lacking.collect())
+    }
+
+    /// Notes that the store has, or can do without, every record that the `answer` names.
+    pub fn complete(&mut self, peer: usize, question: &Question, answer: Answer) {
+        let is_known = self.peers[peer].boots.len() == question.known_boots;
+        if question.standing.boot != self.own.boot || !is_known {
+            return;
+        }
+        if self.peers[peer].cursor.is_some_and(|it| it.boot != answer.next.boot) {
+            self.forget(peer);
+        }
+        self.peers[peer].cursor = Some(answer.next);
+        for name in &answer.names {
+            let Some(&position) = self.held.get(name) else { continue };
+            if let Some(unsettled) = self.unsettled.get_mut(&position) {
+                unsettled.holders.insert(peer);
+                self.settle(position);
+            }
+        }
+        if answer.is_all {
+            self.peers[peer].heard = Some((question.round, answer.standing));
+            self.try_to_catch_up();
+            // A record may have waited for its parts, or for this peer's machine to be known.
+            self.settle_all();
+        }
+    }
+
+    pub fn begin_reading(&mut self) -> Reading {
+        self.round += 1;
+        Reading { boot: self.own.boot, round: self.round, found: None }
+    }
+
+    /// Whether the reading has ended. It fails if this server has not caught up.
+    pub fn has_read(&self, reading: &mut Reading) -> Result<bool> {
+        if reading.boot != self.own.boot || !self.own.is_caught_up {
+            let name = server_name(self.index);
+            return Err(Kind::Unavailable.because(format!("{name} is catching up")));
+        }
+        if self.has_heard_most_since(reading.round) {
+            reading.found.get_or_insert(self.feed.len());
+        }
+        Ok(reading.found.is_some_and(|found| self.unsettled.range(..found).next().is_none()))
+    }
+
+    /// The servers whose stores may have something that `reading` has not found. Only they could
+    /// show that most of the others have been rolled back.
+    pub fn unheard(&self, reading: &Reading) -> Vec<usize> {
+        let heard = self.heard_since(reading.round).filter(|(_, it)| !it.has_unrecorded_results);
+        let heard = BTreeSet::from_iter(heard.map(|(peer, _)| peer));
+        self.others().filter(|peer| !heard.contains(peer)).collect()
+    }
+
+    /// The servers whose stores this one has not been compared with since either of them started.
+    pub fn never_heard(&self) -> Vec<usize> {
+        self.others().filter(|&peer| self.peers[peer].heard.is_none()).collect()
+    }
+
+    /// Fails, and says why, unless this server has caught up and is in touch with a majority.
+    pub fn check(&self, now: Duration) -> Result<(), String> {
+        if !self.own.is_caught_up {
+            return Err(self.obstacle(now).unwrap_or("it is copying the others' records".into()));
+        }
+        if 1 + self.partners(now).count() >= majority(self.peers.len()) || self.is_alone() {
+            return Ok(());
+        }
+        let mut others = self.answering(now).map(|(_, standing)| &standing.build);
+        Err(match others.find(|&build| *build != self.own.build) {
+            Some(build) => describe_refusal(self.index, &self.own.build, build),
+            None => "most of the other servers are silent, or have not caught up".into(),
+        })
+    }
+
+    /// Fails unless the servers that are in touch could settle a record. One that stayed unsettled
+    /// would hold up every reading.
+    pub fn check_may_write(&self, now: Duration) -> Result<()> {
+        let holders = self.partners(now).chain([self.index]).collect();
+        let problem =
+            "it must be recorded in most stores and on two machines, and too few servers are up";
+        self.is_enough(&holders).then_some(()).ok_or(Kind::Unavailable.because(problem))
+    }
+
+    /// The other servers that answer, have caught up and are of this build.
+    pub fn partners(&self, now: Duration) -> impl Iterator<Item = usize> {
+        self.answering(now).filter(|(_, standing)| self.counts(standing)).map(|(peer, _)| peer)
+    }
+
+    /// The other servers of this build that answer, whether or not they have caught up.
+    pub fn fellows(&self, now: Duration) -> impl Iterator<Item = usize> {
+        self.answering(now).filter(|(_, it)| it.build == self.own.build).map(|(peer, _)| peer)
+    }
+
+    /// Says that a peer is refused, if it answers and is of another build.
+    pub fn refusal_of(&self, peer: usize, now: Duration) -> Option<String> {
+        let (_, Standing { build, .. }) = self.answering(now).find(|it| it.0 == peer)?;
+        (*build != self.own.build).then(|| describe_refusal(peer, build, &self.own.build))
+    }
+
+    /// Whether every server is known to be on one machine. Two stores there then have to do.
+    pub fn is_one_machine(&self) -> bool {
+        let machines = self.own.memory.machines.range(..self.peers.len());
+        machines.clone().count() == self.peers.len() && machine::count(machines.map(|it| it.1)) == 1
+    }
+
+    fn others(&self) -> impl Iterator<Item = usize> {
+        (0..self.peers.len()).filter(|&peer| peer != self.index)
+    }
+
+    /// A last survivor reads its own store until most servers have caught up from it. It writes nothing.
+    fn is_alone(&self) -> bool {
+        self.own.disk == Disk::LastSurvivor
+    }
+
+    fn counts(&self, standing: &Standing) -> bool {
+        standing.is_caught_up && standing.build == self.own.build
+    }
+
+    fn answering(&self, now: Duration) -> impl Iterator<Item = (usize, &Standing)> {
+        self.others().filter_map(move |peer| {
+            let (standing, at) = self.peers[peer].standing.as_ref()?;
+            (now.saturating_sub(*at) < SILENCE).then_some((peer, standing))
+        })
+    }
+
+    fn heard_since(&self, since: u64) -> impl Iterator<Item = (usize, &Standing)> {
+        self.others().filter_map(move |peer| {
+            let (round, standing) = self.peers[peer].heard.as_ref()?;
+            (*round >= since).then_some((peer, standing))
+        })
+    }
+
+    fn has_heard_most_since(&self, round: u64) -> bool {
+        let heard = self.heard_since(round).filter(|(_, standing)| self.counts(standing));
+        1 + heard.count() >= majority(self.peers.len()) || self.is_alone()
+    }
+
+    fn obstacle(&self, now: Duration) -> Option<String> {
+        let heard = self.answering(now).chain([(self.index, &self.own)]).collect();
+        standing::obstacle(&heard, self.peers.len())
+    }
+
+    fn try_to_catch_up(&mut self) {
+        if self.own.is_caught_up {
+            return;
+        }
+        let copied = self.others().filter_map(|it| Some((it, &self.peers[it].heard.as_ref()?.1)));
+        let copied = copied.chain([(self.index, &self.own)]).collect();
+        self.own.is_caught_up = standing::obstacle(&copied, self.peers.len()).is_none();
+    }
+
+    /// A server that has started again may have lost what it was known to hold. It catches up only
+    /// from others, which tell of its new boot with whatever they hold later. So no record is
+    /// settled by one copy that is gone and one that the catching up has missed.
+    fn learn_boots(&mut self, from: usize, standing: &Standing) {
+        for &(server, boot) in standing.boots.iter().chain([&(from, standing.boot)]) {
+            let is_new = self.peers.get(server).is_some_and(|it| !it.boots.contains(&boot));
+            if is_new && server != self.index {
+                self.forget(server);
+                let boots = &mut self.peers[server].boots;
+                boots.push_front(boot);
+                self.own.boots.insert((server, boot));
+                if let Some(&oldest) = boots.get(BOOTS_TOLD) {
+                    self.own.boots.remove(&(server, oldest));
+                }
+            }
+        }
+    }
+
+    fn forget(&mut self, peer: usize) {
+        self.peers[peer].cursor = None;
+        self.peers[peer].heard = None;
+        for unsettled in self.unsettled.values_mut() {
+            unsettled.holders.remove(&peer);
+        }
+    }
+
+    fn is_enough(&self, holders: &BTreeSet<usize>) -> bool {
+        let machines = holders.iter().filter_map(|it| self.own.memory.machines.get(it));
+        holders.len() >= majority(self.peers.len())
+            && (machine::count(machines) >= 2 || self.is_one_machine())
+    }
+
+    /// A sweep's parts were settled before its record was made, but may reach this server after it.
+    /// They are waited for, unless most stores have been heard since and so every copy is lost.
+    fn waits_for_parts(&self, Unsettled { record, round, .. }: &Unsettled) -> bool {
+        let parts = record.submission().map_or(&[][..], |it| &it.parts);
+        let is_on_its_way = || self.unsettled.values().any(|it| parts.contains(&it.record.subject));
+        !self.catalog.has_parts(parts) && (!self.has_heard_most_since(*round) || is_on_its_way())
+    }
+
+    fn settle_all(&mut self) {
+        let mut positions = Vec::from_iter(self.unsettled.keys().copied());
+        positions.sort_by_key(|position| self.unsettled[position].record.part().is_none());
+        for position in positions {
+            self.settle(position);
+        }
+    }
+
+    /// Returns whether the record at `position` is now settled, or obsolete.
+    fn settle(&mut self, position: usize) -> bool {
+        let Some(unsettled @ Unsettled { record, holders, .. }) = self.unsettled.get(&position)
+        else {
+            return true;
+        };
+        let is_ready =
+            (self.is_enough(holders) || self.is_alone()) && !self.waits_for_parts(unsettled);
+        if !is_ready && !self.catalog.is_obsolete(record) {
+            return false;
+        }
+        for name in self.catalog.insert(self.feed[position], record.clone()) {
+            self.held.remove(&name);
+            self.obsolete.push(name);
+        }
+        self.unsettled.remove(&position);
+        true
+    }
+}
+
+fn describe_refusal(index: usize, build: &str, of_the_others: &str) -> String {
+    format!(
+        "{} is build {build}, and other servers are build {of_the_others}; it is refused until \
+         most are of its build",
+        server_name(index)
+    )
+}

@@ -1,0 +1,358 @@
+//! One run, and the rules by which its attempts change it. It does no I/O.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_records::Status;
+use fabric_study::MeasuredRun;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use crate::Hash;
+use crate::error::{Kind, Result};
+
+/// A run is given up on after this many crashes.
+const MAX_CRASHES: usize = 3;
+/// Or after this many crashes and lost workers. Most workers are lost through no fault of the run.
+/// A worker with a fault of its own counts as lost once, however often it takes the run.
+const MAX_CRASHES_AND_LOSSES: usize = 6;
+/// A run that is too large for the disks of a few workers must not be tried for ever.
+const MAX_WORKER_FAULTS: usize = 50;
+/// A result with more than this keeps its figures in the store. It leaves room for the bundle's name.
+const MAX_FIGURES_BYTES: usize = crate::api::MAX_TEXT_BYTES - 1024;
+/// One run.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RunRecord {
+    /// Its job's key.
+    pub key: Hash,
+    /// The name of the scenario or sweep that first asked for it.
+    pub name: String,
+    /// What that sweep varied, as in `switch.buffer=8MB nic.qps=2`.
+    #[serde(default)]
+    pub varied: String,
+    /// The scheme's label.
+    pub scheme: String,
+    /// The seed.
+    pub seed: u64,
+    /// Who first asked for it.
+    pub owner: String,
+    /// When.
+    pub submitted: Timestamp,
+    /// How far it has come.
+    pub state: State,
+    /// Why it failed, or is incomplete.
+    pub reason: Option<String>,
+    /// The files that its scenario names.
+    pub inputs: BTreeMap<String, Hash>,
+    /// The sweeps that wait for it.
+    pub wanted_by: Vec<SweepRequest>,
+    /// Every time that a worker took it.
+    pub attempts: Vec<Attempt>,
+    /// How many of those no longer count against it: it has since been asked for again, or got
+    /// further.
+    pub attempts_forgiven: usize,
+    /// Set once, by the commit.
+    pub result: Option<RunResult>,
+}
+
+/// How far a run has come.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    /// It waits for a worker.
+    Queued,
+    /// A worker has it.
+    Running,
+    /// Its result is committed.
+    Finished,
+    /// Its result is committed, and is that the fabric never drains, as in a deadlock.
+    Incomplete,
+    /// It was given up on.
+    Failed,
+    /// Nobody waits for it any more.
+    Cancelled,
+    /// It was deleted. Only a sweep tells of such a run, in [`crate::api::SweepUpdate`].
+    Deleted,
+}
+
+/// A sweep's request for a run, which gives the run a position in that sweep's queue.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct SweepRequest {
+    /// The sweep.
+    pub sweep: Hash,
+    /// Who submitted it.
+    pub owner: String,
+    /// The run's position in it.
+    pub position: usize,
+}
+
+/// A committed result.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct RunResult {
+    /// The run folder without its inputs, as a tar file in the store.
+    pub bundle: Hash,
+    /// A file in the store with the whole of `measured` as JSON, if that is too long for a record.
+    /// The record then has it without its figures, and a server adds them when it answers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub figures: Option<Hash>,
+    /// The summary has `saved` and `copies` as they were at the commit.
+    #[serde(flatten)]
+    pub measured: MeasuredRun,
+}
+
+/// A worker, from when it joins until its lease runs out. It is the lease's id.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct WorkerId(pub i64);
+
+/// Names an attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct AttemptId {
+    /// Who makes it.
+    pub worker: WorkerId,
+    /// Counts that worker's requests for work.
+    pub claim: u64,
+    /// The run.
+    pub run: Hash,
+}
+
+/// One worker's go at a run.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Attempt {
+    /// Its name.
+    pub id: AttemptId,
+    /// What people call the worker.
+    pub worker: String,
+    /// When it began.
+    pub started: Timestamp,
+    /// Absent while it is under way.
+    pub ending: Option<Ending>,
+}
+
+/// How an attempt ended.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct Ending {
+    /// When.
+    pub at: Timestamp,
+    /// `finished` only for the attempt that committed a finished run.
+    pub status: Status,
+    /// What ended it.
+    pub cause: Cause,
+    /// Why it is incomplete.
+    pub reason: Option<String>,
+}
+
+/// What ends an attempt.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// Its result became the run's.
+    Committed,
+    /// The scenario is wrong, and would be so on any worker.
+    #[serde(rename = "unsound")]
+    InvalidScenario,
+    /// The run's process died.
+    Crashed,
+    /// Its worker's lease ran out.
+    Lost,
+    /// Its worker's own disk or system failed it. The run may also be too large for that disk.
+    #[serde(rename = "unfit")]
+    WorkerFault,
+    /// It was stopped for a reason that says nothing against the run.
+    Released,
+}
+
+impl State {
+    /// Whether more is to happen.
+    pub fn is_pending(self) -> bool {
+        matches!(self, Self::Queued | Self::Running)
+    }
+
+    pub(crate) fn has_result(self) -> bool {
+        matches!(self, Self::Finished | Self::Incomplete)
+    }
+}
+
+impl std::fmt::Display for State {
+    fn fmt(&self, out: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        self.serialize(out)
+    }
+}
+
+impl RunRecord {
+    /// A run that nobody waits for yet.
+    pub(crate) fn new(key: Hash, name: &str, scheme: &str, seed: u64, owner: &str) -> Self {
+        Self {
+            key,
+            name: name.to_owned(),
+            varied: String::new(),
+            scheme: scheme.to_owned(),
+            seed,
+            owner: owner.to_owned(),
+            submitted: Timestamp::now(),
+            state: State::Queued,
+            reason: None,
+            inputs: BTreeMap::new(),
+            wanted_by: Vec::new(),
+            attempts: Vec::new(),
+            attempts_forgiven: 0,
+            result: None,
+        }
+    }
+
+    /// Its name, and what sets it apart from the rest of its sweep.
+    pub fn title(&self) -> String {
+        format!("{} {}", self.name, self.varied).trim().to_owned()
+    }
+
+    /// The stored files that it needs.
+    pub(crate) fn files(&self) -> BTreeSet<Hash> {
+        self.inputs.values().copied().chain(self.result.iter().flat_map(RunResult::files)).collect()
+    }
+
+    pub(crate) fn open_attempts(&self) -> Vec<AttemptId> {
+        self.attempts.iter().filter(|it| it.ending.is_none()).map(|it| it.id).collect()
+    }
+
+    /// The attempt whose result it has.
+    pub(crate) fn committed_by(&self) -> Option<AttemptId> {
+        let last = self.attempts.iter().rfind(|it| it.cause() == Some(Cause::Committed));
+        last.filter(|_| self.result.is_some()).map(|it| it.id)
+    }
+
+    /// The workers of the crashes that count against it.
+    pub(crate) fn crashed_on(&self) -> Vec<WorkerId> {
+        let counted = self.attempts[self.attempts_forgiven..].iter();
+        counted.filter(|it| it.cause() == Some(Cause::Crashed)).map(|it| it.id.worker).collect()
+    }
+
+    /// Queues a run that has no result. One that failed or was cancelled starts afresh.
+    pub(crate) fn queue(&mut self) {
+        (self.state, self.reason, self.result) = (State::Queued, None, None);
+        self.attempts_forgiven = self.attempts.len();
+    }
+
+    pub(crate) fn cancel(&mut self) {
+        self.settle(State::Cancelled, None, "the sweep was cancelled");
+    }
+
+    /// Whether an attempt may begin while exactly `open_attempt_count` others are open. A run that
+    /// is over its limit of failures is given up only when its last attempt ends, so backup
+    /// attempts could otherwise take down one worker after another for ever.
+    pub(crate) fn may_begin(&self, open_attempt_count: usize) -> bool {
+        self.state.is_pending()
+            && self.open_attempts().len() == open_attempt_count
+            && self.failures_if_over_limit().is_none()
+    }
+
+    pub(crate) fn begin(&mut self, id: AttemptId, worker: &str, started: Timestamp) {
+        self.attempts.push(Attempt { id, worker: worker.to_owned(), started, ending: None });
+        self.state = State::Running;
+    }
+
+    /// Records an attempt as incomplete, and queues the run again or gives up on it.
+    pub(crate) fn interrupt(&mut self, id: AttemptId, cause: Cause, reason: &str) {
+        if !self.end(id, Status::Incomplete, cause, Some(reason)) {
+            return;
+        }
+        if cause == Cause::InvalidScenario {
+            self.settle(State::Failed, Some(reason.to_owned()), "the scenario is wrong");
+        } else if !self.open_attempts().is_empty() {
+            // Another worker may yet manage it.
+        } else if let Some(failures) = self.failures_if_over_limit() {
+            let reason = format!("given up on after {failures} attempts; the last: {reason}");
+            self.settle(State::Failed, Some(reason), "");
+        } else {
+            self.state = State::Queued;
+        }
+    }
+
+    /// Returns the number of failed attempts that count against the run, if a limit has been
+    /// reached.
+    fn failures_if_over_limit(&self) -> Option<usize> {
+        let counted = &self.attempts[self.attempts_forgiven..];
+        let count = |cause| counted.iter().filter(|it| it.cause() == Some(cause)).count();
+        let [crashes, losses, worker_faults] =
+            [Cause::Crashed, Cause::Lost, Cause::WorkerFault].map(count);
+        let faulted_attempts = counted.iter().filter(|it| it.cause() == Some(Cause::WorkerFault));
+        let faulty_workers = BTreeSet::from_iter(faulted_attempts.map(|it| it.id.worker)).len();
+        let is_over_limit = crashes >= MAX_CRASHES
+            || crashes + losses + faulty_workers >= MAX_CRASHES_AND_LOSSES
+            || worker_faults >= MAX_WORKER_FAULTS;
+        is_over_limit.then_some(crashes + losses + worker_faults)
+    }
+
+    /// Takes the result of an attempt that is still open. Saying so twice changes nothing.
+    pub(crate) fn commit(&mut self, id: AttemptId, mut result: RunResult) -> Result<()> {
+        if self.attempts.iter().any(|it| it.id == id && it.cause() == Some(Cause::Committed)) {
+            return Ok(());
+        }
+        let summary = &mut result.measured.summary;
+        if !self.end(id, summary.status, Cause::Committed, summary.reason.as_deref()) {
+            return Err(Kind::Gone.because("the attempt has ended"));
+        }
+        summary.attempts = self.attempts.len() as u32;
+        self.keep(result);
+        Ok(())
+    }
+
+    pub(crate) fn keep(&mut self, result: RunResult) {
+        let summary = &result.measured.summary;
+        let state = match summary.status {
+            Status::Finished => State::Finished,
+            Status::Incomplete => State::Incomplete,
+        };
+        self.settle(state, summary.reason.clone(), "another attempt was first");
+        self.result = Some(result);
+    }
+
+    fn settle(&mut self, state: State, reason: Option<String>, reason_for_attempts: &str) {
+        for id in self.open_attempts() {
+            self.end(id, Status::Incomplete, Cause::Released, Some(reason_for_attempts));
+        }
+        (self.state, self.reason) = (state, reason);
+        self.wanted_by.clear();
+    }
+
+    /// Whether the attempt was open.
+    fn end(&mut self, id: AttemptId, status: Status, cause: Cause, reason: Option<&str>) -> bool {
+        let open = self.attempts.iter_mut().find(|it| it.id == id && it.ending.is_none());
+        let ending = Ending { at: Timestamp::now(), status, cause, reason: reason.map(Into::into) };
+        open.map(|attempt| attempt.ending = Some(ending)).is_some()
+    }
+}
+
+impl RunResult {
+    /// Makes a result that fits in a record. If its figures do not, it also returns the contents
+    /// of the file that [`Self::figures`] names, which must be uploaded with the bundle.
+    pub(crate) fn for_ledger(bundle: Hash, mut measured: MeasuredRun) -> (Self, Option<Vec<u8>>) {
+        let json = serde_json::to_vec(&measured).expect("it is plain data");
+        let apart = (json.len() > MAX_FIGURES_BYTES).then_some(json);
+        if apart.is_some() {
+            (measured.metrics, measured.sources, measured.diagnoses) = Default::default();
+            (measured.requirements, measured.summary.loads) = Default::default();
+        }
+        (Self { bundle, figures: apart.as_deref().map(Hash::of), measured }, apart)
+    }
+
+    /// The stored files that hold it.
+    pub(crate) fn files(&self) -> BTreeSet<Hash> {
+        [self.bundle].into_iter().chain(self.figures).collect()
+    }
+}
+
+impl Attempt {
+    /// "under way", "finished", or why it is incomplete.
+    pub fn outcome(&self) -> String {
+        match self.ending.as_ref().map(|ending| &ending.reason) {
+            None => "under way".into(),
+            Some(None) => "finished".into(),
+            Some(Some(reason)) => format!("incomplete: {reason}"),
+        }
+    }
+
+    fn cause(&self) -> Option<Cause> {
+        self.ending.as_ref().map(|ending| ending.cause)
+    }
+}
+
+#[cfg(test)]
+mod tests;

@@ -1,0 +1,105 @@
+use fabric_records::Summary;
+
+use super::*;
+
+fn queued() -> RunRecord {
+    RunRecord::new(Hash::of(b"run"), "incast", "hpcc", 1, "ann")
+}
+
+fn begin(record: &mut RunRecord) -> AttemptId {
+    let worker = WorkerId(record.attempts.len() as i64);
+    let id = AttemptId { worker, claim: 0, run: record.key };
+    record.begin(id, "worker", Timestamp::now());
+    id
+}
+
+fn end_an_attempt(record: &mut RunRecord, cause: Cause) -> State {
+    let id = begin(record);
+    record.interrupt(id, cause, "it went");
+    record.state
+}
+
+fn result(bundle: &str) -> RunResult {
+    let summary = Summary { status: Status::Finished, ..Summary::default() };
+    let measured = MeasuredRun {
+        summary,
+        metrics: Default::default(),
+        sources: Default::default(),
+        requirements: Vec::new(),
+        diagnoses: Vec::new(),
+        broken_promises: Vec::new(),
+        hardware: None,
+        busiest_link: None,
+        lossless_queues_at_limit: 0,
+    };
+    RunResult { bundle: Hash::of(bundle.as_bytes()), figures: None, measured }
+}
+
+#[test]
+fn a_run_that_takes_its_workers_with_it_is_given_up_on_at_the_sixth() {
+    let mut record = queued();
+    let states = [Cause::Lost; 6].map(|cause| end_an_attempt(&mut record, cause));
+
+    assert_eq!(states[..5], [State::Queued; 5]);
+    assert_eq!(states[5], State::Failed);
+    assert_eq!(record.reason.unwrap(), "given up on after 6 attempts; the last: it went");
+}
+
+#[test]
+fn backup_attempts_do_not_keep_a_run_alive_that_has_lost_six_workers() {
+    let mut record = queued();
+    let mut doomed = begin(&mut record);
+    while record.may_begin(1) && record.attempts.len() < 100 {
+        let backup = begin(&mut record);
+        record.interrupt(std::mem::replace(&mut doomed, backup), Cause::Lost, "it went");
+    }
+    assert_eq!((record.attempts.len(), record.state), (7, State::Running));
+
+    record.interrupt(doomed, Cause::Lost, "it went");
+    assert_eq!(record.state, State::Failed);
+}
+
+#[test]
+fn a_run_that_is_too_large_for_any_disk_is_given_up_on_in_the_end() {
+    let mut record = queued();
+    let states = [Cause::WorkerFault; 6].map(|cause| end_an_attempt(&mut record, cause));
+    assert_eq!(states[4..], [State::Queued, State::Failed]);
+
+    let mut record = queued();
+    let fails_on_one_worker = |&claim: &u64| {
+        let id = AttemptId { worker: WorkerId(1), claim, run: record.key };
+        record.begin(id, "worker", Timestamp::now());
+        record.interrupt(id, Cause::WorkerFault, "no space left");
+        record.state == State::Failed
+    };
+    assert_eq!((1..100).find(fails_on_one_worker), Some(50));
+}
+
+#[test]
+fn workers_that_stop_in_good_order_never_count_against_a_run() {
+    let mut record = queued();
+    assert!((0..50).all(|_| end_an_attempt(&mut record, Cause::Released) == State::Queued));
+}
+
+#[test]
+fn a_failed_run_that_is_asked_for_again_starts_afresh() {
+    let mut record = queued();
+    let states = [Cause::Crashed; 3].map(|cause| end_an_attempt(&mut record, cause));
+    assert_eq!(states[2], State::Failed);
+
+    record.queue();
+    assert_eq!(end_an_attempt(&mut record, Cause::Crashed), State::Queued);
+}
+
+#[test]
+fn of_two_attempts_only_the_first_to_commit_counts() {
+    let mut record = queued();
+    let (slow, quick) = (begin(&mut record), begin(&mut record));
+    record.commit(quick, result("quick")).unwrap();
+    let committed = record.clone();
+
+    assert_eq!(record.commit(slow, result("slow")).unwrap_err().kind, Kind::Gone);
+    record.commit(quick, result("sent twice")).unwrap();
+    record.interrupt(quick, Cause::Lost, "too late");
+    assert_eq!(record, committed);
+}

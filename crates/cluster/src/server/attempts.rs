@@ -1,0 +1,200 @@
+//! Attempts at runs. The catalog says which runs are wanted, and the ledger who is attempting them.
+//!
+//! A run ends in a transaction of the ledger, which chooses one ending and holds its record. That
+//! record is then written to the stores, by whichever server comes across it, and only after that is
+//! anybody told. The run's entry then leaves the ledger.
+
+use futures_util::{StreamExt, TryStreamExt, stream};
+use jiff::Timestamp;
+
+use super::Server;
+use crate::api::{JobSpec, Rendezvous, RequestId, Role};
+use crate::error::{Kind, Result};
+use crate::etcd::Op;
+use crate::ledger::{Fence, Ledger, Slot, keys};
+use crate::{AttemptId, Cause, Hash, RunRecord, RunResult, State};
+
+const MAX_TRIES: usize = 20;
+const TIDIED_AT_ONCE: usize = 16;
+
+impl Server {
+    /// Opens an attempt, provided that the run has exactly `open_attempt_count` others open. A
+    /// split run opens its rendezvous in the same transaction, and never has a backup attempt.
+    pub(super) async fn begin(
+        &self,
+        id: AttemptId,
+        worker: &str,
+        open_attempt_count: usize,
+    ) -> Result<Option<(JobSpec, Role)>> {
+        let ledger = self.ledger()?;
+        let _permit = ledger.worker_permits.acquire().await;
+        let started = Timestamp::now();
+        let slot = self.current_slot(&ledger, id.run).await?;
+        let Some(wanted) = self.replica().catalog.wanted(id.run) else { return Ok(None) };
+        let mut run = match slot.run.clone() {
+            Some(run) => run,
+            None => {
+                let run = self.catalogued(&[id.run]).await?.pop().flatten();
+                let Some(mut run) = run.filter(|run| run.state.is_pending()) else {
+                    return Ok(None);
+                };
+                run.wanted_by.clear();
+                run
+            }
+        };
+        if !run.may_begin(open_attempt_count) {
+            return Ok(None);
+        }
+        run.begin(id, worker, started);
+        let job = match self.job(id.run).await? {
+            Ok(job) => job,
+            Err(why) => {
+                run.interrupt(id, Cause::InvalidScenario, why);
+                return self.put(&ledger, &slot, run, &[]).await.map(|_| None);
+            }
+        };
+        let (mut fences, mut ops) = (vec![Fence::leased(id.worker)], Vec::new());
+        let followers = job.job_options.followers;
+        if followers > 0 {
+            if open_attempt_count > 0 {
+                return Ok(None);
+            }
+            let rendezvous = Rendezvous { attempt: id, followers, invitation: None };
+            let (fence, open) = ledger.open_rendezvous(&rendezvous).await?;
+            fences.push(fence);
+            ops.push(open);
+        }
+        // An earlier ledger may have had attempts at a run that was submitted before this one.
+        let is_first = run.attempts.len() == 1 && wanted.submitted_at > self.mirror().began_at;
+        let role = if is_first { Role::First } else { Role::Successor };
+        Ok(ledger.put(&slot, run, &fences, ops).await?.map(|_| (job, role)))
+    }
+
+    /// Only a run's oldest open attempt may store checkpoints, and so they have one writer.
+    pub(super) async fn check_may_checkpoint(&self, id: AttemptId) -> Result<()> {
+        checkpointed_by(id, &mut self.ledger()?.slot(id.run).await?.run).map(drop)
+    }
+
+    /// An attempt has stored a checkpoint, so the losses before it no longer count against its run.
+    pub(super) async fn note_progress(&self, id: AttemptId) -> Result<()> {
+        self.change(id.run, &[], |run| {
+            let run = checkpointed_by(id, run)?;
+            run.attempts_forgiven = run.attempts.iter().take_while(|it| it.id != id).count();
+            Ok(())
+        })
+        .await
+    }
+
+    /// Does nothing to an attempt that has ended.
+    pub(super) async fn end_attempt(&self, id: AttemptId, cause: Cause, why: &str) -> Result<()> {
+        self.change(id.run, &[], |run| {
+            if let Some(run) = run {
+                run.interrupt(id, cause, why);
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    pub(super) async fn commit_result(&self, id: AttemptId, mut result: RunResult) -> Result<()> {
+        let (ledger, request) = (self.ledger()?, RequestId::of(&id));
+        let mut files = result.files();
+        files.extend(ledger.slot(id.run).await?.run.iter().flat_map(RunRecord::files));
+        self.replicate(files, Some((id.run, request))).await?.record_in(&mut result);
+        let _permit = ledger.worker_permits.acquire().await;
+        self.change(id.run, &[Fence::leased(id.worker)], |run| match run {
+            _ if self.replica().catalog.knows(id.run, request) => Ok(()),
+            Some(run) => run.commit(id, result.clone()),
+            None => Err(Kind::Gone.because("the attempt has ended")),
+        })
+        .await
+    }
+
+    /// Takes out of the ledger those of `runs` that have ended, or that no sweep wants.
+    pub(super) async fn tidy(&self, runs: &[Hash]) -> Result<Vec<Slot>> {
+        let ledger = self.ledger()?;
+        let slots = Vec::from_iter(runs.iter().map(|&run| self.current_slot(&ledger, run)));
+        stream::iter(slots).buffered(TIDIED_AT_ONCE).try_collect().await
+    }
+
+    /// Lets `edit` change a run's entry, and starts again if another server got in between.
+    async fn change(
+        &self,
+        key: Hash,
+        fences: &[Fence],
+        edit: impl Fn(&mut Option<RunRecord>) -> Result<()>,
+    ) -> Result<()> {
+        let ledger = self.ledger()?;
+        for _ in 0..MAX_TRIES {
+            let slot = self.current_slot(&ledger, key).await?;
+            let mut run = slot.run.clone();
+            edit(&mut run)?;
+            let Some(run) = run.filter(|run| Some(run) != slot.run.as_ref()) else { return Ok(()) };
+            if self.put(&ledger, &slot, run, fences).await? {
+                return Ok(());
+            }
+        }
+        Err(contended())
+    }
+
+    /// Returns a run's slot, which is empty unless the run is pending and wanted.
+    ///
+    /// The catalog is read after the slot. A result is shown only once its run's entry has gone, so a
+    /// transaction on this slot cannot commit a second result in place of one that has been shown.
+    async fn current_slot(&self, ledger: &Ledger, key: Hash) -> Result<Slot> {
+        for _ in 0..MAX_TRIES {
+            let slot = ledger.slot(key).await?;
+            self.read().await?;
+            let Some(mut run) = slot.run.clone() else { return Ok(slot) };
+            let state = self.replica().catalog.run(key).map(|entry| entry.listing.state);
+            match state {
+                _ if !run.state.is_pending() => {
+                    let ending = ledger.ending(key).await?;
+                    let is_new = |id| !self.replica().catalog.knows(key, id);
+                    if let Some(ending) = ending.filter(|it| is_new(it.record.id)) {
+                        self.write(vec![ending]).await?;
+                    }
+                    ledger.clear(&slot).await?;
+                }
+                Some(State::Queued) => return Ok(slot),
+                Some(State::Cancelled) => {
+                    run.cancel();
+                    self.put(ledger, &slot, run, &[]).await?;
+                }
+                _ => ledger.clear(&slot).await?,
+            }
+        }
+        Err(contended())
+    }
+
+    /// Returns false if the slot has changed.
+    async fn put(
+        &self,
+        ledger: &Ledger,
+        slot: &Slot,
+        mut run: RunRecord,
+        fences: &[Fence],
+    ) -> Result<bool> {
+        if run.state.is_pending() {
+            return Ok(ledger.put(slot, run, fences, Vec::new()).await?.is_some());
+        }
+        let id = run.committed_by().map_or_else(RequestId::default, |it| RequestId::of(&it));
+        let ending = self.replica().catalog.end(id, &run);
+        let hold = Op::put(keys::ending(run.key), &ending.text);
+        run.result = None;
+        let Some(slot) = ledger.put(slot, run, fences, vec![hold]).await? else { return Ok(false) };
+        self.write(vec![ending]).await?;
+        // The stores have it, and any server clears an entry that is left over.
+        _ = ledger.clear(&slot).await;
+        Ok(true)
+    }
+}
+
+fn checkpointed_by(id: AttemptId, run: &mut Option<RunRecord>) -> Result<&mut RunRecord> {
+    let run = run.as_mut().filter(|it| it.open_attempts().first() == Some(&id));
+    run.ok_or(Kind::Gone.because("the attempt has ended, or is a backup attempt"))
+}
+
+fn contended() -> crate::Error {
+    Kind::Unavailable.because("others keep changing the same run")
+}

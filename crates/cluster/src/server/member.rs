@@ -1,0 +1,227 @@
+//! Runs this server's etcd member, and takes the steps that [`Founding`] decides on.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::process::Child;
+use tokio::time::{sleep, timeout};
+
+use super::founding::{Founding, Step};
+use super::{Server, etcd_process, lock};
+use crate::api::{GetPeerStatus, MemberState};
+use crate::config::server_name;
+use crate::error::{At, Result};
+use crate::etcd::{Etcd, Op, Range};
+use crate::ledger::{Ledger, keys};
+
+const QUORUM_DEADLINE: Duration = Duration::from_secs(2);
+const WATCH_INTERVAL: Duration = Duration::from_millis(500);
+const RETRY_AFTER: Duration = Duration::from_millis(100);
+/// An etcd that keeps ending is started half a second later for each time, up to this many.
+const MAX_FAILURES_COUNTED: u32 = 10;
+
+#[derive(Default)]
+pub(super) struct Member {
+    pub state: MemberState,
+    pub pid: Option<u32>,
+    pub is_leader: bool,
+    /// Why it does not run.
+    pub trouble: Option<String>,
+    /// The generation in which it last read a damaged value.
+    damaged_in: Option<u64>,
+}
+
+impl Server {
+    /// Keeps this server part of a ledger that works. It must be polled by the main thread.
+    pub(super) async fn keep_a_ledger(&self) -> Result<()> {
+        if !self.file.runs_etcd() {
+            return self.keep_to_teams_etcd().await;
+        }
+        let (http, prefix) = (self.file.http_for_etcd()?, &self.file.etcd.prefix);
+        let client = |url: &String| Etcd::new(http.clone(), vec![url.clone()], prefix);
+        let members = Vec::from_iter(self.file.etcd.endpoints.iter().map(client));
+        let (mut founding, mut etcd, mut failures) = (Founding::default(), None::<Child>, 0);
+        loop {
+            if let Some(Ok(Some(ended))) = etcd.as_mut().map(Child::try_wait) {
+                self.stop_member(&mut etcd).await;
+                self.note_trouble(format!("etcd ended ({ended}), and this server's log says why"));
+                sleep(WATCH_INTERVAL * failures.min(MAX_FAILURES_COUNTED)).await;
+                failures += 1;
+            }
+            let partners = self.ask_partners().await;
+            if !self.examine_member(&members, partners.as_ref()).await {
+                self.stop_member(&mut etcd).await;
+            }
+            let own = lock(&self.member).state;
+            let started =
+                match founding.next(self.file.index(), own, partners.as_ref(), self.uptime()) {
+                    Step::Stay => {
+                        failures = if own.has_quorum { 0 } else { failures };
+                        sleep(if own.has_quorum { WATCH_INTERVAL } else { RETRY_AFTER }).await;
+                        continue;
+                    }
+                    Step::Join { generation, server } => {
+                        self.stop_member(&mut etcd).await;
+                        self.join_ledger(generation, &members[server]).await
+                    }
+                    Step::Found { after } => {
+                        self.stop_member(&mut etcd).await;
+                        self.found_ledger(after).await
+                    }
+                };
+            match started {
+                Ok(child) => etcd = Some(child),
+                Err(error) => {
+                    self.stop_member(&mut etcd).await;
+                    self.note_trouble(format!("cannot start its member yet: {error}"));
+                    sleep(RETRY_AFTER + RETRY_AFTER.mul_f64(2.0 * fastrand::f64())).await;
+                }
+            }
+        }
+    }
+
+    /// A team's etcd cannot be replaced, but the cluster's keys in it can.
+    async fn keep_to_teams_etcd(&self) -> Result<()> {
+        let ledger = Arc::new(Ledger::new(&self.file, 0)?);
+        self.ledger.send_replace(Some(ledger.clone()));
+        loop {
+            sleep(WATCH_INTERVAL).await;
+            if ledger.etcd.is_damaged.swap(false, Relaxed) {
+                tracing::warn!("the ledger is damaged, so it is begun again");
+                _ = ledger.etcd.apply(&[Op::Delete(Range::under(""))]).await;
+            }
+        }
+    }
+
+    /// What each server that answers says of its member, if this one is in touch with a majority.
+    async fn ask_partners(&self) -> Option<BTreeMap<usize, Option<MemberState>>> {
+        self.replica().check(self.uptime()).ok()?;
+        let partners = Vec::from_iter(self.replica().fellows(self.uptime()));
+        let ask = |index: usize| async move { (index, self.member_state_of(index).await) };
+        Some(join_all(partners.into_iter().map(ask)).await.into_iter().collect())
+    }
+
+    async fn member_state_of(&self, index: usize) -> Option<MemberState> {
+        let status = self.server_clients[index].call_although_unhealthy(&GetPeerStatus {}).await;
+        status.ok().map(|status| status.member)
+    }
+
+    /// Finds out how this server's member is, and has it promoted if it is a learner that has caught
+    /// up. Returns false if it should be replaced, because it has a damaged value.
+    async fn examine_member(
+        &self,
+        members: &[Etcd],
+        partners: Option<&BTreeMap<usize, Option<MemberState>>>,
+    ) -> bool {
+        let Ok(ledger) = self.ledger() else { return true };
+        let (own, generation) = (&members[self.file.index()], lock(&self.member).state.generation);
+        let examine = async {
+            let status = own.status().await?;
+            let is_voter = |it: &MemberState| it.has_quorum && it.generation == generation;
+            let mut voters =
+                partners.into_iter().flatten().filter(|it| it.1.as_ref().is_some_and(is_voter));
+            if let Some((&voter, _)) = voters.next().filter(|_| status.is_learner) {
+                members[voter].promote(status.id()).await?;
+            }
+            own.get(keys::RENDEZVOUS.into()).await.map(|_| status.is_leader())
+        };
+        let is_leader = timeout(QUORUM_DEADLINE, examine).await.ok().and_then(Result::ok);
+        let mut member = lock(&self.member);
+        member.state.has_quorum = is_leader.is_some();
+        member.is_leader = is_leader == Some(true);
+        member.trouble.take_if(|_| is_leader.is_some());
+        // Damage that is still there after a member has joined afresh is in the leader's database.
+        let is_damaged = ledger.etcd.is_damaged.load(Relaxed);
+        let is_damaged_again = is_damaged && member.damaged_in == generation;
+        if !member.state.is_spoilt && (is_damaged_again || ledger.etcd.is_full.load(Relaxed)) {
+            tracing::warn!("etcd is full or damaged, so a new one is founded");
+            member.state.is_spoilt = true;
+        }
+        if is_damaged && !member.state.is_spoilt {
+            tracing::warn!("its etcd member has a damaged value");
+            member.damaged_in = generation;
+            return false;
+        }
+        true
+    }
+
+    async fn found_ledger(&self, after: u64) -> Result<Child> {
+        // Its lower half is random, so that two servers never found the same generation.
+        let generation = ((after >> 32) + 1) << 32 | u64::from(fastrand::u32(..));
+        tracing::info!("founding a new ledger");
+        let own = &self.file.etcd.peers[self.file.index()];
+        self.start_member(generation, |url| url == own, "new").await
+    }
+
+    /// Takes the place of this server's former member, as a learner. It has no vote until it has
+    /// caught up.
+    async fn join_ledger(&self, generation: u64, etcd: &Etcd) -> Result<Child> {
+        let (peers, own) = (&self.file.etcd.peers, self.file.index());
+        lock(&self.member).state.generation = Some(generation);
+        for member in etcd.members().await? {
+            let server = peers.iter().position(|url| member.peer_urls.contains(url));
+            let is_former = match server {
+                Some(server) if server == own => true,
+                // etcd allows one learner, so one that died half-way must go too.
+                Some(server) if member.is_learner => {
+                    let state = self.member_state_of(server).await;
+                    state.is_none_or(|state| state.generation != Some(generation))
+                }
+                _ => false,
+            };
+            if is_former {
+                etcd.remove_member(&member.id).await?;
+            }
+        }
+        let members = etcd.add_learner(&peers[own]).await?;
+        tracing::info!("rejoining etcd as a new member");
+        let is_member = |url: &String| members.iter().any(|member| member.peer_urls.contains(url));
+        self.start_member(generation, is_member, "existing").await
+    }
+
+    async fn start_member(
+        &self,
+        generation: u64,
+        is_member: impl Fn(&String) -> bool,
+        state: &str,
+    ) -> Result<Child> {
+        let data = self.dir.join("etcd/data");
+        if data.exists() {
+            tokio::fs::remove_dir_all(&data).await.at(&data)?;
+        }
+        crate::earlier::note_ledger_version(&self.dir)?;
+        let peers = self.file.etcd.peers.iter().enumerate().filter(|(_, url)| is_member(url));
+        let peers = Vec::from_iter(peers.map(|(at, url)| format!("{}={url}", server_name(at))));
+        let flags = [
+            format!("--initial-cluster={}", peers.join(",")),
+            format!("--initial-cluster-state={state}"),
+            format!("--initial-cluster-token={}{generation:x}", self.file.etcd.prefix),
+        ];
+        let child = etcd_process::start(&self.file, &self.dir, &data, &flags)?;
+        let ledger = Ledger::new(&self.file, generation)?;
+        let mut member = lock(&self.member);
+        (member.pid, member.state.generation) = (child.id(), Some(generation));
+        self.ledger.send_replace(Some(ledger.into()));
+        Ok(child)
+    }
+
+    async fn stop_member(&self, etcd: &mut Option<Child>) {
+        self.ledger.send_replace(None);
+        {
+            let mut member = lock(&self.member);
+            (member.state, member.pid, member.is_leader) = Default::default();
+        }
+        if let Some(mut child) = etcd.take() {
+            _ = child.kill().await;
+        }
+    }
+
+    pub(super) fn note_trouble(&self, trouble: String) {
+        if lock(&self.member).trouble.replace(trouble.clone()).as_ref() != Some(&trouble) {
+            tracing::warn!("{trouble}");
+        }
+    }
+}
