@@ -28,6 +28,9 @@ The trick above does not help: to withhold every result while a store is unheard
 When two such histories meet, a deletion may find a result that it had not seen. Nothing but a clock could say which came last. The earlier design called that run `disputed`, and asked the user.
 It is now kept as an ordinary result, and can be deleted again. A state that every page and command had to know was a high price for asking.
 
+That is a choice, and not part of the proof. A deletion could list the times that its history had gone on without some disks, and take any result that knew of fewer. We worked that rule out, and dropped it:
+if every disk is then restored from before such a time, a result that is saved afterwards also knows of fewer, and the deletion takes it when a later disk turns up. A result that returns can be deleted again, and one that is lost cannot be had back.
+
 ## An id that no file holds
 
 A run's id is a hash of its build, scheme, seed, scenario and inputs. Stores from before the records name the build nowhere, and their ledger did. With that ledger lost, we can try the builds that we know, which is 95afe40e, against the ids in the sweeps' outlines.

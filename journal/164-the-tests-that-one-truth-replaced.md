@@ -10,11 +10,12 @@ Tests of the command line are in `crates/cli/tests/cli/cluster/`. Those that are
 | A result that a deletion might have meant was `disputed` | It is kept, and served. [Why](162-what-no-cluster-can-know.md#a-deletion-that-is-away) |
 | After going on from an old disk, a deletion could be proved later than a result in an unheard store, and took it | It takes that result only if it was made for a submission that the deletion had seen. Otherwise the result returns with its store. |
 | With a team's etcd, most servers could start without the rest, and one of two could answer | They wait for every server, as the others do. Two servers need both |
+| A result of 95afe40e that only one store had, with every ledger lost, was `disputed` | It is served |
 | A sweep was lost with the ledger | It is kept |
 
 So `a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store`, `a_deletion_in_a_teams_etcd_takes_the_earlier_result_that_two_unheard_stores_have` and
-`a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_goes_on_from` are gone. The part of them that still holds is
-`catalog::tests::an_unconfirmed_result_that_turns_up_neither_replaces_the_confirmed_one_nor_outlives_its_deletion`.
+`a_deleted_run_is_not_served_again_after_a_break_whichever_ledger_the_cluster_goes_on_from` are gone. They are replaced by tests that are more lenient on that one point:
+`results_that_a_deletion_had_not_seen_return_with_their_store_and_can_be_deleted_for_good` and `catalog::tests::an_unconfirmed_result_that_turns_up_neither_replaces_the_confirmed_one_nor_outlives_its_deletion`.
 
 ## Reproductions that can no longer be set up
 

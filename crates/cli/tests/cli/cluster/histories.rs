@@ -7,7 +7,7 @@ use fabric_cluster::{ClusterFile, Hash, RunRecord, State};
 use rustix::process::Signal;
 
 use super::servers::kill;
-use super::{Cluster, SERVERS, signal};
+use super::{Cluster, SERVERS, bundle, signal};
 use crate::harness::{Running, wait_for};
 use crate::site::Site;
 
@@ -290,6 +290,28 @@ fn two_old_disks_wait_for_the_good_ones_although_every_server_answers() {
     SERVERS[..2].iter().for_each(|it| cluster.swap_in(&format!("old-{it}"), it));
     let _servers = SERVERS.map(|name| cluster.start_server(name));
     (0..3).for_each(|index| cluster.wait_until_it_says(index, "--last-survivor"));
+}
+
+#[test]
+fn results_that_a_deletion_had_not_seen_return_with_their_store_and_can_be_deleted_for_good() {
+    let cluster = Cluster::with_workers(1);
+    let (first, servers) = cluster.go_back_to_before(|| [7, 8, 9].map(|it| cluster.finish_run(it)));
+    let redo = |seed: u64| {
+        _ = fs::remove_dir_all(cluster.test_dir.path(&format!("o{seed}")));
+        cluster.finish_run(seed)
+    };
+    let [deleted, other] = [7, 8].map(redo);
+    cluster.call(&format!("runs delete {} {}", deleted.key, other.key)).exits(0);
+    let kept = redo(8);
+    let _servers = cluster.bring_back_server_2(servers, false);
+    cluster.assert_all_list(&[7, 8, 9], State::Finished);
+    assert_eq!(cluster.run_where("its record", |run| run.seed == 8), kept);
+
+    cluster.wait_until_all_hold_everything();
+    cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
+    cluster.assert_none_has(&deleted);
+    let is_gone = || SERVERS.iter().all(|server| !cluster.holds(server, bundle(&first[0])));
+    wait_for("its removal", || is_gone().then_some(()));
 }
 
 #[test]

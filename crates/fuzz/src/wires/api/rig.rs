@@ -140,11 +140,11 @@ impl TestServer {
     pub fn wipe(&self) {
         let (etcd, prefix) = &self.etcd;
         let delete = |(from, to): (&str, &str)| {
-            let [key, end] = [from, to].map(|it| BASE64_STANDARD.encode(format!("{prefix}v2/0/{it}")));
+            let [key, end] =
+                [from, to].map(|it| BASE64_STANDARD.encode(format!("{prefix}v2/0/{it}")));
             json!({"request_delete_range": {"key": key, "range_end": end}})
         };
-        let all_but_servers =
-            [("a", "live/s"), ("live/t", "z")].map(delete);
+        let all_but_servers = [("a", "live/s"), ("live/t", "z")].map(delete);
         let began = Instant::now();
         while !self.is_healthy() {
             assert!(began.elapsed() < DEADLINE, "the server is unwell");
