@@ -19,22 +19,18 @@ const LEAVES: &str = "seed = 1
 const THREE_FLOWS: &str =
     "src,dst,bytes,start_ns,tag\n4,0,2000000,0,mine\n5,1,2000000,0,mine\n8,2,2000000,0,mine\n";
 
-/// Four flows to one host, which overflow a small headroom.
-fn with_incast(host: u32) -> String {
-    let incast = [6, 7, 10, 11].map(|src| format!("{src},{host},2000000,0,other\n"));
-    THREE_FLOWS.to_owned() + &incast.concat()
-}
-
 #[test]
-fn a_second_trouble_is_named_although_the_links_alone_just_miss_the_limit() {
-    // The ring takes 250 µs without any trouble.
+fn a_second_trouble_is_named_although_the_links_alone_miss_the_limit() {
     let scenario = "schemes = ['pfc-only']
         topology = { kind = 'star', hosts = 4 }
         requirements.collective_time = '150us'
-        training = [{ ranks = '0-3', bytes = '1.5MB', stragglers = { ranks = 1, delay = '1ms' } }]
-        faults = [{ kind = 'freeze', a = 4, at = '5us', for = '4ms' }]";
-    let named = causes(scenario, "", "");
-    assert_eq!([&named[0], &named[1]], ["fault", "straggler"], "{named}");
+        faults = [{ kind = 'freeze', a = 4, at = '5us', for = '8ms' }]
+        [[training]]
+        ranks = '0-3'
+        bytes = '1.5MB'
+        iterations = 2
+        stragglers = { ranks = 1, delay = '1ms' }";
+    assert_eq!(causes(scenario, "", ""), json!(["fault", "straggler", "line_rate"]));
 }
 
 #[test]
@@ -52,33 +48,20 @@ fn collisions_are_named_beside_a_want_of_headroom_and_are_not_taken_for_the_line
 
 #[test]
 fn selective_repeat_is_not_credited_to_the_routing_when_a_link_corrupts_packets() {
-    // One flow cannot collide. It is also held up by a slow receiver, so it misses without the losses too.
-    let scenario = "schemes = ['pfc-only']
-        requirements.last_delivery = '1ms'
-        flows = [{ file = 'flows.csv' }]
-        [topology]
-        kind = 'clos'
-        leaves = 2
-        hosts_per_leaf = 2
-        spines = 2
-        delay = '10us'
-        links = [{ a = 0, b = 4, loss = 0.02 }]
-        [[nic.slow_receivers]]
-        hosts = '2'
-        rate = '10Gbps'";
-    let flows = "src,dst,bytes,start_ns\n0,2,2000000,0\n";
-    let named = causes(scenario, flows, "").to_string();
-    assert!(named.contains("fault") && !named.contains("path_collisions"), "{named}");
+    let lossy = "--set topology.links=[{a=4,b=13,loss=0.02}] --set requirements.last_delivery=300us";
+    assert_eq!(causes(LEAVES, THREE_FLOWS, lossy), json!(["fault", "path_collisions"]));
 }
 
 #[test]
 fn another_load_at_the_same_receiver_is_not_called_pauses_because_a_slow_receiver_paused_both() {
     let more = "switch.xoff = '60kB'
         nic.slow_receivers = [{ hosts = '0', rate = '30Gbps' }]
-        requirements.mine.last_delivery = '250us'";
+        requirements.mine.slowdown_p99 = '1.2x'";
+    let incast = [6, 7, 10, 11].map(|src| format!("{src},0,2000000,0,other\n"));
+    let flows = THREE_FLOWS.to_owned() + &incast.concat();
     let one_spine = "--set topology.spines=1 --set topology.leaf_uplinks=1 --set topology.leaf_aggregation.rate=400Gbps";
-    let named = causes(&[LEAVES, more].concat(), &with_incast(0), one_spine).to_string();
-    assert!(named.contains("slow_receiver") && named.contains("other_traffic"), "{named}");
+    let named = causes(&[LEAVES, more].concat(), &flows, one_spine);
+    assert_eq!(named, json!(["slow_receiver", "other_traffic"]));
 }
 
 #[test]
