@@ -5,7 +5,7 @@ use std::{fs, io};
 
 use fabric_durable::STAGING_PREFIX;
 use fabric_records::{Run, ensure_plain_folder};
-use fabric_study::MeasuredRun;
+use fabric_study::{MeasuredRun, Reruns};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Client;
@@ -86,7 +86,8 @@ impl Client {
             return Err(Kind::Invalid.because(problem));
         }
         let packed = tempfile::NamedTempFile::new().map_err(local)?.into_temp_path();
-        let bundle = bundle::pack(run, |_| false, &packed)?;
+        // Reruns can be done again, and would make the same run look like another result.
+        let bundle = bundle::pack(run, |name| Reruns::are_in(&run.dir.join(name)), &packed)?;
         for path in bundle::left_out(&run.dir).at(&run.dir)? {
             tracing::warn!(
                 "warning: {} is not saved, since a result holds no folders, hidden files or names with a backslash",

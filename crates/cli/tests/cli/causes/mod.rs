@@ -8,6 +8,7 @@ mod plan;
 mod plants;
 mod reruns;
 mod routing;
+mod several;
 
 use fabric_records::Run;
 use fabric_verdict::Comparison;

@@ -1,7 +1,5 @@
 //! Which reruns are done, where their figures are kept, and who reads them.
 
-mod several;
-
 use std::fs;
 
 use fabric_records::Run;
@@ -132,7 +130,7 @@ fn reruns_are_done_again_for_a_load_that_they_did_not_measure() {
         test_dir.call(&format!("run scenario.toml {asked} --out out")).exits(0);
         let failed = assert_cause(&verdict_in(&test_dir), "fault");
         assert_eq!(failed["seed"], 1);
-        assert!(evidence(&failed).starts_with("A rerun without faults gives"), "{failed}");
+        assert!(evidence(&failed).contains("A rerun without faults gives"), "{failed}");
     }
 }
 

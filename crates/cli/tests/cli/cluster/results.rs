@@ -83,6 +83,18 @@ fn a_local_result_is_saved_later_but_an_interrupted_one_is_not() {
 }
 
 #[test]
+fn a_run_that_is_saved_before_and_after_its_reruns_is_one_result() {
+    let cluster = Cluster::with_workers(0);
+    let asked = "--set requirements.peak_queue=1B";
+    cluster.test_dir.call(&format!("run scenario.toml --scheme hpcc {asked} --out o")).exits(0);
+    let reruns = cluster.test_dir.run_folder("o", "hpcc", 1).path("reruns.json");
+    cluster.call("save o").exits(0);
+    fs::remove_file(reruns).unwrap();
+    cluster.call("save o").exits(0);
+    assert_eq!(cluster.runs().len(), 1);
+}
+
+#[test]
 fn saving_names_what_it_leaves_out_of_a_run_folder() {
     let cluster = Cluster::with_workers(0);
     cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);

@@ -2,7 +2,8 @@
 
 use serde_json::{Value, json};
 
-use crate::causes::{json_in, verdict};
+use super::{json_in, verdict};
+use crate::harness::TestDir;
 
 /// The causes of the first requirement.
 fn causes(scenario: &str, flows: &str, args: &str) -> Value {
@@ -48,7 +49,8 @@ fn collisions_are_named_beside_a_want_of_headroom_and_are_not_taken_for_the_line
 
 #[test]
 fn selective_repeat_is_not_credited_to_the_routing_when_a_link_corrupts_packets() {
-    let lossy = "--set topology.links=[{a=4,b=13,loss=0.02}] --set requirements.last_delivery=300us";
+    let lossy =
+        "--set topology.links=[{a=4,b=13,loss=0.02}] --set requirements.last_delivery=300us";
     assert_eq!(causes(LEAVES, THREE_FLOWS, lossy), json!(["fault", "path_collisions"]));
 }
 
@@ -88,7 +90,7 @@ fn a_scheme_that_needs_one_path_is_named_beside_a_fault() {
 
 #[test]
 fn flows_that_are_hashed_onto_one_port_of_their_sender_collide() {
-    let test_dir = crate::harness::TestDir::new();
+    let test_dir = TestDir::new();
     let links = "0 3 100Gbps 1us 0\n0 3 100Gbps 1us 0\n1 3 100Gbps 1us 0\n2 3 100Gbps 1us 0\n";
     test_dir.write("links.txt", format!("4 1 4\n3\n{links}"));
     test_dir.write("flows.csv", "src,dst,bytes,start_ns\n0,1,2000000,0\n0,2,2000000,0\n");
