@@ -59,6 +59,18 @@ To see that it can fail, we broke four rules, one at a time.
 | A request's date is not checked | five servers, seed 10 |
 | A writer does not forget what a restarted server held | no seed, but the test that plays that order |
 
+## The outside checks
+
+Each was run once on the build that was merged, which was not a release build, at loads of up to 145 on 32 cores.
+
+| Check | Outcome |
+|---|---|
+| The audit's parts `cluster` and `crashes`, seed 1602, and `five`, `own_etcd`, `survivor` and `queue`, seed 1603 | All 26 checks of the cluster kept |
+| The outside check of the promises, part `cluster`, seed 1602 | 22 kept and none broken, over 31 faults |
+| The 26 reproductions of the cluster's earlier bugs | 23 pass, and [three cannot be set up](164-the-tests-that-one-truth-replaced.md#reproductions-that-can-no-longer-be-set-up) |
+
+The first draft had also kept every check of the audit, with seed 1601. It still had the faults that the simulation and [the older tests](161-catching-up.md#the-stores) then found.
+
 ## What it costs
 
 The crate went from 13,200 lines to 11,600 without its new simulations and tests. That is less than we had hoped: the catalog, the replica and the readers of earlier versions are new.

@@ -243,3 +243,13 @@ fn a_whole_run_goes_on_from_its_checkpoint_even_if_one_copy_is_damaged() {
     cluster.up(1);
     cluster.assert_resumed(run, "1 thread");
 }
+
+#[test]
+fn a_run_goes_on_from_its_checkpoint_although_the_ledger_that_had_its_attempt_is_lost() {
+    let cluster = Cluster::with_workers(3);
+    let under_way = cluster.begin_busy_run("");
+    signal(under_way.leader, Signal::KILL);
+    cluster.kill_all_servers();
+    cluster.up(3);
+    cluster.assert_resumed(under_way, "1 thread");
+}
