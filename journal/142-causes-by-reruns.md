@@ -13,7 +13,7 @@ The records now give only measured waits and bounds. A cause is named only if a 
 The rule is a pure function of the reruns that have been done, and it asks for the next one that it needs. So `run`, `explain --causes` and `report` share it,
 and `report` repeats their causes from `reruns.json` without simulating.
 
-| | Before | Now |
+| | Before | When first built |
 |---|--:|--:|
 | Lines in `explain/attribution` | 6,439 | 4,875 |
 | Lines that hold the result and choose the cause | 285 | 707 |
@@ -75,11 +75,11 @@ The old rule was tuned on such plants, which harm a figure at least twofold. So 
 | Spraying meets the limit, and `pfc-only`, `credit` and `hpcc` do not: `path_collisions` | 22 of 28 | 28 of 28 |
 | Both cures meet it: `path_collisions`, and not the scheme | 4 of 8 | 8 of 8 |
 
-These count the first cause only. We did not read the six and the one of the first table. A rerun that meets the limit goes before a fault that only closes most of the gap, which would explain the six.
+Those two tables, and the times below, are from the rule as it was first built. They count the first cause only. We did not read the six and the one of the first table. A rerun that meets the limit goes before a fault that only closes most of the gap, which would explain the six.
 
 ## The cost
 
-The campaigns' 454 diagnosed runs needed 1.9 reruns on average. 72 needed none, 199 one, and the most was 11. The reruns of all but one were cheap enough for `run`.
+The campaigns' 455 diagnosed runs needed 2.1 reruns on average. 72 needed none, 199 one, and the most was 12. The reruns of all but two were cheap enough for `run`.
 
 | Command, in the development build on a busy machine | Reruns | CPU seconds |
 |---|--:|--:|
@@ -87,8 +87,14 @@ The campaigns' 454 diagnosed runs needed 1.9 reruns on average. 72 needed none, 
 | `run starter`, where one scheme misses | 4, of which one could not be simulated | 1.5 |
 | `run starter`, with a limit that both miss | 7 | 2.7 |
 | `run kestrel` | 0 | 151 |
+| `explain --causes` on that, before the change that follows | 17, of which two could not be simulated | 1,293 |
 
 So a small run that misses can take five times as long, and a large one takes no longer. The limit of 20 million transmissions for each run is about five seconds of one core.
+
+Kestrel showed a flaw in the rule. Any rerun that met the limit ended the search. For `dcqcn`'s bus bandwidth that was the one without the other loads, at 11.2 GB/s, so only `pauses` was named.
+But a rerun without pauses gives 6.63 GB/s, and one without the reads 6.88, where 9.19 is asked. The jobs collide with each other, and taking eleven of them away had removed that too.
+So that rerun now goes on to the putting back, which raised the campaigns' mean from 1.9 reruns to 2.1. Kestrel's `dcqcn` is now given `pauses` and `path_collisions`, for 409 CPU seconds.
+If the putting back clears the other loads, only the causes that it finds are named. The test is `collisions_between_jobs_are_named_although_the_rerun_without_other_loads_meets_the_limit`.
 
 ## `advise`
 
@@ -101,6 +107,6 @@ It took 229 runs in all, against 223.
 | Lead in [133](133-the-testers-leads.md) | Outcome |
 |---|---|
 | `path_collisions` was named for a share of 21% or 32% where hosts have parallel links | Fixed, as no share names a cause: `parallel_links_from_hosts_to_their_leaf_do_not_make_a_full_uplink_a_collision` |
-| The cause was `unknown` with a checkpoint that never ends | A load that never ends is rerun like any other: `a_job_whose_messages_fail_before_they_start_names_the_fault`. The tester's scenario was not kept, so we could not try it |
+| The cause was `unknown` with a checkpoint that never ends | A load that never ends is rerun like any other: `a_job_whose_messages_fail_before_they_start_names_the_fault`. The tester's scenario was not kept. In ours, with a crashed storage host, three metrics name `fault` |
 | The fault was not named in 57 of 351 misses whose limit is met without it | Fixed, as that rerun is the first that is tried: 29 of 29 above, and `a_short_fault_is_blamed_for_a_percentile_of_background_traffic_only_if_it_moves_it` |
 | `advise` was not run after the fixes to the causes of hosts with two links | Neither a wrong answer nor a loss. Causes only order its trials, and every answer is simulated. It was run as above |

@@ -108,25 +108,39 @@ impl Inquiry {
         if floor.as_ref().is_some_and(|it| self.is_most(it.explains)) {
             return Ok(());
         }
-        let mut closing = None;
+        let (mut closing, mut meeting) = (None, None);
         for (cause, rerun) in self.single_removals() {
             let Some(trial) = self.trial_alone(reruns, rerun)? else { continue };
             let proof = format!("{}.", capitalised(&self.outcome(&trial)));
             let finding = Finding { cause, explains: f64::INFINITY, proof };
-            // Everything else is still there in this rerun, so no further rerun is needed.
             if self.is_met(&trial) {
-                findings.extend(closing.into_iter().chain([finding]));
-                return Ok(());
+                meeting = Some((finding, trial));
+                break;
             }
             if self.closes_most(trial.figure) {
                 closing.get_or_insert(finding);
             }
         }
         findings.extend(closing);
+        let met_without = meeting.as_ref().map(|(finding, _)| finding.cause);
+        if let Some((finding, trial)) = meeting {
+            findings.push(finding);
+            // Every other suspect is still there in this rerun, so none of them misses the limit by
+            // itself. But other loads take the pauses and the collisions that they cause away with them.
+            if !matches!(trial.rerun.without[..], [Removal::OtherLoads { .. }]) {
+                return Ok(());
+            }
+        }
         let suspects = self.testable_suspects(reruns)?;
         let Some(clean) = self.clean_trial(reruns, &suspects)? else { return Ok(()) };
         let (mut others, cured) = self.put_back(reruns, &suspects, clean)?;
-        if floor.is_none()
+        if let Some(cause) = met_without {
+            // If curing other causes is enough, the other loads did their harm only through those.
+            let is_named = |it: &Finding| [cause, Cause::OtherTraffic].contains(&it.cause);
+            if self.is_met(&cured) && !others.is_empty() && !others.iter().any(is_named) {
+                findings.pop();
+            }
+        } else if floor.is_none()
             && !self.is_met(&cured)
             && let Some(clean) = self.clean_trial(reruns, &self.suspects)?
             && !self.is_met(&clean)

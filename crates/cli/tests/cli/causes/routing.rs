@@ -139,3 +139,25 @@ fn a_sender_that_waits_for_paused_acks_is_not_said_to_be_held_back_by_its_scheme
         assert!(trace.contains("depends on prompt ACKs"), "{trace}");
     }
 }
+
+#[test]
+fn collisions_between_jobs_are_named_although_the_rerun_without_other_loads_meets_the_limit() {
+    let ranks =
+        Vec::from_iter((0..32).map(|rank| (rank % 4 * 16 + rank / 4).to_string())).join(",");
+    let scenario = format!(
+        "schemes = ['dcqcn']
+        requirements.bus_bandwidth = 'over 9GB/s'
+        topology = {{ kind = 'clos', hosts_per_leaf = 16, leaves = 4, spines = 4 }}
+        switch = {{ buffer = '4MB', queue_limit = '300kB' }}
+        training = [{{ jobs = 8, ranks = '{ranks}', bytes = '4MiB' }}]
+        [[reads]]
+        servers = '9-15,25-31,41-47,57-63'
+        clients = '8,24,40,56'
+        count = 4
+        in_turn = true
+        bytes = '2MiB'"
+    );
+    let failed = &verdict(&scenario, "", "")["standings"][0]["requirements"][0];
+    assert_eq!(failed["causes"], serde_json::json!(["pauses", "path_collisions"]), "{failed}");
+    assert!(evidence(failed).starts_with("A rerun without the other loads"), "{failed}");
+}
