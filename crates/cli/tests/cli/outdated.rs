@@ -225,6 +225,19 @@ fn a_page_does_not_repeat_a_verdict_whose_runs_were_removed_or_joined_by_others(
 }
 
 #[test]
+fn a_page_says_that_another_build_gave_the_answer_of_a_sweep() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let flags = "--scheme hpcc --set requirements.read_p99=8ms --threads 2 --out results/w";
+    test_dir.call(&format!("sweep scenario.toml {flags}")).exits(0);
+    let is_said = || Site::serve(&test_dir, "").get("/").contains("Another build gave this");
+    assert!(!is_said());
+    let mut run = fabric_bench::find_runs(test_dir.path("results")).unwrap().remove(0);
+    run.summary.build = Some("another".into());
+    run.write_summary().unwrap();
+    assert!(is_said());
+}
+
+#[test]
 fn serve_names_a_folder_that_it_cannot_list() {
     let test_dir = TestDir::new();
     // No path to the innermost of these folders is short enough for the system, whoever asks.

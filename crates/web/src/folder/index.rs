@@ -12,7 +12,7 @@ use fabric_cluster::State;
 use fabric_records::{Run, Status, Summary};
 use fabric_study::reports::VERDICT;
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
+use fabric_study::{BUILD, LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
 use fabric_verdict::RunIdentity;
 use jiff::Timestamp;
 use serde::Deserialize;
@@ -40,6 +40,8 @@ pub struct IndexedSweep {
     pub dir: PathBuf,
     /// Only a comparison has one.
     pub verdict: Option<StoredVerdict>,
+    /// Whether another build made its newest run.
+    pub is_of_other_build: bool,
 }
 
 /// What one walk through the folder found.
@@ -59,6 +61,7 @@ pub struct IndexedRun {
     digest: Option<String>,
     scenario_hash: Option<String>,
     asked_unix_micros: Option<u64>,
+    is_of_other_build: bool,
     /// The id of the folder two levels up, where its report is.
     pub sweep: Option<String>,
     /// What searches look in.
@@ -175,8 +178,18 @@ impl IndexedRun {
             state,
             reason,
         };
+        let is_of_other_build = summary.build.is_some_and(|it| it != BUILD);
         let Summary { digest, asked_unix_micros, .. } = summary;
-        Some(Self { entry, file, digest, scenario_hash, asked_unix_micros, sweep, text })
+        Some(Self {
+            entry,
+            file,
+            digest,
+            scenario_hash,
+            asked_unix_micros,
+            is_of_other_build,
+            sweep,
+            text,
+        })
     }
 
     fn identity(&self) -> RunIdentity<'_> {
@@ -221,13 +234,17 @@ fn sweeps(
     }
     let identities: LazyCell<Identities<'_>, _> =
         LazyCell::new(|| runs.iter().map(|run| (&*run.entry.id, run.identity())).collect());
-    let indexed = |(id, (dir, runs)): (String, (PathBuf, Vec<_>))| {
+    let indexed = |(id, (dir, runs)): (String, (PathBuf, Vec<&IndexedRun>))| {
         let earlier = earlier.and_then(|index| index.sweeps.get(&id)?.verdict.as_ref());
         // A sweep writes its page over that of a comparison, but leaves the comparison's verdict.
         let verdict = changed(&dir.join(VERDICT))
             .filter(|&written| changed(&dir.join("state.json")).is_none_or(|it| it <= written))
             .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &identities));
-        (id.clone(), IndexedSweep { entry: sweep(id, &dir, &runs), dir, verdict })
+        let is_of_other_build = runs.first().is_some_and(|run| run.is_of_other_build);
+        (
+            id.clone(),
+            IndexedSweep { entry: sweep(id, &dir, &runs), dir, verdict, is_of_other_build },
+        )
     };
     members.into_iter().map(indexed).collect()
 }

@@ -33,6 +33,10 @@ const REFRESH_PAUSE_FACTOR: u32 = 3;
 /// A report's verdict is within this much of its start.
 const REPORT_START_BYTES: u64 = 4096;
 
+/// A sweep's page cannot be made again without its command, but its runs are marked by this build's rules.
+const OTHER_BUILD: &str = "Another build gave this answer by its own rules, so the marks of its runs \
+                           may differ. Its command gives it again with this build.";
+
 /// The pages of `serve`.
 #[derive(Clone)]
 pub struct Folder {
@@ -172,7 +176,10 @@ impl Source for Folder {
         let mut start = Vec::new();
         report.take(REPORT_START_BYTES).read_to_end(&mut start).ok()?;
         let text = headline_of_page(&String::from_utf8_lossy(&start))?;
-        let Some(verdict) = verdict_of(&index, &sweep.id) else { return Some(text.into()) };
+        let Some(verdict) = verdict_of(&index, &sweep.id) else {
+            let is_foreign = index.sweeps.get(&sweep.id)?.is_of_other_build;
+            return Some(if is_foreign { format!("{text} {OTHER_BUILD}") } else { text }.into());
+        };
         Some(match verdict.caveat() {
             Some(caveat) if verdict.is_out_of_date() => caveat.into(),
             Some(caveat) => format!("{text} {caveat}").into(),
