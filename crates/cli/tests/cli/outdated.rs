@@ -66,7 +66,11 @@ fn every_reader_is_told_of_the_runs_that_never_began() {
     assert!(site.get("/").contains(partial));
     assert!(site.get("/report?sweep=o").contains("4 of 6 runs did not finish"));
 
-    test_dir.call("report results/o/hpcc").exits(0).prints("This is partial: 2 of 3 runs");
+    test_dir.call("explain results/o").exits(0).prints(partial);
+    for command in ["report", "explain"] {
+        let of_scheme = test_dir.call(&format!("{command} results/o/hpcc"));
+        of_scheme.exits(0).prints("This is partial: 2 of 3 runs");
+    }
     assert!(!test_dir.call("report results/o/hpcc/seed-1").exits(0).stdout.contains("partial"));
 }
 

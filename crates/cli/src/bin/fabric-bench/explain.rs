@@ -1,13 +1,14 @@
 //! `fabric-bench explain`.
 
 use std::num::NonZeroUsize;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use fabric_bench::{Options, Results, find_runs};
 use fabric_explain::MessageTrace;
 use fabric_measure as measure;
 use fabric_measure::comparable_groups;
 use fabric_records::{Run, run_dir};
+use fabric_study::planned_beside;
 use fabric_verdict::Comparison;
 
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
@@ -42,7 +43,7 @@ pub fn explain(args: &Args) -> Outcome {
     match args.message {
         Some(id) => follow(id, &runs),
         None if args.causes => find_causes(args),
-        None => explain_runs(runs),
+        None => explain_runs(runs, &args.run),
     }
 }
 
@@ -70,7 +71,7 @@ fn find_causes(args: &Args) -> Outcome {
 
 /// Runs share a verdict only if they would share a report: if they are in the same `--out`, and
 /// comparable. A sweep's runs are named otherwise, and each is explained alone.
-fn explain_runs(mut runs: Vec<Run>) -> Outcome {
+fn explain_runs(mut runs: Vec<Run>, dir: &Path) -> Outcome {
     let home = |Run { dir, summary, .. }: &Run| {
         let out = dir.ancestors().nth(2);
         let out = out.filter(|out| run_dir(out, &summary.scheme, summary.seed) == *dir);
@@ -80,9 +81,12 @@ fn explain_runs(mut runs: Vec<Run>) -> Outcome {
     let together = runs.chunk_by(|a, b| home(a) == home(b));
     let groups: Result<Vec<_>, _> = together.map(|runs| comparable_groups(runs.to_vec())).collect();
     for runs in groups.map_err(Failure::bad_input)?.into_iter().flatten() {
-        print_line(
-            fabric_report::explanations(&Comparison::of(&runs).map_err(Failure::bad_input)?) + "\n",
-        )?;
+        let mut comparison = Comparison::of(&runs).map_err(Failure::bad_input)?;
+        // The verdict is on their home, or on the part of it that was asked about.
+        let own = home(&runs[0]);
+        let planned = planned_beside(&runs, if own.starts_with(dir) { &own } else { dir });
+        comparison.verdict.scope.expect(planned.iter().map(|(it, seed)| (it.as_str(), *seed)));
+        print_line(fabric_report::explanations(&comparison) + "\n")?;
     }
     Ok(Exit::Done)
 }
