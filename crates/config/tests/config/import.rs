@@ -994,6 +994,26 @@ fn a_switch_of_the_fabric_that_serves_a_management_port_stays_and_only_that_cabl
 }
 
 #[test]
+fn a_management_port_may_have_any_number_and_a_short_name() {
+    let rack = rack_with_cables(
+        r#""tor-a":"Management1/1" -- sw9:swp1; "tor-b":Ma1 -- sw9:swp2; spine1:em1 -- sw9:swp3"#,
+    );
+    assert_eq!(rack.import.fabric, "4 hosts, 3 switches and 6 cables");
+}
+
+#[test]
+fn a_fabrics_only_switch_stays_whether_it_manages_another_or_is_managed() {
+    let with = |cables: &str| {
+        let star = "gpu1:eth2 -- leaf1:swp1; gpu2:eth2 -- leaf1:swp2";
+        Imported::of(&[("a", &format!("graph {{ {star}; {cables} }}"))])
+    };
+    with("leaf1:swp3 -- sw9:eth0; sw9:swp1 -- pdu1:eth0; sw9:swp2 -- pdu2:eth0")
+        .notes(NoteKind::Check, "so they carry RoCE: leaf1.");
+    let managed = with("leaf1:eth0 -- sw9:swp3; sw9:swp1 -- gpu1:eth0; sw9:swp2 -- gpu2:eth0");
+    assert_eq!(managed.import.fabric, "2 hosts, 1 switch and 2 cables");
+}
+
+#[test]
 fn a_switch_that_counts_its_ports_from_eth0_keeps_that_cable() {
     let graph = "graph { h1:eth0 -- leaf:eth0; h2:eth0 -- leaf:eth1 }";
     assert_eq!(Imported::of(&[("a", graph)]).import.fabric, "2 hosts, 1 switch and 2 cables");
@@ -1016,6 +1036,19 @@ fn a_class_with_pfc_is_lossy_if_its_priority_group_has_no_headroom() {
         rack.notes(NoteKind::Assumed, "Hosts send RoCE with DSCP 26, on priority 3");
     }
     assert_eq!(lossless(&with_map(r#""3": "4", "4": "4""#)), "3,4");
+}
+
+#[test]
+fn only_the_traditional_buffer_model_gives_headroom_to_a_lossy_group_that_has_pfc() {
+    for (model, lossless) in [("traditional", "3,4"), ("dynamic", "4")] {
+        let tables = format!(
+            r#"{{"DEVICE_METADATA": {{"localhost": {{"buffer_model": "{model}"}}}},
+            "BUFFER_PROFILE": {{"lossy": {{"size": "0", "dynamic_th": "3"}}}},
+            "BUFFER_PG": {{"Ethernet0,Ethernet4,Ethernet8|0-3": {{"profile": "lossy"}}}}}}"#
+        );
+        let rack = Imported::rack_with("groups.json", &tables);
+        assert_eq!(rack.fabric.settings.priorities.lossless.iter().join(","), lossless);
+    }
 }
 
 #[test]

@@ -123,6 +123,19 @@ pub(super) fn is_lossless_group(port: &SwitchPort, group: u8) -> bool {
     })
 }
 
+/// Returns whether the profile that `BUFFER_PG` gives this `group` at `port` stands, even if the group's
+/// number is in `pfc_enable`. The traditional buffer model replaces it with a lossless one.
+pub(super) fn keeps_its_profile(port: &SwitchPort, group: u8) -> bool {
+    let profile = port.get_for("BUFFER_PG", group, "profile").map(Value::name);
+    has_dynamic_model(port.db())
+        && profile.is_some_and(|name| port.db().keys("BUFFER_PROFILE").contains(&name))
+}
+
+fn has_dynamic_model(db: &ConfigDb) -> bool {
+    let model = db.get("DEVICE_METADATA", "localhost", "buffer_model");
+    model.map_or(db.has_table("DEFAULT_LOSSLESS_BUFFER_PARAMETER"), |it| it.text == "dynamic")
+}
+
 fn has_headroom(db: &ConfigDb, profile: &str) -> bool {
     db.fields("BUFFER_PROFILE", profile).any(|it| ["xoff", "headroom_type"].contains(&it))
 }
@@ -388,14 +401,8 @@ fn describe_reserve_and_xon(
 
 fn note_missing_headroom(ports: &[SwitchPort], profiles: &[LosslessProfile], notes: &mut Notes) {
     const COMPUTED: &str = "is computed for the worst case, so the scenario cannot show whether the real one is enough";
-    let model = |port: &SwitchPort| {
-        port.db().get("DEVICE_METADATA", "localhost", "buffer_model").map(|it| it.text == "dynamic")
-    };
-    let is_dynamic = |port: &&SwitchPort| {
-        model(port).unwrap_or(port.db().has_table("DEFAULT_LOSSLESS_BUFFER_PARAMETER"))
-    };
     let (dynamic, traditional): (Vec<_>, Vec<_>) =
-        ports.iter().zip(profiles).partition(|it| is_dynamic(&it.0));
+        ports.iter().zip(profiles).partition(|it| has_dynamic_model(it.0.db()));
     let lacking = |ports: Vec<(_, &LosslessProfile)>| {
         Vec::from_iter(ports.iter().filter(|it| it.1.xoff.is_none()).map(|it| it.0))
     };

@@ -7,7 +7,7 @@ use fabric_model::ids::{Priority, PrioritySet};
 use fabric_model::units::Bytes;
 use itertools::Itertools;
 
-use super::buffers::is_lossless_group;
+use super::buffers::{is_lossless_group, keeps_its_profile};
 use super::port::SwitchPort;
 use super::queues::trims;
 use crate::classes::{all, dscp};
@@ -177,7 +177,8 @@ fn with_pfc(
 }
 
 /// Returns those of the classes `with_pfc` whose packets enter a priority group that has headroom. A switch
-/// sends pauses only for such a group. SONiC gives headroom to each group whose number is in `pfc_enable`.
+/// sends pauses only for such a group. Each group whose number is in `pfc_enable` gets headroom, unless it
+/// keeps a lossy profile.
 fn with_headroom(
     ports: &[SwitchPort],
     with_pfc: PrioritySet,
@@ -188,8 +189,9 @@ fn with_headroom(
         let mut tally = Tally::of("port");
         for port in ports {
             let group = port.group_of(class)?;
-            let has_headroom = is_lossless_group(port, group)
-                || priority(group).is_some_and(|it| with_pfc.contains(it));
+            let has_pfc = priority(group).is_some_and(|it| with_pfc.contains(it));
+            let has_headroom =
+                is_lossless_group(port, group) || (has_pfc && !keeps_its_profile(port, group));
             tally.add(port, Some((!has_headroom).then_some(group)));
         }
         let show = |lossy: &Option<u8>| {
@@ -199,8 +201,8 @@ fn with_headroom(
         if let Some(group) = tally.decide_showing(&what, show, notes).flatten() {
             lossless.set(class, false);
             notes.check(format!(
-                "Priority {class} has PFC but is lossy, because TC_TO_PRIORITY_GROUP_MAP puts it in group \
-                 {group}, which has no headroom."
+                "Priority {class} has PFC but is lossy, because its packets enter priority group \
+                 {group}, to which BUFFER_PG gives no headroom."
             ));
         }
     }
