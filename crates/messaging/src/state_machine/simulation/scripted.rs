@@ -865,5 +865,11 @@ fn a_nic_claims_no_proof_if_every_copy_is_old_and_the_only_leaf_that_knows_is_do
         backup.disk.write(old_disk.clone());
         backup.restart();
     }
-    assert_eq!(trio.start(old_disk).0.freshness(), Some(Freshness::Presumed));
+    // The backups are down at first, so that the NIC knows of the dead leaf before it hears them.
+    trio.is_down = [true; 3];
+    let mut successor = trio.start(old_disk);
+    successor.0.set_is_a_leaf_down(true);
+    trio.is_down = [false; 3];
+    trio.settle(&mut successor).unwrap();
+    assert_eq!(successor.0.freshness(), Some(Freshness::Presumed));
 }
