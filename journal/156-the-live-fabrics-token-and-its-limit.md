@@ -12,7 +12,7 @@ Several machines on loopback must share a token before they have met.
 |---|---|
 | Each folder draws a token for its own clients | The links stay open to anyone, and a client could no longer use one folder for all hosts |
 | Derive it from a secret in the user's home | It writes outside `DIR`, and a copy of `DIR` is no longer whole |
-| Ask for one | Chosen. The documented command for several machines sets one already |
+| Ask for one | Chosen at first, since the documented command for several machines sets one already. [The review](168-the-live-fabric-and-imports-tried-as-a-new-user-would.md) replaced it with a token in the user's home |
 
 Two fabrics now have different tokens, so a stale folder would have been told that its token is wrong. The NIC therefore compares the fabric's id first. That tells a stranger only that a guess at 128 random bits was wrong.
 

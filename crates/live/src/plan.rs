@@ -40,7 +40,7 @@ pub struct Options {
     pub pace: Option<Duration>,
     /// How long a neighbour may say nothing.
     pub silence: Option<WallTime>,
-    /// What neighbours and clients must know. A fabric on one machine's loopback draws its own.
+    /// What neighbours and clients must know. A fabric on loopback can provide its own.
     pub token: Option<String>,
     /// The build of the program.
     pub build: &'static str,
@@ -105,7 +105,7 @@ impl Plan {
     pub fn make(folder: &Folder, asked: &Options) -> Result<Self> {
         let mut options = asked.clone();
         let saved =
-            folder.path(PLAN).exists().then(|| Self::read(folder, asked.build)).transpose()?;
+            folder.path(PLAN).exists().then(|| Self::read_to_start(folder, asked)).transpose()?;
         let (request, spread) = (&options.request, &options.spread);
         let is_bare = request.scenario.is_none()
             && request.profile.is_none()
@@ -149,6 +149,19 @@ impl Plan {
         Ok(saved)
     }
 
+    /// Returns the plan that is kept in `folder`, after upgrading the folder. A fabric that has no token
+    /// gets one as a new fabric does.
+    fn read_to_start(folder: &Folder, asked: &Options) -> Result<Self> {
+        crate::upgrade(folder, asked.build)?;
+        let _lock = folder.lock_for_starting()?;
+        let mut plan = Self::read(folder, asked.build)?;
+        if plan.token.is_none() {
+            plan.token = Some(token::choose(&plan.layout, asked.token.as_deref())?);
+            plan.write(folder, asked.build)?;
+        }
+        Ok(plan)
+    }
+
     /// The plan that is kept in `folder`, as this `build` has it. It changes no file.
     pub fn read(folder: &Folder, build: &str) -> Result<Self> {
         let dir = folder.root().display();
@@ -181,11 +194,11 @@ impl Plan {
     /// Refuses to run nodes on a folder that needs an upgrade, or without a token.
     pub fn ensure_can_start(&self) -> Result<()> {
         ensure!(
-            !self.needs_upgrade(),
+            !self.needs_upgrade() && self.token.is_some(),
             "another build of fabric-bench started this fabric. Run `live down` on every machine, and \
              then `live up`, which keeps the fabric's messages"
         );
-        token::require(self.token.as_deref())
+        Ok(())
     }
 
     pub(crate) fn identity(&self) -> Identity {
@@ -306,8 +319,7 @@ impl Plan {
         check_pause_bound(&experiment.fabric)?;
         experiment.fabric.nics_can_restart = true;
         let layout = Layout::new(&experiment.fabric.topology, spread)?;
-        let token = token::choose(&layout, token.as_deref())?;
-        token::require(token.as_deref())?;
+        let token = Some(token::choose(&layout, token.as_deref())?);
 
         let label = scenario.labels()[0].clone();
         let resolved = scenario.resolved(&label, scenario.seed());
@@ -434,7 +446,7 @@ impl Origin {
         let scale = self.toml.strip_prefix(SCALE_COMMENT).and_then(|it| it.split_once('.'));
         let scale = scale.context("it gives no scale")?.0.parse()?;
         let files = self.files.iter().map(|(name, bytes)| (name.into(), bytes.clone().into()));
-        let loader = Loader::sealed(files.chain([(NAME.into(), self.toml.clone().into())]));
+        let loader = Loader::stored(files.chain([(NAME.into(), self.toml.clone().into())]));
         let request =
             Request { scenario: Some(NAME.into()), allows_no_load: true, ..Request::default() };
         let scenario = loader.load(&request)?;
@@ -503,6 +515,19 @@ mod tests {
         let read = Plan::read(&folder, "another").unwrap();
         assert!(made.ensure_can_start().is_ok() && read.ensure_can_start().is_err());
         assert!(postcard::to_stdvec(&made).unwrap() == postcard::to_stdvec(&read).unwrap());
+    }
+
+    #[test]
+    fn a_fabric_keeps_a_flow_file_that_a_new_scenario_may_not_have() {
+        let scenario = "topology = { kind = 'star', hosts = 2 }\nflows = [{ file = 'ns3-rdma' }]";
+        let origin = Origin {
+            name: String::new(),
+            label: "hpcc".into(),
+            toml: format!("{SCALE_COMMENT}1.\nschemes = ['hpcc']\n{scenario}"),
+            files: vec![("ns3-rdma".into(), b"1\n0 1 3 100000 2 10\n".to_vec())],
+            tags: Vec::new(),
+        };
+        assert_eq!(origin.experiment().unwrap().flows.len(), 1);
     }
 
     #[test]

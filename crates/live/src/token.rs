@@ -1,20 +1,25 @@
 //! The secret that a fabric's nodes and clients must know.
 
+use std::fs::{self, File};
+use std::io;
 use std::net::IpAddr;
+use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 
 use crate::layout::Layout;
 
 /// Nothing slows down an attacker who guesses.
 const MIN_LENGTH_BEYOND_LOOPBACK: usize = 16;
 
+/// The file in a user's home that has the token of all their fabrics of several machines on loopback.
+const USERS_TOKEN: &str = ".fabric-bench/loopback-token";
+
 const REMEDY: &str =
     "such as `openssl rand -hex 16` makes; set FABRIC_BENCH_TOKEN, or give --token";
 
-/// Checks the token that was `given` for a fabric of this `layout`, or else draws one. It returns `None`
-/// for several machines, since each would draw another.
-pub(crate) fn choose(layout: &Layout, given: Option<&str>) -> Result<Option<String>> {
+/// Checks the token that was `given` for a fabric of this `layout`, or else provides one.
+pub(crate) fn choose(layout: &Layout, given: Option<&str>) -> Result<String> {
     ensure!(given != Some(""), "--token must not be empty");
     ensure!(
         given.is_some_and(|token| token.len() >= MIN_LENGTH_BEYOND_LOOPBACK)
@@ -22,12 +27,35 @@ pub(crate) fn choose(layout: &Layout, given: Option<&str>) -> Result<Option<Stri
         "beyond loopback the fabric needs a token of {MIN_LENGTH_BEYOND_LOOPBACK} characters or more, \
          {REMEDY}"
     );
-    let draw = || format!("{:032x}", u128::from_le_bytes(crate::random()));
-    Ok(given.map(str::to_owned).or_else(|| (layout.machines.len() == 1).then(draw)))
+    match given {
+        Some(token) => Ok(token.to_owned()),
+        None if layout.machines.len() == 1 => Ok(draw()),
+        None => of_user().with_context(|| format!("several machines need one token, {REMEDY}")),
+    }
 }
 
-/// Refuses a fabric that has no `token`.
-pub(crate) fn require(token: Option<&str>) -> Result<()> {
-    ensure!(token.is_some(), "several machines need one token for all, {REMEDY}");
-    Ok(())
+fn draw() -> String {
+    format!("{:032x}", u128::from_le_bytes(crate::random()))
+}
+
+/// Machines need one token before they have met. Those on loopback are all one computer, so they can
+/// find it in their user's home.
+fn of_user() -> Result<String> {
+    let path = std::env::home_dir().context("this user has no home")?.join(USERS_TOKEN);
+    read_or_draw(&path).with_context(|| format!("cannot keep one in {}", path.display()))
+}
+
+fn read_or_draw(path: &Path) -> io::Result<String> {
+    let folder = fabric_durable::folder_of(path);
+    fabric_durable::create_dir_all(folder)?;
+    // Machines are often started at the same moment.
+    let folder = File::open(folder)?;
+    folder.lock()?;
+    if !path.try_exists()? {
+        fabric_durable::write_private(path, draw().as_bytes())?;
+    }
+    match fs::read_to_string(path)?.trim() {
+        "" => Err(io::Error::other("the file is empty")),
+        token => Ok(token.to_owned()),
+    }
 }

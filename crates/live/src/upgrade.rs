@@ -14,47 +14,31 @@ use fabric_model::record::{Event, Incident, Record};
 use crate::event_log::{Entry, EventLog};
 use crate::folder::{Folder, RECORD};
 use crate::node::upgrade_marks;
-use crate::plan::{self, PLAN, Plan};
+use crate::plan::{self, Plan};
 use crate::plan_file::NodeFormat;
-use crate::token;
 
 /// Where a record goes that has no list of its own files, so that `down` cannot tell them from a user's.
 const EARLIER_RECORD: &str = "record-before-upgrade";
 
-/// Upgrades the fabric in `folder` to this `build`, unless there is none or it needs nothing. A fabric
-/// that has no token gets this `token`, or else a new one if it has a single machine.
-pub fn upgrade(folder: &Folder, build: &str, token: Option<&str>) -> Result<()> {
-    if !folder.path(PLAN).exists() {
-        return Ok(());
-    }
-    let needs_nothing = |plan: &Plan| !plan.needs_upgrade() && plan.token.is_some();
-    if needs_nothing(&Plan::read(folder, build)?) {
-        return Ok(());
-    }
+/// Upgrades the fabric in `folder` to this `build`, if another build wrote it.
+pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
     let _lock = folder.lock_for_starting()?;
     let mut plan = Plan::read(folder, build)?;
-    if needs_nothing(&plan) {
-        return Ok(());
-    }
+    let Some((format, experiment)) = plan.outdated.take() else { return Ok(()) };
     ensure!(
         plan.local_nodes().all(|id| folder.process(id).is_none()),
         "the nodes in {} run another build of fabric-bench. Run `live down` on every machine, and then \
          `live up`, which keeps the fabric's messages",
         folder.root().display()
     );
-    if plan.token.is_none() {
-        plan.token = token::choose(&plan.layout, token)?;
-    }
-    if let Some((format, experiment)) = plan.outdated.take() {
-        if format == NodeFormat::Unnumbered {
-            for id in plan.local_nodes().filter(|&id| EventLog::is_in(&folder.node(id))) {
-                upgrade_unnumbered_node(folder, &plan, id)?;
-            }
-            set_record_aside(folder)?;
+    if format == NodeFormat::Unnumbered {
+        for id in plan.local_nodes().filter(|&id| EventLog::is_in(&folder.node(id))) {
+            upgrade_unnumbered_node(folder, &plan, id)?;
         }
-        fill_new_backups(folder, &plan)?;
-        plan::write_workloads(folder, &experiment)?;
+        set_record_aside(folder)?;
     }
+    fill_new_backups(folder, &plan)?;
+    plan::write_workloads(folder, &experiment)?;
     plan.write(folder, build)
 }
 

@@ -32,6 +32,8 @@ const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 pub(crate) struct FileCache {
     files: Mutex<BTreeMap<PathBuf, Cached>>,
     reach: DiskAccess,
+    /// Whether these are the files of a run or a live fabric, which has been simulated with them already.
+    pub is_stored: bool,
 }
 
 /// Which files on the disk may be read.
@@ -66,12 +68,16 @@ impl FileCache {
     /// A cache that holds these files and will never hold another.
     pub fn sealed(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
         let files = files.into_iter().map(|(path, contents)| (path, contents.into()));
-        Self { files: Mutex::new(files.collect()), reach: DiskAccess::Nothing }
+        Self { files: Mutex::new(files.collect()), reach: DiskAccess::Nothing, is_stored: false }
     }
 
     /// A cache that reads only the plain files in `folder`, and follows no link out of it.
     pub fn within(folder: &Path) -> Self {
-        Self { files: Mutex::default(), reach: DiskAccess::Within(folder.to_owned()) }
+        Self {
+            files: Mutex::default(),
+            reach: DiskAccess::Within(folder.to_owned()),
+            is_stored: true,
+        }
     }
 
     /// Every file that has been read, with its contents.
@@ -178,9 +184,9 @@ impl Inputs {
         self.by_path.entry(path).or_insert((local_name, contents)).0.clone()
     }
 
-    /// Whether these are the files in a run's folder, with which that run has been simulated already.
+    /// Whether a run or a live fabric has been simulated with these files already.
     pub fn are_of_stored_run(&self) -> bool {
-        matches!(self.cache.reach, DiskAccess::Within(_))
+        self.cache.is_stored
     }
 
     /// Returns a file as it is on the disk. That does not make it an input of the run.

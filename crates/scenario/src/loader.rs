@@ -24,8 +24,6 @@ use crate::topology::{BuiltTopology, Servers, Storage, TopologySpec};
 #[derive(Debug, Default)]
 pub struct Loader {
     pub(crate) cache: Arc<FileCache>,
-    /// Whether the scenario is that of a run's folder, and so has to suit only the seed of that run.
-    pub(crate) is_for_one_run: bool,
     latest: Mutex<Option<Arc<StaticInputs>>>,
 }
 
@@ -64,10 +62,18 @@ impl Loader {
         Self { cache: Arc::new(FileCache::sealed(files)), ..Self::default() }
     }
 
+    /// A [sealed](Self::sealed) loader for a scenario that has been simulated with these files already,
+    /// and that must therefore load as it did then.
+    pub fn stored(files: impl IntoIterator<Item = (PathBuf, Bytes)>) -> Self {
+        let mut cache = FileCache::sealed(files);
+        cache.is_stored = true;
+        Self { cache: Arc::new(cache), ..Self::default() }
+    }
+
     /// A loader for the scenario in a run's `folder`, which may have come from anyone. Errors quote
     /// what they find, so it opens no file outside.
     pub fn within(folder: &Path) -> Self {
-        Self { cache: Arc::new(FileCache::within(folder)), is_for_one_run: true, ..Self::default() }
+        Self { cache: Arc::new(FileCache::within(folder)), ..Self::default() }
     }
 
     /// Reads every input, and checks it under every chosen scheme.

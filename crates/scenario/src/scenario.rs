@@ -85,7 +85,8 @@ impl Scenario {
             variant.check_nccl()?;
             let settings = &variant.settings;
             // Of all settings, only NCCL's decide which hosts send to each other.
-            if !loader.is_for_one_run && !tried.contains(&settings.nccl) {
+            // A stored scenario has to suit only the seed with which it ran.
+            if !loader.cache.is_stored && !tried.contains(&settings.nccl) {
                 tried.push(settings.nccl.clone());
                 file.generators.check_on_trial_seeds(&root, &static_inputs, settings)?;
             }

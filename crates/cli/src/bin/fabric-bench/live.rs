@@ -97,7 +97,7 @@ struct UpArgs {
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
     /// A secret that neighbours and clients must know (default: a new one, kept in DIR/fabric.json).
-    /// Several machines need the same. Prefer the variable, since other users can see a command's flags
+    /// Beyond loopback, give each machine the same. Prefer the variable, since other users can see a command's flags
     #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
     token: Option<String>,
     /// How long to wait for links
@@ -153,7 +153,7 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
             }
             fabric_live::down(folder, &plan).map_err(failed)?;
             if plan.needs_upgrade() {
-                fabric_live::upgrade(folder, BUILD, None).map_err(failed)?;
+                fabric_live::upgrade(folder, BUILD).map_err(failed)?;
             }
             // The nodes may have agreed on the fabric's id meanwhile.
             let record = fabric_live::gather(folder, &read_plan()?)
@@ -194,7 +194,6 @@ fn up(folder: &Folder, args: UpArgs) -> Outcome {
         build: BUILD,
         spread: Spread { machines, machine: args.machine.unwrap_or(0), places, base_port },
     };
-    fabric_live::upgrade(folder, BUILD, options.token.as_deref()).map_err(refused)?;
     let plan = Plan::make(folder, &options).map_err(refused)?;
     print_line(plan.describe())?;
     let started = launcher(folder, &plan, args.wait)?.up().map_err(|error| {

@@ -12,6 +12,7 @@ mod upgrade;
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpListener, TcpStream};
+use std::os::unix::fs::PermissionsExt;
 use std::time::Duration;
 
 use fabric_messaging::client::{Client, Nic, Receiver};
@@ -19,7 +20,7 @@ use fabric_messaging::protocol::{Outcome, Outgoing, Reply, Request};
 use rustix::process::Signal;
 use serde_json::Value;
 
-use crate::harness::{TestDir, signal, wait_for};
+use crate::harness::{Running, TestDir, signal, wait_for};
 
 /// Hosts 0 and 1 on leaf 4, hosts 2 and 3 on leaf 5, and spines 6 and 7.
 const TWO_RACKS: &str = r#"schemes = ["pfc-only"]
@@ -101,6 +102,11 @@ impl Live {
     fn wait_for_simulated_time(&self, micros: u64) {
         let has_passed = |node: &Value| node["fabric_time_ns"].as_u64().unwrap() > micros * 1000;
         wait_for("time to pass", || self.nodes().iter().all(has_passed).then_some(()));
+    }
+
+    /// Starts the command as a user whose home is the test's folder.
+    fn start_at_home(&self, args: &str) -> Running {
+        self.test_dir.start_under("env HOME=.", args)
     }
 
     fn token(&self) -> String {
@@ -550,8 +556,27 @@ fn a_fabric_on_loopback_draws_a_token_that_only_its_folder_gives() {
 }
 
 #[test]
-fn several_machines_need_a_token_on_loopback_too() {
-    let live = Live::new(TWO_RACKS, 1);
-    let up = live.call("up scenario.toml --machines 127.0.0.1,127.0.0.2 --machine 0");
-    up.exits(2).complains("several machines need one token");
+fn several_machines_on_loopback_share_a_token_that_only_their_user_can_read() {
+    let live = Live::new(TWO_RACKS, 2);
+    let [here, there] = [(); 2].map(|()| fabric_cluster::local::own_loopback());
+    let up = |machine: usize| {
+        let spread = format!("--machines {here},{there} --machine {machine} --base-port 20000");
+        live.start_at_home(&format!("live up scenario.toml --dir machine-{machine} {spread}"))
+    };
+    std::fs::write(live.test_dir.path(".fabric-bench"), "in the way").unwrap();
+    up(0).wait().exits(2).complains("set FABRIC_BENCH_TOKEN");
+    std::fs::remove_file(live.test_dir.path(".fabric-bench")).unwrap();
+
+    [0, 1].map(up).into_iter().for_each(|up| _ = up.wait().exits(0));
+    let kept = live.test_dir.path(".fabric-bench/loopback-token");
+    assert_eq!(kept.metadata().unwrap().permissions().mode() & 0o077, 0);
+    let send = format!("send --to-nic {} --to 2 hello", live.address(0, "client"));
+    live.test_dir.call(&send).exits(2).complains("the token is missing or wrong");
+
+    // Each folder has its own copy of the token.
+    std::fs::remove_file(kept).unwrap();
+    live.test_dir.call("live down --dir machine-1").exits(0);
+    up(1).wait().exits(0);
+    live.post((0, 2), 0..5);
+    live.expect(2, 0..5);
 }

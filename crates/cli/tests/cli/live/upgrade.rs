@@ -134,14 +134,22 @@ fn a_leaf_still_knows_after_the_upgrade_how_far_a_lost_journal_had_got() {
 }
 
 #[test]
-fn an_earlier_versions_fabric_of_two_machines_carries_on_once_it_is_given_a_token() {
+fn an_earlier_versions_fabric_of_two_machines_carries_on_although_it_had_no_token() {
     for version in VERSIONS {
         let fabric = Earlier::of(version, &["pair-0", "pair-1"]);
-        let test_dir = &fabric.live.test_dir;
-        test_dir.call("live up --dir pair-0").exits(2).complains("several machines need one token");
-        let ups = [0, 1].map(|it| test_dir.start(&format!("live up --dir pair-{it} {TOKEN}")));
+        let ups = [0, 1].map(|it| fabric.live.start_at_home(&format!("live up --dir pair-{it}")));
         ups.into_iter().for_each(|up| _ = up.wait().exits(0));
         fabric.send(0, 2, "new", "new").exits(0);
         assert_eq!(fabric.receive(2, 2), "1 unread 2 new");
     }
+}
+
+#[test]
+fn an_earlier_versions_fabric_takes_the_token_that_it_is_given_after_this_builds_down() {
+    let fabric = Earlier::of("578639dc", &["machine-0"]);
+    let live = &fabric.live;
+    live.call("down").exits(0);
+    live.call("restart 0").exits(2).complains("then `live up`");
+    live.call(&format!("up {TOKEN}")).exits(0);
+    assert!(TOKEN.ends_with(&live.token()));
 }
