@@ -59,7 +59,7 @@ We compared the pauses of the two runs in each of the 32 cases that are left.
 - In 4, the report is the watchdog's first act, and the scenario has later faults. The copy gets none of those, by design, and the oracle does.
 - In the other 28, the two runs had parted before the report, or before the oracle's cycle closed. A cut-off, a flush or a release parts them, and so does the time that a probe takes on a link. In 3 the watchdog did nothing but probe. Eight of the misses under `drop` are runs that were refused for their bound.
 
-The rule cannot remove those, because they are two different runs. Our first test of the crowded ring made the same mistake: under `ideal`, seed 145 parts from its oracle at 6.9 ms and locks at 7.5 ms. That test now runs only on the hardware for which its ring was drawn.
+The rule cannot remove those, because they are two different runs. Our first test of the crowded ring made the same mistake: under `ideal`, seed 145 parts from its oracle at 6.9 ms and locks at 7.5 ms. [The review](167-review-of-the-deadlock-rule.md) gave that test an exact oracle, and gave untested cycles a name of their own.
 
 ## Cost
 

@@ -84,6 +84,7 @@ pub(crate) fn check_totals(run: &Run, totals: &Totals) -> Finding {
     compare("pause.total_ns", pause.total_ns, totals.paused_ns);
     compare("pause.longest_ns", pause.longest_ns, totals.longest_pause_ns);
     compare("watchdog.deadlocks", watchdog.deadlocks, totals.watchdog.deadlocks);
+    compare("watchdog.untested_cycles", watchdog.untested_cycles, totals.watchdog.untested_cycles);
     compare("watchdog.storms", watchdog.storms, totals.watchdog.storms);
     compare("watchdog.releases", watchdog.releases, totals.watchdog.releases);
     compare("watchdog.escapes", watchdog.escapes, totals.watchdog.escapes);

@@ -47,6 +47,9 @@ pub(crate) fn check(
          {} deadlocks and {} storms reported",
         totals.watchdog.deadlocks, totals.watchdog.storms
     );
+    if totals.watchdog.untested_cycles > 0 {
+        finding.evidence += &format!(", and {} untested cycles", totals.watchdog.untested_cycles);
+    }
     finding.evidence += Gaps::of(summary).caveat();
     Ok(finding)
 }
@@ -83,7 +86,7 @@ fn check_reports(records: &Records, totals: &mut Totals, finding: &mut Finding) 
     for ports in rows.chunk_by(|a, b| a.report == b.report) {
         let WatchdogRow { at_ns, report, incident, .. } = *ports[0];
         totals.watchdog.count(incident);
-        if !matches!(incident, Incident::Deadlock | Incident::SlowCycle) {
+        if !matches!(incident, Incident::Deadlock | Incident::SlowCycle | Incident::UntestedCycle) {
             continue;
         }
         if !ports.iter().all(|port| ports.iter().any(|next| next.node == port.peer)) {

@@ -91,7 +91,7 @@ impl Coordinator<'_> {
         let reports = match test.judge(&cycles) {
             Err(Error::StoppedWhileTestingCycles) => {
                 end = EndReason::Interrupted;
-                deadlock::doubt(cycles)
+                deadlock::leave_untested(cycles)
             }
             reports => reports?,
         };

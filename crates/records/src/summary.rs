@@ -126,8 +126,8 @@ pub struct Summary {
 
 /// A field that an earlier build did not write is not added to its summary, since a cluster would
 /// then take the same run for another.
-fn is_zero(bytes: &u64) -> bool {
-    *bytes == 0
+fn is_zero(count: &u64) -> bool {
+    *count == 0
 }
 
 /// A time for which a live node's event log has nothing, because the node was down or has lost its
@@ -305,6 +305,9 @@ pub struct PauseTotals {
 pub struct WatchdogCounts {
     /// Cycles of paused ports that would have locked the fabric without the watchdog.
     pub deadlocks: u64,
+    /// Cycles of paused ports that may or may not have locked it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub untested_cycles: u64,
     /// Nodes that paused without end.
     pub storms: u64,
     /// How often the lossless watchdog released a paused port: timed and early XONs, and link credits.
@@ -323,6 +326,7 @@ impl WatchdogCounts {
     pub fn count(&mut self, incident: Incident) {
         match incident {
             Incident::Deadlock => self.deadlocks += 1,
+            Incident::UntestedCycle => self.untested_cycles += 1,
             Incident::Storm => self.storms += 1,
             Incident::TimedXon | Incident::EarlyXon | Incident::LinkCredit => self.releases += 1,
             Incident::Escape => self.escapes += 1,

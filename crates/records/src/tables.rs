@@ -101,8 +101,10 @@ words! {
         Restore = "restore",
         /// The watchdog failed to have a port released within the bound.
         Overrun = "overrun",
-        /// Paused ports formed a cycle that is not known to lead to a deadlock.
+        /// Paused ports formed a cycle, and a copy of the run drained without the watchdog's help.
         SlowCycle = "slow_cycle",
+        /// Paused ports formed a cycle, and it is not known whether that was a deadlock.
+        UntestedCycle = "untested_cycle",
     }
 }
 

@@ -8,7 +8,7 @@ use fabric_model::hardware::Hardware;
 use fabric_records::{Summary, WatchdogCounts};
 use serde::Serialize;
 
-use super::SchemeResult;
+use super::{Grade, SchemeResult};
 
 /// What a watchdog did, in one run or in several.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
@@ -21,14 +21,18 @@ pub struct WatchdogActions {
     pub cut_offs: u64,
     /// How many queues the dropping watchdog flushed.
     pub flushes: u64,
+    /// On how many cycles of pauses it acted that may or may not have been deadlocks.
+    pub untested_cycles: u64,
 }
 
 impl WatchdogActions {
     /// What the watchdog did in the run with this `summary`.
     pub fn of(summary: &Summary) -> Self {
-        let WatchdogCounts { storms, releases, escapes, flushes, .. } = summary.watchdog;
+        let WatchdogCounts { storms, releases, escapes, flushes, untested_cycles, .. } =
+            summary.watchdog;
         let is_lossless = summary.watchdog_action.as_deref() == Some("lossless");
-        Self { releases, escapes, cut_offs: if is_lossless { storms } else { 0 }, flushes }
+        let cut_offs = if is_lossless { storms } else { 0 };
+        Self { releases, escapes, cut_offs, flushes, untested_cycles }
     }
 
     /// Adds up what it did in several runs.
@@ -38,6 +42,7 @@ impl WatchdogActions {
             escapes: sum.escapes.saturating_add(next.escapes),
             cut_offs: sum.cut_offs.saturating_add(next.cut_offs),
             flushes: sum.flushes.saturating_add(next.flushes),
+            untested_cycles: sum.untested_cycles.saturating_add(next.untested_cycles),
         })
     }
 
@@ -62,8 +67,24 @@ impl WatchdogActions {
     }
 }
 
-/// The sentence that is added to the verdict itself, if the lossless watchdog has acted.
+/// The sentences that are added to the verdict itself.
 pub(super) fn caution(results: &[SchemeResult]) -> Option<String> {
+    let sentences = [untested_caution(results), lossless_caution(results)];
+    sentences.into_iter().flatten().reduce(|text, next| text + " " + &next)
+}
+
+fn untested_caution(results: &[SchemeResult]) -> Option<String> {
+    let in_doubt = results
+        .iter()
+        .filter(|it| it.watchdog.untested_cycles > 0 && it.grade != Grade::Deadlocked);
+    let schemes = listed_briefly(in_doubt.map(|result| &result.scheme))?;
+    Some(format!(
+        "A deadlock is not ruled out under {schemes}: a watchdog broke a cycle of pauses that could \
+         not be tested."
+    ))
+}
+
+fn lossless_caution(results: &[SchemeResult]) -> Option<String> {
     let helped = results.iter().filter(|it| it.watchdog.lossless_count() > 0);
     let schemes = listed_briefly(helped.map(|result| &result.scheme))?;
     Some(format!("The lossless watchdog acted under {schemes}, which no switch on sale would do."))
@@ -85,7 +106,7 @@ pub(super) fn notes(results: &[SchemeResult]) -> Vec<String> {
             notes.push(format!("Under {scheme}, the watchdog flushed {queues}{over}."));
         }
     }
-    if caution(results).is_some() {
+    if lossless_caution(results).is_some() {
         notes.push(
             "A switch on sale would have let those pauses last, and flushed a queue that stayed \
              paused for 200 ms or more. To see that, add `--set watchdog.action=drop --set \

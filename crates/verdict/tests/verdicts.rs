@@ -258,6 +258,16 @@ fn a_read_that_never_finished_loses_and_is_shown() {
 }
 
 #[test]
+fn a_cycle_that_was_not_tested_is_named_in_the_verdict_unless_the_scheme_has_deadlocked_anyway() {
+    let mut doubted = reads("doubted", &[1.0, 1.0]);
+    let mut freed = with(reads("freed", &[1.0, 1.0]), Metric::Deadlocks, 1.0);
+    doubted[1].watchdog.untested_cycles = 1;
+    freed[1].watchdog.untested_cycles = 1;
+    let said = judge([doubted, freed, reads("slow", &[7.0, 7.0])], &[]).sentences.join(" ");
+    assert!(said.contains("A deadlock is not ruled out under doubted:"), "{said}");
+}
+
+#[test]
 fn a_scheme_that_deadlocks_on_any_seed_fails_even_if_a_watchdog_freed_it() {
     let mut frozen = reads("frozen", &[1.0, 1.0]);
     frozen[1].termination = Termination::Stuck;

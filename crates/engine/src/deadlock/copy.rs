@@ -89,7 +89,7 @@ impl Copier<'_> {
         max_work: Work,
     ) -> Result<Outcome, Error> {
         let fabric = self.fabric;
-        let (quiet_periods, interval) = (quiet_periods(fabric), barrier_interval(fabric));
+        let (quiet_periods, interval) = (quiet_periods(fabric, start), barrier_interval(fabric));
         let (mut barrier, settle) = (BarrierState::starting_at(start), fabric.time_to_settle());
         let mut next_look = next_fault(fabric, start);
         while self.work.is_within(max_work) {
@@ -101,8 +101,12 @@ impl Copier<'_> {
             self.work.transmissions += progress.transmissions - transmissions;
             self.work.barriers += 1;
             transmissions = progress.transmissions;
-            // Senders give up on messages that are in a deadlock, so the copy goes on while packets wait.
-            progress.busy_hosts += u64::from(progress.buffered > Bytes::ZERO);
+            if progress.buffered > Bytes::ZERO {
+                // Senders give up on messages that are in a deadlock, so the copy goes on without them.
+                progress.busy_hosts += 1;
+                // It does not wait for a repair, which frees no locked queue and may be hours away.
+                progress.nodes_with_pending_faults = 0;
+            }
             match barrier.advance(&report, now, quiet_periods) {
                 Some(EndReason::Deadlock) => {
                     let waits = Waits::of(executor, &fabric.topology)?;
@@ -131,15 +135,16 @@ pub(super) fn next_fault(fabric: &Fabric, start: Time) -> Time {
     beginnings.filter(|&from| from >= start).min().unwrap_or(Time::NEVER)
 }
 
-/// Returns how long a copy must stand still. A passive watchdog changes nothing then, unless it has a
-/// node to give up on that never recovers. So there is otherwise no need to wait for its timers.
-fn quiet_periods(fabric: &Fabric) -> QuietPeriods {
-    let hangs_for_ever = |fault: &Fault| {
+/// Returns how long a copy from `start` must stand still. A passive watchdog changes nothing then,
+/// unless it has a hung node to give up on. So there is otherwise no need to wait for its timers.
+fn quiet_periods(fabric: &Fabric, start: Time) -> QuietPeriods {
+    let is_hung = |fault: &Fault| {
         matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm)
-            && fault.until == Time::NEVER
+            && fault.from < start
+            && start <= fault.until
     };
     let mut fabric = fabric.clone();
-    if !fabric.faults.iter().any(hangs_for_ever) {
+    if !fabric.faults.iter().any(is_hung) {
         fabric.settings.watchdog.action = WatchdogAction::Off;
     }
     QuietPeriods::of(&fabric)

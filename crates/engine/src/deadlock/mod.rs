@@ -14,12 +14,12 @@ mod cycles;
 mod waits;
 mod work;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering;
 
 use fabric_model::Experiment;
-use fabric_model::record::Incident;
 use fabric_model::units::Time;
+use fabric_records::Incident;
 
 pub(crate) use cycles::{Cycle, CycleFinder};
 pub(crate) use work::Work;
@@ -41,11 +41,11 @@ enum Finding {
     Harmless,
     /// There was no copy. A probe's report is believed, as it is on a real switch.
     Presumed,
-    /// There was no copy, and nothing is held against the run.
-    Doubted,
+    /// There was no copy, and the run has no deadlock so far.
+    Untested,
 }
 
-/// The cycles that a run reports, each as a deadlock or as a slow cycle.
+/// The cycles that a run reports, each as a deadlock, a slow cycle or an untested cycle.
 pub(crate) type Reports = Vec<(Incident, Cycle)>;
 
 /// Returns the reports of a run that cannot be copied, as a live fabric's cannot.
@@ -54,8 +54,8 @@ pub(crate) fn presume(cycles: Vec<Cycle>) -> Reports {
 }
 
 /// Returns the reports of a run that was cancelled.
-pub(crate) fn doubt(cycles: Vec<Cycle>) -> Reports {
-    reports(cycles.into_iter().zip(std::iter::repeat(Finding::Doubted)))
+pub(crate) fn leave_untested(cycles: Vec<Cycle>) -> Reports {
+    reports(cycles.into_iter().zip(std::iter::repeat(Finding::Untested)))
 }
 
 /// Tests the cycles of one run.
@@ -116,7 +116,7 @@ impl DeadlockTest<'_> {
                 }
                 Outcome::Undecided => {
                     let has_locked = !locked_pauses.is_empty();
-                    let untested = if has_locked { Finding::Presumed } else { Finding::Doubted };
+                    let untested = if has_locked { Finding::Presumed } else { Finding::Untested };
                     findings.resize(cycles.len(), untested);
                 }
             }
@@ -150,23 +150,21 @@ impl DeadlockTest<'_> {
     }
 }
 
-/// Turns findings into reports. Cycles that share a pause are one incident, which is reported once
-/// as a slow cycle and once as a deadlock at most.
+/// Turns findings into reports. Cycles that share a pause are one incident, which is reported again
+/// only if a later finding is graver.
 fn reports(findings: impl Iterator<Item = (Cycle, Finding)>) -> Reports {
-    let (mut reported, mut locked) = (BTreeSet::new(), BTreeSet::new());
+    let mut gravest = BTreeMap::new();
     let mut reports = Reports::new();
     for (cycle, finding) in findings {
-        let (incident, known) = match (finding, cycle.report) {
-            (Finding::Locked, _) | (Finding::Presumed, Some(_)) => (Incident::Deadlock, &locked),
+        let (incident, gravity) = match (finding, cycle.report) {
             // No probe has shown that these ports waited for each other.
             (Finding::Harmless, None) => continue,
-            _ => (Incident::SlowCycle, &reported),
+            (Finding::Harmless, Some(_)) => (Incident::SlowCycle, 0),
+            (Finding::Untested, _) | (Finding::Presumed, None) => (Incident::UntestedCycle, 1),
+            (Finding::Locked, _) | (Finding::Presumed, Some(_)) => (Incident::Deadlock, 2),
         };
-        if !cycle.pauses().any(|pause| known.contains(&pause)) {
-            reported.extend(cycle.pauses());
-            if incident == Incident::Deadlock {
-                locked.extend(cycle.pauses());
-            }
+        if cycle.pauses().all(|pause| gravest.get(&pause) < Some(&gravity)) {
+            gravest.extend(cycle.pauses().map(|pause| (pause, gravity)));
             reports.push((incident, cycle));
         }
     }

@@ -67,14 +67,11 @@ impl Totals<'_> {
     pub(super) fn write_cycles(&mut self, reports: &Reports) -> Result<(), Error> {
         let mut locked = BTreeSet::new();
         for (incident, cycle) in reports {
-            let incident = if *incident == Incident::Deadlock {
+            if *incident == rows::Incident::Deadlock {
                 locked.extend(cycle.pauses());
-                rows::Incident::Deadlock
-            } else {
-                rows::Incident::SlowCycle
-            };
+            }
             let report = cycle.report.unwrap_or_else(|| self.next_report());
-            self.write_watchdog_rows(report, cycle.at, incident, cycle.priority, &cycle.ports)?;
+            self.write_watchdog_rows(report, cycle.at, *incident, cycle.priority, &cycle.ports)?;
         }
         for Storm { report, at, priority, port } in std::mem::take(&mut self.storms) {
             // A watchdog that drops takes a deadlock for a storm, if no probe has found it in time.

@@ -105,7 +105,7 @@ fn explain_gives_the_faults_of_a_job_and_the_wait_that_they_caused() {
     let printed = Vec::from_iter(printed.split_whitespace()).join(" ");
     for words in [
         "server-3/nic-0 was down after a crash from 1 ms to 4 ms.",
-        "s for its clear-to-send",
+        "waited 4.29 s for its clear-to-send",
         "The slowest message of a training job",
     ] {
         assert!(printed.contains(words), "{printed}");

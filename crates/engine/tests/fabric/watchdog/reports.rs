@@ -9,7 +9,7 @@ use fabric_model::Experiment;
 use fabric_model::ids::{NodeId, Priority};
 use fabric_model::record::{self, Event, PausedPort, Record, WatchdogStep};
 use fabric_model::units::{Duration, Time};
-use fabric_records::{Incident, Run, RunWriter, Summary, WatchdogRow};
+use fabric_records::{Incident, PauseRow, Run, RunWriter, Summary, WatchdogRow};
 
 use super::{crowded_ring, cycle_with_slow_receivers, looping_clos};
 use crate::deadlock::ring;
@@ -25,22 +25,45 @@ fn barriers(summary: &Summary) -> u64 {
     summary.simulated_time_ns / 100_000 + 1
 }
 
-/// Checks that the watchdog that drops reports a deadlock on exactly those `seeds` that lock without it.
+/// Returns whether a whole run locks under a watchdog that only probes. Probes take time on links, so a
+/// run without any watchdog may take another course. This one takes the same until the watchdog acts.
+fn locks_unhelped(setup: &Setup) -> bool {
+    let mut experiment = setup.experiment();
+    experiment.fabric.settings.watchdog.is_passive = true;
+    // Its pauses outlast the bound, for which the run must not be refused.
+    experiment.fabric.promised_bound = Duration::from_millis(1_000_000);
+    let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+    let (summary, _) = written(&experiment, |output| {
+        fabric_engine::run(&experiment, &Placement::Threads(1), output, &control).unwrap();
+    });
+    !summary.cycle.is_empty()
+}
+
+/// Checks that each watchdog reports a deadlock on exactly those `seeds` that lock without its help.
 #[track_caller]
 fn assert_reported_if_locked(setup: impl Fn(u64) -> Setup, seeds: std::ops::Range<u64>) {
-    if crate::PROFILE.is_some() {
-        // Whether these cycles form depends on the hardware's latencies.
-        return;
-    }
-    let locked = seeds.filter(|&seed| {
-        let is_locked = locks_unwatched(&setup(seed));
-        let rows = setup(seed).set("watchdog.action", "drop").run().rows::<WatchdogRow>();
+    let runs = seeds.flat_map(|seed| [(seed, "drop"), (seed, "lossless")]);
+    let locked = runs.filter(|&(seed, action)| {
+        let setup = setup(seed).set("watchdog.action", action);
+        let (is_locked, rows) = (locks_unhelped(&setup), setup.run().rows::<WatchdogRow>());
         let pauses = |incident| {
             let rows = rows.iter().filter(|row| row.incident == incident);
             BTreeSet::from_iter(rows.map(|it| (it.node, it.port, it.priority, it.paused_since_ns)))
         };
-        assert_eq!(!pauses(Incident::Deadlock).is_empty(), is_locked, "seed {seed}");
-        assert!(pauses(Incident::Deadlock).is_disjoint(&pauses(Incident::Storm)), "seed {seed}");
+        let deadlocks = pauses(Incident::Deadlock);
+        assert_eq!(!deadlocks.is_empty(), is_locked, "seed {seed} under {action}");
+        assert!(deadlocks.is_disjoint(&pauses(Incident::Storm)), "seed {seed} under {action}");
+        // A run that has no watchdog at all may differ only if it parted before the watchdog first acted.
+        if locks_unwatched(&setup) != is_locked {
+            let first_act_ns = rows.iter().map(|row| row.at_ns).min().unwrap_or(u64::MAX);
+            let early_pauses = |setup: Setup| {
+                let pauses = setup.run().rows::<PauseRow>().into_iter();
+                let early = pauses.filter(|pause| pause.from_ns < first_act_ns);
+                BTreeSet::from_iter(early.map(|it| (it.from_ns, it.node, it.port, it.priority)))
+            };
+            let unwatched = setup.clone().set("watchdog.action", "off");
+            assert!(early_pauses(unwatched) != early_pauses(setup), "seed {seed} under {action}");
+        }
         is_locked
     });
     assert!(locked.count() > 0);
@@ -99,6 +122,15 @@ fn a_deadlock_counts_although_a_later_fault_would_have_flushed_it() {
     assert!(rows.iter().any(|row| row.incident == Incident::Deadlock && row.at_ns < 3_000_000));
 }
 
+#[test]
+fn a_deadlock_counts_although_a_link_is_repaired_only_long_after_the_run() {
+    let cut = "[{ kind = 'link_down', a = 16, b = 21, at = '10us', for = '200s' }]";
+    let setup = looping_clos().set("faults", cut);
+    assert!(locks_unwatched(&setup));
+    assert_eq!(setup.run().rows::<WatchdogRow>(), looping_clos().run().rows::<WatchdogRow>());
+    assert_within(setup.run().summary().watchdog.deadlocks, 1..);
+}
+
 /// Returns a run with a cycle that ends by itself.
 fn slow_cycle() -> Setup {
     let has_slow_cycle = |setup: &Setup| {
@@ -133,18 +165,23 @@ fn a_cycle_that_only_waits_for_hosts_that_have_hung_is_no_deadlock() {
     let setup = slow_cycle();
     let rows = setup.run().rows::<WatchdogRow>();
     let at_ns = rows.iter().find(|row| row.incident == Incident::SlowCycle).unwrap().at_ns - 1_000;
-    let faults = format!(
-        "[{{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '0us' }}, \
-          {{ kind = 'link_down', a = 'leaf-1', b = 'spine-1', at = '0us' }}, \
-          {{ kind = 'pause_storm', a = 0, at = '{at_ns}ns' }}, \
-          {{ kind = 'pause_storm', a = 2, at = '{at_ns}ns' }}]"
-    );
-    let setup = setup.set("faults", faults);
-    assert!(locks_unwatched(&setup));
+    let hung_for = |duration| {
+        let faults = format!(
+            "[{{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '0us' }}, \
+              {{ kind = 'link_down', a = 'leaf-1', b = 'spine-1', at = '0us' }}, \
+              {{ kind = 'pause_storm', a = 0, at = '{at_ns}ns', for = '{duration}' }}, \
+              {{ kind = 'pause_storm', a = 2, at = '{at_ns}ns', for = '{duration}' }}]"
+        );
+        setup.clone().set("faults", faults)
+    };
+    assert!(locks_unwatched(&hung_for("none")));
     for action in ["lossless", "drop"] {
-        let rows = setup.clone().set("watchdog.action", action).run().rows::<WatchdogRow>();
-        assert!(rows.iter().any(|row| row.incident == Incident::SlowCycle), "{action}");
-        assert!(rows.iter().all(|row| row.incident != Incident::Deadlock), "{action}");
+        for duration in ["none", "100ms"] {
+            let setup = hung_for(duration).set("watchdog.action", action);
+            let (rows, case) = (setup.run().rows::<WatchdogRow>(), (action, duration));
+            assert!(rows.iter().any(|row| row.incident == Incident::SlowCycle), "{case:?}");
+            assert!(rows.iter().all(|row| row.incident != Incident::Deadlock), "{case:?}");
+        }
     }
 }
 
@@ -212,7 +249,10 @@ fn a_run_that_is_stopped_at_any_time_and_resumed_reports_the_same_cycles() {
         for stop in [barriers / 8, barriers / 3, barriers / 2, barriers - 1] {
             let (experiment, folder) = (setup.experiment(), tempfile::tempdir().unwrap());
             let checkpoints = CheckpointFolder::of(folder.path());
-            let (stopped, _) = run_for(&experiment, stop, &checkpoints);
+            let (stopped, rows) = run_for(&experiment, stop, &checkpoints);
+            // No copy has ended, so nothing shows that a cycle is harmless.
+            assert!(rows.iter().all(|row| row.incident != Incident::SlowCycle), "after {stop}");
+            assert!(stopped.watchdog.untested_cycles > 0 || stop < barriers - 1);
             assert_eq!(
                 (stopped.reason.as_deref(), stopped.watchdog.deadlocks),
                 (Some("interrupted"), 0)
@@ -240,7 +280,7 @@ fn a_fabric_that_cannot_be_copied_reports_the_cycles_that_a_probe_or_a_release_b
     let release = Event::WatchdogActed { step, port: ports[0].port, priority, since: time(10) };
     for (event, paused, expected) in [
         (probe, 7, Some(Incident::Deadlock)),
-        (release.clone(), 7, Some(Incident::SlowCycle)),
+        (release.clone(), 7, Some(Incident::UntestedCycle)),
         (release, 6, None),
     ] {
         let ended = ports[..paused].iter().map(|&PausedPort { node, port, since }| Record {
