@@ -138,6 +138,16 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Imports that misread in silence](155-imports-that-misread-in-silence.md)
 - [The live fabric's token, and the limit of its promise](156-the-live-fabrics-token-and-its-limit.md)
 - [Upgrading a live fabric's folder](157-upgrading-a-live-folder.md)
+- [A QP's own round trip](151-a-qps-own-round-trip.md)
+- [Spraying over planes](152-spraying-over-planes.md)
+- [The workload out of the NIC](153-the-workload-out-of-the-nic.md)
+- [One truth: the stores' records](160-one-truth.md)
+- [Catching up, and an etcd that is never restarted](161-catching-up.md)
+- [The cluster's five known issues, and what no cluster can know](162-what-no-cluster-can-know.md)
+- [Upgrading a store](163-upgrading-a-store.md)
+- [The tests that one truth replaced](164-the-tests-that-one-truth-replaced.md)
+- [The verdict's rules, tried as a new user would](165-the-verdicts-rules-tried-as-a-new-user-would.md)
+- [The live fabric and the imports, tried as a new user would](168-the-live-fabric-and-imports-tried-as-a-new-user-would.md)
 
 ## Bugs
 
@@ -376,14 +386,14 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An interrupted export left a hidden file](bug-interrupted-export-leaves-a-hidden-file.md)
 - [An import skipped a graph's default attributes, and ports that a file for all switches shuts down](bug-import-skips-defaults-of-a-graph-and-ports-that-are-down.md)
 - [A cluster denied results that only an absent server held](bug-cluster-denies-results-of-absent-servers.md)
-- [Open: a deleted result is served while every store that recorded its deletion is absent](bug-deleted-result-is-served-while-its-deletion-is-away.md)
+- [A deleted result is served while every store that recorded its deletion is absent](bug-deleted-result-is-served-while-its-deletion-is-away.md)
 - [Results of an earlier build were denied if their ledger was lost before the upgrade](bug-results-of-an-earlier-build-are-denied-without-their-ledger.md)
 - [An earlier build's folder was claimed by whichever cluster started on it first](bug-unmarked-folder-is-claimed-by-another-cluster.md)
 - [Asking for a run again deleted its result for good if its copies were only out of reach](bug-asking-again-deletes-a-result-whose-copies-are-away.md)
 - [A deleted result's files stayed if the clock had gone back](bug-deleted-files-stay-after-the-clock-goes-back.md)
 - [A second rescue stopped the cluster if the clock had gone back since the first](bug-rescue-after-the-clock-goes-back-stops-the-cluster.md)
 - [Some missed requirements were given a wrong cause](bug-wrong-causes-on-drawn-scenarios.md)
-- [Open: a few missed requirements are still given a wrong cause](bug-scheme-is-blamed-for-a-collision-that-it-hides.md)
+- [A few missed requirements are still given a wrong cause](bug-scheme-is-blamed-for-a-collision-that-it-hides.md)
 - [The audit called a NIC's queue too small while that NIC was rightly waiting](bug-audit-fills-a-queue-of-a-nic-that-must-wait.md)
 - [A longer time to give up made a sender give up sooner](bug-longer-time-to-give-up-gives-up-sooner.md)
 - [An import took the last of two JSON keys in silence](bug-import-takes-the-last-of-two-json-keys-in-silence.md)
@@ -420,9 +430,9 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Disks that were given up and then put back deleted a result that was saved in between](bug-given-up-disks-delete-a-result-saved-since.md)
 - [A deleted run came back if the quorum was lost before an unheard server returned](bug-deleted-result-returns-after-a-loss-of-quorum.md)
 - [A deletion by two of five servers removed a result that the other three saved later](bug-minority-deletes-a-result-that-the-majority-saved-since.md)
-- [Open: servers that are rolled back with their memory deny a result that only an absent server has](bug-servers-rolled-back-with-their-memory-deny-a-result.md)
+- [Servers that are rolled back with their memory deny a result that only an absent server has](bug-servers-rolled-back-with-their-memory-deny-a-result.md)
 - [A result that an earlier build had deleted came back if that build's ledger was lost](bug-result-that-an-earlier-build-deleted-returns-with-a-lost-ledger.md)
-- [Open: a run of an unknown build gets another id if that build's ledger is lost](bug-run-of-an-unknown-build-gets-another-id-with-a-lost-ledger.md)
+- [A run of an unknown build gets another id if that build's ledger is lost](bug-run-of-an-unknown-build-gets-another-id-with-a-lost-ledger.md)
 - [A run whose own checkpoints filled the disk could never be resumed there](bug-own-checkpoints-keep-a-run-from-resuming.md)
 - [A report on a sweep's linked runs stopped the next sweep](bug-report-on-linked-runs-stops-the-next-sweep.md)
 - [A large run obeyed a signal only at the end of its epoch](bug-large-run-stops-only-after-its-epoch.md)
@@ -457,7 +467,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [After an old disk was trusted, the absent server's return stopped the cluster for good](bug-absent-server-with-another-history-stops-the-cluster.md)
 - [A returning deletion of a queued run took the result that the run had got since](bug-deletion-of-a-queued-run-takes-its-later-result.md)
 - [A replaced disk that was put back deleted a result that had been saved again](bug-replaced-disk-deletes-a-result-saved-again.md)
-- [Open: a short fault is blamed for a percentile that it hardly moves](bug-fault-is-blamed-for-a-percentile-that-it-hardly-moves.md)
+- [A short fault is blamed for a percentile that it hardly moves](bug-fault-is-blamed-for-a-percentile-that-it-hardly-moves.md)
 - [A cycle that a rising threshold ends was called a deadlock](bug-cycle-that-a-rising-threshold-ends-is-called-a-deadlock.md)
 - [A result was lost if an earlier build had been started on its store without a ledger](bug-earlier-build-sets-a-renewed-record-aside.md)
 - [A disk that was put back cancelled a sweep that had been submitted again](bug-replaced-disk-cancels-a-sweep-submitted-again.md)
@@ -485,7 +495,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`report` passed over a run that had been moved and left a link](bug-report-passes-over-a-linked-run.md)
 - [A store whose records could not be opened counted as empty, and its results were denied](bug-store-that-cannot-be-listed-counts-as-empty.md)
 - [A leader that had skipped part of a long log was copied to a server that started late](bug-leader-that-skipped-its-log-is-copied-to-a-late-server.md)
-- [Open: a leader that has skipped part of a long log is copied to an empty disk, and outvotes the sound one](bug-leader-that-skipped-its-log-is-copied-to-an-empty-disk.md)
+- [A leader that has skipped part of a long log is copied to an empty disk, and outvotes the sound one](bug-leader-that-skipped-its-log-is-copied-to-an-empty-disk.md)
 - [A NIC that outbid its successor accepted a message which the successor then overwrote](bug-message-of-an-outbid-epoch-is-accepted-and-overwritten.md)
 - [A NIC said that every copy of its journal was lost, when another process had only written more](bug-nic-calls-copies-lost-that-another-process-has-extended.md)
 - [Backups that had all forgotten a NIC's successor vouched for the first process, although a leaf knew better](bug-backups-that-forgot-a-successor-vouch-for-a-replaced-nic.md)
@@ -546,7 +556,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sweep's page gave two counts of its runs, and did not say why](bug-sweeps-page-gives-two-counts-of-its-runs.md)
 - [`save` left out subfolders and hidden files without a word](bug-save-leaves-out-subfolders-without-a-word.md)
 - [`runs fetch` succeeded for a sweep that was only partly submitted](bug-fetch-of-a-partly-submitted-sweep-succeeds.md)
-- [Open: a sweep that was only partly submitted is listed as ended](bug-partly-submitted-sweep-is-listed-as-ended.md)
+- [A sweep that was only partly submitted is listed as ended](bug-partly-submitted-sweep-is-listed-as-ended.md)
 - [A refused run was judged by requirements that were lifted, and could pass one that it missed](bug-refused-run-is-judged-by-requirements-that-were-lifted.md)
 - [An iteration time was still explained by another job's collective](bug-iteration-time-is-still-explained-by-another-jobs-collective.md)
 - [The command for the same seeds named an unknown variant](bug-command-for-the-same-seeds-names-an-unknown-variant.md)
@@ -559,10 +569,10 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The import of an export dropped trimming if RoCE had the queue of trimmed packets](bug-import-of-an-export-drops-trimming-if-roce-shares-its-queue.md)
 - [The next command dropped a variant that the scenario still had](bug-next-command-drops-a-variant-that-the-scenario-still-has.md)
 - [A variant that lost only reads made more pieces count again](bug-variant-that-loses-only-reads-makes-more-pieces-count-again.md)
-- [Open: smaller slices of a ring with a dead rank count as losing more](bug-smaller-slices-of-a-dead-ring-count-as-losing-more.md)
+- [Smaller slices of a ring with a dead rank count as losing more](bug-smaller-slices-of-a-dead-ring-count-as-losing-more.md)
 - [A variant that lost two reads ranked behind two that lost an iteration](bug-variant-that-loses-two-reads-ranks-behind-two-that-lose-an-iteration.md)
 - [The Python client read a payload as a reply after a failed write](bug-python-client-reads-a-payload-as-a-reply-after-a-failed-write.md)
 - [A variant that lost as many reads as another lost messages ranked last](bug-variant-that-loses-as-many-reads-as-another-loses-messages-ranks-last.md)
 - [A variant that lost only reads levelled one lost iteration with two](bug-variant-that-loses-only-reads-levels-one-lost-iteration-with-two.md)
 - [A variant that tied in reads with two lost iterations ranked behind one](bug-variant-that-ties-in-reads-with-two-lost-iterations-ranks-behind-one.md)
-- [Open: a variant that ties in lost reads loses to one that it beats alone](bug-variant-that-ties-in-reads-loses-to-one-that-it-beats-alone.md)
+- [A variant that ties in lost reads loses to one that it beats alone](bug-variant-that-ties-in-reads-loses-to-one-that-it-beats-alone.md)

@@ -1,4 +1,6 @@
-# Open: a short fault is blamed for a percentile that it hardly moves
+# A short fault is blamed for a percentile that it hardly moves
+
+[A later rule](142-causes-by-reruns.md) fixed this. What follows describes the bug while it was open.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# Open: a few missed requirements are still given a wrong cause
+# A few missed requirements are still given a wrong cause
+
+[A later rule](142-causes-by-reruns.md) fixed this. What follows describes the bug while it was open.
 
 ## How it showed
 

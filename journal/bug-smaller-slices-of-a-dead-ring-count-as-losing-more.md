@@ -1,4 +1,6 @@
-# Open: smaller slices of a ring with a dead rank count as losing more
+# Smaller slices of a ring with a dead rank count as losing more
+
+[A later rule](140-one-key-for-the-ranking.md) fixed this. What follows describes the bug while it was open.
 
 ## How it showed
 

@@ -1,4 +1,6 @@
-# Open: a variant that ties in lost reads loses to one that it beats alone
+# A variant that ties in lost reads loses to one that it beats alone
+
+[A later rule](140-one-key-for-the-ranking.md) fixed this. What follows describes the bug while it was open.
 
 ## How it showed
 

@@ -60,7 +60,7 @@ fn can_hide_waits(job: &Collective) -> bool {
         })
 }
 
-/// Whether `load` [can hide waits](can_hide_waits) if it has stragglers, which only its scenario tells.
+/// Whether `load` can hide waits if it has stragglers, which only its scenario tells.
 pub fn needs_scenario(load: &Load) -> bool {
     let fabric_records::LoadKind::Collective { name, algorithm, .. } = &load.kind else {
         return false;
@@ -68,7 +68,7 @@ pub fn needs_scenario(load: &Load) -> bool {
     ROOTED.iter().any(|it| it.to_string() == *name) || Algorithm::Tree.to_string() == *algorithm
 }
 
-/// When the first rank was ready for each iteration of the jobs that [can hide that](can_hide_waits). An
+/// When the first rank was ready for each iteration of the jobs that can hide that. An
 /// iteration is known by the first id of its size's load, and by its number there.
 ///
 /// A rank is ready once it has computed after its last message of the iteration before, or of a blocking
