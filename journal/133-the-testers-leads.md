@@ -16,7 +16,10 @@ The testers of the last fixes left suspicions that they had no time to follow. W
 Other leads had been fixed already: [a refused scenario's requirements](bug-refused-scenario-loses-its-requirements.md), [a stale verdict after resuming](bug-resuming-another-folder-leaves-a-stale-verdict.md),
 [the date of a command with several runs](bug-slow-run-of-several-seeds-counts-as-the-later-command.md) and [the Python client's wait for a paused NIC](bug-python-client-ignores-patience-while-connected.md).
 
-## Those that nobody has followed
+## Those that nobody had followed
+
+All of these were settled later: those of the cluster in [162](162-what-no-cluster-can-know.md), of the model in [147](147-leads-about-deadlocks-and-ideal-times.md) and [151](151-a-qps-own-round-trip.md),
+of verdicts in [140](140-one-key-for-the-ranking.md), [142](142-causes-by-reruns.md) and [145](145-leads-about-files-and-the-folders-format.md), and of imports and exports in [155](155-imports-that-misread-in-silence.md). The list stands as it was written.
 
 We found no account of these. None has a test, and any may be a bug. "Seen" means that a tester met it and did not trace it. The rest come from reading the code.
 

@@ -148,6 +148,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The tests that one truth replaced](164-the-tests-that-one-truth-replaced.md)
 - [The verdict's rules, tried as a new user would](165-the-verdicts-rules-tried-as-a-new-user-would.md)
 - [The live fabric and the imports, tried as a new user would](168-the-live-fabric-and-imports-tried-as-a-new-user-would.md)
+- [A quicker first build, four crates for the report, and a library without the command](135-a-quicker-first-build.md)
+- [A review of the rule about deadlocks](167-review-of-the-deadlock-rule.md)
 
 ## Bugs
 
