@@ -67,6 +67,21 @@ fn an_idle_storage_network_changes_no_time() {
 }
 
 #[test]
+fn idle_hosts_do_not_change_the_paths_that_a_nic_draws() {
+    let servers = "servers = { count = 4, gpus = 2 }\ntopology.kind = 'rail-optimised'";
+    for selection in ["reps", "mixed"] {
+        let setup = || {
+            let setup = Setup::new(servers).scheme("nscc").set("topology.servers_per_leaf", 2);
+            let setup = setup.set("nic.recovery", "selective-repeat").set("nic.qps", 2);
+            let flows = [4, 4, 5, 5, 6, 6].map(|src| flow(src, src - 4, 1_000_000));
+            setup.set("nic.path_selection", selection).flows(flows)
+        };
+        let with_storage = setup().set("storage", "{ hosts = 2, attach = 'own-network' }");
+        assert!(times(&setup()) == times(&with_storage), "{selection}");
+    }
+}
+
+#[test]
 fn a_lossy_link_elsewhere_does_not_make_a_qp_expect_loss() {
     let setup = two_pods("1us").set("topology.spine_core.loss", 0.01).flows([flow(0, 8, 1)]);
     let fabric = setup.experiment().fabric;

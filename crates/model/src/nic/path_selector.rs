@@ -51,6 +51,18 @@ pub(super) struct Reps {
     random: Random,
 }
 
+/// Returns the random stream of one QP's selector.
+///
+/// A QP's number in the tables depends on how many nodes the fabric has, idle ones included. So it names
+/// the stream only where the whole fabric counts, which keeps the results of profiles and stored runs.
+fn random_of(purpose: &'static str, qp: QpId, cx: &Context<'_>) -> Random {
+    let stream = match cx.fabric.settings.nic.base_rtt_per_qp {
+        true => u64::from(qp.0) << 32 | u64::from(cx.node.0),
+        false => cx.fabric.qp_number(cx.node, qp),
+    };
+    Random::new(cx.fabric.seed, purpose, stream)
+}
+
 impl PathSelector {
     /// Returns the selector of a new QP, or `None` if every packet has the QP's one entropy value.
     pub fn new(qp: QpId, cx: &Context<'_>) -> Option<Self> {
@@ -62,11 +74,10 @@ impl PathSelector {
                 unused: 0,
                 frozen_until: None,
                 to_explore: 0,
-                random: Random::new(cx.fabric.seed, "reps", cx.fabric.qp_number(cx.node, qp)),
+                random: random_of("reps", qp, cx),
             })),
             PathSelection::Mixed => {
-                let random = Random::new(cx.fabric.seed, "mixed", cx.fabric.qp_number(cx.node, qp));
-                Some(Self::Mixed(MixedSelector::new(random)))
+                Some(Self::Mixed(MixedSelector::new(random_of("mixed", qp, cx))))
             }
         }
     }
