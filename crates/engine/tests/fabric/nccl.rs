@@ -254,12 +254,15 @@ fn queue_pairs_take_slices_in_turn_or_each_a_part_of_every_slice() {
 #[test]
 fn a_ring_fills_every_plane_alike() {
     let job = "ranks = '0-7', bytes = '64MiB', algorithm = 'ring'";
-    let results =
-        servers("multi-plane", 2).set("topology.planes", 4).load("training", job).deliver();
-    for host in 0..8 {
-        let ports = results.rows::<PortRow>().into_iter().filter(|port| port.node == host);
-        let sent = BTreeSet::from_iter(ports.map(|port| port.sent_bytes));
-        assert_within(*sent.last().unwrap() as f64 / *sent.first().unwrap() as f64, 1.0..1.01);
+    // At the higher rate NVLink limits the rings, so some NICs have more of them than others.
+    for (rate, hosts_alike) in [("100Gbps", 8), ("400Gbps", 1)] {
+        let setup = servers("multi-plane", 2).set("topology.planes", 4).set("topology.rate", rate);
+        let ports = setup.load("training", job).deliver().rows::<PortRow>();
+        for group in 0..8 / hosts_alike {
+            let ports = ports.iter().filter(|port| port.node / hosts_alike == group);
+            let sent = BTreeSet::from_iter(ports.map(|port| port.sent_bytes));
+            assert_within(*sent.last().unwrap() as f64 / *sent.first().unwrap() as f64, 1.0..1.01);
+        }
     }
 }
 
