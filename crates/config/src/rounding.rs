@@ -286,6 +286,9 @@ impl Roundings {
     }
 
     /// Gives jobs timers that NCCL's variables can express, which are a timeout and a count of retries.
+    ///
+    /// The NIC's timers retry often and for long, but NCCL's few retries can do only one of the two. A job
+    /// that fails loses more than one that waits, so the retries are made to last as long.
     fn round_timers_of_jobs(&mut self, fabric: &Fabric) {
         let Settings { nccl, nic, .. } = &fabric.settings;
         let timers = fabric.settings.job_timers();
@@ -294,13 +297,15 @@ impl Roundings {
             return self.change("nccl.rto", timers.rto, rto, POWER_OF_TWO);
         }
         if nccl.schedule == CollectiveSchedule::Nccl && classes::jobs(fabric).next().is_some() {
+            let retries = NcclSettings::MAX_RETRIES;
             let reason = format!(
-                "NCCL's QPs count their tries, and so give up after {} and not after the {} of \
+                "NCCL's QPs retry only {retries} times, which must outlast the {} of \
                  `nic.give_up_after`",
-                rto * u64::from(1 + NcclSettings::MAX_RETRIES),
                 nic.give_up_after
             );
-            self.change("nccl.rto", "none", rto, &reason);
+            let exponent = (nic.give_up_after.ratio(TIMEOUT_UNIT) / f64::from(retries)).log2();
+            let outlasting = TIMEOUT_UNIT * (1 << exponent.ceil().clamp(1.0, 31.0) as u32);
+            self.change("nccl.rto", "none", rto.max(outlasting), &reason);
         }
     }
 }

@@ -231,13 +231,21 @@ fn a_job_has_nccls_eight_tries_of_4_seconds_while_other_senders_retry_for_one() 
 }
 
 #[test]
-fn an_exported_job_gives_up_when_the_rounded_one_does() {
-    for (timers, exponent, survives) in [("", 20, true), ("nic.rto = '67ms'", 14, false)] {
+fn an_exported_job_survives_every_flap_that_the_simulated_one_does() {
+    for (timers, outage, exponent, survives) in [
+        ("", "800ms", 20, true),
+        ("nccl.rto = '67108864ns'", "800ms", 14, false),
+        ("nic.rto = '67ms'", "990ms", 16, true),
+        ("nic.rto = '200us'", "990ms", 16, true),
+        ("nic.give_up_after = '3s'", "2900ms", 17, true),
+    ] {
         let test_dir = TestDir::with_scenario(&format!("{JOB_AND_READ}{timers}"));
         let export = test_dir.call("config export scenario.toml --out .").exits(0);
-        assert_eq!(export.stdout.contains("nccl.rto: none becomes"), !survives);
+        assert_eq!(export.stdout.contains("nccl.rto: none becomes"), timers.starts_with("nic."));
         let variables = std::fs::read_to_string(test_dir.path("nccl.env")).unwrap();
         assert!(variables.contains(&format!("IB_TIMEOUT={exponent}\nNCCL_IB_RETRY_CNT=7\n")));
-        assert_eq!(flap(&test_dir, "rounded.toml", "800ms").0, survives);
+        for scenario in ["scenario.toml", "rounded.toml"] {
+            assert_eq!(flap(&test_dir, scenario, outage).0, survives, "{scenario} with {timers}");
+        }
     }
 }
