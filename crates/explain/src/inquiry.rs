@@ -226,9 +226,11 @@ impl Inquiry {
                 steps.push(own_scheme);
             }
         }
-        let (mut base, mut findings) = (clean, Vec::new());
+        let (mut base, mut latest, mut findings) = (clean.clone(), clean, Vec::new());
         for (cause, removal) in steps {
-            let mut rerun = base.rerun.clone();
+            // The scheme goes into the latest trial, which has the run's routing even if that is a cause.
+            let before = if removal.is_some() { base.clone() } else { latest.clone() };
+            let mut rerun = before.rerun.clone();
             match removal {
                 Some(removal) => rerun.without.retain(|it| it != removal),
                 None => rerun.scheme = None,
@@ -237,20 +239,25 @@ impl Inquiry {
             let is_by_data = cause == Cause::Pauses && rerun.without.contains(&Removal::Pauses);
             let cause = if is_by_data { Cause::OtherTraffic } else { cause };
             let Some(trial) = self.trial(reruns, rerun)? else { continue };
-            let remaining = self.excess(base.figure).max(0.0);
+            latest = trial.clone();
+            let remaining = self.excess(before.figure).max(0.0);
             let explains = self.excess(trial.figure) - remaining;
-            if (self.is_met(&base) && !self.is_met(&trial)) || explains > remaining {
-                let [with, without] = [trial.figure, base.figure].map(|it| self.shown(it));
+            if (self.is_met(&before) && !self.is_met(&trial)) || explains > remaining {
+                let [with, without] = [trial.figure, before.figure].map(|it| self.shown(it));
+                let others = if before.rerun == base.rerun {
+                    "the other causes"
+                } else {
+                    "all but the collisions"
+                };
                 let proof = format!(
-                    "Even with the other causes taken away, a rerun with {cause} gives {with}, \
-                     against {without}."
+                    "Even with {others} taken away, a rerun with {cause} gives {with}, against {without}."
                 );
                 findings.push(Finding {
                     cause,
                     explains: explains.min(self.excess(self.figure)),
                     proof,
                 });
-            } else {
+            } else if before.rerun == base.rerun {
                 base = trial;
             }
         }

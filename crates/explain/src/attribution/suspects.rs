@@ -88,18 +88,9 @@ pub(super) fn of(
         && (!is_congestion || metric == Metric::Deadlocks);
     add(may_pause, Cause::Pauses, Removal::Pauses);
 
-    let has_choice = |&(src, dst): &(u32, u32)| {
-        cx.cuts.between(src, dst).into_iter().any(|cut| cx.cuts.links(cut).len() > 1)
-    };
-    let mut levelled = fabric.topology.clone();
-    levelled.level_uplinks();
-    let is_even =
-        settings.routing.balance == Balance::AdaptivePacket && levelled == fabric.topology;
-    let by_nics = pairs
-        .iter()
-        .any(|&(src, dst)| fabric.topology.ports_towards(NodeId(src), NodeId(dst)).count() > 1);
-    let may_collide = (by_nics || !is_even) && pairs.iter().any(has_choice);
-    add(may_collide, Cause::PathCollisions, Removal::Collisions { by_nics });
+    if let Some(removal) = collisions(cx, &pairs) {
+        add(true, Cause::PathCollisions, removal);
+    }
 
     // Other loads hold a load up with their data or with the pauses that they cause, and the waits show which.
     let is_by_pauses = waits.amount(Cause::Pauses) > waits.amount(Cause::OtherTraffic);
@@ -108,6 +99,23 @@ pub(super) fn of(
         add(true, cause, removal);
     }
     Ok(suspects)
+}
+
+/// The change that spreads the traffic between these `pairs` of hosts evenly, unless it is even already.
+fn collisions(cx: &Context, pairs: &FxHashSet<(u32, u32)>) -> Option<Removal> {
+    let fabric = cx.fabric;
+    let has_choice = |&(src, dst): &(u32, u32)| {
+        cx.cuts.between(src, dst).into_iter().any(|cut| cx.cuts.links(cut).len() > 1)
+    };
+    let mut levelled = fabric.topology.clone();
+    levelled.level_uplinks();
+    let is_even =
+        fabric.settings.routing.balance == Balance::AdaptivePacket && levelled == fabric.topology;
+    let by_nics = pairs
+        .iter()
+        .any(|&(src, dst)| fabric.topology.ports_towards(NodeId(src), NodeId(dst)).count() > 1);
+    let may_collide = (by_nics || !is_even) && pairs.iter().any(has_choice);
+    may_collide.then_some(Removal::Collisions { by_nics })
 }
 
 /// The change that leaves only the load with this `tag`, unless the run has no other.

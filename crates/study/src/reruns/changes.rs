@@ -17,8 +17,13 @@ use fabric_model::workload::{Flow, LoadKind, Reads, Traffic};
 /// No load fills a buffer of this size.
 const UNLIMITED_BUFFER: Bytes = Bytes(1 << 40);
 
-/// Returns the experiment of `rerun`, unless its changes cannot be made together.
-pub(super) fn apply(rerun: &Rerun, original: &Experiment) -> Option<Experiment> {
+/// Returns the experiment of `rerun`, unless its changes cannot be made together. `has_overflowed` tells
+/// whether the run itself dropped lossless packets for want of headroom.
+pub(super) fn apply(
+    rerun: &Rerun,
+    original: &Experiment,
+    has_overflowed: bool,
+) -> Option<Experiment> {
     let Experiment { fabric, flows, steps, tags } = original.clone();
     let mut traffic = Traffic { tags, loads: fabric.loads, flows, steps };
     let (mut topology, mut settings, mut faults) =
@@ -61,6 +66,12 @@ pub(super) fn apply(rerun: &Rerun, original: &Experiment) -> Option<Experiment> 
                 unlimit_buffers(&mut settings);
             }
         }
+    }
+    // Another scheme shows nothing about the run's own if it meets a trouble that the run did not have.
+    let is_limited =
+        settings.switch.headroom != Headroom::Auto || settings.switch.shared_headroom.is_some();
+    if rerun.scheme.is_some() && is_limited && !has_overflowed {
+        give_headroom(&mut settings, &topology, original);
     }
     let scheme = match &rerun.scheme {
         Some(name) => AnyScheme::named(name)?,

@@ -163,7 +163,7 @@ impl<'a> Repeater<'a> {
         rerun: &Rerun,
         placement: &Placement,
     ) -> Result<Option<Option<RerunFigures>>, Error> {
-        match changes::apply(rerun, &self.original) {
+        match changes::apply(rerun, &self.original, self.run.summary.drops.overflow > 0) {
             Some(experiment) => Ok(self.simulate(&experiment, placement)?.map(|(_, it)| it)),
             None => Ok(Some(None)),
         }

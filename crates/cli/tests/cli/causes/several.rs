@@ -100,3 +100,23 @@ fn flows_that_are_hashed_onto_one_port_of_their_sender_collide() {
     let failed = &json_in(&test_dir, "out/verdict.json")["standings"][0]["requirements"][0];
     assert_eq!(failed["causes"], json!(["path_collisions"]));
 }
+
+#[test]
+fn a_scheme_that_needs_one_path_is_named_beside_collisions() {
+    let more = "scheme.hpcc.target_utilisation = 0.4
+        faults = [{ kind = 'freeze', a = 'leaf-0', at = '5us', for = '3ms' }]
+        requirements.last_delivery = '220us'";
+    let named = causes(&[LEAVES, more].concat(), THREE_FLOWS, "--scheme hpcc");
+    assert_eq!(named, json!(["fault", "congestion_control", "path_collisions"]));
+}
+
+#[test]
+fn a_slow_scheme_is_not_taken_for_the_line_rate_where_faster_ones_would_overflow_the_headroom() {
+    let scenario = "schemes = ['credit']
+        scheme.credit.link_share = 0.4
+        topology = { kind = 'star', hosts = 9, rate = '200Gbps', delay = '2us' }
+        switch = { xoff = '10kB', headroom = '6kB' }
+        reads = [{ servers = '1-8', clients = '0', bytes = '100kB' }]
+        requirements.read_max = '55us'";
+    assert_eq!(causes(scenario, "", ""), json!(["congestion_control"]));
+}
