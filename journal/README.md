@@ -150,6 +150,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The live fabric and the imports, tried as a new user would](168-the-live-fabric-and-imports-tried-as-a-new-user-would.md)
 - [A quicker first build, four crates for the report, and a library without the command](135-a-quicker-first-build.md)
 - [A review of the rule about deadlocks](167-review-of-the-deadlock-rule.md)
+- [The rule for causes, tried as a new user would](166-causes-on-drawn-cases.md)
+- [NICs and NCCL, tried as a new user would](169-nics-and-nccl-tried-as-a-new-user-would.md)
 
 ## Bugs
 
