@@ -30,6 +30,7 @@ It is now kept as an ordinary result, and can be deleted again. A state that eve
 
 That is a choice, and not part of the proof. A deletion could list the times that its history had gone on without some disks, and take any result that knew of fewer. We worked that rule out, and dropped it:
 if every disk is then restored from before such a time, a result that is saved afterwards also knows of fewer, and the deletion takes it when a later disk turns up. A result that returns can be deleted again, and one that is lost cannot be had back.
+[The review](170-reviewing-one-truth.md) later found a rule that is safe there.
 
 ## An id that no file holds
 

@@ -1,6 +1,7 @@
 # The tests that one truth replaced
 
 [The redesign](160-one-truth.md) took away the premise of many tests. This lists each, with what stands in its place, so that someone else can check that nothing has become more lenient.
+[That check](170-reviewing-one-truth.md) added to the list, and restored two of the tests.
 Tests of the command line are in `crates/cli/tests/cli/cluster/`. Those that are not named here kept their steps and their assertions. Where one waited for etcd's logs to agree, it now waits for the stores to.
 
 ## Where the promise itself has changed

@@ -4,6 +4,7 @@ import os
 import re
 import signal
 import time
+from pathlib import Path
 
 from ..lab import disk
 from ..lab.machine import partitioned, paused, powered_off, send_signal, unplugged
@@ -292,18 +293,21 @@ def change_figures_in_one_store(stage):
     server.disk.sync()
 
 
+def is_joining_member(pid: int) -> bool:
+    """A server's first child is `etcd --version`, and pausing that may miss the member."""
+    try:
+        return b"--initial-cluster-state=existing" in Path(f"/proc/{pid}/cmdline").read_bytes()
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
 def lose_a_disk_while_a_server_rejoins(stage):
     """The server that rejoins has given up its vote, so the one that is left has no quorum."""
     team, (rejoining, lost, *_) = stage.team, stage.servers()
     stage.note("restart", rejoining)
     team.stop(rejoining)
-    logged = team.log_of(rejoining).stat().st_size
     team.start(rejoining)
-
-    def is_rejoining():
-        return b"rejoining etcd" in team.log_of(rejoining).read_bytes()[logged:] and team.children_on(rejoining)
-
-    etcd = until(is_rejoining, 30, 0.005)
+    etcd = until(lambda: list(filter(is_joining_member, team.children_on(rejoining))), 30, 0.005)
     stage.note("empty disk", lost)
     with paused(etcd or []), powered_off([lost]):
         lost.disk.replace(team.data_of(lost))

@@ -116,6 +116,7 @@ calls! {
     "checkpoints/list" ListCheckpoints => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/hold" StoreCopies => CopyLocation, LONG_DEADLINE;
     "peer/find" FindFiles => Vec<crate::Hash>, SHORT_DEADLINE;
+    "peer/earlier" FindEarlierResults => Vec<Option<Fingerprint>>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
     "peer/status" GetPeerStatus => PeerStatus, Duration::from_secs(1);
 }

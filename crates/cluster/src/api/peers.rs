@@ -29,6 +29,15 @@ pub(crate) struct FindFiles {
     pub files: Vec<Hash>,
 }
 
+/// Asks what a server's earlier ledger said of each of these results, if it has just read that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindEarlierResults {
+    pub runs: Vec<Hash>,
+}
+
+/// The revision at which a ledger got a value, and that value's checksum.
+pub(crate) type Fingerprint = (i64, Hash);
+
 /// Asks a server to remove those of these files that are released and unused.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct CollectGarbage {

@@ -5,7 +5,8 @@ use std::collections::BTreeSet;
 
 use jiff::Timestamp;
 
-use super::{Body, Catalog, Listing, Record, Sealed, Submission};
+use super::record::given_up;
+use super::{Body, Boots, Catalog, Listing, Record, Sealed, Submission};
 use crate::api::{RequestId, Sweep};
 use crate::error::{Kind, Result};
 use crate::{Hash, RunRecord, State};
@@ -26,28 +27,43 @@ impl Catalog {
     /// old if one of them turns up.
     pub fn go_on_without_some_disks(&self, high_water_mark: i64, now: Timestamp) -> Sealed {
         let date = high_water_mark.max(now.as_microsecond());
-        self.successor_at(overrides(), RequestId::default(), Body::Deletion(false), date).seal()
+        let mut record =
+            self.successor_at(overrides(), RequestId::default(), Body::Deletion(false), date);
+        record.seen.extend(self.boots.earlier.iter().copied().map(given_up));
+        record.seal()
     }
 
-    /// Whether a run has a result from before the servers last went on without some disks. Those may
-    /// have its deletion, which must not undo a later request for it.
+    /// Whether a run has a result from before the servers last went on without some disks, or from
+    /// before all of them started. Another disk may then have its deletion, which must not undo a
+    /// later request for it.
     pub fn is_due_for_renewal(&self, run: Hash) -> bool {
-        let result = self.last_ending(run).map(|(_, record)| record);
-        let result = result.filter(|it| it.listing().is_some_and(|it| it.state.has_result()));
-        result.is_some_and(|result| self.subjects.all(overrides()).any(|it| result.time < it.time))
+        let Some((_, record)) = self.last_ending(run) else { return false };
+        record.listing().is_some_and(|Listing { state, boots, .. }| {
+            let has_witness = self.boots.heard.values().any(|boot| boots.contains(boot));
+            let is_overridden = self.subjects.all(overrides()).any(|it| record.time < it.time);
+            state.has_result() && (is_overridden || !has_witness)
+        })
+    }
+
+    /// Gives a result a new record, if it is due for one. That has the earliest time that it can, so
+    /// a deletion which is made at the same moment takes it, and it does not outlive its files.
+    pub fn renew(&self, id: RequestId, run: &RunRecord) -> Option<Sealed> {
+        let (_, last) = self.last_ending(run.key).filter(|_| self.is_due_for_renewal(run.key))?;
+        let before = self.subjects.all(run.key).chain(self.subjects.all(overrides()));
+        let (date, body) = (before.map(|it| it.time).max()?, self.body_of(run, Some(last.id)));
+        Some(self.successor_at(run.key, id, body, date).seal_with(&json(run)))
     }
 
     /// Records a result that was made elsewhere. One that is there already gets a new record all the
     /// same, so that no deletion on an absent disk has seen it.
     pub fn save(&self, id: RequestId, run: &RunRecord, as_of: AsOf) -> Result<Sealed> {
-        let record = self.successor(run.key, id, Body::Run(Listing::of(run)), as_of)?;
+        let record = self.successor(run.key, id, self.body_of(run, None), as_of)?;
         Ok(record.seal_with(&json(run)))
     }
 
     /// Records how a run has ended in the queue, or that its result is lost.
     pub fn end(&self, id: RequestId, run: &RunRecord) -> Sealed {
-        let asked_by = self.wanted(run.key).map(|it| it.submission);
-        let body = Body::Run(Listing { asked_by, ..Listing::of(run) });
+        let body = self.body_of(run, self.wanted(run.key).map(|it| it.submission));
         let mut record = self.successor_at(run.key, id, body, self.time);
         if run.state == State::Failed {
             record.seen.extend(self.submissions_of(run.key));
@@ -82,6 +98,11 @@ impl Catalog {
             return Err(Kind::Invalid.because(problem));
         }
         record.seen.extend(self.submissions_of(run));
+        if entry.listing.state.has_result() {
+            let Boots { heard, recent, earlier } = &self.boots;
+            record.seen.extend(heard.values().chain(recent).chain(earlier));
+            record.seen.extend(self.subjects.all(overrides()).flat_map(|it| &it.seen));
+        }
         Ok(Some(record.seal()))
     }
 
@@ -145,6 +166,11 @@ impl Catalog {
         }
         record.seen.insert(RequestId::of(&("cancel", submission.id)));
         Ok(record.seal())
+    }
+
+    fn body_of(&self, run: &RunRecord, asked_by: Option<RequestId>) -> Body {
+        let boots = self.boots.heard.values().copied().collect();
+        Body::Run(Listing { asked_by, boots, ..Listing::of(run) })
     }
 
     /// Every submission so far of the sweeps that name `run`.

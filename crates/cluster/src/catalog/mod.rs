@@ -39,6 +39,19 @@ pub(crate) struct Catalog {
     changed_runs: BTreeSet<Hash>,
     time: i64,
     deletion_mark: i64,
+    /// They go into the records that it makes, and have no bearing on what it says.
+    pub boots: Boots,
+}
+
+/// The starts of servers that one server knows of, by their random names.
+#[derive(Default, Clone)]
+pub(crate) struct Boots {
+    /// By index, its own and the last of each other server that it has read from.
+    pub heard: BTreeMap<usize, RequestId>,
+    /// The last few of each server that it has been told of.
+    pub recent: BTreeSet<RequestId>,
+    /// Those that its disk had when it started.
+    pub earlier: BTreeSet<RequestId>,
 }
 
 /// A run that is not deleted.

@@ -20,6 +20,7 @@ pub(crate) struct Record {
     pub time: i64,
     /// The ids of the subject's earlier records, and all that those had seen. A run that has failed
     /// or was deleted also has the submissions that had asked for it, which then ask no more.
+    /// The deletion of a result also has the boots that its server knew of.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub seen: BTreeSet<RequestId>,
     /// The files of those records. A store may remove them, unless something else uses them.
@@ -51,8 +52,11 @@ pub(crate) struct Listing {
     pub files: BTreeSet<Hash>,
     /// When the attempt that ended it did so.
     pub ended: Option<Timestamp>,
-    /// The submission that it was simulated for.
+    /// The submission that it was simulated for, or the record that it renews.
     pub asked_by: Option<RequestId>,
+    /// The boots of the servers that its own server had read from.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub boots: Vec<RequestId>,
 }
 
 /// A whole sweep, as it was asked for once.
@@ -101,14 +105,26 @@ impl Record {
     /// Whether `other`, which has the same subject, no longer counts.
     ///
     /// A record replaces only what it has seen, so no clock is asked, and a disk that returns after
-    /// any time takes nothing that was saved since. The deletion of a result also takes a second one
-    /// that was made for the same submission, and which only an absent server had.
+    /// any time takes nothing that was saved since.
     pub fn replaces(&self, other: &Self) -> bool {
-        let asked_by = other.listing().and_then(|it| it.asked_by);
-        let asked_by = asked_by.filter(|_| self.body == Body::Deletion(true));
         // A late try of a request may have the same time as the record that has seen another try.
         (other.time, other.seen.len()) < (self.time, self.seen.len())
-            && [other.id].into_iter().chain(asked_by).any(|id| self.seen.contains(&id))
+            && (self.seen.contains(&other.id)
+                || other.listing().is_some_and(|it| self.overtakes(it)))
+    }
+
+    /// Whether this deletes a result that only an absent server had, since it has seen all of that
+    /// result's boots. Servers that were running before a deletion would have read it, so what they
+    /// made without it is not later. See journal 170.
+    ///
+    /// Machines that are rolled back with their memory keep their boots. So the result must also be
+    /// for a request that the deletion has answered, or from before its disks were given up.
+    fn overtakes(&self, Listing { boots, asked_by, .. }: &Listing) -> bool {
+        let has_seen = |id| self.seen.contains(&id);
+        let is_answered = asked_by.is_some_and(has_seen) && boots.iter().copied().all(has_seen);
+        self.body == Body::Deletion(true)
+            && !boots.is_empty()
+            && (is_answered || boots.iter().copied().map(given_up).all(has_seen))
     }
 
     /// Whether a store that has this record can do without `other`, whatever else it comes to hold.
@@ -149,6 +165,11 @@ impl Record {
     }
 }
 
+/// The id which says that a boot was before the servers went on without some disks.
+pub(super) fn given_up(boot: RequestId) -> RequestId {
+    RequestId::of(&("given up", boot))
+}
+
 impl Listing {
     pub fn of(run: &RunRecord) -> Self {
         let RunRecord { name, varied, scheme, owner, .. } = run;
@@ -160,6 +181,7 @@ impl Listing {
             files: run.files(),
             ended: endings.map(|ending| ending.at).max(),
             asked_by: None,
+            boots: Vec::new(),
         }
     }
 }

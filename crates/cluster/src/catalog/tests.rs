@@ -31,6 +31,7 @@ fn run(name: &str, state: State) -> RunRecord {
 impl History {
     fn of(records: impl IntoIterator<Item = Sealed>) -> Self {
         let mut history = Self::default();
+        history.catalog.boots.heard.insert(0, RequestId(0));
         records.into_iter().for_each(|sealed| history.add(sealed));
         history
     }
@@ -44,6 +45,25 @@ impl History {
 
     fn fork(&self) -> Self {
         Self::of(self.records.clone())
+    }
+
+    /// The servers start again from these disks, with a boot that no other history has seen.
+    fn restored(&self) -> Self {
+        let mut history = self.fork();
+        history.catalog.boots.earlier = self.catalog.boots.heard.values().copied().collect();
+        history.catalog.boots.heard.insert(0, RequestId::default());
+        history
+    }
+
+    fn overridden(&self) -> Self {
+        let mut history = self.restored();
+        history.add(history.catalog.go_on_without_some_disks(0, Timestamp::now()));
+        history
+    }
+
+    fn renew(&mut self, name: &str) {
+        self.add(self.catalog.renew(RequestId::default(), &run(name, State::Finished)).unwrap());
+        assert!(!self.catalog.is_due_for_renewal(hash(name)));
     }
 
     fn merge(&mut self, other: Self) {
@@ -141,7 +161,7 @@ fn a_run_that_failed_or_was_deleted_is_wanted_again_only_by_a_later_submission()
 fn an_unconfirmed_result_that_turns_up_neither_replaces_the_confirmed_one_nor_outlives_its_deletion()
  {
     for is_deleted in [false, true] {
-        let mut history = History::default();
+        let mut history = History::of([]);
         history.submit("s", &["a"]);
         let mut away = history.fork();
         away.end("a", State::Incomplete);
@@ -168,21 +188,73 @@ fn the_deletion_of_a_cancelled_run_spares_a_result_that_it_had_not_seen() {
 }
 
 #[test]
+fn a_deletion_spares_a_result_that_was_made_for_the_same_submission_on_restored_disks() {
+    for go_on in [History::restored, History::overridden] {
+        let mut away = History::of([]);
+        away.submit("s", &["a"]);
+        let mut history = go_on(&away);
+        away.end("a", State::Finished);
+        away.delete("a");
+        history.end("a", State::Finished);
+        history.merge(away);
+        assert_eq!(history.state("a"), Some(State::Finished));
+    }
+}
+
+#[test]
+fn a_deletion_takes_a_result_on_a_disk_that_was_given_up_but_none_from_a_boot_that_it_never_saw() {
+    for is_restored in [false, true] {
+        let backup = History::of([]);
+        let mut away = if is_restored { backup.restored() } else { backup.fork() };
+        away.end("a", State::Finished);
+        let mut history = backup.overridden();
+        history.end("a", State::Finished);
+        history.delete("a");
+        history.merge(away);
+        assert_eq!(history.state("a"), is_restored.then_some(State::Finished));
+    }
+}
+
+#[test]
+fn a_renewed_result_outlives_a_deletion_on_another_disk_but_not_one_at_the_same_moment() {
+    for go_on in [History::restored, History::overridden] {
+        for is_concurrent in [false, true] {
+            let mut backup = History::of([]);
+            ["a", "b"].iter().for_each(|run| backup.end(run, State::Finished));
+            assert!(!backup.catalog.is_due_for_renewal(hash("a")));
+            let mut history = go_on(&backup);
+            let mut other = if is_concurrent { history.fork() } else { backup.fork() };
+            if is_concurrent {
+                other.catalog.boots = history.catalog.boots.clone();
+            }
+            other.delete("a");
+            history.end("c", State::Finished);
+            history.renew("a");
+            history.merge(other);
+            assert_eq!(history.state("a"), (!is_concurrent).then_some(State::Finished));
+        }
+    }
+}
+
+#[test]
 fn any_order_of_the_records_of_parted_histories_gives_one_catalog() {
     const RUNS: [&str; 3] = ["a", "b", "c"];
     for seed in 0..2000 {
         let mut rng = fastrand::Rng::with_seed(seed);
-        let mut sides = [History::default(), History::default()];
+        let mut sides = [History::of([]), History::of([])];
         for _ in 0..30 {
             let (side, run, is_first) = (rng.usize(..2), RUNS[rng.usize(..3)], rng.bool());
             let (name, runs) = if is_first { ("s", &RUNS[..2]) } else { ("t", &RUNS[1..]) };
             let other = sides[1 - side].fork();
-            match (rng.u8(..8), &mut sides[side]) {
+            match (rng.u8(..11), &mut sides[side]) {
                 (0 | 1, history) => history.submit(name, runs),
                 (2, history) => history.cancel(name),
                 (3, history) => history.end(run, State::Failed),
                 (4, history) => history.end(run, State::Finished),
                 (5 | 6, history) => history.delete(run),
+                (7, history) => *history = history.restored(),
+                (8, history) => *history = history.overridden(),
+                (9, history) if history.catalog.is_due_for_renewal(hash(run)) => history.renew(run),
                 (_, history) => history.merge(other),
             }
         }

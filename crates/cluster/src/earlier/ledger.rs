@@ -6,7 +6,7 @@ use fabric_study::BatchManifest;
 use serde::Deserialize;
 
 use super::records::{DELETED_AT, Deletion, id_at, parse_run, seal_run};
-use crate::api::{MAX_RUNS, RequestId, Sweep};
+use crate::api::{Fingerprint, MAX_RUNS, RequestId, Sweep};
 use crate::catalog::{Body, Listing, Part, PlannedRun, Record, Sealed, Submission};
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Etcd, Range};
@@ -20,6 +20,8 @@ const RUNS_IN_A_PAGE: usize = 64;
 pub(crate) struct EarlierLedger {
     /// It is 0 if there is no such ledger, or nothing in it.
     pub revision: i64,
+    /// Version 0 had no checksums, so only the other ledgers can show that a result is damaged.
+    pub results: BTreeMap<Hash, Fingerprint>,
     runs: BTreeMap<Hash, (RunRecord, Record)>,
     sweeps: Vec<EarlierSweep>,
     /// Each sweep, with each run that had been added to it.
@@ -59,7 +61,10 @@ impl EarlierLedger {
         let runs = etcd.whole_range(range).await?;
         for entry in &runs.entries {
             let unreadable = |error| Kind::Local.because(format!("{}: {error}", entry.key));
-            let run = parse_run(entry.parse()?).map_err(unreadable)?;
+            let json: serde_json::Value = entry.parse()?;
+            let fingerprint = (entry.revision, Hash::of(json.to_string().as_bytes()));
+            let run = parse_run(json).map_err(unreadable)?;
+            ledger.results.extend(run.0.result.as_ref().map(|_| (run.0.key, fingerprint)));
             ledger.runs.insert(run.0.key, run);
         }
         let [sweeps, members, deletions, machines]: [Result<Vec<Entry>>; 4] = [

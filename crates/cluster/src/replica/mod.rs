@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use standing::Disk;
 pub(crate) use standing::{Boot, Memory, Standing, majority, names};
 
+use crate::api::RequestId;
 use crate::catalog::{Catalog, Name, Record, Sealed};
 use crate::config::server_name;
 use crate::error::{Kind, Result};
@@ -117,10 +118,12 @@ impl Replica {
             catalog: Catalog::default(),
         };
         replica.own.memory.machines.insert(index, replica.own.machine.clone());
+        replica.catalog.boots.earlier = replica.own.memory.boots.clone();
         for (name, record) in records {
             replica.hold(name, record, None);
         }
         replica.try_to_catch_up();
+        replica.note_heard(index, replica.own.boot);
         replica
     }
 
@@ -276,6 +279,7 @@ impl Replica {
         if answer.is_all {
             self.peers[peer].heard = Some((question.round, answer.standing));
             self.try_to_catch_up();
+            self.note_heard(peer, answer.next.boot);
             // A record may have waited for its parts, or for this peer's machine to be known.
             self.settle_all();
         }
@@ -401,6 +405,16 @@ impl Replica {
         let copied = self.others().filter_map(|it| Some((it, &self.peers[it].heard.as_ref()?.1)));
         let copied = copied.chain([(self.index, &self.own)]).collect();
         self.own.is_caught_up = standing::obstacle(&copied, self.peers.len()).is_none();
+    }
+
+    /// A server that has yet to catch up keeps the boots on its disk, for an operator's next try.
+    fn note_heard(&mut self, server: usize, Boot(boot): Boot) {
+        let boots = &mut self.catalog.boots;
+        boots.heard.insert(server, RequestId(boot));
+        boots.recent = self.own.boots.iter().map(|&(_, Boot(boot))| RequestId(boot)).collect();
+        if self.own.is_caught_up {
+            self.own.memory.boots = boots.heard.values().chain(&boots.recent).copied().collect();
+        }
     }
 
     /// A server that has started again may have lost what it was known to hold. It catches up only

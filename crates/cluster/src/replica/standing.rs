@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::api::RequestId;
 use crate::config::server_name;
 
 /// What the operator says of a server's disk. It holds for one start.
@@ -46,6 +47,9 @@ pub(crate) struct Standing {
 pub(crate) struct Memory {
     pub high_water_marks: BTreeMap<usize, i64>,
     pub machines: BTreeMap<usize, String>,
+    /// The boots that it knew of when it last had caught up, its own included.
+    #[serde(default)]
+    pub boots: BTreeSet<RequestId>,
 }
 
 impl Standing {

@@ -21,7 +21,7 @@ mod status;
 mod sweeps;
 mod upgrade;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
@@ -34,7 +34,7 @@ use axum::Router;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
-use crate::api::PeerStatus;
+use crate::api::{Fingerprint, PeerStatus};
 use crate::config::listening_address;
 use crate::earlier::Version;
 use crate::error::{At, Kind, Result};
@@ -66,6 +66,8 @@ pub(crate) struct Server {
     store: Store,
     /// `None` until an earlier version's ledger has been read, if there is one.
     version: Mutex<Option<Version>>,
+    /// The results in that ledger, if it has been read since this server started.
+    earlier_results: Mutex<BTreeMap<Hash, Fingerprint>>,
     replication: Replication,
     member: Mutex<member::Member>,
     /// The ledger of the etcd that this server is part of, if it is part of one.
@@ -187,6 +189,7 @@ impl Server {
             started: Instant::now(),
             store,
             version: Mutex::new(version),
+            earlier_results: Mutex::default(),
             member: Mutex::default(),
             ledger: watch::Sender::new(None),
             jobs: Mutex::default(),

@@ -65,6 +65,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::exchange)
         .answer(Server::read_records)
         .answer(Server::find_files)
+        .answer(Server::find_earlier_results)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
         .route_layer(from_fn(keep_from_browsers))
         .with_state(server.clone())

@@ -156,9 +156,9 @@ impl Server {
         for due in Vec::from_iter(runs.iter().copied().filter(is_due)).chunks(MAX_RUNS) {
             let runs = self.catalogued(due).await?.into_iter().flatten();
             let renew = |run: RunRecord| {
-                self.replica().catalog.end(RequestId::of(&(request, run.key)), &run)
+                self.replica().catalog.renew(RequestId::of(&(request, run.key)), &run)
             };
-            self.write(runs.filter(|run| is_due(&run.key)).map(renew).collect()).await?;
+            self.write(runs.filter_map(renew).collect()).await?;
         }
         Ok(())
     }

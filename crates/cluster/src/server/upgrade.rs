@@ -7,9 +7,10 @@ use std::time::{Duration, Instant};
 use futures_util::future::join_all;
 use tokio::time::sleep;
 
+use super::limits::check_limit;
 use super::{Disk, Server, etcd_process, lock};
-use crate::api::{FindFiles, GetPeerStatus, MAX_RUNS, RequestId};
-use crate::catalog::AsOf;
+use crate::api::{FindEarlierResults, FindFiles, Fingerprint, GetPeerStatus, MAX_RUNS, RequestId};
+use crate::catalog::{AsOf, Sealed};
 use crate::earlier::{self, EarlierLedger, Version, bundles};
 use crate::error::Result;
 use crate::process::run_blocking;
@@ -36,14 +37,15 @@ impl Server {
                     None => EarlierLedger::default(),
                 };
                 let version = Version::of_earlier(&store, ledger.revision);
+                *lock(&self.earlier_results) = ledger.results.clone();
                 *lock(&self.version) = Some(version);
                 let is_latest =
                     ledger.revision > 0 && ledger.revision >= self.latest_ledger(disk).await;
+                let votes = self.vote_on_results(&ledger.results).await;
                 let records = run_blocking(move || {
                     let mut records = earlier::records_in(&store)?;
-                    if is_latest {
-                        records.extend(ledger.into_records(&store));
-                    }
+                    let counts = |it: &Sealed| *votes.get(&it.record.subject).unwrap_or(&is_latest);
+                    records.extend(ledger.into_records(&store).into_iter().filter(counts));
                     Ok(records)
                 });
                 self.store_records(records.await?, None).await?;
@@ -56,6 +58,40 @@ impl Server {
         }
         let store = self.store.clone();
         run_blocking(move || earlier::remove_records(&store)).await
+    }
+
+    pub(super) async fn find_earlier_results(
+        self: Arc<Self>,
+        FindEarlierResults { runs }: FindEarlierResults,
+    ) -> Result<Vec<Option<Fingerprint>>> {
+        check_limit("runs", runs.len(), MAX_RUNS)?;
+        let results = lock(&self.earlier_results);
+        Ok(runs.iter().map(|run| results.get(run).copied()).collect())
+    }
+
+    /// For each result that differs between ledgers at one revision, whether this server's text is
+    /// the one that most servers have. A result is left out if no text is.
+    async fn vote_on_results(&self, own: &BTreeMap<Hash, Fingerprint>) -> BTreeMap<Hash, bool> {
+        let (mut votes, most) = (BTreeMap::new(), majority(self.server_clients.len()));
+        let mut others = Vec::from_iter(self.other_servers());
+        for runs in Vec::from_iter(own.keys().copied()).chunks(MAX_RUNS) {
+            let (find, mut answers) = (FindEarlierResults { runs: runs.to_vec() }, Vec::new());
+            for other in std::mem::take(&mut others) {
+                if let Ok(answer) = other.call_although_unhealthy(&find).await {
+                    answers.push(answer);
+                    others.push(other);
+                }
+            }
+            for (at, run) in runs.iter().enumerate() {
+                let texts = answers.iter().filter_map(|it| *it.get(at)?).chain([own[run]]);
+                let texts = Vec::from_iter(texts.filter(|it| it.0 == own[run].0));
+                let has_won = |text: &&Fingerprint| {
+                    (most..texts.len()).contains(&texts.iter().filter(|it| it == text).count())
+                };
+                votes.extend(texts.iter().find(has_won).map(|&text| (*run, text == own[run])));
+            }
+        }
+        votes
     }
 
     /// Makes a record of each result that only a file tells of, once this server has caught up.

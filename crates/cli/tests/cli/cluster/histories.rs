@@ -95,6 +95,15 @@ impl Cluster {
         servers.into_iter().for_each(kill);
     }
 
+    /// A server writes down what it knows four times a second.
+    fn wait_until_server_1_has_noted_every_boot(&self) {
+        wait_for("three boots", || {
+            let json = fs::read(self.test_dir.path("c/server-1/store/peers.json")).ok()?;
+            let memory: serde_json::Value = serde_json::from_slice(&json).ok()?;
+            (memory["boots"].as_array()?.len() >= SERVERS.len()).then_some(())
+        });
+    }
+
     /// A server that ran on after the snapshot would know that it is old, and would rightly refuse it.
     fn kill_all_servers_and_snapshot_the_first(&self) {
         self.kill_all_servers();
@@ -293,25 +302,85 @@ fn two_old_disks_wait_for_the_good_ones_although_every_server_answers() {
 }
 
 #[test]
-fn results_that_a_deletion_had_not_seen_return_with_their_store_and_can_be_deleted_for_good() {
-    let cluster = Cluster::with_workers(1);
-    let (first, servers) = cluster.go_back_to_before(|| [7, 8, 9].map(|it| cluster.finish_run(it)));
-    let redo = |seed: u64| {
-        _ = fs::remove_dir_all(cluster.test_dir.path(&format!("o{seed}")));
-        cluster.finish_run(seed)
-    };
-    let [deleted, other] = [7, 8].map(redo);
-    cluster.call(&format!("runs delete {} {}", deleted.key, other.key)).exits(0);
-    let kept = redo(8);
-    let _servers = cluster.bring_back_server_2(servers, false);
-    cluster.assert_all_list(&[7, 8, 9], State::Finished);
-    assert_eq!(cluster.run_where("its record", |run| run.seed == 8), kept);
+fn a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store() {
+    for are_ledgers_lost in [false, true] {
+        let cluster = Cluster::with_workers(1);
+        cluster.wait_until_server_1_has_noted_every_boot();
+        let (_, servers) = cluster.go_back_to_before(|| [7, 8, 9].map(|it| cluster.finish_run(it)));
+        let redo = |seed: u64| {
+            _ = fs::remove_dir_all(cluster.test_dir.path(&format!("o{seed}")));
+            cluster.finish_run(seed)
+        };
+        let [deleted, other] = [7, 8].map(redo);
+        cluster.call(&format!("runs delete {} {}", deleted.key, other.key)).exits(0);
+        let kept = redo(8);
+        let _servers = cluster.bring_back_server_2(servers, are_ledgers_lost);
+        cluster.assert_all_list(&[8, 9], State::Finished);
+        cluster.assert_none_has(&deleted);
+        assert_eq!(cluster.run_where("its record", |run| run.seed == 8), kept);
+    }
+}
 
+/// Only a clock could tell this from `a_deletion_spares_a_result_that_other_servers_saved_after_it`.
+#[test]
+fn a_result_from_boots_that_a_deletion_never_saw_returns_and_can_be_deleted_for_good() {
+    for order in [[1, 0, 2], [0, 2, 1]] {
+        let cluster = Cluster::with_workers(0);
+        cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
+        cluster.kill_all_servers_and_snapshot_the_first();
+        cluster.save_on([0, 1]).into_iter().for_each(kill);
+        cluster.swap_in("snapshot", "server-1");
+        let two = cluster.save_on([0, 2]);
+        let run = cluster.run_where("its record", |_| true);
+        cluster.call(&format!("runs delete {}", run.key)).exits(0);
+        two.into_iter().for_each(kill);
+
+        let _servers = cluster.rescue_in_order(order);
+        cluster.assert_all_list(&[6], State::Finished);
+        cluster.wait_until_all_hold_everything();
+        SERVERS.iter().for_each(|server| cluster.age(server, bundle(&run)));
+        cluster.call(&format!("runs delete {}", run.key)).exits(0);
+        cluster.assert_none_has(&run);
+        let is_gone = || SERVERS.iter().all(|server| !cluster.holds(server, bundle(&run)));
+        wait_for("its removal", || is_gone().then_some(()));
+    }
+}
+
+#[test]
+fn a_later_disk_deletes_nothing_that_was_done_or_asked_for_again_after_every_server_was_restored() {
+    let cluster = Cluster::with_workers(0);
+    let worker = cluster.start("cluster worker --threads 1 --scratch c");
+    cluster.finish_run(7);
+    kill(worker);
+    let command = cluster.start("run scenario.toml --scheme hpcc --out queued");
+    cluster.run_where("its submission", |run| run.seed == 1);
+    kill(command);
     cluster.wait_until_all_hold_everything();
-    cluster.call(&format!("runs delete {}", deleted.key)).exits(0);
-    cluster.assert_none_has(&deleted);
-    let is_gone = || SERVERS.iter().all(|server| !cluster.holds(server, bundle(&first[0])));
-    wait_for("its removal", || is_gone().then_some(()));
+    cluster.kill_all_servers();
+    SERVERS.iter().for_each(|it| cluster.copy(&format!("c/{it}"), &format!("old-{it}")));
+    let finish_both = || {
+        cluster.up(0);
+        let _worker = cluster.start("cluster worker --threads 1 --scratch c");
+        wait_for("both results", || {
+            cluster.runs_at(0).filter(|runs| runs.iter().all(|run| run.result.is_some()))
+        })
+    };
+    let delete = DeleteRuns::of(&finish_both());
+    assert_eq!(cluster.remote.call(&delete).unwrap(), 2);
+    cluster.wait_until_every_store_has_it();
+    cluster.kill_all_servers();
+    cluster.copy("c/server-2", "later");
+
+    SERVERS.iter().for_each(|it| cluster.swap_in(&format!("old-{it}"), it));
+    finish_both();
+    cluster.call("run scenario.toml --scheme hpcc --seed 7 --out again").exits(0);
+    cluster.kill_server("server-2");
+    cluster.swap_in("later", "server-2");
+    let _later = cluster.start_server("server-2");
+    wait_for("server 2", || cluster.runs_at(1));
+    cluster.assert_all_list(&[1, 7], State::Finished);
+    let keys = Vec::from_iter(delete.runs.iter().map(Hash::to_string)).join(" ");
+    cluster.call(&format!("runs fetch {keys} --out back")).exits(0);
 }
 
 #[test]

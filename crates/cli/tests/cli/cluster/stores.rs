@@ -258,6 +258,33 @@ fn a_damaged_record_is_never_put_back_while_a_sound_one_is() {
 }
 
 #[test]
+fn a_record_that_is_damaged_in_one_store_is_neither_served_nor_copied_to_servers_that_restart() {
+    let cluster = Cluster::with_workers(0);
+    let saved = cluster.save_seed(1);
+    let paths = SERVERS.map(|name| cluster.record_of(name, saved.key));
+    let sound = fs::read_to_string(&paths[0]).unwrap();
+    let damage = || fs::write(&paths[0], sound.replace("\"seed\":1", "\"seed\":3")).unwrap();
+    let assert_sound = || {
+        for (index, name) in SERVERS.iter().enumerate() {
+            assert_eq!(wait_for(name, || cluster.runs_at(index)), std::slice::from_ref(&saved));
+        }
+        assert!(paths.iter().all(|path| fs::read_to_string(path).unwrap() == sound));
+    };
+    cluster.kill_all_servers();
+    damage();
+    cluster.up(0);
+    assert_sound();
+
+    // Nothing reads the record until the restarts are over.
+    damage();
+    for name in &SERVERS[1..] {
+        cluster.kill_server(name);
+        cluster.up(0);
+    }
+    assert_sound();
+}
+
+#[test]
 fn a_record_that_cannot_be_opened_is_replaced() {
     let cluster = Cluster::with_workers(0);
     cluster.save_seed(1);

@@ -178,6 +178,31 @@ fn a_result_of_95afe40e_that_its_ledger_has_forgotten_is_taken_in_if_most_stores
 }
 
 #[test]
+fn a_result_that_is_damaged_in_one_ledger_of_95afe40e_gets_the_text_that_most_have() {
+    for server in SERVERS {
+        let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+        let old = cluster.listed().into_iter().find(|run| run["seed"] == 1).unwrap();
+        let path = cluster.test_dir.path(&format!("c/{server}/etcd/data/member/snap/db"));
+        let (mut database, seed) = (fs::read(&path).unwrap(), br#""seed":1,"#);
+        let places =
+            Vec::from_iter((0..database.len()).filter(|&at| database[at..].starts_with(seed)));
+        assert!(!places.is_empty());
+        places.iter().for_each(|at| database[at + seed.len() - 2] = b'9');
+        fs::write(path, database).unwrap();
+
+        cluster.up(0);
+        let key: Hash = old["key"].as_str().unwrap().parse().unwrap();
+        let run = cluster.runs().into_iter().find(|run| run.key == key).unwrap();
+        assert_eq!((run.seed, run.owner.as_str()), (1, "ann"), "with damage at {server}");
+        // Which of two records counts depends on their checksums, so the damaged one must be nowhere.
+        let records = fs::read_dir(cluster.test_dir.path(&format!("c/{server}/store/records")));
+        let mut texts = records.unwrap().flat_map(|it| fs::read_to_string(it.unwrap().path()));
+        assert!(texts.all(|text| !text.contains(r#""seed":9,"#)), "with damage at {server}");
+        cluster.assert_has_the_results();
+    }
+}
+
+#[test]
 fn a_teams_etcd_of_an_earlier_build_is_read_and_shows_whose_an_unmarked_folder_is() {
     let [host, other, _] = own_addresses();
     let cluster = Cluster::unpacked(BEFORE_RECORDS, &format!("--etcd http://{host}:7471"));
