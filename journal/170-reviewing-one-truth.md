@@ -90,3 +90,8 @@ Two ledgers can each commit one run. Both records then stay live, with their fil
 
 A new etcd needs every server's probe to fail for 8 s on end. A server that is starved itself loses touch with the others first, and founds nothing.
 The wait goes back to 8 s once an etcd works. So stalls that keep coming sooner than a run's next checkpoint would keep that run from ending. A worker's lease also lasts 8 s, so the earlier design was no better placed. That was not tried.
+
+## Checks after these changes
+
+Each was run once, on a build that was not a release build. The audit kept every check that it tried, in the parts `survivor` and `queue` with seed 1702, and in two rounds of `lose_a_disk_while_a_server_rejoins` with seed 1701.
+Of the cluster's 190 tests of the command line, one failed, as it did before: `a_comparison_whose_results_were_not_all_fetched_…`, which is about the pages of a local folder.
