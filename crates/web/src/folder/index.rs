@@ -266,7 +266,9 @@ fn sweep(id: String, dir: &Path, runs: &[&IndexedRun]) -> SweepEntry {
     plans.retain(|(plan, is_alive)| {
         let is_own =
             |run: &&IndexedRun| plan.owns(&run.entry.scheme, run.entry.seed, run.asked_unix_micros);
-        *is_alive || runs.iter().any(is_own)
+        // The latest command counts even if it was killed before any of its runs had a folder.
+        let is_latest = runs.iter().all(|run| run.asked_unix_micros <= plan.asked_unix_micros);
+        *is_alive || is_latest || runs.iter().any(is_own)
     });
     let runs = Vec::from_iter(runs.iter().map(|run| &run.entry));
     let present = || runs.iter().map(|run| (&run.scheme, run.seed));
