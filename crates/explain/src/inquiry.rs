@@ -111,14 +111,12 @@ impl Inquiry {
         let (mut closing, mut meeting) = (None, None);
         for (cause, rerun) in self.single_removals() {
             let Some(trial) = self.trial_alone(reruns, rerun)? else { continue };
-            let proof = format!("{}.", capitalised(&self.outcome(&trial)));
-            let finding = Finding { cause, explains: f64::INFINITY, proof };
             if self.is_met(&trial) {
-                meeting = Some((finding, trial));
+                meeting = Some((self.shown_alone(reruns, cause, &trial)?, trial));
                 break;
             }
-            if self.closes_most(trial.figure) {
-                closing.get_or_insert(finding);
+            if closing.is_none() && self.closes_most(trial.figure) {
+                closing = Some(self.shown_alone(reruns, cause, &trial)?);
             }
         }
         findings.extend(closing);
@@ -149,6 +147,39 @@ impl Inquiry {
         }
         findings.extend(others);
         Ok(())
+    }
+
+    /// The finding of a `trial` that takes only `cause` away.
+    fn shown_alone(&self, reruns: &Reruns, cause: Cause, trial: &Trial) -> Step<Finding> {
+        let proof = format!("{}.", capitalised(&self.outcome(trial)));
+        let finding = Finding { cause, explains: f64::INFINITY, proof };
+        if cause == Cause::OtherTraffic
+            && let Some(more) = self.harm_by_pauses(reruns)?
+        {
+            let proof = format!("{} {more}", finding.proof);
+            return Ok(Finding { cause: Cause::Pauses, proof, ..finding });
+        }
+        Ok(finding)
+    }
+
+    /// The proof that other loads do their harm with their pauses, and not with their data.
+    ///
+    /// Unlimited buffers alone may not show that, because an incast that is never paused fills the uplinks
+    /// that it shares. So the pauses are taken away from a control in which those links are much faster.
+    fn harm_by_pauses(&self, reruns: &Reruns) -> Step<Option<String>> {
+        if !self.suspects.iter().any(|it| it.removal == Removal::Pauses) {
+            return Ok(None);
+        }
+        let trial = |without| self.trial(reruns, Rerun { without, scheme: None });
+        let control = trial(vec![Removal::FabricBottlenecks])?;
+        let Some(control) = control.filter(|it| !self.closes_most(it.figure)) else {
+            return Ok(None);
+        };
+        let unpaused = trial(vec![Removal::FabricBottlenecks, Removal::Pauses])?;
+        Ok(unpaused.filter(|it| self.closes_most(it.figure)).map(|unpaused| {
+            let (outcome, figure) = (self.outcome(&control), self.shown(unpaused.figure));
+            format!("With those loads, {outcome}, but {figure} if switches also never pause.")
+        }))
     }
 
     /// The suspects, less those whose removal [repairs drops](Suspect::repairs_drops) that remain when
@@ -217,29 +248,28 @@ impl Inquiry {
         suspects: &[Suspect],
         clean: Trial,
     ) -> Step<(Vec<Finding>, Trial)> {
-        let own_scheme = (Cause::CongestionControl, None);
-        let mut steps = vec![own_scheme];
+        // Some can come back only with the run's own routing, even if that is a cause. One is a scheme that
+        // needs one path for each QP. The other is go-back-N, as a path for each packet needs selective repeat.
+        let mut steps = vec![(Cause::CongestionControl, None, false)];
         for Suspect { cause, removal, .. } in suspects.iter().rev() {
-            steps.push((*cause, Some(removal)));
-            // A scheme that needs one path for each QP can come back only with the run's own routing.
+            steps.push((*cause, Some(removal), *removal == Removal::Reordering));
             if matches!(removal, Removal::Collisions { .. }) {
-                steps.push(own_scheme);
+                steps.push((Cause::CongestionControl, None, true));
             }
         }
-        let (mut base, mut latest, mut findings) = (clean.clone(), clean, Vec::new());
-        for (cause, removal) in steps {
-            // The scheme goes into the latest trial, which has the run's routing even if that is a cause.
-            let before = if removal.is_some() { base.clone() } else { latest.clone() };
+        let (mut base, mut findings) = (clean, Vec::new());
+        for (cause, removal, needs_own_routing) in steps {
+            let mut rerun = base.rerun.clone();
+            if needs_own_routing {
+                rerun.without.retain(|it| !matches!(it, Removal::Collisions { .. }));
+            }
+            let Some(before) = self.trial(reruns, rerun)? else { continue };
             let mut rerun = before.rerun.clone();
             match removal {
                 Some(removal) => rerun.without.retain(|it| it != removal),
                 None => rerun.scheme = None,
             }
-            // Where switches never pause, other loads can hold a load up only with their data.
-            let is_by_data = cause == Cause::Pauses && rerun.without.contains(&Removal::Pauses);
-            let cause = if is_by_data { Cause::OtherTraffic } else { cause };
             let Some(trial) = self.trial(reruns, rerun)? else { continue };
-            latest = trial.clone();
             let remaining = self.excess(before.figure).max(0.0);
             let explains = self.excess(trial.figure) - remaining;
             if (self.is_met(&before) && !self.is_met(&trial)) || explains > remaining {
@@ -391,6 +421,7 @@ impl Inquiry {
                 "that avoids collisions by choosing a path for each packet"
             }
             Removal::OtherLoads { .. } => "without the other loads",
+            Removal::FabricBottlenecks => "with faster links between switches",
             Removal::LineRate => "with faster links",
         });
         let under = rerun.scheme.iter().map(|scheme| format!("under `{scheme}`"));

@@ -51,12 +51,14 @@ pub enum Removal {
         /// The tags of the messages of flow files that stay.
         kept_flows: Vec<String>,
     },
+    /// Links between switches are [`Self::SPEED_UP`] times as fast, so only hosts' links are bottlenecks.
+    FabricBottlenecks,
     /// Every link is [`Self::SPEED_UP`] times as fast.
     LineRate,
 }
 
 impl Removal {
-    /// The factor by which [`Self::LineRate`] speeds the links up.
+    /// The factor by which [`Self::LineRate`] and [`Self::FabricBottlenecks`] speed links up.
     pub const SPEED_UP: f64 = 16.0;
 }
 

@@ -92,9 +92,16 @@ pub(super) fn of(
         add(true, Cause::PathCollisions, removal);
     }
 
-    // Other loads hold a load up with their data or with the pauses that they cause, and the waits show which.
-    let is_by_pauses = waits.amount(Cause::Pauses) > waits.amount(Cause::OtherTraffic);
-    let cause = if is_by_pauses { Cause::Pauses } else { Cause::OtherTraffic };
+    // Other loads can change a figure that counts pauses only through the pauses that they cause.
+    let counts_pauses = matches!(
+        metric,
+        Metric::PausedShare
+            | Metric::PausedShareMax
+            | Metric::LongestPause
+            | Metric::PauseFrames
+            | Metric::Deadlocks
+    );
+    let cause = if counts_pauses { Cause::Pauses } else { Cause::OtherTraffic };
     if let Some(removal) = other_loads {
         add(true, cause, removal);
     }

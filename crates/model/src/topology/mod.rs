@@ -209,6 +209,16 @@ impl Topology {
         self.ports.iter_mut().flatten().for_each(|port| port.cable.rate = port.cable.rate * factor);
     }
 
+    /// Multiplies the rate of every link between two switches by `factor`.
+    pub fn scale_rates_between_switches(&mut self, factor: f64) {
+        let is_switch = |node: usize| self.tiers[node] != Tier::Host;
+        for (_, ports) in self.ports.iter_mut().enumerate().filter(|(node, _)| is_switch(*node)) {
+            for port in ports.iter_mut().filter(|port| is_switch(port.peer.index())) {
+                port.cable.rate = port.cable.rate * factor;
+            }
+        }
+    }
+
     /// Gives all the uplinks of each switch their mean rate, so that they carry as much together as before.
     pub fn level_uplinks(&mut self) {
         for switch in (0..self.ports.len()).filter(|&it| self.tiers[it] != Tier::Host) {

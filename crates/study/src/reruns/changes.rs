@@ -61,6 +61,10 @@ pub(super) fn apply(
                 remove_loads(&mut traffic, loads);
                 keep_flows(&mut traffic, kept_flows, fabric.has_dependencies);
             }
+            Removal::FabricBottlenecks => {
+                topology.scale_rates_between_switches(Removal::SPEED_UP);
+                give_headroom(&mut settings, &topology, original);
+            }
             Removal::LineRate => {
                 speed_up(&mut topology, &mut traffic);
                 unlimit_buffers(&mut settings);

@@ -120,3 +120,39 @@ fn a_slow_scheme_is_not_taken_for_the_line_rate_where_faster_ones_would_overflow
         requirements.read_max = '55us'";
     assert_eq!(causes(scenario, "", ""), json!(["congestion_control"]));
 }
+
+/// A ring shares the uplinks of [`LEAVES`] with an incast from two other leaves.
+fn causes_of_ring(more: &str, ranks: &str, incast: &str) -> Value {
+    let scenario = format!("{LEAVES}training = [{{ ranks = '{ranks}', bytes = '1MB' }}]\n{more}");
+    let one_spine = "--set topology.spines=1 --set topology.leaf_uplinks=1 --set topology.leaf_aggregation.rate=200Gbps";
+    causes(&scenario, &format!("src,dst,bytes,start_ns,tag\n{incast}"), one_spine)
+}
+
+#[test]
+fn an_incast_into_a_rank_is_other_traffic_although_the_ring_mostly_waits_for_its_pauses() {
+    let more = "switch.xoff = '30kB'\nrequirements.collective_time = '320us'";
+    let incast = "10,0,4000000,0,other\n6,0,2000000,0,other\n7,0,2000000,0,other\n";
+    assert_eq!(causes_of_ring(more, "0,1,4,5,8,9", incast), json!(["other_traffic"]));
+}
+
+#[test]
+fn an_incast_beside_a_rank_is_pauses_although_without_them_it_would_fill_the_uplink() {
+    let more = "switch.xoff = '200kB'\nrequirements.collective_time = '350us'";
+    let incast =
+        "10,3,4000000,0,other\n6,3,4000000,0,other\n11,3,4000000,0,other\n7,3,2000000,0,other\n";
+    assert_eq!(causes_of_ring(more, "0,4,8,1,5,9", incast), json!(["pauses", "other_traffic"]));
+}
+
+#[test]
+fn flowlets_are_blamed_for_reordering_and_for_collisions_if_each_would_miss_the_limit() {
+    let scenario = "seed = 73
+        schemes = ['pfc-only']
+        topology = { kind = 'clos', leaves = 3, hosts_per_leaf = 4, spines = 4 }
+        routing = { balance = 'adaptive-flowlet', flowlet_gap = '3us' }
+        training = [{ collective = 'all-to-all', ranks = '0-11', bytes = '2MB' }]
+        faults = [{ kind = 'freeze', a = 'leaf-0', at = '5us', for = '500us' }]";
+    let under = |limit| causes(scenario, "", &format!("--set requirements.last_delivery={limit}"));
+    // Without the fault this takes 332 µs, and 209 µs with selective repeat.
+    assert_eq!(under("194us"), json!(["fault", "reordering", "path_collisions"]));
+    assert_eq!(under("250us"), json!(["fault", "reordering"]));
+}
