@@ -27,6 +27,8 @@ We drew 80 cases of a ring of six ranks under three leaves, with an incast of th
 The one that remains names `pauses` and then `other_traffic`. It takes 680 µs under a limit of 327 µs, and 796 µs with unlimited buffers.
 Its control takes 684 µs, and 493 µs without pauses, which closes 53% of the gap. So a rerun does show that cause.
 
+The campaign of nine planted causes is as it was on seeds 0 to 359: 273 right, 6 confirmed and none wrong, with all 36 planted pauses and all 24 planted other loads named.
+
 ## Reordering or collisions
 
 The review counted eleven cases under flowlets as missed collisions, where only `reordering` was named. Its oracle took collisions away with one wide link, which also ends the reordering.
