@@ -63,6 +63,18 @@ These are three builds of each commit in turn, on 32 idle cores of an AMD EPYC, 
 I had expected the 16.4 minutes of the table above. Thirty-two compilers at once share cores and caches, so the same work counts as more CPU time than with fourteen.
 The report took 0.37 s against 0.34 s of wall time.
 
+Commit 0c141ec3 adds the new rules for causes and deadlocks and the new cluster. Each commit was built once, and each command was then timed three times in turn.
+
+| Commit | Build | `kestrel-pinned --profile ideal` | Kestrel without a queue limit | `starter` |
+|---|---|---|---|---|
+| 578639dc | 237 s, 25.3 CPU-minutes | 9.1 s (8.7 to 10.8) | 15.6 s (15.5 to 17.6) | 0.17 s (0.15 to 0.18) |
+| 0c141ec3 | 130 s, 20.9 CPU-minutes | 8.8 s (8.6 to 12.1) | 15.0 s (14.8 to 17.1) | 0.66 s (0.65 to 0.70) |
+
+`starter` is slower because it now finds its causes by reruns. The build misses the goal of 20 CPU-minutes by 0.9.
+
+After a change to one constant of `dctcp`, the model's conformance test took 12 s on two cores, and `cargo run -- run starter` 60 s more. That was one try at a load of 120, with the upper crates at `opt-level = 1`.
+The goal is a minute for both, and every crate above the model is still compiled again.
+
 ## Not tried
 
 - Encoding nodes in a crate that is built for size. It should save about 40 CPU-seconds, and would slow checkpoints.

@@ -64,3 +64,10 @@ Its second form (seed 171042) passed `--seed 0`, which is refused, so it reporte
 | P6.30 | Kept at 22d35dbb | An unknown id gave exit code 2 with every server up, and "cannot tell" with one away |
 | P6.31 | Kept at 22d35dbb | Another cluster's folder and a later version were refused. Files that no record names were not tried |
 | P6.32 | Only etcd 3.4.23 was run | How etcd is used cannot be seen from outside |
+
+## After the last fix
+
+The whole audit ran once on a release build of the cluster's last fix, with seed 724191. It kept all 70 checks, and caught all 104 forgeries.
+
+The case of P6.9 that is still broken has a script, `known-issues/cluster/deleted-run-returns-with-an-absent-store/repro`. It exits with 0 on 578639dc and with 1 now, so the redesign made this case worse.
+It is therefore listed as a known issue, and not only as a limit.

@@ -152,6 +152,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A review of the rule about deadlocks](167-review-of-the-deadlock-rule.md)
 - [The rule for causes, tried as a new user would](166-causes-on-drawn-cases.md)
 - [NICs and NCCL, tried as a new user would](169-nics-and-nccl-tried-as-a-new-user-would.md)
+- [Pauses or other traffic, and reordering or collisions](143-pauses-or-other-traffic.md)
+- [Reviewing one truth](170-reviewing-one-truth.md)
+- [Checking one truth from outside](171-checking-one-truth-from-outside.md)
 
 ## Bugs
 
