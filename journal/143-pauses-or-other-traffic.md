@@ -47,3 +47,10 @@ It is now put back into a rerun with the run's own routing, as a scheme that nee
 
 Six of those seven name the scheme, so the routing was tested under another scheme. The seventh names only `reordering`. Its collisions miss the limit without its slow receiver, but selective repeat
 meets the limit with that receiver, which ends the search. [The manual](../docs/causes.md#limits) states both limits.
+
+## Two tests under `ideal`
+
+Two tests failed under the `ideal` profile, which had not been run. Someone who had written neither looked at both, and found the causes right.
+
+- The test of flowlets had a limit of 194 µs, which selective repeat alone meets under `ideal`, with 179 µs. Its limit there is now 168 µs, between that and the 159 µs of spraying.
+- The test of collisions between jobs names the same causes, but its evidence for `pauses` now comes from another rerun. It expects that sentence under `ideal`.

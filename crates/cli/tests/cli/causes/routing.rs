@@ -159,5 +159,9 @@ fn collisions_between_jobs_are_named_although_the_rerun_without_other_loads_meet
     );
     let failed = &verdict(&scenario, "", "")["standings"][0]["requirements"][0];
     assert_eq!(failed["causes"], serde_json::json!(["pauses", "path_collisions"]), "{failed}");
-    assert!(evidence(failed).starts_with("A rerun without the other loads"), "{failed}");
+    let proof = match crate::PROFILE {
+        None => "A rerun without the other loads",
+        Some(_) => "Even with the other causes taken away, a rerun with pauses",
+    };
+    assert!(evidence(failed).starts_with(proof), "{failed}");
 }

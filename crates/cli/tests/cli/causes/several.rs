@@ -152,7 +152,9 @@ fn flowlets_are_blamed_for_reordering_and_for_collisions_if_each_would_miss_the_
         training = [{ collective = 'all-to-all', ranks = '0-11', bytes = '2MB' }]
         faults = [{ kind = 'freeze', a = 'leaf-0', at = '5us', for = '500us' }]";
     let under = |limit| causes(scenario, "", &format!("--set requirements.last_delivery={limit}"));
-    // Without the fault this takes 332 µs, and 209 µs with selective repeat.
-    assert_eq!(under("194us"), json!(["fault", "reordering", "path_collisions"]));
+    // Without the fault this takes 332 µs, 209 µs with selective repeat, and 182 µs with spraying too.
+    // Under `ideal` those are 349, 179 and 159 µs.
+    let between = if crate::PROFILE.is_some() { "168us" } else { "194us" };
+    assert_eq!(under(between), json!(["fault", "reordering", "path_collisions"]));
     assert_eq!(under("250us"), json!(["fault", "reordering"]));
 }
