@@ -24,6 +24,9 @@ pub enum Error {
     /// The run was cancelled after its end, while copies of it were tested for deadlocks.
     #[error("it was stopped while its cycles of pauses were tested")]
     StoppedWhileTestingCycles,
+    /// The run was cancelled while a window of it was simulated with packets.
+    #[error("it was stopped while its windows were simulated")]
+    StoppedInWindow,
     /// Another machine disconnected, stopped answering or sent an invalid message. The run can
     /// resume from a checkpoint on a new [`Mesh`](crate::Mesh).
     #[error("{0}")]

@@ -88,6 +88,7 @@ mod threads;
 mod validator;
 mod violation;
 mod wait_for;
+mod window;
 mod wire;
 
 use fabric_model::Experiment;
@@ -105,6 +106,7 @@ pub use processes::{run_subprocesses_as_threads, serve_as_subprocess};
 pub use recorder::initial_summary;
 pub use replay::replay;
 pub use spare_cores::SpareCores;
+pub use window::{WindowEnd, run_window};
 
 use attempt::Attempts;
 use recorder::Recorder;

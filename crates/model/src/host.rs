@@ -26,7 +26,7 @@ use crate::workload::{CompletionStatus, ReadyMessage, Workload};
 #[repr(C)]
 pub(crate) struct Host {
     pub nic: Nic,
-    runner: WorkloadRunner,
+    pub runner: WorkloadRunner,
 }
 
 impl Host {

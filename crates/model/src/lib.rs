@@ -104,6 +104,7 @@ pub mod ecn;
 mod experiment;
 mod fabric;
 pub mod fault;
+pub mod hand_over;
 pub mod hardware;
 mod headroom_shortfall;
 mod host;

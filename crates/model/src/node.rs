@@ -1,5 +1,7 @@
 //! The interface through which an engine drives a switch or a NIC.
 
+mod hand_over;
+
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, Outbox};

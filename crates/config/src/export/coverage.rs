@@ -329,6 +329,9 @@ impl Facts<'_> {
     }
 
     fn setting(&self, key: &str) -> Option<Outcome> {
+        if matches!(key, "engine" | "coverage") {
+            return Some(UNUSED);
+        }
         let (table, rest) = key.split_once('.')?;
         let pfc = &self.settings.pfc;
         Some(match (table, rest) {

@@ -72,14 +72,22 @@ pub(crate) struct DeadlockTest<'a> {
 impl DeadlockTest<'_> {
     /// Returns the reports for `cycles`, which must be in order of time.
     pub fn judge(&self, cycles: &[Cycle]) -> Result<Reports, Error> {
+        self.judge_from(|| InitialState::of_all_nodes(self.experiment), cycles)
+    }
+
+    /// Does as [`Self::judge`], for a run whose nodes began in these `states`.
+    pub fn judge_from(
+        &self,
+        states: impl FnOnce() -> Vec<InitialState>,
+        cycles: &[Cycle],
+    ) -> Result<Reports, Error> {
         if cycles.is_empty() {
             return Ok(Vec::new());
         }
         self.on_barrier()?;
         let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
-        let states = InitialState::of_all_nodes(self.experiment);
         let mut cycles = cycles.to_vec();
-        let findings = with_executor(&self.experiment.fabric, budget, states, |replay| {
+        let findings = with_executor(&self.experiment.fabric, budget, states(), |replay| {
             self.find(replay, &mut cycles)
         })?;
         Ok(reports(cycles.into_iter().zip(findings)))

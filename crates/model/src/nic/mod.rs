@@ -27,6 +27,7 @@ mod credit_account;
 mod credit_requester;
 mod faults;
 mod grant_scheduler;
+mod hand_over;
 mod invariants;
 mod loss_detector;
 mod mixed_selector;

@@ -53,6 +53,17 @@ impl RateLimiter {
         }
     }
 
+    /// Takes over a scheme's `state` from another engine, with the `limits` that it last gave.
+    pub fn adopt(&mut self, state: AnyState, limits: SendLimits) {
+        self.state = state;
+        self.send_limits = limits;
+    }
+
+    /// Returns what [`Self::adopt`] takes.
+    pub fn state(&self) -> (AnyState, SendLimits) {
+        (self.state.clone(), self.send_limits)
+    }
+
     pub fn base_rtt(&self) -> Duration {
         self.path.base_rtt
     }

@@ -131,6 +131,24 @@ impl SendQueue {
         })
     }
 
+    /// Makes the newest message stand for the rest of one of so many `bytes`, which another engine
+    /// `posted_at` an earlier time.
+    pub fn backdate_newest(&mut self, bytes: Bytes, posted_at: Time) {
+        let newest = self.wqes.back_mut().expect("a message has been posted");
+        newest.message.bytes = bytes;
+        newest.posted_at = posted_at;
+    }
+
+    /// Returns each message, oldest first, with the offset at which it ends.
+    pub fn with_end_offsets(&self) -> impl Iterator<Item = (&Wqe, Bytes)> {
+        self.wqes.iter().map(|wqe| (wqe, wqe.end_offset))
+    }
+
+    /// Returns how many messages have been posted.
+    pub fn posted(&self) -> u64 {
+        self.next_sequence
+    }
+
     pub fn oldest(&self) -> Option<&Wqe> {
         self.wqes.front()
     }

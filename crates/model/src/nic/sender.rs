@@ -4,6 +4,7 @@
 //! after each packet. A QP that waits for its pacer has a pacing timer instead. A QP that waits for
 //! an ACK is in no queue, and costs nothing until the ACK arrives or its RTO timer fires.
 
+mod hand_over;
 mod invariants;
 
 use rustc_hash::FxHashMap;

@@ -7,6 +7,7 @@
 
 mod ack_every;
 mod ecn;
+mod engine;
 mod headroom;
 mod host_list;
 mod nccl;
@@ -26,6 +27,7 @@ use serde::{Deserialize, Serialize};
 
 pub use ack_every::AckEvery;
 pub use ecn::{EcnAtRate, EcnSettings};
+pub use engine::{Coverage, Engine};
 pub use headroom::Headroom;
 pub(crate) use headroom::{arrivals_within, round_trip_of_pause, round_trip_of_watchdog};
 pub use host_list::HostList;
@@ -55,6 +57,15 @@ use crate::units::{Bytes, Duration};
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize, JsonSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
+    /// How the run is simulated: "packet" is exact, "fluid" is an estimate, and "sampled" corrects that
+    /// estimate with windows of packets.
+    // The packet engine is the default, because only it checks the promises on all the traffic. Use
+    // "sampled" for a run that would take over ten minutes, and "fluid" to rank many settings. See
+    // journal/221-combining-windows.md.
+    pub engine: Engine,
+    /// The share of the traffic that gets packets under the sampled engine. With "auto", the share
+    /// falls as the run grows.
+    pub coverage: Coverage,
     /// The sizes of frames and of their headers.
     pub packet: PacketSettings,
     /// Which priorities are lossless, and how they share a link.

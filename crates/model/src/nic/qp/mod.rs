@@ -10,6 +10,7 @@
 mod ack_request;
 mod congestion_wait;
 mod credit;
+mod hand_over;
 mod keepalive;
 mod path_search;
 mod payload;

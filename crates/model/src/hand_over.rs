@@ -1,0 +1,82 @@
+//! The state that one engine hands to another in the middle of a run.
+//!
+//! A [`HandOver`] holds only what outlasts a round trip: each host's workload, the messages under way,
+//! and each QP's path and congestion control. It has no packets and nothing of any switch.
+//!
+//! - **Queues** are filled again by their senders. A NIC that takes over sends at once, unpaced, the bytes
+//!   that had been sent and had not arrived. They wait where they waited before, under the usual
+//!   thresholds, so a hand-over can neither overflow a lossless buffer nor break an invariant.
+//! - **Faults** follow from the scenario. The engine runs the empty fabric up to the hand-over, which
+//!   takes links down and lets routes converge.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::{NodeId, PortId, Priority, QpId};
+use crate::runner::WorkloadRunner;
+use crate::schemes::{AnyState, SendLimits};
+use crate::units::{Bytes, Time};
+use crate::workload::ReadyMessage;
+
+/// The state of all hosts at one instant.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HandOver {
+    /// The instant. Everything before it has happened.
+    pub now: Time,
+    /// The hosts, in order of id. One that is left out has no workload.
+    pub hosts: Vec<HostState>,
+}
+
+/// The state of one host.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct HostState {
+    /// Its workload, with the out-of-band events that are on their way to it.
+    pub runner: WorkloadRunner,
+    /// The open QPs on which it sends, in order of id.
+    pub qps: Vec<QpState>,
+    /// Its clear-to-sends that are under way without a QP.
+    pub clear_to_sends: Vec<UnderWay>,
+}
+
+/// The sending end of one QP.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct QpState {
+    /// Its id on its host.
+    pub id: QpId,
+    /// The host that it sends to.
+    pub dst: NodeId,
+    /// The priority of its data.
+    pub priority: Priority,
+    /// The [channel](ReadyMessage::channel) of its messages.
+    pub channel: u8,
+    /// The host's port that it sends on.
+    pub port: PortId,
+    /// The UDP source port, which switches hash.
+    pub entropy: u16,
+    /// The state of its scheme.
+    pub state: AnyState,
+    /// The limits that the scheme last gave.
+    pub limits: SendLimits,
+    /// How many messages have ever been posted to it. The QPs of a pool take turns by the sum of these.
+    pub posted: u64,
+    /// The offset that the scheme was last told had been acknowledged.
+    pub acked: Bytes,
+    /// It sends nothing before this time, as when it waits for a timeout.
+    pub idle_until: Time,
+    /// Its messages that have not ended, oldest first.
+    pub messages: Vec<UnderWay>,
+}
+
+/// A message that has been posted and has not ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct UnderWay {
+    /// The whole message.
+    pub message: ReadyMessage,
+    /// When it was posted.
+    pub posted_at: Time,
+    /// How much of its payload has left the sender.
+    pub sent: Bytes,
+    /// How much of its payload has reached the receiver.
+    pub arrived: Bytes,
+    /// Whether the receiver has delivered it, so that only its last ACK is missing.
+    pub is_delivered: bool,
+}

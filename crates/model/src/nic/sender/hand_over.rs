@@ -1,0 +1,64 @@
+//! Opens the QPs of a [hand-over](crate::hand_over), and lists those that are open.
+
+use rustc_hash::FxHashMap;
+
+use super::Sender;
+use crate::context::Context;
+use crate::ecmp::QpIdentity;
+use crate::fabric::Fabric;
+use crate::hand_over::QpState;
+use crate::ids::{MessageId, NodeId, QpId, TagId};
+use crate::nic::tx_port::TxPort;
+use crate::settings::QpCount;
+use crate::units::Bytes;
+use crate::workload::Message;
+
+impl Sender {
+    /// See [`crate::nic::Nic::adopt`].
+    pub fn adopt(&mut self, state: QpState, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+        let QpState { id, dst, priority, channel, .. } = state;
+        let mut identity = QpIdentity::Message(MessageId(0));
+        if cx.fabric.settings.nic.qps != QpCount::PerMessage {
+            let pool = self.pools.entry((dst, priority, channel)).or_default();
+            identity = QpIdentity::Pool { turn: pool.qps.len() as u64, priority, channel };
+            pool.qps.push(id);
+            pool.messages += state.posted;
+        } else if state.messages.is_empty() {
+            return;
+        }
+        let index = id.index_from(self.first_id);
+        assert!(index >= self.entries.len(), "QPs are handed over in order of id");
+        self.entries.resize_with(index, || None);
+        // The QP is opened as any other is, so that later QPs take their turns at the planes after it.
+        let first = Message { id: MessageId(0), dst, bytes: Bytes::ZERO, priority, tag: TagId(0) };
+        self.open(&first, channel, identity, false, cx);
+        let entry = self.entries[index].as_mut().expect("the QP is open");
+        entry.qp.adopt(state, tx_ports, &mut self.counters, cx);
+        if !entry.qp.is_idle() {
+            self.busy_qps += 1;
+            entry.note_change(&mut self.unchecked);
+            entry.leave_dead_port(tx_ports, cx);
+            entry.has_rto_timer = true;
+            self.rto_timers.add(cx.now + entry.qp.first_timer_delay(cx), id);
+            entry.schedule(tx_ports, &mut self.pacing_timers, cx);
+        }
+    }
+
+    /// See [`crate::nic::Nic::qp_states`].
+    pub fn qp_states(
+        &self,
+        arrived: impl Fn(NodeId, QpId) -> Bytes,
+        fabric: &Fabric,
+    ) -> Vec<QpState> {
+        let mut channels = FxHashMap::default();
+        for (&(.., channel), pool) in &self.pools {
+            channels.extend(pool.qps.iter().map(|&id| (id, channel)));
+        }
+        let states = self.entries.iter().flatten().map(|entry| {
+            let attrs = entry.qp.attrs;
+            let channel = channels.get(&attrs.id).copied().unwrap_or(attrs.kind.channel(0));
+            entry.qp.state(channel, arrived(attrs.dst, attrs.id), fabric)
+        });
+        states.collect()
+    }
+}

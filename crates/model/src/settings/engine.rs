@@ -1,0 +1,67 @@
+//! The choice of the engine that simulates a run, and of how much of its traffic gets packets.
+
+use std::{fmt, str::FromStr};
+
+use derive_more::Display;
+use schemars::JsonSchema;
+use serde::{Deserialize, Serialize};
+
+use crate::units::ParseError;
+use crate::units::text::written_as_text;
+
+/// How a run is simulated.
+#[derive(
+    Debug, Clone, Copy, Default, PartialEq, Eq, Display, Serialize, Deserialize, JsonSchema,
+)]
+#[serde(rename_all = "kebab-case")]
+pub enum Engine {
+    /// Every packet is simulated.
+    #[default]
+    #[display("packet")]
+    Packet,
+    /// Traffic flows through the queues in steps of time. Every figure is an estimate.
+    #[display("fluid")]
+    Fluid,
+    /// A fluid run, which windows of packets correct.
+    #[display("sampled")]
+    Sampled,
+}
+
+/// The share of a sampled run's traffic that gets packets.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[serde(remote = "Self")]
+pub enum Coverage {
+    /// A share that falls as the run grows.
+    #[default]
+    Auto,
+    /// This percentage, which is above 0 and at most 100.
+    Percent(f64),
+}
+
+const FORMS: &str = "\"auto\", or a share above 0% and up to 100%, such as \"10%\"";
+
+impl FromStr for Coverage {
+    type Err = ParseError;
+
+    fn from_str(text: &str) -> Result<Self, ParseError> {
+        let percent = match text.strip_suffix('%') {
+            _ if text == "auto" => return Ok(Self::Auto),
+            Some(percent) => percent.trim().parse().ok(),
+            None => text.parse().ok().map(|share: f64| share * 100.0),
+        };
+        let percent = percent.filter(|&percent| percent > 0.0 && percent <= 100.0);
+        let error = || ParseError(format!("`{text}` is not a coverage; write {FORMS}"));
+        percent.map(Self::Percent).ok_or_else(error)
+    }
+}
+
+impl fmt::Display for Coverage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::Auto => f.write_str("auto"),
+            Self::Percent(percent) => write!(f, "{percent}%"),
+        }
+    }
+}
+
+written_as_text!(Coverage, schemars::json_schema!({ "type": "string", "description": FORMS }));
