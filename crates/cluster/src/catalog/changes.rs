@@ -6,7 +6,7 @@ use std::collections::BTreeSet;
 use jiff::Timestamp;
 
 use super::record::given_up;
-use super::{Body, Boots, Catalog, Listing, Record, Sealed, Submission};
+use super::{Body, Boots, Catalog, Listing, Origin, Record, Sealed, Submission};
 use crate::api::{RequestId, Sweep};
 use crate::error::{Kind, Result};
 use crate::{Hash, RunRecord, State};
@@ -38,7 +38,7 @@ impl Catalog {
     /// later request for it.
     pub fn is_due_for_renewal(&self, run: Hash) -> bool {
         let Some((_, record)) = self.last_ending(run) else { return false };
-        record.listing().is_some_and(|Listing { state, boots, .. }| {
+        record.listing().is_some_and(|Listing { state, origin: Origin { boots, .. }, .. }| {
             let has_witness = self.boots.heard.values().any(|boot| boots.contains(boot));
             let is_overridden = self.subjects.all(overrides()).any(|it| record.time < it.time);
             state.has_result() && (is_overridden || !has_witness)
@@ -102,6 +102,7 @@ impl Catalog {
             let Boots { heard, recent, earlier } = &self.boots;
             record.seen.extend(heard.values().chain(recent).chain(earlier));
             record.seen.extend(self.subjects.all(overrides()).flat_map(|it| &it.seen));
+            record.seen.extend(self.witnesses_of(run));
         }
         Ok(Some(record.seal()))
     }
@@ -143,7 +144,8 @@ impl Catalog {
                 sweep.owner.clone_from(&before.owner);
             }
         }
-        let (subject, submission) = (sweep.id, Submission { sweep, id, at, parts });
+        let (subject, submission) =
+            (sweep.id, Submission { sweep, id, at, parts, origin: self.origin() });
         Ok(self.successor(subject, id, Body::Sweep(submission), as_of)?.seal())
     }
 
@@ -153,6 +155,7 @@ impl Catalog {
         if std::mem::replace(&mut submission.sweep.is_cancelled, true) {
             return Ok(None);
         }
+        submission.origin = self.origin();
         // Every try has the same id, so a late one cannot bring back a sweep that is forgotten.
         let id = RequestId::of(&("cancel", submission.id));
         Ok(Some(self.successor(sweep, id, Body::Sweep(submission), as_of)?.seal()))
@@ -165,12 +168,17 @@ impl Catalog {
             return Err(Kind::Invalid.because("the sweep has runs left; cancel it first"));
         }
         record.seen.insert(RequestId::of(&("cancel", submission.id)));
+        record.seen.extend(self.witnesses_of(sweep));
         Ok(record.seal())
     }
 
     fn body_of(&self, run: &RunRecord, asked_by: Option<RequestId>) -> Body {
-        let boots = self.boots.heard.values().copied().collect();
-        Body::Run(Listing { asked_by, boots, ..Listing::of(run) })
+        Body::Run(Listing { asked_by, origin: self.origin(), ..Listing::of(run) })
+    }
+
+    fn origin(&self) -> Origin {
+        let overridden_at = self.subjects.all(overrides()).map(|record| record.time).max();
+        Origin { boots: self.boots.heard.values().copied().collect(), overridden_at }
     }
 
     /// Every submission so far of the sweeps that name `run`.

@@ -8,6 +8,7 @@ mod record;
 mod subjects;
 #[cfg(test)]
 mod tests;
+mod witnesses;
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashMap};
@@ -15,7 +16,9 @@ use std::sync::Arc;
 
 pub(crate) use changes::AsOf;
 use jiff::{SignedDuration, Timestamp};
-pub(crate) use record::{Body, Listing, Name, Part, PlannedRun, Record, Sealed, Submission};
+pub(crate) use record::{
+    Body, Listing, Name, Origin, Part, PlannedRun, Record, Sealed, Submission,
+};
 use subjects::Subjects;
 
 use crate::api::RequestId;
@@ -127,6 +130,11 @@ impl Catalog {
             Hash::first_starting_with(start).into_iter().flat_map(|it| self.subjects.from(it));
         let subjects = subjects.take_while(|subject| subject.starts_with(start));
         subjects.flat_map(|it| self.subjects.all(it)).any(|it| it.body != Body::Deletion(false))
+    }
+
+    /// A subject's records, replaced or not.
+    pub fn records_of(&self, subject: Hash) -> impl Iterator<Item = &Arc<Record>> {
+        self.subjects.all(subject)
     }
 
     pub fn run(&self, run: Hash) -> Option<&Entry> {

@@ -20,7 +20,7 @@ pub(crate) struct Record {
     pub time: i64,
     /// The ids of the subject's earlier records, and all that those had seen. A run that has failed
     /// or was deleted also has the submissions that had asked for it, which then ask no more.
-    /// The deletion of a result also has the boots that its server knew of.
+    /// The deletion of a result also has the boots that its server knew of, and its witnesses.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub seen: BTreeSet<RequestId>,
     /// The files of those records. A store may remove them, unless something else uses them.
@@ -54,9 +54,19 @@ pub(crate) struct Listing {
     pub ended: Option<Timestamp>,
     /// The submission that it was simulated for, or the record that it renews.
     pub asked_by: Option<RequestId>,
+    #[serde(flatten)]
+    pub origin: Origin,
+}
+
+/// In which of a cluster's histories a record was made.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Origin {
     /// The boots of the servers that its own server had read from.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub boots: Vec<RequestId>,
+    /// The time at which the servers had last gone on without some disks.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub overridden_at: Option<i64>,
 }
 
 /// A whole sweep, as it was asked for once.
@@ -69,6 +79,8 @@ pub(crate) struct Submission {
     pub at: Timestamp,
     /// The subjects of its parts, in order.
     pub parts: Vec<Hash>,
+    #[serde(flatten)]
+    pub origin: Origin,
 }
 
 /// Some of a sweep's runs.
@@ -119,7 +131,7 @@ impl Record {
     ///
     /// Machines that are rolled back with their memory keep their boots. So the result must also be
     /// for a request that the deletion has answered, or from before its disks were given up.
-    fn overtakes(&self, Listing { boots, asked_by, .. }: &Listing) -> bool {
+    fn overtakes(&self, Listing { origin: Origin { boots, .. }, asked_by, .. }: &Listing) -> bool {
         let has_seen = |id| self.seen.contains(&id);
         let is_answered = asked_by.is_some_and(has_seen) && boots.iter().copied().all(has_seen);
         self.body == Body::Deletion(true)
@@ -148,6 +160,10 @@ impl Record {
 
     pub fn submission(&self) -> Option<&Submission> {
         if let Body::Sweep(submission) = &self.body { Some(submission) } else { None }
+    }
+
+    pub fn origin(&self) -> Option<&Origin> {
+        self.listing().map(|it| &it.origin).or(self.submission().map(|it| &it.origin))
     }
 
     pub fn part(&self) -> Option<&Part> {
@@ -181,7 +197,7 @@ impl Listing {
             files: run.files(),
             ended: endings.map(|ending| ending.at).max(),
             asked_by: None,
-            boots: Vec::new(),
+            origin: Origin::default(),
         }
     }
 }

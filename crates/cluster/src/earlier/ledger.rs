@@ -7,7 +7,7 @@ use serde::Deserialize;
 
 use super::records::{DELETED_AT, Deletion, id_at, parse_run, seal_run};
 use crate::api::{Fingerprint, MAX_RUNS, RequestId, Sweep};
-use crate::catalog::{Body, Listing, Part, PlannedRun, Record, Sealed, Submission};
+use crate::catalog::{Body, Listing, Origin, Part, PlannedRun, Record, Sealed, Submission};
 use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Etcd, Range};
 use crate::store::Store;
@@ -120,7 +120,7 @@ impl EarlierLedger {
             // A part that no store has keeps a sweep whose outline is lost from looking whole.
             parts.extend((planned.len() < sweep.runs).then_some(sweep.outline));
             let (subject, time, at) = (sweep.id, 1 + ids.len() as i64, sweep.submitted);
-            let body = Body::Sweep(Submission { sweep, id, at, parts });
+            let body = Body::Sweep(Submission { sweep, id, at, parts, origin: Origin::default() });
             records
                 .push(Record { id, ..bare(subject, time, ids.into_iter().collect(), body) }.seal());
         }

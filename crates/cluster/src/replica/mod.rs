@@ -6,6 +6,7 @@
 //! it has found is settled. It therefore has every record that any answer has shown before, as in
 //! the register of Attiya, Bar-Noy and Dolev. To write is to store a record and then to read.
 
+mod admission;
 #[cfg(test)]
 mod simulation;
 mod standing;
@@ -43,6 +44,8 @@ pub(crate) struct Replica {
     /// Rises whenever there is a reason to ask every peer again.
     round: u64,
     obsolete: Vec<Name>,
+    /// The peers' records that a deletion may take, each with the first round after it turned up.
+    in_doubt: HashMap<Name, u64>,
     pub catalog: Catalog,
 }
 
@@ -115,6 +118,7 @@ impl Replica {
             unsettled: BTreeMap::new(),
             round: 1,
             obsolete: Vec::new(),
+            in_doubt: HashMap::new(),
             catalog: Catalog::default(),
         };
         replica.own.memory.machines.insert(index, replica.own.machine.clone());

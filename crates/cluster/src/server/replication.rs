@@ -261,7 +261,7 @@ impl Server {
             return Err(Kind::Unavailable.because("it is still reading its store"));
         }
         if self.replica().takes_offers_from(&question) {
-            let offers = offers.into_iter().filter_map(Sealed::parse).collect();
+            let offers = self.admit(offers.into_iter().filter_map(Sealed::parse).collect());
             // A disk that is full can still say what it has.
             _ = self.store_records(offers, Some(question.clone())).await;
         }
@@ -307,6 +307,11 @@ impl Server {
         }
     }
 
+    fn admit(&self, records: Vec<Sealed>) -> Vec<Sealed> {
+        let (mut replica, now) = (self.replica(), self.uptime());
+        records.into_iter().filter_map(|sealed| replica.admit(sealed, now)).collect()
+    }
+
     /// Returns false if this server may not catch up yet.
     async fn exchange_with(&self, peer: usize) -> Result<bool> {
         let (question, offered) = self.replica().question(peer);
@@ -321,6 +326,7 @@ impl Server {
         let Some(lacking) = self.replica().receive(peer, &answer, self.uptime()) else {
             return Ok(false);
         };
+        let mut is_whole = true;
         for names in lacking.chunks(RECORDS_IN_A_REQUEST) {
             let mut names = names.to_vec();
             names.retain(|&name| !self.replica().holds(name));
@@ -330,10 +336,17 @@ impl Server {
             let read = ReadRecords { names };
             let texts = client.call_although_unhealthy(&read).await?;
             let records = Vec::from_iter(texts.into_iter().filter_map(Sealed::parse));
-            if !records.iter().map(|it| it.name).eq(read.names) {
+            if !records.iter().map(|it| it.name).eq(read.names.iter().copied()) {
                 return Err(Kind::Unavailable.because("a record was damaged on its way"));
             }
+            let records = self.admit(records);
+            is_whole &= records.len() == read.names.len();
             self.store_records(records, None).await?;
+        }
+        if !is_whole {
+            return Err(Kind::Unavailable.because(
+                "it has a result that may have been deleted, and the servers that know must answer",
+            ));
         }
         self.replica().complete(peer, &exchange.question, answer);
         self.replication.changed.send_replace(());

@@ -17,7 +17,7 @@ use crate::api::{
     CancelSweep, FindSweep, Follow, ForgetSweep, JobSpec, ListSweeps, MAX_INPUTS, MAX_RUNS,
     MAX_TEXT_BYTES, OpenSweep, RequestId, Submit, Submitted, Sweep, SweepStatus, SweepUpdate,
 };
-use crate::catalog::{AsOf, Body, Part, PlannedRun, Submission};
+use crate::catalog::{AsOf, Body, Origin, Part, PlannedRun, Submission};
 use crate::error::{At, Kind, Result};
 use crate::process::run_blocking;
 use crate::{Hash, State};
@@ -60,8 +60,9 @@ impl Server {
         self.read().await?;
         let runs = Vec::from_iter(self.replica().catalog.runs_in(&parts));
         if !self.replica().catalog.knows(sweep.id, request) {
-            let (id, at) = (sweep.id, sweep.submitted);
-            let whole = Submission { sweep: sweep.clone(), id: request, at, parts: parts.clone() };
+            let (id, at, origin) = (sweep.id, sweep.submitted, Origin::default());
+            let whole =
+                Submission { sweep: sweep.clone(), id: request, at, parts: parts.clone(), origin };
             let files = self.replica().catalog.files_in(&Body::Sweep(whole));
             self.replicate_or_request_upload(files, Some((id, request))).await?;
             let record = self.replica().catalog.submit(request, sweep, parts, as_of)?;

@@ -321,7 +321,35 @@ fn a_run_that_is_done_again_and_deleted_does_not_come_back_with_an_unheard_store
     }
 }
 
-/// Only a clock could tell this from `a_deletion_spares_a_result_that_other_servers_saved_after_it`.
+#[test]
+fn a_deleted_run_stays_deleted_although_the_servers_had_restarted_after_the_old_disk_was_copied() {
+    for deletes_sweep in [false, true] {
+        let cluster = Cluster::with_workers(1);
+        cluster.kill_all_servers_and_snapshot_the_first();
+        cluster.up(1);
+        cluster.finish_run(7);
+        cluster.wait_until_every_store_has_it();
+        cluster.kill_all_servers();
+        wait_for("its removal", || fs::remove_dir_all(cluster.test_dir.path("c/server-3")).ok());
+        let servers = cluster.go_on_from_the_snapshot();
+        fs::remove_dir_all(cluster.test_dir.path("o7")).unwrap();
+        let (run, sweep) = (cluster.finish_run(7), cluster.sweep_of(1));
+        let what = if deletes_sweep { format!("--sweep {sweep}") } else { run.key.to_string() };
+        cluster.call(&format!("runs delete {what}")).exits(0);
+
+        let servers = cluster.bring_back_server_2(servers, false);
+        cluster.assert_none_has(&run);
+        cluster.wait_until_every_store_has_it();
+        servers.into_iter().for_each(kill);
+        let _servers = SERVERS.map(|name| cluster.start_server(name));
+        cluster.assert_all_list(&[], State::Finished);
+        let sweeps = cluster.remote.call(&ListSweeps { limit: 9 }).unwrap();
+        assert_eq!(sweeps.len(), usize::from(!deletes_sweep));
+    }
+}
+
+/// No server has run ever since the deletion, so only a clock could tell this from
+/// `a_deletion_spares_a_result_that_other_servers_saved_after_it`.
 #[test]
 fn a_result_from_boots_that_a_deletion_never_saw_returns_and_can_be_deleted_for_good() {
     for order in [[1, 0, 2], [0, 2, 1]] {

@@ -5,6 +5,8 @@
 //! and moves to another server while its earlier tries go on. Readers check that every answer is
 //! linearizable, and that no sweep is ever half there.
 
+mod histories;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
@@ -236,24 +238,30 @@ impl World {
             4 | 5 => machine.backup = machine.folder.clone(),
             6 | 7 => machine.side = self.rng.u8(..2),
             8 | 9 => self.machines.iter_mut().for_each(|it| it.side = 0),
-            10 => {
-                let until = self.step + self.rng.usize(..2000);
-                let paused = self.tasks.iter_mut().filter(|task| task.server == server);
-                paused.for_each(|task| task.asleep_until = until);
-            }
+            10 => self.pause(server, 2000),
             _ => (0..servers).for_each(|server| self.start(server)),
         }
     }
 
+    fn pause(&mut self, server: usize, most_steps: usize) {
+        let until = self.step + self.rng.usize(..most_steps);
+        let paused = self.tasks.iter_mut().filter(|task| task.server == server);
+        paused.for_each(|task| task.asleep_until = until);
+    }
+
     fn call(&mut self) {
         let (server, subject) = (self.rng.usize(..self.machines.len()), self.rng.usize(..SUBJECTS));
+        self.call_for(server, subject, !self.is_calm);
+    }
+
+    fn call_for(&mut self, server: usize, subject: usize, may_ask_for_more: bool) {
         let (client, is_read) = (&mut self.clients[subject], self.rng.bool());
         let Some(replica) = &self.machines[server].replica else { return };
         if !replica.standing().is_caught_up || self.tasks.len() > 200 {
             return;
         }
         let boot = replica.standing().boot;
-        if !is_read && client.confirmed == client.asked && !self.is_calm {
+        if !is_read && client.confirmed == client.asked && may_ask_for_more {
             client.asked += 1;
         }
         let (change, at_least) = (client.asked, client.shown);
@@ -281,6 +289,11 @@ impl World {
         }
     }
 
+    fn admit(&mut self, server: usize, records: Vec<Sealed>) -> Vec<Sealed> {
+        let now = STEP * self.step as u32;
+        records.into_iter().filter_map(|it| self.replica(server).admit(it, now)).collect()
+    }
+
     fn load(&self, server: usize, names: &[Name]) -> Option<Vec<Sealed>> {
         names.iter().map(|name| self.machines[server].folder.records.get(name).cloned()).collect()
     }
@@ -298,6 +311,10 @@ impl World {
         if self.rng.u8(..8) == 0 {
             self.call();
         }
+        self.run_some_tasks();
+    }
+
+    fn run_some_tasks(&mut self) {
         for _ in 0..self.tasks.len().div_ceil(8) {
             let Some(at) = self.rng.choice(0..self.tasks.len()) else { return };
             if self.tasks[at].asleep_until > self.step && !self.is_calm {
@@ -345,6 +362,7 @@ impl World {
             }
             Work::Deliver { peer, question, offers } if self.can_reach(server, peer) => {
                 if self.replica(peer).takes_offers_from(&question) {
+                    let offers = self.admit(peer, offers);
                     self.store(peer, offers, Some(&question));
                 }
                 Work::Receive { peer, answer: self.replica(peer).answer(&question), question }
@@ -358,8 +376,12 @@ impl World {
             Work::Fetch { peer, question, answer, names } => {
                 let is_sent = names.is_empty() || self.can_reach(server, peer);
                 if let Some(records) = self.load(peer, &names).filter(|_| is_sent) {
+                    let records = self.admit(server, records);
+                    let is_whole = records.len() == names.len();
                     self.store(server, records, None);
-                    self.replica(server).complete(peer, &question, answer);
+                    if is_whole {
+                        self.replica(server).complete(peer, &question, answer);
+                    }
                 }
                 Work::Ask { peer }
             }

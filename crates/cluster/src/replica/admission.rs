@@ -1,0 +1,56 @@
+//! What a store takes in of the records that a peer sends.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use super::{Boot, Disk, Peer, Replica, majority};
+use crate::api::RequestId;
+use crate::catalog::{Record, Sealed};
+
+impl Replica {
+    /// Returns what to store for a peer's record, which is a deletion if the record is proved to be
+    /// older than something that was deleted. A record that the witnesses do not store is never in
+    /// most stores, so no reading shows it.
+    ///
+    /// It returns `None` until the witnesses have been heard again, since one may have ended
+    /// before the record was made. The peer's feed must not be completed meanwhile.
+    pub fn admit(&mut self, sealed: Sealed, now: Duration) -> Option<Sealed> {
+        let own = RequestId(self.own.boot.0);
+        let is_foreign = sealed.record.origin().is_some_and(|it| !it.boots.contains(&own));
+        if !is_foreign || !self.own.is_caught_up || !self.needs(&sealed) {
+            return Some(sealed);
+        }
+        if self.deletion_against(&sealed.record, &self.boots_that_may_run(now)).is_none() {
+            return Some(sealed);
+        }
+        let round = *self.in_doubt.entry(sealed.name).or_insert(self.round + 1);
+        self.round = self.round.max(round);
+        let running = Vec::from_iter(self.heard_since(round).map(|(_, standing)| standing.boot));
+        let deletion = self.deletion_against(&sealed.record, &running)?;
+        Some(self.catalog.extend_deletion(deletion, &sealed.record))
+    }
+
+    /// The latest boot of each peer. A silent one counts, unless an operator has said to go on
+    /// without it.
+    fn boots_that_may_run(&self, now: Duration) -> Vec<Boot> {
+        if self.answering(now).any(|(_, standing)| standing.disk == Disk::Trusted) {
+            return self.answering(now).map(|(_, standing)| standing.boot).collect();
+        }
+        let latest = |peer: &Peer| match &peer.heard {
+            Some((_, standing)) => Some(standing.boot),
+            None => peer.boots.front().copied(),
+        };
+        self.peers.iter().filter_map(latest).collect()
+    }
+
+    /// A deletion that has most servers for witnesses against `record`, of this one and `others`.
+    fn deletion_against(&self, record: &Record, others: &[Boot]) -> Option<&Arc<Record>> {
+        let unsettled = self.unsettled.values().map(|it| &it.record);
+        self.catalog.records_of(record.subject).chain(unsettled).find(|deletion| {
+            let boots = others.iter().chain([&self.own.boot]);
+            let witnesses =
+                boots.filter(|it| deletion.has_witness_against(record, RequestId(it.0)));
+            witnesses.count() >= majority(self.peers.len())
+        })
+    }
+}
