@@ -116,6 +116,14 @@ impl Experiment {
         self.fabric.loads.iter().map(Load::messages).sum()
     }
 
+    /// Returns whether the run plans so many slices that it keeps totals in place of their rows.
+    pub fn is_condensed(&self) -> bool {
+        let loads = self.fabric.loads.iter().filter(|load| load.is_of_collectives());
+        let most = self.fabric.settings.records.max_slice_rows;
+        loads.map(Load::messages).fold(0, u64::saturating_add)
+            > most.unwrap_or(crate::settings::RecordSettings::DEFAULT_MAX_SLICE_ROWS)
+    }
+
     /// Returns the payload bytes of all messages. Background traffic is random, so it counts with
     /// its expected value.
     pub fn expected_payload(&self) -> f64 {

@@ -76,6 +76,51 @@ pub enum Event {
     /// Timeouts have moved a QP to this `port` and `entropy` value, in a run whose switches record no
     /// paths. [`crate::ecmp::Tracer`] needs them to follow the QP.
     QpMoved { qp: QpId, port: PortId, entropy: u16 },
+    /// The sender has had the last ACK of some slices, which have no records of their own. Only an
+    /// engine that does not simulate single slices gives this.
+    SlicesEnded(Box<Slices>),
+}
+
+/// The totals of some acknowledged slices of one collective or send. On the network they share a QP.
+/// Inside a scale-up domain they need not even share a sender.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct Slices {
+    /// The first slice, but with the payload of all.
+    pub first: Message,
+    /// How many slices there are.
+    pub count: u64,
+    /// The posting of the first.
+    pub posting: Posting,
+    /// The earliest time at which one was ready, cleared to send or posted.
+    pub began: Time,
+    /// When the last was delivered.
+    pub delivered: Time,
+    /// The time from posting to ACK, summed over the slices.
+    pub in_flight: Duration,
+}
+
+impl Slices {
+    /// Returns the totals of a single slice.
+    #[inline]
+    pub fn one(
+        first: Message,
+        posting: Posting,
+        began: Time,
+        delivered: Time,
+        acked: Time,
+    ) -> Self {
+        Self { first, count: 1, posting, began, delivered, in_flight: acked - posting.start }
+    }
+
+    /// Adds slices that were posted `later`.
+    #[inline]
+    pub fn add(&mut self, later: &Self) {
+        self.first.bytes += later.first.bytes;
+        self.count += later.count;
+        self.began = self.began.min(later.began);
+        self.delivered = self.delivered.max(later.delivered);
+        self.in_flight += later.in_flight;
+    }
 }
 
 /// A pause that a port is still obeying. It gets an [`Event::PauseEnded`] when it ends.

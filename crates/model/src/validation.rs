@@ -173,6 +173,13 @@ impl Record {
                         && (message.tag.0 as usize) < experiment.tags.len()
                         && !matches!(ending, Ending::Unfinished(Waiting::ForResume(port)) if !is_own(port))
                 }
+                Event::SlicesEnded(ref slices) => {
+                    is_host(self.node)
+                        && is_host(slices.first.dst)
+                        && (slices.first.tag.0 as usize) < experiment.tags.len()
+                        && (1..=MAX_COUNTED).contains(&slices.count)
+                        && slices.first.bytes <= Bytes::MAX_INPUT
+                }
                 Event::Delivered { src, .. } | Event::Metered { src, .. } => is_host(src),
                 Event::QpTraced { dst, ref samples, .. } => {
                     let mut values = samples.iter().flat_map(|sample| &sample.changed);

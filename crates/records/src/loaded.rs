@@ -6,7 +6,7 @@ use crate::{Error, NodeRow, Records, Row, Run};
 
 /// A long table may take this much memory for each node of the fabric, and so much in any case.
 const HELD_BYTES_PER_NODE: usize = 32 << 10;
-const MIN_HELD_BYTES: usize = 72 << 20;
+const MIN_HELD_BYTES: usize = 1536 << 20;
 
 /// A way to have a table at hand.
 pub(crate) trait ReadTable: Sized {

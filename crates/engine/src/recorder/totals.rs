@@ -58,6 +58,7 @@ impl Totals<'_> {
             }
             Event::Delivered { .. }
             | Event::OperationEnded(_)
+            | Event::SlicesEnded(_)
             | Event::Held { .. }
             | Event::Cleared { .. }
             | Event::BackedOff { .. }

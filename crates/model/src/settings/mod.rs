@@ -137,9 +137,15 @@ pub struct RecordSettings {
     /// The simulated time between two samples of a traced QP. Unset, it begins at 1 µs and doubles
     /// after every 256 samples.
     pub trace_interval: Option<Duration>,
+    /// A run whose collectives and sends plan more slices than this is condensed: it keeps totals in
+    /// place of their rows. Unset, it is 8,000,000.
+    pub max_slice_rows: Option<u64>,
 }
 
 impl RecordSettings {
+    /// The tables and the checkpoints' log of this many slices stay under a gigabyte.
+    pub const DEFAULT_MAX_SLICE_ROWS: u64 = 8_000_000;
+
     /// A host may open a QP for every message, so only the first that match are traced.
     pub(crate) const MAX_TRACED_PER_HOST: usize = 16;
 }
@@ -152,6 +158,7 @@ impl Default for RecordSettings {
             trace_from: None,
             trace_to: None,
             trace_interval: None,
+            max_slice_rows: None,
         }
     }
 }
