@@ -1,44 +1,88 @@
-//! Works out the build's identity: a hash of the sources that decide what a run records and how it
-//! is measured and exchanged. No path, time or compiler is in it, so the same sources give the same anywhere.
+//! Works out two identities: that of the simulation, which decides what a run records, and that of
+//! the measuring, which decides the figures that are taken from those records.
+//!
+//! Each is a hash of some crates' code, and of the versions of the libraries that they use. No test,
+//! comment, path, time or compiler is in it, so the same code gives the same identity anywhere.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::error::Error;
+use std::path::{Path, PathBuf};
 
-/// Relative to the workspace. The lock file stands for the libraries.
-const DECISIVE: [&str; 14] = [
-    "Cargo.lock",
-    "Cargo.toml",
-    "crates/model/src",
-    "crates/records/src",
-    "crates/scenario/src",
-    "crates/scenario/presets",
-    "crates/scenario/profiles",
-    "crates/engine/src",
-    "crates/check/src",
-    "crates/measure/src",
-    "crates/explain/src",
-    "crates/verdict/src",
-    "crates/study/src",
-    // A cluster admits only its own build, and so only its own protocol.
-    "crates/cluster/src",
-];
+use toml::{Table, Value};
 
-fn main() -> std::io::Result<()> {
-    let workspace = Path::new("../..");
-    let mut hasher = blake3::Hasher::new();
-    for root in DECISIVE.map(|path| workspace.join(path)) {
+type Result<T> = std::result::Result<T, Box<dyn Error>>;
+
+const SIMULATION: [&str; 6] = ["model", "records", "scenario", "engine", "fluid", "sampled"];
+const MEASURING: [&str; 3] = ["check", "measure", "explain"];
+
+fn main() -> Result<()> {
+    let settings = ["scenario/presets", "scenario/profiles"];
+    println!("cargo::rustc-env=FABRIC_BUILD={}", identity(&SIMULATION, &settings)?);
+    let figures = ["study/src/execute.rs", "study/src/busiest_link.rs"];
+    println!("cargo::rustc-env=FABRIC_MEASURING={}", identity(&MEASURING, &figures)?);
+    Ok(())
+}
+
+/// Hashes whole `crates`, and `other_sources` below the folder of crates.
+fn identity(crates: &[&str], other_sources: &[&str]) -> Result<String> {
+    let (mut hasher, folder) = (blake3::Hasher::new(), Path::new(".."));
+    let crates = Vec::from_iter(crates.iter().map(|it| folder.join(it)).filter(|it| it.exists()));
+    let sources = crates.iter().map(|it| it.join("src"));
+    for root in sources.chain(other_sources.iter().map(|it| folder.join(it))) {
         println!("cargo::rerun-if-changed={}", root.display());
-        for entry in walkdir::WalkDir::new(root).sort_by_file_name() {
+        let entries = walkdir::WalkDir::new(root).sort_by_file_name().into_iter();
+        for entry in entries.filter_entry(|entry| !is_hidden_or_test(entry.path())) {
             let path = entry?.into_path();
-            let is_hidden = path.file_name().is_some_and(|it| it.as_encoded_bytes()[0] == b'.');
-            let is_source =
-                path.extension().is_some_and(|it| it == "rs" || it == "toml" || it == "lock");
-            if is_source && !is_hidden {
-                // Git may check text out with either line ending.
-                let text = std::fs::read_to_string(&path)?.replace("\r\n", "\n");
-                hasher.update(format!("{} {}\n{text}", path.display(), text.len()).as_bytes());
+            if path.extension().is_some_and(|it| it == "rs" || it == "toml") {
+                let text = std::fs::read_to_string(&path)?;
+                let code = text.lines().filter(|line| !line.trim_start().starts_with("//"));
+                let code = Vec::from_iter(code).join("\n");
+                hasher.update(format!("{} {}\n{code}", path.display(), code.len()).as_bytes());
             }
         }
     }
-    println!("cargo::rustc-env=FABRIC_BUILD={}", &hasher.finalize().to_hex()[..16]);
-    Ok(())
+    for library in libraries(&crates)? {
+        hasher.update(format!("{library}\n").as_bytes());
+    }
+    Ok(hasher.finalize().to_hex()[..16].to_owned())
+}
+
+fn is_hidden_or_test(path: &Path) -> bool {
+    let name = path.file_stem().unwrap_or_default().to_string_lossy();
+    name.starts_with('.') || name == "tests" || name.ends_with("_tests")
+}
+
+/// How `crates` declare their libraries, and the version of every library that those need in turn.
+fn libraries(crates: &[PathBuf]) -> Result<BTreeSet<String>> {
+    let (workspace, lock) =
+        (read("../../Cargo.toml".as_ref())?, read("../../Cargo.lock".as_ref())?);
+    let (mut found, mut wanted) = (BTreeSet::new(), Vec::new());
+    for dir in crates {
+        let manifest = read(&dir.join("Cargo.toml"))?;
+        for (name, own) in manifest["dependencies"].as_table().into_iter().flatten() {
+            let shared = workspace["workspace"]["dependencies"].get(name);
+            found.extend(shared.into_iter().chain([own]).map(|it| format!("{name} = {it}")));
+            wanted.push(name.clone());
+        }
+    }
+    let packages = lock["package"].as_array().ok_or("Cargo.lock lists no packages")?;
+    // The lock file adds a version to a name only if it has several.
+    while let Some(library) = wanted.pop() {
+        for package in packages.iter().filter(|package| package.get("source").is_some()) {
+            let [name, version] =
+                ["name", "version"].map(|key| package[key].as_str().unwrap_or(""));
+            let full_name = format!("{name} {version}");
+            if (library == name || library == full_name) && found.insert(full_name) {
+                let needs = package.get("dependencies").and_then(Value::as_array);
+                wanted
+                    .extend(needs.into_iter().flatten().filter_map(Value::as_str).map(Into::into));
+            }
+        }
+    }
+    Ok(found)
+}
+
+fn read(path: &Path) -> Result<Table> {
+    println!("cargo::rerun-if-changed={}", path.display());
+    Ok(std::fs::read_to_string(path)?.parse()?)
 }

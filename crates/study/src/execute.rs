@@ -21,7 +21,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
-use crate::{BUILD, BusiestLink, Error, JobFactory, ProgressFile, Recovery, files};
+use crate::{BUILD, BusiestLink, Error, JobFactory, MEASURING, ProgressFile, Recovery, files};
 
 /// A run that is built and has not begun.
 pub struct PreparedRun<'a> {
@@ -62,6 +62,9 @@ pub struct MeasuredRun {
     /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
     #[serde(default)]
     pub lossless_queues_at_limit: u64,
+    /// The [`MEASURING`] that took its figures. Earlier versions recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub measuring: Option<String>,
 }
 
 impl<'a> PreparedRun<'a> {
@@ -175,6 +178,7 @@ impl MeasuredRun {
             hardware,
             busiest_link,
             lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),
+            measuring: Some(MEASURING.to_owned()),
         })
     }
 
@@ -227,6 +231,11 @@ impl MeasuredRun {
         let mut sources = self.sources.clone();
         note_queues_at_limit(&mut sources, self.lossless_queues_at_limit);
         sources
+    }
+
+    /// Whether this program would take the same figures from the run's tables.
+    pub fn is_current(&self) -> bool {
+        self.measuring.as_deref() == Some(MEASURING)
     }
 
     /// The run, as a verdict takes it.

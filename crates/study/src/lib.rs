@@ -45,7 +45,7 @@ pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
 pub use fabric_explain::Reruns;
 pub use files::{read_small_text, read_small_toml};
-pub use job::{BUILD, InputFile, Job, JobFactory, Key};
+pub use job::{BUILD, InputFile, Job, JobFactory, Key, MEASURING};
 pub use local::{LocalRunner, Retention};
 pub use plan_file::{Plan, PlanFile, planned_beside};
 pub use planner::{Overrides, Planner, Seeds};

@@ -87,14 +87,15 @@ impl LocalRunner {
         }
     }
 
-    /// A result that is damaged, or that lacks records which are now wanted, is made again.
+    /// A result that is damaged, or that lacks records which are now wanted, is made again. One that
+    /// other code has measured is measured again, from its records if it has them.
     fn stored_result(&self, key: Key) -> Option<MeasuredRun> {
         let folder = self.folder(key);
         let measured = MeasuredRun::read_stored(&folder.with_extension("json")).ok()?;
         let are_its_own = |run: &Run| run.summary.digest == measured.summary.digest;
         let has_records =
             || Run::open(&folder).is_ok_and(|run| are_its_own(&run) && run.verify().is_ok());
-        let is_ours = measured.summary.build.as_deref() == Some(BUILD);
+        let is_ours = measured.summary.build.as_deref() == Some(BUILD) && measured.is_current();
         (is_ours && (self.retention == Retention::Metrics || has_records())).then_some(measured)
     }
 

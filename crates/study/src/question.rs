@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use crate::error::At;
 use crate::reports::{self, PAGE, PAGE_OF_RUNS};
 use crate::sweep::{SweepFolder, SweepLock};
-use crate::{BUILD, Error, Planner};
+use crate::{BUILD, Error, MEASURING, Planner};
 
 /// The kinds of search, each of which has its own files in a folder.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -105,7 +105,7 @@ impl Question {
     ) -> Self {
         let (request, files) = planner.sources();
         let hashes = Vec::from_iter(files.iter().map(|(path, bytes)| (path, blake3::hash(bytes))));
-        let asked = format!("{:?}", (BUILD, kind, request, hashes, settings));
+        let asked = format!("{:?}", (BUILD, MEASURING, kind, request, hashes, settings));
         let question = Some(blake3::hash(asked.as_bytes()).to_string());
         Self {
             state: SearchState { budget, search: Some(kind), question },

@@ -31,6 +31,7 @@ fn result(bundle: &str) -> RunResult {
         hardware: None,
         busiest_link: None,
         lossless_queues_at_limit: 0,
+        measuring: None,
     };
     RunResult { bundle: Hash::of(bundle.as_bytes()), figures: None, measured }
 }

@@ -134,6 +134,7 @@ pub(crate) mod tests {
             hardware: None,
             busiest_link: None,
             lossless_queues_at_limit: 0,
+            measuring: None,
         }
     }
 

@@ -121,6 +121,21 @@ fn a_run_that_ended_as_its_command_was_lost_is_done_again_only_if_it_is_damaged(
 }
 
 #[test]
+fn figures_that_other_code_has_measured_are_taken_again_without_a_simulation() {
+    let test_dir = TestDir::with(INCAST);
+    let (runner, batch) = (test_dir.runner(Retention::Records), batch([job(&test_dir, &[], 1)]));
+    let (first, _) = run(&runner, &batch);
+    let mut other = first[0].measured().unwrap().clone();
+    (other.measuring, other.metrics) = (Some("another".into()), Default::default());
+    let stored = fabric_records::add_checksum(&serde_json::to_vec(&other).unwrap());
+    let path = runner.folder(batch.jobs[0].0.key()).with_extension("json");
+    std::fs::write(&path, stored).unwrap();
+    assert_eq!(fabric_study::MeasuredRun::read_stored(&path).unwrap(), other);
+
+    assert_eq!(run(&runner, &batch).0, first, "even the time at which it began is the same");
+}
+
+#[test]
 fn a_run_whose_scenario_is_changed_while_it_is_simulated_leaves_no_result() {
     let test_dir = TestDir::with(INCAST);
     let batch = batch([job(&test_dir, &["reads.0.bytes=10MB"], 1)]);
