@@ -51,7 +51,7 @@ pub use sweep::{Sweep, SweepHandle, SweepPlan, SweepResults, SweepRun, SweepStat
 
 pub use fabric_measure::{Description, Metric, MetricKey, Metrics, Requirement};
 pub use fabric_records::{Run, Status, Summary};
-pub use fabric_scenario::Error as ScenarioError;
+pub use fabric_scenario::{Error as ScenarioError, SeedCount};
 pub use fabric_study::sweep::PointVerdict;
 pub use fabric_study::{Axis, BUILD, Progress, RunCounts, RunProgress, RunStage};
 pub use fabric_verdict as verdict;

@@ -5,18 +5,16 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
+use fabric_scenario::SeedCount;
 use fabric_study::{Recovery, Seeds};
 
 use crate::{CancellationToken, Error, Progress, Result};
-
-/// More runs than this allows would hardly fit in memory, and are most likely a slip.
-const MAX_SEEDS: u64 = 100_000;
 
 type ProgressCallback = dyn Fn(&Progress<'_>) + Send + Sync;
 
 /// How and where a comparison, a sweep or a search does its runs.
 ///
-/// By default each scheme runs on the scenario's one seed, on every core of this machine, in a
+/// By default each scheme runs on the scenario's seeds, on every core of this machine, in a
 /// temporary folder. Only the seeds can change a result; the rest changes how long it takes and
 /// where it is kept. Mistakes are reported by the call that uses the options.
 ///
@@ -31,7 +29,7 @@ type ProgressCallback = dyn Fn(&Progress<'_>) + Send + Sync;
 #[derive(Clone, Default)]
 #[must_use]
 pub struct Options {
-    seed_count: Option<u64>,
+    pub(crate) seed_count: Option<SeedCount>,
     first_seed: Option<u64>,
     pub(crate) threads: Option<usize>,
     pub(crate) out: Option<PathBuf>,
@@ -73,7 +71,16 @@ impl Options {
 
     /// Runs each scheme on this many consecutive seeds. A verdict on one seed is only a quick look.
     pub fn seeds(mut self, count: u64) -> Self {
-        self.seed_count = Some(count);
+        self.seed_count = Some(SeedCount::Fixed(count));
+        self
+    }
+
+    /// Adds seeds to a comparison until its verdict is settled, as `docs/verdict.md` describes.
+    /// Sweeps and searches refuse this.
+    // Off unless the scenario asks for it, because it takes 5 to 15 times the runs of one seed. Use
+    // it before a decision. See journal/230-seeds-auto.md.
+    pub fn auto_seeds(mut self) -> Self {
+        self.seed_count = Some(SeedCount::Auto);
         self
     }
 
@@ -162,8 +169,8 @@ impl Options {
 
     /// Refuses what no scenario could be run with.
     pub(crate) fn check(&self) -> Result<()> {
-        let problem = if !(1..=MAX_SEEDS).contains(&self.seed_range().count) {
-            format!("the number of seeds must be from 1 to {MAX_SEEDS}")
+        let problem = if !(1..=SeedCount::MAX).contains(&self.seed_range().count) {
+            format!("the number of seeds must be from 1 to {}", SeedCount::MAX)
         } else if self.first_seed == Some(0) {
             "seeds start at 1".to_owned()
         } else if self.threads == Some(0) {
@@ -180,7 +187,16 @@ impl Options {
     }
 
     pub(crate) fn seed_range(&self) -> Seeds {
-        Seeds { first: self.first_seed, count: self.seed_count.unwrap_or(1) }
+        let count = if let Some(SeedCount::Fixed(count)) = self.seed_count { count } else { 1 };
+        Seeds { first: self.first_seed, count }
+    }
+
+    /// Refuses what no sweep or search could be run with.
+    pub(crate) fn check_for_study(&self) -> Result<()> {
+        if self.seed_count == Some(SeedCount::Auto) {
+            return Err(Error::invalid_input("a sweep or a search needs a fixed number of seeds"));
+        }
+        self.check()
     }
 
     pub(crate) fn cores(&self) -> usize {

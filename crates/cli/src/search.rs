@@ -49,7 +49,7 @@ impl Search<Advised> {
     /// Plans a search for the cheapest change that meets the scenario's requirements. Candidates are
     /// compared on the seeds of the `options`, and the answer is confirmed on later ones.
     pub fn advice(scenario: &Scenario, advising: &Advising, options: &Options) -> Result<Self> {
-        options.check()?;
+        options.check_for_study()?;
         let adviser = advising.plan(scenario.to_builder().planner(), options.seed_range())?;
         let budget = counted(advising.budget, "run");
         Ok(Self {
@@ -88,7 +88,7 @@ impl Search<Tuned> {
     /// Plans a search of each scheme's parameters and ECN thresholds, with the same budget for each.
     /// Every candidate is run on the seeds of the `options`.
     pub fn tuning(scenario: &Scenario, tuning: &Tuning, options: &Options) -> Result<Self> {
-        options.check()?;
+        options.check_for_study()?;
         let planner = scenario.to_builder().planner();
         let tuner = tuning.plan(planner, &scenario.loaded, options.seed_range())?;
         let budget = counted(tuning.budget, "run") + " for each scheme, before confirmation";
@@ -106,7 +106,7 @@ impl Search<BufferSizes> {
     /// Plans a search for the smallest switch buffer with which each scheme meets the scenario's
     /// requirements, on all the seeds of the `options`.
     pub fn buffer_sizing(scenario: &Scenario, sizing: &Sizing, options: &Options) -> Result<Self> {
-        options.check()?;
+        options.check_for_study()?;
         let planner = scenario.to_builder().planner();
         let sizer = sizing.plan(planner, &scenario.loaded, options.seed_range())?;
         Ok(Self {

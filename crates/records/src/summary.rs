@@ -61,6 +61,9 @@ pub struct Summary {
     /// and a copy of the folder keeps it. A sweep's runs and those of earlier versions have none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub asked_unix_micros: Option<u64>,
+    /// Whether `run --seeds auto` asked for it. A verdict then allows for the repeated tests.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub auto_seeds: bool,
     /// When the last attempt had made its nodes, and simulated time began to pass.
     pub began_unix_seconds: Option<f64>,
     /// How the nodes were spread over processes and threads.

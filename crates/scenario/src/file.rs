@@ -16,6 +16,7 @@ use crate::keys::{keys_of, one, read_part};
 use crate::loads::{Generators, LOAD_KEYS, LoadScale};
 use crate::request::Request;
 use crate::requirements::Requirements;
+use crate::seed_count::SeedCount;
 use crate::topology::{Servers, Storage, TopologySpec};
 use crate::variant::Variant;
 
@@ -34,6 +35,10 @@ pub(crate) struct ScenarioFile {
     /// The source of all randomness.
     #[schemars(default = "one::<u64>")]
     pub seed: u64,
+    /// On how many seeds `run` compares the schemes, unless `--seeds` is given. "auto" adds seeds
+    /// until the verdict is settled. The key has no effect on a run, a sweep or a search.
+    #[serde(default, skip_serializing)]
+    pub seeds: SeedCount,
     /// Nodes and links.
     pub topology: TopologySpec,
     /// Groups the hosts into GPU servers and scale-up domains.
@@ -95,6 +100,7 @@ impl ScenarioFile {
             profile: root.read("profile")?.flatten(),
             schemes: root.read("schemes")?.unwrap_or_else(default_schemes),
             seed: root.read("seed")?.unwrap_or_else(one),
+            seeds: root.read("seeds")?.unwrap_or_default(),
             topology: TopologySpec::read(topology)?,
             servers: root.read("servers")?.flatten(),
             storage: root.read("storage")?.flatten(),

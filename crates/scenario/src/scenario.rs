@@ -20,6 +20,7 @@ use crate::loader::{Loader, StaticInputs};
 use crate::profiles::uet_htsim;
 use crate::request::Request;
 use crate::requirements::{Requirement, check_named_loads};
+use crate::seed_count::SeedCount;
 use crate::topology::reach;
 use crate::variant::Variant;
 use crate::warnings;
@@ -131,6 +132,11 @@ impl Scenario {
     /// The seed to use unless the user gives another.
     pub fn seed(&self) -> u64 {
         self.file.seed
+    }
+
+    /// On how many seeds to compare the schemes, unless the user says otherwise.
+    pub fn seed_count(&self) -> SeedCount {
+        self.file.seeds
     }
 
     /// What a scheme must achieve to pass.

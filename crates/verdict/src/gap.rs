@@ -232,7 +232,8 @@ fn chance_of_mishaps(seeds: usize) -> f64 {
     2.0 * 0.25_f64.powf(seeds as f64)
 }
 
-fn student_interval(samples: &[f64], family: usize) -> Option<[f64; 2]> {
+/// The interval of the mean of the `samples`, as one of a `family`. It is `None` if one is infinite.
+pub(super) fn student_interval(samples: &[f64], family: usize) -> Option<[f64; 2]> {
     let count = samples.len() as f64;
     let t = StudentsT::new(0.0, 1.0, count - 1.0).ok()?;
     let tail = allowed_error(family) / 2.0;

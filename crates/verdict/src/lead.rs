@@ -5,10 +5,29 @@ use fabric_scenario::{Metric, MetricKey};
 use serde::Serialize;
 
 use crate::assessment::{Assessment, RequirementStatus};
-use crate::gap::{Gap, MIN_SEEDS_IF_SURE, RelativeRank, WIDE_FACTOR, log_utility};
+use crate::gap::{
+    Gap, MIN_SEEDS_IF_SURE, RelativeRank, WIDE_FACTOR, log, log_utility, student_interval,
+};
 use crate::rank_key::{RankKey, unexcused_losses};
 use crate::ranking::Standing;
 use crate::score::{Score, aspects, figures, figures_of_finished, is_finite};
+
+/// The numbers of seeds at which `--seeds auto` examines a verdict.
+pub(crate) const LOOKS: [u64; 3] = [5, 10, 15];
+
+/// Two schemes are level if the figure that orders them surely differs by less than this factor.
+pub(crate) const LEVEL_FACTOR: f64 = 1.05;
+
+/// Whether more seeds could change the order of the leader and a rival.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Order {
+    /// The rival surely ranks behind.
+    Sure,
+    /// They differ too little for their order to matter.
+    Level,
+    /// Neither is shown.
+    Open,
+}
 
 /// How sure the first place is, from least to most.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -36,6 +55,7 @@ pub(crate) struct Lead {
     /// How many seeds those are.
     pub seeds: usize,
     pub certainty: Certainty,
+    pub order: Order,
     pub leaders_key: RankKey,
     pub rivals_key: RankKey,
     /// Where the rival stands on each metric that counts.
@@ -53,7 +73,8 @@ pub(crate) struct Lead {
 
 impl Lead {
     /// The lead `is_decided` if something other than figures settles it, such as a broken promise.
-    pub fn of(leader: &Standing, rival: &Standing, is_decided: bool) -> Self {
+    /// If the test `is_sequential`, its intervals must hold at all the [`LOOKS`] together.
+    pub fn of(leader: &Standing, rival: &Standing, is_decided: bool, is_sequential: bool) -> Self {
         let required = leader.assessments.iter().map(|it| it.requirement.key());
         let scored = aspects(&leader.runs).into_iter().flatten().map(MetricKey::from);
         let mut keys = Vec::from_iter(scored.chain(required));
@@ -62,10 +83,12 @@ impl Lead {
         let losses = [rival, leader].map(|it| {
             Vec::from_iter(it.runs.iter().map(|&run| unexcused_losses(run, &it.assessments) as f64))
         });
-        let family = keys.len() + usize::from(losses[0] != losses[1]);
+        let looks = if is_sequential { LOOKS.len() } else { 1 };
+        let family = looks * (keys.len() + usize::from(losses[0] != losses[1]));
         let mut lead = Self {
             seeds: leader.runs.len(),
             certainty: Certainty::QuickLook,
+            order: Order::Open,
             leaders_key: leader.key,
             rivals_key: rival.key,
             gaps: Vec::new(),
@@ -80,6 +103,15 @@ impl Lead {
         Gap::allow_for_luck(&mut lead.gaps, lead.seeds);
         if lead.seeds > 1 {
             lead.certainty = if is_decided { Certainty::Clear } else { lead.call(leader, rival) };
+        }
+        if LOOKS.contains(&(lead.seeds as u64).min(LOOKS[LOOKS.len() - 1])) {
+            let interval = student_interval(&deciding_leads(leader, rival), looks);
+            lead.order = match (lead.certainty, interval) {
+                (Certainty::Clear, _) => Order::Sure,
+                (Certainty::TradeOff, Some([low, _])) if low > 0.0 => Order::Sure,
+                (_, Some([low, high])) if high.max(-low) < LEVEL_FACTOR.ln() => Order::Level,
+                _ => Order::Open,
+            };
         }
         lead
     }
@@ -168,6 +200,29 @@ impl Lead {
         }
         sum > 0.0
     }
+}
+
+/// The leader's lead on each seed, as a logarithm, in the figure that orders the two. That is the size
+/// of their misses, or else their score. There are none if an earlier step of the ranking orders them.
+fn deciding_leads(leader: &Standing, rival: &Standing) -> Vec<f64> {
+    if (leader.key.losses, leader.key.misses) != (rival.key.losses, rival.key.misses) {
+        return Vec::new();
+    }
+    let room = |standing: &Standing, position: usize| -> f64 {
+        let missed = standing.assessments.iter().filter(|it| it.status != RequirementStatus::Pass);
+        let room = |Assessment { requirement, .. }: &Assessment| {
+            let figure = standing.runs[position].0.get(requirement.key())?;
+            let metric = requirement.metric;
+            Some(metric.better().lead(log(metric, figure), log(metric, requirement.limit)))
+        };
+        missed.filter_map(room).sum()
+    };
+    let score = |standing: &Standing, position: usize| Score::of(&[standing.runs[position]]);
+    let lead = |position| match leader.key.distance == rival.key.distance {
+        true => score(leader, position).lead_over(&score(rival, position)),
+        false => room(leader, position) - room(rival, position),
+    };
+    (0..leader.runs.len()).map(lead).collect()
 }
 
 /// See [`Lead::objections`].

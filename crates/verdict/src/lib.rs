@@ -4,6 +4,7 @@
 
 pub mod advice;
 mod assessment;
+mod auto_seeds;
 mod comparison;
 mod drawback;
 mod gap;
@@ -34,6 +35,7 @@ use lead::Lead;
 use ranking::Entrant;
 
 pub use assessment::{Assessment, RequirementStatus, requirement_title};
+pub use auto_seeds::AutoSeeds;
 pub use comparison::{AnalysedRun, Comparison, SetupOf, Variant};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
 pub use gap::typical;
@@ -64,6 +66,9 @@ pub struct Verdict {
     pub certainty: Certainty,
     /// The seeds that every scheme with results finished. Two schemes are compared on all that they share.
     pub seeds: Vec<u64>,
+    /// What is settled and what is not, if `--seeds auto` chose the number of seeds.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub auto_seeds: Option<AutoSeeds>,
     /// Every scheme, best first. Those that are not ranked come last.
     #[serde(rename = "standings")]
     pub schemes: Vec<SchemeResult>,
@@ -179,6 +184,14 @@ impl Verdict {
         let mut verdict = Self::without_words(runs, requirements);
         verdict.best = verdict.leader().map(|leader| leader.scheme.clone());
         verdict.best_on_sale = verdict.leader_on_sale().map(|leader| leader.scheme.clone());
+        if runs.iter().any(|run| run.has_auto_seeds) {
+            let state = AutoSeeds::of(&verdict, &on_sale::contest(&verdict, runs), runs);
+            // Nobody asked for the later seeds of a scheme that was dropped.
+            for result in verdict.schemes.iter_mut().filter(|it| state.has_dropped(it)) {
+                result.missing_seeds.clear();
+            }
+            verdict.auto_seeds = Some(state);
+        }
         words::fill_in(&mut verdict, runs);
         verdict
     }
@@ -195,7 +208,8 @@ impl Verdict {
 
         let seeds = shared_seeds(&rankable);
         if !seeds.is_empty() {
-            rank(&mut rankable, &seeds, requirements);
+            let is_sequential = runs.iter().any(|run| run.has_auto_seeds);
+            rank(&mut rankable, &seeds, requirements, is_sequential);
         }
         let has_deadlocked = others.iter().any(|it| it.result.grade == Grade::Deadlocked);
         let leads = rankable.iter().filter_map(|it| it.result.lead.as_ref());
@@ -214,6 +228,7 @@ impl Verdict {
             best_on_sale: None,
             certainty,
             seeds,
+            auto_seeds: None,
             schemes: results,
             notes: Vec::new(),
             assumptions: Vec::new(),
@@ -363,7 +378,12 @@ impl<'a> Candidate<'a> {
 }
 
 /// Sorts the `candidates`, which all have these `seeds`, and compares each with the leader.
-fn rank(candidates: &mut [Candidate], seeds: &[u64], requirements: &[Requirement]) {
+fn rank(
+    candidates: &mut [Candidate],
+    seeds: &[u64],
+    requirements: &[Requirement],
+    is_sequential: bool,
+) {
     let entrants = Vec::from_iter(candidates.iter().map(Candidate::entrant));
     let order = ranking::rank(&entrants, requirements);
     let lead_over = |position: usize| {
@@ -375,6 +395,7 @@ fn rank(candidates: &mut [Candidate], seeds: &[u64], requirements: &[Requirement
             &leader.against(rival, requirements),
             &rival.against(leader, requirements),
             keeps_promises && !theirs.broken_promises.is_empty(),
+            is_sequential,
         )
     };
     let leads = Vec::from_iter(order.iter().map(|&it| (it != order[0]).then(|| lead_over(it))));

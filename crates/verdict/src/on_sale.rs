@@ -2,7 +2,6 @@
 
 use fabric_measure::phrases::listed;
 use fabric_model::hardware::{Availability, Hardware};
-use fabric_scenario::Requirement;
 
 use super::words::{caveats, requirements_met};
 use super::{Certainty, RunResult, SchemeResult, Verdict};
@@ -61,16 +60,19 @@ pub(super) fn statement(verdict: &Verdict, runs: &[RunResult]) -> Option<String>
 
 /// The verdict's gaps are all measured from its leader, so they say nothing about how the schemes on
 /// sale compare with each other. This ranks those again among themselves.
+pub(super) fn contest(verdict: &Verdict, runs: &[RunResult]) -> Verdict {
+    let is_on_sale = |run: &&RunResult| ranked(verdict).any(|it| it.scheme == run.scheme);
+    let runs = Vec::from_iter(runs.iter().filter(is_on_sale).cloned());
+    Verdict::without_words(&runs, &verdict.scope.requirements)
+}
+
+/// Whether the `best` scheme on sale is surely ahead of the others on sale.
 fn has_sure_lead(verdict: &Verdict, best: &SchemeResult, runs: &[RunResult]) -> bool {
     // With one seed nothing is sure, which the verdict says anyway.
     if verdict.seeds.len() == 1 || ranked(verdict).count() == 1 {
         return true;
     }
-    let is_on_sale = |run: &&RunResult| ranked(verdict).any(|it| it.scheme == run.scheme);
-    let runs = Vec::from_iter(runs.iter().filter(is_on_sale).cloned());
-    let requirements: Vec<Requirement> =
-        best.requirements.iter().map(|it| it.requirement.clone()).collect();
-    let among_them = Verdict::without_words(&runs, &requirements);
+    let among_them = contest(verdict, runs);
     among_them.certainty >= Certainty::TradeOff
         && among_them.leader().is_some_and(|leader| leader.scheme == best.scheme)
 }

@@ -15,6 +15,8 @@ pub struct RunResult {
     pub scheme: String,
     /// The seed.
     pub seed: u64,
+    /// Whether `--seeds auto` asked for it, so that the number of seeds depends on the results.
+    pub has_auto_seeds: bool,
     /// Its digest, if it has one.
     pub digest: Option<String>,
     /// How it ended.
@@ -80,6 +82,7 @@ impl RunResult {
         Self {
             scheme,
             seed,
+            has_auto_seeds: summary.auto_seeds,
             digest: summary.digest.clone(),
             termination: Termination::of(summary),
             metrics,

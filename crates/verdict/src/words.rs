@@ -34,10 +34,13 @@ pub struct Statements {
 }
 
 pub(super) fn fill_in(verdict: &mut Verdict, runs: &[RunResult]) {
-    let [answer, certainty] = match verdict.leader() {
+    let [answer, mut certainty] = match verdict.leader() {
         Some(leader) => [who_leads(verdict, leader), how_sure(verdict, leader)],
         None => no_ranking(verdict),
     };
+    if let Some(sentence) = verdict.auto_seeds.as_ref().and_then(|it| it.sentence()) {
+        certainty += &format!(" {sentence}");
+    }
     let drawback = verdict.leader().and_then(|leader| drawback::sentence(verdict, leader));
     let on_sale = on_sale::statement(verdict, runs);
     let queue_limit = queue_limit::statement(&verdict.schemes);
@@ -421,6 +424,19 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
         notes.extend(name_seeds(stopped).map(|seeds| {
             format!("{scheme} did not run to the end on {seeds}, which counts for nothing here.")
         }));
+        if let Some(auto_seeds) = &verdict.auto_seeds {
+            let has_fewer = verdict.schemes.iter().any(|it| it.seeds.len() > result.seeds.len());
+            if has_fewer && result.rank.is_some() {
+                let seeds = counted(result.seeds.len() as u64, "seed");
+                notes.push(match auto_seeds.open.contains(scheme) {
+                    true => format!("{scheme} has only {seeds}, and is compared on those."),
+                    false => format!(
+                        "The place of {scheme} was settled after {seeds}, so it got no more."
+                    ),
+                });
+            }
+            continue;
+        }
         let unshared = result.seeds.iter().filter(|seed| !verdict.seeds.contains(seed));
         notes.extend(result.rank.and(name_seeds(unshared.copied())).map(|seeds| {
             format!(

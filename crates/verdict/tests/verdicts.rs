@@ -13,6 +13,7 @@ use fabric_verdict::{
 /// Runs of a scheme on seeds 1, 2, ..., with these read times in milliseconds.
 fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
     let run = |(seed, time): (u64, &f64)| RunResult {
+        has_auto_seeds: false,
         scheme: scheme.into(),
         seed,
         digest: None,

@@ -1,20 +1,22 @@
 //! The runs of a comparison, checked before any is started.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::SystemTime;
 
 use fabric_measure::has_fabric_and_load;
 use fabric_records::{Run, RunWriter, Summary};
-use fabric_scenario::{Loader, Request};
+use fabric_scenario::{Loader, Request, SeedCount};
 use fabric_study::{
-    JobFactory, Plan, PlanFile, PlannedRun, ensure_resumable, other_input, reports,
+    JobFactory, Plan, PlanFile, PlannedRun, Seeds, ensure_resumable, other_input, reports,
 };
+use fabric_verdict::AutoSeeds;
 
 use super::outdated::Withdrawn;
 use super::search::runs_in;
 use super::{Simulated, find_runs};
-use crate::backend::Backend;
+use crate::backend::{Backend, RunFolders};
 use crate::output::OutputDir;
 use crate::{Error, Options, Processes, Result, Scenario};
 
@@ -39,6 +41,8 @@ const SHORT_LOOKAHEAD_NS: u64 = 100;
 /// ```
 pub struct ComparisonPlan {
     pub(super) runs: Vec<PlannedRun>,
+    /// With automatic seeds, the runs that the verdict has not asked for yet, in order of seed.
+    reserve: Option<Vec<PlannedRun>>,
     /// Set only when a whole folder is resumed: its runs that have a result already.
     pub(super) ended_before: Option<Vec<Run>>,
     /// When the latest run in the folder was asked for, in microseconds since 1970.
@@ -52,7 +56,12 @@ impl ComparisonPlan {
     /// Plans every scheme of the `scenario` on every seed of the `options`.
     pub fn new(scenario: &Scenario, options: &Options) -> Result<Self> {
         options.check()?;
-        let seeds = options.seed_range().of(&scenario.loaded)?;
+        let seed_count = options.seed_count.unwrap_or(scenario.loaded.seed_count());
+        let count = match seed_count {
+            SeedCount::Fixed(count) => count,
+            SeedCount::Auto => AutoSeeds::LIMIT,
+        };
+        let seeds = Seeds { count, ..options.seed_range() }.of(&scenario.loaded)?;
         let out = OutputDir::of(options)?;
         let runs = PlannedRun::all(&scenario.loaded, seeds.clone(), out.path());
         // A verdict would not find a run behind a link, and resuming would write to another folder.
@@ -71,7 +80,37 @@ impl ComparisonPlan {
             warnings.extend(short_lookahead_warning(first, processes)?);
         }
         let latest_asked = present.iter().filter_map(|run| run.summary.asked_unix_micros).max();
-        Ok(Self { runs, ended_before: None, latest_asked, out, options: options.clone(), warnings })
+        let options = options.clone();
+        let mut plan =
+            Self { runs, reserve: None, ended_before: None, latest_asked, out, options, warnings };
+        if seed_count == SeedCount::Auto {
+            plan.reserve = Some(std::mem::take(&mut plan.runs));
+            plan.add_seeds(scenario.schemes());
+            // A command that is resumed first completes the rounds that it had begun.
+            while plan.add_seeds(&plan.begun_in_reserve()) {}
+        }
+        Ok(plan)
+    }
+
+    /// Moves the next round of each of these `schemes` out of the reserve. Returns whether there was any.
+    fn add_seeds(&mut self, schemes: &[String]) -> bool {
+        let Some(reserve) = &mut self.reserve else { return false };
+        let (first_seed, known) =
+            (self.runs.first().or(reserve.first()).map_or(0, |it| it.seed), self.runs.len());
+        let is_next = |run: &mut PlannedRun| {
+            let count = self.runs.iter().filter(|it| it.label == run.label).count() as u64;
+            schemes.contains(&run.label)
+                && Some(run.seed - first_seed) < AutoSeeds::next_count(count)
+        };
+        let round = Vec::from_iter(reserve.extract_if(.., is_next));
+        self.runs.extend(round);
+        self.runs.len() > known
+    }
+
+    /// The scheme of each run in the reserve that has a folder.
+    fn begun_in_reserve(&self) -> Vec<String> {
+        let begun = self.reserve.iter().flatten().filter(|run| run.dir.exists());
+        begun.map(|run| run.label.clone()).collect()
     }
 
     /// Plans to finish the runs in or below `dir` that were cut short, each with the scenario and
@@ -90,6 +129,7 @@ impl ComparisonPlan {
         let out = OutputDir::Named(dir.as_ref().to_owned());
         Ok(Self {
             runs,
+            reserve: None,
             ended_before: Some(ended),
             latest_asked: None,
             out,
@@ -104,32 +144,50 @@ impl ComparisonPlan {
     }
 
     /// Does the runs. Every `report.html` and `verdict.json` that would lack them is removed first.
+    /// With automatic seeds it judges them, and does more for as long as the verdict asks for them.
     ///
     /// If it is cancelled on this machine, it returns the runs that were started. A cluster goes on
     /// with its runs, so there a cancellation gives [`Error::Cancelled`], with the batch's id.
     pub fn simulate(self) -> Result<Simulated> {
-        let backend = Backend::open(&self.options)?;
-        let out = self.out.path();
-        reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?;
-        let earlier_stages = self.stages();
-        let runs = self.runs.iter().zip(&earlier_stages);
-        let to_do = runs.filter(|(_, stage)| **stage != Stage::Ended).map(|(run, _)| &*run.dir);
-        let withdrawn = Withdrawn::before(&Vec::from_iter(to_do), out)?;
         // A run may have been killed between writing its result and removing its checkpoints.
         for run in self.ended_before.iter().flatten() {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();
         }
-        // With one run, there is no moment at which some have begun and others have not.
-        let plan = self.plan().filter(|_| self.runs.len() > 1 && self.out.is_kept());
         let asked = self.time_of_asking();
-        let plan = plan.map(|plan| Plan { asked_unix_micros: Some(asked), ..plan });
-        let plan_file = plan.and_then(|plan| PlanFile::write(out, &plan));
-        let folders = backend.fill_folders(&self.runs, &self.options, asked);
+        let (mut simulated, mut done) = (Simulated::new(self), 0);
+        loop {
+            let (folders, warnings) = simulated.plan.simulate_from(done, asked)?;
+            done = simulated.plan.runs.len();
+            simulated.add(folders, warnings);
+            if simulated.plan.reserve.as_ref().is_none_or(Vec::is_empty) {
+                return Ok(simulated);
+            }
+            let open = simulated.schemes_that_need_seeds()?;
+            if !simulated.plan.add_seeds(&open) {
+                return Ok(simulated);
+            }
+        }
+    }
 
-        let stages = self.stages();
+    /// Does the runs from the position `first` on. Returns their folders, and any warnings.
+    fn simulate_from(&self, first: usize, asked: u64) -> Result<(RunFolders, Vec<String>)> {
+        let backend = Backend::open(&self.options)?;
+        let (out, round) = (self.out.path(), &self.runs[first..]);
+        reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?;
+        let earlier_stages = stages(round);
+        let runs = round.iter().zip(&earlier_stages);
+        let to_do = runs.filter(|(_, stage)| **stage != Stage::Ended).map(|(run, _)| &*run.dir);
+        let withdrawn = Withdrawn::before(&Vec::from_iter(to_do), out)?;
+        // With one run, there is no moment at which some have begun and others have not.
+        let is_published = round.len() > 1 && self.out.is_kept() && self.ended_before.is_none();
+        let plans = if is_published { self.plans(round, asked) } else { Vec::new() };
+        let plan_files = Vec::from_iter(plans.iter().filter_map(|it| PlanFile::write(out, it)));
+        let folders = backend.fill_folders(round, &self.options, asked);
+
+        let stages = stages(round);
         let absent = stages.iter().filter(|&&stage| stage == Stage::Absent).count();
-        if let Some(plan_file) = plan_file.filter(|_| absent == 0 || absent == stages.len()) {
-            plan_file.remove();
+        if absent == 0 || absent == self.runs.len() {
+            plan_files.into_iter().for_each(PlanFile::remove);
         }
         let mut warnings = Vec::new();
         if stages == earlier_stages {
@@ -137,16 +195,14 @@ impl ComparisonPlan {
         } else {
             warnings = withdrawn.warnings();
         }
-        Ok(Simulated::new(self, folders?, warnings))
-    }
-
-    fn stages(&self) -> Vec<Stage> {
-        let stage = |run: &PlannedRun| match Run::open_unverified(&run.dir) {
-            Ok(run) if !run.summary.can_resume() => Stage::Ended,
-            _ if run.dir.exists() => Stage::Begun,
-            _ => Stage::Absent,
-        };
-        self.runs.iter().map(stage).collect()
+        let mut folders = folders?;
+        if self.reserve.is_some() {
+            for run in folders.runs.iter_mut().filter(|run| !run.summary.can_resume()) {
+                run.summary.auto_seeds = true;
+                run.write_summary().map_err(Error::incomplete)?;
+            }
+        }
+        Ok((folders, warnings))
     }
 
     /// The time in microseconds since 1970, but after every run in the folder even if the clock is behind.
@@ -155,13 +211,28 @@ impl ComparisonPlan {
         now.max(self.latest_asked.map_or(0, |latest| latest + 1))
     }
 
-    /// Its schemes and seeds, unless it resumes a whole folder.
-    pub(super) fn plan(&self) -> Option<Plan> {
-        let (first, last) = (self.runs.first()?, self.runs.last()?);
-        let schemes = first.scenario.labels().to_vec();
-        let plan = Plan { schemes, seeds: first.seed..=last.seed, asked_unix_micros: None };
-        self.ended_before.is_none().then_some(plan)
+    /// The seeds that the schemes of a `round` will then have, with one plan for each number of seeds.
+    fn plans(&self, round: &[PlannedRun], asked: u64) -> Vec<Plan> {
+        let mut by_last_seed = BTreeMap::<u64, Vec<String>>::new();
+        for label in round[0].scenario.labels() {
+            if let Some(last) = round.iter().rfind(|run| run.label == *label) {
+                by_last_seed.entry(last.seed).or_default().push(label.clone());
+            }
+        }
+        let first = self.runs[0].seed;
+        let plan =
+            |(last, schemes)| Plan { schemes, seeds: first..=last, asked_unix_micros: Some(asked) };
+        by_last_seed.into_iter().map(plan).collect()
     }
+}
+
+fn stages(runs: &[PlannedRun]) -> Vec<Stage> {
+    let stage = |run: &PlannedRun| match Run::open_unverified(&run.dir) {
+        Ok(run) if !run.summary.can_resume() => Stage::Ended,
+        _ if run.dir.exists() => Stage::Begun,
+        _ => Stage::Absent,
+    };
+    runs.iter().map(stage).collect()
 }
 
 /// How far a planned run has come, as its folder shows.

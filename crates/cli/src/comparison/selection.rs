@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 
 use fabric_measure::{comparable_groups, latest_run};
 use fabric_records::Run;
-use fabric_study::{Plan, planned_beside};
+use fabric_study::planned_beside;
 use fabric_verdict::{NamedRun, Scope};
 
 use super::search::{Present, runs_below, runs_in};
@@ -19,9 +19,9 @@ use crate::{Error, Result};
 /// Which runs lead the choice in a folder.
 #[derive(Clone)]
 pub(super) enum Lead {
-    /// Those in these folders, which one command asked for by this plan. Others join only from the
-    /// places in which a command makes runs.
-    Planned(Vec<PathBuf>, Plan),
+    /// Those in these folders, which one command asked for with these schemes and seeds. Others join
+    /// only from the places in which a command makes runs.
+    Planned(Vec<PathBuf>, Vec<(String, u64)>),
     /// The latest of those in these folders, or of all if none of them is there.
     LatestOf(HashSet<PathBuf>),
     /// The one in this folder. Its requirements hold even if it is not the latest.
@@ -101,8 +101,8 @@ impl Selection {
             _ => latest_run(&runs).map_err(Error::incomplete)?.cloned(),
         };
         let mut planned = planned_beside(&runs, dir);
-        if let Lead::Planned(_, plan) = lead {
-            planned.extend(plan.runs().map(|(scheme, seed)| (scheme.to_owned(), seed)));
+        if let Lead::Planned(_, asked) = lead {
+            planned.extend(asked.iter().cloned());
         }
         let mut notes = notes_on_left_out(&runs, &left_out);
         notes.extend(note_on("in these folders", "you may not read them", &forbidden));

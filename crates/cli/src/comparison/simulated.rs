@@ -17,11 +17,13 @@ use crate::{Error, Result};
 
 /// The run folders that a [`ComparisonPlan`] left, before they are measured and judged.
 pub struct Simulated {
-    plan: ComparisonPlan,
+    pub(super) plan: ComparisonPlan,
     /// The runs of a resumed folder that had ended before, and then those that were just done.
     runs: Vec<Run>,
     missing: Vec<MissingRun>,
     warnings: Vec<String>,
+    /// The results, if the runs were measured to see whether they need more seeds.
+    measured: Option<Results>,
 }
 
 /// A planned run that left no folder.
@@ -37,9 +39,28 @@ pub struct MissingRun {
 }
 
 impl Simulated {
-    pub(super) fn new(plan: ComparisonPlan, folders: RunFolders, warnings: Vec<String>) -> Self {
-        let runs = plan.ended_before.iter().flatten().cloned().chain(folders.runs).collect();
-        Self { plan, runs, missing: folders.missing, warnings }
+    /// The state before the `plan` has done any run.
+    pub(super) fn new(plan: ComparisonPlan) -> Self {
+        let runs = plan.ended_before.clone().unwrap_or_default();
+        Self { plan, runs, missing: Vec::new(), warnings: Vec::new(), measured: None }
+    }
+
+    /// Takes in a round of runs.
+    pub(super) fn add(&mut self, folders: RunFolders, warnings: Vec<String>) {
+        self.runs.extend(folders.runs);
+        self.missing.extend(folders.missing);
+        self.warnings.extend(warnings);
+        self.measured = None;
+    }
+
+    /// Judges the runs so far, and returns the schemes whose results are not settled. There are none
+    /// if a run is missing, because no later round could then be judged.
+    pub(super) fn schemes_that_need_seeds(&mut self) -> Result<Vec<String>> {
+        if !self.is_complete() || self.ensure_accepted().is_err() {
+            return Ok(Vec::new());
+        }
+        let results = self.measured.insert(self.measure(&Arc::default())?);
+        Ok(results.verdict().auto_seeds.iter().flat_map(|it| it.open.clone()).collect())
     }
 
     /// Names the reports in other folders that these runs have put out of date.
@@ -79,23 +100,8 @@ impl Simulated {
     /// Does as [`Self::judge`], but gives [`Error::Cancelled`] if `should_stop` is set meanwhile.
     pub(crate) fn judge_unless(&self, should_stop: Arc<AtomicBool>) -> Result<Results> {
         self.ensure_accepted()?;
-        let ComparisonPlan { runs: planned, out, options, .. } = &self.plan;
-        let folders = planned.iter().map(|run| run.dir.clone());
-        let lead = match self.plan.plan() {
-            Some(plan) => Lead::Planned(folders.collect(), plan),
-            // A resumed folder may hold the runs of several commands, which must not share a verdict.
-            None => Lead::LatestOf(folders.collect()),
-        };
-        let mut selection = Selection::of(out.path(), &lead)?;
-        // A large flow file is slow to parse, so a scenario that is at hand is not read again.
-        let at_hand: HashMap<_, _> = planned.iter().map(|run| (&run.dir, &run.scenario)).collect();
-        let setup_of = |run: &Run| match at_hand.get(&run.dir) {
-            Some(scenario) => Setup::given(scenario, run),
-            None => Setup::of(run),
-        };
-        selection.runs = selection.runs.into_iter().map(|it| it.stopped_by(&should_stop)).collect();
-        let results =
-            within_threads(options.cores(), || Results::of(selection, lead, out, &setup_of));
+        let ComparisonPlan { out, options, .. } = &self.plan;
+        let results = self.measured.clone().map_or_else(|| self.measure(&should_stop), Ok);
         if should_stop.load(Ordering::Relaxed) {
             return Err(Error::Cancelled("the runs have ended, but were not judged".into()));
         }
@@ -106,6 +112,26 @@ impl Simulated {
             return Ok(results);
         }
         within_threads(options.cores(), || results.update_report())
+    }
+
+    fn measure(&self, should_stop: &Arc<AtomicBool>) -> Result<Results> {
+        let ComparisonPlan { runs: planned, out, options, .. } = &self.plan;
+        let folders = planned.iter().map(|run| run.dir.clone());
+        let names = planned.iter().map(|run| (run.label.clone(), run.seed));
+        let lead = match self.plan.ended_before {
+            None => Lead::Planned(folders.collect(), names.collect()),
+            // A resumed folder may hold the runs of several commands, which must not share a verdict.
+            Some(_) => Lead::LatestOf(folders.collect()),
+        };
+        let mut selection = Selection::of(out.path(), &lead)?;
+        // A large flow file is slow to parse, so a scenario that is at hand is not read again.
+        let at_hand: HashMap<_, _> = planned.iter().map(|run| (&run.dir, &run.scenario)).collect();
+        let setup_of = |run: &Run| match at_hand.get(&run.dir) {
+            Some(scenario) => Setup::given(scenario, run),
+            None => Setup::of(run),
+        };
+        selection.runs = selection.runs.into_iter().map(|it| it.stopped_by(should_stop)).collect();
+        within_threads(options.cores(), || Results::of(selection, lead, out, &setup_of))
     }
 
     /// Fails unless [`Self::is_complete`].

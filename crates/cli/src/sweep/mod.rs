@@ -116,7 +116,7 @@ impl Sweep {
 
     /// Checks every point, and starts no run.
     pub fn plan(&self, options: &Options) -> Result<SweepPlan> {
-        options.check()?;
+        options.check_for_study()?;
         let points = fabric_study::sweep::Sweep {
             axes: self.axes.clone(),
             samples: self.samples,

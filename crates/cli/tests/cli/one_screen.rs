@@ -264,7 +264,7 @@ fn json_is_all_that_is_on_standard_output() {
 #[test]
 fn a_result_of_the_lossless_watchdog_is_followed_by_a_run_with_a_real_one() {
     let test_dir = TestDir::new();
-    let command = "run starter --scheme pfc-only --set watchdog.bound=200us --threads 2";
+    let command = "run starter --seeds 1 --scheme pfc-only --set watchdog.bound=200us --threads 2";
     let ended = test_dir.call(command).exits(0).prints("pfc-only cannot be bought");
     let (_, next) = ended.stdout.split_once("Next, to see it with a real switch's").unwrap();
     assert!(next.contains("--set watchdog.action=drop"), "{next}");

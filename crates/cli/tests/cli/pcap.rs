@@ -216,7 +216,9 @@ fn a_nak_names_the_lost_packet_and_the_sender_goes_back_to_it() {
 #[test]
 fn a_time_range_and_a_snap_length_give_a_part_of_the_whole() {
     let test_dir = TestDir::new();
-    test_dir.call("run starter --scheme dcqcn --set training=[] --threads 2 --out o").exits(0);
+    test_dir
+        .call("run starter --seeds 1 --scheme dcqcn --set training=[] --threads 2 --out o")
+        .exits(0);
     let run = test_dir.run_folder("o", "dcqcn", 1);
     let whole = decode(&test_dir, &run, "--port 64:17 --threads 1");
     let part =

@@ -106,7 +106,7 @@ impl Sweep {
     fn points(&self) -> Result<Vec<Overrides>, Error> {
         for (position, axis @ Axis { key, values }) in self.axes.iter().enumerate() {
             let problem = match key.as_str() {
-                "seed" => "is varied by --seed and --seeds",
+                "seed" | "seeds" => "is varied by --seed and --seeds",
                 "scheme" | "schemes" => "is varied by --scheme",
                 _ if matches!(values, Values::List(list) if list.is_empty()) => "has no values",
                 _ if self.axes[..position].iter().any(|it| it.has_same_key(axis)) => {

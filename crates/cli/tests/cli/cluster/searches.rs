@@ -61,3 +61,18 @@ fn every_command_that_simulates_obeys_the_environment_and_says_where_it_runs() {
     call("c/cluster.toml", "sweep --watch there-1").prints("runs done");
     call("c/cluster.toml", "run here-0 --resume").complains("Running on this machine although");
 }
+
+#[test]
+fn automatic_seeds_give_the_same_verdict_on_a_cluster_as_on_one_machine() {
+    let cluster = Cluster::with_workers(2);
+    let two = r#"scheme.two = { base = "dcqcn", set = { nic.qps = 2 } }"#;
+    cluster.test_dir.write("race.toml", COLLISIONS.to_owned() + two);
+    let verdict = |place: &str| {
+        let command = format!("run race.toml --scheme dcqcn,two --seeds auto --json {place}");
+        let printed = cluster.test_dir.call(&command).exits(0).stdout;
+        serde_json::from_str::<serde_json::Value>(&printed).unwrap()["verdict"].take()
+    };
+    let there = verdict(&format!("--out there {THERE}"));
+    assert!(there["seeds"].as_array().unwrap().len() > 5);
+    assert_eq!(there["standings"], verdict("--out here --threads 2")["standings"]);
+}

@@ -3,7 +3,7 @@
 use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
-use fabric_bench::{Checkpointing, Processes};
+use fabric_bench::{Checkpointing, Processes, SeedCount};
 
 use super::output::Output;
 
@@ -11,9 +11,10 @@ use super::output::Output;
 pub struct Args {
     #[command(flatten)]
     pub what: crate::study::ScenarioArgs,
-    /// How many seeds to run each scheme on
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..=100_000))]
-    pub seeds: u64,
+    /// How many seeds to run each scheme on. With auto, 5 to 15: as many as settle the verdict
+    /// (default: the scenario's, or 1)
+    #[arg(long, value_name = "N|auto")]
+    pub seeds: Option<SeedCount>,
     /// Where to put the results (default: a new folder in results/)
     #[arg(long, value_name = "DIR")]
     pub out: Option<PathBuf>,

@@ -8,7 +8,8 @@ mod resume;
 use std::mem::ManuallyDrop;
 use std::path::Path;
 
-use fabric_bench::{ComparisonPlan, Options, Scenario, Status};
+use fabric_bench::verdict::AutoSeeds;
+use fabric_bench::{ComparisonPlan, Options, Scenario, SeedCount, Status};
 
 pub use args::Args;
 use next::NextStep;
@@ -89,7 +90,11 @@ fn plan(
     let scenario = &*loaded.insert(args.what.builder().load()?);
     warnings.extend_from_slice(scenario.warnings());
     // Seeds that are too large must be refused before a folder is made for them.
-    args.what.seeds(args.seeds).of(scenario.as_ref())?;
+    let count = match args.seeds.unwrap_or(scenario.as_ref().seed_count()) {
+        SeedCount::Fixed(count) => count,
+        SeedCount::Auto => AutoSeeds::LIMIT,
+    };
+    args.what.seeds(count).of(scenario.as_ref())?;
     let name = folder_name(scenario.name());
     let out = match &args.out {
         Some(out) => out.clone(),

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use fabric_bench::verdict::{Certainty, Grade, RequirementStatus, SchemeResult};
-use fabric_bench::{Results, Scenario, Verdict};
+use fabric_bench::{Results, Scenario, SeedCount, Verdict};
 use fabric_model::schemes::AnyScheme;
 use fabric_records::Run;
 use serde::{Serialize, Serializer};
@@ -73,7 +73,8 @@ impl NextStep {
         if chosen.grade == Grade::Unconfirmed && can_run_chosen {
             let all = || results.runs().iter().map(|run| run.seed());
             let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
-            let mut words = again("run", &known, seeds((last - first).saturating_add(1)));
+            let count = SeedCount::Fixed((last - first).saturating_add(1));
+            let mut words = again("run", &known, seeds(Some(count)));
             words.retain(|word| !word.starts_with("--seed "));
             words.push(format!("--seed {first}"));
             return Self::new("to run every scheme on the same seeds", words);
@@ -100,7 +101,7 @@ impl NextStep {
         if let Some(count) = more_seeds(verdict).filter(|_| can_run_chosen) {
             let purpose = "to see whether that holds on more seeds";
             let schemes = if known.iter().all(is_own) { schemes } else { &known };
-            return Self::new(purpose, again("run", schemes, seeds(count)));
+            return Self::new(purpose, again("run", schemes, seeds(Some(SeedCount::Fixed(count)))));
         }
         let has_usual = verdict.schemes.iter().any(|it| it.scheme == USUAL_SCHEME);
         if can_run_chosen && !(is_on_sale(chosen) || has_usual) {
@@ -219,6 +220,9 @@ fn unmeasurable(verdict: &Verdict) -> Vec<String> {
 
 /// How many seeds to try, if those that were run are too few to decide on.
 fn more_seeds(verdict: &Verdict) -> Option<u64> {
+    if let Some(auto_seeds) = &verdict.auto_seeds {
+        return (!auto_seeds.open.is_empty()).then_some(2 * auto_seeds.limit);
+    }
     let count = verdict.seeds.len() as u64;
     let is_unsure =
         count == 1 || matches!(verdict.certainty, Certainty::TooClose | Certainty::Unsure);
@@ -252,8 +256,8 @@ fn scheme_flags(schemes: &[String]) -> impl Iterator<Item = String> {
     schemes.chunks(MAX_SCHEMES_PER_FLAG).map(|some| flag("scheme", &some.join(",")))
 }
 
-fn seeds(count: u64) -> Vec<String> {
-    Vec::from_iter((count > 1).then(|| format!("--seeds {count}")))
+fn seeds(count: Option<SeedCount>) -> Vec<String> {
+    Vec::from_iter(count.map(|count| format!("--seeds {count}")))
 }
 
 fn flag(name: &str, value: &str) -> String {

@@ -17,7 +17,7 @@ pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
         || !(args.what.schemes.is_empty()
             && args.what.sets.is_empty()
             && args.what.profile.is_none())
-        || (args.what.seed.is_some() || args.seeds != 1)
+        || (args.what.seed.is_some() || args.seeds.is_some())
         || args.out.as_ref().is_some_and(|out| out != folder);
     if changes_inputs {
         return Err(Failure::bad_input(

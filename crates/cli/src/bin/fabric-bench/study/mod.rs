@@ -9,7 +9,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use fabric_bench::search::Search;
-use fabric_bench::{Options, Scenario, ScenarioBuilder};
+use fabric_bench::{Options, Scenario, ScenarioBuilder, SeedCount};
 use fabric_study::Seeds;
 
 use crate::cluster::choice;
@@ -80,11 +80,15 @@ impl ScenarioArgs {
     /// The options that every command which simulates has flags for.
     pub fn options(
         &self,
-        seeds: u64,
+        seeds: Option<SeedCount>,
         threads: Option<NonZeroUsize>,
         cluster: Option<&Path>,
     ) -> Options {
-        let mut options = Options::new().seeds(seeds);
+        let mut options = match seeds {
+            Some(SeedCount::Fixed(count)) => Options::new().seeds(count),
+            Some(SeedCount::Auto) => Options::new().auto_seeds(),
+            None => Options::new(),
+        };
         if let Some(seed) = self.seed {
             options = options.seed(seed.get());
         }
@@ -124,7 +128,11 @@ impl RunnerArgs {
     }
 
     fn options(&self, what: &ScenarioArgs, seeds: u64) -> Options {
-        what.options(seeds, self.threads, choice::chosen(self.cluster.as_deref()).as_deref())
+        what.options(
+            Some(SeedCount::Fixed(seeds)),
+            self.threads,
+            choice::chosen(self.cluster.as_deref()).as_deref(),
+        )
     }
 
     /// Does the search that `plan` makes from the `options`, in `dir` and with a progress bar, until

@@ -1,0 +1,107 @@
+//! The rule of `--seeds auto`: which schemes need more seeds before the verdict is settled.
+//!
+//! This is a group-sequential test. The verdict is examined only at the numbers of seeds in
+//! [`LOOKS`], and each of its intervals has an equal share of the allowed error at each. So the
+//! intervals hold together at whichever look the test stops. The rule reads only figures, so it is
+//! the same for every engine. `journal/230-seeds-auto.md` has its measured error rates.
+
+use std::collections::BTreeSet;
+
+use fabric_measure::phrases::{listed, listed_briefly};
+use serde::Serialize;
+
+use crate::lead::{LEVEL_FACTOR, LOOKS, Order};
+use crate::{
+    Assessment, Grade, RequirementStatus, RunResult, SchemeResult, Verdict, predicted_worst,
+};
+
+/// A pass is clear if a further seed is predicted to pass with this probability.
+const PASS_PROBABILITY: f64 = 0.99;
+
+/// How far `--seeds auto` has come with a verdict.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct AutoSeeds {
+    /// The most seeds that a scheme gets.
+    pub limit: u64,
+    /// The schemes that need more seeds. The verdict is settled if there are none.
+    pub open: BTreeSet<String>,
+    /// The rivals whose place behind the leader, or behind the best scheme on sale, is not sure.
+    pub unsure: BTreeSet<String>,
+    /// The rivals that are shown to be level with the leader.
+    pub level: BTreeSet<String>,
+    /// The schemes that meet a requirement with so little room that a further seed may miss it.
+    pub marginal: BTreeSet<String>,
+}
+
+impl AutoSeeds {
+    /// The most seeds that a scheme gets.
+    pub const LIMIT: u64 = LOOKS[LOOKS.len() - 1];
+
+    /// How many seeds a scheme gets in all, if it has `count` and needs more. It is `None` at the limit.
+    pub fn next_count(count: u64) -> Option<u64> {
+        LOOKS.into_iter().find(|&look| look > count)
+    }
+
+    /// Applies the rule to the `verdict` on these `runs`, and to that among the schemes `on_sale`.
+    pub(crate) fn of(verdict: &Verdict, on_sale: &Verdict, runs: &[RunResult]) -> Self {
+        let mut state = Self { limit: Self::LIMIT, ..Self::default() };
+        // A buyer may choose any scheme that passes. The passes of one that fails matter only while
+        // it may come first.
+        let passing = verdict.schemes.iter().filter(|it| it.grade <= Grade::Unconfirmed);
+        let mut contenders = Vec::from_iter(passing);
+        for contest in [verdict, on_sale] {
+            let Some(leader) = contest.leader() else { continue };
+            contenders.push(leader);
+            for (rival, lead) in contest.rivals().filter(|(_, it)| it.order != Order::Sure) {
+                contenders.push(rival);
+                if lead.order == Order::Open {
+                    state.unsure.insert(rival.scheme.clone());
+                    let short =
+                        [leader, rival].into_iter().filter(|it| it.seeds.len() == lead.seeds);
+                    state.open.extend(short.map(|it| it.scheme.clone()));
+                }
+            }
+        }
+        for result in contenders {
+            if result.requirements.iter().any(|it| is_marginal(it, result, runs)) {
+                state.marginal.insert(result.scheme.clone());
+            }
+            if !result.missing_seeds.is_empty() {
+                state.open.insert(result.scheme.clone());
+            }
+        }
+        state.open.extend(state.marginal.clone());
+        let level = verdict.rivals().filter(|(_, lead)| lead.order == Order::Level);
+        state.level = level.map(|(rival, _)| rival.scheme.clone()).collect();
+        state
+    }
+
+    /// Whether this scheme got no more seeds because it had clearly lost.
+    pub(crate) fn has_dropped(&self, result: &SchemeResult) -> bool {
+        result.rank > Some(1) && !self.open.contains(&result.scheme)
+    }
+
+    /// What the verdict must add to its statement of how sure it is.
+    pub(crate) fn sentence(&self) -> Option<String> {
+        if self.open.is_empty() {
+            let (level, margin) = (listed_briefly(&self.level)?, 100.0 * (LEVEL_FACTOR - 1.0));
+            return Some(format!(
+                "Overall, the leader is level with {level}, to within {margin:.0}%."
+            ));
+        }
+        let unsure = listed_briefly(&self.unsure).map(|it| format!("rank {it} higher"));
+        let marginal = listed_briefly(&self.marginal).map(|it| format!("take a pass from {it}"));
+        let doubts = listed(unsure.into_iter().chain(marginal))?;
+        Some(format!("More seeds could {doubts}; --seeds auto stops at {}.", self.limit))
+    }
+}
+
+/// Whether this `assessment` of a scheme's `result` is a pass that a further seed may not repeat.
+fn is_marginal(assessment: &Assessment, result: &SchemeResult, runs: &[RunResult]) -> bool {
+    let requirement = &assessment.requirement;
+    let is_own = |run: &&RunResult| run.scheme == result.scheme && result.seeds.contains(&run.seed);
+    let figures = runs.iter().filter(is_own).filter_map(|run| run.metrics.get(requirement.key()));
+    let predicted = predicted_worst(requirement.metric, &Vec::from_iter(figures), PASS_PROBABILITY);
+    assessment.status == RequirementStatus::Pass
+        && !predicted.is_some_and(|figure| requirement.is_met_by(figure))
+}

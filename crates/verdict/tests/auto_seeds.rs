@@ -1,0 +1,135 @@
+//! The rule of `--seeds auto`, on drawn figures whose truth is known. To see the measured rates, run
+//! these tests with `--nocapture`.
+
+use std::collections::BTreeMap;
+
+use fabric_measure::{Metric, Provenances, Requirement};
+use fabric_model::random::Random;
+use fabric_records::{Status, Summary};
+use fabric_verdict::{AutoSeeds, Certainty, Grade, RunResult, Verdict};
+
+const CASES: u64 = 2000;
+
+/// A scheme's typical read time in milliseconds, its bus bandwidth in GB/s, and the standard deviation
+/// of their logarithms.
+type Truth = (f64, f64, f64);
+
+fn draw(
+    random: &mut Random,
+    scheme: usize,
+    seed: u64,
+    (read_ms, bandwidth, noise): Truth,
+) -> RunResult {
+    let mut factor = || (noise * ((0..12).map(|_| random.unit()).sum::<f64>() - 6.0)).exp();
+    let metrics =
+        [(Metric::ReadP99, 1e6 * read_ms * factor()), (Metric::BusBandwidth, bandwidth * factor())];
+    let (scheme, status) = (scheme.to_string(), Status::Finished);
+    let summary = Summary { scheme, seed, status, auto_seeds: true, ..Summary::default() };
+    RunResult::new(
+        &summary,
+        metrics.into_iter().collect(),
+        Provenances::new(),
+        Vec::new(),
+        Vec::new(),
+    )
+}
+
+/// Adds seeds as the command does. Each scheme is named after its position.
+fn settle(case: u64, schemes: &[Truth], requirements: &[Requirement]) -> Verdict {
+    let random = &mut Random::new(case, "figures", 0);
+    let (mut runs, mut counts) = (Vec::new(), BTreeMap::new());
+    let mut open = Vec::from_iter(0..schemes.len());
+    loop {
+        for &scheme in &open {
+            let count: &mut u64 = counts.entry(scheme).or_default();
+            let next = AutoSeeds::next_count(*count).unwrap();
+            runs.extend(
+                (*count + 1..=next).map(|seed| draw(random, scheme, seed, schemes[scheme])),
+            );
+            *count = next;
+        }
+        let verdict = Verdict::of(&runs, requirements);
+        open = state(&verdict).open.iter().map(|it| it.parse().unwrap()).collect();
+        open.retain(|scheme| counts[scheme] < AutoSeeds::LIMIT);
+        if open.is_empty() {
+            return verdict;
+        }
+    }
+}
+
+fn state(verdict: &Verdict) -> &AutoSeeds {
+    verdict.auto_seeds.as_ref().unwrap()
+}
+
+/// The share of the cases in which the last verdict is settled, and `holds`.
+fn rate(schemes: &[Truth], requirements: &[Requirement], holds: impl Fn(&Verdict) -> bool) -> f64 {
+    let verdicts = Vec::from_iter((0..CASES).map(|case| settle(case, schemes, requirements)));
+    let settled = || verdicts.iter().filter(|it| state(it).open.is_empty());
+    let share = |count: usize| count as f64 / CASES as f64;
+    let rate = share(settled().filter(|it| holds(it)).count());
+    let runs = share(verdicts.iter().map(|it| it.scope.runs.len()).sum());
+    let limits = Vec::from_iter(requirements.iter().map(|it| &it.written));
+    println!(
+        "{schemes:?} {limits:?}: {rate} of the cases, {} settled, {runs} runs",
+        share(settled().count())
+    );
+    rate
+}
+
+fn has_sure_winner(verdict: &Verdict) -> bool {
+    state(verdict).level.is_empty()
+}
+
+fn read_limit(limit: &str) -> [Requirement; 1] {
+    [Requirement::parse(Metric::ReadP99, limit).unwrap()]
+}
+
+#[test]
+fn one_of_two_equal_schemes_is_seldom_called_the_sure_winner() {
+    for noise in [0.02, 0.2] {
+        for requirements in [&[][..], &read_limit("2ms"), &read_limit("5.5ms")] {
+            assert!(rate(&[(5.0, 8.0, noise); 2], requirements, has_sure_winner) < 0.05);
+        }
+    }
+}
+
+#[test]
+fn an_even_trade_off_is_seldom_called_for_either_side() {
+    assert!(rate(&[(5.0, 8.0, 0.1), (10.0, 16.0, 0.1)], &[], has_sure_winner) < 0.05);
+}
+
+#[test]
+fn the_worse_scheme_is_seldom_called_the_winner_or_level() {
+    for (slower, noise) in [(5.1, 0.1), (5.25, 0.1), (5.55, 0.05), (6.0, 0.2)] {
+        let is_far = slower > 5.5;
+        let is_wrong = |it: &Verdict| match has_sure_winner(it) {
+            true => it.best.as_deref() == Some("1"),
+            false => is_far,
+        };
+        assert!(rate(&[(5.0, 8.0, noise), (slower, 8.0, noise)], &[], is_wrong) < 0.025);
+    }
+}
+
+#[test]
+fn a_better_scheme_is_found_and_close_ones_are_shown_to_be_level() {
+    let wins = |it: &Verdict| it.best.as_deref() == Some("0") && it.certainty == Certainty::Clear;
+    assert!(rate(&[(5.0, 8.0, 0.1), (6.5, 8.0, 0.1)], &[], wins) > 0.95);
+    assert!(rate(&[(5.0, 8.0, 0.02); 2], &[], |it| !has_sure_winner(it)) > 0.95);
+}
+
+#[test]
+fn a_pass_that_one_seed_in_ten_would_miss_is_seldom_called_clear() {
+    let passes = |it: &Verdict| it.schemes[0].grade == Grade::Passes;
+    assert!(rate(&[(5.0, 8.0, 0.1)], &read_limit("5.68ms"), passes) < 0.06);
+    assert!(rate(&[(5.0, 8.0, 0.1)], &read_limit("8ms"), passes) > 0.95);
+}
+
+#[test]
+fn a_scheme_that_has_clearly_lost_is_dropped_while_its_rivals_go_on() {
+    let verdict =
+        settle(1, &[(5.0, 8.0, 0.2), (5.0, 8.0, 0.2), (50.0, 8.0, 0.2)], &read_limit("2ms"));
+    assert_eq!(Vec::from_iter(verdict.schemes.iter().map(|it| it.seeds.len())), [15, 15, 5]);
+    assert!(verdict.schemes[2].missing_seeds.is_empty());
+    assert!(verdict.notes.iter().any(|it| it.contains("The place of 2 was settled after 5 seeds")));
+    assert!(verdict.statements.certainty.ends_with("higher; --seeds auto stops at 15."));
+}
