@@ -9,6 +9,7 @@
 
 mod deliveries;
 mod drops;
+mod estimated;
 mod folder;
 mod order;
 mod outages;
@@ -84,6 +85,9 @@ fn check_as_opened(run: &Run) -> Result<CheckReport, Error> {
 /// Judges a run whose tables have been read.
 pub fn check_records(run: &Run, records: &Records) -> Result<CheckReport, Error> {
     let summary = &run.summary;
+    if !summary.basis().is_packet() {
+        return Ok(estimated::report(run, folder::check_status(run)));
+    }
     let wiring = Wiring::from_rows(summary, &records.ports, &records.nodes);
     let outages = Outages::from_rows(&records.faults, &wiring);
     let mut totals = Totals::default();

@@ -95,6 +95,8 @@ impl Display for Finding {
 pub enum CheckStatus {
     /// It finished and kept every promise.
     Kept,
+    /// It finished and broke none, but not all of its traffic had packets.
+    Estimated,
     /// It broke none as far as its records go, but did not finish.
     Incomplete,
     /// It broke a promise.
@@ -109,6 +111,8 @@ pub struct CheckReport {
     unfinished: Option<String>,
     /// Why the promises that have no finding could not be judged.
     why_not_judged: &'static str,
+    /// Whether some of the traffic had no packets.
+    is_estimated: bool,
     /// One for each promise that could be judged.
     pub findings: Vec<Finding>,
 }
@@ -124,7 +128,7 @@ impl CheckReport {
         let reason = || run.summary.reason.clone().unwrap_or("no reason given".to_owned());
         let unfinished = (run.summary.status == Status::Incomplete).then(reason);
         let why_not_judged = "the tables cannot be read";
-        Self { dir: run.dir.clone(), unfinished, why_not_judged, findings }
+        Self { dir: run.dir.clone(), unfinished, why_not_judged, is_estimated: false, findings }
     }
 
     /// The report on a run whose records were discarded, of which only the `status` can be judged.
@@ -133,12 +137,20 @@ impl CheckReport {
         Self { why_not_judged, ..Self::new(run, vec![status]) }
     }
 
+    /// The report on a run of the fluid or the sampled engine.
+    pub(crate) fn without_all_packets(run: &Run, findings: Vec<Finding>) -> Self {
+        let why_not_judged = "no packet was simulated";
+        Self { why_not_judged, is_estimated: true, ..Self::new(run, findings) }
+    }
+
     /// The run in one word.
     pub fn status(&self) -> CheckStatus {
         if self.findings.iter().any(|finding| !finding.violations.is_empty()) {
             CheckStatus::Broken
         } else if self.unfinished.is_some() {
             CheckStatus::Incomplete
+        } else if self.is_estimated {
+            CheckStatus::Estimated
         } else {
             CheckStatus::Kept
         }

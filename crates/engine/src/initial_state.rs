@@ -82,6 +82,15 @@ impl Snapshot {
         postcard::from_bytes(&self.bytes).expect("the snapshot has been validated")
     }
 
+    /// Wraps the state of a [`crate::NetworkModel`], which is not divided among nodes.
+    pub fn of_whole_model(bytes: Vec<u8>) -> Self {
+        Self { node: NodeId(0), bytes }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        &self.bytes
+    }
+
     /// Takes a snapshot of `node` and its pending `arrivals`.
     pub fn of<'a>(node: &Node, arrivals: impl Iterator<Item = &'a Arrival>) -> Self {
         let bytes = postcard::to_stdvec(&(node, arrivals.collect::<Vec<_>>()));

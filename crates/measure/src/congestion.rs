@@ -126,6 +126,9 @@ impl Congestion {
 /// How many lossless queues took in a packet beyond `switch.queue_limit`, which a real switch would
 /// have dropped.
 pub fn lossless_queues_at_limit(summary: &Summary, records: &Records) -> Result<u64, Error> {
+    if let Some(sampling) = &summary.sampling {
+        return Ok(sampling.lossless_queues_at_limit);
+    }
     let lossless = &summary.lossless_priorities;
     let Some(limit) = summary.queue_limit_bytes.filter(|_| !lossless.is_empty()) else {
         return Ok(0);

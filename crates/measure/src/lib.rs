@@ -18,6 +18,7 @@ mod congestion;
 mod counters;
 mod description;
 mod detours;
+pub mod estimates;
 pub mod flows;
 mod host_groups;
 mod incast;

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric_records::{Error, LoadKind, Records, Summary};
+use fabric_records::{Engine, Error, LoadKind, Records, Summary};
 use fabric_scenario::{Metric, MetricKey, Requirement, Unit};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
@@ -63,6 +63,16 @@ impl Metrics {
         let key = requirement.key();
         let always_fails = sources.get(&key).is_some_and(Provenance::fails_every_limit);
         Some(requirement.is_met_by(self.get(key)?) && !always_fails)
+    }
+
+    /// Whether the figure for a `requirement` is an estimate whose interval holds the limit.
+    pub fn is_unsure(requirement: &Requirement, sources: &Provenances) -> bool {
+        let Some(source) = sources.get(&requirement.key()) else { return false };
+        match source.interval {
+            Some(_) if source.fails_every_limit() => source.basis == Engine::Fluid,
+            Some([low, high]) => requirement.is_met_by(low.0) != requirement.is_met_by(high.0),
+            None => false,
+        }
     }
 
     /// Every figure: those of the whole run in the catalogue's order, and then those of each load.
@@ -142,6 +152,7 @@ impl Measures {
         note_unfinished_loads(&metrics, &mut sources);
         note_lost_operations(run, messages, &metrics, &mut sources)?;
         note_queues_at_limit(&mut sources, congestion.lossless_queues_at_limit);
+        let metrics = crate::estimates::apply(run, metrics, &mut sources);
         Ok(Self { metrics, sources, traffic, congestion, jobs })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use fabric_records::Engine;
 use serde::{Deserialize, Serialize};
 
 use crate::phrases::counted;
@@ -14,6 +15,12 @@ pub type Provenances = BTreeMap<MetricKey, Provenance>;
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct Provenance {
+    /// The engine that the figure rests on.
+    #[serde(skip_serializing_if = "Engine::is_packet")]
+    pub basis: Engine,
+    /// If the figure is an estimate, the least and the most that a packet run is expected to give.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub interval: Option<[Figure; 2]>,
     /// The tag of the load that has this figure.
     pub load: Option<String>,
     /// If the figure is the worst of several, the job, load or port that has it, in words.

@@ -16,6 +16,7 @@ mod cell;
 mod checksum;
 mod claims;
 mod column;
+mod engine;
 mod error;
 mod folder;
 mod format;
@@ -36,6 +37,7 @@ mod writer;
 
 pub use cell::Real;
 pub use checksum::{add_checksum, has_valid_checksum};
+pub use engine::{Engine, Estimate, SampledWindow, Sampling};
 pub use error::Error;
 pub use folder::{ensure_plain_folder, open_plain, read_plain, run_dir};
 pub use hashes::renew_hashes;

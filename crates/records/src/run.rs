@@ -82,6 +82,11 @@ impl Run {
         })
     }
 
+    /// The run in `dir`, whose tables this process has just closed. No summary has their hashes yet.
+    pub(crate) fn being_finished(dir: &Path, summary: Summary) -> Result<Self, Error> {
+        Ok(Self { hashes: None, ..Self::with_summary(dir, summary)? })
+    }
+
     /// Makes reading the tables fail once `should_stop` is set, for as long as that flag lives. A
     /// table is opened again for each group of rows, so measuring a long run then ends soon.
     #[must_use]

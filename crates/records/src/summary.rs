@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{DropCause, Incident, Tier};
+use crate::{DropCause, Engine, Incident, Sampling, Tier};
 
 /// What a run was, how it ended, and its totals.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -13,6 +13,13 @@ pub struct Summary {
     pub status: Status,
     /// Why it is incomplete, such as `deadlock` or `interrupted`.
     pub reason: Option<String>,
+    /// The engine that was asked for. Earlier versions had only the packet engine, and recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub engine: Option<Engine>,
+    /// What the windows of a sampled run showed. A run that is small enough has none, because the
+    /// sampled engine then simulates all of it with packets.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub sampling: Option<Box<Sampling>>,
     /// Whether the result is on two machines.
     pub saved: bool,
     /// How many machines it is on.
@@ -171,6 +178,31 @@ impl Summary {
     pub const INVARIANT_VIOLATED: &str = "invariant_violated";
     /// The `reason` of a run that was refused, because its load needs a longer `watchdog.bound`.
     pub const BOUND_TOO_TIGHT: &str = "bound_too_tight";
+
+    /// The engine that the run's figures rest on.
+    pub fn basis(&self) -> Engine {
+        match self.engine.unwrap_or_default() {
+            Engine::Sampled if self.sampling.is_none() => Engine::Packet,
+            engine => engine,
+        }
+    }
+
+    /// The lossless packets that overflow dropped, the lossy ones, and the packets that were trimmed. Of a
+    /// sampled run, each is at least what its windows saw.
+    pub fn losses_at_full_queues(&self) -> [u64; 3] {
+        let seen =
+            self.sampling.as_ref().map(|it| [it.overflow, it.lossy_drops, it.trimmed_packets]);
+        let own = [self.drops.overflow, self.drops.lossy, self.trimmed_packets];
+        std::array::from_fn(|kind| own[kind].max(seen.unwrap_or_default()[kind]))
+    }
+
+    /// The share of the run's traffic that had packets, from 0 to 1.
+    pub fn coverage(&self) -> f64 {
+        match &self.sampling {
+            Some(sampling) => sampling.coverage,
+            None => f64::from(u8::from(self.basis().is_packet())),
+        }
+    }
 
     /// The time that a packet spends in the pipelines at both ends of one link, which comes on top
     /// of the cable's delay.

@@ -141,17 +141,29 @@ impl RunWriter {
 
     /// Makes the tables durable, and only then replaces the summary, which may still say
     /// `incomplete`.
-    pub fn finish(mut self, summary: &Summary) -> Result<(), Error> {
+    pub fn finish(self, summary: &Summary) -> Result<(), Error> {
+        self.finish_with(summary.clone(), |run| Ok::<_, Error>(run.summary)).map(drop)
+    }
+
+    /// Does as [`Self::finish`] with the summary that `conclude` returns. That is given the run with
+    /// the `summary` so far, and can read its tables. On disk the run says `incomplete` until then.
+    pub fn finish_with<E: From<Error>>(
+        mut self,
+        summary: Summary,
+        conclude: impl FnOnce(Run) -> Result<Summary, E>,
+    ) -> Result<Summary, E> {
         let mut files = self.tables.close()?;
+        let summary = conclude(Run::being_finished(&self.dir, summary)?)?;
         files.append(&mut self.inputs);
         let tables = TABLES.iter().map(|table| table_path(&self.dir, table));
         let (path, json) =
-            (self.dir.join(SUMMARY), summary_json(summary, Some(FORMAT), Some(&files)));
+            (self.dir.join(SUMMARY), summary_json(&summary, Some(FORMAT), Some(&files)));
         let staged = AtomicFile::replacing(&path).and_then(|it| it.with(&json)).writing(&path)?;
         // The summary is synced with the tables, so that committing it has little left to wait for.
         let others = [self.dir.clone(), staged.staged_path().to_owned()];
         sync_together(&Vec::from_iter(tables.chain(others))).writing(&self.dir)?;
-        staged.commit().writing(&path)
+        staged.commit().writing(&path)?;
+        Ok(summary)
     }
 }
 

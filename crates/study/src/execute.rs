@@ -71,6 +71,9 @@ impl<'a> PreparedRun<'a> {
     /// Builds the run for one of the `scenario`'s labels.
     pub fn new(scenario: &'a Scenario, label: &'a str, seed: u64) -> Result<Self, Error> {
         let experiment = scenario.build(label, seed)?;
+        if experiment.fabric.settings.engine != fabric_model::settings::Engine::Packet {
+            return Err(Error::Refused("only the packet engine can run so far".to_owned()));
+        }
         Ok(Self {
             scenario,
             label,

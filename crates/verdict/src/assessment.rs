@@ -3,6 +3,7 @@
 use fabric_explain::longest_wait;
 use fabric_measure::metrics::show_difference;
 use fabric_measure::{Figure, Metrics, Provenance, Provenances, show};
+use fabric_records::Engine;
 use fabric_scenario::{Better, Requirement};
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +18,9 @@ pub struct Assessment {
     /// The answer.
     #[serde(rename = "mark")]
     pub status: RequirementStatus,
+    /// The least exact engine that the figure of any seed rests on.
+    #[serde(default)]
+    pub basis: Engine,
     /// The worst figure of any seed.
     pub worst: Option<Figure>,
     /// What that figure was taken from, such as the job that has it.
@@ -41,14 +45,28 @@ pub enum RequirementStatus {
     Pass,
     /// Not on every seed.
     Fail,
+    /// No seed is sure to miss it, but the interval of some estimate holds the limit.
+    Unsure,
     /// Some seed has no such figure, so it does not pass.
     Unmeasured,
+}
+
+impl RequirementStatus {
+    /// The word that a table has for it.
+    pub fn word(self) -> &'static str {
+        match self {
+            Self::Pass => "pass",
+            Self::Unsure => "unsure",
+            Self::Fail | Self::Unmeasured => "FAIL",
+        }
+    }
 }
 
 /// One run against one requirement.
 struct Judged<'a> {
     figure: f64,
     is_met: bool,
+    is_unsure: bool,
     margin: f64,
     source: Option<&'a Provenance>,
 }
@@ -67,7 +85,8 @@ impl Assessment {
                 _ if requirement.is_met_by(figure) && !is_met => f64::NEG_INFINITY,
                 _ => requirement.margin(figure),
             };
-            Some(Judged { figure, is_met, margin, source })
+            let is_unsure = Metrics::is_unsure(requirement, sources);
+            Some(Judged { figure, is_met, is_unsure, margin, source })
         };
         let figures = Vec::from_iter(runs.iter().filter_map(judge));
         let seeds_met = figures.iter().filter(|it| it.is_met).count();
@@ -75,16 +94,19 @@ impl Assessment {
             let [ours, theirs] = [a, b].map(|it| requirement.margin(it.figure));
             a.margin.total_cmp(&b.margin).then(ours.total_cmp(&theirs))
         });
-        let status = if seeds_met < figures.len() {
+        let status = if figures.iter().any(|it| !it.is_met && !it.is_unsure) {
             RequirementStatus::Fail
         } else if figures.is_empty() || figures.len() < runs.len() {
             RequirementStatus::Unmeasured
+        } else if figures.iter().any(|it| it.is_unsure) {
+            RequirementStatus::Unsure
         } else {
             RequirementStatus::Pass
         };
         Self {
             requirement: requirement.clone(),
             status,
+            basis: figures.iter().filter_map(|it| Some(it.source?.basis)).max().unwrap_or_default(),
             worst: worst.map(|it| Figure(it.figure)),
             source: worst.and_then(|it| it.source).cloned().unwrap_or_else(|| Provenance {
                 load: requirement.load.clone(),
@@ -106,13 +128,30 @@ impl Assessment {
                 && never_finished == self.source.never_finished
         });
         let diagnosis = match (self.status, worst) {
-            (RequirementStatus::Pass, _) => None,
+            (RequirementStatus::Pass | RequirementStatus::Unsure, _) => None,
             (RequirementStatus::Fail, Some(worst)) => {
                 Some(diagnose(&self.requirement, worst, runs))
             }
             _ => Some(Diagnosis::unknown("Not every run has this figure.")),
         };
         Self { diagnosis, ..self }
+    }
+
+    /// Whether it passes, or is unsure although the estimate of every seed meets the limit.
+    pub fn is_likely_met(&self) -> bool {
+        matches!(self.status, RequirementStatus::Pass | RequirementStatus::Unsure)
+            && self.seeds_met == self.seeds
+    }
+
+    /// If the worst figure is an estimate, its engine and its interval, as in "sampled, 5 ms to 7 ms".
+    pub fn basis_in_words(&self) -> Option<String> {
+        let ([Figure(low), Figure(high)], basis) = (self.source.interval?, self.source.basis);
+        let [least, most] = [low, high].map(|it| show(self.requirement.metric.unit(), it));
+        Some(match high.is_finite() {
+            _ if least == most => basis.to_string(),
+            true => format!("{basis}, {least} to {most}"),
+            false => format!("{basis}, {least} or more"),
+        })
     }
 
     /// The main reason why it does not pass.
@@ -146,8 +185,10 @@ impl Assessment {
     /// What was measured: "6 ms, 2 ms to spare", "9 ms, 1 ms over; met on 3 of 5 seeds".
     pub fn finding(&self) -> String {
         let metric = self.requirement.metric;
-        let (Some(Figure(worst)), RequirementStatus::Pass | RequirementStatus::Fail) =
-            (self.worst, self.status)
+        let (
+            Some(Figure(worst)),
+            RequirementStatus::Pass | RequirementStatus::Fail | RequirementStatus::Unsure,
+        ) = (self.worst, self.status)
         else {
             return "could not be measured".to_owned();
         };
@@ -157,6 +198,9 @@ impl Assessment {
         }
         if let Some(remark) = self.source.remark(metric).strip_prefix(", ") {
             text += &format!(" ({remark})");
+        }
+        if let Some(basis) = self.basis_in_words() {
+            text += &format!("; {basis}");
         }
         if self.status == RequirementStatus::Fail && self.seeds > 1 {
             text += &format!("; met on {} of {} seeds", self.seeds_met, self.seeds);
@@ -169,7 +213,7 @@ impl Assessment {
         let Requirement { metric, limit, .. } = self.requirement;
         let worst = self.worst.filter(|worst| limit > 0.0 && worst.0.is_finite())?.0;
         let side = match (self.status, metric.better()) {
-            (RequirementStatus::Unmeasured, _) => return None,
+            (RequirementStatus::Unmeasured | RequirementStatus::Unsure, _) => return None,
             _ if self.objection().is_some() => return None,
             (RequirementStatus::Pass, _) => "to spare",
             (_, Better::Lower) => "over",

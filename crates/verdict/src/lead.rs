@@ -150,7 +150,7 @@ impl Lead {
             self.seeds >= MIN_SEEDS_IF_SURE && self.objections.contains(&(key.clone(), side))
         };
         let wins = |(theirs, ours): (&Assessment, &Assessment)| match theirs.status {
-            RequirementStatus::Pass => false,
+            RequirementStatus::Pass | RequirementStatus::Unsure => false,
             RequirementStatus::Fail => {
                 let key = theirs.requirement.key();
                 self.gap(&key).is_some_and(is_surely_behind)

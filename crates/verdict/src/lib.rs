@@ -5,6 +5,7 @@
 pub mod advice;
 mod assessment;
 mod auto_seeds;
+mod basis;
 mod comparison;
 mod drawback;
 mod gap;
@@ -160,6 +161,8 @@ pub enum Grade {
     Passes,
     /// It meets every requirement on its own seeds, but lacks a seed on which another scheme failed.
     Unconfirmed,
+    /// It fails no requirement, but the estimate for some requirement is too near its limit to tell.
+    Unsure,
     /// It fails a requirement, or one could not be measured.
     Fails,
     /// It deadlocked or stalled on some seed, so it fails and is not ranked.
@@ -286,9 +289,11 @@ impl Verdict {
 }
 
 impl SchemeResult {
-    /// The requirements that it does not pass.
+    /// The requirements that it does not pass, other than those that are unsure.
     pub fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
-        self.requirements.iter().filter(|assessment| assessment.status != RequirementStatus::Pass)
+        self.requirements
+            .iter()
+            .filter(|it| !matches!(it.status, RequirementStatus::Pass | RequirementStatus::Unsure))
     }
 }
 
@@ -314,6 +319,7 @@ impl<'a> Candidate<'a> {
             .iter()
             .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs))
             .collect();
+        let has = |status| requirements.iter().any(|it: &Assessment| it.status == status);
         // Judging a scheme only on the seeds on which it could be run would flatter it.
         let grade = if own().any(|run| run.termination == Termination::Refused) {
             Grade::Refused
@@ -323,9 +329,10 @@ impl<'a> Candidate<'a> {
             Grade::Interrupted
         } else if runs.iter().any(|run| run.has_deadlocked()) {
             Grade::Deadlocked
-        } else if requirements.iter().any(|assessment| assessment.status != RequirementStatus::Pass)
-        {
+        } else if has(RequirementStatus::Fail) || has(RequirementStatus::Unmeasured) {
             Grade::Fails
+        } else if has(RequirementStatus::Unsure) {
+            Grade::Unsure
         } else if missing_seeds.is_empty() {
             Grade::Passes
         } else {

@@ -17,11 +17,13 @@ pub struct RankKey {
     /// The mean of its runs' [`unexcused_losses`]. This comes first, because giving up is an easy way
     /// to have few pauses and short queues.
     pub losses: f64,
-    /// How many requirements it does not pass.
+    /// How many requirements it does not pass. One that is unsure counts by its estimate.
     pub misses: usize,
     has_broken_promises: bool,
     /// By how far it misses those requirements.
     pub(crate) distance: Distance,
+    /// How many requirements are unsure.
+    unsure: usize,
 }
 
 /// The product of the factors by which requirements are missed, as its logarithm. An infinite factor
@@ -40,7 +42,7 @@ impl RankKey {
         has_broken_promises: bool,
     ) -> Self {
         let lost = runs.iter().map(|&run| unexcused_losses(run, assessments) as f64);
-        let misses = assessments.iter().filter(|it| it.status != RequirementStatus::Pass);
+        let misses = assessments.iter().filter(|it| !it.is_likely_met());
         let (finite, infinite): (Vec<_>, Vec<_>) =
             misses.map(miss_factor).partition(|it| it.is_finite());
         Self {
@@ -48,6 +50,7 @@ impl RankKey {
             misses: finite.len() + infinite.len(),
             has_broken_promises,
             distance: Distance { infinite: infinite.len(), rest: finite.iter().sum() },
+            unsure: assessments.iter().filter(|it| it.status == RequirementStatus::Unsure).count(),
         }
     }
 }
@@ -89,7 +92,9 @@ pub fn unexcused_losses(run: (&Metrics, &Provenances), assessments: &[Assessment
 /// The logarithm of the factor by which a requirement is missed. It is infinite if there is no figure,
 /// or if the load never finished.
 fn miss_factor(miss: &Assessment) -> f64 {
-    let (RequirementStatus::Fail, Some(Figure(worst))) = (miss.status, miss.worst) else {
+    let (RequirementStatus::Fail | RequirementStatus::Unsure, Some(Figure(worst))) =
+        (miss.status, miss.worst)
+    else {
         return f64::INFINITY;
     };
     if miss.source.fails_every_limit() {

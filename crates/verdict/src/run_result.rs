@@ -3,7 +3,7 @@
 use fabric_explain::{Diagnoses, Diagnosis};
 use fabric_measure::{Metrics, Provenances};
 use fabric_model::hardware::Hardware;
-use fabric_records::{Status, Summary};
+use fabric_records::{Engine, Status, Summary};
 use fabric_scenario::{Metric, Requirement};
 
 use crate::watchdog::WatchdogActions;
@@ -19,6 +19,10 @@ pub struct RunResult {
     pub has_auto_seeds: bool,
     /// Its digest, if it has one.
     pub digest: Option<String>,
+    /// The engine that its figures rest on.
+    pub basis: Engine,
+    /// The share of its traffic that had packets.
+    pub coverage: f64,
     /// How it ended.
     pub termination: Termination,
     /// Its figures.
@@ -84,6 +88,8 @@ impl RunResult {
             seed,
             has_auto_seeds: summary.auto_seeds,
             digest: summary.digest.clone(),
+            basis: summary.basis(),
+            coverage: summary.coverage(),
             termination: Termination::of(summary),
             metrics,
             sources,
@@ -112,7 +118,10 @@ impl RunResult {
     /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
     /// to its end. An interrupted run has not failed.
     pub(crate) fn has_failed(&self, requirements: &[Requirement]) -> bool {
-        let misses = |requirement| self.metrics.meets(requirement, &self.sources) == Some(false);
+        let misses = |requirement| {
+            self.metrics.meets(requirement, &self.sources) == Some(false)
+                && !Metrics::is_unsure(requirement, &self.sources)
+        };
         match self.termination {
             Termination::Interrupted => false,
             Termination::Stuck | Termination::Refused | Termination::InvariantViolated => true,

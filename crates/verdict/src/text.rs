@@ -4,9 +4,7 @@ use fabric_explain::Diagnosis;
 use fabric_measure::show;
 use fabric_measure::text::{bullets, paragraph, printable, table_of};
 
-use crate::{
-    Assessment, CONFIDENCE, Gap, Grade, RelativeRank, RequirementStatus, SchemeResult, Verdict,
-};
+use crate::{Assessment, CONFIDENCE, Gap, Grade, RelativeRank, SchemeResult, Verdict};
 
 impl Verdict {
     /// For a terminal, ending in the two sentences and with no final newline.
@@ -55,7 +53,7 @@ fn requirements(verdict: &Verdict) -> Option<String> {
         for (place, result) in verdict.schemes.iter().enumerate() {
             let assessment = &result.requirements[index];
             let title = if place == 0 { assessment.title() } else { String::new() };
-            let status = if assessment.status == RequirementStatus::Pass { "pass" } else { "FAIL" };
+            let status = assessment.status.word();
             table.add_row([&title, &result.scheme, status, &assessment.finding()].map(printable));
         }
     }

@@ -10,7 +10,7 @@ use super::gap::MIN_SEEDS_IF_SURE;
 use super::lead::Lead;
 use super::{
     Assessment, CONFIDENCE, Certainty, Gap, Grade, RelativeRank, RequirementStatus, RunResult,
-    SchemeResult, Termination, Verdict, drawback, on_sale, queue_limit, watchdog,
+    SchemeResult, Termination, Verdict, basis, drawback, on_sale, queue_limit, watchdog,
 };
 
 /// What the ranking counts as lost, in the words of a sentence.
@@ -27,6 +27,9 @@ pub struct Statements {
     pub on_sale: Option<String>,
     /// A warning that the figures were shaped by a queue limit at which real switches drop packets.
     pub queue_limit: Option<String>,
+    /// Which engine the figures came from, unless every packet was simulated.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub basis: Option<String>,
     /// How sure the first place is.
     pub certainty: String,
     /// A warning that the figures were shaped by a watchdog which no switch has.
@@ -44,15 +47,17 @@ pub(super) fn fill_in(verdict: &mut Verdict, runs: &[RunResult]) {
     let drawback = verdict.leader().and_then(|leader| drawback::sentence(verdict, leader));
     let on_sale = on_sale::statement(verdict, runs);
     let queue_limit = queue_limit::statement(&verdict.schemes);
+    let basis = basis::statement(runs);
     let caution = watchdog::caution(&verdict.schemes);
     let paragraph = |first: &String, more: &[&Option<String>]| {
         more.iter().copied().flatten().fold(first.clone(), |text, next| text + " " + next)
     };
     verdict.sentences = [
         paragraph(&answer, &[&drawback, &on_sale, &queue_limit]),
-        paragraph(&certainty, &[&caution]),
+        paragraph(&certainty, &[&basis, &caution]),
     ];
-    verdict.statements = Statements { answer, drawback, on_sale, queue_limit, certainty, caution };
+    verdict.statements =
+        Statements { answer, drawback, on_sale, queue_limit, basis, certainty, caution };
     verdict.notes = notes(verdict, runs);
     let leader = verdict.leader().map(|leader| leader.scheme.clone()).unwrap_or_default();
     for result in &mut verdict.schemes {
@@ -113,6 +118,11 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
         None => "ranks first".to_owned(),
     };
     let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
+        (None, _) if leader.grade == Grade::Unsure => {
+            let unsure = basis::unsure_titles(leader).unwrap_or_default();
+            let place = if is_alone { String::new() } else { format!(" {first} and") };
+            format!("{scheme}{place} fails no requirement, but is unsure on {unsure}")
+        }
         (None, _) if leader.grade == Grade::Unconfirmed => {
             not_on_every_seed(verdict, leader, &lacks(leader))
         }
@@ -122,6 +132,9 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
         (Some(missed), _) if is_alone => format!("{scheme} fails {missed}"),
         (Some(missed), _) if has_missing_seeds => {
             not_on_every_seed(verdict, leader, &format!("fails {missed}"))
+        }
+        (Some(missed), _) if graded(verdict, Grade::Unsure).is_some() => {
+            format!("{none} is known to meet {all}. {scheme} comes closest, but fails {missed}")
         }
         (Some(missed), _) => match nearer_rivals(verdict) {
             Some(rivals) => {
@@ -146,7 +159,10 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
             format!("{subject} {first} of {}", field_and_rule(verdict, passing))
         }
         (None, false) if is_alone => format!("{scheme} meets {all}"),
-        (None, false) if passing == 1 && graded(verdict, Grade::Unconfirmed).is_some() => {
+        (None, false)
+            if passing == 1
+                && ranked().any(|it| matches!(it.grade, Grade::Unconfirmed | Grade::Unsure)) =>
+        {
             format!("{scheme} is the only scheme that is known to meet {all}")
         }
         (None, false) if passing == 1 => format!("{subject} alone meets {all}"),
@@ -215,6 +231,10 @@ fn lacks(result: &SchemeResult) -> String {
 pub(super) fn requirements_met(result: &SchemeResult) -> Option<String> {
     if result.grade == Grade::Unconfirmed {
         return Some(lacks(result));
+    }
+    if let Some(unsure) = basis::unsure_titles(result) {
+        let failed = counted(result.shortfalls().count() as u64, "requirement");
+        return Some(format!("fails {failed} and is unsure on {unsure}"));
     }
     let count = result.requirements.len();
     Some(match (count, count - result.shortfalls().count()) {
@@ -401,6 +421,7 @@ fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
         why.extend(seeds.map(|seeds| format!("{what} on {seeds}, so it fails.")));
     }
     why.extend(listed(result.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
+    why.extend(basis::why_unsure(result));
     why.extend(caveats(result).map(|caveats| format!("It {caveats}.")));
     why.extend(lost_more(result).then(|| format!("It lost more {LOSSES} than {leader}.")));
     for (lead, side) in [(RelativeRank::Behind, "behind"), (RelativeRank::Ahead, "ahead of")] {

@@ -17,6 +17,8 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
         scheme: scheme.into(),
         seed,
         digest: None,
+        basis: Default::default(),
+        coverage: 1.0,
         termination: Termination::Finished,
         diagnoses: Vec::new(),
         metrics: [(Metric::ReadP99, time * 1e6)].into_iter().collect(),

@@ -98,8 +98,17 @@ impl Checkpointer {
         executor: &mut dyn Executor,
         barrier: BarrierState,
     ) -> Result<(), Error> {
+        self.take_with(|| executor.save(), barrier)
+    }
+
+    /// Does as [`Self::take`], with the snapshots that `save` returns.
+    pub fn take_with(
+        &mut self,
+        save: impl FnOnce() -> Result<Vec<Snapshot>, Error>,
+        barrier: BarrierState,
+    ) -> Result<(), Error> {
         let started = Instant::now();
-        let snapshots = executor.save()?;
+        let snapshots = save()?;
         let wall_time = self.earlier_wall_time.saturating_add(self.began.elapsed());
         self.send(Task::Checkpoint {
             barrier,

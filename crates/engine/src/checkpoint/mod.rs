@@ -113,25 +113,36 @@ impl Checkpoints<'_> {
         should_stop: &AtomicBool,
     ) -> Result<Option<Vec<InitialState>>, Error> {
         let Some(states) = self.read_nodes(manifest, experiment) else { return Ok(None) };
+        Ok(self.replay_log(manifest, experiment, recorder, should_stop)?.then_some(states))
+    }
+
+    /// Does the first half of [`Self::restore`], and returns whether the whole log was valid.
+    pub(crate) fn replay_log(
+        &self,
+        manifest: &Manifest,
+        experiment: &Experiment,
+        recorder: &mut Recorder<'_>,
+        should_stop: &AtomicBool,
+    ) -> Result<bool, Error> {
         let mut log = Vec::new();
         for (index, &hash) in manifest.log.iter().enumerate() {
             if index > 0 && should_stop.load(Ordering::Relaxed) {
                 return Err(Error::StoppedWhileRestoring);
             }
-            let Some(blob) = self.read(hash) else { return Ok(None) };
+            let Some(blob) = self.read(hash) else { return Ok(false) };
             log.extend(blob);
             // A log entry can span blobs, so undecoded bytes are kept and joined to the next blob.
             let mut unread = log.as_slice();
             while let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(unread) {
                 if !records.iter().all(|record| record.is_well_formed(experiment)) {
-                    return Ok(None);
+                    return Ok(false);
                 }
                 recorder.write(&Vec::from_iter(&records))?;
                 unread = rest;
             }
             log = unread.to_vec();
         }
-        Ok(log.is_empty().then_some(states))
+        Ok(log.is_empty())
     }
 
     /// Reads the checkpoint's snapshots. Returns `None` unless there is exactly one valid snapshot
@@ -141,17 +152,22 @@ impl Checkpoints<'_> {
         manifest: &Manifest,
         experiment: &Experiment,
     ) -> Option<Vec<InitialState>> {
-        let mut bytes = Vec::new();
-        for &hash in &manifest.nodes {
-            bytes.extend(self.read(hash)?);
-        }
-        let mut snapshots: Vec<Snapshot> = postcard::from_bytes(&bytes).ok()?;
+        let mut snapshots = self.read_snapshots(manifest)?;
         snapshots.sort_by_key(|snapshot| snapshot.node);
         let is_whole = snapshots.iter().map(|it| it.node).eq(experiment.fabric.topology.nodes())
             && snapshots
                 .par_iter()
                 .all(|it| it.is_valid(&experiment.fabric, manifest.barrier.from));
         is_whole.then(|| snapshots.into_iter().map(InitialState::Snapshot).collect())
+    }
+
+    /// Reads the checkpoint's snapshots without checking what they hold.
+    pub(crate) fn read_snapshots(&self, manifest: &Manifest) -> Option<Vec<Snapshot>> {
+        let mut bytes = Vec::new();
+        for &hash in &manifest.nodes {
+            bytes.extend(self.read(hash)?);
+        }
+        postcard::from_bytes(&bytes).ok()
     }
 
     /// Reads a blob, and returns `None` if it is missing or does not match its hash.

@@ -4,6 +4,7 @@ use fabric_model::Experiment;
 use fabric_model::ecn::PortEcn;
 use fabric_model::ids::TagId;
 use fabric_model::record::PathRecords;
+use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Rate};
 use fabric_model::workload::job::{Job, OpKind};
 use fabric_model::workload::{self, Load, Plan};
@@ -28,6 +29,11 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
     }));
     let usual_ecn = fabric.ecn.at(Rate::REFERENCE).or(fabric.ecn.by_rate().first().copied());
     Summary {
+        engine: Some(match fabric.settings.engine {
+            Engine::Packet => fabric_records::Engine::Packet,
+            Engine::Fluid => fabric_records::Engine::Fluid,
+            Engine::Sampled => fabric_records::Engine::Sampled,
+        }),
         scenario: scenario.to_owned(),
         scheme: label.to_owned(),
         seed: fabric.seed,

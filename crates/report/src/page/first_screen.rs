@@ -24,7 +24,7 @@ const MAX_NOTES: usize = 2;
 
 pub fn of(title: &str, comparison: &Comparison) -> Markup {
     let verdict = &comparison.verdict;
-    let Statements { answer, drawback, on_sale, queue_limit, certainty, caution } =
+    let Statements { answer, drawback, on_sale, queue_limit, basis, certainty, caution } =
         &verdict.statements;
     let entries = best_first(comparison);
     let has_ranking = verdict.certainty != Certainty::NoRanking;
@@ -55,6 +55,7 @@ pub fn of(title: &str, comparison: &Comparison) -> Markup {
                         } @else {
                             li { "Nothing was ranked, so the figures above support no choice." }
                         }
+                        @if let Some(basis) = basis { li.warn { (basis) } }
                         @if let Some(caution) = caution { li.warn { (caution) } }
                         (notes(verdict))
                     }
@@ -167,7 +168,9 @@ fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
     let is = |best: &Option<String>| best.as_ref() == Some(&result.scheme);
     let has_rivals = verdict.schemes.len() > 1;
     // A scheme that fails a requirement or a check is not recommended, so its tag must not praise it.
-    let is_met = result.shortfalls().next().is_none() && result.broken_promises.is_empty();
+    let is_met = result.shortfalls().next().is_none()
+        && result.grade != fabric_verdict::Grade::Unsure
+        && result.broken_promises.is_empty();
     let is_tied = verdict.schemes.get(1).is_some_and(|second| {
         second.grade == result.grade && second.gaps.iter().all(|it| it.lead == RelativeRank::Tied)
     });

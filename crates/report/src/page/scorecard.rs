@@ -154,7 +154,9 @@ fn requirement(result: &SchemeResult, index: usize) -> Markup {
     let assessment = &result.requirements[index];
     html! {
         small { (assessment.finding()) } " "
-        @if assessment.status == RequirementStatus::Pass { b.status.good { "✓ pass" } } @else { b.status.bad { "✗ fail" } }
+        @if assessment.status == RequirementStatus::Pass { b.status.good { "✓ pass" } }
+        @else if assessment.status == RequirementStatus::Unsure { b.status.warn { "? unsure" } }
+        @else { b.status.bad { "✗ fail" } }
         @if let Some(cause) = assessment.causes_in_words() {
             small.interval { a href="#about-why" { "cause: " (cause) } }
         }

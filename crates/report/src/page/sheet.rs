@@ -53,6 +53,7 @@ pub fn marked_figure(assessment: &Assessment) -> Markup {
         @match assessment.status {
             RequirementStatus::Pass => b.status.good title="pass" { "✓ " (figure) },
             RequirementStatus::Fail => b.status.bad title="fail" { "✗ " (assessment.objection().unwrap_or(&figure)) },
+            RequirementStatus::Unsure => b.status.warn title="unsure" { "? " (figure) },
             RequirementStatus::Unmeasured => b.status.warn { "✗ not measured" },
         }
     }

@@ -106,7 +106,7 @@ fn story(run: &Summary, congestion: &Congestion, explanation: &Explanation) -> S
 }
 
 fn overflowed(run: &Summary) -> bool {
-    run.drops.overflow > 0 || run.drops.lossy > 0
+    run.losses_at_full_queues()[..2] != [0, 0]
 }
 
 fn incomplete(run: &Summary) -> Option<String> {
@@ -115,12 +115,14 @@ fn incomplete(run: &Summary) -> Option<String> {
 }
 
 fn overflow(run: &Summary, congestion: &Congestion) -> String {
-    let lossless = counted(run.drops.overflow, "lossless packet");
-    let lossy = counted(run.drops.lossy, "packet");
-    match (run.drops.overflow, run.drops.lossy) {
+    let [lossless_drops, lossy_drops, _] = run.losses_at_full_queues();
+    let lossless = counted(lossless_drops, "lossless packet");
+    let lossy = counted(lossy_drops, "packet");
+    match (lossless_drops, lossy_drops) {
         (0, 0) if congestion.lossless_queues_at_limit > 0 => {
             "The model dropped nothing, but a real switch would have overflowed.".to_owned()
         }
+        (0, 0) if !run.basis().is_packet() => "No overflow was seen.".to_owned(),
         (0, 0) if run.trimmed_packets > 0 => "No packet was dropped for lack of room.".to_owned(),
         (0, 0) => "No queue overflowed.".to_owned(),
         (0, _) => format!("No lossless queue overflowed, but full lossy queues dropped {lossy}."),

@@ -126,6 +126,13 @@ fn maximum_note(percent: f64, counts: impl Iterator<Item = usize>) -> String {
 fn outcomes(section: &mut Section) {
     let cells = section.variants.iter().map(status).collect();
     section.rows.push(Row { label: "Status".to_owned(), cells });
+    let engine = |variant: &Variant| variant.measured().map(|(run, _)| run.basis()).max();
+    if section.variants.iter().filter_map(engine).any(|it| !it.is_packet()) {
+        // Windows correct the metrics of a sampled run, and leave its tables as they are.
+        let name = |it| if engine(it).unwrap_or_default().is_packet() { "packet" } else { "fluid" };
+        let cells = section.variants.iter().map(|it| name(it).to_owned()).collect();
+        section.rows.push(Row { label: "Engine of this table".to_owned(), cells });
+    }
     section.total("Messages delivered", |run| run.messages.delivered);
     section.total_if_any("Messages failed", |run| run.messages.failed);
     section.total_if_any("Messages unfinished", |run| run.messages.unfinished());

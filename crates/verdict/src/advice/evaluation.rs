@@ -29,7 +29,7 @@ impl Evaluation {
     pub fn of(runs: &[RunResult], requirements: &[Requirement], allows_undelivered: bool) -> Self {
         let result = Verdict::of(runs, requirements).schemes.swap_remove(0);
         let mut defects = Vec::from_iter(match result.grade {
-            Grade::Passes | Grade::Unconfirmed | Grade::Fails => None,
+            Grade::Passes | Grade::Unconfirmed | Grade::Unsure | Grade::Fails => None,
             Grade::InvariantViolated => Some("breaks an invariant of the model".to_owned()),
             Grade::Deadlocked => Some("deadlocks".to_owned()),
             Grade::Refused => Some("cannot keep `watchdog.bound`".to_owned()),

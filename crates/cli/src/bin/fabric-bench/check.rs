@@ -38,8 +38,12 @@ pub fn check(dir: &Path) -> Outcome {
     let [kept, broken, incomplete] =
         [CheckStatus::Kept, CheckStatus::Broken, CheckStatus::Incomplete]
             .map(|wanted| statuses.iter().filter(|&&status| status == wanted).count());
+    let estimated = match statuses.iter().filter(|&&it| it == CheckStatus::Estimated).count() {
+        0 => String::new(),
+        count => format!(" {count} had too few packets to show them all,"),
+    };
     print_line(format_args!(
-        "Runs: {kept} kept every promise, {broken} did not, {incomplete} incomplete, \
+        "Runs: {kept} kept every promise, {broken} did not,{estimated} {incomplete} incomplete, \
          {unreadable} unreadable."
     ))?;
     Ok(match (broken, unreadable, incomplete) {

@@ -153,6 +153,7 @@ fn cell(assessment: &Assessment) -> String {
     let (status, worst) = match (assessment.status, assessment.worst) {
         (RequirementStatus::Pass, Some(Figure(worst))) => ("pass", worst),
         (RequirementStatus::Fail, Some(Figure(worst))) => ("FAIL", worst),
+        (RequirementStatus::Unsure, Some(Figure(worst))) => ("unsure", worst),
         _ => return "not measured".to_owned(),
     };
     // A figure that is rounded to its limit would seem to contradict the word before it.

@@ -103,11 +103,17 @@ fn lay_out(comparison: &Comparison, detail: Detail) -> Vec<String> {
 }
 
 fn verdict(comparison: &Comparison, detail: Detail) -> Vec<String> {
-    let Statements { answer, drawback, on_sale, queue_limit, certainty, caution } =
+    let Statements { answer, drawback, on_sale, queue_limit, basis, certainty, caution } =
         &comparison.verdict.statements;
     let drawback = drawback.as_ref().filter(|_| detail.has_drawback);
-    let rest =
-        [drawback, on_sale.as_ref(), queue_limit.as_ref(), Some(certainty), caution.as_ref()];
+    let rest = [
+        drawback,
+        on_sale.as_ref(),
+        queue_limit.as_ref(),
+        Some(certainty),
+        basis.as_ref(),
+        caution.as_ref(),
+    ];
     let rest = rest.into_iter().flatten().map(|text| ("  ", text));
     let statements = [("Verdict: ", answer)].into_iter().chain(rest);
     statements.flat_map(|(start, text)| clipped(start, text, detail.paragraph_lines)).collect()

@@ -40,6 +40,9 @@ fn sentences(variant: &Variant) -> String {
             "A real switch would have overflowed, as {} reached the limit",
             counted(queues_at_limit(variant), "lossless queue")
         ),
+        [0, 0, 0] if variant.measured().any(|(run, _)| !run.basis().is_packet()) => {
+            "No overflow was seen".to_owned()
+        }
         [0, 0, 0] => "No queue overflowed".to_owned(),
         [lossless, lossy, trimmed] => {
             let deeds = [
@@ -61,9 +64,9 @@ fn sentences(variant: &Variant) -> String {
 /// The lossless packets that overflow dropped, the lossy ones, and the packets that were trimmed.
 fn losses(variant: &Variant) -> [u64; 3] {
     [
-        variant.total(|run| run.drops.overflow),
-        variant.total(|run| run.drops.lossy),
-        variant.total(|run| run.trimmed_packets),
+        variant.total(|run| run.losses_at_full_queues()[0]),
+        variant.total(|run| run.losses_at_full_queues()[1]),
+        variant.total(|run| run.losses_at_full_queues()[2]),
     ]
 }
 
@@ -220,6 +223,8 @@ pub fn backoff_cell(variant: &Variant) -> String {
 /// "all", or "1 of 3 (pauses, line rate)" with the causes of those that it fails.
 fn outcome(result: &SchemeResult) -> String {
     let all = result.requirements.len();
+    let unsure =
+        result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure).count();
     match (result.grade, result.shortfalls().count()) {
         (Grade::Deadlocked, _) => "deadlocked".to_owned(),
         (Grade::Refused | Grade::InvariantViolated | Grade::Interrupted, _) => {
@@ -229,13 +234,14 @@ fn outcome(result: &SchemeResult) -> String {
             format!("all, but on {}", counted(result.seeds.len() as u64, "seed"))
         }
         _ if all == 0 => String::new(),
+        (_, 0) if unsure > 0 => format!("{} of {all}, {unsure} unsure", all - unsure),
         (_, 0) => "all".to_owned(),
         (_, missed) => {
             let causes = result.shortfalls().map(|it| match (it.status, it.cause()) {
                 (RequirementStatus::Fail, Some(cause)) => cause.to_string(),
                 _ => "not measured".to_owned(),
             });
-            format!("{} of {all} ({})", all - missed, causes.unique().join(", "))
+            format!("{} of {all} ({})", all - missed - unsure, causes.unique().join(", "))
         }
     }
 }

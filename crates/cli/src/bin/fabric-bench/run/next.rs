@@ -239,7 +239,7 @@ fn inputs(args: &Args) -> Vec<String> {
     let mut words =
         Vec::from_iter(what.scenario.as_deref().map(quoted_path).into_iter().chain(files));
     words.extend(what.profile.iter().map(|profile| flag("profile", profile)));
-    words.extend(what.sets.iter().map(|set| flag("set", set)));
+    words.extend(what.assignments().iter().map(|set| flag("set", set)));
     words.extend(what.seed.map(|seed| format!("--seed {seed}")));
     words
 }

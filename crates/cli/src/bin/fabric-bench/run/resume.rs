@@ -15,7 +15,7 @@ pub fn lone_folder(args: &Args) -> Result<Option<&Path>, Failure> {
     let files = [&args.what.topology, &args.what.flows, &args.what.faults];
     let changes_inputs = files.iter().any(|file| file.is_some())
         || !(args.what.schemes.is_empty()
-            && args.what.sets.is_empty()
+            && args.what.assignments().is_empty()
             && args.what.profile.is_none())
         || (args.what.seed.is_some() || args.seeds.is_some())
         || args.out.as_ref().is_some_and(|out| out != folder);

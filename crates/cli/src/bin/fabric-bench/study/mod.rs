@@ -33,6 +33,13 @@ pub struct ScenarioArgs {
     /// uet-htsim and simai have the conventions of those simulators
     #[arg(long, value_name = "NAME")]
     pub profile: Option<String>,
+    /// How to simulate: packet is exact, fluid is a quick estimate, and sampled corrects that estimate
+    /// with windows of packets (default: the scenario's, or packet)
+    #[arg(long, value_parser = ["packet", "fluid", "sampled"])]
+    pub engine: Option<String>,
+    /// The share of the traffic that the sampled engine gives packets, up to 100% (default: auto)
+    #[arg(long, value_name = "SHARE")]
+    pub coverage: Option<fabric_model::settings::Coverage>,
     /// Change one setting, as in switch.buffer=16MB
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub sets: Vec<String>,
@@ -67,7 +74,14 @@ impl ScenarioArgs {
         if let Some(faults) = &self.faults {
             builder = builder.faults(faults);
         }
-        builder.schemes(&self.schemes).assignments(&self.sets)
+        builder.schemes(&self.schemes).assignments(self.assignments())
+    }
+
+    /// The settings that the flags change, as `--set` takes them.
+    pub fn assignments(&self) -> Vec<String> {
+        let engine = self.engine.iter().map(|engine| format!("engine={engine}"));
+        let coverage = self.coverage.iter().map(|coverage| format!("coverage={coverage}"));
+        self.sets.iter().cloned().chain(engine).chain(coverage).collect()
     }
 
     /// Loads the scenario, and prints its warnings.

@@ -1,0 +1,173 @@
+//! Records a run whose network is simulated by another model than the packet-level nodes.
+//!
+//! Such a model makes the same records as nodes do. So it gets the same tables, digest and checkpoints.
+
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant, UNIX_EPOCH};
+
+use fabric_model::record::Record;
+use fabric_model::units::{Bytes, Time};
+use fabric_model::{Census, Experiment, ProgressCounters};
+use fabric_records::Summary;
+use rayon::{ThreadPool, ThreadPoolBuilder};
+
+use crate::barrier::{BarrierState, EndReason};
+use crate::batcher::RecordBatcher;
+use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::control::{RunControl, RunOutput};
+use crate::deadlock;
+use crate::error::Error;
+use crate::initial_state::Snapshot;
+use crate::recorder::Recorder;
+
+/// Adding up the progress of all hosts is slow, so it is reported only this often.
+const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A model of the whole network and its hosts.
+pub trait NetworkModel {
+    /// Simulates a little further, appends the records, and returns whether anything is left to happen.
+    fn advance(&mut self, records: &mut Vec<Record>) -> bool;
+
+    /// Returns the time before which everything has happened.
+    fn now(&self) -> Time;
+
+    /// Returns how far the load has got.
+    fn progress(&self) -> ProgressCounters;
+
+    /// Returns all its state, for a checkpoint.
+    fn save(&self) -> Vec<u8>;
+
+    /// Takes on a state that it has `saved`, and returns whether that was possible. If not, it is unchanged.
+    fn restore(&mut self, saved: &[u8]) -> bool;
+
+    /// Ends the run, and appends the totals and what has not finished.
+    fn finish(&mut self, records: &mut Vec<Record>);
+}
+
+/// One run of a [`NetworkModel`].
+pub struct ModelRun<'a> {
+    /// What is simulated.
+    pub experiment: &'a Experiment,
+    /// How many threads may write records.
+    pub threads: usize,
+    /// Its progress and cancellation.
+    pub control: &'a RunControl<'a>,
+    /// Where it resumes from and takes checkpoints, if it does.
+    pub checkpoints: Option<Checkpoints<'a>>,
+}
+
+impl ModelRun<'_> {
+    /// Runs a new `model` to its end, fills the tables of `output`, and returns the run's summary. The
+    /// caller finishes the folder. A run that is cancelled has empty tables.
+    pub fn record(
+        &self,
+        model: &mut dyn NetworkModel,
+        output: &mut RunOutput,
+    ) -> Result<Summary, Error> {
+        let Self { experiment, control, .. } = *self;
+        let pool = ThreadPoolBuilder::new().num_threads(self.threads).build();
+        let pool = &pool.map_err(Error::no_thread)?;
+        let summary = Summary {
+            attempts: output.summary.attempts + 1,
+            began_unix_seconds: Some(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()),
+            ..output.summary.clone()
+        };
+        let ended = 'attempt: {
+            if let Some(checkpoints) = &self.checkpoints {
+                for from in checkpoints.list() {
+                    let manifest = &from.manifest;
+                    let summary = Summary {
+                        resumed_from_ns: Some(manifest.barrier.from.as_nanos()),
+                        wall_seconds: manifest.wall_time.as_secs_f64(),
+                        ..summary.clone()
+                    };
+                    let mut recorder = Recorder::new(experiment, &output.writer, summary)?;
+                    let should_stop = control.should_stop;
+                    let replay =
+                        || checkpoints.replay_log(manifest, experiment, &mut recorder, should_stop);
+                    let is_replayed = match pool.install(replay) {
+                        Err(Error::StoppedWhileRestoring) => break 'attempt None,
+                        replayed => replayed?,
+                    };
+                    let saved = checkpoints.read_snapshots(manifest).and_then(|mut it| it.pop());
+                    if is_replayed && saved.is_some_and(|it| model.restore(it.bytes())) {
+                        break 'attempt self.run_from(Some(from), model, recorder, pool)?;
+                    }
+                    drop(recorder);
+                    output.writer.restart()?;
+                }
+            }
+            let recorder = Recorder::new(experiment, &output.writer, summary.clone())?;
+            self.run_from(None, model, recorder, pool)?
+        };
+        if ended.is_none() {
+            output.writer.restart()?;
+        }
+        Ok(ended.unwrap_or(Summary { reason: Some(Summary::INTERRUPTED.to_owned()), ..summary }))
+    }
+
+    /// Runs the `model` on from the checkpoint `from`. Returns `None` if the run is cancelled.
+    fn run_from(
+        &self,
+        from: Option<Checkpoint>,
+        model: &mut dyn NetworkModel,
+        recorder: Recorder<'_>,
+        pool: &ThreadPool,
+    ) -> Result<Option<Summary>, Error> {
+        std::thread::scope(|scope| {
+            let start = |checkpoints| Checkpointer::start(scope, checkpoints, from);
+            let checkpointer = self.checkpoints.map(start).transpose()?;
+            let mut batcher = RecordBatcher::new(recorder, checkpointer, pool);
+            if !self.advance_to_end(model, &mut batcher)? {
+                return Ok(None);
+            }
+            let (progress, now, mut records) = (model.progress(), model.now(), Vec::new());
+            batcher.checkpointer = None;
+            model.finish(&mut records);
+            batcher.add(vec![records])?;
+            batcher.flush()?;
+            let cycles = batcher.recorder.take_cycles();
+            batcher.recorder.write_cycles(&deadlock::leave_untested(cycles))?;
+            let end = match progress.busy_hosts {
+                0 => EndReason::Drained,
+                _ if progress.buffered > Bytes::ZERO => EndReason::Deadlock,
+                _ => EndReason::Stalled,
+            };
+            Ok(Some(batcher.recorder.conclude(end, progress, now)))
+        })
+    }
+
+    /// Returns whether the end was reached before the run was cancelled.
+    fn advance_to_end(
+        &self,
+        model: &mut dyn NetworkModel,
+        batcher: &mut RecordBatcher<'_>,
+    ) -> Result<bool, Error> {
+        let all_work = Census::work_of(self.experiment).max(1.0);
+        let mut next_report = Instant::now();
+        loop {
+            let mut records = Vec::new();
+            let has_more = model.advance(&mut records);
+            batcher.add(vec![records])?;
+            if !has_more {
+                return Ok(true);
+            }
+            if next_report <= Instant::now() {
+                (self.control.on_progress)((model.progress().work.as_f64() / all_work).min(1.0));
+                next_report = Instant::now() + PROGRESS_INTERVAL;
+            }
+            let should_stop = self.control.should_stop.load(Ordering::Relaxed);
+            if batcher.checkpointer.as_mut().is_some_and(|it| should_stop || it.is_due()) {
+                // A checkpoint's log must hold every record so far.
+                batcher.flush()?;
+                if let Some(checkpointer) = &mut batcher.checkpointer {
+                    let save = || Ok(vec![Snapshot::of_whole_model(model.save())]);
+                    checkpointer.take_with(save, BarrierState::starting_at(model.now()))?;
+                }
+            }
+            if should_stop {
+                return Ok(false);
+            }
+        }
+    }
+}

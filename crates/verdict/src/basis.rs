@@ -1,0 +1,48 @@
+//! What a verdict says about runs that did not simulate every packet.
+
+use fabric_measure::phrases::{listed, listed_briefly};
+use fabric_measure::{Unit, show};
+use fabric_records::Engine;
+use itertools::Itertools;
+
+use crate::{RequirementStatus, RunResult, SchemeResult, Termination};
+
+/// Says which engine the figures came from and how far the promises were checked, unless all had packets.
+pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
+    let runs = || runs.iter().filter(|run| run.termination != Termination::Interrupted);
+    let sentences = [Engine::Sampled, Engine::Fluid].into_iter().filter_map(|engine| {
+        let own = || runs().filter(move |run| run.basis == engine);
+        let schemes = listed_briefly(own().map(|run| &run.scheme).unique())?;
+        let subject = match own().count() == runs().count() {
+            true => "The figures".to_owned(),
+            false => format!("Figures of {schemes}"),
+        };
+        let (least, most) = own().map(|run| run.coverage).minmax().into_option()?;
+        let share = [least, most].map(|it| show(Unit::Share, (it * 1e3).round() / 1e3));
+        Some(match engine {
+            Engine::Fluid => format!(
+                "{subject} are estimates of the fluid engine. No packet was simulated, so no promise \
+                 was checked."
+            ),
+            _ => format!(
+                "{subject} are from the sampled engine: {} of the traffic had packets, and the \
+                 promises were checked only there.",
+                share.iter().dedup().join(" to ")
+            ),
+        })
+    });
+    sentences.reduce(|text, next| text + " " + &next)
+}
+
+/// Names the requirements that a scheme may or may not meet.
+pub(crate) fn unsure_titles(result: &SchemeResult) -> Option<String> {
+    let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
+    listed_briefly(unsure.map(|it| it.requirement.key().title()))
+}
+
+/// Gives those requirements in full, with their intervals.
+pub(crate) fn why_unsure(result: &SchemeResult) -> Option<String> {
+    let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
+    let each = unsure.filter_map(|it| Some(format!("{} ({})", it.title(), it.basis_in_words()?)));
+    Some(format!("It may or may not meet {}.", listed(each)?))
+}
