@@ -8,6 +8,7 @@ use std::panic::{AssertUnwindSafe, catch_unwind};
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
+use fabric_model::schemes::plugin;
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
@@ -26,6 +27,12 @@ impl Violation {
     pub fn to_error(&self, fabric: &Fabric, now: Time) -> Error {
         let Self { node, problem } = self;
         let node = fabric.topology.name(*node);
+        if problem.starts_with(plugin::FAILURE) {
+            let by = now.elapsed();
+            return Error::InvariantViolated(format!(
+                "{problem}, at {node} by {by} of simulated time. The run has no results"
+            ));
+        }
         Error::InvariantViolated(format!(
             "{node} broke an invariant of the model by {} of simulated time: {problem}. \
              This is a bug in the simulator, and the run has no results",

@@ -182,6 +182,9 @@ pub(crate) enum QpProbe {
     /// Asks whether a plane still leads to the receiver. It bypasses the data's queues as a keepalive
     /// does, but gives no message more time. See `nic/qp/spraying.rs`.
     Plane,
+    /// Measures the round trip for the QP's scheme, and is sent whenever that asks. It queues behind
+    /// the QP's data, and its answer travels as an ACK does.
+    Rtt,
 }
 
 /// A sender's credit and backlog under a receiver-driven scheme, as offsets in its QP's stream.

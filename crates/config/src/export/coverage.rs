@@ -193,7 +193,7 @@ pub fn accounts(experiment: &Experiment, label: &str) -> Vec<Account> {
             scheme.write_parameters(serde_json::value::Serializer).expect("it is plain data");
         leaves(&tree)
     };
-    let usual = parameters(&AnyScheme::named(scheme.name()).expect("the scheme has this name"));
+    let usual = parameters(&scheme.with_defaults());
     for leaf in parameters(scheme) {
         let (key, outcome) = (format!("scheme.{label}.{}", leaf.0), facts.parameter(&leaf.0));
         add(&key, leaf.1.clone(), usual.contains(&leaf), outcome);

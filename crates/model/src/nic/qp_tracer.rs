@@ -103,7 +103,7 @@ impl Feedback {
             CcEvent::Grant(up_to) => self.granted = self.granted.max(Some(up_to)),
             CcEvent::Loss => self.losses += 1,
             CcEvent::Trim(_) => self.trims += 1,
-            CcEvent::Tick => {}
+            CcEvent::Tick | CcEvent::Rtt(_) => {}
         }
     }
 

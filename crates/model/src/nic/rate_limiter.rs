@@ -138,6 +138,12 @@ impl RateLimiter {
         self.pace(fabric);
     }
 
+    /// Returns whether the scheme has asked for an RTT probe since the last call.
+    #[inline(always)]
+    pub fn take_rtt_request(&mut self) -> bool {
+        self.state.take_rtt_request()
+    }
+
     /// Lets the next packet start without waiting for the pacer.
     pub fn skip_pacing_delay(&mut self) {
         self.last_sent = None;

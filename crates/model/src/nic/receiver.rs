@@ -383,7 +383,7 @@ impl ReceiveState {
         } else if probe.overtakes_data() {
             let (ext, priority) = (probe.ext.take(), probe.priority);
             *probe = Packet { ext, priority, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
-        } else if probe.probe() == Some(QpProbe::Path) {
+        } else if matches!(probe.probe(), Some(QpProbe::Path | QpProbe::Rtt)) {
             let ext = probe.ext.take();
             *probe = Packet { ext, ..reply(Kind::Ack, &probe, self.rcv_nxt, cx) };
         } else if probe.offset > self.rcv_nxt {

@@ -238,6 +238,7 @@ impl Sender {
             let tx_port = &mut tx_ports[entry.qp.attrs.port.index()];
             let mut packet = entry.qp.send(tx_port, &mut self.counters, cx);
             entry.qp.add_optional_contents(&mut packet, cx.fabric);
+            entry.qp.send_rtt_probe_if_asked(tx_port, cx);
             tx_port.link.transmit(packet, cx);
         }
         entry.schedule(tx_ports, &mut self.pacing_timers, cx);

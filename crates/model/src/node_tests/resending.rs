@@ -398,7 +398,7 @@ fn answered_keepalives_do_not_hide_a_gap_for_ever() {
                     host.receive(0, Frame::Packet(Box::new(answer)))
                 }
                 Some(QpProbe::Path) => panic!("a sprayed QP has no path to search for"),
-                Some(QpProbe::Plane) => panic!("the host has only one port"),
+                Some(QpProbe::Plane | QpProbe::Rtt) => panic!("the host has only one port"),
                 Some(QpProbe::NotReady) => panic!("only a receiver says that"),
                 None => return,
             };

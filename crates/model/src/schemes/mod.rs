@@ -6,9 +6,11 @@
 //! about each event, and then asks it for the QP's [`SendLimits`]. The NIC does the pacing and the
 //! retransmission.
 
+pub mod conformance;
 #[cfg(test)]
 mod harness;
 mod path_load;
+pub mod plugin;
 mod registry;
 
 use crate::hardware::Need;
@@ -297,8 +299,7 @@ impl EcnDefaults {
     }
 }
 
-/// An event that the NIC reports to congestion control. Each variant calls one method of
-/// [`Scheme`].
+/// An event that the NIC reports to congestion control.
 #[derive(Debug, Clone, Copy)]
 pub enum CcEvent<'a> {
     /// See [`Scheme::on_ack`].
@@ -315,6 +316,8 @@ pub enum CcEvent<'a> {
     Trim(&'a Trim),
     /// See [`Scheme::on_tick`].
     Tick,
+    /// The answer to an RTT probe, with its round trip. Only a [`plugin`] can ask for one.
+    Rtt(Duration),
 }
 
 registry::register! {

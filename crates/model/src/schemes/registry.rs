@@ -9,6 +9,8 @@ macro_rules! register {
         #[derive(Debug, Clone, PartialEq, serde::Serialize, serde::Deserialize)]
         pub enum AnyScheme {
             $(#[doc = concat!("See [`", stringify!($module), "`].")] $scheme($module::$scheme),)*
+            /// See [`plugin`].
+            Plugin(plugin::Plugin),
         }
 
         /// One QP's congestion-control state, under any scheme.
@@ -16,17 +18,36 @@ macro_rules! register {
         pub enum AnyState {
             $(#[doc = concat!("See [`", stringify!($module), "`].")]
             $scheme(<$module::$scheme as Scheme>::State),)*
+            /// See [`plugin`].
+            Plugin(plugin::State),
+        }
+
+        impl AnyState {
+            /// Returns whether the scheme has asked for an RTT probe since the last call. An engine
+            /// asks after [`CcEvent::Sent`], and reports the probe's answer as [`CcEvent::Rtt`].
+            #[inline(always)]
+            pub fn take_rtt_request(&mut self) -> bool {
+                if let Self::Plugin(state) = self { state.take_rtt_request() } else { false }
+            }
         }
 
         impl AnyScheme {
-            /// Every scheme, with its default parameters.
+            /// Every built-in scheme, with its default parameters.
             pub fn all() -> Vec<Self> {
                 vec![$(Self::$scheme(Default::default()),)*]
             }
 
-            /// The scheme called `name`, with its default parameters.
+            /// The built-in scheme called `name`, with its default parameters.
             pub fn named(name: &str) -> Option<Self> {
                 Self::all().into_iter().find(|scheme| scheme.name() == name)
+            }
+
+            /// The same scheme with its default parameters.
+            pub fn with_defaults(&self) -> Self {
+                match self {
+                    $(Self::$scheme(_) => Self::$scheme(Default::default()),)*
+                    Self::Plugin(plugin) => Self::Plugin(plugin.with_defaults()),
+                }
             }
 
             /// The same scheme with these parameters; those left out take their defaults.
@@ -38,6 +59,7 @@ macro_rules! register {
                     $(Self::$scheme(_) => {
                         serde::Deserialize::deserialize(parameters).map(Self::$scheme)
                     })*
+                    Self::Plugin(plugin) => plugin.with_parameters(parameters).map(Self::Plugin),
                 }
             }
 
@@ -45,27 +67,31 @@ macro_rules! register {
             pub fn write_parameters<S: serde::Serializer>(&self, to: S) -> Result<S::Ok, S::Error> {
                 match self {
                     $(Self::$scheme(scheme) => serde::Serialize::serialize(scheme, to),)*
+                    Self::Plugin(plugin) => plugin.write_parameters(to),
                 }
             }
 
-            /// Returns the JSON schema of the scheme's parameters.
+            /// Returns the JSON schema of the scheme's parameters. That of a plug-in allows anything.
             pub fn schema(&self) -> schemars::Schema {
                 match self {
                     $(Self::$scheme(_) => schemars::schema_for!($module::$scheme),)*
+                    Self::Plugin(_) => schemars::Schema::default(),
                 }
             }
 
-            /// See [`Scheme::NAME`].
+            /// See [`Scheme::NAME`]. A plug-in is known by its label in the scenario instead.
             pub fn name(&self) -> &'static str {
                 match self {
                     $(Self::$scheme(_) => <$module::$scheme>::NAME,)*
+                    Self::Plugin(_) => "the plug-in",
                 }
             }
 
             /// See [`Scheme::SUMMARY`].
-            pub fn summary(&self) -> &'static str {
+            pub fn summary(&self) -> &str {
                 match self {
                     $(Self::$scheme(_) => <$module::$scheme>::SUMMARY,)*
+                    Self::Plugin(plugin) => plugin.summary(),
                 }
             }
 
@@ -73,6 +99,7 @@ macro_rules! register {
             pub fn caveat(&self) -> Option<&'static str> {
                 match self {
                     $(Self::$scheme(_) => <$module::$scheme>::CAVEAT,)*
+                    Self::Plugin(_) => Some("It is a plug-in, whose handlers take no simulated time."),
                 }
             }
 
@@ -80,13 +107,15 @@ macro_rules! register {
             pub fn hardware(&self) -> Need {
                 match self {
                     $(Self::$scheme(_) => <$module::$scheme>::HARDWARE,)*
+                    Self::Plugin(_) => Need::not_on_sale("NICs that run your own control law"),
                 }
             }
 
             /// See [`Scheme::TUNABLE`].
-            pub fn tunable(&self) -> Tunable {
+            pub fn tunable(&self) -> Vec<(&str, &str)> {
                 match self {
-                    $(Self::$scheme(_) => <$module::$scheme>::TUNABLE,)*
+                    $(Self::$scheme(_) => <$module::$scheme>::TUNABLE.to_vec(),)*
+                    Self::Plugin(plugin) => plugin.tunable(),
                 }
             }
 
@@ -94,6 +123,7 @@ macro_rules! register {
             pub fn validate(&self) -> Result<(), Invalid> {
                 match self {
                     $(Self::$scheme(scheme) => scheme.validate(),)*
+                    Self::Plugin(plugin) => plugin.validate(),
                 }
             }
 
@@ -101,6 +131,7 @@ macro_rules! register {
             pub fn needs(&self, base_rtt: Duration) -> Needs {
                 match self {
                     $(Self::$scheme(scheme) => scheme.needs(base_rtt),)*
+                    Self::Plugin(plugin) => plugin.needs(),
                 }
             }
 
@@ -112,6 +143,10 @@ macro_rules! register {
                         let send_limits = scheme.send_limits(&state, path);
                         (AnyState::$scheme(state), send_limits)
                     })*
+                    Self::Plugin(plugin) => {
+                        let (state, send_limits) = plugin.start(path);
+                        (AnyState::Plugin(state), send_limits)
+                    }
                 }
             }
 
@@ -124,6 +159,7 @@ macro_rules! register {
                     $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
                         scheme.variables(state, path, now)
                     })*
+                    (Self::Plugin(_), AnyState::Plugin(_)) => Vec::new(),
                     _ => panic!("the state belongs to another scheme"),
                 }
             }
@@ -150,9 +186,13 @@ macro_rules! register {
                             CcEvent::Loss => scheme.on_loss(state, path, now),
                             CcEvent::Trim(trim) => scheme.on_trim(state, path, now, trim),
                             CcEvent::Tick => scheme.on_tick(state, path, now),
+                            CcEvent::Rtt(_) => {}
                         }
                         scheme.send_limits(state, path)
                     })*
+                    (Self::Plugin(plugin), AnyState::Plugin(state)) => {
+                        plugin.on_event(state, path, now, event)
+                    }
                     _ => panic!("the state belongs to another scheme"),
                 }
             }

@@ -348,6 +348,7 @@ impl QueuePair {
             Some(QpProbe::Path) => return self.note_sign_of_life(reply, rtt, cx),
             Some(QpProbe::NotReady) => return self.kept_alive_at = cx.now,
             Some(QpProbe::Plane) => return,
+            Some(QpProbe::Rtt) => return self.on_rtt_answer(rtt, cx),
             Some(QpProbe::Loss) | None => {}
         }
         self.stop_speculating();

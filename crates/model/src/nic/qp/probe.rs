@@ -16,6 +16,7 @@ use super::QueuePair;
 use crate::context::Context;
 use crate::nic::tx_port::TxPort;
 use crate::packet::{Packet, PacketExt, QpProbe, Urgent};
+use crate::schemes::CcEvent;
 use crate::settings::TimeoutAction;
 use crate::units::{Bytes, Duration, Time};
 
@@ -61,6 +62,23 @@ impl QueuePair {
             && cx.is_lossless(self.attrs.priority)
         {
             tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));
+        }
+    }
+
+    /// Queues an RTT probe behind the packet that is being sent, if the scheme has asked for one.
+    #[inline(always)]
+    pub fn send_rtt_probe_if_asked(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) {
+        if self.rate_limiter.take_rtt_request() {
+            std::hint::cold_path();
+            tx_port.add_probe(self.make_probe(QpProbe::Rtt, cx));
+        }
+    }
+
+    #[cold]
+    pub(super) fn on_rtt_answer(&mut self, rtt: Duration, cx: &mut Context<'_>) {
+        self.rate_limiter.signal(cx.now, CcEvent::Rtt(rtt), cx.fabric);
+        if self.rate_limiter.is_backed_off(rtt) {
+            self.record_backoff(cx);
         }
     }
 
@@ -115,7 +133,9 @@ impl QueuePair {
         };
         let packet = Packet {
             priority: match probe {
-                QpProbe::Loss | QpProbe::Path | QpProbe::NotReady => self.attrs.priority,
+                QpProbe::Loss | QpProbe::Path | QpProbe::NotReady | QpProbe::Rtt => {
+                    self.attrs.priority
+                }
                 QpProbe::Keepalive | QpProbe::Plane => cx.fabric.settings.nic.cnp_priority,
             },
             ext: Some(Box::new(PacketExt { probe: Some(probe), urgent, ..PacketExt::default() })),

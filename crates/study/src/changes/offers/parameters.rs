@@ -127,7 +127,7 @@ fn change_for(baseline: &Baseline, set: &ParameterSet) -> Change {
 fn defaults(baseline: &Baseline) -> Option<Change> {
     let (scheme, label) = (&baseline.experiment.fabric.scheme, &baseline.label);
     let written = |scheme: &AnyScheme| scheme.write_parameters(serde_json::value::Serializer).ok();
-    let (present, defaults) = (written(scheme)?, written(&AnyScheme::named(scheme.name())?)?);
+    let (present, defaults) = (written(scheme)?, written(&scheme.with_defaults())?);
     let mut parts = Vec::new();
     for (name, value) in defaults.as_object().into_iter().flatten() {
         let key = format!("scheme.{label}.{name}");
