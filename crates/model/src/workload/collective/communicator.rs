@@ -187,13 +187,14 @@ impl Communicator {
     }
 
     pub(super) fn route(&self, sender: usize, receiver: usize, uses_pxn: bool) -> Route {
-        let mut route = Route::from_slice(&[self.hosts[sender]]);
-        if let Some((exit, entry)) = self.network_hop(sender, receiver, uses_pxn) {
-            route.extend([exit, entry]);
+        let (from, to) = (self.hosts[sender], self.hosts[receiver]);
+        let (exit, entry) = self.network_hop(sender, receiver, uses_pxn).unwrap_or((from, to));
+        let (mut hosts, mut count) = ([from; 4], 1);
+        for host in [exit, entry, to] {
+            hosts[count] = host;
+            count += usize::from(host != hosts[count - 1]);
         }
-        route.push(self.hosts[receiver]);
-        route.dedup();
-        route
+        Route::from_buf_and_len(hosts, count)
     }
 
     /// Returns the most messages that any transfer needs in a row, one for each leg of its route.

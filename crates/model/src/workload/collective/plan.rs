@@ -287,9 +287,13 @@ impl Launch<'_> {
         ((number / self.plan.ids_per_rank) as usize, number % self.plan.ids_per_rank)
     }
 
+    /// Returns the id that has this `index` within the range of `rank`.
+    pub(super) fn id(&self, rank: usize, index: u64) -> MessageId {
+        MessageId(self.first_id.0 + rank as u64 * self.plan.ids_per_rank + index)
+    }
+
     /// Returns the message whose id has this `index` within the range of `rank`.
     pub(super) fn message(&self, rank: usize, index: u64, dst: NodeId, bytes: Bytes) -> Message {
-        let id = MessageId(self.first_id.0 + rank as u64 * self.plan.ids_per_rank + index);
-        Message { id, dst, bytes, priority: self.priority, tag: self.tag }
+        Message { id: self.id(rank, index), dst, bytes, priority: self.priority, tag: self.tag }
     }
 }

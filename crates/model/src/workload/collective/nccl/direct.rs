@@ -7,7 +7,7 @@
 use smallvec::smallvec;
 
 use super::Schedule;
-use super::pattern::{Connection, ConnectionId, Pattern, Stage, part, piece};
+use super::pattern::{Connection, ConnectionId, Pattern, Slicing, Stage, Steps, part};
 use crate::units::Bytes;
 use crate::workload::collective::{Call, Communicator, Operation};
 
@@ -83,17 +83,17 @@ impl Pattern for Direct<'_> {
         }
         let (channel, slices) =
             ((id.number % self.channels()) as u8, bytes.0.div_ceil(chunk.0).max(1));
-        Some(Connection { receiver, channel, slices, bytes: bytes.as_f64() })
+        let slicing = Slicing::pieces(bytes, chunk);
+        Some(Connection { receiver, channel, slices, bytes: bytes.as_f64(), slicing })
     }
 
-    fn slice_bytes(&self, id: ConnectionId, slice: u64) -> Bytes {
-        let (_, bytes, chunk) = self.transfer(id);
-        piece(bytes, slice, chunk)
+    fn open_connections(&self) -> u32 {
+        self.schedule.concurrent_rounds * self.channels()
     }
 
     /// Each channel of each round that runs at once has one thread group to send and one to receive.
     fn thread_groups(&self) -> u32 {
-        2 * self.schedule.concurrent_rounds * self.channels()
+        2 * self.open_connections()
     }
 
     fn stage(&self, rank: usize, thread_group: u32, index: u32) -> Option<Stage> {
@@ -102,9 +102,10 @@ impl Pattern for Direct<'_> {
         let is_inbound = thread_group % 2 == 1;
         let sender = if is_inbound { self.peer(rank, round, true) } else { rank };
         let id = ConnectionId::new(sender, number);
-        let Some(Connection { slices: steps, .. }) = self.connection(id) else {
+        let Some(Connection { slices, .. }) = self.connection(id) else {
             return Some(Stage::default());
         };
+        let steps = Steps::alike(slices);
         Some(match is_inbound {
             true => Stage { inbound: smallvec![id], steps, ..Stage::default() },
             false => Stage { outbound: smallvec![id], steps, ..Stage::default() },

@@ -5,7 +5,9 @@
 //! slices to whom. The `transport` turns a slice into messages, and `progress` decides when a rank may
 //! send it. A ring inside one scale-up domain is `collapsed` instead.
 
+mod any_pattern;
 mod collapsed;
+mod connections;
 mod direct;
 mod pattern;
 mod progress;
@@ -30,6 +32,7 @@ use crate::invalid::{Invalid, require};
 use crate::settings::{NcclSettings, Protocol, Settings};
 use crate::topology::{ScaleUp, Topology};
 use crate::units::{Bytes, Duration};
+use any_pattern::AnyPattern;
 use pattern::{Pattern, part};
 use rings::Rings;
 use sends::{SENDS_PER_CHANNEL, Sends};
@@ -59,12 +62,14 @@ pub(super) struct Schedule {
     /// The chunk of a send inside a domain.
     scale_up_chunk: Bytes,
     slices_per_chunk: u64,
+    /// The most slices that any connection carries.
+    max_slices: u64,
     /// How many slices fit into the buffer of a connection.
     window: u64,
     /// How many rounds of an all-to-all run at once.
     concurrent_rounds: u32,
     /// How many messages a slice is split into, each on its own QP, if it crosses the network.
-    stripes: u16,
+    stripes: u8,
     max_legs: u8,
     uses_pxn: bool,
     /// Whether this is a send or an all-to-all inside one domain, with one message for each peer.
@@ -107,9 +112,10 @@ impl Schedule {
             chunk: slot,
             scale_up_chunk: slot.min(SCALE_UP_SEND_CHUNK),
             slices_per_chunk: 1,
+            max_slices: 0,
             window: SLOTS,
             concurrent_rounds: 1,
-            stripes: stripes.clamp(1, MAX_STRIPES) as u16,
+            stripes: stripes.clamp(1, MAX_STRIPES) as u8,
             max_legs: communicator.max_legs(),
             uses_pxn: !nccl.pxn_disable,
             is_collapsed: false,
@@ -138,6 +144,7 @@ impl Schedule {
         }
         let slices = schedule.pattern(call, communicator).max_slices();
         require(slices <= MAX_SLICES, "bytes", "small enough for 2^32 slices on a connection")?;
+        schedule.max_slices = slices;
         schedule.check_routes(call, communicator, topology)?;
         Ok(schedule)
     }
@@ -187,21 +194,22 @@ impl Schedule {
     /// Returns how many message ids each rank needs.
     pub fn ids_per_rank(&self, call: &Call, communicator: &Communicator) -> u64 {
         let pattern = self.pattern(call, communicator);
-        let slices = pattern.max_slices().saturating_mul(pattern.connections_per_rank().into());
-        slices.saturating_mul(u64::from(self.max_legs) * u64::from(self.stripes))
+        let slices = self.max_slices.saturating_mul(pattern.connections_per_rank().into());
+        slices.saturating_mul(self.ids_per_slice())
     }
 
-    fn pattern<'a>(
-        &'a self,
-        call: &'a Call,
-        communicator: &'a Communicator,
-    ) -> Box<dyn Pattern + 'a> {
-        let schedule = self;
-        match self.algorithm {
-            Algorithm::Direct => Box::new(direct::Direct { communicator, call, schedule }),
-            Algorithm::Tree => Box::new(tree::Tree { communicator, call, schedule }),
-            _ => Box::new(ring::Ring { communicator, call, schedule }),
-        }
+    /// Returns how many message ids each slice has, for all its stripes on all its legs.
+    fn ids_per_slice(&self) -> u64 {
+        u64::from(self.max_legs) * u64::from(self.stripes)
+    }
+
+    fn pattern<'a>(&'a self, call: &'a Call, communicator: &'a Communicator) -> AnyPattern<'a> {
+        AnyPattern { communicator, call, schedule: self }
+    }
+
+    /// Returns how long a rank takes from having the data of a slice to sending it.
+    fn delay(&self, is_in_domain: bool) -> Duration {
+        if is_in_domain { self.scale_up_delay } else { self.network_delay }
     }
 
     /// Returns the part of `bytes` that `channel` carries. No channel has more than channel 0.

@@ -19,8 +19,11 @@ pub(super) trait Pattern {
     fn max_slices(&self) -> u64;
     /// Returns the connection `id`, or `None` if its sender does not use that number.
     fn connection(&self, id: ConnectionId) -> Option<Connection>;
-    /// Returns the size of a slice, without the protocol's flags.
-    fn slice_bytes(&self, id: ConnectionId, slice: u64) -> Bytes;
+    /// Returns for how many connections a rank needs room in each direction. The numbers of the outbound
+    /// ones that are open together must differ modulo this.
+    fn open_connections(&self) -> u32 {
+        self.connections_per_rank()
+    }
     /// Returns how many thread groups each rank has.
     fn thread_groups(&self) -> u32;
     /// Returns stage number `index` of a thread group of `rank`, or `None` if it has no more.
@@ -29,10 +32,6 @@ pub(super) trait Pattern {
     /// if no slice does.
     fn chain(&self) -> Vec<(ConnectionId, u64)> {
         Vec::new()
-    }
-    /// Returns what step number `index` of a stage does.
-    fn step(&self, _index: u64) -> Step {
-        Step { receives: true, sends: true }
     }
 }
 
@@ -60,13 +59,92 @@ pub(super) struct Connection {
     pub slices: u64,
     /// The size of all slices together, without the protocol's flags. It may be off by rounding.
     pub bytes: f64,
+    pub slicing: Slicing,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+/// How the data of a connection is cut into slices. It is first cut into *rounds* of equal size, and a
+/// remainder.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Slicing {
+    pub whole: Bytes,
+    pub round: Bytes,
+    /// How each round is cut further. Without this, a round is one slice.
+    pub chunks: Option<Chunks>,
+}
+
+/// How a ring cuts a round into one chunk for each rank, and in which order one rank sends them.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Chunks {
+    pub ranks: u32,
+    /// The chunk that is sent first. Each later one is the one before it, modulo `ranks`.
+    pub first: u32,
+    /// How many chunks are sent in a round, which is below twice the ranks.
+    pub per_round: u32,
+    /// Whether a chunk travels as two slices.
+    pub is_halved: bool,
+}
+
+impl Slicing {
+    /// Returns the slicing of `whole` into slices of `size`, and a remainder.
+    pub fn pieces(whole: Bytes, size: Bytes) -> Self {
+        Self { whole, round: size, chunks: None }
+    }
+
+    /// Returns the size of a slice, without the protocol's flags.
+    pub fn bytes(&self, slice: u64) -> Bytes {
+        let Some(Chunks { ranks, first, per_round, is_halved }) = self.chunks else {
+            return piece(self.whole, slice, self.round);
+        };
+        let (number, per_round) = (slice >> u8::from(is_halved), u64::from(per_round));
+        let round = piece(self.whole, number / per_round, self.round);
+        let owner = (first + 2 * ranks - (number % per_round) as u32) % ranks;
+        let chunk = part(round, owner.into(), ranks.into());
+        if is_halved { part(chunk, slice % 2, 2) } else { chunk }
+    }
+}
+
+#[derive(Debug, Clone, Default)]
 pub(super) struct Stage {
     pub inbound: SmallVec<[ConnectionId; 3]>,
     pub outbound: SmallVec<[ConnectionId; 3]>,
-    pub steps: u64,
+    pub steps: Steps,
+}
+
+/// The steps that are left of a stage.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct Steps {
+    left: u64,
+    per_round: u32,
+    /// How many steps at the start of a round only send. As many at its end only receive.
+    one_way: u32,
+    taken_of_round: u32,
+}
+
+impl Steps {
+    /// Returns `count` steps, each of which both receives and sends.
+    pub fn alike(count: u64) -> Self {
+        Self::in_rounds(count, 1, 0)
+    }
+
+    pub fn in_rounds(rounds: u64, per_round: u32, one_way: u32) -> Self {
+        Self { left: rounds * u64::from(per_round), per_round, one_way, taken_of_round: 0 }
+    }
+
+    /// Returns what the next step does, if there is one.
+    pub fn next(&self) -> Option<Step> {
+        (self.left > 0).then_some(Step {
+            receives: self.taken_of_round >= self.one_way,
+            sends: self.taken_of_round + self.one_way < self.per_round,
+        })
+    }
+
+    pub fn advance(&mut self) {
+        self.left -= 1;
+        self.taken_of_round += 1;
+        if self.taken_of_round == self.per_round {
+            self.taken_of_round = 0;
+        }
+    }
 }
 
 #[derive(Debug, Clone, Copy)]

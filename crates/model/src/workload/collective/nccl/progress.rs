@@ -6,95 +6,72 @@
 //! produces is handed to the NIC when the step's latency has passed and its own clear-to-send has come.
 //! It leaves the send buffer when it is acknowledged.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
-use super::pattern::{ConnectionId, Stage};
-use super::transport::Transport;
-use crate::timer_queue::TimerQueue;
+use super::connections::Connections;
+use super::pattern::{ConnectionId, Pattern, Steps};
+use super::transport::{Address, Transport};
 use crate::units::Time;
 use crate::workload::collective::{Completion, CompletionKind, Launch};
-use crate::workload::{CompletionStatus, Message, ReadyMessage, Role};
+use crate::workload::{CompletionStatus, Message, ReadyMessage, Role, SortedQueue};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload::collective) struct Progress {
+    /// The thread groups, of which those that have finished are `None`.
+    thread_groups: Vec<Option<ThreadGroup>>,
+    running: u32,
+    shared: Shared,
+}
+
+/// What the thread groups of a rank have in common.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Shared {
     rank: usize,
     /// `Failed` once any message has failed. Everything that this rank has yet to send then fails too,
     /// without any delay.
     status: CompletionStatus,
     /// When the rank's start-up latency has passed.
     started_at: Time,
-    /// The thread groups, of which those that have finished are `None`.
-    thread_groups: Vec<Option<ThreadGroup>>,
-    running: usize,
-    /// The connections that are in use. An outbound one is also here if it has been cleared to send
-    /// before its stage has begun, and an inbound one if slices have arrived by then.
-    inbound: BTreeMap<ConnectionId, Inbound>,
-    outbound: BTreeMap<ConnectionId, Outbound>,
+    connections: Connections,
+    /// How many messages have been posted and not acknowledged, in all stages together.
+    unacked: u64,
+    /// The slices and clear-to-sends that have arrived before their stages have begun.
+    early: Vec<Address>,
     /// When the latency of a slice will have passed, for each thread group.
-    timers: TimerQueue<u32>,
+    timers: SortedQueue<(Time, u32)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct ThreadGroup {
+    number: u32,
     stage_index: u32,
-    stage: Stage,
-    steps_taken: u64,
+    /// The indexes of the stage's connections in [`Shared::connections`].
+    inbound: SmallVec<[u32; 4]>,
+    outbound: SmallVec<[u32; 4]>,
+    /// The steps that the stage has left.
+    steps: Steps,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Inbound {
-    thread_group: Option<u32>,
-    received: InOrderCount,
-    consumed: u64,
-}
-
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Outbound {
-    thread_group: Option<u32>,
-    cleared: InOrderCount,
-    /// When each slice was produced that has not been posted yet.
-    waiting: VecDeque<Time>,
-    posted: u64,
-    acked: InOrderCount,
-}
-
-/// Counts the slices that are complete along with all before them. The messages of a connection may
-/// end in any order, because they take different QPs.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct InOrderCount {
-    complete: u64,
-    /// For each later slice, how many of its messages have ended.
-    partial: VecDeque<u16>,
-}
-
-impl InOrderCount {
-    /// Counts one of the `messages` of `slice`.
-    fn add(&mut self, slice: u64, messages: u16) {
-        let index = (slice - self.complete) as usize;
-        if self.partial.len() <= index {
-            self.partial.resize(index + 1, 0);
-        }
-        self.partial[index] += 1;
-        while self.partial.pop_front_if(|ended| *ended == messages).is_some() {
-            self.complete += 1;
-        }
-    }
+/// What a rank is given for each event, and where it puts its messages.
+struct Event<'a> {
+    now: Time,
+    transport: Transport<'a>,
+    ready: &'a mut Vec<ReadyMessage>,
 }
 
 impl Progress {
     pub fn new(rank: usize) -> Self {
-        Self {
+        let shared = Shared {
             rank,
             status: CompletionStatus::Succeeded,
             started_at: Time::NEVER,
-            thread_groups: Vec::new(),
-            running: 0,
-            inbound: BTreeMap::new(),
-            outbound: BTreeMap::new(),
-            timers: TimerQueue::default(),
-        }
+            connections: Connections::default(),
+            unacked: 0,
+            early: Vec::new(),
+            timers: SortedQueue::default(),
+        };
+        Self { thread_groups: Vec::new(), running: 0, shared }
     }
 
     pub fn begin(
@@ -104,14 +81,17 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let transport = &Transport::new(launch);
-        self.status = status;
-        self.started_at = now + transport.schedule.start_latency;
-        for number in 0..transport.pattern.thread_groups() {
-            let thread_group = self.enter_stage(number, 0, transport, ready);
-            self.running += usize::from(thread_group.is_some());
+        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        let pattern = event.transport.pattern();
+        self.shared.status = status;
+        self.shared.started_at = now + event.transport.schedule.start_latency;
+        self.shared.connections = Connections::new(pattern.open_connections());
+        self.thread_groups.reserve_exact(pattern.thread_groups() as usize);
+        for number in 0..pattern.thread_groups() {
+            let thread_group = self.shared.enter_stage(number, 0, event);
+            self.running += u32::from(thread_group.is_some());
             self.thread_groups.push(thread_group);
-            self.advance(now, number, transport, ready);
+            self.advance(number, event);
         }
     }
 
@@ -122,199 +102,197 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let transport = &Transport::new(launch);
-        self.status = self.status.max(completion.status);
-        let address = transport.address_of(completion.id);
-        let (id, path) = (address.connection, transport.path(address.connection));
-        let thread_group = match completion.kind {
-            CompletionKind::Received => {
-                let inbound = self.inbound.entry(id).or_default();
-                inbound.received.add(address.slice, path.stripes);
-                inbound.thread_group
-            }
-            CompletionKind::Cleared => {
-                let outbound = self.outbound.entry(id).or_default();
-                outbound.cleared.add(address.slice - path.cleared_at_start, 1);
-                outbound.thread_group
-            }
-            CompletionKind::Acked => {
-                let outbound = self.outbound.get_mut(&id).expect("the slice was posted");
-                outbound.acked.add(address.slice, path.stripes);
-                let thread_group = outbound.thread_group;
-                if outbound.acked.complete == path.connection.slices {
-                    self.outbound.remove(&id);
-                }
-                thread_group
-            }
-        };
-        if let Some(number) = thread_group {
-            self.advance(now, number, transport, ready);
+        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        if let Some(number) = self.shared.count(completion, event) {
+            self.advance(number, event);
         }
     }
 
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
-        let transport = &Transport::new(launch);
-        while let Some(number) = self.timers.take_due(now) {
-            self.advance(now, number, transport, ready);
+        let event = &mut Event { now, transport: Transport::new(launch), ready };
+        while let Some((_, number)) = self.shared.timers.pop_first_if(|&(at, _)| at <= now) {
+            self.advance(number, event);
         }
     }
 
     pub fn next_timer(&self) -> Time {
-        self.timers.next_time()
+        self.shared.timers.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
     pub fn outcome(&self) -> Option<CompletionStatus> {
-        (self.running == 0 && self.outbound.is_empty()).then_some(self.status)
+        (self.running == 0 && self.shared.unacked == 0).then_some(self.shared.status)
     }
 
     pub fn remaining(&self, launch: Launch<'_>) -> Vec<Message> {
-        let transport = &Transport::new(launch);
-        let mut messages = Vec::new();
-        for number in 0..transport.pattern.thread_groups() {
+        let (transport, mut messages) = (Transport::new(launch), Vec::new());
+        let pattern = transport.pattern();
+        for number in 0..pattern.thread_groups() {
             let (current, opened) = match self.thread_groups.get(number as usize) {
-                Some(Some(group)) => (group.stage_index, &group.stage.outbound[..]),
+                Some(Some(group)) => (group.stage_index, &group.outbound[..]),
                 Some(None) => continue,
                 None => (0, &[][..]),
             };
+            let mut posted = opened.iter().map(|&index| self.shared.connections.posted(index));
             let stages =
-                (current..).map_while(|index| transport.pattern.stage(self.rank, number, index));
+                (current..).map_while(|index| pattern.stage(self.shared.rank, number, index));
             for id in stages.flat_map(|stage| stage.outbound) {
                 let path = transport.path(id);
-                let posted = match self.outbound.get(&id) {
-                    Some(outbound) => outbound.posted,
-                    // A connection is closed when its last slice has been acknowledged, although its
-                    // stage may still be receiving.
-                    None if opened.contains(&id) => continue,
-                    None => 0,
-                };
-                for slice in posted..path.connection.slices {
-                    let stripe =
-                        |stripe| transport.data(&path, slice, 0, stripe, self.status).message;
-                    messages.extend((0..path.stripes).map(stripe));
+                for slice in posted.next().unwrap_or(0)..path.connection.slices {
+                    let slicing = &path.connection.slicing;
+                    messages.extend(transport.stripes(path.forwards(0), slicing, slice));
                 }
             }
         }
         messages
     }
 
+    /// Lets the thread group `number` do all that it can.
+    fn advance(&mut self, number: u32, event: &mut Event<'_>) {
+        let (place, shared) = (&mut self.thread_groups[number as usize], &mut self.shared);
+        while let Some(group) = place {
+            while shared.try_step(group, event) {}
+            let mut is_complete = group.steps.next().is_none();
+            for &index in &group.outbound {
+                is_complete &= shared.post_due_slices(index, event);
+            }
+            if !is_complete {
+                return;
+            }
+            for &index in &group.inbound {
+                shared.connections.close_inbound(index);
+            }
+            *place = shared.enter_stage(number, group.stage_index + 1, event);
+            self.running -= u32::from(place.is_none());
+        }
+    }
+}
+
+impl Shared {
+    /// Counts a `completion`, or passes it on if this host is only its relay. Returns the thread group
+    /// that it may have let go on.
+    fn count(&mut self, completion: Completion, event: &mut Event<'_>) -> Option<u32> {
+        let address @ Address { connection: id, slice, .. } =
+            event.transport.address_of(completion.id);
+        if completion.kind == CompletionKind::Received
+            && let Some(inbound) = self.connections.find_inbound(id)
+        {
+            self.status = self.status.max(completion.status);
+            inbound.received.add(slice, inbound.back.stripes);
+            return Some(inbound.thread_group);
+        }
+        if event.transport.forward_at(address, completion, event.ready) {
+            return None;
+        }
+        self.status = self.status.max(completion.status);
+        match (completion.kind, self.connections.outbound_in_place_of(id)) {
+            (CompletionKind::Acked, Some(outbound)) => {
+                self.unacked -= 1;
+                if outbound.id == id {
+                    outbound.acked.add(slice, outbound.leg.stripes);
+                }
+                Some(outbound.thread_group)
+            }
+            (CompletionKind::Cleared, Some(outbound)) if outbound.id == id => {
+                outbound.cleared.add(slice, 1);
+                Some(outbound.thread_group)
+            }
+            _ => {
+                self.early.push(address);
+                None
+            }
+        }
+    }
+
     /// Opens the connections of a stage, and offers the empty buffers of the inbound ones to their
     /// senders. Returns `None` if the thread group `number` has no such stage.
+    #[inline(never)]
     fn enter_stage(
         &mut self,
         number: u32,
         stage_index: u32,
-        transport: &Transport<'_>,
-        ready: &mut Vec<ReadyMessage>,
+        Event { transport, ready, .. }: &mut Event<'_>,
     ) -> Option<ThreadGroup> {
-        let stage = transport.pattern.stage(self.rank, number, stage_index)?;
-        for &id in &stage.inbound {
-            self.inbound.entry(id).or_default().thread_group = Some(number);
+        let stage = transport.pattern().stage(self.rank, number, stage_index)?;
+        let (mut inbound, mut outbound) = (SmallVec::new(), SmallVec::new());
+        for id in stage.inbound {
             let path = transport.path(id);
-            let slices =
-                path.cleared_at_start..transport.schedule.window.min(path.connection.slices);
-            ready.extend(slices.map(|slice| transport.clear_to_send(&path, slice, self.status)));
+            let index = self.connections.open_inbound(&path, number);
+            let state = self.connections.inbound(index);
+            for slice in take_early(&mut self.early, id) {
+                state.received.add(slice, state.back.stripes);
+            }
+            for slice in path.cleared_at_start..transport.schedule.window.min(state.slices) {
+                ready.push(transport.clear_to_send(state.back, slice, self.status));
+            }
+            inbound.push(index);
         }
-        for &id in &stage.outbound {
-            self.outbound.entry(id).or_default().thread_group = Some(number);
+        for id in stage.outbound {
+            let index = self.connections.open_outbound(&transport.path(id), number);
+            for slice in take_early(&mut self.early, id) {
+                self.connections.outbound(index).cleared.add(slice, 1);
+            }
+            outbound.push(index);
         }
-        Some(ThreadGroup { stage_index, stage, steps_taken: 0 })
-    }
-
-    /// Lets the thread group `number` do all that it can at `now`.
-    fn advance(
-        &mut self,
-        now: Time,
-        number: u32,
-        transport: &Transport<'_>,
-        ready: &mut Vec<ReadyMessage>,
-    ) {
-        let Some(mut group) = self.thread_groups[number as usize].take() else { return };
-        loop {
-            while group.steps_taken < group.stage.steps
-                && self.try_step(now, number, &group, transport, ready)
-            {
-                group.steps_taken += 1;
-            }
-            let mut is_complete = group.steps_taken == group.stage.steps;
-            for &id in &group.stage.outbound {
-                is_complete &= self.post_due_slices(now, id, transport, ready);
-            }
-            if !is_complete {
-                self.thread_groups[number as usize] = Some(group);
-                return;
-            }
-            for id in &group.stage.inbound {
-                self.inbound.remove(id);
-            }
-            match self.enter_stage(number, group.stage_index + 1, transport, ready) {
-                Some(next) => group = next,
-                None => return self.running -= 1,
-            }
-        }
+        Some(ThreadGroup { number, stage_index, inbound, outbound, steps: stage.steps })
     }
 
     /// Takes the next step of a thread group, and returns whether that was possible.
-    fn try_step(
-        &mut self,
-        now: Time,
-        number: u32,
-        group: &ThreadGroup,
-        transport: &Transport<'_>,
-        ready: &mut Vec<ReadyMessage>,
-    ) -> bool {
-        let (step, window) = (transport.pattern.step(group.steps_taken), transport.schedule.window);
-        let inbound = if step.receives { &group.stage.inbound[..] } else { &[] };
-        let outbound = if step.sends { &group.stage.outbound[..] } else { &[] };
-        let has_data = |it: &Inbound| it.consumed < it.received.complete;
-        let has_room =
-            |it: &Outbound| it.posted + (it.waiting.len() as u64) < it.acked.complete + window;
-        if !inbound.iter().all(|id| has_data(&self.inbound[id]))
-            || !outbound.iter().all(|id| has_room(&self.outbound[id]))
-        {
-            return false;
+    fn try_step(&mut self, group: &mut ThreadGroup, event: &mut Event<'_>) -> bool {
+        let Some(step) = group.steps.next() else { return false };
+        let (now, schedule) = (event.now, event.transport.schedule);
+        let inbound = if step.receives { &group.inbound[..] } else { &[] };
+        for &index in inbound {
+            let state = self.connections.inbound(index);
+            if state.consumed == state.received.complete {
+                return false;
+            }
         }
-        for &id in inbound {
-            let state = self.inbound.get_mut(&id).expect("the stage opened it");
-            let (path, next) = (transport.path(id), state.consumed + window);
+        let outbound = if step.sends { &group.outbound[..] } else { &[] };
+        for &index in outbound {
+            let state = self.connections.outbound(index);
+            if state.produced >= state.acked.complete + schedule.window {
+                return false;
+            }
+        }
+        for &index in inbound {
+            let state = self.connections.inbound(index);
+            let next = state.consumed + schedule.window;
             state.consumed += 1;
-            if next < path.connection.slices {
-                ready.push(transport.clear_to_send(&path, next, self.status));
+            if next < state.slices {
+                event.ready.push(event.transport.clear_to_send(state.back, next, self.status));
             }
         }
-        for &id in outbound {
-            self.outbound.get_mut(&id).expect("the stage opened it").waiting.push_back(now);
-            let due = now.max(self.started_at) + transport.path(id).delay;
+        for &index in outbound {
+            let state = self.connections.outbound(index);
+            state.produce(now);
+            let due = now.max(self.started_at) + schedule.delay(state.leg.is_in_domain);
             if due > now && self.status == CompletionStatus::Succeeded {
-                self.timers.add(due, number);
+                self.timers.add((due, group.number));
             }
         }
+        group.steps.advance();
         true
     }
 
     /// Posts the slices of a connection that are due and cleared, and returns whether none is left waiting.
-    fn post_due_slices(
-        &mut self,
-        now: Time,
-        id: ConnectionId,
-        transport: &Transport<'_>,
-        ready: &mut Vec<ReadyMessage>,
-    ) -> bool {
-        let Some(state) = self.outbound.get_mut(&id).filter(|it| !it.waiting.is_empty()) else {
-            return true;
-        };
-        let path = transport.path(id);
-        let has_failed = self.status == CompletionStatus::Failed;
-        let is_due =
-            |since: &mut Time| has_failed || self.started_at.max(*since) + path.delay <= now;
-        while state.posted < path.cleared_at_start + state.cleared.complete
-            && let Some(since) = state.waiting.pop_front_if(is_due)
-        {
-            for stripe in 0..path.stripes {
-                let data = transport.data(&path, state.posted, 0, stripe, self.status);
-                ready.push(ReadyMessage { role: Role::Held { since }, ..data });
+    fn post_due_slices(&mut self, index: u32, event: &mut Event<'_>) -> bool {
+        let (state, transport) = (self.connections.outbound(index), &event.transport);
+        while let Some(since) = state.next_cleared() {
+            let due = self.started_at.max(since) + transport.schedule.delay(state.leg.is_in_domain);
+            if due > event.now && self.status == CompletionStatus::Succeeded {
+                break;
             }
+            for message in transport.stripes(state.leg, &state.slicing, state.posted) {
+                event.ready.push(state.leg.data(message, self.status, Role::Held { since }));
+            }
+            self.unacked += u64::from(state.leg.stripes);
             state.posted += 1;
         }
-        state.waiting.is_empty()
+        state.posted == state.produced
     }
+}
+
+/// Removes what has arrived `early` for the connection `id`, and returns the slices that it was for.
+fn take_early(early: &mut Vec<Address>, id: ConnectionId) -> impl Iterator<Item = u64> {
+    early.extract_if(.., move |it| it.connection == id).map(|it| it.slice)
 }

@@ -8,7 +8,7 @@
 use smallvec::smallvec;
 
 use super::Schedule;
-use super::pattern::{Connection, ConnectionId, Pattern, Stage, Step, part, piece};
+use super::pattern::{Chunks, Connection, ConnectionId, Pattern, Slicing, Stage, Steps};
 use crate::units::Bytes;
 use crate::workload::collective::{Call, Communicator, Operation};
 
@@ -45,7 +45,12 @@ impl Ring<'_> {
 
     /// Returns the rank that is `distance` further on than `rank` in the ring of `channel`.
     fn rank_after(&self, rank: usize, distance: usize, channel: u32) -> usize {
-        let position = (self.position_of(rank, channel) + distance) % self.communicator.ranks();
+        self.rank_at(self.position_of(rank, channel) + distance, channel)
+    }
+
+    /// Returns the rank at `position` in the ring of `channel`, counted modulo its length.
+    fn rank_at(&self, position: usize, channel: u32) -> usize {
+        let position = position % self.communicator.ranks();
         let (server, visited) = self.communicator.place_of(self.communicator.rank_at(position));
         let ranks = self.communicator.ranks_of(server);
         let local_rank = match self.start_in(server, channel) {
@@ -98,27 +103,21 @@ impl Pattern for Ring<'_> {
 
     fn connection(&self, id: ConnectionId) -> Option<Connection> {
         let (channel, ranks) = (id.number, self.communicator.ranks());
-        let share = self.schedule.share(self.call.bytes, channel).as_f64();
+        let share = self.schedule.share(self.call.bytes, channel);
+        let position = self.position_of(id.sender(), channel);
+        let chunks = (!self.call.operation.has_root()).then(|| Chunks {
+            ranks: ranks as u32,
+            first: position as u32,
+            per_round: self.chunks_per_round() as u32,
+            is_halved: self.schedule.slices_per_chunk == 2,
+        });
         (!self.ends_chain(id.sender(), channel)).then(|| Connection {
-            receiver: self.rank_after(id.sender(), 1, channel),
+            receiver: self.rank_at(position + 1, channel),
             channel: channel as u8,
-            slices: self.max_slices(),
-            bytes: share * self.call.operation.bus_factor(ranks),
+            slices: self.schedule.max_slices,
+            bytes: share.as_f64() * self.call.operation.bus_factor(ranks),
+            slicing: Slicing { whole: share, round: self.round_bytes(), chunks },
         })
-    }
-
-    fn slice_bytes(&self, id: ConnectionId, slice: u64) -> Bytes {
-        let slices = self.schedule.slices_per_chunk;
-        let (round, step) =
-            (slice / slices / self.chunks_per_round(), slice / slices % self.chunks_per_round());
-        let share = self.schedule.share(self.call.bytes, id.number);
-        let round_bytes = piece(share, round, self.round_bytes());
-        if self.call.operation.has_root() {
-            return round_bytes;
-        }
-        let ranks = self.communicator.ranks() as u64;
-        let owner = (self.position_of(id.sender(), id.number) as u64 + 2 * ranks - step) % ranks;
-        part(part(round_bytes, owner, ranks), slice % slices, slices)
     }
 
     fn thread_groups(&self) -> u32 {
@@ -134,9 +133,11 @@ impl Pattern for Ring<'_> {
             true => smallvec![],
             false => smallvec![ConnectionId::new(sender, channel)],
         };
+        let slices = self.schedule.slices_per_chunk as u32;
+        let per_round = (self.chunks_per_round() as u32 + 1) * slices;
         let steps = match self.call.operation.has_root() {
-            true => self.max_slices(),
-            false => self.max_slices() + self.rounds() * self.schedule.slices_per_chunk,
+            true => Steps::alike(self.schedule.max_slices),
+            false => Steps::in_rounds(self.rounds(), per_round, slices),
         };
         Some(Stage { inbound: from(previous), outbound: from(rank), steps })
     }
@@ -152,13 +153,5 @@ impl Pattern for Ring<'_> {
                 .map(|step| (from(step), step * self.schedule.slices_per_chunk))
                 .collect(),
         }
-    }
-
-    fn step(&self, index: u64) -> Step {
-        if self.call.operation.has_root() {
-            return Step { receives: true, sends: true };
-        }
-        let in_round = index / self.schedule.slices_per_chunk % (self.chunks_per_round() + 1);
-        Step { receives: in_round > 0, sends: in_round < self.chunks_per_round() }
     }
 }

@@ -14,7 +14,7 @@ use crate::workload::collective::{Call, Communicator, Operation, Volume};
 /// The volume of a larger all-to-all or gather is scaled up from about this many of its connections.
 const MAX_CONNECTIONS_COUNTED: usize = 1 << 20;
 
-fn connections_of(pattern: &dyn Pattern, sender: usize) -> impl Iterator<Item = Connection> {
+fn connections_of(pattern: &impl Pattern, sender: usize) -> impl Iterator<Item = Connection> {
     let numbers = 0..pattern.connections_per_rank();
     numbers.filter_map(move |number| pattern.connection(ConnectionId::new(sender, number)))
 }
@@ -33,7 +33,7 @@ impl Schedule {
         let (line, data_in_line) = line_of(self.protocol);
         let mut volume = Volume::default();
         for sender in 0..counted {
-            for Connection { receiver, slices, bytes, .. } in connections_of(&*pattern, sender) {
+            for Connection { receiver, slices, bytes, .. } in connections_of(&pattern, sender) {
                 let legs = communicator.route(sender, receiver, self.uses_pxn).len() as f64 - 1.0;
                 let (network_legs, stripes) = match communicator.share_server(sender, receiver) {
                     true => (0.0, 1.0),
@@ -61,7 +61,7 @@ impl Schedule {
             let (src, dst) = communicator.network_hop(sender, receiver, self.uses_pxn)?;
             Some(NetworkHop { src, dst, bytes })
         };
-        connections_of(&*pattern, sender).filter_map(hop).collect()
+        connections_of(&pattern, sender).filter_map(hop).collect()
     }
 
     /// Returns how many messages a slice that crosses the network is split into.
@@ -88,7 +88,7 @@ impl Schedule {
             let receivers = match call.operation {
                 Operation::AllToAll => &typical,
                 Operation::Gather => &vec![call.root as usize],
-                _ => &connections_of(&*pattern, sender).map(|it| it.receiver).collect(),
+                _ => &connections_of(&pattern, sender).map(|it| it.receiver).collect(),
             };
             for &receiver in receivers {
                 let Some((exit, entry)) = is_cut(sender, receiver, self.uses_pxn) else { continue };

@@ -5,11 +5,14 @@
 //! own, from which a host that only forwards can work out the next leg without any state. The
 //! clear-to-send of a slice takes the same route backwards.
 
+use serde::{Deserialize, Serialize};
+
 use super::Schedule;
-use super::pattern::{Connection, ConnectionId, Pattern, part};
+use super::any_pattern::AnyPattern;
+use super::pattern::{Connection, ConnectionId, Pattern, Slicing, part};
 use crate::ids::{MessageId, NodeId};
 use crate::message::{ChannelKind, Message};
-use crate::units::{Bytes, Duration};
+use crate::units::Bytes;
 use crate::workload::collective::communicator::Route;
 use crate::workload::collective::{Completion, CompletionKind, Launch, SliceRoute, plan};
 use crate::workload::{CompletionStatus, ReadyMessage, Role};
@@ -22,30 +25,39 @@ pub const CLEAR_TO_SEND_BYTES: Bytes = Bytes(64);
 pub(in crate::workload::collective) struct Transport<'a> {
     launch: Launch<'a>,
     pub(super) schedule: &'a Schedule,
-    pub(super) pattern: Box<dyn Pattern + 'a>,
-    max_slices: u64,
 }
 
 /// The place of a message in its operation.
-#[derive(Debug, Clone, Copy)]
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Address {
     pub connection: ConnectionId,
     pub slice: u64,
-    pub leg: usize,
-    pub stripe: u16,
+    pub leg: u8,
+    pub stripe: u8,
 }
 
 /// A connection, with all that follows from where its ranks are.
 pub(super) struct Path {
-    id: ConnectionId,
+    pub id: ConnectionId,
     pub connection: Connection,
     route: Route,
-    pub stripes: u16,
-    /// How long the sender takes from having the data of a slice to sending it.
-    pub delay: Duration,
+    first_leg: Leg,
     /// How many slices need no clear-to-send. A GPU writes straight into the buffer of another in its
     /// domain, and that buffer is empty when the operation begins.
     pub cleared_at_start: u64,
+}
+
+/// One leg of a connection's route, in one direction. It is all that a host needs in order to send there.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Leg {
+    /// The id of the connection's first message, which is on the first leg.
+    first_id: MessageId,
+    dst: NodeId,
+    number: u8,
+    channel: u8,
+    pub stripes: u8,
+    /// Whether the whole route is inside one scale-up domain.
+    pub is_in_domain: bool,
 }
 
 impl<'a> Transport<'a> {
@@ -54,27 +66,30 @@ impl<'a> Transport<'a> {
         let plan::Schedule::Nccl(schedule) = &launch.plan.schedule else {
             unreachable!("only NCCL's schedule has a transport")
         };
-        let pattern = schedule.pattern(launch.plan.call(), launch.communicator);
-        Self { launch, schedule, max_slices: pattern.max_slices(), pattern }
+        Self { launch, schedule }
+    }
+
+    pub(super) fn pattern(&self) -> AnyPattern<'a> {
+        self.schedule.pattern(self.launch.plan.call(), self.launch.communicator)
     }
 
     /// Returns the channel of the message `id`, as the NIC knows it.
     pub fn channel_of(&self, id: MessageId) -> u8 {
-        let connection = self.connection_of(id).and_then(|id| self.pattern.connection(id));
+        let connection = self.connection_of(id).and_then(|id| self.pattern().connection(id));
         ChannelKind::NcclData.channel(connection.map_or(0, |it| it.channel))
     }
 
     /// See [`Launch::slice_of`].
     pub fn slice_of(&self, id: MessageId) -> Option<SliceRoute> {
         let id = self.connection_of(id)?;
-        let Connection { receiver, .. } = self.pattern.connection(id)?;
+        let Connection { receiver, .. } = self.pattern().connection(id)?;
         let (communicator, path) = (self.launch.communicator, self.path(id));
         let network_hop = communicator.network_hop(id.sender(), receiver, self.schedule.uses_pxn);
         Some(SliceRoute {
-            delay: path.delay,
+            delay: self.schedule.delay(network_hop.is_none()),
             receiver: communicator.hosts()[receiver],
             network_hop,
-            scale_up_hops: path.legs() as u32 - u32::from(network_hop.is_some()),
+            scale_up_hops: u32::from(path.legs()) - u32::from(network_hop.is_some()),
             clear_to_send_priority: self
                 .schedule
                 .clear_to_send_priority
@@ -85,12 +100,9 @@ impl<'a> Transport<'a> {
     /// See [`Launch::chain`].
     pub fn chain(&self) -> Vec<(NodeId, Message)> {
         let mut messages = Vec::new();
-        for (id, slice) in self.pattern.chain() {
+        for (id, slice) in self.pattern().chain() {
             let path = self.path(id);
-            for leg in 0..path.legs() {
-                let data = self.data(&path, slice, leg, 0, CompletionStatus::Succeeded);
-                messages.push((path.route[leg], data.message));
-            }
+            messages.extend((0..path.legs()).filter_map(|leg| self.stripe(&path, slice, leg, 0)));
         }
         messages
     }
@@ -99,120 +111,159 @@ impl<'a> Transport<'a> {
     pub fn later_legs(&self, id: MessageId) -> impl Iterator<Item = (NodeId, Message)> {
         let Address { connection, slice, leg, stripe } = self.address_of(id);
         let path = self.path(connection);
-        (leg + 1..path.legs()).map(move |leg| {
-            let data = self.data(&path, slice, leg, stripe, CompletionStatus::Succeeded);
-            (path.route[leg], data.message)
-        })
+        (leg + 1..path.legs()).filter_map(move |leg| self.stripe(&path, slice, leg, stripe))
     }
 
     /// Handles a completion at a host that only forwards, and returns whether that is what the host is.
     /// Otherwise the completion is for the sender or the receiver of the slice.
     pub fn forward(&self, completion: Completion, ready: &mut Vec<ReadyMessage>) -> bool {
-        let Address { connection, slice, leg, stripe } = self.address_of(completion.id);
-        let path = self.path(connection);
+        self.forward_at(self.address_of(completion.id), completion, ready)
+    }
+
+    /// Does what [`Self::forward`] does, for a completion whose `address` is known.
+    #[inline]
+    pub(super) fn forward_at(
+        &self,
+        address: Address,
+        completion: Completion,
+        ready: &mut Vec<ReadyMessage>,
+    ) -> bool {
         match completion.kind {
-            CompletionKind::Received if leg + 1 < path.legs() => {
-                ready.push(self.data(&path, slice, leg + 1, stripe, completion.status));
+            CompletionKind::Received => self.forward_data(address, completion.status, ready),
+            CompletionKind::Cleared if address.leg > 0 => {
+                let leg = self.path(address.connection).backwards(address.leg - 1);
+                let onward = self.clear_to_send(leg, address.slice, completion.status);
+                ready.push(ReadyMessage { role: Role::Plain, ..onward });
+                true
             }
-            CompletionKind::Cleared if leg > 0 => {
-                ready.push(self.clear_to_send_on(&path, slice, leg - 1, completion.status));
-            }
-            CompletionKind::Acked if leg > 0 => {}
-            _ => return false,
+            CompletionKind::Cleared | CompletionKind::Acked => address.leg > 0,
         }
-        true
+    }
+
+    fn forward_data(
+        &self,
+        Address { connection, slice, leg, stripe }: Address,
+        status: CompletionStatus,
+        ready: &mut Vec<ReadyMessage>,
+    ) -> bool {
+        let path = self.path(connection);
+        let is_relay = leg + 1 < path.legs();
+        if is_relay && let Some((_, message)) = self.stripe(&path, slice, leg + 1, stripe) {
+            ready.push(path.first_leg.data(message, status, Role::Plain));
+        }
+        is_relay
     }
 
     pub(super) fn path(&self, id: ConnectionId) -> Path {
-        let connection = self.pattern.connection(id).expect("only connections that exist are used");
-        let Schedule { uses_pxn, stripes, scale_up_delay, network_delay, window, .. } =
-            *self.schedule;
-        let communicator = self.launch.communicator;
-        let route = communicator.route(id.sender(), connection.receiver, uses_pxn);
-        if communicator.share_server(id.sender(), connection.receiver) {
-            // A collapsed send is larger than any buffer. And an operation is timed to its last
-            // delivery, which must therefore not come before a rank that only receives has begun.
-            let must_wait =
-                self.schedule.is_collapsed || self.launch.plan.call().operation.has_root();
-            let cleared_at_start = if must_wait { 0 } else { window };
-            Path { id, connection, route, stripes: 1, delay: scale_up_delay, cleared_at_start }
-        } else {
-            Path { id, connection, route, stripes, delay: network_delay, cleared_at_start: 0 }
-        }
+        let connection =
+            self.pattern().connection(id).expect("only connections that exist are used");
+        let (schedule, communicator) = (self.schedule, self.launch.communicator);
+        let route = communicator.route(id.sender(), connection.receiver, schedule.uses_pxn);
+        let is_in_domain = communicator.share_server(id.sender(), connection.receiver);
+        // A collapsed send is larger than any buffer. And an operation is timed to its last
+        // delivery, which must therefore not come before a rank that only receives has begun.
+        let must_wait =
+            !is_in_domain || schedule.is_collapsed || self.launch.plan.call().operation.has_root();
+        let index = u64::from(id.number) * schedule.max_slices * schedule.ids_per_slice();
+        let first_leg = Leg {
+            first_id: self.launch.id(id.sender(), index),
+            dst: route[1],
+            number: 0,
+            channel: connection.channel,
+            stripes: if is_in_domain { 1 } else { schedule.stripes },
+            is_in_domain,
+        };
+        let cleared_at_start = if must_wait { 0 } else { schedule.window };
+        Path { id, connection, route, first_leg, cleared_at_start }
     }
 
     /// Returns the connection of the message `id`. An id from a damaged run folder may have none.
     fn connection_of(&self, id: MessageId) -> Option<ConnectionId> {
         Some(self.address_of(id).connection)
-            .filter(|it| it.number < self.pattern.connections_per_rank())
+            .filter(|it| it.number < self.pattern().connections_per_rank())
     }
 
     pub(super) fn address_of(&self, id: MessageId) -> Address {
         let (sender, index) = self.launch.locate(id);
-        let (stripes, legs) = (u64::from(self.schedule.stripes), u64::from(self.schedule.max_legs));
-        let slice_number = index / stripes / legs;
+        let (schedule, ids_per_slice) = (self.schedule, self.schedule.ids_per_slice());
+        let (slice_number, in_slice) = (index / ids_per_slice, (index % ids_per_slice) as u16);
         Address {
-            connection: ConnectionId::new(sender, (slice_number / self.max_slices) as u32),
-            slice: slice_number % self.max_slices,
-            leg: (index / stripes % legs) as usize,
-            stripe: (index % stripes) as u16,
+            connection: ConnectionId::new(sender, (slice_number / schedule.max_slices) as u32),
+            slice: slice_number % schedule.max_slices,
+            leg: (in_slice / u16::from(schedule.stripes)) as u8,
+            stripe: (in_slice % u16::from(schedule.stripes)) as u8,
         }
     }
 
-    /// Returns one stripe of a slice, on one leg of its route.
-    pub(super) fn data(
+    /// Iterates over the messages in which a `slice` takes a `leg`.
+    #[inline]
+    pub(super) fn stripes(
         &self,
-        path: &Path,
+        leg: Leg,
+        slicing: &Slicing,
         slice: u64,
-        leg: usize,
-        stripe: u16,
-        status: CompletionStatus,
-    ) -> ReadyMessage {
-        let Schedule { stripes, max_legs, .. } = *self.schedule;
-        let slice_number = u64::from(path.id.number) * self.max_slices + slice;
-        let index = (slice_number * u64::from(max_legs) + leg as u64) * u64::from(stripes);
-        let whole = self.schedule.with_flags(self.pattern.slice_bytes(path.id, slice));
-        let bytes = part(whole, stripe.into(), path.stripes.into());
-        let dst = path.route[leg + 1];
-        let message = self.launch.message(path.id.sender(), index + u64::from(stripe), dst, bytes);
-        let channel = ChannelKind::NcclData.channel(path.connection.channel);
-        ReadyMessage { channel, ..ReadyMessage::new(message, status) }
+    ) -> impl Iterator<Item = Message> + use<> {
+        let whole = self.message(leg, slice, self.schedule.with_flags(slicing.bytes(slice)));
+        (0..u64::from(leg.stripes)).map(move |stripe| Message {
+            id: MessageId(whole.id.0 + stripe),
+            bytes: part(whole.bytes, stripe, leg.stripes.into()),
+            ..whole
+        })
     }
 
-    /// Returns the message by which the receiver of `path` lets its sender send `slice`.
+    /// Returns one stripe of a slice on one leg of its route, with its sender.
+    fn stripe(&self, path: &Path, slice: u64, leg: u8, stripe: u8) -> Option<(NodeId, Message)> {
+        let mut stripes = self.stripes(path.forwards(leg), &path.connection.slicing, slice);
+        Some((path.route[usize::from(leg)], stripes.nth(stripe.into())?))
+    }
+
+    /// Returns the message on a backward `leg` that lets the sender send `slice`.
+    #[inline]
     pub(super) fn clear_to_send(
         &self,
-        path: &Path,
+        leg: Leg,
         slice: u64,
         status: CompletionStatus,
     ) -> ReadyMessage {
-        let first_stripe = self.data(path, slice, 0, 0, status).message.id;
-        let role = Role::ClearToSend { first: first_stripe, messages: path.stripes };
-        ReadyMessage { role, ..self.clear_to_send_on(path, slice, path.legs() - 1, status) }
+        let mut message = self.message(leg, slice, CLEAR_TO_SEND_BYTES);
+        message.id = message.id.clear_to_send();
+        message.priority = self.schedule.clear_to_send_priority.unwrap_or(message.priority);
+        let first = self.message(Leg { number: 0, ..leg }, slice, Bytes::ZERO).id;
+        ReadyMessage {
+            channel: ChannelKind::ClearToSend.channel(leg.channel),
+            role: Role::ClearToSend { first, messages: leg.stripes.into() },
+            ..ReadyMessage::new(message, status)
+        }
     }
 
-    fn clear_to_send_on(
-        &self,
-        path: &Path,
-        slice: u64,
-        leg: usize,
-        status: CompletionStatus,
-    ) -> ReadyMessage {
-        let data = self.data(path, slice, leg, 0, status).message;
-        let message = Message {
-            id: data.id.clear_to_send(),
-            dst: path.route[leg],
-            bytes: CLEAR_TO_SEND_BYTES,
-            priority: self.schedule.clear_to_send_priority.unwrap_or(data.priority),
-            tag: data.tag,
-        };
-        let channel = ChannelKind::ClearToSend.channel(path.connection.channel);
-        ReadyMessage { channel, ..ReadyMessage::new(message, status) }
+    /// Returns a message of these `bytes` that has the id of the first stripe of `slice` on `leg`.
+    fn message(&self, leg: Leg, slice: u64, bytes: Bytes) -> Message {
+        let in_slice = u64::from(leg.number) * u64::from(self.schedule.stripes);
+        let id = MessageId(leg.first_id.0 + slice * self.schedule.ids_per_slice() + in_slice);
+        Message { id, dst: leg.dst, bytes, priority: self.launch.priority, tag: self.launch.tag }
     }
 }
 
 impl Path {
-    fn legs(&self) -> usize {
-        self.route.len() - 1
+    pub fn legs(&self) -> u8 {
+        self.route.len() as u8 - 1
+    }
+
+    /// Returns the leg with this `number`, as slices take it.
+    pub fn forwards(&self, number: u8) -> Leg {
+        Leg { dst: self.route[usize::from(number) + 1], number, ..self.first_leg }
+    }
+
+    /// Returns the leg with this `number`, as clear-to-sends take it.
+    pub fn backwards(&self, number: u8) -> Leg {
+        Leg { dst: self.route[usize::from(number)], number, ..self.first_leg }
+    }
+}
+
+impl Leg {
+    /// Puts a `message` with data on the channel of this leg's connection.
+    pub fn data(self, message: Message, status: CompletionStatus, role: Role) -> ReadyMessage {
+        let channel = ChannelKind::NcclData.channel(self.channel);
+        ReadyMessage { channel, role, ..ReadyMessage::new(message, status) }
     }
 }

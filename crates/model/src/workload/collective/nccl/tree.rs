@@ -8,8 +8,7 @@
 use smallvec::SmallVec;
 
 use super::Schedule;
-use super::pattern::{Connection, ConnectionId, Pattern, Stage, piece};
-use crate::units::Bytes;
+use super::pattern::{Connection, ConnectionId, Pattern, Slicing, Stage, Steps};
 use crate::workload::collective::{Call, Communicator, binary_tree};
 
 /// On each channel a rank has a connection to its parent, and then one to each of up to three children.
@@ -107,13 +106,14 @@ impl Pattern for Tree<'_> {
             0 => self.parent(id.sender(), channel)?,
             edge => *self.children(id.sender(), channel).get(edge as usize - 1)?,
         };
-        let bytes = self.schedule.share(self.call.bytes, channel).as_f64();
-        Some(Connection { receiver, channel: channel as u8, slices: self.max_slices(), bytes })
-    }
-
-    fn slice_bytes(&self, id: ConnectionId, slice: u64) -> Bytes {
-        let share = self.schedule.share(self.call.bytes, id.number / CONNECTIONS_PER_CHANNEL);
-        piece(share, slice, self.schedule.chunk)
+        let share = self.schedule.share(self.call.bytes, channel);
+        Some(Connection {
+            receiver,
+            channel: channel as u8,
+            slices: self.schedule.max_slices,
+            bytes: share.as_f64(),
+            slicing: Slicing::pieces(share, self.schedule.chunk),
+        })
     }
 
     /// Each channel has one thread group that sums and one that broadcasts. At the root, the first
@@ -148,6 +148,6 @@ impl Pattern for Tree<'_> {
                 (SmallVec::from_slice(&[self.towards(rank, parent, channel)]), to_children)
             }
         };
-        Some(Stage { inbound, outbound, steps: self.max_slices() })
+        Some(Stage { inbound, outbound, steps: Steps::alike(self.schedule.max_slices) })
     }
 }
