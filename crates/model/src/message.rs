@@ -78,6 +78,12 @@ pub(crate) enum CompletionStatus {
 /// the dependency occurs is not among them.
 pub(crate) type Subscribers = SmallVec<[NodeId; 4]>;
 
+/// Clones `subscribers`. Most messages have none, and then this takes far less time than `clone`.
+#[inline]
+pub(crate) fn copy_of(subscribers: &Subscribers) -> Subscribers {
+    if subscribers.is_empty() { Subscribers::new() } else { Subscribers::from_slice(subscribers) }
+}
+
 /// What an unfinished message was waiting for.
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
 pub enum Waiting {

@@ -6,6 +6,7 @@ use super::WorkloadRunner;
 use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, QpId};
+use crate::message::copy_of;
 use crate::packet::{MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
 use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Role};
@@ -51,10 +52,9 @@ impl WorkloadRunner {
                 OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
             );
         }
-        let mut ready = Vec::new();
-        let loads = &cx.fabric.loads;
-        self.workload.on_message_completed(cx.now, trailer.id, status, loads, &mut ready);
-        self.dispatch(ready, cx);
+        let (loads, earlier) = (&cx.fabric.loads, self.due.len());
+        self.workload.on_message_completed(cx.now, trailer.id, status, loads, &mut self.due);
+        self.dispatch(earlier, cx);
     }
 
     pub(super) fn handle_out_of_band_event(
@@ -79,19 +79,35 @@ impl WorkloadRunner {
         }
     }
 
-    /// Gives each of these `messages` to the scale-up domain or makes it due. A message that depended on
-    /// a failed one fails too, without being sent, and its destination is told so out of band. Every
-    /// call of the workload is followed by this, so it also records the operations of jobs that have ended.
-    pub(super) fn dispatch(&mut self, messages: Vec<ReadyMessage>, cx: &mut Context<'_>) {
+    /// Must follow every call of the workload, which has appended its messages to the `earlier` ones that
+    /// were due. Records the operations of jobs that have ended, and leaves due only what is for the network.
+    #[inline]
+    pub(super) fn dispatch(&mut self, earlier: usize, cx: &mut Context<'_>) {
+        if self.workload.has_ended_operations() {
+            self.record_operations(cx);
+        }
+        if self.due.len() > earlier {
+            self.dispatch_messages(earlier, cx);
+        }
+    }
+
+    #[inline(never)]
+    fn record_operations(&mut self, cx: &mut Context<'_>) {
         for operation in self.workload.take_ended_operations() {
             cx.record(Event::OperationEnded(Box::new(operation)));
         }
-        for ready in messages {
-            let message = ready.message;
+    }
+
+    /// Gives the scale-up domain its messages. A message that depended on a failed one fails too, without
+    /// being sent, and its destination is told so out of band.
+    fn dispatch_messages(&mut self, earlier: usize, cx: &mut Context<'_>) {
+        let mut kept = earlier;
+        for index in earlier..self.due.len() {
+            let ready @ &ReadyMessage { message, .. } = &self.due[index];
             if ready.status == CompletionStatus::Failed {
                 cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
-                self.end(message.id, CompletionStatus::Failed);
-                announce_failure(&ready, cx);
+                self.endings.push((message.id, CompletionStatus::Failed));
+                announce_failure(ready, cx);
                 continue;
             }
             match ready.role {
@@ -105,9 +121,15 @@ impl WorkloadRunner {
                 Some(link) if cx.fabric.topology.share_domain(cx.node, message.dst) => {
                     link.post(ready, cx);
                 }
-                _ => self.due.push(ready),
+                _ => {
+                    if kept < index {
+                        self.due.swap(kept, index);
+                    }
+                    kept += 1;
+                }
             }
         }
+        self.due.truncate(kept);
     }
 }
 
@@ -119,5 +141,6 @@ pub(super) fn announce_failure(message: &ReadyMessage, cx: &mut Context<'_>) {
 
 /// Returns what the receiver must know of a `message` that is on no QP.
 pub(super) fn trailer_of(message: &ReadyMessage) -> MessageTrailer {
-    MessageTrailer { id: message.message.id, sequence: 0, subscribers: message.subscribers.clone() }
+    let subscribers = copy_of(&message.subscribers);
+    MessageTrailer { id: message.message.id, sequence: 0, subscribers }
 }

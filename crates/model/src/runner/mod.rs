@@ -78,6 +78,7 @@ impl WorkloadRunner {
     }
 
     /// Returns when the runner next acts by itself, or [`Time::NEVER`].
+    #[inline]
     pub fn next_timer(&self) -> Time {
         (self.out_of_band_events.next_time())
             .min(self.workload.next_start())
@@ -93,6 +94,7 @@ impl WorkloadRunner {
     }
 
     /// Removes and returns the messages that are due, in the order in which they are to be posted.
+    #[inline]
     pub fn take_due(&mut self) -> impl Iterator<Item = ReadyMessage> {
         self.due.drain(..)
     }
@@ -225,13 +227,18 @@ impl WorkloadRunner {
             self.handle_out_of_band_event(*event, &mut was_delivered, cx);
         }
         self.run_scale_up_timers(cx);
-        let mut ready = Vec::new();
-        self.workload.take_due(cx.now, &cx.fabric.loads, &mut ready);
-        for (host, step, status) in self.workload.take_completed_steps() {
+        if self.workload.next_start() > cx.now {
+            return;
+        }
+        let earlier = self.due.len();
+        self.workload.take_due(cx.now, &cx.fabric.loads, &mut self.due);
+        let steps = self.workload.completed_steps();
+        for &(host, step, status) in &*steps {
             let event = OutOfBandEvent::DependencyResolved(Dependency::Done(step), status);
             cx.send_out_of_band(host, event);
         }
-        self.dispatch(ready, cx);
+        steps.clear();
+        self.dispatch(earlier, cx);
     }
 
     /// Notes that a message of this host has ended. [`Self::report_endings`] must follow.
@@ -240,14 +247,16 @@ impl WorkloadRunner {
     }
 
     /// Tells the workload of the messages that have ended.
+    #[inline]
     pub(crate) fn report_endings(&mut self, cx: &mut Context<'_>) {
         // A message that becomes ready here may fail at once, which adds another ending.
         while !self.endings.is_empty() {
-            let mut ready = Vec::new();
-            for (id, status) in self.endings.drain(..) {
-                self.workload.on_message_acked(cx.now, id, status, &cx.fabric.loads, &mut ready);
+            let (loads, earlier) = (&cx.fabric.loads, self.due.len());
+            for &(id, status) in &self.endings {
+                self.workload.on_message_acked(cx.now, id, status, loads, &mut self.due);
             }
-            self.dispatch(ready, cx);
+            self.endings.clear();
+            self.dispatch(earlier, cx);
         }
     }
 

@@ -115,7 +115,9 @@ impl WorkloadRunner {
             }
         }
         self.workload = workload;
-        self.dispatch(unended, cx);
+        let earlier = self.due.len();
+        self.due.append(&mut unended);
+        self.dispatch(earlier, cx);
         starts
     }
 }

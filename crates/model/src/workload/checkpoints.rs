@@ -25,6 +25,7 @@ impl Workload {
                 client.begin(rank.status(), load, plan, ready);
                 if checkpoints.is_blocking {
                     rank.block();
+                    of_job.timer = Time::NEVER;
                 }
             }
         }
@@ -58,9 +59,8 @@ impl Workload {
                 (&mut self.memberships[number].generator, &loads[checkpoints.job as usize].kind)
             {
                 rank.unblock(now, outcome, job);
-                if rank.next_timer() != Time::NEVER {
-                    self.next_starts.add(rank.next_timer(), number as u32);
-                }
+                self.memberships[number].timer = rank.next_timer();
+                self.find_next_timer();
             }
         }
     }

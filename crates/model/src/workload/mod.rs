@@ -53,7 +53,6 @@ use crate::ids::{MessageId, NodeId};
 use crate::message::Waiting;
 use crate::random::Random;
 use crate::record::OperationRecord;
-use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Rate, Time};
 use background::BackgroundSource;
 use collective::{Completion, CompletionKind, Rank};
@@ -104,9 +103,10 @@ impl ReadyMessage {
 pub struct Workload {
     schedule: FlowSchedule,
     memberships: Vec<LoadMember>,
-    /// When each of the `memberships`, identified by its index, next starts a message or an
-    /// iteration.
-    next_starts: TimerQueue<u32>,
+    /// The earliest timer of the `memberships`, and the index of the first that has it.
+    next_timer: Option<(Time, usize)>,
+    /// Whether any of the `memberships` is in a load of writes.
+    has_writes: bool,
     /// The operations of jobs that have ended, until they are recorded.
     ended_operations: Vec<OperationRecord>,
     /// Whether the host is in a scale-up domain, and so may have to forward for other GPUs.
@@ -117,6 +117,8 @@ pub struct Workload {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 struct LoadMember {
     load: usize,
+    /// When the member next acts by itself, or [`Time::NEVER`].
+    timer: Time,
     generator: Generator,
     /// The message that starts at this member's next start time. Collectives do not use this,
     /// because their messages wait for receipts.
@@ -168,11 +170,12 @@ impl Workload {
             }
             LoadKind::Job(job) => {
                 let executor = Executor::new(number as u32, position, job, downtime.clone());
-                let start = Some(executor.next_timer()).filter(|&at| at != Time::NEVER);
+                let start = Some(executor.next_timer());
                 (Generator::Executor(Box::new(executor)), start)
             }
             LoadKind::Reads(_) => (Generator::StorageServer(StorageServer::new(position)), None),
             LoadKind::Writes(plan) => {
+                self.has_writes = true;
                 let client = StorageClient::new(position, plan);
                 let start = client.next_start(plan);
                 (Generator::StorageClient(client), start)
@@ -193,11 +196,15 @@ impl Workload {
                 )
             }
         };
-        let mut member = LoadMember { load: number, generator, upcoming: None };
-        if let Some(start) = start.or_else(|| member.prepare_next(load)) {
-            self.next_starts.add(start, self.memberships.len() as u32);
-        }
+        let mut member = LoadMember { load: number, timer: Time::NEVER, generator, upcoming: None };
+        member.timer = start.or_else(|| member.prepare_next(load)).unwrap_or(Time::NEVER);
         self.memberships.push(member);
+        self.find_next_timer();
+    }
+
+    fn find_next_timer(&mut self) {
+        let timers = self.memberships.iter().map(|member| member.timer).zip(0..);
+        self.next_timer = timers.min_by_key(|&(at, _)| at);
     }
 
     /// Returns whether another host waits for one of this host's flows or steps, and so needs
@@ -206,8 +213,9 @@ impl Workload {
         self.schedule.has_subscribers()
     }
 
+    #[inline]
     pub(crate) fn next_start(&self) -> Time {
-        self.schedule.next_start().min(self.next_starts.next_time())
+        self.schedule.next_start().min(self.next_timer.map_or(Time::NEVER, |(at, _)| at))
     }
 
     /// Returns whether this workload will never produce another message.
@@ -226,48 +234,45 @@ impl Workload {
     /// Appends to `ready` the messages that start by `now`, and performs the steps that are due.
     pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], ready: &mut Vec<ReadyMessage>) {
         self.schedule.take_due(now, ready);
-        while let Some(number) = self.next_starts.take_due(now) {
-            let member = &mut self.memberships[number as usize];
+        while let Some((_, index)) = self.next_timer.filter(|&(at, _)| at <= now) {
+            let member = &mut self.memberships[index];
             let load = &loads[member.load];
-            ready.extend(
-                member
-                    .upcoming
-                    .map(|message| ReadyMessage::new(message, CompletionStatus::Succeeded)),
-            );
-            let next_start = match (&mut member.generator, &load.kind) {
+            if let Some(message) = member.upcoming {
+                ready.push(ReadyMessage::new(message, CompletionStatus::Succeeded));
+            }
+            member.timer = match (&mut member.generator, &load.kind) {
                 (Generator::Rank(rank), LoadKind::Collective(job)) => {
-                    // The queue cannot cancel a timer, so this one may be stale.
-                    if rank.next_timer() > now {
-                        continue;
-                    }
                     rank.on_timer(now, load, job, ready);
-                    Some(rank.next_timer()).filter(|&at| at != Time::NEVER)
+                    rank.next_timer()
                 }
                 (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    if executor.next_timer() > now {
-                        continue;
-                    }
                     let records = &mut self.ended_operations;
                     executor.on_timer(&mut JobContext { now, load, job, ready, records });
-                    Some(executor.next_timer()).filter(|&at| at != Time::NEVER)
+                    executor.next_timer()
                 }
                 (Generator::StorageClient(client), LoadKind::Writes(plan)) => {
                     client.begin(CompletionStatus::Succeeded, load, plan, ready);
-                    client.next_start(plan)
+                    client.next_start(plan).unwrap_or(Time::NEVER)
                 }
-                _ => member.prepare_next(load),
+                _ => member.prepare_next(load).unwrap_or(Time::NEVER),
             };
-            if let Some(at) = next_start {
-                self.next_starts.add(at, number);
-            }
-            self.start_due_checkpoints(loads, ready);
+            self.after_progress(loads, ready);
         }
     }
 
+    /// Does what must follow whenever a member has acted.
+    #[inline]
+    fn after_progress(&mut self, loads: &[Load], ready: &mut Vec<ReadyMessage>) {
+        if self.has_writes {
+            self.start_due_checkpoints(loads, ready);
+        }
+        self.find_next_timer();
+    }
+
     /// Returns the steps that [`Self::take_due`] has completed, once for each other host that must
-    /// be told.
-    pub(crate) fn take_completed_steps(&mut self) -> Vec<(NodeId, StepId, CompletionStatus)> {
-        std::mem::take(&mut self.schedule.completed_steps)
+    /// be told. The caller must empty the list.
+    pub(crate) fn completed_steps(&mut self) -> &mut Vec<(NodeId, StepId, CompletionStatus)> {
+        &mut self.schedule.completed_steps
     }
 
     /// Handles the resolution of a dependency. For a message to or from this host, call
@@ -296,7 +301,7 @@ impl Workload {
             Some(id) => Completion { id, kind: CompletionKind::Cleared, status },
             None => Completion { id, kind: CompletionKind::Received, status },
         };
-        if completion.kind == CompletionKind::Cleared {
+        if self.has_writes && completion.kind == CompletionKind::Cleared {
             // A relay reports the ACK of a write in this way.
             self.continue_writes(now, completion.id, status, loads, ready);
         }
@@ -317,7 +322,9 @@ impl Workload {
             return;
         }
         self.schedule.resolve(now, Dependency::Acked(id), status);
-        self.continue_writes(now, id, status, loads, ready);
+        if self.has_writes {
+            self.continue_writes(now, id, status, loads, ready);
+        }
         self.on_completion(
             now,
             Completion { id, kind: CompletionKind::Acked, status },
@@ -326,7 +333,7 @@ impl Workload {
         );
     }
 
-    /// Passes a completion to the ranks on this host.
+    /// Passes a completion to the rank on this host whose operation it belongs to.
     fn on_completion(
         &mut self,
         now: Time,
@@ -334,31 +341,54 @@ impl Workload {
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
+        for member in &mut self.memberships {
+            let load = &loads[member.load];
+            let timer = match (&mut member.generator, &load.kind) {
+                (Generator::Rank(rank), LoadKind::Collective(job)) => {
+                    rank.on_completion(now, completion, load, job, ready).then(|| rank.next_timer())
+                }
+                (Generator::Executor(executor), LoadKind::Job(job)) => {
+                    let records = &mut self.ended_operations;
+                    let cx = &mut JobContext { now, load, job, ready, records };
+                    executor.on_completion(completion, cx).then(|| executor.next_timer())
+                }
+                _ => None,
+            };
+            if let Some(timer) = timer {
+                member.timer = timer;
+                return self.after_progress(loads, ready);
+            }
+        }
+        self.forward_or_keep(completion, loads, ready);
+    }
+
+    /// Handles a completion that belongs to no operation that is under way on this host.
+    #[inline(never)]
+    fn forward_or_keep(
+        &mut self,
+        completion: Completion,
+        loads: &[Load],
+        ready: &mut Vec<ReadyMessage>,
+    ) {
         if self.can_forward && traffic::forward(loads, completion, ready) {
             return;
         }
-        for (number, member) in (0..).zip(&mut self.memberships) {
+        for member in &mut self.memberships {
             let load = &loads[member.load];
-            let (earlier_timer, timer) = match (&mut member.generator, &load.kind) {
+            match (&mut member.generator, &load.kind) {
                 (Generator::Rank(rank), LoadKind::Collective(job)) => {
-                    let earlier_timer = rank.next_timer();
-                    rank.on_completion(now, completion, load, job, ready);
-                    (earlier_timer, rank.next_timer())
+                    rank.keep_if_early(completion, load, job);
                 }
                 (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    let earlier_timer = executor.next_timer();
-                    let records = &mut self.ended_operations;
-                    let cx = &mut JobContext { now, load, job, ready, records };
-                    executor.on_completion(completion, cx);
-                    (earlier_timer, executor.next_timer())
+                    executor.keep_if_early(completion, load, job);
                 }
-                _ => continue,
-            };
-            if ![earlier_timer, Time::NEVER].contains(&timer) {
-                self.next_starts.add(timer, number);
+                _ => {}
             }
         }
-        self.start_due_checkpoints(loads, ready);
+    }
+
+    pub(crate) fn has_ended_operations(&self) -> bool {
+        !self.ended_operations.is_empty()
     }
 
     /// Removes and returns the operations of jobs that have ended since the last call.

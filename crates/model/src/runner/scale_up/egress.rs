@@ -10,7 +10,7 @@ use super::{Outages, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
-use crate::message::ChannelKind;
+use crate::message::{ChannelKind, copy_of};
 use crate::packet::{MessageTrailer, TransferStep};
 use crate::record::{Ending, Event, Posting, Waiting};
 use crate::runner::Endings;
@@ -81,8 +81,10 @@ impl Egress {
         self.link.next_finish().min(self.give_up_timers.next_time())
     }
 
-    pub fn post(&mut self, ready: ReadyMessage, outages: &Outages, cx: &mut Context<'_>) {
-        let ReadyMessage { message, subscribers, channel, .. } = ready;
+    pub fn post(&mut self, ready: &ReadyMessage, outages: &Outages, cx: &mut Context<'_>) {
+        let (ReadyMessage { message, channel, .. }, subscribers) =
+            (ready, copy_of(&ready.subscribers));
+        let (message, channel) = (*message, *channel);
         let unused = QpId::scale_up(self.connections_opened);
         let qp = match cx.fabric.settings.nic.qps {
             QpCount::PerMessage => unused,

@@ -104,7 +104,7 @@ impl ScaleUpLink {
         self.egress.is_transferring() || self.ingress.is_transferring()
     }
 
-    pub fn post(&mut self, ready: ReadyMessage, cx: &mut Context<'_>) {
+    pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
         self.work += ready.message.bytes.min(MAX_WORK_OF_SCALE_UP_TRANSFER);
         self.egress.post(ready, &self.outages, cx);
     }

@@ -88,7 +88,9 @@ impl Participant {
         self.early.is_none()
     }
 
-    /// Handles the end of one of the operation's messages.
+    /// Handles the end of one of the operation's messages. Once the rank has begun, that may be one
+    /// that its host only forwards.
+    #[inline]
     pub fn on_completion(
         &mut self,
         now: Time,
@@ -108,6 +110,7 @@ impl Participant {
     }
 
     /// Does whatever is due by `now`. A call when nothing is due is harmless.
+    #[inline]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
         match &mut self.progress {
             Progress::Ideal(_) => {}
@@ -118,6 +121,7 @@ impl Participant {
     }
 
     /// Returns when [`Self::on_timer`] must next be called, which may be [`Time::NEVER`].
+    #[inline]
     pub fn next_timer(&self) -> Time {
         match &self.progress {
             Progress::Ideal(_) => Time::NEVER,
@@ -128,6 +132,7 @@ impl Participant {
     }
 
     /// Returns how the operation ended on this rank, or `None` if it has not yet.
+    #[inline]
     pub fn outcome(&self) -> Option<CompletionStatus> {
         match &self.progress {
             _ if !self.has_begun() => None,

@@ -91,7 +91,7 @@ impl Rank {
         self.end_iteration_if_complete(now, job);
     }
 
-    /// Handles the end of any message at this rank's host, whether it is one of this job's or not.
+    /// Handles a `completion` if it belongs to the iteration that is under way, and returns whether it does.
     pub fn on_completion(
         &mut self,
         now: Time,
@@ -99,15 +99,21 @@ impl Rank {
         load: &Load,
         job: &Collective,
         ready: &mut Vec<ReadyMessage>,
-    ) {
-        let Some(iteration) = job.iteration_of(load, completion.id) else { return };
-        match &mut self.participant {
-            Some(participant) if iteration == self.iteration => {
-                participant.on_completion(now, completion, job.launch(load, iteration), ready);
-                self.end_iteration_if_complete(now, job);
-            }
-            _ if iteration >= self.iteration => self.early.push(completion),
-            _ => {}
+    ) -> bool {
+        let Some(participant) = &mut self.participant else { return false };
+        let launch = job.launch(load, self.iteration);
+        if completion.id.0.wrapping_sub(launch.first_id.0) >= launch.plan.ids() {
+            return false;
+        }
+        participant.on_completion(now, completion, launch, ready);
+        self.end_iteration_if_complete(now, job);
+        true
+    }
+
+    /// Keeps a `completion` if it belongs to an iteration that this rank has yet to begin.
+    pub fn keep_if_early(&mut self, completion: Completion, load: &Load, job: &Collective) {
+        if job.iteration_of(load, completion.id).is_some_and(|it| it >= self.iteration) {
+            self.early.push(completion);
         }
     }
 

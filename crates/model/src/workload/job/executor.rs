@@ -4,6 +4,7 @@
 //! or when the collective before it on its communicator has ended. Only the operations that are
 //! under way take memory, and a message finds its operation by a search among those.
 
+mod communications;
 mod exchanges;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -12,12 +13,11 @@ use serde::{Deserialize, Serialize};
 
 use super::{Job, OpKind, Slot};
 use crate::record::{Ending, OperationRecord, Waiting};
-use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
 use crate::workload::collective::Completion;
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, Load, ReadyMessage};
-use exchanges::Communication;
+use crate::workload::{CompletionStatus, Load, ReadyMessage, SortedQueue};
+use communications::Communications;
 
 /// What an [`Executor`] is given for each event, and where it puts its results.
 pub(in crate::workload) struct JobContext<'a> {
@@ -52,14 +52,14 @@ pub(in crate::workload) struct Executor {
     collectives_ended: BTreeMap<Slot, u32>,
     /// The collectives that are ready but wait for their communicator, by index.
     queued_collectives: BTreeMap<u32, Task>,
-    /// The operations that are sending or receiving, by their first message id.
-    communications: BTreeMap<u64, Communication>,
+    /// The operations that are sending or receiving.
+    communications: Communications,
     /// The messages that arrived before their operation began, by its first message id.
     early: BTreeMap<u64, Vec<Completion>>,
     /// The operations that have ended and whose dependents have not been told. A queue keeps a long
     /// chain of instant operations from becoming a deep recursion. It is empty between events.
     ended: VecDeque<Task>,
-    timers: TimerQueue<Timer>,
+    timers: SortedQueue<(Time, Timer)>,
     downtime: Downtime,
 }
 
@@ -97,10 +97,10 @@ impl Executor {
             streams: BTreeMap::new(),
             collectives_ended: BTreeMap::new(),
             queued_collectives: BTreeMap::new(),
-            communications: BTreeMap::new(),
+            communications: Communications::default(),
             early: BTreeMap::new(),
             ended: VecDeque::new(),
-            timers: TimerQueue::default(),
+            timers: SortedQueue::default(),
             downtime,
         };
         executor.schedule_iteration(job.start, job);
@@ -108,7 +108,7 @@ impl Executor {
     }
 
     pub fn next_timer(&self) -> Time {
-        self.timers.next_time()
+        self.timers.first().map_or(Time::NEVER, |&(at, _)| at)
     }
 
     pub fn is_done(&self, job: &Job) -> bool {
@@ -117,20 +117,25 @@ impl Executor {
 
     /// Does whatever is due by now.
     pub fn on_timer(&mut self, cx: &mut JobContext<'_>) {
-        while let Some(timer) = self.timers.take_due(cx.now) {
+        while let Some((_, timer)) = self.timers.pop_first_if(|&(at, _)| at <= cx.now) {
             match timer {
                 Timer::BeginIteration => self.begin_iteration(cx),
                 Timer::Stream(stream) => self.end_computation(stream, cx),
                 Timer::Communication(first_id) => self.on_communication_timer(first_id, cx),
             }
-            self.release_dependents(cx);
+            if !self.ended.is_empty() {
+                self.release_dependents(cx);
+            }
         }
     }
 
-    /// Handles the end of a message to or from this host, which may belong to another load.
-    pub fn on_completion(&mut self, completion: Completion, cx: &mut JobContext<'_>) {
-        self.pass_on(completion, cx);
-        self.release_dependents(cx);
+    /// Handles a `completion` if it belongs to an operation that is under way, and returns whether it does.
+    pub fn on_completion(&mut self, completion: Completion, cx: &mut JobContext<'_>) -> bool {
+        let is_under_way = self.pass_on(completion, cx);
+        if !self.ended.is_empty() {
+            self.release_dependents(cx);
+        }
+        is_under_way
     }
 
     /// Records the operations that have not ended, because the run has. Later iterations are left
@@ -139,7 +144,7 @@ impl Executor {
         let ending = Ending::Unfinished(Waiting::ForEarlierStep);
         let tasks = (self.streams.values().flatten())
             .chain(self.queued_collectives.values())
-            .chain(self.communications.values().map(|it| &it.task));
+            .chain(self.communications.iter().map(|it| &it.task));
         records.extend(tasks.map(|task| self.record(task, ending)));
         for (index, _) in (0..).zip(&self.was_ready).filter(|(_, was_ready)| !**was_ready) {
             if !self.is_skipped(job.programs.op(self.rank, index).kind) {
@@ -154,7 +159,7 @@ impl Executor {
             self.iteration = job.iterations;
         } else if self.iteration < job.iterations {
             let lateness = job.stragglers.lateness(self.rank as usize, self.iteration);
-            self.timers.add(earliest + lateness, Timer::BeginIteration);
+            self.timers.add((earliest + lateness, Timer::BeginIteration));
         }
     }
 
@@ -225,7 +230,7 @@ impl Executor {
             if end.is_none() {
                 task.status = CompletionStatus::Failed;
             }
-            self.timers.add(end.unwrap_or(cx.now + duration), Timer::Stream(stream));
+            self.timers.add((end.unwrap_or(cx.now + duration), Timer::Stream(stream)));
         }
     }
 

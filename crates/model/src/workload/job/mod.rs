@@ -354,13 +354,14 @@ impl Job {
 
     fn launch<'a>(&'a self, load: &Load, iteration: u32, exchange: u32) -> Option<Launch<'a>> {
         let Exchange { plan, traffic, .. } = self.exchanges[exchange as usize];
-        let (communicator, plan) = &self.plans[plan? as usize];
-        Some(Launch {
-            communicator: &self.communicators[*communicator as usize],
-            plan,
-            first_id: MessageId(self.ids(load, iteration, exchange).start),
-            priority: load.priority,
-            tag: self.tag(load, traffic),
-        })
+        let first_id = self.ids(load, iteration, exchange).start;
+        Some(self.launch_of_plan(load, plan?, first_id, self.tag(load, traffic)))
+    }
+
+    /// Returns an execution of the `plan` with this index.
+    fn launch_of_plan(&self, load: &Load, plan: u32, first_id: u64, tag: TagId) -> Launch<'_> {
+        let (communicator, plan) = &self.plans[plan as usize];
+        let communicator = &self.communicators[*communicator as usize];
+        Launch { communicator, plan, first_id: MessageId(first_id), priority: load.priority, tag }
     }
 }
