@@ -19,9 +19,8 @@ use crate::ids::{MessageId, NodeId, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::packet::{Arrival, Frame, MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
-use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
-use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Workload};
+use crate::workload::{CompletionStatus, Dependency, ReadyMessage, SortedQueue, Workload};
 use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
 use scale_up::ScaleUpLink;
 
@@ -52,7 +51,7 @@ pub struct WorkloadRunner {
     /// Out-of-band events with equal timestamps arrive in an order that depends on how the nodes
     /// are partitioned. They wait here and are handled sorted by content, which keeps runs
     /// deterministic.
-    out_of_band_events: TimerQueue<Box<OutOfBandEvent>>,
+    out_of_band_events: SortedQueue<(Time, Box<OutOfBandEvent>)>,
     out_of_band_events_handled: u64,
     /// Present if the host is in a scale-up domain.
     scale_up: Option<Box<ScaleUpLink>>,
@@ -66,7 +65,7 @@ impl WorkloadRunner {
             workload,
             due: Vec::new(),
             endings: Endings::new(),
-            out_of_band_events: TimerQueue::default(),
+            out_of_band_events: SortedQueue::default(),
             out_of_band_events_handled: 0,
             scale_up: ScaleUpLink::of(host, fabric).map(Box::new),
         }
@@ -80,7 +79,7 @@ impl WorkloadRunner {
     /// Returns when the runner next acts by itself, or [`Time::NEVER`].
     #[inline]
     pub fn next_timer(&self) -> Time {
-        (self.out_of_band_events.next_time())
+        (self.out_of_band_events.first().map_or(Time::NEVER, |&(at, _)| at))
             .min(self.workload.next_start())
             .min(self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()))
     }
@@ -106,7 +105,7 @@ impl WorkloadRunner {
     /// If `arrival` is a frame of a link.
     pub fn receive(&mut self, arrival: Arrival) {
         let Frame::OutOfBand(event) = arrival.frame else { panic!("a workload has no links") };
-        self.out_of_band_events.add(arrival.at, event);
+        self.out_of_band_events.add((arrival.at, event));
     }
 
     /// Tells the runner that all of a `message` to its host has arrived.
@@ -206,7 +205,7 @@ impl WorkloadRunner {
 /// those of its NIC.
 impl WorkloadRunner {
     pub(crate) fn add_event(&mut self, at: Time, event: Box<OutOfBandEvent>) {
-        self.out_of_band_events.add(at, event);
+        self.out_of_band_events.add((at, event));
     }
 
     /// Applies the faults and repairs that are due in the host's scale-up domain.
@@ -223,10 +222,12 @@ impl WorkloadRunner {
         mut was_delivered: impl FnMut(&MessageTrailer, (NodeId, QpId)) -> bool,
         cx: &mut Context<'_>,
     ) {
-        while let Some(event) = self.out_of_band_events.take_due(cx.now) {
+        while let Some((_, event)) = self.out_of_band_events.pop_first_if(|it| it.0 <= cx.now) {
             self.handle_out_of_band_event(*event, &mut was_delivered, cx);
         }
-        self.run_scale_up_timers(cx);
+        if self.scale_up.as_ref().is_some_and(|link| link.next_timer() <= cx.now) {
+            self.run_scale_up_timers(cx);
+        }
         if self.workload.next_start() > cx.now {
             return;
         }
@@ -243,7 +244,10 @@ impl WorkloadRunner {
 
     /// Notes that a message of this host has ended. [`Self::report_endings`] must follow.
     pub(crate) fn end(&mut self, id: MessageId, status: CompletionStatus) {
-        self.endings.push((id, status));
+        // Nothing waits for the end of a clear-to-send at its source.
+        if !id.is_clear_to_send() {
+            self.endings.push((id, status));
+        }
     }
 
     /// Tells the workload of the messages that have ended.
@@ -262,7 +266,7 @@ impl WorkloadRunner {
 
     pub(crate) fn check_invariants(&self, fabric: &Fabric, host: NodeId) -> Checked {
         invariant!(self.host == host, "its workload is that of another host");
-        invariant!(self.out_of_band_events.is_consistent(), "its timers are out of order");
+        invariant!(self.out_of_band_events.iter().is_sorted(), "its timers are out of order");
         invariant!(
             self.scale_up.is_some() == fabric.topology.domain_of(host).is_some(),
             "its scale-up link is not that of the topology"

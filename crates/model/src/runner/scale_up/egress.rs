@@ -1,12 +1,12 @@
 //! The sending half of a GPU's scale-up link.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::fair_share::FairShare;
-use super::{Outages, time_on_link};
+use super::{Outages, in_order, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
@@ -25,7 +25,7 @@ pub(super) struct Egress {
     /// The connections whose current message is being sent.
     link: FairShare<QpId>,
     /// A connection that was opened for a single message is removed when that message ends.
-    connections: BTreeMap<QpId, Connection>,
+    connections: FxHashMap<QpId, Connection>,
     /// The long-lived connection for each destination, priority and channel.
     by_destination: FxHashMap<(NodeId, Priority, u8), QpId>,
     connections_opened: u32,
@@ -63,7 +63,7 @@ struct Posted {
 
 impl Posted {
     fn trailer(&self) -> MessageTrailer {
-        let subscribers = self.subscribers.clone();
+        let subscribers = copy_of(&self.subscribers);
         MessageTrailer { id: self.message.id, sequence: self.posting.sequence, subscribers }
     }
 }
@@ -77,14 +77,13 @@ impl Egress {
         !self.link.is_empty()
     }
 
+    #[inline]
     pub fn next_timer(&self) -> Time {
         self.link.next_finish().min(self.give_up_timers.next_time())
     }
 
     pub fn post(&mut self, ready: &ReadyMessage, outages: &Outages, cx: &mut Context<'_>) {
-        let (ReadyMessage { message, channel, .. }, subscribers) =
-            (ready, copy_of(&ready.subscribers));
-        let (message, channel) = (*message, *channel);
+        let ReadyMessage { message, channel, .. } = *ready;
         let unused = QpId::scale_up(self.connections_opened);
         let qp = match cx.fabric.settings.nic.qps {
             QpCount::PerMessage => unused,
@@ -106,6 +105,7 @@ impl Egress {
         });
         let posting = Posting { start: cx.now, qp, sequence: connection.next_sequence };
         connection.next_sequence += 1;
+        let subscribers = copy_of(&ready.subscribers);
         connection.messages.push_back(Posted { message, subscribers, posting });
         self.unfinished_messages += 1;
         if connection.suspended_since.is_some() {
@@ -143,7 +143,7 @@ impl Egress {
     /// Suspends the connections of which one end has gone out of service, and resumes those of which
     /// both are back.
     pub fn follow_outages(&mut self, outages: &Outages, cx: &mut Context<'_>) {
-        for (&qp, connection) in &mut self.connections {
+        for (&qp, connection) in in_order(&mut self.connections) {
             let is_separated = outages.separate(cx.node, connection.dst);
             if is_separated && connection.suspended_since.is_none() {
                 connection.suspended_since = Some(cx.now);
@@ -212,7 +212,7 @@ impl Egress {
 
     /// Records the messages that are still unfinished at the end of the run.
     pub fn finish(self, cx: &mut Context<'_>) {
-        for posted in self.connections.into_values().flat_map(|it| it.messages) {
+        for posted in in_order(self.connections).flat_map(|(_, it)| it.messages) {
             let ending = Ending::Unfinished(Waiting::ForScaleUp);
             cx.record(Event::Ended {
                 message: posted.message,
@@ -232,7 +232,7 @@ impl Egress {
             connections().all(|it| is_peer(it.dst) && it.sent <= it.messages.len()),
             "one of its scale-up connections is corrupt"
         );
-        let sending = (self.connections.iter())
+        let sending = in_order(&self.connections)
             .filter(|(_, it)| it.suspended_since.is_none() && it.sent < it.messages.len());
         let mut on_link = Vec::from_iter(self.link.keys());
         on_link.sort_unstable();

@@ -5,17 +5,18 @@
 //! counts the service that each has had, and a transfer finishes at a virtual time that is known
 //! when it joins. All arithmetic is in whole picoseconds, and no work is lost to rounding.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 
 use crate::units::{Duration, Time};
+use crate::workload::SortedQueue;
 
 /// The transfers that share one direction of a link, each known by a key of type `K`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct FairShare<K: Ord> {
+    /// When the next transfer will finish if none joins or leaves, or [`Time::NEVER`].
+    next_finish: Time,
     /// Each transfer, after the virtual time at which it finishes.
-    transfers: BTreeSet<(u64, K)>,
+    transfers: SortedQueue<(u64, K)>,
     virtual_time: u64,
     /// The link's time that has not yet been added to `virtual_time`, because it does not divide by
     /// the number of transfers.
@@ -26,13 +27,19 @@ pub(super) struct FairShare<K: Ord> {
 
 impl<K: Ord> Default for FairShare<K> {
     fn default() -> Self {
-        Self { transfers: BTreeSet::new(), virtual_time: 0, remainder: 0, updated_at: Time::ZERO }
+        Self {
+            next_finish: Time::NEVER,
+            transfers: SortedQueue::default(),
+            virtual_time: 0,
+            remainder: 0,
+            updated_at: Time::ZERO,
+        }
     }
 }
 
 impl<K: Ord + Copy> FairShare<K> {
     pub fn is_empty(&self) -> bool {
-        self.transfers.is_empty()
+        self.transfers.len() == 0
     }
 
     pub fn keys(&self) -> impl Iterator<Item = K> {
@@ -42,38 +49,47 @@ impl<K: Ord + Copy> FairShare<K> {
     /// Adds a transfer that would take `work` if it had the link to itself.
     pub fn add(&mut self, now: Time, key: K, work: Duration) {
         self.update(now);
-        self.transfers.insert((self.virtual_time.saturating_add(work.as_picos()), key));
+        self.transfers.add((self.virtual_time.saturating_add(work.as_picos()), key));
+        self.find_next_finish();
     }
 
     /// Removes the transfer `key`, if it is present, and returns the work that it had left.
     pub fn remove(&mut self, now: Time, key: K) -> Option<Duration> {
         self.update(now);
-        let transfer @ (finish, _) = *self.transfers.iter().find(|&&(_, other)| other == key)?;
-        self.transfers.remove(&transfer);
+        let (finish, _) = self.transfers.remove(|&(_, other)| other == key)?;
+        self.find_next_finish();
         Some(Duration::from_picos(finish.saturating_sub(self.virtual_time)))
     }
 
-    /// Returns when the next transfer will finish if none joins or leaves, or [`Time::NEVER`].
+    #[inline]
     pub fn next_finish(&self) -> Time {
-        let Some(&(finish, _)) = self.transfers.first() else { return Time::NEVER };
-        let each = finish.saturating_sub(self.virtual_time);
-        let all = each.saturating_mul(self.transfers.len() as u64);
-        self.updated_at + Duration::from_picos(all.saturating_sub(self.remainder))
+        self.next_finish
     }
 
     /// Removes and returns a transfer that has finished by `now`.
+    #[inline]
     pub fn take_finished(&mut self, now: Time) -> Option<K> {
-        if self.next_finish() > now {
+        if self.next_finish > now {
             return None;
         }
         self.update(now);
-        self.transfers.pop_first().map(|(_, key)| key)
+        let (_, key) = self.transfers.pop_first()?;
+        self.find_next_finish();
+        Some(key)
+    }
+
+    fn find_next_finish(&mut self) {
+        self.next_finish = self.transfers.first().map_or(Time::NEVER, |&(finish, _)| {
+            let each = finish.saturating_sub(self.virtual_time);
+            let all = each.saturating_mul(self.transfers.len() as u64);
+            self.updated_at + Duration::from_picos(all.saturating_sub(self.remainder))
+        });
     }
 
     fn update(&mut self, now: Time) {
         let elapsed = (now - self.updated_at).as_picos();
         self.updated_at = now;
-        if self.transfers.is_empty() {
+        if self.transfers.len() == 0 {
             self.virtual_time = 0;
             self.remainder = 0;
             return;

@@ -1,11 +1,12 @@
 //! The receiving half of a GPU's scale-up link.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::fair_share::FairShare;
-use super::{Outages, time_on_link};
+use super::{Outages, in_order, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, QpId};
 use crate::invariants::{Checked, invariant};
@@ -22,7 +23,10 @@ pub(super) struct Ingress {
     /// The connections whose oldest message is being received.
     link: FairShare<RemoteQp>,
     /// Only connections with an undelivered message have an entry.
-    connections: BTreeMap<RemoteQp, Connection>,
+    connections: FxHashMap<RemoteQp, Connection>,
+    /// The empty queues of connections that have been removed, for the next ones to use.
+    #[serde(skip)]
+    spare_queues: Vec<VecDeque<Incoming>>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -57,6 +61,7 @@ impl Ingress {
         !self.link.is_empty()
     }
 
+    #[inline]
     pub fn next_timer(&self) -> Time {
         self.link.next_finish()
     }
@@ -76,7 +81,7 @@ impl Ingress {
                 self.link.add(cx.now, from, time_on_link(bytes, cx));
                 State::Receiving
             };
-            Connection { messages: VecDeque::with_capacity(1), state }
+            Connection { messages: self.spare_queues.pop().unwrap_or_default(), state }
         });
         connection.messages.push_back(Incoming { trailer, bytes, has_ended: false });
     }
@@ -116,7 +121,7 @@ impl Ingress {
     /// Suspends the connections of which one end has gone out of service, and resumes those of which
     /// both are back.
     pub fn follow_outages(&mut self, outages: &Outages, cx: &Context<'_>) {
-        for (&from, connection) in &mut self.connections {
+        for (&from, connection) in in_order(&mut self.connections) {
             match (connection.state, outages.separate(cx.node, from.0)) {
                 (State::Receiving | State::AwaitingSender, true) => {
                     let work_left = self.link.remove(cx.now, from).or(Some(Duration::ZERO));
@@ -157,7 +162,9 @@ impl Ingress {
         let connection = self.connections.get_mut(&from).expect("the connection has a message");
         let oldest = connection.messages.pop_front().expect("no connection is empty");
         match (connection.messages.front(), connection.state) {
-            (None, _) => _ = self.connections.remove(&from),
+            (None, _) => {
+                self.spare_queues.extend(self.connections.remove(&from).map(|it| it.messages))
+            }
             (Some(_), State::Suspended { .. }) => {
                 connection.state = State::Suspended { work_left: None };
             }
@@ -174,7 +181,7 @@ impl Ingress {
             self.connections.iter().all(|(from, it)| is_peer(from.0) && !it.messages.is_empty()),
             "one of the scale-up connections to it is corrupt"
         );
-        let receiving = self.connections.iter().filter(|(_, it)| it.state == State::Receiving);
+        let receiving = in_order(&self.connections).filter(|(_, it)| it.state == State::Receiving);
         let mut on_link = Vec::from_iter(self.link.keys());
         on_link.sort_unstable();
         invariant!(

@@ -58,7 +58,7 @@ struct Outages(BTreeMap<NodeId, u32>);
 impl Outages {
     /// Returns whether nothing can pass between `a` and `b`.
     fn separate(&self, a: NodeId, b: NodeId) -> bool {
-        self.0.contains_key(&a) || self.0.contains_key(&b)
+        !self.0.is_empty() && (self.0.contains_key(&a) || self.0.contains_key(&b))
     }
 }
 
@@ -90,6 +90,7 @@ impl ScaleUpLink {
         Some(link)
     }
 
+    #[inline]
     pub fn next_timer(&self) -> Time {
         self.egress.next_timer().min(self.ingress.next_timer()).min(self.changes.next_time())
     }
@@ -110,8 +111,16 @@ impl ScaleUpLink {
     }
 
     /// Applies the faults and repairs that are due.
+    #[inline]
     pub fn apply_changes(&mut self, cx: &mut Context<'_>) {
-        while let Some((change, host)) = self.changes.take_due(cx.now) {
+        while self.changes.next_time() <= cx.now {
+            self.apply_next_change(cx);
+        }
+    }
+
+    #[cold]
+    fn apply_next_change(&mut self, cx: &mut Context<'_>) {
+        if let Some((change, host)) = self.changes.take_due(cx.now) {
             let faults = self.outages.0.entry(host).or_default();
             match change {
                 OutageChange::Begin | OutageChange::Crash => *faults += 1,
@@ -141,6 +150,7 @@ impl ScaleUpLink {
 
 impl WorkloadRunner {
     /// Ends the transfers that are complete now, and fails those that have been suspended too long.
+    #[inline(never)]
     pub(super) fn run_scale_up_timers(&mut self, cx: &mut Context<'_>) {
         let Some(link) = &mut self.scale_up else { return };
         link.egress.finish_transfers(cx);
@@ -173,6 +183,13 @@ impl WorkloadRunner {
             }
         }
     }
+}
+
+/// Iterates over the entries of a hash map by their keys, so that its own order affects nothing.
+fn in_order<K: Ord, V>(map: impl IntoIterator<Item = (K, V)>) -> impl Iterator<Item = (K, V)> {
+    let mut entries = Vec::from_iter(map);
+    entries.sort_unstable_by(|a, b| a.0.cmp(&b.0));
+    entries.into_iter()
 }
 
 /// Returns how long `bytes` take if they have a scale-up link to themselves.

@@ -72,6 +72,11 @@ impl InOrderCount {
 }
 
 impl Outbound {
+    /// Returns whether the send buffer, which holds a `window` of slices, can take another.
+    pub fn has_room(&self, window: u64) -> bool {
+        self.produced < self.acked.complete + window
+    }
+
     pub fn produce(&mut self, now: Time) {
         self.produced_at[(self.produced % SLOTS) as usize] = now;
         self.produced += 1;

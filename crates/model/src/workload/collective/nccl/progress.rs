@@ -184,17 +184,22 @@ impl Shared {
             return None;
         }
         self.status = self.status.max(completion.status);
+        // A slice that falls due in this instant is posted by the first event of its thread group.
+        let may_be_due = self.timers.first().is_some_and(|&(at, _)| at <= event.now)
+            || self.status == CompletionStatus::Failed;
         match (completion.kind, self.connections.outbound_in_place_of(id)) {
             (CompletionKind::Acked, Some(outbound)) => {
                 self.unacked -= 1;
+                let was_full = !outbound.has_room(event.transport.schedule.window);
                 if outbound.id == id {
                     outbound.acked.add(slice, outbound.leg.stripes);
                 }
-                Some(outbound.thread_group)
+                (was_full || may_be_due).then_some(outbound.thread_group)
             }
             (CompletionKind::Cleared, Some(outbound)) if outbound.id == id => {
+                let was_awaited = outbound.cleared.complete < outbound.produced;
                 outbound.cleared.add(slice, 1);
-                Some(outbound.thread_group)
+                (was_awaited || may_be_due).then_some(outbound.thread_group)
             }
             _ => {
                 self.early.push(address);
@@ -249,8 +254,7 @@ impl Shared {
         }
         let outbound = if step.sends { &group.outbound[..] } else { &[] };
         for &index in outbound {
-            let state = self.connections.outbound(index);
-            if state.produced >= state.acked.complete + schedule.window {
+            if !self.connections.outbound(index).has_room(schedule.window) {
                 return false;
             }
         }
