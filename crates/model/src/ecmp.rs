@@ -6,6 +6,7 @@
 //! repeats both choices after a run, to find out which path each QP took.
 
 mod entropy;
+mod opener;
 mod tracer;
 
 use crate::context::Context;
@@ -16,6 +17,7 @@ use crate::random::{Random, mix};
 use crate::settings::Hash;
 
 pub(crate) use entropy::{EntropyPicker, QpIdentity, QpPath};
+pub use opener::QpOpener;
 pub use tracer::{Hops, OpenedQps, Trace, Tracer};
 
 /// A host's IPv4 address, as HPCC's ns-3 assigns it.

@@ -72,7 +72,7 @@ impl Fault {
     }
 
     /// Returns whether this fault takes down the link at `port` of `node`.
-    fn cuts(&self, node: NodeId, port: PortId, topology: &Topology) -> bool {
+    pub fn cuts(&self, node: NodeId, port: PortId, topology: &Topology) -> bool {
         let link = topology.ports(node)[port.index()];
         let ends = [(node, port, link.peer), (link.peer, link.peer_port, node)];
         ends.into_iter().any(|(near, near_port, far)| {

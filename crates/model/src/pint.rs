@@ -31,7 +31,7 @@ impl PintEncoding {
 
     /// Encodes the utilisation `load` as one of the two codes on either side of it. If `draw` is
     /// uniform between 0 and 1, the decoded value is unbiased.
-    pub(crate) fn encode(self, load: f64, draw: f64) -> u16 {
+    pub fn encode(self, load: f64, draw: f64) -> u16 {
         let exact = libm::log((load * RANGE).max(1.0)) / libm::log(self.base);
         let below = exact.floor().min(self.largest() - 1.0) as u16;
         let threshold = self.decode(below) * (1.0 + draw * (self.base - 1.0));

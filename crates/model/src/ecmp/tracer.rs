@@ -57,9 +57,33 @@ impl<'a> Tracer<'a> {
         fabric: &'a Fabric,
         lost: impl Iterator<Item = (NodeId, NodeId)>,
     ) -> Option<Self> {
+        fabric.settings.has_one_path_per_qp().then(|| Self::of_single_hops(fabric, lost))
+    }
+
+    /// Creates a tracer as [`Self::around`] does, however packets are spread. Whole traces may then
+    /// mean nothing, but [`Self::next_hops`] holds.
+    pub fn of_single_hops(
+        fabric: &'a Fabric,
+        lost: impl Iterator<Item = (NodeId, NodeId)>,
+    ) -> Self {
         let nodes = vec![OnceLock::new(); fabric.topology.node_count()];
-        let outages = Outages::between(lost, &fabric.topology);
-        fabric.settings.has_one_path_per_qp().then_some(Self { fabric, outages, nodes })
+        Self { fabric, outages: Outages::between(lost, &fabric.topology), nodes }
+    }
+
+    /// Returns the equal-cost ports of `switch` for a packet from `src` to `dst`, and the packet's
+    /// ECMP hash there. The packet `is_data`, or else it is an ACK.
+    pub fn next_hops(
+        &self,
+        switch: NodeId,
+        (src, dst): (NodeId, NodeId),
+        entropy: u16,
+        is_data: bool,
+    ) -> (&[PortId], u32) {
+        let Fabric { topology, settings, .. } = self.fabric;
+        let (routes, key) = self.routes_and_key(switch);
+        let header = Header { src, dst, entropy, is_data };
+        let hash = settings.routing.hash.of_header(header, *key, switch, self.fabric);
+        (routes.ports_to(dst, topology), hash)
     }
 
     /// Traces the QP that was opened for the message `first`. Returns `None` if no route joins the
@@ -123,7 +147,7 @@ impl<'a> Tracer<'a> {
     }
 
     fn follow(&self, first: (NodeId, PortId), header: Header) -> Option<Hops> {
-        let Fabric { topology, settings, .. } = self.fabric;
+        let topology = &self.fabric.topology;
         let mut hops: Hops = smallvec![first];
         loop {
             let &(from, port) = hops.last()?;
@@ -131,9 +155,9 @@ impl<'a> Tracer<'a> {
             if node == header.dst {
                 return Some(hops);
             }
-            let (routes, key) = self.routes_and_key(node);
-            let hash = settings.routing.hash.of_header(header, *key, node, self.fabric);
-            hops.push((node, choose_port(routes.ports_to(header.dst, topology), hash)?));
+            let Header { src, dst, entropy, is_data } = header;
+            let (ports, hash) = self.next_hops(node, (src, dst), entropy, is_data);
+            hops.push((node, choose_port(ports, hash)?));
         }
     }
 
@@ -142,7 +166,7 @@ impl<'a> Tracer<'a> {
         self.fabric
     }
 
-    fn routes_and_key(&self, node: NodeId) -> &(Routes, u64) {
+    pub(super) fn routes_and_key(&self, node: NodeId) -> &(Routes, u64) {
         let Fabric { topology, seed, .. } = self.fabric;
         let routes = || Routes::around(node, topology, &self.outages);
         self.nodes[node.index()].get_or_init(|| (routes(), key_of(node, *seed).0))

@@ -1,0 +1,124 @@
+//! What QPs and links tell each other. Each field's comment names the phase that writes it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::shared::{Count, Flag, Meter, Real};
+
+/// The index of a link: one port, or all the ports over which packets are sprayed.
+pub(crate) type LinkId = u32;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Board {
+    pub links: Vec<LinkCell>,
+    /// The queues of the first class by link, then those of the second, and so on.
+    queues: Vec<QueueCell>,
+    /// Serve: whether each link has a backlog or a pause. If not, its queues' figures mean nothing.
+    pub is_congested: Vec<Flag>,
+    /// Settle: the bytes in each shared pool.
+    pub pools: Vec<Count>,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(align(64))]
+pub(crate) struct LinkCell {
+    /// Send: the bytes that are offered to the link. Its total is what the link has sent.
+    pub load: Meter,
+    /// Send: the credit that QPs ask of the host to which the link leads.
+    pub asked: Meter,
+    /// The bytes that the link can send in a step.
+    pub capacity: u64,
+    /// Whether some thread serves the link.
+    pub is_listed: Flag,
+}
+
+/// The egress queue of one link and class.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C, align(64))]
+pub(crate) struct QueueCell {
+    /// Serve: all bytes that joined before this step have left, and so has `head_share` of its own.
+    pub head_step: Count,
+    pub head_share: Real,
+    /// Serve: the share of this step's arrivals that leaves at once.
+    pub passing: Real,
+    /// Serve: the share of the other arrivals that is dropped or trimmed.
+    pub losing: Real,
+    /// Serve: the probability of an ECN mark.
+    pub marking: Real,
+    /// Serve: how long the bytes that leave have waited and will wait, in picoseconds.
+    pub wait: Real,
+    /// Serve: the part of `wait` that is still to come.
+    pub wait_ahead: Real,
+    /// Serve: how long the link needs for all bytes of the queue.
+    pub drain_time: Real,
+    /// Serve: the shares of the waiting and of the arriving bytes that should leave in the next step.
+    pub next_leaving: Real,
+    pub next_passing: Real,
+    /// Serve: whether the link's peer has paused the class.
+    pub is_paused: Flag,
+    /// Serve: the first step that has bytes beyond `switch.queue_limit`, or `u64::MAX`.
+    pub over_limit_step: Count,
+
+    /// Send: the class's part of the link's load. The first class has the rest, and counts nothing here.
+    pub load: Meter,
+    /// Settle: the bytes that QPs have left waiting in this step.
+    pub joined: Count,
+    /// Settle: how many QPs have bytes waiting.
+    pub holders: Count,
+    /// Settle: the bytes that have crossed this link and wait at its peer, in one priority group.
+    pub charged: Count,
+    /// Send: the last step in which some of the `charged` bytes were beyond the limit of their queue.
+    pub forced_step: Count,
+    /// Serve: the queue's counters.
+    pub totals: QueueTotals,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct QueueTotals {
+    pub peak: Count,
+    pub marked_bytes: Count,
+    pub paused: Count,
+    pub pauses: Count,
+    pub trimmed_packets: Count,
+    /// When the queue first reached `switch.queue_limit`, or 0, and how long it had been filling.
+    pub filled_at: Count,
+    pub filled_after: Count,
+}
+
+impl Board {
+    pub fn new(links: usize, classes: usize, pools: usize) -> Self {
+        Self {
+            links: vec![LinkCell::default(); links],
+            queues: vec![QueueCell::default(); links * classes],
+            is_congested: vec![Flag::default(); links],
+            pools: vec![Count::default(); pools],
+        }
+    }
+
+    pub fn has_size(&self, links: usize, classes: usize, pools: usize) -> bool {
+        [self.links.len(), self.is_congested.len(), self.queues.len(), self.pools.len()]
+            == [links, links, links * classes, pools]
+    }
+
+    #[inline]
+    pub fn link(&self, link: LinkId) -> &LinkCell {
+        &self.links[link as usize]
+    }
+
+    #[inline]
+    pub fn queue(&self, link: LinkId, class: u8) -> &QueueCell {
+        &self.queues[usize::from(class) * self.links.len() + link as usize]
+    }
+
+    /// Returns a queue if its link has a backlog or a pause.
+    #[inline]
+    pub fn congested(&self, link: LinkId, class: u8) -> Option<&QueueCell> {
+        self.is_congested[link as usize].get().then(|| self.queue(link, class))
+    }
+
+    /// Returns how long a small packet would wait on its way over these `links`.
+    #[inline]
+    pub fn wait_along(&self, links: &[LinkId], class: u8) -> u64 {
+        let queues = links.iter().filter_map(|&link| self.congested(link, class));
+        queues.map(|queue| queue.wait.get().max(queue.drain_time.get()) as u64).sum()
+    }
+}

@@ -1,0 +1,114 @@
+//! What hosts and links can reach while a thread steps them.
+
+use fabric_model::Outbox;
+use fabric_model::ids::NodeId;
+use fabric_model::record::{Event, Record};
+use fabric_model::workload::ReadyMessage;
+use serde::{Deserialize, Serialize};
+
+use crate::board::{Board, LinkId};
+use crate::clock::{Picos, Step, time};
+use crate::network::Network;
+use crate::signals::Signals;
+
+/// A message whose last byte will reach its receiver at a known time.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Delivery {
+    pub at: Picos,
+    pub src: NodeId,
+    pub qp: u32,
+    pub sequence: u64,
+    pub ready: ReadyMessage,
+}
+
+impl Delivery {
+    /// Returns a key that orders a host's deliveries in the same way on any number of threads.
+    #[inline]
+    pub fn key(&self) -> (Picos, NodeId, u32, u64) {
+        (self.at, self.src, self.qp, self.sequence)
+    }
+}
+
+pub(crate) struct Context<'a> {
+    pub net: &'a Network<'a>,
+    pub board: &'a Board,
+    pub step: Step,
+    /// The records of hosts, and the out-of-band events of their workloads.
+    pub out: Outbox,
+    /// The records of links, each with its link.
+    pub link_records: Vec<(LinkId, Record)>,
+    /// The records of drops and trims, each with the host whose data it was.
+    pub loss_records: Vec<(NodeId, Record)>,
+    pub deliveries: Vec<Delivery>,
+    /// The links that this thread has to serve from now on.
+    pub listed: Vec<LinkId>,
+    pub signals: Signals,
+    /// The bytes that NICs have sent, times the links of their routes.
+    pub link_bytes: u64,
+}
+
+impl<'a> Context<'a> {
+    pub fn new(net: &'a Network<'a>, board: &'a Board, now: Picos) -> Self {
+        Self {
+            net,
+            board,
+            step: Step::around(now, net.step),
+            out: Outbox::default(),
+            link_records: Vec::new(),
+            loss_records: Vec::new(),
+            deliveries: Vec::new(),
+            listed: Vec::new(),
+            signals: Signals::default(),
+            link_bytes: 0,
+        }
+    }
+
+    #[inline]
+    pub fn record(&mut self, at: Picos, node: NodeId, event: Event) {
+        self.out.records.push(Record { at: time(at), node, event });
+    }
+
+    /// Makes sure that some thread serves `link`.
+    #[inline]
+    pub fn list(&mut self, link: LinkId) {
+        if self.board.link(link).is_listed.raise() {
+            self.listed.push(link);
+        }
+    }
+
+    /// Counts `bytes` in the load of a link, and returns whether the link has more than it can send.
+    /// Each QP rounds its bytes, so a few too many do not count.
+    #[inline]
+    pub fn load(&self, link: LinkId, class: u8, bytes: u64) -> bool {
+        if class > 0 {
+            self.board.queue(link, class).load.add(self.step.number, bytes);
+        }
+        let cell = self.board.link(link);
+        cell.load.add(self.step.number, bytes) > cell.capacity + cell.capacity / 1024
+    }
+
+    /// Returns the bytes of the ACKs that a link carries in this step. They are taken to be those of the
+    /// data in its other direction.
+    #[inline]
+    pub fn acks_on(&self, link: LinkId) -> f64 {
+        let reverse = self.board.link(self.net.link(link).reverse);
+        reverse.load.in_step(self.step.number).min(reverse.capacity) as f64 * self.net.ack_share
+    }
+}
+
+/// Moves the records of all threads to `records`. Those of one node and instant end up in an order that
+/// does not depend on the threads, because each host's, each link's and each sender's come from one thread.
+pub(crate) fn gather_records(contexts: &mut [Context<'_>], records: &mut Vec<Record>) {
+    let (mut of_links, mut of_losses) = (Vec::new(), Vec::new());
+    for cx in contexts.iter_mut() {
+        of_links.append(&mut cx.link_records);
+        of_losses.append(&mut cx.loss_records);
+    }
+    of_links.sort_by_key(|(link, record)| (record.at, *link));
+    of_losses.sort_by_key(|(sender, record)| (record.at, *sender));
+    records.extend(of_links.into_iter().map(|(_, record)| record));
+    records.extend(of_losses.into_iter().map(|(_, record)| record));
+    for cx in contexts {
+        records.append(&mut cx.out.records);
+    }
+}

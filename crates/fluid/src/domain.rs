@@ -1,0 +1,139 @@
+//! The hosts of one scale-up domain, or a single host that is in none.
+//!
+//! Events between such hosts take far less than a step, so one thread handles them all, in order of time.
+
+use fabric_model::ids::NodeId;
+use fabric_model::packet::Arrival;
+use fabric_model::topology::Topology;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::arbiter::Sender;
+use crate::clock::{NEVER, Picos, SLOT};
+use crate::context::{Context, Delivery};
+use crate::host::Host;
+
+/// Where a host is: the index of its domain, and its index in that.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Place {
+    pub domain: u32,
+    pub index: u32,
+}
+
+/// Returns the hosts of each domain, and the place of each node that is a host.
+pub(crate) fn layout(topology: &Topology) -> (Vec<Vec<NodeId>>, Vec<Place>) {
+    let mut domains =
+        Vec::from_iter(topology.domains().map(|it| topology.hosts_of_domain(it).to_vec()));
+    let alone = topology.hosts().filter(|&host| topology.domain_of(host).is_none());
+    domains.extend(alone.map(|host| vec![host]));
+    let mut places = vec![Place::default(); topology.node_count()];
+    for (domain, hosts) in (0..).zip(&domains) {
+        for (index, host) in (0..).zip(hosts) {
+            places[host.index()] = Place { domain, index };
+        }
+    }
+    (domains, places)
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(align(64))]
+pub(crate) struct Domain {
+    /// For each host, when its next event is due, and when its NIC next has something to do.
+    events: SmallVec<[Picos; 8]>,
+    wakes: SmallVec<[Picos; 8]>,
+    pub hosts: Vec<Host>,
+    number: u32,
+}
+
+impl Domain {
+    pub fn new(number: u32, hosts: Vec<Host>) -> Self {
+        let events = hosts.iter().map(Host::next_event).collect();
+        Self { events, wakes: hosts.iter().map(|_| NEVER).collect(), hosts, number }
+    }
+
+    /// Returns when any host next has something to do.
+    #[inline]
+    pub fn next_event(&self) -> Picos {
+        self.events
+            .iter()
+            .zip(&self.wakes)
+            .map(|(&event, &wake)| event.min(wake))
+            .min()
+            .unwrap_or(NEVER)
+    }
+
+    #[inline]
+    pub fn expect(&mut self, index: u32, delivery: Delivery) {
+        let index = index as usize;
+        self.events[index] = self.events[index].min(delivery.at);
+        self.hosts[index].expect(delivery);
+    }
+
+    /// Gives a host an out-of-band event, and returns when that is handled.
+    #[inline]
+    pub fn receive(&mut self, index: u32, arrival: Arrival, earliest: Picos) -> Picos {
+        let at = self.hosts[index as usize].receive(arrival, earliest);
+        self.events[index as usize] = self.events[index as usize].min(at);
+        at
+    }
+
+    /// Runs the workloads to the end of the step. Their events for other domains go to `outgoing`.
+    pub fn run_workloads(
+        &mut self,
+        places: &[Place],
+        outgoing: &mut Vec<Arrival>,
+        cx: &mut Context<'_>,
+    ) {
+        let earliest = cx.step.from - cx.step.from % SLOT;
+        loop {
+            let (mut index, mut at) = (0, NEVER);
+            for (other, &event) in self.events.iter().enumerate() {
+                if event < at {
+                    (index, at) = (other, event);
+                }
+            }
+            if at >= cx.step.until {
+                return;
+            }
+            let host = &mut self.hosts[index];
+            host.handle_event(at, earliest, cx);
+            self.events[index] = host.next_event();
+            self.wakes[index] = host.nic.wakes_at;
+            for arrival in cx.out.arrivals.drain(..) {
+                let place = places[arrival.node.index()];
+                if place.domain == self.number {
+                    self.receive(place.index, arrival, earliest);
+                } else {
+                    outgoing.push(arrival);
+                }
+            }
+        }
+    }
+
+    pub fn send(&mut self, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
+        for (host, wake) in self.hosts.iter_mut().zip(&mut self.wakes) {
+            if *wake < cx.step.until {
+                host.nic.send(senders, cx);
+            }
+        }
+    }
+
+    pub fn settle(&mut self, cx: &mut Context<'_>) {
+        for (index, wake) in self.wakes.iter_mut().enumerate() {
+            if *wake < cx.step.until {
+                let nic = &mut self.hosts[index].nic;
+                nic.settle(cx);
+                *wake = nic.wakes_at;
+                self.events[index] =
+                    self.events[index].min(nic.completions.front().map_or(NEVER, |it| it.at));
+            }
+        }
+    }
+
+    pub fn follow_routes(&mut self, cx: &Context<'_>) {
+        for (host, wake) in self.hosts.iter_mut().zip(&mut self.wakes) {
+            host.nic.follow_routes(cx);
+            *wake = host.nic.wakes_at;
+        }
+    }
+}

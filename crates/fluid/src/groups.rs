@@ -1,0 +1,83 @@
+//! Groups of switches that act as one, because packets are sprayed over them.
+//!
+//! Sprayed packets spread evenly over the switches above a node. In a Clos, those switches therefore hold
+//! equal queues, and all the ports from one group to another can be one link. A sprayed QP then has a
+//! single route, and costs no more than any other.
+
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use fabric_model::invalid::Invalid;
+use fabric_model::settings::PathSelection;
+use fabric_model::topology::{Tier, Topology};
+
+pub(crate) fn sprays(fabric: &Fabric) -> bool {
+    let settings = &fabric.settings;
+    settings.routing.balance.is_per_packet() || settings.nic.path_selection != PathSelection::Fixed
+}
+
+/// Returns the group of each node, which is named by its lowest node.
+pub(crate) fn of(fabric: &Fabric) -> Result<Vec<u32>, Invalid> {
+    let topology = &fabric.topology;
+    let mut parents = Vec::from_iter(0..topology.node_count() as u32);
+    if !sprays(fabric) {
+        return Ok(parents);
+    }
+    let lowest = usize::from(!fabric.settings.nic.sprays_over_ports());
+    for &tier in &[Tier::Host, Tier::Leaf, Tier::Spine][lowest..] {
+        // A switch above each group, outside and inside the storage network.
+        let mut known = vec![[None; 2]; parents.len()];
+        for node in topology.nodes().filter(|&node| topology.tier(node) == tier) {
+            let group = root(&mut parents, node.0) as usize;
+            for peer in above(node, topology) {
+                let network = usize::from(topology.is_in_storage_network(peer));
+                let other = *known[group][network].get_or_insert(peer.0);
+                let (a, b) = (root(&mut parents, other), root(&mut parents, peer.0));
+                parents[a.max(b) as usize] = a.min(b);
+            }
+        }
+    }
+    let groups = Vec::from_iter(topology.nodes().map(|node| root(&mut parents, node.0)));
+    let is_level = |node| {
+        let tier = topology.tier(node);
+        tier != Tier::Host && topology.ports(node).iter().any(|it| topology.tier(it.peer) == tier)
+    };
+    if topology.nodes().any(is_level) || !leaves_reach_whole_groups(&groups, topology) {
+        return Err(Invalid::new(
+            &["routing.balance", "nic.path_selection"],
+            "the fluid engine models spraying only in a Clos, and this fabric is not one",
+            "use `--engine packet`",
+        ));
+    }
+    Ok(groups)
+}
+
+fn above(node: NodeId, topology: &Topology) -> impl Iterator<Item = NodeId> {
+    let peers = topology.ports(node).iter().map(|port| port.peer);
+    peers.filter(move |&peer| topology.tier(peer) > topology.tier(node))
+}
+
+fn root(parents: &mut [u32], mut node: u32) -> u32 {
+    while parents[node as usize] != node {
+        parents[node as usize] = parents[parents[node as usize] as usize];
+        node = parents[node as usize];
+    }
+    node
+}
+
+/// Returns whether each group of leaves is linked to most of the switches of each group above it. A few
+/// missing cables are fine, but a chain of leaves that each see other spines is no Clos.
+fn leaves_reach_whole_groups(groups: &[u32], topology: &Topology) -> bool {
+    let mut sizes = vec![0; groups.len()];
+    for &group in groups {
+        sizes[group as usize] += 1;
+    }
+    let leaves = topology.nodes().filter(|&node| topology.tier(node) == Tier::Leaf);
+    let mut links = Vec::from_iter(leaves.flat_map(|leaf| {
+        above(leaf, topology).map(move |spine| ([leaf, spine].map(|it| groups[it.index()]), spine))
+    }));
+    links.sort_unstable();
+    links.dedup();
+    links
+        .chunk_by(|a, b| a.0 == b.0)
+        .all(|spines| spines.len() * 2 > sizes[spines[0].0[1] as usize])
+}

@@ -1,0 +1,116 @@
+//! A host: a workload and a NIC, side by side.
+//!
+//! A workload sees exact times, and not steps. A message's arrival is known only at the end of the step in
+//! which its last byte left, which on a short path can be after that arrival. So each host has a clock of its
+//! own, which stays at its last event. It takes a late event at its true time if the clock allows that.
+
+use std::collections::VecDeque;
+
+use fabric_model::ids::QpId;
+use fabric_model::packet::Arrival;
+use fabric_model::record::{Ending, Event, Posting};
+use fabric_model::settings::QpCount;
+use fabric_model::{Fabric, WorkloadRunner};
+use serde::{Deserialize, Serialize};
+
+use crate::arbiter::open;
+use crate::clock::{NEVER, Picos, picos, time};
+use crate::context::{Context, Delivery};
+use crate::nic::Nic;
+use crate::qp::{Completion, Posted};
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Host {
+    /// The time of the last event.
+    clock: Picos,
+    /// The runner's next timer.
+    timer: Picos,
+    /// The messages that will arrive here, in order.
+    pub deliveries: VecDeque<Delivery>,
+    pub nic: Nic,
+    pub runner: WorkloadRunner,
+}
+
+impl Host {
+    pub fn new(fabric: &Fabric, runner: WorkloadRunner) -> Self {
+        let (timer, nic) = (picos(runner.next_timer()), Nic::new(fabric, runner.host()));
+        Self { clock: 0, timer, deliveries: VecDeque::new(), nic, runner }
+    }
+
+    /// Returns when the workload is next to be called.
+    #[inline]
+    pub fn next_event(&self) -> Picos {
+        let delivery = self.deliveries.front().map_or(NEVER, |it| it.at);
+        self.timer.min(delivery).min(self.nic.completions.front().map_or(NEVER, |it| it.at))
+    }
+
+    #[inline]
+    pub fn expect(&mut self, delivery: Delivery) {
+        match self.deliveries.iter().rev().take_while(|it| it.key() > delivery.key()).count() {
+            0 => self.deliveries.push_back(delivery),
+            later => self.deliveries.insert(self.deliveries.len() - later, delivery),
+        }
+    }
+
+    /// Takes an out-of-band event, which is handled no sooner than `earliest`. Returns when that is.
+    #[inline]
+    pub fn receive(&mut self, mut arrival: Arrival, earliest: Picos) -> Picos {
+        let at = picos(arrival.at).max(self.clock).max(earliest);
+        arrival.at = time(at);
+        self.runner.receive(arrival);
+        self.timer = self.timer.min(at);
+        at
+    }
+
+    /// Handles the event that is due `at` that time, but no sooner than `earliest`.
+    #[inline]
+    pub fn handle_event(&mut self, at: Picos, earliest: Picos, cx: &mut Context<'_>) {
+        let fabric = cx.net.fabric;
+        self.clock = self.clock.max(at).max(earliest);
+        if let Some(delivery) = self.deliveries.pop_front_if(|it| it.at == at) {
+            let Delivery { src, qp, sequence, ref ready, .. } = delivery;
+            let id = ready.message.id;
+            if !id.is_clear_to_send() {
+                cx.record(
+                    self.clock,
+                    ready.message.dst,
+                    Event::Delivered { id, src, qp: QpId(qp), sequence },
+                );
+            }
+            self.runner.on_delivered(fabric, time(self.clock), ready, &mut cx.out);
+        } else if let Some(completion) = self.nic.completions.pop_front_if(|it| it.at == at) {
+            self.end_message(completion, cx);
+        } else {
+            self.runner.on_timer(fabric, time(self.clock), &mut cx.out);
+        }
+        for ready in self.runner.take_due() {
+            self.nic.post(ready, self.clock, cx);
+        }
+        self.timer = picos(self.runner.next_timer());
+    }
+
+    #[inline]
+    fn end_message(&mut self, completion: Completion, cx: &mut Context<'_>) {
+        let (fabric, now) = (cx.net.fabric, time(self.clock));
+        let qp = open(&mut self.nic.qps, completion.qp);
+        let sequence = qp.posted - qp.messages.len() as u64;
+        let Posted { ready, posted_at, .. } = qp.pop_message();
+        if !ready.message.id.is_clear_to_send() {
+            let posting = Some(Posting { start: time(posted_at), qp: QpId(qp.id), sequence });
+            let ending = if completion.is_acked { Ending::Acked } else { Ending::Failed };
+            cx.record(
+                self.clock,
+                qp.address.src,
+                Event::Ended { message: ready.message, posting, ending },
+            );
+        }
+        if fabric.settings.nic.qps == QpCount::PerMessage && !qp.is_active {
+            self.nic.qps[completion.qp as usize] = None;
+        }
+        if completion.is_acked {
+            self.runner.on_acked(fabric, now, &ready, &mut cx.out);
+        } else {
+            self.runner.on_given_up(fabric, now, &ready, false, &mut cx.out);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! The fluid engine. It estimates a run by moving bytes in steps of a few microseconds, and not as packets.
+//!
+//! It shares the workloads, the routes, the thresholds and the congestion-control schemes with the packet
+//! engine, and makes the same [records](fabric_model::record). It does no I/O. [`Fluid`] is one run, and
+//! `docs/fluid.md` says what is modelled and how well.
+//!
+//! # One step
+//!
+//! A step has three phases, with a barrier after each (`worker`). Steps in which nothing happens are skipped.
+//!
+//! 1. **Send.** Each `host` runs its workload to the end of the step. Its `nic` gives each `qp` the
+//!    feedback that is due, shares its links among them (`arbiter`), and offers their bytes to the links of
+//!    their routes.
+//! 2. **Serve.** Each link that has more bytes than it can send, or a pause, works out which bytes leave,
+//!    which are lost and how many are marked (`queue`).
+//! 3. **Settle.** Each QP moves its bytes accordingly, delivers the messages that are complete, and sends
+//!    ACKs, CNPs and grants on their way back.
+//!
+//! QPs and links tell each other all this through the `board`. They only add whole numbers there, and each QP
+//! has its own random stream, so a run gives one result on any number of threads.
+
+mod arbiter;
+mod barrier;
+mod board;
+mod classes;
+mod clock;
+mod context;
+mod domain;
+mod groups;
+mod host;
+mod links;
+mod network;
+mod nic;
+mod qp;
+mod queue;
+mod routing;
+mod run;
+mod shared;
+mod signals;
+mod snapshot;
+mod totals;
+mod worker;
+
+pub use run::{Fluid, State};
+pub use signals::Signals;

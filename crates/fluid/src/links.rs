@@ -1,0 +1,186 @@
+//! The links and the buffers of the fluid model, with their thresholds.
+
+use fabric_model::ecn::PortEcn;
+use fabric_model::ids::{NodeId, PortId};
+use fabric_model::invalid::Invalid;
+use fabric_model::settings::{Balance, PathSelection};
+use fabric_model::units::{Duration, Rate};
+use fabric_model::{Fabric, SliceLayout};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::board::LinkId;
+use crate::clock::Picos;
+use crate::groups;
+
+/// One direction of a cable, or of all the cables between two [groups]. A slow receiver takes its data in
+/// over a further link, which has no port.
+#[derive(Debug, Clone, Default)]
+pub(crate) struct Link {
+    pub ports: SmallVec<[(NodeId, PortId); 2]>,
+    /// How many of the ports work. Thresholds apply to a port's share of a queue.
+    pub width: f64,
+    /// The bytes that the link sends in a step.
+    pub capacity: f64,
+    /// The link of the other direction.
+    pub reverse: LinkId,
+    /// Whether a NIC sends on the link. Its data then waits in the QPs, and not in a queue.
+    pub is_from_host: bool,
+    /// The indexes of the [`Pool`] of the link's queues, and of that at its far end.
+    pub pool: u32,
+    pub peer_pool: u32,
+    /// The peer's XOFF threshold is `xoff`, plus `alpha` times what is free in one slice of its pool.
+    pub xoff: f64,
+    pub alpha: f64,
+    pub ecn: Option<PortEcn>,
+    /// The depth at which a port trims lossy data.
+    pub trims_at: f64,
+}
+
+/// The shared pools of all the slices of a group's switches.
+#[derive(Debug, Clone, Copy, Default)]
+pub(crate) struct Pool {
+    pub size: f64,
+    pub slices: f64,
+}
+
+#[derive(Debug)]
+pub(crate) struct Links {
+    pub all: Vec<Link>,
+    /// The pool of each group, at the index of its lowest node.
+    pub pools: Vec<Pool>,
+    /// The link of every port, node after node, and where each node's ports begin in that list.
+    of_ports: Vec<LinkId>,
+    first_ports: Vec<u32>,
+    /// The link over which each slow receiver takes its data in.
+    pub intakes: FxHashMap<NodeId, LinkId>,
+}
+
+impl Links {
+    pub fn new(fabric: &Fabric, step: Picos) -> Result<Self, Invalid> {
+        let (topology, groups) = (&fabric.topology, groups::of(fabric)?);
+        let mut links = Self {
+            all: Vec::new(),
+            pools: vec![Pool::default(); groups.len()],
+            of_ports: Vec::new(),
+            first_ports: Vec::new(),
+            intakes: FxHashMap::default(),
+        };
+        let mut between_groups = FxHashMap::default();
+        for node in topology.nodes() {
+            links.first_ports.push(links.of_ports.len() as u32);
+            let is_host = topology.is_host(node);
+            let sprays = if is_host {
+                fabric.settings.nic.sprays_over_ports()
+            } else {
+                groups::sprays(fabric)
+            };
+            for (port, attachment) in topology.port_ids(node).zip(topology.ports(node)) {
+                let ends = [node, attachment.peer].map(|it| groups[it.index()]);
+                let new = links.all.len() as LinkId;
+                let link = if sprays { *between_groups.entry(ends).or_insert(new) } else { new };
+                if link == new {
+                    links.all.push(Link::at(node, port, ends, fabric));
+                }
+                links.all[link as usize].ports.push((node, port));
+                links.of_ports.push(link);
+            }
+            if !is_host {
+                let (pool, slices) =
+                    (&mut links.pools[groups[node.index()] as usize], fabric.buffer_layout(node));
+                pool.size +=
+                    slices.iter().map(SliceLayout::pool).map(|it| it.as_f64()).sum::<f64>();
+                pool.slices += slices.len() as f64;
+            }
+        }
+        for index in 0..links.all.len() {
+            let (node, port) = links.all[index].ports[0];
+            let attachment = topology.ports(node)[port.index()];
+            links.all[index].reverse = links.at(attachment.peer, attachment.peer_port);
+        }
+        links.add_intakes(fabric, step);
+        Ok(links)
+    }
+
+    fn add_intakes(&mut self, fabric: &Fabric, step: Picos) {
+        let nic = &fabric.settings.nic;
+        for host in fabric.topology.hosts() {
+            let Some(rate) = nic.receive_rate(host) else { continue };
+            let id = self.all.len() as LinkId;
+            self.intakes.insert(host, id);
+            self.pools[host.index()] =
+                Pool { size: nic.receive_buffer.as_f64() * 2.0, slices: 1.0 };
+            self.all.push(Link {
+                width: 1.0,
+                capacity: bytes_in(rate, step),
+                reverse: id,
+                pool: host.0,
+                peer_pool: host.0,
+                xoff: f64::INFINITY,
+                trims_at: f64::INFINITY,
+                ..Link::default()
+            });
+        }
+    }
+
+    #[inline]
+    pub fn at(&self, node: NodeId, port: PortId) -> LinkId {
+        self.of_ports[self.first_ports[node.index()] as usize + port.index()]
+    }
+
+    /// Gives each link the capacity of those of its ports for which `works` is true.
+    pub fn set_capacities(
+        &mut self,
+        fabric: &Fabric,
+        step: Picos,
+        works: impl Fn(NodeId, PortId) -> bool,
+    ) {
+        let settings = &fabric.settings;
+        let is_oblivious = settings.routing.balance == Balance::Spray
+            || (settings.routing.balance == Balance::Ecmp
+                && settings.nic.path_selection == PathSelection::Oblivious);
+        for link in self.all.iter_mut().filter(|link| !link.ports.is_empty()) {
+            let working = link.ports.iter().filter(|&&(node, port)| works(node, port));
+            let each = working.map(|&(node, port)| {
+                bytes_in(fabric.topology.ports(node)[port.index()].cable.rate, step)
+            });
+            link.width = each.clone().count().max(1) as f64;
+            // Every port gets an equal share of oblivious spraying, so the slowest sets the pace.
+            link.capacity = match each.clone().reduce(f64::min) {
+                Some(slowest) if is_oblivious && !link.is_from_host => slowest * link.width,
+                _ => each.sum(),
+            };
+        }
+    }
+}
+
+fn bytes_in(rate: Rate, step: Picos) -> f64 {
+    rate.bytes_in(Duration::from_picos(step)).round()
+}
+
+impl Link {
+    /// Returns a link without ports, whose thresholds are those of this `port` of `node`.
+    fn at(node: NodeId, port: PortId, [pool, peer_pool]: [u32; 2], fabric: &Fabric) -> Self {
+        let (way, settings) = (fabric.topology.outgoing(node, port), &fabric.settings);
+        let rate = way.cable.rate;
+        let (xoff, alpha) = match settings.switch.xoff {
+            _ if way.to_host => (settings.nic.receive_buffer, 0.0),
+            Some(xoff) => (xoff + settings.switch.reserve, 0.0),
+            None => (settings.switch.reserve, settings.switch.alpha_at(rate)),
+        };
+        let trims_at = fabric.trimming_threshold(rate, way.to_host);
+        Self {
+            is_from_host: way.from_host,
+            pool,
+            peer_pool,
+            xoff: xoff.as_f64(),
+            alpha,
+            ecn: fabric
+                .ecn
+                .at(rate)
+                .filter(|_| !(way.to_host && fabric.needs.skips_last_hop_marks)),
+            trims_at: trims_at.map_or(f64::INFINITY, |it| it.as_f64()),
+            ..Self::default()
+        }
+    }
+}

@@ -1,0 +1,164 @@
+//! All that the engine derives from an experiment. None of it is in a checkpoint.
+
+use fabric_model::fault::FaultKind;
+use fabric_model::ids::Priority;
+use fabric_model::invalid::Invalid;
+use fabric_model::settings::{CnpScope, WatchdogAction};
+use fabric_model::units::{Bytes, Duration};
+use fabric_model::{Experiment, Fabric};
+
+use crate::board::{Board, LinkId};
+use crate::classes::{self, Class};
+use crate::clock::{NEVER, Picos, SLOT, picos};
+use crate::links::{Link, Links};
+use crate::routing::Routing;
+
+/// How many steps a [`SLOT`] may have.
+const STEPS_IN_A_SLOT: [u64; 8] = [10, 16, 20, 25, 32, 40, 50, 100];
+
+/// Bytes are whole numbers, so a link must send this many in a step for its rate to be right to 1%.
+const MIN_CAPACITY: f64 = 50.0;
+
+pub(crate) struct Network<'a> {
+    pub fabric: &'a Fabric,
+    pub step: Picos,
+    pub classes: Vec<Class>,
+    pub links: Links,
+    pub routing: Routing<'a>,
+    /// The starts of the steps in which faults begin or end, and how many of those have passed.
+    changes: Vec<Picos>,
+    pub epoch: u32,
+    /// The payload of a full packet, what a packet adds to that on the wire, and their sum.
+    pub payload: u64,
+    pub overhead: u64,
+    pub packet: u64,
+    /// For each byte of data on the wire: the bytes of its ACKs, of a congestion window and of a buffer.
+    pub ack_share: f64,
+    pub window_share: f64,
+    pub buffer_share: f64,
+}
+
+impl<'a> Network<'a> {
+    pub fn new(experiment: &'a Experiment) -> Result<Self, Invalid> {
+        let fabric = &experiment.fabric;
+        refuse_what_is_not_modelled(fabric)?;
+        let (step, sizes) = (step_of(fabric), &fabric.settings.packet);
+        let times = fabric.faults.iter().flat_map(|fault| [fault.from, fault.until]).map(picos);
+        let mut changes =
+            Vec::from_iter(times.filter(|&at| at != NEVER).map(|at| at.next_multiple_of(step)));
+        changes.sort_unstable();
+        changes.dedup();
+        let mut links = Links::new(fabric, step)?;
+        links.set_capacities(fabric, step, |_, _| true);
+        if links.all.iter().any(|link| link.capacity < MIN_CAPACITY) {
+            let slowest = fabric_model::units::Rate::of(MIN_CAPACITY, Duration::from_picos(step));
+            return Err(refusal("topology", &format!("links or receivers slower than {slowest}")));
+        }
+        let (header, ack) = fabric.header_and_ack();
+        let packet = sizes.payload + header + sizes.gap;
+        let share = |bytes: Bytes| bytes.as_f64() / packet.as_f64();
+        Ok(Self {
+            fabric,
+            step,
+            classes: classes::of(experiment),
+            links,
+            routing: Routing::new(fabric),
+            changes,
+            epoch: 0,
+            payload: sizes.payload.0,
+            overhead: (header + sizes.gap).0,
+            packet: packet.0,
+            ack_share: share(ack + sizes.gap) / f64::from(fabric.ack_interval),
+            window_share: share(fabric.stream_span(sizes.payload)),
+            buffer_share: share(fabric.settings.switch.in_cells(sizes.payload + header)),
+        })
+    }
+
+    /// Applies the faults that have begun or ended by `now`, and returns whether there were any.
+    pub fn move_to(&mut self, now: Picos) -> bool {
+        let epoch = self.changes.partition_point(|&at| at <= now) as u32;
+        if std::mem::replace(&mut self.epoch, epoch) == epoch {
+            return false;
+        }
+        self.routing.move_to(now);
+        self.links
+            .set_capacities(self.fabric, self.step, |node, port| self.routing.works(node, port));
+        true
+    }
+
+    pub fn next_change(&self) -> Picos {
+        self.changes.get(self.epoch as usize).copied().unwrap_or(NEVER)
+    }
+
+    #[inline]
+    pub fn link(&self, link: LinkId) -> &Link {
+        &self.links.all[link as usize]
+    }
+
+    /// Returns the class of a priority, if any data has that priority.
+    pub fn class_of(&self, priority: Priority) -> Option<u8> {
+        self.classes.iter().position(|class| class.priority == priority).map(|it| it as u8)
+    }
+
+    /// Returns the bytes that a message of this size takes on the wire.
+    #[inline]
+    pub fn on_wire(&self, message: Bytes) -> u64 {
+        message.0 + message.0.div_ceil(self.payload).max(1) * self.overhead
+    }
+
+    /// Returns what is free in one slice of a pool.
+    pub fn free_in(&self, pool: u32, board: &Board) -> f64 {
+        let (used, pool) = (board.pools[pool as usize].get(), self.links.pools[pool as usize]);
+        (pool.size - used as f64 * self.buffer_share).max(0.0) / pool.slices.max(1.0)
+    }
+
+    /// Returns by how much each priority group at the far end of a link is above its XOFF threshold, if
+    /// they hold so many `charged` bytes together.
+    pub fn above_xoff(&self, link: &Link, charged: u64, board: &Board) -> f64 {
+        let threshold = link.xoff + link.alpha * self.free_in(link.peer_pool, board);
+        charged as f64 * self.buffer_share / link.width - threshold
+    }
+}
+
+/// Returns the longest step that is no longer than the shortest round trip, which is that between two
+/// hosts of one switch. Feedback about a step then never arrives within that step.
+fn step_of(fabric: &Fabric) -> Picos {
+    let (topology, latency) = (&fabric.topology, fabric.latency());
+    let of_hosts = topology.directed_links().filter(|link| link.from_host);
+    let across = |link| latency.hop(link, fabric.largest_frame()) + latency.fixed(link.reversed());
+    let round_trip = of_hosts.map(across).min().unwrap_or_default().as_picos() * 2;
+    let steps = STEPS_IN_A_SLOT.map(|count| SLOT / count);
+    steps.into_iter().find(|&step| step <= round_trip).unwrap_or(steps[steps.len() - 1])
+}
+
+fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {
+    let settings = &fabric.settings;
+    let has_fault = |kind| fabric.faults.iter().any(|fault| fault.kind == kind);
+    let shares_cnp_timers =
+        fabric.needs.cnp_interval.is_some() && settings.nic.cnp_interval_scope == CnpScope::Port;
+    let has_dropping_watchdog = settings.watchdog.action == WatchdogAction::Drop
+        && !settings.priorities.lossless.is_empty();
+    let features = [
+        (has_fault(FaultKind::Freeze), "faults", "a fault of the kind `freeze`"),
+        (has_fault(FaultKind::PauseStorm), "faults", "a fault of the kind `pause_storm`"),
+        (
+            fabric.topology.cables().any(|it| it.loss > 0.0),
+            "topology",
+            "links that corrupt packets",
+        ),
+        (shares_cnp_timers, "nic.cnp_interval_scope", "one CNP interval for a whole port"),
+        (has_dropping_watchdog, "watchdog.action", "a watchdog that drops packets"),
+    ];
+    match features.into_iter().find(|&(is_used, ..)| is_used) {
+        Some((_, key, feature)) => Err(refusal(key, feature)),
+        None => Ok(()),
+    }
+}
+
+fn refusal(key: &str, feature: &str) -> Invalid {
+    Invalid::new(
+        &[key],
+        format!("the fluid engine does not model {feature}"),
+        "use `--engine packet`",
+    )
+}

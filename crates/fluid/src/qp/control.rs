@@ -1,0 +1,246 @@
+//! Congestion control on one QP: the feedback that is on its way back, and the scheme that acts on it.
+
+use std::collections::VecDeque;
+
+use fabric_model::random::Random;
+use fabric_model::schemes::{Ack, AnyState, CcEvent, Path, SendLimits};
+use fabric_model::telemetry::{Hop, Telemetry};
+use fabric_model::units::{Bytes, Duration};
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{Picos, Step, picos, time};
+use crate::network::Network;
+
+/// A scheme gets one ACK for a whole step while its QP meets no queue. It gets them one by one, up to this
+/// many, in a step that has marks, because some schemes average over ACKs and not over time.
+const MAX_ACKS_IN_A_STEP: u64 = 16;
+
+/// No switch computes this hash of a path, so a NIC that takes a QP over sees its path change.
+const TELEMETRY_PATH: u32 = u32::MAX;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
+pub(crate) struct Control {
+    pub limits: SendLimits,
+    /// The time of the scheme's last event.
+    clock: Picos,
+    /// The bytes that have been sent and are not known to have arrived or to be lost. They are counted
+    /// only if the scheme `reads_acks`.
+    pub in_flight: u64,
+    pub reads_acks: bool,
+    /// When each CNP arrives that is on its way, and when the receiver may send the next.
+    cnps: VecDeque<Picos>,
+    next_cnp: Picos,
+    acks: VecDeque<Acks>,
+    /// The bytes of the congestion window that the scheme knows to be acknowledged.
+    pub acked: u64,
+    /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
+    hop_sent: u64,
+    hop_at: Picos,
+    pub path: Path,
+    pub state: AnyState,
+}
+
+/// The ACKs for the bytes that arrived in one step.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(super) struct Acks {
+    /// When the first and the last reach the sender.
+    pub from: Picos,
+    pub until: Picos,
+    pub bytes: u64,
+    pub rtt: Picos,
+    pub marking: f32,
+    pub busiest: HopLoad,
+    pub switches: u8,
+}
+
+/// What telemetry shows of one link.
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
+pub(super) struct HopLoad {
+    /// The share of its rate at which the link has sent since the QP last looked.
+    pub utilisation: f32,
+    /// How long the link needs for its queue, in picoseconds.
+    pub drain_time: f32,
+    pub pint_code: u16,
+}
+
+impl Control {
+    pub(super) fn new(path: Path, net: &Network<'_>) -> Self {
+        let (needs, (state, limits)) = (&net.fabric.needs, net.fabric.scheme.start(&path));
+        let reads_acks = needs.depends_on_prompt_acks()
+            || needs.reads_marks_from_acks()
+            || limits.window.is_finite();
+        Self {
+            limits,
+            clock: 0,
+            in_flight: 0,
+            reads_acks,
+            cnps: VecDeque::new(),
+            next_cnp: 0,
+            acks: VecDeque::new(),
+            acked: 0,
+            hop_sent: 0,
+            hop_at: 0,
+            path,
+            state,
+        }
+    }
+
+    /// Tells the scheme of an event, after the ticks that were due before it.
+    #[inline]
+    pub(super) fn signal(&mut self, at: Picos, event: CcEvent<'_>, net: &Network<'_>) {
+        self.tick_until(at, net);
+        self.clock = self.clock.max(at);
+        self.limits =
+            net.fabric.scheme.on_event(&mut self.state, &self.path, time(self.clock), event);
+    }
+
+    #[inline]
+    fn tick_until(&mut self, at: Picos, net: &Network<'_>) {
+        while picos(self.limits.next_tick) <= at.max(self.clock) {
+            self.tick(net);
+        }
+    }
+
+    #[inline(never)]
+    fn tick(&mut self, net: &Network<'_>) {
+        let at = self.limits.next_tick;
+        self.clock = self.clock.max(picos(at));
+        self.limits = net.fabric.scheme.on_event(&mut self.state, &self.path, at, CcEvent::Tick);
+    }
+
+    /// Gives the scheme all that happens up to the middle of `step`. Its limits then hold for the whole
+    /// step, so on average they are neither early nor late.
+    #[inline]
+    pub(super) fn catch_up(&mut self, step: Step, random: &mut Random, net: &Network<'_>) {
+        let middle = step.middle();
+        while let Some(at) = self.cnps.pop_front_if(|at| *at <= middle) {
+            self.signal(at, CcEvent::Cnp, net);
+        }
+        if self.reads_acks {
+            while let Some(acks) = self.acks.pop_front_if(|it| it.from.midpoint(it.until) <= middle)
+            {
+                self.acknowledge(acks, step.until, random, net);
+            }
+        }
+        self.tick_until(middle, net);
+    }
+
+    fn acknowledge(&mut self, acks: Acks, latest: Picos, random: &mut Random, net: &Network<'_>) {
+        let needs = &net.fabric.needs;
+        let packets = acks.bytes.div_ceil(net.packet);
+        let count = match acks.marking > 0.0 && needs.reads_marks_from_acks() {
+            true => packets.div_ceil(net.fabric.ack_interval.into()).min(MAX_ACKS_IN_A_STEP),
+            false => 1,
+        };
+        let telemetry = needs.telemetry.then(|| self.telemetry(&acks, needs.pint.is_some()));
+        let mut left = acks.bytes;
+        for remaining in (1..=count).rev() {
+            let bytes = if remaining == 1 { left } else { left / remaining };
+            left -= bytes;
+            self.in_flight = self.in_flight.saturating_sub(bytes);
+            let [newly_acked, in_flight] = [bytes, self.in_flight].map(|it| in_window(it, net));
+            self.acked += newly_acked.0;
+            let ack = Ack {
+                acked: Bytes(self.acked),
+                newly_acked,
+                sent: Bytes(self.acked + in_flight.0),
+                in_flight,
+                coalesced: 0,
+                is_marked: acks.marking > 0.0 && random.unit() < f64::from(acks.marking),
+                rtt: Duration::from_nanos(acks.rtt / 1000),
+                hops: acks.switches,
+                telemetry: telemetry.as_ref(),
+            };
+            let early =
+                if remaining == 1 { 0 } else { (acks.until - acks.from) * (remaining - 1) / count };
+            self.signal((acks.until - early).min(latest - 1), CcEvent::Ack(&ack), net);
+        }
+    }
+
+    /// Returns telemetry with one hop of the QP's own line rate, which is as loaded as the busiest link.
+    fn telemetry(&mut self, acks: &Acks, is_pint: bool) -> Telemetry {
+        let HopLoad { utilisation, drain_time, pint_code } = acks.busiest;
+        if is_pint {
+            return Telemetry::new(TELEMETRY_PATH, pint_code, &[]);
+        }
+        let (rate, at) = (self.path.line_rate, acks.until.max(self.hop_at + 1));
+        let per_pico = rate.as_bps() / 8e12;
+        self.hop_sent += (f64::from(utilisation) * per_pico * (at - self.hop_at) as f64) as u64;
+        self.hop_at = at;
+        let queued = Bytes((f64::from(drain_time) * per_pico) as u64);
+        Telemetry::new(
+            TELEMETRY_PATH,
+            0,
+            &[Hop { at: time(at), sent: Bytes(self.hop_sent), queued, rate }],
+        )
+    }
+
+    /// Returns how many bytes the congestion window lets the QP send in `step`, which may be infinite.
+    #[inline]
+    pub(super) fn room(&self, step: Step, net: &Network<'_>) -> f64 {
+        if self.limits.window == f64::INFINITY {
+            return f64::INFINITY;
+        }
+        let mut in_flight = self.in_flight as f64;
+        for acks in self.acks.iter().take_while(|it| it.from < step.until) {
+            let share = (step.until - acks.from) as f64 / (acks.until - acks.from).max(1) as f64;
+            in_flight -= acks.bytes as f64 * share.min(1.0);
+        }
+        // A packet may start while any of the window is free.
+        let packets = (self.limits.window / net.window_share - in_flight) / net.packet as f64;
+        if packets > 0.0 { ((packets as i64 + 1) * net.packet as i64) as f64 } else { 0.0 }
+    }
+
+    #[inline]
+    pub(super) fn on_sent(&mut self, at: Picos, bytes: u64, net: &Network<'_>) {
+        if self.reads_acks {
+            self.in_flight += bytes;
+        }
+        self.signal(at, CcEvent::Sent(in_window(bytes, net)), net);
+    }
+
+    pub(super) fn expect_acks(&mut self, mut acks: Acks) {
+        if let Some(last) = self.acks.back() {
+            acks.from = acks.from.max(last.from);
+            acks.until = acks.until.max(last.until);
+        }
+        self.acks.push_back(acks);
+    }
+
+    /// Draws the marks of so many `packets`, and sends the CNPs that a receiver would. The CNP for the
+    /// first packet would arrive just after `from`, and that for the last at `until`.
+    pub(super) fn expect_cnps(
+        &mut self,
+        (from, until): (Picos, Picos),
+        (packets, marking): (u64, f32),
+        random: &mut Random,
+        net: &Network<'_>,
+    ) {
+        let needs = &net.fabric.needs;
+        let Some(interval) = needs.cnp_interval.map(Duration::as_picos) else { return };
+        let memory = if needs.remembers_marks { interval } else { 0 };
+        let (gap, unmarked) = ((until - from) / packets, 1.0 - f64::from(marking));
+        // One draw finds the next marked packet: the first at which the chance of no mark falls below it.
+        let (mut draw, mut chance) = (random.unit(), 1.0);
+        if draw < 1.0 - f64::from(marking) * packets as f64 {
+            return;
+        }
+        for at in (1..=packets).map(|packet| from + gap * packet) {
+            if at + memory >= self.next_cnp {
+                chance *= unmarked;
+                if chance <= draw {
+                    self.cnps.push_back(at.max(self.next_cnp));
+                    self.next_cnp = at.max(self.next_cnp) + interval;
+                    (draw, chance) = (random.unit(), 1.0);
+                }
+            }
+        }
+    }
+}
+
+/// Converts bytes on the wire to bytes of a congestion window.
+#[inline]
+pub(super) fn in_window(bytes: u64, net: &Network<'_>) -> Bytes {
+    Bytes(if net.window_share == 1.0 { bytes } else { (bytes as f64 * net.window_share) as u64 })
+}

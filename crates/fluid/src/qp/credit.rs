@@ -1,0 +1,73 @@
+//! Receiver-driven credit. A receiver divides its link among the QPs that ask, and each grant reaches its
+//! QP a round trip after the QP asked.
+
+use std::collections::VecDeque;
+
+use fabric_model::schemes::{CcEvent, GrantConfig};
+use serde::{Deserialize, Serialize};
+
+use super::control::{Control, in_window};
+use crate::board::LinkId;
+use crate::clock::Picos;
+use crate::context::Context;
+
+/// The credit of one QP. All amounts are bytes on the wire.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Credit {
+    /// What the QP may send now.
+    pub balance: u64,
+    /// When each grant arrives that is on its way, with its amount, and the sum of those.
+    grants: VecDeque<(Picos, u64)>,
+    coming: u64,
+    /// What the QP asks for in this step.
+    asked: u64,
+}
+
+impl Credit {
+    /// Gives a QP that was idle what it may send unasked.
+    pub fn wake(&mut self, config: &GrantConfig, control: &Control) {
+        self.balance = self.balance.max(control.path.line_rate.bytes_in(config.speculative) as u64);
+    }
+
+    /// Takes in the grants that have arrived.
+    pub fn catch_up(&mut self, control: &mut Control, cx: &Context<'_>) {
+        while let Some((at, amount)) = self.grants.pop_front_if(|it| it.0 <= cx.step.middle()) {
+            self.coming -= amount;
+            self.balance += amount;
+            let mut up_to = in_window(control.in_flight + self.balance, cx.net);
+            up_to.0 += control.acked;
+            control.signal(at, CcEvent::Grant(up_to), cx.net);
+        }
+    }
+
+    /// Asks the receiver behind `link` for credit, for a QP that has so many `unsent` bytes.
+    pub fn ask(
+        &mut self,
+        link: LinkId,
+        unsent: u64,
+        config: &GrantConfig,
+        control: &Control,
+        cx: &Context<'_>,
+    ) {
+        let (rate, cell) = (control.path.line_rate, cx.board.link(link));
+        let most = (rate.bytes_in(config.ahead) as u64).max(cx.net.packet);
+        let in_step = (rate.as_bps() / 8e12 * cx.step.length) as u64;
+        let wanted = unsent.min(most + in_step).saturating_sub(self.balance + self.coming);
+        self.asked = wanted.min(in_step).min(cell.capacity);
+        if self.asked > 0 {
+            cell.asked.add(cx.step.number, self.asked);
+        }
+    }
+
+    /// Sends the receiver's answer on its way, which arrives `at` that time.
+    pub fn grant(&mut self, link: LinkId, at: Picos, config: &GrantConfig, cx: &Context<'_>) {
+        let (asked, cell) = (std::mem::take(&mut self.asked), cx.board.link(link));
+        if asked > 0 {
+            let share = cell.capacity as f64 * config.link_share
+                / cell.asked.in_step(cx.step.number) as f64;
+            let amount = ((asked as f64 * share + 0.5) as u64).clamp(1, asked);
+            self.grants.push_back((at, amount));
+            self.coming += amount;
+        }
+    }
+}

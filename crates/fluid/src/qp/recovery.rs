@@ -1,0 +1,161 @@
+//! How a QP learns that bytes were dropped or trimmed, and sends them again.
+//!
+//! Under selective repeat any bytes that arrive count towards the oldest message, and the sender only has
+//! to send as many more as were lost. Under go-back-N the receiver discards all that follows a gap.
+
+use std::collections::VecDeque;
+
+use fabric_model::record::{DropCause, Event, Record, Trims};
+use fabric_model::schemes::{CcEvent, Trim};
+use fabric_model::settings::Recovery as Method;
+use fabric_model::units::Duration;
+use serde::{Deserialize, Serialize};
+
+use super::Qp;
+use super::control::in_window;
+use super::transit::{Loss, Passage};
+use crate::clock::{NEVER, Picos, time};
+use crate::context::Context;
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct Recovery {
+    /// When the sender hears of each loss, and of how many bytes.
+    reports: VecDeque<(Picos, u64)>,
+    /// The lost bytes that no later packet has revealed yet, and when the timeout will.
+    unseen: u64,
+    timeout_at: Picos,
+    /// Under go-back-N, the offset at which the receiver stops accepting.
+    gap: Option<u64>,
+    /// Under go-back-N, the bytes in the queues that were sent before the sender went back.
+    stale: u64,
+    /// The scheme hears of one loss in a round trip, and the next counts from this time.
+    next_round: Picos,
+}
+
+impl Recovery {
+    /// Returns when the sender next learns of a loss.
+    pub fn next_event(&self) -> Picos {
+        let timeout = if self.unseen > 0 { self.timeout_at } else { NEVER };
+        self.reports.front().map_or(timeout, |report| report.0.min(timeout))
+    }
+}
+
+impl Qp {
+    /// Accounts for the losses of a `passage`, and returns how many of its bytes the receiver accepts.
+    pub(super) fn accept(&mut self, passage: &Passage, cx: &mut Context<'_>) -> u64 {
+        let (settings, step) = (&cx.net.fabric.settings, cx.step);
+        if let Some(loss) = passage.loss {
+            self.record_loss(loss, cx);
+        }
+        let report_at = step.middle() + self.route.fixed + self.route.back;
+        let recovery = self.recovery.get_or_insert_default();
+        let stale = recovery.stale.min(passage.arrived);
+        recovery.stale -= stale;
+        let mut accepted = passage.arrived - stale;
+        let mut is_revealed = accepted > 0;
+        if let Some(Loss { mut bytes, hop, share }) = passage.loss {
+            let ahead = self.transit.held_from(hop);
+            if cx.net.classes[usize::from(self.class)].is_trimmed {
+                recovery.reports.push_back((report_at, bytes));
+                return accepted;
+            } else if settings.nic.recovery == Method::GoBackN {
+                let of_stale = recovery.stale.saturating_sub(ahead).min(bytes);
+                recovery.stale -= of_stale;
+                bytes -= of_stale;
+                if bytes > 0 {
+                    recovery.gap.get_or_insert(
+                        self.arrived + accepted + ahead.saturating_sub(recovery.stale),
+                    );
+                }
+            } else if self.random.unit() >= share {
+                // The step's last packet got through, and will show what is missing before it.
+                let bytes = bytes + std::mem::take(&mut recovery.unseen);
+                recovery.reports.push_back((report_at + passage.wait as u64, bytes));
+                return accepted;
+            }
+            recovery.unseen += bytes;
+            recovery.timeout_at = step.until + cx.net.fabric.qp_timers(self.channel).rto.as_picos();
+            is_revealed = false;
+        }
+        if let Some(gap) = recovery.gap {
+            let discarded = (self.arrived + accepted).saturating_sub(gap);
+            accepted -= discarded;
+            recovery.unseen += discarded;
+            is_revealed = discarded > 0 && recovery.reports.is_empty();
+        } else {
+            is_revealed &= self.sent_in_step > 0;
+        }
+        if is_revealed && recovery.unseen > 0 {
+            recovery.reports.push_back((report_at, std::mem::take(&mut recovery.unseen)));
+        }
+        accepted
+    }
+
+    /// Acts on the losses of which the sender has heard by the middle of the step.
+    pub(super) fn recover(&mut self, cx: &Context<'_>) {
+        let (net, now) = (cx.net, cx.step.middle());
+        while let Some(recovery) = self.recovery.as_mut().filter(|it| it.next_event() <= now) {
+            let report = recovery.reports.pop_front_if(|it| it.0 <= now);
+            let (at, mut bytes) = report
+                .unwrap_or_else(|| (recovery.timeout_at, std::mem::take(&mut recovery.unseen)));
+            if recovery.gap.take().is_some() {
+                bytes = self.sent - self.arrived;
+                **recovery = Recovery { stale: self.transit.held, ..Recovery::default() };
+            }
+            let round_trip = self.route.fixed + self.route.back;
+            let mut is_first_in_round_trip = at >= recovery.next_round;
+            if is_first_in_round_trip {
+                recovery.next_round = at + round_trip;
+            }
+            if net.classes[usize::from(self.class)].is_trimmed {
+                if is_first_in_round_trip && net.fabric.needs.cnp_interval.is_some() {
+                    self.control.signal(at, CcEvent::Cnp, net);
+                }
+                for first in (0..bytes).step_by(net.packet as usize) {
+                    let packet = net.packet.min(bytes - first);
+                    self.control.in_flight = self.control.in_flight.saturating_sub(packet);
+                    let trim = Trim {
+                        bytes: in_window(packet, net),
+                        in_flight: in_window(self.control.in_flight, net),
+                        rtt: Duration::from_picos(self.route.there(net.packet) + self.route.back),
+                        is_first_in_round_trip: std::mem::take(&mut is_first_in_round_trip),
+                        ..Trim::default()
+                    };
+                    self.control.signal(at, CcEvent::Trim(&trim), net);
+                }
+            } else {
+                self.control.in_flight = self.control.in_flight.saturating_sub(bytes);
+                if is_first_in_round_trip {
+                    self.control.signal(at, CcEvent::Loss, net);
+                }
+            }
+            self.rewind(bytes);
+        }
+    }
+
+    /// Makes the QP send its last `bytes` again.
+    pub(super) fn rewind(&mut self, bytes: u64) {
+        self.sent -= bytes;
+        self.sending = self.messages.partition_point(|it| it.end <= self.sent) as u32;
+    }
+
+    fn record_loss(&self, loss: Loss, cx: &mut Context<'_>) {
+        let (link, priority) = (self.route.data[loss.hop], self.priority);
+        let (src, dst, at) = (self.address.src, self.address.dst, time(cx.step.from));
+        let ports = &cx.net.link(link).ports;
+        let any = (cx.step.number as usize + src.index()).checked_rem(ports.len());
+        let (node, port) = any.map_or((dst, self.address.port), |index| ports[index]);
+        let packets = loss.bytes.div_ceil(cx.net.packet);
+        cx.signals.lost_packets += packets;
+        let (event, copies) = if cx.net.classes[usize::from(self.class)].is_trimmed {
+            cx.board.queue(link, self.class).totals.trimmed_packets.add(packets);
+            let trims =
+                Trims { port, priority, src, dst, from: at, until: at, packets: packets as u32 };
+            (Event::Trimmed(trims), 1)
+        } else {
+            (Event::Dropped { port, priority, src, dst, cause: DropCause::Lossy }, packets)
+        };
+        let record = (src, Record { at, node, event });
+        cx.loss_records.extend(std::iter::repeat_n(record, copies as usize));
+    }
+}

@@ -1,0 +1,317 @@
+//! Serves the links that have a backlog or a pause. All other links cost nothing.
+//!
+//! A queue knows only how many bytes joined it in each step, and serves those first in, first out. Each QP
+//! remembers its own part of them (`qp/transit.rs`). Bytes that will leave within one more step are passed
+//! on early, with their wait as a delay, so a QP keeps nothing for a shallow queue.
+
+use std::collections::VecDeque;
+
+use fabric_model::ids::PortId;
+use fabric_model::record::{Event, Record};
+use fabric_model::units::{Bytes, Duration};
+use serde::{Deserialize, Serialize};
+use smallvec::{SmallVec, smallvec};
+
+use crate::board::{LinkId, QueueCell};
+use crate::classes::{self, ByClass, Class};
+use crate::clock::{Picos, time};
+use crate::context::Context;
+use crate::links::Link;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct BusyLink {
+    pub id: LinkId,
+    queues: SmallVec<[Queue; 1]>,
+    /// The bytes of the queues that the pool counts.
+    in_pool: u64,
+    since: Picos,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Queue {
+    /// The bytes that have been passed on early, and that the link has yet to send.
+    ahead: u64,
+    /// The number and the bytes of each step whose arrivals wait, and how many of the first have left.
+    batches: VecDeque<(u64, u64)>,
+    head_sent: u64,
+    /// The bytes of `batches` that have not left.
+    waiting: u64,
+    /// An estimate of the current step's batch, which the QPs have yet to report.
+    joining: u64,
+    paused_since: Option<Picos>,
+    /// The greatest depth of a port since the last sample, and whether that sample was above the floor.
+    peak: u64,
+    was_sampled: bool,
+}
+
+/// One queue's place in the fabric.
+#[derive(Clone, Copy)]
+struct Place<'a> {
+    id: LinkId,
+    link: &'a Link,
+    class: Class,
+    cell: &'a QueueCell,
+}
+
+impl<'a> Place<'a> {
+    fn of(id: LinkId, class: usize, cx: &Context<'a>) -> Self {
+        let (link, cell) = (cx.net.link(id), cx.board.queue(id, class as u8));
+        Self { id, link, class: cx.net.classes[class], cell }
+    }
+
+    fn record(self, cx: &mut Context<'_>, event: impl Fn(PortId) -> Event) {
+        for &(node, port) in &self.link.ports {
+            cx.link_records
+                .push((self.id, Record { at: time(cx.step.from), node, event: event(port) }));
+        }
+    }
+}
+
+impl BusyLink {
+    pub fn new(id: LinkId, cx: &Context<'_>) -> Self {
+        let queues = smallvec![Queue::default(); cx.net.classes.len()];
+        Self { id, queues, in_pool: 0, since: cx.step.from }
+    }
+
+    /// Sends one step's bytes, and tells the QPs which those are.
+    pub fn serve(&mut self, cx: &mut Context<'_>) {
+        let (link, cell, step) = (cx.net.link(self.id), cx.board.link(self.id), cx.step.number);
+        let total = if link.is_from_host { 0 } else { cell.load.in_step(step) };
+        let (mut offered, mut shares, mut rest) = ([0; 8], ByClass::default(), total);
+        for (class, queue) in self.queues.iter_mut().enumerate().rev() {
+            let place = Place::of(self.id, class, cx);
+            offered[class] =
+                if class == 0 { rest } else { place.cell.load.in_step(step).min(rest) };
+            rest -= offered[class];
+            queue.collect(place, step);
+            if !queue.obey_pfc(place, cx) {
+                shares[class] = (queue.ahead + queue.waiting + offered[class]) as f64;
+            }
+        }
+        let capacity = link.capacity - cx.acks_on(self.id).min(link.capacity / 2.0);
+        classes::share(&cx.net.classes, capacity, &mut shares);
+        let (mut all_sent, mut is_congested) = (0, false);
+        for (class, queue) in self.queues.iter_mut().enumerate() {
+            let (place, sent) = (Place::of(self.id, class, cx), shares[class] as u64);
+            queue.send(offered[class], sent, place, cx);
+            queue.admit(place, cx);
+            queue.observe(sent, self.since, place, cx);
+            if class > 0 {
+                place.cell.load.correct(offered[class], sent);
+            }
+            all_sent += sent;
+            is_congested |= queue.depth() > 0 || queue.paused_since.is_some();
+        }
+        cell.load.correct(total, all_sent);
+        let flag = &cx.board.is_congested[self.id as usize];
+        if flag.get() != is_congested {
+            flag.set(is_congested);
+        }
+    }
+
+    /// Brings the pool up to date, and returns whether the link must still be served.
+    pub fn settle(&mut self, cx: &mut Context<'_>) -> bool {
+        let in_pool = self.queues.iter().map(|queue| queue.waiting + queue.joining).sum();
+        if in_pool != self.in_pool {
+            cx.board.pools[cx.net.link(self.id).pool as usize].change(self.in_pool, in_pool);
+            self.in_pool = in_pool;
+        }
+        let is_congested = cx.board.is_congested[self.id as usize].get();
+        if !is_congested {
+            cx.board.link(self.id).is_listed.set(false);
+            for (class, queue) in self.queues.iter_mut().enumerate().filter(|it| it.1.was_sampled) {
+                queue.sample(0, Place::of(self.id, class, cx), cx);
+            }
+        }
+        is_congested
+    }
+
+    pub fn pauses(&self) -> u64 {
+        self.queues.iter().filter(|queue| queue.paused_since.is_some()).count() as u64
+    }
+
+    /// Ends the pauses that are under way at the end of the run.
+    pub fn finish(mut self, cx: &mut Context<'_>) {
+        for (class, queue) in self.queues.iter_mut().enumerate() {
+            queue.resume(Place::of(self.id, class, cx), cx);
+        }
+    }
+}
+
+impl Queue {
+    fn depth(&self) -> u64 {
+        self.ahead + self.waiting + self.joining
+    }
+
+    /// Takes in the bytes that QPs left waiting in the step before this one.
+    fn collect(&mut self, place: Place<'_>, step: u64) {
+        let joined = place.cell.joined.get();
+        if joined > 0 {
+            place.cell.joined.set(0);
+            self.batches.push_back((step - 1, joined));
+            self.waiting += joined;
+        }
+        self.joining = 0;
+        if place.link.capacity == 0.0 {
+            *self = Self { paused_since: self.paused_since, ..Self::default() };
+        }
+    }
+
+    /// Pauses or resumes the queue as the buffer at the far end demands, and returns whether it is paused.
+    fn obey_pfc(&mut self, place: Place<'_>, cx: &mut Context<'_>) -> bool {
+        let (settings, charged) = (&cx.net.fabric.settings, place.cell.charged.get());
+        if charged == 0 && self.paused_since.is_none() {
+            return false;
+        }
+        let margin = self.paused_since.map_or(0.0, |_| settings.switch.xon_offset.as_f64());
+        let must_pause = place.cell.forced_step.get() == cx.step.number
+            || (charged > 0 && cx.net.above_xoff(place.link, charged, cx.board) + margin > 0.0);
+        let length = cx.step.until - self.paused_since.unwrap_or(cx.step.from);
+        // A pause that would outlast the watchdog's bound is lifted for a step, so no cycle of pauses locks.
+        if must_pause && length <= settings.watchdog.bound.as_picos().max(cx.net.step) {
+            self.paused_since.get_or_insert(cx.step.from);
+            cx.signals.longest_pause = cx.signals.longest_pause.max(Duration::from_picos(length));
+            place.cell.is_paused.set(true);
+        } else {
+            self.resume(place, cx);
+        }
+        self.paused_since.is_some()
+    }
+
+    fn resume(&mut self, place: Place<'_>, cx: &mut Context<'_>) {
+        let Some(since) = self.paused_since.take() else { return };
+        place.cell.is_paused.set(false);
+        place.cell.totals.paused.add(cx.step.from - since);
+        place.cell.totals.pauses.add(1);
+        cx.signals.pauses += 1;
+        let priority = place.class.priority;
+        place.record(cx, |port| Event::PauseEnded { port, priority, since: time(since) });
+    }
+
+    /// Works out which bytes are passed on, if so many are `offered` and the link has `sent` so many.
+    fn send(&mut self, offered: u64, sent: u64, place: Place<'_>, cx: &Context<'_>) {
+        let (cell, step) = (place.cell, cx.step);
+        let depth = self.ahead + self.waiting + offered - sent;
+        let most_ahead =
+            sent.min(self.limit(place, cx) as u64).max(self.ahead.saturating_sub(sent));
+        let was_ahead = std::mem::replace(&mut self.ahead, depth.min(most_ahead));
+        let mut leaving = sent + self.ahead - was_ahead;
+        let (all_leaving, mut byte_steps) = (leaving, 0);
+        while let Some(&(number, bytes)) = self.batches.front() {
+            let taken = leaving.min(bytes - self.head_sent);
+            byte_steps += taken * (step.number - number);
+            leaving -= taken;
+            self.waiting -= taken;
+            self.head_sent += taken;
+            if self.head_sent < bytes {
+                break;
+            }
+            self.batches.pop_front();
+            self.head_sent = 0;
+        }
+        self.joining = offered - leaving;
+
+        let ratio = |part: u64, whole: u64| (part as f32 / whole.max(1) as f32).min(1.0);
+        let (head_step, head_bytes) = self.batches.front().copied().unwrap_or((step.number, 1));
+        cell.head_step.set(head_step);
+        cell.head_share.set(ratio(self.head_sent, head_bytes));
+        let is_open = self.waiting + self.joining == 0 && self.paused_since.is_none();
+        cell.passing.set(if is_open { 1.0 } else { ratio(leaving, offered) });
+
+        let ahead = ratio(was_ahead + self.ahead, 2 * sent) * step.length as f32;
+        let steps_waited = match all_leaving {
+            0 => (step.number - head_step) as f32,
+            _ => byte_steps as f32 / all_leaving as f32,
+        };
+        let paused = self.paused_since.map_or(0, |since| step.middle() - since) as f32;
+        cell.wait_ahead.set(ahead);
+        cell.wait.set((ahead + steps_waited * step.length as f32).max(paused));
+
+        let room = (2 * sent).saturating_sub(self.ahead);
+        let staying = self.waiting + self.joining;
+        cell.next_leaving.set(ratio(room, staying));
+        cell.next_passing.set(if is_open {
+            1.0
+        } else {
+            ratio(room.saturating_sub(staying), offered)
+        });
+    }
+
+    /// Returns the depth above which the queue loses packets, which is infinite if it is lossless.
+    fn limit(&self, Place { link, class, .. }: Place<'_>, cx: &Context<'_>) -> f64 {
+        if class.is_lossless {
+            return f64::INFINITY;
+        }
+        let (switch, alpha) =
+            (&cx.net.fabric.settings.switch, cx.net.fabric.settings.switch.lossy_alpha);
+        // The queue's own growth takes from the free pool, to which its threshold is proportional.
+        let own = self.waiting as f64 * cx.net.buffer_share / link.width;
+        let dynamic = (cx.net.free_in(link.pool, cx.board) + own) * alpha / (1.0 + alpha);
+        let fixed = switch.queue_limit.map_or(f64::INFINITY, Bytes::as_f64);
+        let trimming = if class.is_trimmed { link.trims_at } else { f64::INFINITY };
+        dynamic.min(fixed).min(trimming) * link.width / cx.net.buffer_share
+    }
+
+    /// Decides what becomes of the arrivals for which the queue has no room.
+    fn admit(&mut self, place: Place<'_>, cx: &Context<'_>) {
+        let (cell, mut over_limit_step) = (place.cell, u64::MAX);
+        if !place.class.is_lossless {
+            let excess =
+                self.depth().saturating_sub(self.limit(place, cx) as u64).min(self.joining);
+            cell.losing.set(excess as f32 / self.joining.max(1) as f32);
+            self.joining -= excess;
+        } else if let Some(limit) = cx.net.fabric.settings.switch.queue_limit {
+            let limit = (limit.as_f64() * place.link.width / cx.net.buffer_share) as u64;
+            let newest_first = std::iter::once((cx.step.number, self.joining))
+                .chain(self.batches.iter().rev().copied());
+            let mut depth = self.depth();
+            for (number, bytes) in newest_first {
+                if depth <= limit {
+                    break;
+                }
+                over_limit_step = number;
+                depth = depth.saturating_sub(bytes);
+            }
+        }
+        cell.over_limit_step.set(over_limit_step);
+    }
+
+    /// Sets the marking probability, and keeps the counters, the signals and the samples.
+    fn observe(&mut self, sent: u64, busy_since: Picos, place: Place<'_>, cx: &mut Context<'_>) {
+        let (Place { link, cell, .. }, settings) = (place, &cx.net.fabric.settings);
+        cell.drain_time.set((self.depth() as f64 / link.capacity.max(1.0) * cx.step.length) as f32);
+        let depth = (self.depth() as f64 * cx.net.buffer_share / link.width) as u64;
+        let marking = match link.ecn {
+            Some(ecn) if depth > ecn.kmax.0 => 1.0,
+            Some(ecn) if depth > ecn.kmin.0 => {
+                ecn.pmax * (depth - ecn.kmin.0) as f64 / (ecn.kmax.0 - ecn.kmin.0) as f64
+            }
+            _ => 0.0,
+        };
+        cell.marking.set(marking as f32);
+        let totals = &cell.totals;
+        totals.marked_bytes.set(totals.marked_bytes.get() + (marking * sent as f64) as u64);
+        totals.peak.set(totals.peak.get().max(depth));
+        let is_full = settings.switch.queue_limit.is_some_and(|it| depth + cx.net.packet > it.0);
+        if is_full && totals.filled_at.get() == 0 {
+            totals.filled_at.set(cx.step.middle());
+            totals.filled_after.set(cx.step.middle() - busy_since);
+        }
+        let fan_in = (cell.holders.get() as f64 / link.width) as u32;
+        cx.signals.largest_fan_in = cx.signals.largest_fan_in.max(fan_in);
+        cx.signals.deepest_queue = cx.signals.deepest_queue.max(Bytes(depth));
+        self.peak = self.peak.max(depth);
+        if self.peak >= settings.records.queue_floor.0
+            && cx.step.from % settings.records.queue_interval.as_picos() < cx.net.step
+        {
+            self.sample(depth, place, cx);
+        }
+    }
+
+    fn sample(&mut self, depth: u64, place: Place<'_>, cx: &mut Context<'_>) {
+        let (priority, peak) =
+            (place.class.priority, Bytes(std::mem::replace(&mut self.peak, depth)));
+        self.was_sampled = depth >= cx.net.fabric.settings.records.queue_floor.0;
+        place.record(cx, |port| Event::QueueSampled { port, priority, bytes: Bytes(depth), peak });
+    }
+}

@@ -1,0 +1,147 @@
+//! The routes of QPs, around the links that are down. Routes converge as soon as a fault begins or ends.
+
+use fabric_model::Fabric;
+use fabric_model::ecmp::Tracer;
+use fabric_model::ids::{NodeId, PortId};
+use fabric_model::units::Bytes;
+use rustc_hash::FxHashSet;
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::board::LinkId;
+use crate::clock::{Picos, picos};
+use crate::links::Links;
+
+pub(crate) type Hops = SmallVec<[LinkId; 6]>;
+
+/// The links of one QP. Both lists are empty if the QP has no way to its receiver.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Route {
+    pub data: Hops,
+    pub acks: Hops,
+    /// The latency of the data's cables and pipelines.
+    pub fixed: Picos,
+    /// What each byte of a packet adds to that, because switches store and forward.
+    pub byte_time: f32,
+    /// The time from a packet's arrival until its ACK is back, without queueing.
+    pub back: Picos,
+}
+
+impl Route {
+    /// Returns how long a packet of this size takes to the receiver, once it has left the NIC.
+    #[inline]
+    pub fn there(&self, packet: u64) -> Picos {
+        self.fixed + (self.byte_time * packet as u32 as f32) as i64 as Picos
+    }
+}
+
+/// What decides a QP's route.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Address {
+    pub src: NodeId,
+    pub dst: NodeId,
+    pub port: PortId,
+    pub entropy: u16,
+}
+
+/// Picks one of a switch's working ports, given the ECMP hash.
+pub(crate) type Chooser<'a> = &'a mut dyn FnMut(NodeId, &[PortId], u32) -> PortId;
+
+pub(crate) fn by_hash(_: NodeId, ports: &[PortId], hash: u32) -> PortId {
+    ports[hash as usize % ports.len()]
+}
+
+/// The forwarding tables at one time.
+pub(crate) struct Routing<'a> {
+    pub healthy: Tracer<'a>,
+    /// Present while all the links between some two neighbours are down.
+    converged: Option<Tracer<'a>>,
+    dead_ports: FxHashSet<(NodeId, PortId)>,
+}
+
+impl<'a> Routing<'a> {
+    pub fn new(fabric: &'a Fabric) -> Self {
+        let healthy = Tracer::of_single_hops(fabric, std::iter::empty());
+        Self { healthy, converged: None, dead_ports: FxHashSet::default() }
+    }
+
+    /// Takes down the links that faults have cut at `now`, and no others.
+    pub fn move_to(&mut self, now: Picos) {
+        let fabric = self.healthy.fabric();
+        let topology = &fabric.topology;
+        self.dead_ports.clear();
+        for fault in
+            fabric.faults.iter().filter(|it| (picos(it.from)..picos(it.until)).contains(&now))
+        {
+            let ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
+            for (port, link) in ports.filter(|&(port, _)| fault.cuts(fault.node, port, topology)) {
+                self.dead_ports.extend([(fault.node, port), (link.peer, link.peer_port)]);
+            }
+        }
+        let peer_at = |node, port: PortId| topology.ports(node)[port.index()].peer;
+        let mut lost =
+            Vec::from_iter(self.dead_ports.iter().map(|&(node, port)| (node, peer_at(node, port))));
+        lost.retain(|&(node, peer)| {
+            !topology
+                .port_ids(node)
+                .any(|port| peer_at(node, port) == peer && self.works(node, port))
+        });
+        self.converged =
+            (!lost.is_empty()).then(|| Tracer::of_single_hops(fabric, lost.into_iter()));
+    }
+
+    pub fn works(&self, node: NodeId, port: PortId) -> bool {
+        self.dead_ports.is_empty() || !self.dead_ports.contains(&(node, port))
+    }
+
+    /// Returns the route of a QP, or `None` if a fault leaves it none from its port.
+    pub fn route(&self, address: Address, links: &Links, choose: Chooser<'_>) -> Option<Route> {
+        let fabric = self.healthy.fabric();
+        let (topology, latency) = (&fabric.topology, fabric.latency());
+        let (data, port) = self.follow(address, true, choose)?;
+        let back = Address { src: address.dst, dst: address.src, port, ..address };
+        let (acks, _) = self.follow(back, false, &mut by_hash)?;
+
+        let way = |&(node, port): &(NodeId, PortId)| topology.outgoing(node, port);
+        let link = |&(node, port): &(NodeId, PortId)| links.at(node, port);
+        let of_kilobyte = |hop| way(hop).cable.rate.byte_time().times(Bytes(1000)).as_picos();
+        let of_ack = |hop| latency.hop(way(hop), fabric.header_and_ack().1).as_picos();
+        Some(Route {
+            data: data.iter().map(link).chain(links.intakes.get(&address.dst).copied()).collect(),
+            acks: acks.iter().map(link).collect(),
+            fixed: data.iter().map(|hop| latency.fixed(way(hop)).as_picos()).sum(),
+            byte_time: data[1..].iter().map(of_kilobyte).sum::<u64>() as f32 / 1000.0,
+            back: acks.iter().map(of_ack).sum::<u64>() + fabric.settings.nic.reaction.as_picos(),
+        })
+    }
+
+    /// Returns the egress ports of a packet, and the port at which it arrives.
+    fn follow(
+        &self,
+        Address { src, dst, port, entropy }: Address,
+        is_data: bool,
+        choose: Chooser<'_>,
+    ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
+        let tracer = self.converged.as_ref().unwrap_or(&self.healthy);
+        let topology = &tracer.fabric().topology;
+        let mut hops = fabric_model::ecmp::Hops::new();
+        let mut next = Some((src, port)).filter(|_| self.works(src, port))?;
+        loop {
+            hops.push(next);
+            let link = topology.ports(next.0)[next.1.index()];
+            if link.peer == dst {
+                return Some((hops, link.peer_port));
+            }
+            let (mut ports, hash) = tracer.next_hops(link.peer, (src, dst), entropy, is_data);
+            let working: SmallVec<[PortId; 64]>;
+            if !self.dead_ports.is_empty() {
+                working = ports.iter().copied().filter(|&it| self.works(link.peer, it)).collect();
+                ports = &working;
+            }
+            if ports.is_empty() {
+                return None;
+            }
+            next = (link.peer, choose(link.peer, ports, hash));
+        }
+    }
+}

@@ -1,0 +1,242 @@
+//! One run of the fluid engine, from its start or a checkpoint to its last records.
+
+use fabric_model::hand_over::HandOver;
+use fabric_model::ids::QpId;
+use fabric_model::invalid::Invalid;
+use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
+use fabric_model::units::{Bytes, Duration, Time};
+use fabric_model::{Experiment, ProgressCounters, WorkloadRunner};
+use serde::{Deserialize, Serialize};
+
+use crate::board::Board;
+use crate::clock::{NEVER, Picos, picos, time};
+use crate::context::{self, Context};
+use crate::domain::{self, Domain, Place};
+use crate::host::Host;
+use crate::network::Network;
+use crate::queue::BusyLink;
+use crate::signals::Signals;
+use crate::worker::{Team, Worker};
+use crate::{snapshot, totals};
+
+/// A run of the fluid engine.
+pub struct Fluid<'a> {
+    net: Network<'a>,
+    places: Vec<Place>,
+    state: State,
+}
+
+/// All that changes during a run. With the run's [`Experiment`], it is a checkpoint.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct State {
+    now: Picos,
+    /// When something happens next, unless a fault comes first.
+    next_event: Picos,
+    domains: Vec<Domain>,
+    board: Board,
+    busy_links: Vec<BusyLink>,
+    /// The bytes that NICs have sent, and the same times the links of their routes.
+    sent_bytes: u64,
+    link_bytes: u64,
+}
+
+impl<'a> Fluid<'a> {
+    /// Begins a run, or refuses it if the experiment uses something that the engine does not model.
+    pub fn new(experiment: &'a Experiment) -> Result<Self, Invalid> {
+        let (net, builder) = (Network::new(experiment)?, experiment.workload_builder());
+        let fabric = &experiment.fabric;
+        let (members, places) = domain::layout(&fabric.topology);
+        let host = |&id| Host::new(fabric, WorkloadRunner::new(fabric, id, builder.workload(id)));
+        let domains = Vec::from_iter(
+            (0..)
+                .zip(&members)
+                .map(|(number, ids)| Domain::new(number, ids.iter().map(host).collect())),
+        );
+        let state = State {
+            now: 0,
+            next_event: domains.iter().map(Domain::next_event).min().unwrap_or(NEVER),
+            domains,
+            board: Board::new(net.links.all.len(), net.classes.len(), net.links.pools.len()),
+            busy_links: Vec::new(),
+            sent_bytes: 0,
+            link_bytes: 0,
+        };
+        let mut fluid = Self { net, places, state };
+        fluid.publish_capacities();
+        Ok(fluid)
+    }
+
+    /// Continues a run of `experiment` from a `state` that [`Self::state`] has returned.
+    pub fn from_state(experiment: &'a Experiment, state: State) -> Result<Self, Invalid> {
+        let mut net = Network::new(experiment)?;
+        let (members, places) = domain::layout(&experiment.fabric.topology);
+        if !state.board.has_size(net.links.all.len(), net.classes.len(), net.links.pools.len())
+            || !members.iter().map(Vec::len).eq(state.domains.iter().map(|it| it.hosts.len()))
+        {
+            return Err(Invalid::new(
+                &[],
+                "the saved state is that of another fabric",
+                "begin the run again",
+            ));
+        }
+        if let Some(before) = state.now.checked_sub(net.step) {
+            net.move_to(before);
+        }
+        Ok(Self { net, places, state })
+    }
+
+    /// Returns the run's state.
+    pub fn state(&self) -> &State {
+        &self.state
+    }
+
+    /// Returns the time up to which the run has been simulated.
+    pub fn now(&self) -> Time {
+        time(self.state.now)
+    }
+
+    /// Returns the length of a step.
+    pub fn step(&self) -> Duration {
+        Duration::from_picos(self.net.step)
+    }
+
+    /// Returns a time before which nothing happens, or [`Time::NEVER`] if the run [is idle](Self::is_idle).
+    pub fn next_event(&self) -> Time {
+        if self.is_idle() {
+            Time::NEVER
+        } else {
+            time(self.state.next_event.min(self.net.next_change()))
+        }
+    }
+
+    /// Returns whether nothing will ever happen again, because the load is done or waits for ever.
+    pub fn is_idle(&self) -> bool {
+        self.state.next_event == NEVER
+    }
+
+    /// Runs on so many `threads` to the first end of a step that is not before `until`, or until the run is
+    /// idle. Neither the threads nor the times at which calls end change any result.
+    ///
+    /// The new `records` are appended in order of time and node. If `until` is a multiple of 100 µs, the
+    /// run stops exactly there, and no later call gives an earlier record.
+    pub fn advance(&mut self, until: Time, threads: usize, records: &mut Vec<Record>) -> Signals {
+        let until = picos(until).checked_next_multiple_of(self.net.step).unwrap_or(NEVER);
+        let (first_record, link_bytes) = (records.len(), self.state.link_bytes);
+        let mut signals = Signals::default();
+        while self.state.now < until && !self.is_idle() {
+            if self.net.move_to(self.state.now) {
+                signals.has_fault = true;
+                self.follow_routes();
+            }
+            let stop = until.min(self.net.next_change());
+            if self.state.next_event < stop {
+                signals.add(self.run_steps(stop, threads, records));
+            }
+            if !self.is_idle() {
+                self.state.now = stop;
+            }
+        }
+        records[first_record..].sort_by_key(|record| (record.at, record.node));
+        self.state.sent_bytes += signals.bytes.0;
+        signals.transmissions =
+            self.state.link_bytes / self.net.packet - link_bytes / self.net.packet;
+        signals.pauses += self.state.busy_links.iter().map(BusyLink::pauses).sum::<u64>();
+        signals
+    }
+
+    fn publish_capacities(&mut self) {
+        for (cell, link) in self.state.board.links.iter_mut().zip(&self.net.links.all) {
+            cell.capacity = link.capacity as u64;
+        }
+    }
+
+    fn follow_routes(&mut self) {
+        self.publish_capacities();
+        let cx = Context::new(&self.net, &self.state.board, self.state.now);
+        for domain in &mut self.state.domains {
+            domain.follow_routes(&cx);
+        }
+        self.state.next_event = self.state.now;
+    }
+
+    fn run_steps(&mut self, until: Picos, threads: usize, records: &mut Vec<Record>) -> Signals {
+        let State { now, next_event, domains, board, busy_links, link_bytes, .. } = &mut self.state;
+        let threads = threads.clamp(1, domains.len().max(1));
+        let team = Team::new(&self.places, domains.len(), threads);
+        let worker = |thread| Worker::new(&team, thread, Context::new(&self.net, board, *now));
+        let mut workers = Vec::from_iter((0..threads).map(worker));
+        for (index, domain) in domains.iter_mut().enumerate() {
+            workers[team.thread_of(index)].domains.push(domain);
+        }
+        for (index, link) in busy_links.drain(..).enumerate() {
+            workers[index % threads].links.push(link);
+        }
+        let first = *next_event;
+        *next_event = std::thread::scope(|scope| {
+            let (own, others) = workers.split_first_mut().expect("there is a thread");
+            for worker in others {
+                scope.spawn(move || worker.run(first, until));
+            }
+            own.run(first, until)
+        });
+        *now = workers[0].cx.step.until;
+        let (mut signals, mut contexts) = (Signals::default(), Vec::new());
+        for mut worker in workers {
+            signals.add(worker.cx.signals);
+            *link_bytes += worker.cx.link_bytes;
+            busy_links.append(&mut worker.links);
+            contexts.push(worker.cx);
+        }
+        busy_links.sort_by_key(|link| link.id);
+        context::gather_records(&mut contexts, records);
+        signals
+    }
+
+    /// Returns how far the run has got. The load is done when no host is busy.
+    pub fn progress(&self) -> ProgressCounters {
+        let of_host = |host: &Host| {
+            let is_sending = host.nic.wakes_at != NEVER || !host.nic.completions.is_empty();
+            host.runner.progress(self.net.fabric, is_sending)
+        };
+        let hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
+        let of_network = ProgressCounters {
+            buffered: Bytes(self.state.board.pools.iter().map(|pool| pool.get()).sum()),
+            transmissions: self.state.link_bytes / self.net.packet,
+            work: Bytes(self.state.sent_bytes / self.net.packet * self.net.payload),
+            ..ProgressCounters::default()
+        };
+        hosts.map(of_host).sum::<ProgressCounters>() + of_network
+    }
+
+    /// Returns the state of all hosts, for the packet engine to take over.
+    pub fn snapshot(&self) -> HandOver {
+        snapshot::take(&self.state.domains, self.state.now, &self.net)
+    }
+
+    /// Ends the run. Records what has not finished, and the totals of every port and node.
+    pub fn finish(self, records: &mut Vec<Record>) {
+        let State { now, domains, board, busy_links, .. } = self.state;
+        let (mut cx, first_record) = (Context::new(&self.net, &board, now), records.len());
+        for link in busy_links {
+            link.finish(&mut cx);
+        }
+        for host in domains.into_iter().flat_map(|domain| domain.hosts) {
+            for qp in host.nic.qps.iter().flatten() {
+                let messages = (qp.posted - qp.messages.len() as u64..).zip(&qp.messages);
+                for (sequence, posted) in
+                    messages.filter(|it| !it.1.ready.message.id.is_clear_to_send())
+                {
+                    let posting =
+                        Some(Posting { start: time(posted.posted_at), qp: QpId(qp.id), sequence });
+                    let (message, ending) =
+                        (posted.ready.message, Ending::Unfinished(Waiting::ForAck));
+                    cx.record(now, qp.address.src, Event::Ended { message, posting, ending });
+                }
+            }
+            host.runner.finish(self.net.fabric, time(now), &mut cx.out);
+        }
+        totals::record(&mut cx);
+        context::gather_records(&mut [cx], records);
+        records[first_record..].sort_by_key(|record| record.node);
+    }
+}

@@ -1,0 +1,72 @@
+//! The state of the hosts, in the form in which the packet engine takes it over.
+
+use fabric_model::hand_over::{HandOver, HostState, QpState, UnderWay};
+use fabric_model::ids::{NodeId, QpId};
+use fabric_model::units::{Bytes, Time};
+use rustc_hash::FxHashSet;
+
+use crate::clock::{Picos, time};
+use crate::domain::Domain;
+use crate::network::Network;
+use crate::qp::Qp;
+
+/// The sender, QP and sequence number of each message that has left all queues and has yet to arrive.
+type Arriving = FxHashSet<(NodeId, u32, u64)>;
+
+pub(crate) fn take(domains: &[Domain], now: Picos, net: &Network<'_>) -> HandOver {
+    let mut hosts = Vec::from_iter(domains.iter().flat_map(|domain| &domain.hosts));
+    hosts.sort_by_key(|host| host.runner.host());
+    let deliveries = || hosts.iter().flat_map(|host| &host.deliveries);
+    let mut arriving = Arriving::from_iter(deliveries().map(|it| (it.src, it.qp, it.sequence)));
+    let mut states = Vec::from_iter(hosts.iter().map(|host| HostState {
+        runner: host.runner.clone(),
+        qps: host.nic.qps.iter().flatten().map(|qp| state_of(qp, &mut arriving, net)).collect(),
+        clear_to_sends: Vec::new(),
+    }));
+    // The deliveries that no QP has claimed are those of clear-to-sends.
+    for delivery in deliveries().filter(|it| arriving.contains(&(it.src, it.qp, it.sequence))) {
+        let sender = hosts.partition_point(|host| host.runner.host() < delivery.src);
+        states[sender].clear_to_sends.push(UnderWay {
+            message: delivery.ready.clone(),
+            posted_at: time(now),
+            sent: delivery.ready.message.bytes,
+            arrived: Bytes::ZERO,
+            is_delivered: false,
+        });
+    }
+    HandOver { now: time(now), hosts: states }
+}
+
+fn state_of(qp: &Qp, arriving: &mut Arriving, net: &Network<'_>) -> QpState {
+    let first = qp.posted - qp.messages.len() as u64;
+    let messages = (0..).zip(&qp.messages).map(|(index, posted)| {
+        let bytes = posted.ready.message.bytes;
+        let payload_up_to = |offset: u64| {
+            let on_wire = net.on_wire(bytes);
+            let done = on_wire.saturating_sub(posted.end.saturating_sub(offset));
+            Bytes((u128::from(bytes.0) * u128::from(done) / u128::from(on_wire)) as u64)
+        };
+        let is_arriving = arriving.remove(&(qp.address.src, qp.id, first + index));
+        UnderWay {
+            message: posted.ready.clone(),
+            posted_at: time(posted.posted_at),
+            sent: payload_up_to(qp.sent),
+            arrived: payload_up_to(if is_arriving { posted.end - 1 } else { qp.arrived }),
+            is_delivered: index < u64::from(qp.arriving) && !is_arriving,
+        }
+    });
+    QpState {
+        id: QpId(qp.id),
+        dst: qp.address.dst,
+        priority: qp.priority,
+        channel: qp.channel,
+        port: qp.address.port,
+        entropy: qp.address.entropy,
+        state: qp.control.state.clone(),
+        limits: qp.control.limits,
+        posted: qp.posted,
+        acked: Bytes(qp.control.acked),
+        idle_until: qp.outage.as_ref().map_or(Time::ZERO, |outage| time(outage.retry_at)),
+        messages: messages.collect(),
+    }
+}

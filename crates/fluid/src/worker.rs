@@ -1,0 +1,199 @@
+//! Steps a run on several threads. Each owns some domains, and serves the links that its QPs congested.
+
+use std::sync::Mutex;
+
+use fabric_model::packet::Arrival;
+
+use crate::arbiter::Sender;
+use crate::barrier::Barrier;
+use crate::clock::{NEVER, Picos, SLOT, Step, picos};
+use crate::context::{Context, Delivery};
+use crate::domain::{Domain, Place};
+use crate::queue::BusyLink;
+use crate::shared::Flag;
+
+/// Each thread gets about this many runs of consecutive domains. Neighbours often send to each other, which
+/// is cheaper on one thread, but a job's hosts are neighbours too and should be on all threads.
+const BLOCKS_PER_THREAD: usize = 16;
+
+/// What all threads of one call share.
+pub(crate) struct Team<'a> {
+    places: &'a [Place],
+    /// For each domain, its thread and its index among the domains of that thread.
+    owners: Vec<(u32, u32)>,
+    inboxes: Vec<Inbox>,
+    barrier: Barrier,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Inbox {
+    has_mail: Flag,
+    mail: Mutex<Mail>,
+}
+
+#[derive(Default)]
+struct Mail {
+    deliveries: Vec<Delivery>,
+    arrivals: Vec<Arrival>,
+}
+
+impl<'a> Team<'a> {
+    pub fn new(places: &'a [Place], domains: usize, threads: usize) -> Self {
+        let (block, mut counts) =
+            ((domains / threads / BLOCKS_PER_THREAD).max(1), vec![0; threads]);
+        let owner = |domain: usize| {
+            let thread = domain / block % threads;
+            counts[thread] += 1;
+            (thread as u32, counts[thread] - 1)
+        };
+        let inboxes = (0..threads).map(|_| Inbox::default()).collect();
+        Self {
+            places,
+            owners: (0..domains).map(owner).collect(),
+            inboxes,
+            barrier: Barrier::new(threads),
+        }
+    }
+
+    pub fn thread_of(&self, domain: usize) -> usize {
+        self.owners[domain].0 as usize
+    }
+}
+
+#[repr(align(128))]
+pub(crate) struct Worker<'a> {
+    team: &'a Team<'a>,
+    thread: usize,
+    pub cx: Context<'a>,
+    pub domains: Vec<&'a mut Domain>,
+    pub links: Vec<BusyLink>,
+    /// When each domain next has something to do, and those that have in this step.
+    next_events: Vec<Picos>,
+    due: Vec<usize>,
+    senders: Vec<Sender>,
+    outgoing: Vec<Arrival>,
+    /// The mail for each thread.
+    mail: Vec<Mail>,
+}
+
+impl<'a> Worker<'a> {
+    pub fn new(team: &'a Team<'a>, thread: usize, cx: Context<'a>) -> Self {
+        Self {
+            team,
+            thread,
+            cx,
+            domains: Vec::new(),
+            links: Vec::new(),
+            next_events: Vec::new(),
+            due: Vec::new(),
+            senders: Vec::new(),
+            outgoing: Vec::new(),
+            mail: team.inboxes.iter().map(|_| Mail::default()).collect(),
+        }
+    }
+
+    /// Takes every step in which something happens, from that of `next` up to `until`. Returns when
+    /// something happens next.
+    pub fn run(&mut self, mut next: Picos, until: Picos) -> Picos {
+        let barrier = &self.team.barrier;
+        let _guard = barrier.guard();
+        self.next_events = self.domains.iter().map(|domain| domain.next_event()).collect();
+        while next < until {
+            self.cx.step = Step::around(next, self.cx.net.step);
+            self.send();
+            if barrier.least(if self.links.is_empty() { u64::MAX } else { 0 }) == 0 {
+                for link in &mut self.links {
+                    link.serve(&mut self.cx);
+                }
+                barrier.least(u64::MAX);
+            }
+            let own = self.settle().min(self.post_mail());
+            next = barrier.least(own).max(self.cx.step.until);
+            self.collect_mail();
+        }
+        next
+    }
+
+    fn send(&mut self) {
+        let cx = &mut self.cx;
+        self.due.clear();
+        self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
+        for &index in &self.due {
+            let domain = &mut *self.domains[index];
+            domain.run_workloads(self.team.places, &mut self.outgoing, cx);
+            domain.send(&mut self.senders, cx);
+        }
+        self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
+        cx.listed.clear();
+    }
+
+    /// Returns when this thread next has something to do, apart from its mail.
+    fn settle(&mut self) -> Picos {
+        for &index in &self.due {
+            self.domains[index].settle(&mut self.cx);
+            self.next_events[index] = self.domains[index].next_event();
+        }
+        let mut index = 0;
+        while index < self.links.len() {
+            if self.links[index].settle(&mut self.cx) {
+                index += 1;
+            } else {
+                self.links.swap_remove(index);
+            }
+        }
+        if self.links.is_empty() {
+            self.next_events.iter().copied().min().unwrap_or(NEVER)
+        } else {
+            0
+        }
+    }
+
+    /// Sends the step's deliveries and out-of-band events to their threads, and returns the earliest time.
+    fn post_mail(&mut self) -> Picos {
+        let (team, mut earliest) = (self.team, NEVER);
+        let thread_of = |host: usize| team.thread_of(team.places[host].domain as usize);
+        for delivery in self.cx.deliveries.drain(..) {
+            earliest = earliest.min(delivery.at);
+            self.mail[thread_of(delivery.ready.message.dst.index())].deliveries.push(delivery);
+        }
+        for arrival in self.outgoing.drain(..) {
+            earliest = earliest.min(picos(arrival.at));
+            self.mail[thread_of(arrival.node.index())].arrivals.push(arrival);
+        }
+        for (thread, (mail, inbox)) in self.mail.iter_mut().zip(&team.inboxes).enumerate() {
+            if thread != self.thread && !(mail.deliveries.is_empty() && mail.arrivals.is_empty()) {
+                let mut theirs = inbox.mail.lock().expect("no thread panics while it holds mail");
+                theirs.deliveries.append(&mut mail.deliveries);
+                theirs.arrivals.append(&mut mail.arrivals);
+                inbox.has_mail.set(true);
+            }
+        }
+        earliest
+    }
+
+    fn collect_mail(&mut self) {
+        let (team, now) = (self.team, self.cx.step.until);
+        let inbox = &team.inboxes[self.thread];
+        let mut of_others = inbox.has_mail.get().then(|| {
+            inbox.has_mail.set(false);
+            inbox.mail.lock().expect("no thread panics while it holds mail")
+        });
+        let find = |host: usize| {
+            let place = team.places[host];
+            (team.owners[place.domain as usize].1 as usize, place.index)
+        };
+        for mail in of_others.as_deref_mut().into_iter().chain([&mut self.mail[self.thread]]) {
+            for delivery in mail.deliveries.drain(..) {
+                let (domain, host) = find(delivery.ready.message.dst.index());
+                self.next_events[domain] = self.next_events[domain].min(delivery.at);
+                self.domains[domain].expect(host, delivery);
+            }
+            for arrival in mail.arrivals.drain(..) {
+                let (domain, host) = find(arrival.node.index());
+                let at = self.domains[domain].receive(host, arrival, now - now % SLOT);
+                self.next_events[domain] = self.next_events[domain].min(at);
+            }
+        }
+    }
+}

@@ -1,0 +1,6 @@
+//! What the fluid engine does, from a scenario's text to its records.
+
+mod agreement;
+mod closed_forms;
+mod harness;
+mod repeatability;

@@ -1,0 +1,56 @@
+//! A run gives one result, whatever its threads, its calls and its checkpoints.
+
+use fabric_fluid::Fluid;
+use fabric_model::Experiment;
+use fabric_model::record::Record;
+use fabric_model::units::Duration;
+
+use crate::harness::{Figures, SPRAYED, TRIMMED, experiment, fluid};
+
+const MIXED: &str = "
+    servers = { count = 8, gpus = 2 }
+    storage = { hosts = 8, attach = 'own-leaves' }
+    topology = { kind = 'multi-plane', planes = 2, servers_per_leaf = 4, rate = '100Gbps' }
+    switch.buffer = '3MB'
+    nic.rto = '1ms'
+    nccl.rto = '1ms'
+    training = [{ ranks = 'all', bytes = '8MiB', collective = 'all-to-all', iterations = 2 }]
+    reads = [{ servers = 'storage', clients = '0-1', fan_in = 8, bytes = '1MB', count = 4, within = '1ms' }]
+    background = [{ hosts = '0-15', sizes = [['10kB', 0], ['1MB', 100]], load = 0.2, duration = '1ms', priority = 1 }]
+    faults = [{ kind = 'crash', a = 'spine-0', at = '250us', for = '500us' }]
+";
+
+/// Runs in calls of this many `micros`, and goes through a checkpoint after each.
+fn in_pieces(experiment: &Experiment, threads: usize, micros: u64) -> Vec<Record> {
+    let (mut run, mut records) = (Fluid::new(experiment).unwrap(), Vec::new());
+    while !run.is_idle() {
+        run.advance(run.now() + Duration::from_micros(micros), threads, &mut records);
+        let saved = postcard::to_stdvec(run.state()).unwrap();
+        run = Fluid::from_state(experiment, postcard::from_bytes(&saved).unwrap()).unwrap();
+    }
+    run.finish(&mut records);
+    records
+}
+
+#[test]
+fn threads_cuts_and_checkpoints_change_no_record() {
+    for (scheme, sets) in [
+        ("dcqcn", &[][..]),
+        ("dcqcn", SPRAYED),
+        ("hpcc", &["routing.balance=adaptive-flowlet"]),
+        ("nscc", TRIMMED),
+        ("rccc", &["nic.qps=per-message"]),
+    ] {
+        let experiment = experiment(MIXED, scheme, sets);
+        let whole = fluid(&experiment);
+        let figures = Figures::of(&experiment, &whole);
+        assert!(figures.peak_queue > 200_000, "{scheme}: {figures:?}");
+        assert!(whole.is_sorted_by_key(|record| record.at));
+        for (threads, micros) in [(2, 300), (5, 700)] {
+            assert!(
+                in_pieces(&experiment, threads, micros) == whole,
+                "{scheme} {sets:?} on {threads}"
+            );
+        }
+    }
+}
