@@ -33,6 +33,7 @@ mod cancel;
 #[cfg_attr(not(feature = "cluster"), path = "no_cluster.rs")]
 mod cluster;
 mod comparison;
+mod conformance;
 mod error;
 mod options;
 mod output;
@@ -44,6 +45,7 @@ pub use cancel::CancellationToken;
 pub use comparison::{
     ComparisonPlan, MissingRun, Results, RunResult, Simulated, find_run_folders, find_runs,
 };
+pub use conformance::{ConformanceCheck, check_conformance};
 pub use error::{Error, Result};
 pub use options::{Checkpointing, Options, Processes};
 pub use scenario::{Scenario, ScenarioBuilder};

@@ -92,7 +92,19 @@ impl Scenario {
     /// returns an error; [`ComparisonPlan`] has the separate steps, which can judge what there is.
     /// A deadlock is no error, but a result that the verdict reports.
     pub fn compare(&self, options: &Options) -> Result<Results> {
-        let simulated = ComparisonPlan::new(self, options)?.simulate()?;
+        self.compare_with_warnings(options, |_| ())
+    }
+
+    /// Does as [`Self::compare`], and gives `warn` the warnings that come before and after the runs.
+    pub fn compare_with_warnings(
+        &self,
+        options: &Options,
+        warn: impl Fn(&[String]),
+    ) -> Result<Results> {
+        let plan = ComparisonPlan::new(self, options)?;
+        warn(plan.warnings());
+        let simulated = plan.simulate()?;
+        warn(simulated.warnings());
         simulated.ensure_complete()?;
         simulated.judge_unless(options.cancellation.stop_flag())
     }
@@ -143,9 +155,9 @@ impl ScenarioBuilder {
     }
 
     /// Compares these schemes, or labels of the scenario's, in place of its own list. An empty list
-    /// means the scenario's own.
+    /// means the scenario's own. A name that ends in `.wasm` is the path of a plug-in.
     pub fn schemes(mut self, schemes: impl IntoIterator<Item: Into<String>>) -> Self {
-        self.request.schemes = schemes.into_iter().map(Into::into).collect();
+        self.request.choose_schemes(schemes.into_iter().map(Into::into).collect());
         self
     }
 

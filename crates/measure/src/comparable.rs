@@ -98,8 +98,10 @@ pub fn has_fabric_and_load(run: &Run, resolved: &Resolved) -> bool {
 fn split(
     text: &str,
     summary: &Summary,
-    files: BTreeMap<OsString, Vec<u8>>,
+    mut files: BTreeMap<OsString, Vec<u8>>,
 ) -> Option<(Shared, Table)> {
+    // A plug-in belongs to its scheme, whose table names it by its hash.
+    files.retain(|name, _| !name.as_encoded_bytes().ends_with(b".wasm"));
     // An earlier version may have written the same settings under their former names.
     let mut whole = fabric_scenario::canonical_table(text).ok()?;
     whole.retain(|key, _| !["seed", "schemes", "requirements"].contains(&key));

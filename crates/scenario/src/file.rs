@@ -124,7 +124,7 @@ impl ScenarioFile {
         const PLAIN: &str = "a scenario is plain data";
         let mut scheme =
             variant.scheme.write_parameters(serde_json::value::Serializer).expect(PLAIN);
-        scheme["base"] = variant.scheme.name().into();
+        scheme["base"] = crate::plugins::base_name(&variant.scheme).into();
         let whole = FullScenario {
             common: Self { schemes: vec![variant.label.clone()], seed, ..self.clone() },
             settings: &variant.settings,

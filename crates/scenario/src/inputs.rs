@@ -102,6 +102,11 @@ impl FileCache {
         Ok((contents, source))
     }
 
+    /// Returns a file as it is on the disk.
+    pub fn contents(&self, path: &Path) -> Result<Bytes, Error> {
+        self.cached(path).map(|cached| cached.contents)
+    }
+
     fn cached(&self, path: &Path) -> Result<Cached, Error> {
         let files = || self.files.lock().expect("nothing panics while it is locked");
         let known = files().get(path).cloned();
@@ -191,7 +196,7 @@ impl Inputs {
 
     /// Returns a file as it is on the disk. That does not make it an input of the run.
     pub fn contents(&self, path: &Path) -> Result<Bytes, Error> {
-        self.cache.cached(path).map(|cached| cached.contents)
+        self.cache.contents(path)
     }
 
     /// Lists what is in `folder`, unless it is no folder or the scenario is not trusted with the disk.

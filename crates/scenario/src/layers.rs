@@ -13,7 +13,7 @@ use crate::inputs::FileCache;
 use crate::loads::LOAD_KEYS;
 use crate::request::Request;
 use crate::source::{Location, Source};
-use crate::{aliases, earlier_versions, node_names, presets, profiles, topology};
+use crate::{aliases, earlier_versions, node_names, plugins, presets, profiles, topology};
 
 /// What errors call a scenario that was given as text.
 const TEXT_NAME: &str = "<string>";
@@ -74,12 +74,7 @@ impl LayerStack {
             let remedy = "name a scenario file, or give --topology and --flows";
             return Err(Error::new("there is nothing to run", remedy));
         }
-        if !request.schemes.is_empty() {
-            let location = Location::flag("--scheme", request.schemes.join(","));
-            let labels =
-                request.schemes.iter().map(|label| TomlNode::text(&location, label)).collect();
-            layers.tables.push(TomlNode::new(&location, Value::Array(labels)).under("schemes"));
-        }
+        layers.add_schemes(request)?;
         if let Some(name) = &request.profile {
             layers
                 .tables
@@ -107,6 +102,18 @@ impl LayerStack {
             let layer = assignment_layer(assignment, request)?;
             self.varied.extend(request.varied.contains(assignment).then(|| layer.location.clone()));
             self.tables.push(layer);
+        }
+        Ok(())
+    }
+
+    /// Adds the request's schemes, and gives a label to each plug-in that any layer lists.
+    fn add_schemes(&mut self, request: &Request) -> Result<(), Error> {
+        self.tables.iter_mut().try_for_each(plugins::label_paths)?;
+        if !request.plugins.is_empty() {
+            self.tables.push(schemes_layer(&request.plugins)?.only(|key| key != "schemes"));
+        }
+        if !request.schemes.is_empty() {
+            self.tables.push(schemes_layer(&request.schemes)?);
         }
         Ok(())
     }
@@ -238,6 +245,14 @@ fn count_values(node: &TomlNode, location: &Location) -> usize {
         }
         _ => node.location.has_source_of(location).into(),
     }
+}
+
+fn schemes_layer(schemes: &[String]) -> Result<TomlNode, Error> {
+    let location = Location::flag("--scheme", schemes.join(","));
+    let labels = schemes.iter().map(|label| TomlNode::text(&location, label)).collect();
+    let mut layer = TomlNode::new(&location, Value::Array(labels)).under("schemes");
+    plugins::label_paths(&mut layer)?;
+    Ok(layer)
 }
 
 /// A table whose `file` is the `path` given to `flag`.

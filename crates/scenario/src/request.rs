@@ -11,8 +11,10 @@ pub struct Request {
     pub scenario: Option<PathBuf>,
     /// A scenario's TOML, in place of a file. The paths in it are relative to the working directory.
     pub text: Option<String>,
-    /// The schemes or labels to run, in place of the scenario's own list.
+    /// The schemes, labels or plug-ins to run, in place of the scenario's own list.
     pub schemes: Vec<String>,
+    /// The paths of plug-ins that have a label, whether or not they are among the `schemes`.
+    pub plugins: Vec<String>,
     /// A profile, in place of the scenario's own.
     pub profile: Option<String>,
     /// Assignments such as `switch.buffer=16MB`. A later one wins.
@@ -35,6 +37,12 @@ pub struct Request {
 }
 
 impl Request {
+    /// Replaces the `schemes`. The plug-ins that were among them keep their labels.
+    pub fn choose_schemes(&mut self, schemes: Vec<String>) {
+        let earlier = std::mem::replace(&mut self.schemes, schemes);
+        self.plugins.extend(earlier.into_iter().filter(|name| crate::plugins::is_path(name)));
+    }
+
     /// What a scenario is called if it does not say.
     pub(crate) fn default_name(&self) -> String {
         let path = [&self.scenario, &self.flows, &self.topology].into_iter().flatten().next();

@@ -23,7 +23,7 @@ use crate::requirements::{Requirement, check_named_loads};
 use crate::seed_count::SeedCount;
 use crate::topology::reach;
 use crate::variant::Variant;
-use crate::warnings;
+use crate::{plugins, warnings};
 
 /// A scenario that has been read and checked. It needs no file after that.
 #[derive(Debug)]
@@ -63,7 +63,7 @@ impl Scenario {
         }
         let root = layers.merged(&[])?;
         let mut file = ScenarioFile::read(&root, request)?;
-        let mut variants = Variant::read_all(&file.schemes, &layers, &root)?;
+        let mut variants = Variant::read_all(&file.schemes, &layers, &root, &loader.cache)?;
 
         let static_inputs = loader.static_inputs(&root, &mut file)?;
         let StaticInputs { topology, switch_latency, listed, .. } = &*static_inputs;
@@ -209,7 +209,8 @@ impl Scenario {
     /// If `label` is not one of [`Self::labels`].
     pub fn resolved(&self, label: &str, seed: u64) -> Resolved {
         let variant = self.variant(label).expect("the label is one of the scenario's");
-        Resolved { toml: self.file.write(variant, seed), files: self.files.clone() }
+        let files = self.files.iter().cloned().chain(plugins::file_of(&variant.scheme)).collect();
+        Resolved { toml: self.file.write(variant, seed), files }
     }
 
     fn variant(&self, label: &str) -> Result<&Variant, Error> {

@@ -14,10 +14,11 @@ use fabric_model::{Experiment, Fabric};
 
 use crate::document::TomlNode;
 use crate::error::Error;
+use crate::inputs::FileCache;
 use crate::keys::{keys_of, read_part};
 use crate::layers::LayerStack;
 use crate::source::Location;
-use crate::{profiles, warnings};
+use crate::{plugins, profiles, warnings};
 
 #[derive(Debug)]
 pub(crate) struct Variant {
@@ -34,6 +35,7 @@ impl Variant {
         labels: &[String],
         layers: &LayerStack,
         root: &TomlNode,
+        cache: &FileCache,
     ) -> Result<Vec<Self>, Error> {
         if let Some(tables) = root.get("scheme") {
             // Each is merged with the whole scenario.
@@ -43,7 +45,7 @@ impl Variant {
                 return Err(Error::new(problem, "use `sweep` instead").at(&tables.location));
             }
             for (label, table) in tables.entries()? {
-                Self::read(label, &table.location, layers, root)?;
+                Self::read(label, &table.location, layers, root, cache)?;
             }
         }
         let location = root.location_of("schemes");
@@ -56,7 +58,7 @@ impl Variant {
                 let remedy = "list it once; to compare two settings, give one a label and a `base`";
                 return Err(Error::new(format!("`{label}` is listed twice"), remedy).at(location));
             }
-            let variant = Self::read(label, location, layers, root)?;
+            let variant = Self::read(label, location, layers, root, cache)?;
             layers.check_varied(label, &variant.written)?;
             Ok(variant)
         };
@@ -68,11 +70,16 @@ impl Variant {
         location: &Location,
         layers: &LayerStack,
         root: &TomlNode,
+        cache: &FileCache,
     ) -> Result<Self, Error> {
         check_label(label).map_err(|error| error.at(location))?;
-        let base = base_of(label, root).map_err(|error| error.at(location))?;
+        let base = base_of(label, root, cache).map_err(|error| error.at(location))?;
         let labels_in_order: &[&str] =
-            if label == base.name() { &[label] } else { &[base.name(), label] };
+            if label == base.name() || matches!(base, AnyScheme::Plugin(_)) {
+                &[label]
+            } else {
+                &[base.name(), label]
+            };
 
         let mut parameters = TomlNode::table(location);
         for table in labels_in_order.iter().filter_map(|label| root.get(&format!("scheme.{label}")))
@@ -186,12 +193,16 @@ fn check_label(label: &str) -> Result<(), Error> {
     if label.starts_with(char::is_alphanumeric) && label.len() <= 64 && label.chars().all(is_safe) {
         return Ok(());
     }
+    if label.ends_with(".c") {
+        let remedy = "compile it with `examples/plugins/build`, and name the .wasm file";
+        return Err(Error::not_a(label, "a compiled plug-in", remedy));
+    }
     let remedy = "use up to 64 letters, digits, `-` and `_`, starting with a letter or digit";
     Err(Error::not_a(label, "a label that can name a folder", remedy))
 }
 
 /// The scheme that `label` stands for, with its default parameters.
-fn base_of(label: &str, root: &TomlNode) -> Result<AnyScheme, Error> {
+fn base_of(label: &str, root: &TomlNode, cache: &FileCache) -> Result<AnyScheme, Error> {
     let mut known: Vec<_> = AnyScheme::all().iter().map(AnyScheme::name).collect();
     let key = format!("scheme.{label}.base");
     let Some(base) = root.read::<&str>(&key)? else {
@@ -211,6 +222,9 @@ fn base_of(label: &str, root: &TomlNode) -> Result<AnyScheme, Error> {
     if base != label && known.contains(&label) {
         let problem = format!("`{label}` is a scheme, so it cannot be a label for `{base}`");
         return Err(Error::new(problem, "choose another label").at(location));
+    }
+    if plugins::is_path(base) {
+        return plugins::load(base, location, cache);
     }
     AnyScheme::named(base).ok_or_else(|| Error::unknown("scheme", base, &known).at(location))
 }

@@ -80,7 +80,7 @@ impl Planner {
             request.sets.insert(position, assignment);
         }
         if let Some(label) = only {
-            request.schemes = vec![label.to_owned()];
+            request.choose_schemes(vec![label.to_owned()]);
         }
         self.loader.load(&request)
     }

@@ -74,7 +74,7 @@ fn no_ranking(verdict: &Verdict) -> [String; 2] {
         ),
         (
             Grade::InvariantViolated,
-            "broke an invariant of the model, which is a bug of the simulator",
+            "broke an invariant of the model, which is a bug of the simulator or of a plug-in",
         ),
         (Grade::Interrupted, "did not run to the end, and an interrupted run is never ranked"),
     ];
@@ -405,7 +405,7 @@ fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
     if let Some(seeds) = name_seeds(violated.map(|run| run.seed)) {
         return vec![format!(
             "On {seeds} it broke an invariant of the model, so it is not ranked. That is a bug of the \
-             simulator."
+             simulator or of a plug-in."
         )];
     }
     if !result.missing_seeds.is_empty() {

@@ -33,6 +33,7 @@ mod pause_bound;
 mod pcap;
 mod perfetto;
 mod placement;
+mod plugins;
 #[cfg(target_os = "linux")]
 mod power_loss;
 #[cfg(target_os = "linux")]

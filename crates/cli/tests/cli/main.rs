@@ -57,6 +57,7 @@ mod pause_bound;
 mod pcap;
 mod perfetto;
 mod placement;
+mod plugins;
 #[cfg(target_os = "linux")]
 mod power_loss;
 mod powertcp;

@@ -47,6 +47,16 @@ impl Space {
         Self(own)
     }
 
+    /// Refuses a scheme with a range that cannot be read. Only a plug-in can have one.
+    pub(crate) fn check_ranges(fabric: &Fabric) -> Result<(), Error> {
+        fabric.scheme.tunable().into_iter().try_for_each(|(key, values)| {
+            let refuse = |why| {
+                Error::Refused(format!("the plug-in's search range for `{key}` is wrong: {why}"))
+            };
+            values.parse::<Values>().map(drop).map_err(refuse)
+        })
+    }
+
     /// Refuses an axis that is wrong wherever it is tried, such as one with a misspelt key, or one
     /// that another replaces. A search skips invalid candidates, so it would find nothing and not say why.
     pub(crate) fn check(&self, planner: &Planner, label: &str) -> Result<(), Error> {
@@ -74,10 +84,10 @@ fn scheme_axes(fabric: &Fabric) -> Vec<Axis> {
     speeds.sort_by(f64::total_cmp);
     let speed = speeds.get(speeds.len() / 2).copied().unwrap_or(1.0);
     let axis = |&(key, values): &(&str, &str)| {
-        let values: Values = values.parse().expect("a test reads every scheme's values");
-        Axis { key: key.to_owned(), values: values.with_rates_scaled(speed) }
+        let values: Values = values.parse().ok()?;
+        Some(Axis { key: key.to_owned(), values: values.with_rates_scaled(speed) })
     };
-    fabric.scheme.tunable().iter().map(axis).collect()
+    fabric.scheme.tunable().iter().filter_map(axis).collect()
 }
 
 /// Kmin and Kmax for each speed of switch port, and one Pmax for all.

@@ -127,6 +127,7 @@ impl Tuning {
         for label in scenario.labels() {
             let fabric = scenario.build(label, seeds.start)?.fabric;
             has_faults |= !fabric.faults.is_empty();
+            Space::check_ranges(&fabric)?;
             let space = Space::of(&fabric, label, &self.axes);
             space.check(&planner, label)?;
             catalogues.push(Catalogue::of_axes(

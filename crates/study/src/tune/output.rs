@@ -24,7 +24,9 @@ impl Tuned {
     /// Writes `tuned.toml` with its files, and `tuning.json`. It replaces only what an earlier
     /// tuning wrote and nobody has changed since.
     pub fn write(&self, dir: &Path) -> Result<(), Error> {
-        let mut files = self.scenarios[0].resolved(&self.schemes[0].scheme, 1).files;
+        let each = self.schemes.iter().zip(&self.scenarios);
+        let inputs = each.flat_map(|(tuned, scenario)| scenario.resolved(&tuned.scheme, 1).files);
+        let mut files = Vec::from_iter(std::collections::BTreeMap::from_iter(inputs));
         files.push(("tuned.toml".into(), self.scenario().into()));
         files.push(("tuning.json".into(), serde_json::to_vec(self).at(dir)?.into()));
         Ok(SearchKind::Tune.outputs(dir).write(&files)?)

@@ -78,6 +78,8 @@ pub enum Command {
         #[arg(long)]
         json: bool,
     },
+    /// Run the conformance suite on a plug-in
+    Conformance(crate::conformance::Args),
     /// List the shipped scenarios, which `run` and `init --from` take by name
     Scenarios,
     /// Print every key of a scenario, with its default and meaning

@@ -32,6 +32,7 @@ pub fn start_for(command: &Command) -> Result<(), Failure> {
         Command::Live(args) if args.uses_global_pool() => None,
         Command::Describe(_)
         | Command::Config(_)
+        | Command::Conformance(_)
         | Command::Report(_)
         | Command::Check { .. }
         | Command::Save(_)

@@ -6,6 +6,7 @@ mod args;
 mod check;
 mod cluster;
 mod config;
+mod conformance;
 mod describe;
 mod exit;
 mod explain;
@@ -71,6 +72,7 @@ fn main() -> ExitCode {
         Command::Sweeps(args) => cluster::sweeps::sweeps(&args),
         Command::Save(args) => cluster::runs::save(&args),
         Command::Schemes { json } => schemes::list(json),
+        Command::Conformance(args) => conformance::conformance(&args),
         Command::Serve(args) => serve::serve(&args),
         Command::Scenarios => init::list(),
         Command::Settings => reference::settings(),

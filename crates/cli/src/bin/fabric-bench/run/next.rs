@@ -57,7 +57,8 @@ impl NextStep {
         let inputs = if is_folder { vec![resolved.clone()] } else { inputs(args) };
         let again = |verb: &str, schemes: &[String], more: Vec<String>| {
             let words = [verb.to_owned()].into_iter().chain(inputs.clone());
-            Vec::from_iter(words.chain(scheme_flags(schemes)).chain(more).chain(resources(args)))
+            let schemes = Vec::from_iter(schemes.iter().map(|label| as_given(label, args)));
+            Vec::from_iter(words.chain(scheme_flags(&schemes)).chain(more).chain(resources(args)))
         };
         let schemes = &args.what.schemes;
         // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
@@ -249,6 +250,12 @@ fn resources(args: &Args) -> impl Iterator<Item = String> {
     let threads = args.threads.map(|threads| format!("--threads {threads}"));
     let cluster = args.cluster.as_deref().map(|file| format!("--cluster {}", quoted_path(file)));
     threads.into_iter().chain(cluster)
+}
+
+/// Returns the path of the plug-in that has this `label`, if `--scheme` gave one, and otherwise the label.
+fn as_given(label: &String, args: &Args) -> String {
+    let has_label = |path: &&String| fabric_scenario::plugin_label(path).as_ref() == Some(label);
+    args.what.schemes.iter().find(has_label).unwrap_or(label).clone()
 }
 
 /// The flag may be repeated, which lets a long list of schemes be broken over lines.

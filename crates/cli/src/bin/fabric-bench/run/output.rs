@@ -2,6 +2,7 @@
 
 use fabric_bench::{MissingRun, Results};
 use fabric_measure::text::{WIDTH as TERMINAL_WIDTH, clipped};
+use fabric_model::schemes::plugin;
 use serde_json::{Value, json};
 
 use super::next::NextStep;
@@ -50,6 +51,9 @@ impl Output {
         missing: &[MissingRun],
         warnings: &[String],
     ) -> Outcome {
+        if let Some((results, _)) = &results {
+            name_failed_plugins(results);
+        }
         match (self, results) {
             (Self::Json, results) => {
                 print_line(format_args!("{:#}", data(results, missing, warnings)))
@@ -61,6 +65,19 @@ impl Output {
                 let room = MAX_LINES.saturating_sub(lines_on_stderr() + footer.len());
                 print_line(format_args!("{}\n{}", results.brief(room), footer.join("\n")))
             }
+        }
+    }
+}
+
+/// Says what each plug-in that ended a run did wrong, on the first such seed.
+fn name_failed_plugins(results: &Results) {
+    let mut named = std::collections::BTreeSet::new();
+    for run in results.runs() {
+        if let Some(failure) =
+            run.summary().diagnosis.iter().find(|it| it.starts_with(plugin::FAILURE))
+            && named.insert(run.scheme())
+        {
+            eprint_line(format_args!("error: {}, seed {}: {failure}", run.scheme(), run.seed()));
         }
     }
 }

@@ -1,0 +1,231 @@
+//! Control laws in C, built as a user builds them.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use crate::harness::{INCAST, TestDir, wait_for};
+
+/// Mixed traffic and an incast on two tiers, with marks and pauses.
+const MIXED: &str = r#"
+topology = { kind = "clos", hosts_per_leaf = 6, leaves = 3, spines = 2 }
+reads = [{ servers = 8, clients = 1, bytes = "1MB" }]
+background = [{ hosts = "all", bytes = "300kB", load = 0.5, duration = "1ms" }]
+"#;
+
+fn example(name: &str) -> PathBuf {
+    Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/plugins").join(name)
+}
+
+fn build(source: &Path, out: &Path, flags: &[&str]) {
+    let built = Command::new(example("build")).args([source, out]).args(flags).output().unwrap();
+    assert!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
+}
+
+/// Builds the example `NAME.c` as `NAME.wasm`.
+pub fn build_example(test_dir: &TestDir, name: &str) {
+    build(&example(&format!("{name}.c")), &test_dir.path(&format!("{name}.wasm")), &[]);
+}
+
+/// Builds `mine.wasm`, whose state has a `count`, with these `functions`.
+fn build_mine(test_dir: &TestDir, functions: &str) {
+    let head = "#include <fabric_bench.h>\nstruct state { int count; };\nFB_LAW(\"A test\")\n\
+                #define QP struct state *s, struct fb_qp *qp\n";
+    test_dir.write("mine.c", format!("{head}{functions}"));
+    build(&test_dir.path("mine.c"), &test_dir.path("mine.wasm"), &["-Wl,--allow-undefined"]);
+}
+
+fn on_ack(body: &str) -> String {
+    format!("void on_ack(QP, const struct fb_ack *ack) {{ {body} }}")
+}
+
+#[test]
+fn dctcp_in_c_has_the_digest_of_the_built_in_scheme() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    build_example(&test_dir, "dctcp");
+    let both = |set| format!("--set scheme.dctcp.{set} --set scheme.dctcp-plugin.{set}");
+    let lossy = "--set priorities.lossless=[] --set switch.queue_limit=200kB";
+    let cases = [
+        "--seed 1".to_owned(),
+        both("gain=0.3"),
+        both("additive_increase=1Gbps"),
+        both("caps_window=true"),
+        lossy.to_owned(),
+        format!("{lossy} --set nic.recovery=selective-repeat --set switch.trimming.enabled=true"),
+    ];
+    let mut digests = std::collections::BTreeSet::new();
+    for (index, flags) in cases.iter().enumerate() {
+        let out = format!("o{index}");
+        test_dir
+            .call(&format!("run scenario.toml --scheme dctcp,dctcp.wasm --out {out} {flags}"))
+            .exits(0);
+        let digest = test_dir.run_folder(&out, "dctcp", 1).digest();
+        assert_eq!(test_dir.run_folder(&out, "dctcp-plugin", 1).digest(), digest, "{flags}");
+        assert!(digests.insert(digest), "{flags} changed nothing");
+    }
+    let results = fabric_bench::Results::open(test_dir.path("o0")).unwrap();
+    assert_eq!(results.verdict().schemes.len(), 2);
+}
+
+#[test]
+fn a_law_with_probes_has_one_digest_in_every_placement_and_from_its_run_folder() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    build_example(&test_dir, "rtt_probe");
+    let digest = |out: &str, args: &str| {
+        test_dir.call(&format!("run {args} --out {out}")).exits(0);
+        test_dir.run_folder(out, "rtt_probe", 1).digest()
+    };
+    let run = "scenario.toml --scheme rtt_probe.wasm";
+    let expected = digest("one", &format!("{run} --threads 1"));
+    assert_eq!(digest("threads", &format!("{run} --threads 4")), expected);
+    assert_eq!(digest("processes", &format!("{run} --processes 3")), expected);
+    // Only the answers to probes are compared with the target.
+    assert_ne!(digest("other", &format!("{run} --set scheme.rtt_probe.target=2us")), expected);
+    std::fs::remove_file(test_dir.path("rtt_probe.wasm")).unwrap();
+    assert_eq!(digest("again", "one/rtt_probe/seed-1/scenario.toml"), expected);
+    test_dir.call("check one").exits(0);
+}
+
+#[test]
+fn a_killed_run_of_a_law_goes_on_from_its_checkpoint() {
+    let test_dir = TestDir::with_scenario(&MIXED.replace("1ms", "30ms"));
+    build_example(&test_dir, "dctcp");
+    let command = test_dir
+        .start("run scenario.toml --scheme dctcp.wasm --threads 1 --out o --checkpoint-every 5ms");
+    let run = test_dir.run_folder("o", "dctcp-plugin", 1);
+    wait_for("a checkpoint", || run.path("checkpoints/latest").exists().then_some(()));
+    drop(command);
+    test_dir.call("run --resume o").exits(0);
+    test_dir.call("run scenario.toml --scheme dctcp --out whole").exits(0);
+    assert_eq!(run.digest(), test_dir.run_folder("whole", "dctcp", 1).digest());
+}
+
+#[test]
+fn a_law_sees_telemetry_cnps_and_its_timer() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let needs =
+        "void declare_needs(struct fb_needs *n) { n->telemetry = n->cnps = n->ecn_pmax = 1; }";
+    let is_queued =
+        "ack->hop_count == 1 && ack->hops[0].queued > 0 && ack->hops[0].rate == qp->line_rate";
+    let timer = "void on_sent(QP, uint64_t bytes) { if (!s->count++) qp->timer = qp->now + 7 * FB_US; }
+                 void on_timer(QP) { if (s->count > 1 && qp->timer == FB_NEVER) __builtin_trap(); }";
+    for (handler, functions) in [
+        ("on_ack", on_ack(&format!("if ({is_queued}) __builtin_trap();"))),
+        ("on_cnp", "void on_cnp(QP) { __builtin_trap(); }".to_owned()),
+        ("on_timer", timer.to_owned()),
+    ] {
+        build_mine(&test_dir, &format!("{needs} {functions}"));
+        let ended = test_dir.call(&format!("run scenario.toml --scheme mine.wasm --out {handler}"));
+        ended.exits(3).complains(&format!("`{handler}` trapped"));
+    }
+}
+
+#[test]
+fn a_law_that_misbehaves_ends_its_own_run_in_the_same_way_in_every_placement() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for (functions, problem) in [
+        (on_ack("if (++s->count == 9) for (volatile int i = 0;; i++);"), "did not return within"),
+        (on_ack("s->count = 1 / (int)ack->hop_count;"), "`on_ack` trapped"),
+        (on_ack("s[1].count = 1;"), "outside its memory"),
+        (on_ack("volatile char big[9000]; big[s->count] = 1;"), "overflowed its stack"),
+        (on_ack("static volatile int acks; acks++;"), "changed a global or static variable"),
+        (on_ack("qp->rate = __builtin_nan(\"\");"), "set the rate to NaN"),
+        (on_ack("qp->rate *= 2;"), "and the line rate of 100Gbps"),
+        (on_ack("qp->window = 0;"), "set the window to 0"),
+        (on_ack("qp->timer = 1;"), "a time before"),
+        (
+            on_ack("qp->timer = qp->now;") + "void on_timer(QP) { qp->timer = qp->now; }",
+            "less than 100ns",
+        ),
+    ] {
+        build_mine(&test_dir, &functions);
+        let reasons = ["--threads 1", "--processes 3"].map(|flags| {
+            let ended = test_dir
+                .call(&format!("run scenario.toml --scheme mine.wasm,dctcp --out o {flags}"));
+            ended.exits(3).complains(problem);
+            assert_eq!(test_dir.run_folder("o", "dctcp", 1).summary()["status"], "finished");
+            let summary = test_dir.run_folder("o", "mine", 1).summary();
+            std::fs::remove_dir_all(test_dir.path("o")).unwrap();
+            let mut fields = summary.as_object().unwrap().values().map(|it| it.to_string());
+            fields.find(|it| it.contains(problem)).unwrap()
+        });
+        assert_eq!(reasons[0], reasons[1]);
+    }
+}
+
+#[test]
+fn a_call_finds_nothing_that_an_earlier_one_left_in_memory() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    build_mine(
+        &test_dir,
+        &on_ack("volatile int *spare = (int *)64; if ((*spare)++) __builtin_trap();"),
+    );
+    test_dir.call("run scenario.toml --scheme mine.wasm --out o").exits(0);
+}
+
+#[test]
+fn a_wrong_file_or_parameter_is_bad_input() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    build_example(&test_dir, "dctcp");
+    build_mine(&test_dir, &on_ack("extern int rand(void); s->count = rand();"));
+    test_dir.write("cut.wasm", &std::fs::read(test_dir.path("dctcp.wasm")).unwrap()[..500]);
+    test_dir.write("text.wasm", "int main() {}");
+    for (flags, problem) in [
+        ("mine.wasm", "imports `rand`"),
+        ("mine.c", "examples/plugins/build"),
+        ("cut.wasm", "cut.wasm is not valid WebAssembly"),
+        ("text.wasm", "is not a compiled WebAssembly module"),
+        ("absent.wasm", "cannot read absent.wasm"),
+        ("dctcp.wasm --set scheme.dctcp-plugin.gian=1", "no parameter `gian`"),
+        ("dctcp.wasm --set scheme.dctcp-plugin.gain=2", "`gain` is out of range"),
+        ("dctcp.wasm --set scheme.dctcp-plugin.min_rate=5us", "rate"),
+    ] {
+        test_dir.call(&format!("run scenario.toml --scheme {flags}")).exits(2).complains(problem);
+    }
+    build_mine(&test_dir, "FB_PARAMETER(gain, FB_NUMBER, 1, 0, 2, \"2..x\")");
+    let ended = test_dir.call("tune scenario.toml --scheme mine.wasm --objective read_p99");
+    ended.exits(2).complains("the plug-in's search range for `gain`");
+}
+
+#[test]
+fn sweeps_and_advice_search_a_laws_parameters_and_an_edit_is_simulated_afresh() {
+    let test_dir =
+        TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_p99 = \"400us\"\n"));
+    let law = |factor| {
+        format!(
+            "FB_PARAMETER(pace, FB_RATE, 1e9, 1e6, 1e11, \"1Gbps..50Gbps:log\")
+                 void on_start(QP) {{ qp->rate = pace * {factor}; }}"
+        )
+    };
+    let tables = ["0.5", "1"].map(|factor| {
+        build_mine(&test_dir, &law(factor));
+        let sweep =
+            "sweep scenario.toml --scheme mine.wasm --vary scheme.mine.pace=2Gbps,4Gbps --out s";
+        test_dir.call(sweep).exits(0);
+        let mut table = csv::Reader::from_path(test_dir.path("s/sweep.csv")).unwrap();
+        let digest = table.headers().unwrap().iter().position(|it| it == "digest").unwrap();
+        Vec::from_iter(table.records().map(|row| row.unwrap()[digest].to_owned()))
+    });
+    assert_ne!(tables[0][0], tables[0][1]);
+    assert_eq!(tables[0][1], tables[1][0]);
+
+    let advise = "advise scenario.toml --scheme mine.wasm --pin nic --budget 40 --fresh-seeds 2 --out a --json";
+    test_dir.call(advise).exits(0).prints("\"meets\"").prints("scheme.mine.pace");
+    std::fs::remove_file(test_dir.path("mine.wasm")).unwrap();
+    test_dir.call("run a/advised.toml --out advised").exits(0);
+}
+
+#[test]
+fn the_conformance_suite_passes_the_examples_and_names_what_a_law_does_wrong() {
+    let test_dir = TestDir::new();
+    for name in ["dctcp", "rtt_probe"] {
+        build_example(&test_dir, name);
+        test_dir.call(&format!("conformance {name}.wasm")).exits(0);
+    }
+    let timer = "void on_timer(QP) { qp->timer = qp->now + 50 * FB_US; }";
+    build_mine(
+        &test_dir,
+        &format!("{timer} {}", on_ack("qp->rate = qp->line_rate / 2; on_timer(s, qp);")),
+    );
+    let ended = test_dir.call("conformance mine.wasm").exits(1);
+    ended.prints("its timer never stops").prints("times its ideal time").prints("pass  a 256-to-1");
+}
