@@ -3,7 +3,7 @@
 
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
-use crate::message::Message;
+use crate::message::{Message, Outcome};
 use crate::packet::{
     Arrival, Frame, MessageTrailer, OutOfBandEvent, Packet, TransferEvent, TransferStep,
 };
@@ -100,6 +100,13 @@ impl Context<'_> {
         self.send_event(host, latency, OutOfBandEvent::Transfer(event));
     }
 
+    /// Tells `host`, which is in this host's scale-up domain, that a coarse unit has arrived there.
+    pub fn announce_in_domain(&mut self, host: NodeId, outcome: Outcome) {
+        let latency = self.fabric.topology.scale_up().expect("there is a domain").latency;
+        self.send_event(host, latency, OutOfBandEvent::UnitEnded(outcome));
+    }
+
+    #[inline]
     fn send_event(&mut self, host: NodeId, delay: Duration, event: OutOfBandEvent) {
         self.out.arrivals.push(Arrival {
             at: self.now + delay,

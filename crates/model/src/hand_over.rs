@@ -11,11 +11,13 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
+use crate::packet::OutOfBandEvent;
 use crate::runner::WorkloadRunner;
 use crate::schemes::{AnyState, SendLimits};
 use crate::units::{Bytes, Time};
-use crate::workload::ReadyMessage;
+use crate::workload::{CompletionStatus, Outcome, ReadyMessage};
 
 /// The state of all hosts at one instant.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -79,4 +81,65 @@ pub struct UnderWay {
     pub arrived: Bytes,
     /// Whether the receiver has delivered it, so that only its last ACK is missing.
     pub is_delivered: bool,
+}
+
+impl HandOver {
+    /// Undoes [`WorkloadRunner::use_coarse_units`], as the packet engine needs. Of each unit that is under
+    /// way, the slices that have arrived whole are done, and one window of the others takes its place.
+    pub fn split_units(&mut self, fabric: &Fabric) {
+        let mut arrived = Vec::new();
+        for HostState { runner, qps, clear_to_sends } in &mut self.hosts {
+            runner.use_slices();
+            for messages in qps.iter_mut().map(|qp| &mut qp.messages).chain([clear_to_sends]) {
+                for under_way in std::mem::take(messages) {
+                    if under_way.message.slices() == 1 {
+                        messages.push(under_way);
+                    } else {
+                        arrived.extend(under_way.split(runner, fabric, messages));
+                    }
+                }
+            }
+        }
+        for (host, outcome) in arrived {
+            if let Ok(index) = self.hosts.binary_search_by_key(&host, |it| it.runner.host()) {
+                let event = Box::new(OutOfBandEvent::UnitEnded(outcome));
+                self.hosts[index].runner.add_event(self.now, event);
+            }
+        }
+    }
+}
+
+impl UnderWay {
+    /// Appends to `messages` what takes the place of this unit, which `runner` has sent. Returns its
+    /// receiver, with the slices that have arrived there and of which it has yet to be told.
+    fn split(
+        self,
+        runner: &mut WorkloadRunner,
+        fabric: &Fabric,
+        messages: &mut Vec<Self>,
+    ) -> Option<(NodeId, Outcome)> {
+        if self.is_delivered {
+            runner.note_outcome(self.message.outcome(CompletionStatus::Succeeded));
+            return None;
+        }
+        let split = runner.split(&self.message, self.arrived, fabric);
+        let mut before = split.arrived_bytes;
+        for message in split.next {
+            let bytes = message.message.bytes;
+            let [sent, arrived] =
+                [self.sent, self.arrived].map(|it| it.saturating_sub(before).min(bytes));
+            messages.push(Self {
+                message,
+                posted_at: self.posted_at,
+                sent,
+                arrived,
+                is_delivered: false,
+            });
+            before += bytes;
+        }
+        (split.arrived.slices > 0).then(|| {
+            runner.note_outcome(split.arrived);
+            (self.message.message.dst, split.arrived)
+        })
+    }
 }

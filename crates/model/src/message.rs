@@ -74,6 +74,22 @@ pub(crate) enum CompletionStatus {
     Failed,
 }
 
+/// How a message has ended.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Outcome {
+    pub id: MessageId,
+    /// See [`crate::workload::ReadyMessage::slices`].
+    pub slices: u32,
+    pub status: CompletionStatus,
+}
+
+impl Outcome {
+    /// Returns the outcome of a message that is not a coarse unit.
+    pub fn of(id: MessageId, status: CompletionStatus) -> Self {
+        Self { id, slices: 1, status }
+    }
+}
+
 /// The hosts that wait for a dependency and must be told by an out-of-band event. The host where
 /// the dependency occurs is not among them.
 pub(crate) type Subscribers = SmallVec<[NodeId; 4]>;

@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::Control;
 use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId};
-use crate::message::{CompletionStatus, Dependency, Subscribers};
+use crate::message::{CompletionStatus, Dependency, Outcome, Subscribers};
 use crate::prefetch::{prefetch, prefetch_if};
 use crate::telemetry::Telemetry;
 use crate::units::{Bytes, Time};
@@ -229,6 +229,8 @@ pub(crate) enum OutOfBandEvent {
     /// A step of a transfer inside a scale-up domain. It takes the domain's latency, and not
     /// [`crate::Fabric::out_of_band_delay`].
     Transfer(TransferEvent),
+    /// Tells the destination of a coarse unit that it has arrived, or has failed.
+    UnitEnded(Outcome),
 }
 
 /// What one end of a transfer inside a scale-up domain tells the other. Events of one instant are

@@ -62,6 +62,8 @@ impl Arrival {
                 topology.is_host(self.node)
                     && match &**event {
                         OutOfBandEvent::DependencyResolved(..) => is_due,
+                        // A run with coarse units stays in one process.
+                        OutOfBandEvent::UnitEnded(_) => false,
                         OutOfBandEvent::MessageAbandoned(trailer, _)
                         | OutOfBandEvent::MessageAcked(trailer) => {
                             is_due && is_valid_trailer(trailer, fabric)

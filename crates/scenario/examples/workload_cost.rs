@@ -1,6 +1,6 @@
 //! Runs the workloads of a scenario on a trivial network, so that their own cost can be counted.
 //!
-//! `workload_cost SCENARIO.toml [KEY=VALUE]...` prints how many messages there were, and a hash of all
+//! `workload_cost SCENARIO.toml [coarse]` prints how many messages there were, and a hash of all
 //! records. A change that is only for speed must keep that hash.
 
 use std::cmp::Reverse;
@@ -129,17 +129,22 @@ impl Network {
 fn main() {
     let mut arguments = std::env::args().skip(1);
     let scenario = arguments.next().map(Into::into);
-    let request = Request { scenario, sets: arguments.collect(), ..Request::default() };
+    let request = Request { scenario, ..Request::default() };
     let scenario = Scenario::load(&request).unwrap_or_else(|error| panic!("{error}"));
     let experiment = scenario.build(&scenario.labels()[0], scenario.seed()).unwrap();
     let (fabric, builder) = (&experiment.fabric, experiment.workload_builder());
-    let hosts = Vec::from_iter(fabric.topology.hosts().map(|host| Host {
+    let mut hosts = Vec::from_iter(fabric.topology.hosts().map(|host| Host {
         runner: WorkloadRunner::new(fabric, host, builder.workload(host)),
         byte_time: fabric.topology.nic_rate(host).byte_time(),
         link_free_at: Time::ZERO,
         deliveries: BinaryHeap::new(),
         acks: VecDeque::new(),
     }));
+    if arguments.any(|it| it == "coarse") {
+        for host in &mut hosts {
+            host.runner.use_coarse_units(fabric);
+        }
+    }
     let next_events = hosts.iter().map(Host::next_event).collect();
     let mut network = Network { hosts, next_events, ..Network::default() };
     let began = std::time::Instant::now();

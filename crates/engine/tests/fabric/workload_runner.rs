@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fabric_model::hand_over::{HandOver, HostState, UnderWay};
 use fabric_model::ids::NodeId;
 use fabric_model::record::{Ending, Event, Record};
-use fabric_model::units::{Duration, Rate, Time};
+use fabric_model::units::{Bytes, Duration, Rate, Time};
 use fabric_model::workload::{ReadyMessage, Workload};
 use fabric_model::{Fabric, Node, Outbox, WorkloadRunner};
 use fabric_records::OperationRow;
@@ -33,6 +34,8 @@ struct Network {
     added: usize,
     now: Time,
     out: Outbox,
+    /// How many slices the coarse units that have ended stand for, beyond one each.
+    further_slices: u64,
 }
 
 impl Network {
@@ -43,7 +46,23 @@ impl Network {
         let runners = Vec::from_iter(fabric.topology.hosts().map(runner));
         let link_free_at = vec![Time::ZERO; runners.len()];
         let (outcomes, out) = (BTreeMap::new(), Outbox::default());
-        Self { fabric, runners, link_free_at, outcomes, added: 0, now: Time::ZERO, out }
+        Self {
+            fabric,
+            runners,
+            link_free_at,
+            outcomes,
+            added: 0,
+            now: Time::ZERO,
+            out,
+            further_slices: 0,
+        }
+    }
+
+    fn coarse(mut self) -> Self {
+        for runner in &mut self.runners {
+            runner.use_coarse_units(&self.fabric);
+        }
+        self
     }
 
     fn add(&mut self, at: Time, outcome: Outcome, src: NodeId, message: ReadyMessage) {
@@ -95,6 +114,7 @@ impl Network {
             }
         };
         if !ready.message.id.is_clear_to_send() {
+            self.further_slices += u64::from(ready.slices()) - 1;
             let event = Event::Ended { message: ready.message, posting: None, ending };
             out.records.push(Record { at: *now, node: src, event });
         }
@@ -138,9 +158,16 @@ impl Network {
         assert!(under_way.iter().any(|messages| !messages.is_empty()));
 
         let Self { fabric, runners, mut out, .. } = self;
+        let hosts =
+            runners.into_iter().zip(under_way).map(|(runner, it)| host_state(runner, it, now));
+        let mut hand_over = HandOver { now, hosts: hosts.collect() };
+        hand_over.split_units(&fabric);
         let idle = |id| Node::new(&fabric, id, Workload::default());
         let mut nodes = Vec::from_iter(fabric.topology.nodes().map(idle));
-        for ((node, runner), messages) in nodes.iter_mut().zip(runners).zip(under_way) {
+        for (node, HostState { runner, clear_to_sends, .. }) in
+            nodes.iter_mut().zip(hand_over.hosts)
+        {
+            let messages = clear_to_sends.into_iter().map(|it| it.message).collect();
             node.advance(&fabric, std::iter::empty(), now, &mut out);
             node.take_over(&fabric, now, runner, messages, &mut out);
         }
@@ -156,6 +183,20 @@ impl Network {
             }
         }
         out.records
+    }
+}
+
+/// Returns the state of a host whose `messages` are on no QP. Half of each coarse unit has arrived.
+fn host_state(mut runner: WorkloadRunner, mut messages: Vec<ReadyMessage>, now: Time) -> HostState {
+    messages.extend(runner.take_due());
+    let under_way = |message: ReadyMessage| {
+        let arrived = Bytes(message.message.bytes.0 / 2);
+        UnderWay { message, posted_at: now, sent: arrived, arrived, is_delivered: false }
+    };
+    HostState {
+        runner,
+        qps: Vec::new(),
+        clear_to_sends: messages.into_iter().map(under_way).collect(),
     }
 }
 
@@ -257,5 +298,98 @@ fn packet_hosts_finish_a_collective_that_they_take_over_and_send_no_message_twic
         let now = Time::ZERO + Duration::from_micros(micros);
         let records = Network::of(&setup).finish_with_packets(now);
         assert_eq!(ids(&records, Ending::Acked), ids_with_packets(&setup));
+    }
+}
+
+/// Loads with each kind of coarse unit, and with sizes that divide unevenly.
+fn loads_with_coarse_units() -> Vec<Setup> {
+    let servers = || Setup::star(8).set("servers.gpus", 4).set("servers.scale_up_latency", "1us");
+    let training =
+        |keys| servers().load("training", &format!("bytes = '33000001B', iterations = 2, {keys}"));
+    let experts = "ranks = 'all', compute.forward = '10us', parallelism = { pipeline = 2, expert = 2, micro_batches = 2 }, \
+                   model = { parameters = 2e7, layers = 2, hidden = 1000, sequence = 999, experts = 4, \
+                   experts_per_token = 2, expert_parameters = 1e7 }";
+    vec![
+        training("ranks = 'all', collective = 'all-to-all'"),
+        training("ranks = 'all', collective = 'all-to-all'")
+            .set("nic.qps", 3)
+            .set("nccl.ib_split_data_on_qps", true),
+        training("ranks = 'all', collective = 'all-to-all'").set("nccl.pxn_disable", true),
+        training("ranks = 'all', collective = 'gather'"),
+        training("ranks = 'all', algorithm = 'tree'"),
+        training("ranks = 'all', algorithm = 'ring'"),
+        Setup::star(12)
+            .load("training", "ranks = 'all', bytes = '30MB', collective = 'all-to-all'")
+            .set("nccl.max_nchannels", 1),
+        servers().load("jobs", experts),
+    ]
+}
+
+#[test]
+fn coarse_units_stand_for_all_the_messages_and_bytes_of_a_packet_run() {
+    for setup in loads_with_coarse_units() {
+        let mut network = Network::of(&setup).coarse();
+        network.run(Time::NEVER);
+        let (mut slices, mut bytes, mut records) = (network.further_slices, 0, 0);
+        for record in network.finish() {
+            let (message, count) = match record.event {
+                Event::Ended { message, ending: Ending::Acked, .. } => (message, 1),
+                Event::SlicesEnded(totals) => (totals.first, totals.count),
+                _ => continue,
+            };
+            (slices, bytes, records) = (slices + count, bytes + message.bytes.0, records + 1);
+        }
+        let rows = setup.deliver().messages();
+        let expected = (rows.len() as u64, rows.iter().map(|row| row.bytes).sum());
+        assert_eq!((slices, bytes), expected, "{setup:?}");
+        assert!(records < rows.len(), "{setup:?}");
+    }
+}
+
+#[test]
+fn a_tree_and_a_ring_take_as_long_in_coarse_units_as_in_slices() {
+    for algorithm in ["tree", "ring"] {
+        let keys = format!("ranks = 'all', bytes = '64MB', algorithm = '{algorithm}'");
+        let setup = Setup::star(16).set("servers.gpus", 8).load("training", &keys);
+        let end = |network: Network| {
+            network.finish().iter().map(|it| it.at.as_nanos()).max().unwrap() as f64
+        };
+        assert_within(end(Network::of(&setup).coarse()) / end(Network::of(&setup)), 0.97..1.03);
+    }
+}
+
+#[test]
+fn packet_hosts_finish_the_coarse_units_that_they_take_over_in_real_slices() {
+    for setup in loads_with_coarse_units() {
+        let sizes =
+            BTreeMap::from_iter(setup.deliver().messages().iter().map(|it| (it.id, it.bytes)));
+        for micros in [3, 30, 40, 150] {
+            let now = Time::ZERO + Duration::from_micros(micros);
+            let mut network = Network::of(&setup).coarse();
+            network.run(now);
+            if network.outcomes.values().all(|it| it.0 != Outcome::Delivered) {
+                continue;
+            }
+            // This returns only when every rank has ended every operation.
+            let records = network.finish_with_packets(now);
+            let mut unsent = sizes.clone();
+            for record in records {
+                if let Event::Ended { message, posting: Some(_), ending } = record.event {
+                    let expected = (unsent.remove(&message.id.0), Ending::Acked);
+                    assert_eq!((Some(message.bytes.0), ending), expected, "{micros} µs, {setup:?}");
+                }
+            }
+            assert!(unsent.len() < sizes.len() / 2, "{micros} µs, {setup:?}");
+        }
+    }
+}
+
+#[test]
+fn a_crash_fails_coarse_units_and_leaves_nothing_waiting() {
+    for setup in loads_with_coarse_units() {
+        let setup = setup.load("faults", "kind = 'crash', a = 5, at = '0us'");
+        // This checks that no host is busy at the end.
+        let records = Network::of(&setup).coarse().finish();
+        assert!(!ids(&records, Ending::Failed).is_empty(), "{setup:?}");
     }
 }

@@ -9,7 +9,7 @@ use crate::ids::{NodeId, QpId};
 use crate::message::copy_of;
 use crate::packet::{MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
-use crate::workload::{CompletionStatus, Dependency, ReadyMessage, Role};
+use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, Role};
 
 /// Returns whether a receiver's workload still waits for a message on which the sender has given up,
 /// and which `was_delivered` or not.
@@ -52,8 +52,14 @@ impl WorkloadRunner {
                 OutOfBandEvent::DependencyResolved(Dependency::Delivered(trailer.id), status),
             );
         }
+        self.complete(Outcome::of(trailer.id, status), cx);
+    }
+
+    /// Tells the workload of the `outcome` of a message to this host.
+    #[inline]
+    pub(super) fn complete(&mut self, outcome: Outcome, cx: &mut Context<'_>) {
         let (loads, earlier) = (&cx.fabric.loads, self.due.len());
-        self.workload.on_message_completed(cx.now, trailer.id, status, loads, &mut self.due);
+        self.workload.on_message_completed(cx.now, outcome, loads, &mut self.due);
         self.dispatch(earlier, cx);
     }
 
@@ -68,6 +74,7 @@ impl WorkloadRunner {
             OutOfBandEvent::DependencyResolved(dependency, status) => {
                 self.workload.on_dependency_resolved(cx.now, dependency, status)
             }
+            OutOfBandEvent::UnitEnded(outcome) => self.complete(outcome, cx),
             OutOfBandEvent::Transfer(event) => self.handle_transfer_event(event, cx),
             OutOfBandEvent::MessageAbandoned(trailer, qp) => {
                 let was_delivered = qp.is_some_and(|qp| was_delivered(&trailer, qp));
@@ -101,17 +108,23 @@ impl WorkloadRunner {
     /// Gives the scale-up domain its messages. A message that depended on a failed one fails too, without
     /// being sent, and its destination is told so out of band.
     fn dispatch_messages(&mut self, earlier: usize, cx: &mut Context<'_>) {
+        if !self.is_coarse && self.due[earlier..].iter().any(|it| it.slices() > 1) {
+            self.split_due(earlier, cx);
+        }
         let mut kept = earlier;
         for index in earlier..self.due.len() {
             let ready @ &ReadyMessage { message, .. } = &self.due[index];
             if ready.status == CompletionStatus::Failed {
                 cx.record(Event::Ended { message, posting: None, ending: Ending::Failed });
-                self.endings.push((message.id, CompletionStatus::Failed));
+                self.endings.push(ready.outcome(CompletionStatus::Failed));
                 announce_failure(ready, cx);
                 continue;
             }
             match ready.role {
-                Role::Plain => {}
+                Role::Plain
+                | Role::Slices { .. }
+                | Role::ForRelay { .. }
+                | Role::ClearToSends { .. } => {}
                 Role::Held { since } => cx.record(Event::Held { id: message.id, since }),
                 Role::ClearToSend { first, messages } => {
                     cx.record(Event::Cleared { first, messages });
@@ -119,7 +132,7 @@ impl WorkloadRunner {
             }
             match &mut self.scale_up {
                 Some(link) if cx.fabric.topology.share_domain(cx.node, message.dst) => {
-                    link.post(ready, cx);
+                    link.post(ready, self.is_coarse, cx);
                 }
                 _ => {
                     if kept < index {
@@ -135,7 +148,10 @@ impl WorkloadRunner {
 
 /// Tells the destination of a `message` that its workload must stop waiting for it.
 pub(super) fn announce_failure(message: &ReadyMessage, cx: &mut Context<'_>) {
-    let event = OutOfBandEvent::MessageAbandoned(trailer_of(message), None);
+    let event = match message.slices() {
+        1 => OutOfBandEvent::MessageAbandoned(trailer_of(message), None),
+        _ => OutOfBandEvent::UnitEnded(message.outcome(CompletionStatus::Failed)),
+    };
     cx.send_out_of_band(message.message.dst, event);
 }
 

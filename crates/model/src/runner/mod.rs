@@ -4,12 +4,14 @@
 //! the rest itself: it passes outcomes to the messages that wait for them (`dependencies`), carries
 //! the messages that stay inside a scale-up domain (`scale_up`), and takes up the work of a host that
 //! has been replaced (`resumption`). A packet-level host joins a runner to a NIC. Any other model of
-//! the network can drive the same runner.
+//! the network can drive the same runner, and may ask it for `coarse` units.
 
+mod coarse;
 mod dependencies;
 mod resumption;
 mod scale_up;
 
+use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use crate::context::{Context, Outbox};
@@ -20,12 +22,12 @@ use crate::invariants::{Checked, invariant};
 use crate::packet::{Arrival, Frame, MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
-use crate::workload::{CompletionStatus, Dependency, ReadyMessage, SortedQueue, Workload};
+use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, SortedQueue, Workload};
 use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
 use scale_up::ScaleUpLink;
 
 /// The messages of this host that have ended, and of which its workload has not yet been told.
-type Endings = Vec<(MessageId, CompletionStatus)>;
+type Endings = Vec<Outcome>;
 
 /// One host's workload while it runs.
 ///
@@ -55,6 +57,9 @@ pub struct WorkloadRunner {
     out_of_band_events_handled: u64,
     /// Present if the host is in a scale-up domain.
     scale_up: Option<Box<ScaleUpLink>>,
+    is_coarse: bool,
+    /// The slices under way that were split from coarse units, each with the window of its connection.
+    windows: FxHashMap<MessageId, u8>,
 }
 
 impl WorkloadRunner {
@@ -68,6 +73,8 @@ impl WorkloadRunner {
             out_of_band_events: SortedQueue::default(),
             out_of_band_events_handled: 0,
             scale_up: ScaleUpLink::of(host, fabric).map(Box::new),
+            is_coarse: false,
+            windows: FxHashMap::default(),
         }
     }
 
@@ -116,7 +123,13 @@ impl WorkloadRunner {
         message: &ReadyMessage,
         out: &mut Outbox,
     ) {
-        self.act(fabric, now, out, |runner, cx| runner.deliver(&trailer_of(message), cx));
+        self.act(fabric, now, out, |runner, cx| {
+            if message.subscribers.is_empty() && !fabric.receivers_learn_at_ack() {
+                runner.complete(message.outcome(CompletionStatus::Succeeded), cx);
+            } else {
+                runner.deliver(&trailer_of(message), cx);
+            }
+        });
     }
 
     /// Tells the runner that the last ACK of its own `message` has arrived.
@@ -129,7 +142,7 @@ impl WorkloadRunner {
     ) {
         self.act(fabric, now, out, |runner, cx| {
             cx.announce_ack(|| (message.message.dst, trailer_of(message)));
-            runner.end(message.message.id, CompletionStatus::Succeeded);
+            runner.note_outcome(message.outcome(CompletionStatus::Succeeded));
         });
     }
 
@@ -147,7 +160,7 @@ impl WorkloadRunner {
             if receiver_awaits_news(was_delivered, fabric) {
                 announce_failure(message, cx);
             }
-            runner.end(message.message.id, CompletionStatus::Failed);
+            runner.note_outcome(message.outcome(CompletionStatus::Failed));
         });
     }
 
@@ -244,9 +257,14 @@ impl WorkloadRunner {
 
     /// Notes that a message of this host has ended. [`Self::report_endings`] must follow.
     pub(crate) fn end(&mut self, id: MessageId, status: CompletionStatus) {
+        self.note_outcome(Outcome::of(id, status));
+    }
+
+    /// Does what [`Self::end`] does, for a message that may be a coarse unit.
+    pub(crate) fn note_outcome(&mut self, outcome: Outcome) {
         // Nothing waits for the end of a clear-to-send at its source.
-        if !id.is_clear_to_send() {
-            self.endings.push((id, status));
+        if !outcome.id.is_clear_to_send() {
+            self.endings.push(outcome);
         }
     }
 
@@ -256,8 +274,11 @@ impl WorkloadRunner {
         // A message that becomes ready here may fail at once, which adds another ending.
         while !self.endings.is_empty() {
             let (loads, earlier) = (&cx.fabric.loads, self.due.len());
-            for &(id, status) in &self.endings {
-                self.workload.on_message_acked(cx.now, id, status, loads, &mut self.due);
+            if !self.windows.is_empty() {
+                self.continue_split_units(cx.fabric);
+            }
+            for &outcome in &self.endings {
+                self.workload.on_message_acked(cx.now, outcome, loads, &mut self.due);
             }
             self.endings.clear();
             self.dispatch(earlier, cx);

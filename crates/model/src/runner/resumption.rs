@@ -16,29 +16,29 @@ use crate::context::Context;
 use crate::ids::MessageId;
 use crate::record::{Ending, Event, Record};
 use crate::units::Time;
-use crate::workload::{CompletionStatus, Workload};
+use crate::workload::{CompletionStatus, Outcome, Workload};
 
 /// What the workload is told of a message.
 #[derive(Clone, Copy)]
-enum Outcome {
+enum Replayed {
     Delivered(MessageId),
     Ended(MessageId, CompletionStatus),
 }
 
 /// The outcomes that the workload has yet to be told, by time and then in the order of adding.
 #[derive(Default)]
-struct Outcomes {
-    queue: BTreeMap<(Time, u64), Outcome>,
+struct Replay {
+    queue: BTreeMap<(Time, u64), Replayed>,
     added: u64,
 }
 
-impl Outcomes {
-    fn add(&mut self, at: Time, outcome: Outcome) {
+impl Replay {
+    fn add(&mut self, at: Time, outcome: Replayed) {
         self.added += 1;
         self.queue.insert((at, self.added), outcome);
     }
 
-    fn take_due(&mut self, by: Time) -> Option<(Time, Outcome)> {
+    fn take_due(&mut self, by: Time) -> Option<(Time, Replayed)> {
         let ((at, _), outcome) =
             self.queue.first_entry().filter(|it| it.key().0 <= by)?.remove_entry();
         Some((at, outcome))
@@ -53,14 +53,14 @@ impl WorkloadRunner {
         history: &[Record],
         cx: &mut Context<'_>,
     ) -> Vec<(MessageId, Time)> {
-        let mut outcomes = Outcomes::default();
+        let mut outcomes = Replay::default();
         let (mut endings, mut ended_operations) = (BTreeMap::new(), BTreeSet::new());
         let mut delivered = BTreeSet::new();
         for record in history {
             let at = record.at.min(cx.now);
             match &record.event {
                 &Event::Delivered { id, .. } if delivered.insert(id) => {
-                    outcomes.add(at, Outcome::Delivered(id));
+                    outcomes.add(at, Replayed::Delivered(id));
                 }
                 Event::Ended { message, ending: Ending::Acked, .. } => {
                     endings.insert(message.id, (at, CompletionStatus::Succeeded));
@@ -79,18 +79,13 @@ impl WorkloadRunner {
         loop {
             let (next_start, mut due) = (workload.next_start(), Vec::new());
             let now = match outcomes.take_due(next_start) {
-                Some((at, Outcome::Delivered(id))) => {
-                    workload.on_message_completed(
-                        at,
-                        id,
-                        CompletionStatus::Succeeded,
-                        loads,
-                        &mut due,
-                    );
+                Some((at, Replayed::Delivered(id))) => {
+                    let outcome = Outcome::of(id, CompletionStatus::Succeeded);
+                    workload.on_message_completed(at, outcome, loads, &mut due);
                     at
                 }
-                Some((at, Outcome::Ended(id, status))) => {
-                    workload.on_message_acked(at, id, status, loads, &mut due);
+                Some((at, Replayed::Ended(id, status))) => {
+                    workload.on_message_acked(at, Outcome::of(id, status), loads, &mut due);
                     at
                 }
                 None if next_start <= cx.now => {
@@ -102,7 +97,7 @@ impl WorkloadRunner {
             for ready in due {
                 let id = ready.message.id;
                 if let Some(&(at, status)) = endings.get(&id) {
-                    outcomes.add(at.max(now), Outcome::Ended(id, status));
+                    outcomes.add(at.max(now), Replayed::Ended(id, status));
                 } else {
                     starts.push((id, now));
                     unended.push(ready);

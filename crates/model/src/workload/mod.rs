@@ -18,6 +18,7 @@ pub mod job;
 mod list_arena;
 mod planned;
 mod reads;
+mod ready;
 mod sorted_queue;
 mod step;
 mod storage;
@@ -39,6 +40,8 @@ pub use host_index::HostIndex;
 pub(crate) use incast::largest_incast;
 pub use planned::StorageMessage;
 pub use reads::{Read, Reads};
+pub use ready::ReadyMessage;
+pub(crate) use ready::{Granularity, Role};
 pub(crate) use sorted_queue::SortedQueue;
 pub use step::{Action, DependencyList, MatchKey, Step};
 pub use storage::Storage;
@@ -46,10 +49,10 @@ pub(crate) use traced::{TracedPair, traced_pairs};
 pub use traffic::{Flow, Load, LoadKind, Traffic, launch_of, next_leg};
 pub use writes::{Checkpoints, Write, WriteStarts, Writes};
 
-pub(crate) use crate::message::{CompletionStatus, Subscribers};
+pub(crate) use crate::message::{CompletionStatus, Outcome, Subscribers};
 pub use crate::message::{Dependency, Message, StepId};
 
-use crate::ids::{MessageId, NodeId};
+use crate::ids::NodeId;
 use crate::message::Waiting;
 use crate::random::Random;
 use crate::record::OperationRecord;
@@ -62,41 +65,6 @@ use job::{Executor, JobContext};
 use reads::StorageServer;
 use unsent::Unsent;
 use writes::StorageClient;
-
-/// A message that is ready to be posted, because its start time has come and its dependencies are
-/// resolved.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub struct ReadyMessage {
-    /// What to send.
-    pub message: Message,
-    pub(crate) subscribers: Subscribers,
-    /// `Failed` if any dependency failed. The message is then not sent, and fails too.
-    pub(crate) status: CompletionStatus,
-    /// The collective's channel. Each channel has its own QPs to the destination.
-    pub channel: u8,
-    pub(crate) role: Role,
-}
-
-/// What the records must say about a message when it is posted, beyond what they say about all.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) enum Role {
-    Plain,
-    /// The sender has had the data `since` then, and has waited for software or for a clear-to-send.
-    Held {
-        since: Time,
-    },
-    /// This clear-to-send lets so many `messages` be sent, which have consecutive ids from `first`.
-    ClearToSend {
-        first: MessageId,
-        messages: u16,
-    },
-}
-
-impl ReadyMessage {
-    fn new(message: Message, status: CompletionStatus) -> Self {
-        Self { message, subscribers: Subscribers::new(), status, channel: 0, role: Role::Plain }
-    }
-}
 
 /// The application on one host, which produces that host's messages.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -202,6 +170,17 @@ impl Workload {
         self.find_next_timer();
     }
 
+    /// Sets in what units the collectives send from now on.
+    pub(crate) fn set_granularity(&mut self, granularity: Granularity) {
+        for member in &mut self.memberships {
+            match &mut member.generator {
+                Generator::Rank(rank) => rank.set_granularity(granularity),
+                Generator::Executor(executor) => executor.set_granularity(granularity),
+                _ => {}
+            }
+        }
+    }
+
     fn find_next_timer(&mut self) {
         let timers = self.memberships.iter().map(|member| member.timer).zip(0..);
         self.next_timer = timers.min_by_key(|&(at, _)| at);
@@ -291,15 +270,14 @@ impl Workload {
     pub(crate) fn on_message_completed(
         &mut self,
         now: Time,
-        id: MessageId,
-        status: CompletionStatus,
+        Outcome { id, slices, status }: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
         self.schedule.resolve(now, Dependency::Delivered(id), status);
         let completion = match id.cleared_message() {
-            Some(id) => Completion { id, kind: CompletionKind::Cleared, status },
-            None => Completion { id, kind: CompletionKind::Received, status },
+            Some(id) => Completion { id, kind: CompletionKind::Cleared, slices, status },
+            None => Completion { id, kind: CompletionKind::Received, slices, status },
         };
         if self.has_writes && completion.kind == CompletionKind::Cleared {
             // A relay reports the ACK of a write in this way.
@@ -313,8 +291,7 @@ impl Workload {
     pub(crate) fn on_message_acked(
         &mut self,
         now: Time,
-        id: MessageId,
-        status: CompletionStatus,
+        Outcome { id, slices, status }: Outcome,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
@@ -327,7 +304,7 @@ impl Workload {
         }
         self.on_completion(
             now,
-            Completion { id, kind: CompletionKind::Acked, status },
+            Completion { id, kind: CompletionKind::Acked, slices, status },
             loads,
             ready,
         );

@@ -26,6 +26,14 @@ impl<T: Ord> SortedQueue<T> {
         }
     }
 
+    /// Adds `item`, unless the greatest item is equal to it.
+    #[inline]
+    pub fn add_unless_last(&mut self, item: T) {
+        if self.0.back() != Some(&item) {
+            self.add(item);
+        }
+    }
+
     fn insert(&mut self, item: T) {
         if item < self.0[0] {
             self.0.push_front(item);

@@ -185,7 +185,7 @@ impl Writer {
         storage: &Storage,
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
-        let Completion { id, kind, status } = completion;
+        let Completion { id, kind, status, .. } = completion;
         let index_to_relay = (id.0 - self.first_id.0).checked_sub(storage.messages(self.bytes));
         match (kind, index_to_relay) {
             _ if !storage.relays.contains_key(&self.host) => return false,

@@ -5,6 +5,7 @@ use std::collections::VecDeque;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
+use super::coarse::Units;
 use super::fair_share::FairShare;
 use super::{Outages, in_order, time_on_link};
 use crate::context::Context;
@@ -17,13 +18,13 @@ use crate::runner::Endings;
 use crate::settings::QpCount;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
-use crate::workload::{CompletionStatus, Message, ReadyMessage, Subscribers};
+use crate::workload::{CompletionStatus, Message, Outcome, ReadyMessage, Subscribers};
 
 /// The connections on which one GPU sends to the others of its domain.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Egress {
-    /// The connections whose current message is being sent.
-    link: FairShare<QpId>,
+    link: FairShare<Transfer>,
+    pub units: Units,
     /// A connection that was opened for a single message is removed when that message ends.
     connections: FxHashMap<QpId, Connection>,
     /// The long-lived connection for each destination, priority and channel.
@@ -32,6 +33,15 @@ pub(super) struct Egress {
     unfinished_messages: usize,
     /// When to look for messages that have been suspended for too long.
     give_up_timers: TimerQueue<QpId>,
+}
+
+/// What has a share of the link.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Transfer {
+    /// The current message of a connection.
+    Message(QpId),
+    /// The coarse unit with this index.
+    Unit(u32),
 }
 
 /// The messages for one destination, which are sent one after another.
@@ -70,7 +80,7 @@ impl Posted {
 
 impl Egress {
     pub fn is_busy(&self) -> bool {
-        self.unfinished_messages > 0
+        self.unfinished_messages > 0 || !self.units.is_empty()
     }
 
     pub fn is_transferring(&self) -> bool {
@@ -115,9 +125,25 @@ impl Egress {
         }
     }
 
+    #[inline]
+    pub fn post_unit(&mut self, ready: &ReadyMessage, cx: &Context<'_>) {
+        if let Some((index, work)) = self.units.add(ready, cx) {
+            self.link.add(cx.now, Transfer::Unit(index), work);
+        }
+    }
+
     /// Ends the transfers whose last byte leaves now, and starts the messages behind them.
-    pub fn finish_transfers(&mut self, cx: &mut Context<'_>) {
-        while let Some(qp) = self.link.take_finished(cx.now) {
+    pub fn finish_transfers(&mut self, endings: &mut Endings, cx: &mut Context<'_>) {
+        while let Some(transfer) = self.link.take_finished(cx.now) {
+            let qp = match transfer {
+                Transfer::Message(qp) => qp,
+                Transfer::Unit(index) => {
+                    if let Some((next, work)) = self.units.on_sent(index, endings, cx) {
+                        self.link.add(cx.now, Transfer::Unit(next), work);
+                    }
+                    continue;
+                }
+            };
             let connection = self.connections.get_mut(&qp).expect("a transfer has a connection");
             let sequence = connection.messages[connection.sent].posting.sequence;
             cx.send_in_domain(connection.dst, qp, sequence, TransferStep::End);
@@ -147,7 +173,7 @@ impl Egress {
             let is_separated = outages.separate(cx.node, connection.dst);
             if is_separated && connection.suspended_since.is_none() {
                 connection.suspended_since = Some(cx.now);
-                connection.work_left = self.link.remove(cx.now, qp);
+                connection.work_left = self.link.remove(cx.now, Transfer::Message(qp));
                 if !connection.messages.is_empty() {
                     self.give_up_timers.add(cx.now + connection.give_up_after, qp);
                 }
@@ -207,11 +233,12 @@ impl Egress {
             CompletionStatus::Failed => Ending::Failed,
         };
         cx.record(Event::Ended { message, posting: Some(posting), ending });
-        endings.push((message.id, status));
+        endings.push(Outcome::of(message.id, status));
     }
 
     /// Records the messages that are still unfinished at the end of the run.
     pub fn finish(self, cx: &mut Context<'_>) {
+        self.units.finish(cx);
         for posted in in_order(self.connections).flat_map(|(_, it)| it.messages) {
             let ending = Ending::Unfinished(Waiting::ForScaleUp);
             cx.record(Event::Ended {
@@ -234,10 +261,12 @@ impl Egress {
         );
         let sending = in_order(&self.connections)
             .filter(|(_, it)| it.suspended_since.is_none() && it.sent < it.messages.len());
-        let mut on_link = Vec::from_iter(self.link.keys());
+        let mut on_link =
+            Vec::from_iter(self.link.keys().filter(|it| matches!(it, Transfer::Message(_))));
         on_link.sort_unstable();
         invariant!(
-            sending.map(|(&qp, _)| qp).eq(on_link) && self.give_up_timers.is_consistent(),
+            sending.map(|(&qp, _)| Transfer::Message(qp)).eq(on_link)
+                && self.give_up_timers.is_consistent(),
             "its scale-up link is not sending the messages that are ready"
         );
         Ok(())
@@ -246,7 +275,7 @@ impl Egress {
 
 impl Connection {
     /// Starts or resumes the transfer of the current message, if there is one.
-    fn send_current(&mut self, link: &mut FairShare<QpId>, cx: &mut Context<'_>) {
+    fn send_current(&mut self, link: &mut FairShare<Transfer>, cx: &mut Context<'_>) {
         let Some(current) = self.messages.get(self.sent) else { return };
         let Posting { qp, sequence, .. } = current.posting;
         let bytes = current.message.bytes;
@@ -254,6 +283,7 @@ impl Connection {
             let step = TransferStep::Begin { trailer: current.trailer(), bytes };
             cx.send_in_domain(self.dst, qp, sequence, step);
         }
-        link.add(cx.now, qp, self.work_left.take().unwrap_or_else(|| time_on_link(bytes, cx)));
+        let work = self.work_left.take().unwrap_or_else(|| time_on_link(bytes, cx));
+        link.add(cx.now, Transfer::Message(qp), work);
     }
 }

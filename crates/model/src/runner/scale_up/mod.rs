@@ -11,12 +11,15 @@
 //!    have, so the busier end decides, and a lone message takes the latency plus its size over the rate.
 //! 3. `Ack`, on delivery.
 //!
+//! A `coarse` unit needs only one event.
+//!
 //! A crash, a freeze or an isolation takes a GPU's link out of service, which all GPUs of the domain
 //! see at once, as both ends of a cable do. Transfers to and from that GPU are suspended, and go on
 //! when it is back, after a crash from their first bytes. No event is ever lost, so nothing is
 //! retransmitted and nothing can be delivered twice. A message that has been suspended for
 //! `nic.give_up_after` fails.
 
+mod coarse;
 mod egress;
 mod fair_share;
 mod ingress;
@@ -35,7 +38,7 @@ use crate::invariants::{Checked, invariant};
 use crate::packet::{TransferEvent, TransferStep};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
-use crate::workload::ReadyMessage;
+use crate::workload::{ReadyMessage, Role};
 use egress::Egress;
 use ingress::Ingress;
 
@@ -105,9 +108,27 @@ impl ScaleUpLink {
         self.egress.is_transferring() || self.ingress.is_transferring()
     }
 
-    pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
+    /// Returns whether a GPU of the domain is out of service, or will be.
+    pub fn has_outages(&self) -> bool {
+        !self.outages.0.is_empty() || self.changes.next_time() != Time::NEVER
+    }
+
+    /// Sets whether coarse units are recorded, and forgets those that have not been.
+    pub fn keep_totals(&mut self, keeps_totals: bool) {
+        self.egress.units.keep_totals(keeps_totals);
+    }
+
+    /// Begins to send a message of a host that uses coarse units, if it `is_coarse`.
+    #[inline]
+    pub fn post(&mut self, ready: &ReadyMessage, is_coarse: bool, cx: &mut Context<'_>) {
         self.work += ready.message.bytes.min(MAX_WORK_OF_SCALE_UP_TRANSFER);
-        self.egress.post(ready, &self.outages, cx);
+        if matches!(ready.role, Role::Slices { .. } | Role::ForRelay { .. }) {
+            self.egress.post_unit(ready, cx);
+        } else if is_coarse && ready.message.id.is_clear_to_send() {
+            cx.announce_in_domain(ready.message.dst, ready.outcome(ready.status));
+        } else {
+            self.egress.post(ready, &self.outages, cx);
+        }
     }
 
     /// Applies the faults and repairs that are due.
@@ -153,7 +174,7 @@ impl WorkloadRunner {
     #[inline(never)]
     pub(super) fn run_scale_up_timers(&mut self, cx: &mut Context<'_>) {
         let Some(link) = &mut self.scale_up else { return };
-        link.egress.finish_transfers(cx);
+        link.egress.finish_transfers(&mut self.endings, cx);
         link.egress.give_up(&mut self.endings, cx);
         while let Some(trailer) =
             self.scale_up.as_mut().and_then(|it| it.ingress.take_delivered(cx))

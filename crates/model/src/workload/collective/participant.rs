@@ -7,7 +7,7 @@ use super::plan::Schedule;
 use super::{Launch, Plan, ideal, nccl, simai};
 use crate::ids::MessageId;
 use crate::units::Time;
-use crate::workload::{CompletionStatus, Message, ReadyMessage};
+use crate::workload::{CompletionStatus, Granularity, Message, ReadyMessage};
 
 /// The news that a message has ended, as one of its two hosts hears it.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -15,6 +15,8 @@ pub(crate) struct Completion {
     /// The message. The id is always within the range of the operation that it belongs to.
     pub id: MessageId,
     pub kind: CompletionKind,
+    /// See [`ReadyMessage::slices`].
+    pub slices: u32,
     pub status: CompletionStatus,
 }
 
@@ -60,6 +62,13 @@ impl Participant {
             Schedule::Simai(schedule) => Progress::Simai(simai::Progress::new(rank, schedule)),
         };
         Self { early: Some(Vec::new()), progress }
+    }
+
+    /// Sets in what units the rank sends from now on. Only NCCL's steps have coarse ones.
+    pub fn set_granularity(&mut self, granularity: Granularity) {
+        if let Progress::Nccl(progress) = &mut self.progress {
+            progress.set_granularity(granularity);
+        }
     }
 
     /// Begins the operation. If `status` is `Failed`, because something that the rank waited for has

@@ -10,7 +10,7 @@ use crate::message::{ChannelKind, Message};
 use crate::settings::{CollectiveSchedule, Protocol, Settings};
 use crate::topology::Topology;
 use crate::units::{Bytes, Duration};
-use crate::workload::ReadyMessage;
+use crate::workload::{CompletionStatus, ReadyMessage};
 
 /// How one [`Call`] is carried out on one [`Communicator`]. Every repetition of the call can use the
 /// same plan.
@@ -256,6 +256,17 @@ impl Launch<'_> {
             }
             _ => 0,
         }
+    }
+
+    /// Returns the message that is like the message `id`, but for the slice that is `distance` later on its
+    /// connection, if there is one. `id` must be that of a slice or a clear-to-send of NCCL's steps.
+    pub(crate) fn later_slice(
+        &self,
+        id: MessageId,
+        distance: u64,
+        status: CompletionStatus,
+    ) -> Option<ReadyMessage> {
+        nccl::Transport::new(*self).later_slice(id, distance, status)
     }
 
     /// Returns the channel of the message `id`, which must be one of this execution's.

@@ -5,7 +5,7 @@ use serde::{Deserialize, Serialize};
 use super::{Collective, Completion, Participant};
 use crate::units::Time;
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, Load, ReadyMessage, Unsent};
+use crate::workload::{CompletionStatus, Granularity, Load, ReadyMessage, Unsent};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload) struct Rank {
@@ -23,6 +23,7 @@ pub(in crate::workload) struct Rank {
     /// too.
     status: CompletionStatus,
     downtime: Downtime,
+    granularity: Granularity,
 }
 
 impl Rank {
@@ -35,6 +36,14 @@ impl Rank {
             early: Vec::new(),
             status: CompletionStatus::Succeeded,
             downtime,
+            granularity: Granularity::Slices,
+        }
+    }
+
+    pub fn set_granularity(&mut self, granularity: Granularity) {
+        self.granularity = granularity;
+        if let Some(participant) = &mut self.participant {
+            participant.set_granularity(granularity);
         }
     }
 
@@ -79,6 +88,7 @@ impl Rank {
         } else if self.begins_at <= now {
             let launch = job.launch(load, self.iteration);
             let mut participant = Participant::new(self.rank, launch.plan);
+            participant.set_granularity(self.granularity);
             let is_due =
                 |it: &mut Completion| job.iteration_of(load, it.id) == Some(self.iteration);
             for completion in self.early.extract_if(.., is_due) {

@@ -16,7 +16,7 @@ use crate::record::{Ending, OperationRecord, Waiting};
 use crate::units::{Duration, Time};
 use crate::workload::collective::Completion;
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, Load, ReadyMessage, SortedQueue};
+use crate::workload::{CompletionStatus, Granularity, Load, ReadyMessage, SortedQueue};
 use communications::Communications;
 
 /// What an [`Executor`] is given for each event, and where it puts its results.
@@ -61,6 +61,7 @@ pub(in crate::workload) struct Executor {
     ended: VecDeque<Task>,
     timers: SortedQueue<(Time, Timer)>,
     downtime: Downtime,
+    granularity: Granularity,
 }
 
 /// An operation that has become ready.
@@ -102,6 +103,7 @@ impl Executor {
             ended: VecDeque::new(),
             timers: SortedQueue::default(),
             downtime,
+            granularity: Granularity::Slices,
         };
         executor.schedule_iteration(job.start, job);
         executor

@@ -6,7 +6,7 @@ use crate::record::{Ending, OperationRecord};
 use crate::topology::{Link, LinkProperties};
 use crate::units::{Bytes, Rate};
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, LoadKind, ReadyMessage, Workload};
+use crate::workload::{CompletionStatus, LoadKind, Outcome, ReadyMessage, Workload};
 
 /// Every message takes this long, and is acknowledged as it arrives.
 const TRIP_NS: u64 = 1_000;
@@ -73,8 +73,8 @@ fn run(job: Job, lost: Option<u64>) -> Vec<(OperationRecord, u64)> {
         for (_, src, sent) in in_flight.extract_if(.., |(at, ..)| *at == now) {
             let (id, dst) = (sent.message.id, sent.message.dst.index());
             let status = if lost == Some(id.0) { CompletionStatus::Failed } else { sent.status };
-            hosts[dst].on_message_completed(now, id, status, &loads, &mut ready[dst]);
-            hosts[src].on_message_acked(now, id, status, &loads, &mut ready[src]);
+            hosts[dst].on_message_completed(now, Outcome::of(id, status), &loads, &mut ready[dst]);
+            hosts[src].on_message_acked(now, Outcome::of(id, status), &loads, &mut ready[src]);
         }
         for (src, (host, mut ready)) in hosts.iter_mut().zip(ready).enumerate() {
             host.take_due(now, &loads, &mut ready);

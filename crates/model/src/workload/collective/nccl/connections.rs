@@ -29,6 +29,10 @@ pub(super) struct Inbound {
     pub slices: u64,
     pub received: InOrderCount,
     pub consumed: u64,
+    /// How many slices the sender has been cleared to send.
+    pub cleared: u64,
+    /// How many stripes of all slices have yet to arrive.
+    missing: u64,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -37,6 +41,7 @@ pub(super) struct Outbound {
     pub thread_group: u32,
     /// The first leg of the connection's slices.
     pub leg: Leg,
+    pub slices: u64,
     pub slicing: Slicing,
     pub cleared: InOrderCount,
     pub produced: u64,
@@ -60,7 +65,7 @@ impl InOrderCount {
     /// Counts one of the `messages` of `slice`.
     pub fn add(&mut self, slice: u64, messages: u8) {
         let index = slice.wrapping_sub(self.complete);
-        // The records from which a host resumes a workload may lack a slice, which then never completes.
+        // A slice is beyond the window if earlier ones came in a coarse unit, and were not counted here.
         if index < SLOTS {
             self.partial += 1 << (8 * index);
         }
@@ -71,7 +76,29 @@ impl InOrderCount {
     }
 }
 
+impl Inbound {
+    /// Counts one stripe of so many `slices`, from `first` on.
+    pub fn receive(&mut self, first: u64, slices: u32) {
+        self.missing -= u64::from(slices);
+        if slices == 1 {
+            self.received.add(first, self.back.stripes);
+        }
+    }
+
+    /// Returns whether everything has arrived, but in coarse units, which leave no steps to take.
+    pub fn has_arrived_in_units(&self) -> bool {
+        self.missing == 0 && self.received.complete < self.slices
+    }
+}
+
 impl Outbound {
+    /// Counts the clear-to-sends of so many `slices`, from `first` on.
+    pub fn clear(&mut self, first: u64, slices: u32) {
+        for slice in first..first + u64::from(slices) {
+            self.cleared.add(slice, 1);
+        }
+    }
+
     /// Returns whether the send buffer, which holds a `window` of slices, can take another.
     pub fn has_room(&self, window: u64) -> bool {
         self.produced < self.acked.complete + window
@@ -99,13 +126,16 @@ impl Connections {
     pub fn open_inbound(&mut self, path: &Path, thread_group: u32) -> u32 {
         let index = self.inbound_indexes(path.id).find(|&it| self.inbound[it].is_none());
         let index = index.expect("the pattern has counted its connections");
+        let back = path.backwards(path.legs() - 1);
         self.inbound[index] = Some(Inbound {
             id: path.id,
             thread_group,
-            back: path.backwards(path.legs() - 1),
+            back,
             slices: path.connection.slices,
             received: InOrderCount::default(),
             consumed: 0,
+            cleared: path.cleared_at_start,
+            missing: path.connection.slices * u64::from(back.stripes),
         });
         index as u32
     }
@@ -117,6 +147,7 @@ impl Connections {
             id: path.id,
             thread_group,
             leg: path.forwards(0),
+            slices: path.connection.slices,
             slicing: path.connection.slicing,
             cleared: InOrderCount { complete: path.cleared_at_start, partial: 0 },
             produced: 0,

@@ -3,7 +3,8 @@
 //! `rings` and `sends` count the channels, the `tuner` chooses how a call is carried out, and this file
 //! turns that into a [`Schedule`]. The `ring`, the `tree` and the `direct` sends each implement a `pattern`, which says who sends which
 //! slices to whom. The `transport` turns a slice into messages, and `progress` decides when a rank may
-//! send it. A ring inside one scale-up domain is `collapsed` instead.
+//! send it. A ring inside one scale-up domain is `collapsed` instead. For an engine without packets,
+//! `units` joins the slices of a connection into one message.
 
 mod any_pattern;
 mod collapsed;
@@ -18,6 +19,7 @@ mod totals;
 mod transport;
 mod tree;
 mod tuner;
+mod units;
 
 use serde::{Deserialize, Serialize};
 
@@ -29,9 +31,9 @@ pub(super) use transport::Transport;
 use super::{Algorithm, Call, Communicator, Operation};
 use crate::ids::Priority;
 use crate::invalid::{Invalid, require};
-use crate::settings::{NcclSettings, Protocol, Settings};
+use crate::settings::{NcclSettings, Protocol, QpCount, Settings};
 use crate::topology::{ScaleUp, Topology};
-use crate::units::{Bytes, Duration};
+use crate::units::{Bytes, Duration, Rate};
 use any_pattern::AnyPattern;
 use pattern::{Pattern, part};
 use rings::Rings;
@@ -66,6 +68,9 @@ pub(super) struct Schedule {
     max_slices: u64,
     /// How many slices fit into the buffer of a connection.
     window: u64,
+    /// The longest round trip on which the windows of all sends together keep a NIC busy. It is `None` if
+    /// the slices of a connection cannot be joined into one coarse unit for each stripe.
+    covered_round_trip: Option<Duration>,
     /// How many rounds of an all-to-all run at once.
     concurrent_rounds: u32,
     /// How many messages a slice is split into, each on its own QP, if it crosses the network.
@@ -114,6 +119,7 @@ impl Schedule {
             slices_per_chunk: 1,
             max_slices: 0,
             window: SLOTS,
+            covered_round_trip: None,
             concurrent_rounds: 1,
             stripes: stripes.clamp(1, MAX_STRIPES) as u8,
             max_legs: communicator.max_legs(),
@@ -127,6 +133,12 @@ impl Schedule {
         let share = schedule.share(call.bytes, 0);
         if algorithm == Algorithm::Direct {
             schedule.plan_sends(call, communicator, topology, nccl);
+            // Slices that take several QPs in turn use more paths than one message can.
+            if settings.nic.qps != QpCount::PerMessage && nccl.qps(&settings.nic, ports) == stripes
+            {
+                let nic_rate = Rate::from_bps(communicator.slowest_nic(topology));
+                schedule.covered_round_trip = schedule.round_trip_covered_at(nic_rate);
+            }
         } else if algorithm == Algorithm::Tree || call.operation.has_root() {
             schedule.chunk = match (call.chunk, algorithm) {
                 (Some(chunk), _) => call.checked_chunk(chunk)?.min(buffer),

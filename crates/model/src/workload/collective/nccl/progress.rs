@@ -14,7 +14,7 @@ use super::pattern::{ConnectionId, Pattern, Steps};
 use super::transport::{Address, Transport};
 use crate::units::Time;
 use crate::workload::collective::{Completion, CompletionKind, Launch};
-use crate::workload::{CompletionStatus, Message, ReadyMessage, Role, SortedQueue};
+use crate::workload::{CompletionStatus, Granularity, Message, ReadyMessage, Role, SortedQueue};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload::collective) struct Progress {
@@ -33,11 +33,13 @@ struct Shared {
     status: CompletionStatus,
     /// When the rank's start-up latency has passed.
     started_at: Time,
+    granularity: Granularity,
     connections: Connections,
     /// How many messages have been posted and not acknowledged, in all stages together.
     unacked: u64,
-    /// The slices and clear-to-sends that have arrived before their stages have begun.
-    early: Vec<Address>,
+    /// The slices and clear-to-sends that have arrived before their stages have begun, each with
+    /// the number of slices that it stands for.
+    early: Vec<(Address, u32)>,
     /// When the latency of a slice will have passed, for each thread group.
     timers: SortedQueue<(Time, u32)>,
 }
@@ -60,18 +62,32 @@ struct Event<'a> {
     ready: &'a mut Vec<ReadyMessage>,
 }
 
+/// How much has been posted on an outbound connection.
+enum Posted {
+    /// Not all slices that have been produced.
+    Some,
+    AllProduced,
+    /// All its slices, in coarse units. It is the only connection of its stage.
+    WholeConnection,
+}
+
 impl Progress {
     pub fn new(rank: usize) -> Self {
         let shared = Shared {
             rank,
             status: CompletionStatus::Succeeded,
             started_at: Time::NEVER,
+            granularity: Granularity::Slices,
             connections: Connections::default(),
             unacked: 0,
             early: Vec::new(),
             timers: SortedQueue::default(),
         };
         Self { thread_groups: Vec::new(), running: 0, shared }
+    }
+
+    pub fn set_granularity(&mut self, granularity: Granularity) {
+        self.shared.granularity = granularity;
     }
 
     pub fn begin(
@@ -153,7 +169,11 @@ impl Progress {
             while shared.try_step(group, event) {}
             let mut is_complete = group.steps.next().is_none();
             for &index in &group.outbound {
-                is_complete &= shared.post_due_slices(index, event);
+                match shared.post_due_slices(index, event) {
+                    Posted::Some => is_complete = false,
+                    Posted::AllProduced => {}
+                    Posted::WholeConnection => is_complete = true,
+                }
             }
             if !is_complete {
                 return;
@@ -177,7 +197,7 @@ impl Shared {
             && let Some(inbound) = self.connections.find_inbound(id)
         {
             self.status = self.status.max(completion.status);
-            inbound.received.add(slice, inbound.back.stripes);
+            inbound.receive(slice, completion.slices);
             return Some(inbound.thread_group);
         }
         if event.transport.forward_at(address, completion, event.ready) {
@@ -189,7 +209,7 @@ impl Shared {
             || self.status == CompletionStatus::Failed;
         match (completion.kind, self.connections.outbound_in_place_of(id)) {
             (CompletionKind::Acked, Some(outbound)) => {
-                self.unacked -= 1;
+                self.unacked -= u64::from(completion.slices);
                 let was_full = !outbound.has_room(event.transport.schedule.window);
                 if outbound.id == id {
                     outbound.acked.add(slice, outbound.leg.stripes);
@@ -198,11 +218,11 @@ impl Shared {
             }
             (CompletionKind::Cleared, Some(outbound)) if outbound.id == id => {
                 let was_awaited = outbound.cleared.complete < outbound.produced;
-                outbound.cleared.add(slice, 1);
+                outbound.clear(slice, completion.slices);
                 (was_awaited || may_be_due).then_some(outbound.thread_group)
             }
             _ => {
-                self.early.push(address);
+                self.early.push((address, completion.slices));
                 None
             }
         }
@@ -215,26 +235,25 @@ impl Shared {
         &mut self,
         number: u32,
         stage_index: u32,
-        Event { transport, ready, .. }: &mut Event<'_>,
+        event: &mut Event<'_>,
     ) -> Option<ThreadGroup> {
+        let transport = event.transport;
         let stage = transport.pattern().stage(self.rank, number, stage_index)?;
         let (mut inbound, mut outbound) = (SmallVec::new(), SmallVec::new());
         for id in stage.inbound {
             let path = transport.path(id);
             let index = self.connections.open_inbound(&path, number);
             let state = self.connections.inbound(index);
-            for slice in take_early(&mut self.early, id) {
-                state.received.add(slice, state.back.stripes);
+            for (first, slices) in take_early(&mut self.early, id) {
+                state.receive(first, slices);
             }
-            for slice in path.cleared_at_start..transport.schedule.window.min(state.slices) {
-                ready.push(transport.clear_to_send(state.back, slice, self.status));
-            }
+            self.offer_free_slots(index, event);
             inbound.push(index);
         }
         for id in stage.outbound {
             let index = self.connections.open_outbound(&transport.path(id), number);
-            for slice in take_early(&mut self.early, id) {
-                self.connections.outbound(index).cleared.add(slice, 1);
+            for (first, slices) in take_early(&mut self.early, id) {
+                self.connections.outbound(index).clear(first, slices);
             }
             outbound.push(index);
         }
@@ -249,6 +268,9 @@ impl Shared {
         for &index in inbound {
             let state = self.connections.inbound(index);
             if state.consumed == state.received.complete {
+                if state.has_arrived_in_units() {
+                    group.steps = Steps::default();
+                }
                 return false;
             }
         }
@@ -259,44 +281,83 @@ impl Shared {
             }
         }
         for &index in inbound {
-            let state = self.connections.inbound(index);
-            let next = state.consumed + schedule.window;
-            state.consumed += 1;
-            if next < state.slices {
-                event.ready.push(event.transport.clear_to_send(state.back, next, self.status));
-            }
+            self.connections.inbound(index).consumed += 1;
+            self.offer_free_slots(index, event);
         }
         for &index in outbound {
             let state = self.connections.outbound(index);
             state.produce(now);
             let due = now.max(self.started_at) + schedule.delay(state.leg.is_in_domain);
             if due > now && self.status == CompletionStatus::Succeeded {
-                self.timers.add((due, group.number));
+                self.timers.add_unless_last((due, group.number));
             }
         }
         group.steps.advance();
         true
     }
 
-    /// Posts the slices of a connection that are due and cleared, and returns whether none is left waiting.
-    fn post_due_slices(&mut self, index: u32, event: &mut Event<'_>) -> bool {
-        let (state, transport) = (self.connections.outbound(index), &event.transport);
+    /// Sends clear-to-sends for the slots of an inbound connection's buffer that have become free.
+    #[inline]
+    fn offer_free_slots(&mut self, index: u32, Event { transport, ready, .. }: &mut Event<'_>) {
+        let (state, window) = (self.connections.inbound(index), transport.schedule.window);
+        let end = state.slices.min(state.consumed + window);
+        if !self.granularity.is_coarse() {
+            while state.cleared < end {
+                ready.push(transport.clear_to_send(state.back, state.cleared, self.status));
+                state.cleared += 1;
+            }
+            return;
+        }
+        // Inside a domain, half of a window is ample to keep a connection busy.
+        let least =
+            if state.back.is_in_domain && end < state.slices { window.div_ceil(2) } else { 1 };
+        if state.cleared + least <= end {
+            let role = Role::ClearToSends { count: (end - state.cleared) as u32 };
+            let first = transport.clear_to_send(state.back, state.cleared, self.status);
+            ready.push(ReadyMessage { role, ..first });
+            state.cleared = end;
+        }
+    }
+
+    /// Posts the slices of a connection that are due and cleared.
+    fn post_due_slices(&mut self, index: u32, event: &mut Event<'_>) -> Posted {
+        let (state, transport) = (self.connections.outbound(index), event.transport);
+        let has_failed = self.status == CompletionStatus::Failed;
         while let Some(since) = state.next_cleared() {
             let due = self.started_at.max(since) + transport.schedule.delay(state.leg.is_in_domain);
-            if due > event.now && self.status == CompletionStatus::Succeeded {
+            if due > event.now && !has_failed {
                 break;
             }
+            let mut role = Role::Held { since };
+            if self.granularity.is_coarse() && !has_failed && transport.may_be_coarse(state.leg) {
+                if state.posted == 0
+                    && transport.schedule.has_units(self.granularity)
+                    && let Some(messages) = transport.post_units(state.id, since, event.ready)
+                {
+                    self.unacked += messages;
+                    return Posted::WholeConnection;
+                }
+                role = Role::Slices {
+                    since,
+                    count: 1,
+                    window: 1,
+                    is_last: state.posted + 1 == state.slices,
+                };
+            }
             for message in transport.stripes(state.leg, &state.slicing, state.posted) {
-                event.ready.push(state.leg.data(message, self.status, Role::Held { since }));
+                event.ready.push(state.leg.data(message, self.status, role));
             }
             self.unacked += u64::from(state.leg.stripes);
             state.posted += 1;
         }
-        state.posted == state.produced
+        if state.posted == state.produced { Posted::AllProduced } else { Posted::Some }
     }
 }
 
-/// Removes what has arrived `early` for the connection `id`, and returns the slices that it was for.
-fn take_early(early: &mut Vec<Address>, id: ConnectionId) -> impl Iterator<Item = u64> {
-    early.extract_if(.., move |it| it.connection == id).map(|it| it.slice)
+/// Removes what has arrived `early` for the connection `id`. Returns the first slice of each, and their number.
+fn take_early(
+    early: &mut Vec<(Address, u32)>,
+    id: ConnectionId,
+) -> impl Iterator<Item = (u64, u32)> {
+    early.extract_if(.., move |it| it.0.connection == id).map(|(it, slices)| (it.slice, slices))
 }

@@ -12,7 +12,7 @@ use super::any_pattern::AnyPattern;
 use super::pattern::{Connection, ConnectionId, Pattern, Slicing, part};
 use crate::ids::{MessageId, NodeId};
 use crate::message::{ChannelKind, Message};
-use crate::units::Bytes;
+use crate::units::{Bytes, Time};
 use crate::workload::collective::communicator::Route;
 use crate::workload::collective::{Completion, CompletionKind, Launch, SliceRoute, plan};
 use crate::workload::{CompletionStatus, ReadyMessage, Role};
@@ -22,8 +22,9 @@ use crate::workload::{CompletionStatus, ReadyMessage, Role};
 pub const CLEAR_TO_SEND_BYTES: Bytes = Bytes(64);
 
 /// One execution of a schedule.
+#[derive(Clone, Copy)]
 pub(in crate::workload::collective) struct Transport<'a> {
-    launch: Launch<'a>,
+    pub(super) launch: Launch<'a>,
     pub(super) schedule: &'a Schedule,
 }
 
@@ -129,11 +130,12 @@ impl<'a> Transport<'a> {
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
         match completion.kind {
-            CompletionKind::Received => self.forward_data(address, completion.status, ready),
+            CompletionKind::Received => self.forward_data(address, completion, ready),
             CompletionKind::Cleared if address.leg > 0 => {
                 let leg = self.path(address.connection).backwards(address.leg - 1);
                 let onward = self.clear_to_send(leg, address.slice, completion.status);
-                ready.push(ReadyMessage { role: Role::Plain, ..onward });
+                let role = Role::ClearToSends { count: completion.slices };
+                ready.push(ReadyMessage { role, ..onward });
                 true
             }
             CompletionKind::Cleared | CompletionKind::Acked => address.leg > 0,
@@ -143,12 +145,14 @@ impl<'a> Transport<'a> {
     fn forward_data(
         &self,
         Address { connection, slice, leg, stripe }: Address,
-        status: CompletionStatus,
+        Completion { slices, status, .. }: Completion,
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
         let path = self.path(connection);
         let is_relay = leg + 1 < path.legs();
-        if is_relay && let Some((_, message)) = self.stripe(&path, slice, leg + 1, stripe) {
+        if is_relay && slices > 1 {
+            self.append_units(&path, leg + 1, Time::NEVER, status, ready);
+        } else if is_relay && let Some((_, message)) = self.stripe(&path, slice, leg + 1, stripe) {
             ready.push(path.first_leg.data(message, status, Role::Plain));
         }
         is_relay
@@ -212,7 +216,13 @@ impl<'a> Transport<'a> {
     }
 
     /// Returns one stripe of a slice on one leg of its route, with its sender.
-    fn stripe(&self, path: &Path, slice: u64, leg: u8, stripe: u8) -> Option<(NodeId, Message)> {
+    pub(super) fn stripe(
+        &self,
+        path: &Path,
+        slice: u64,
+        leg: u8,
+        stripe: u8,
+    ) -> Option<(NodeId, Message)> {
         let mut stripes = self.stripes(path.forwards(leg), &path.connection.slicing, slice);
         Some((path.route[usize::from(leg)], stripes.nth(stripe.into())?))
     }
@@ -237,7 +247,7 @@ impl<'a> Transport<'a> {
     }
 
     /// Returns a message of these `bytes` that has the id of the first stripe of `slice` on `leg`.
-    fn message(&self, leg: Leg, slice: u64, bytes: Bytes) -> Message {
+    pub(super) fn message(&self, leg: Leg, slice: u64, bytes: Bytes) -> Message {
         let in_slice = u64::from(leg.number) * u64::from(self.schedule.stripes);
         let id = MessageId(leg.first_id.0 + slice * self.schedule.ids_per_slice() + in_slice);
         Message { id, dst: leg.dst, bytes, priority: self.launch.priority, tag: self.launch.tag }

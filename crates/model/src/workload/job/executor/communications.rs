@@ -52,6 +52,11 @@ impl Communications {
         self.indexes.values().map(|&index| &self.all[index])
     }
 
+    /// Iterates in no particular order.
+    pub fn iter_mut(&mut self) -> impl Iterator<Item = &mut Communication> {
+        self.all.iter_mut()
+    }
+
     pub fn insert(&mut self, communication: Communication) {
         self.recent = self.all.len();
         self.indexes.insert(communication.ids.start, self.recent);

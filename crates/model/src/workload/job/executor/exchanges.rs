@@ -7,9 +7,18 @@ use crate::message::Waiting;
 use crate::units::Time;
 use crate::workload::collective::{Completion, CompletionKind, Participant};
 use crate::workload::job::{Exchange, Job};
-use crate::workload::{Load, Unsent};
+use crate::workload::{Granularity, Load, Unsent};
 
 impl Executor {
+    pub fn set_granularity(&mut self, granularity: Granularity) {
+        self.granularity = granularity;
+        for communication in self.communications.iter_mut() {
+            if let State::Participant { participant, .. } = &mut communication.state {
+                participant.set_granularity(granularity);
+            }
+        }
+    }
+
     /// Adds the messages of the operations under way that have not been handed to the NIC.
     pub fn add_remaining(&self, load: &Load, job: &Job, unsent: &mut Unsent) {
         let waiting = Waiting::ForEarlierStep;
@@ -41,6 +50,7 @@ impl Executor {
             let position = launch.communicator.hosts().iter().position(|&member| member == host);
             let position = position.expect("a rank is in its communicators");
             let mut participant = Participant::new(position, launch.plan);
+            participant.set_granularity(self.granularity);
             for completion in self.early.remove(&ids.start).unwrap_or_default() {
                 participant.on_completion(now, completion, launch, cx.ready);
             }

@@ -1,0 +1,115 @@
+//! The messages that a workload gives to the network.
+
+use serde::{Deserialize, Serialize};
+
+use crate::ids::MessageId;
+use crate::message::{CompletionStatus, Message, Outcome, Subscribers};
+use crate::units::{Bytes, Duration, Time};
+
+/// A message that is ready to be posted, because its start time has come and its dependencies are
+/// resolved.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct ReadyMessage {
+    /// What to send.
+    pub message: Message,
+    pub(crate) subscribers: Subscribers,
+    /// `Failed` if any dependency failed. The message is then not sent, and fails too.
+    pub(crate) status: CompletionStatus,
+    /// The collective's channel. Each channel has its own QPs to the destination.
+    pub channel: u8,
+    pub(crate) role: Role,
+}
+
+/// What a message is to its collective. This decides what is recorded when it is posted.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum Role {
+    Plain,
+    /// The sender has had the data `since` then, and has waited for software or for a clear-to-send.
+    Held {
+        since: Time,
+    },
+    /// This clear-to-send lets so many `messages` be sent, which have consecutive ids from `first`.
+    ClearToSend {
+        first: MessageId,
+        messages: u16,
+    },
+    /// A coarse unit, which is one stripe of `count` consecutive slices. It has the id of the first.
+    Slices {
+        /// Since when the sender has had the data, or [`Time::NEVER`] if it is a relay.
+        since: Time,
+        count: u32,
+        /// How many of the slices may be in flight.
+        window: u8,
+        /// Whether the connection has no more.
+        is_last: bool,
+    },
+    /// A coarse unit on its way to a relay, which is all `stripes` of all `count` slices of a connection.
+    /// The relay begins to pass it on when the first slice has arrived.
+    ForRelay {
+        since: Time,
+        count: u32,
+        stripes: u8,
+    },
+    /// The clear-to-sends of `count` consecutive slices. It has the id of the first.
+    ClearToSends {
+        count: u32,
+    },
+}
+
+impl ReadyMessage {
+    pub(super) fn new(message: Message, status: CompletionStatus) -> Self {
+        Self { message, subscribers: Subscribers::new(), status, channel: 0, role: Role::Plain }
+    }
+
+    /// Returns how many messages of a packet run this one stands for. Only a runner that
+    /// [uses coarse units](crate::WorkloadRunner::use_coarse_units) makes any that stand for several.
+    #[inline]
+    pub fn slices(&self) -> u32 {
+        match self.role {
+            Role::Slices { count, .. }
+            | Role::ForRelay { count, .. }
+            | Role::ClearToSends { count } => count,
+            Role::Plain | Role::Held { .. } | Role::ClearToSend { .. } => 1,
+        }
+    }
+
+    /// Returns how much of the payload may be unacknowledged, if this is a coarse unit that is larger than
+    /// NCCL's window.
+    #[inline]
+    pub fn window(&self) -> Option<Bytes> {
+        let Role::Slices { count, window, .. } = self.role else { return None };
+        (count > window.into())
+            .then(|| Bytes(self.message.bytes.0.div_ceil(count.into()) * u64::from(window)))
+    }
+
+    /// Returns since when the sender has had the data of a coarse unit. No record says so.
+    #[inline]
+    pub fn ready_at(&self) -> Option<Time> {
+        match self.role {
+            Role::Slices { since, .. } | Role::ForRelay { since, .. } => {
+                Some(since).filter(|&it| it != Time::NEVER)
+            }
+            _ => None,
+        }
+    }
+
+    pub(crate) fn outcome(&self, status: CompletionStatus) -> Outcome {
+        Outcome { id: self.message.id, slices: self.slices(), status }
+    }
+}
+
+/// In what units NCCL's collectives send.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Granularity {
+    /// Each stripe of a slice is a message, and so is each clear-to-send.
+    #[default]
+    Slices,
+    /// One message may stand for several. `round_trip` is the longest of the unloaded network.
+    Coarse { round_trip: Duration },
+}
+
+impl Granularity {
+    pub fn is_coarse(self) -> bool {
+        matches!(self, Self::Coarse { .. })
+    }
+}
