@@ -20,6 +20,7 @@ use fabric_study::sweep::SweepFolder;
 use fabric_study::{BatchControl, Question, Retention, SearchKind, SearchRuns, reports};
 
 pub use fabric_model::units::Bytes;
+pub use fabric_study::SearchProgress;
 pub use fabric_study::advise::{Advised, Advising};
 pub use fabric_study::buffer::{BufferSizes, SizedScheme, Sizing};
 pub use fabric_study::tune::{Confirmation, Gain, Tuned, TunedScheme, Tuning};

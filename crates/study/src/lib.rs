@@ -38,6 +38,7 @@ pub mod sweep;
 mod text;
 pub mod tune;
 mod values;
+mod weak_points;
 
 pub use busiest_link::BusiestLink;
 pub use cores::usable_cores;
@@ -49,7 +50,7 @@ pub use job::{BUILD, InputFile, Job, JobFactory, Key, MEASURING};
 pub use local::{LocalRunner, Retention};
 pub use plan_file::{Plan, PlanFile, planned_beside};
 pub use planner::{Overrides, Planner, Seeds};
-pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage};
+pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage, SearchProgress};
 pub use progress_file::ProgressFile;
 pub use question::{Question, SearchKind};
 pub use recovery::{Recovery, ensure_resumable, other_input};
@@ -58,5 +59,6 @@ pub use runner::{Batch, BatchManifest, JobEntry, Outcome, Runner};
 pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;
 pub use values::{Axis, Range, Values};
+pub use weak_points::WeakPoint;
 
 use text::{name_seeds, text_table};

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use fabric_verdict::advice::Advice;
 use serde::{Deserialize, Serialize};
 
 use crate::Outcome;
@@ -32,6 +33,20 @@ pub struct Progress<'a> {
     /// If the batch is a step of a search, which runs it has and what they are for, as in "Runs 3 to
     /// 7: confirming on 5 new seeds".
     pub step: Option<&'a str>,
+    /// If the batch is a step of a search for advice, how far that has come.
+    pub search: Option<SearchProgress<'a>>,
+}
+
+/// How far a search for advice has come.
+#[derive(Debug, Clone, Copy)]
+#[non_exhaustive]
+pub struct SearchProgress<'a> {
+    /// What it had found before this batch. The outcome is `Meets` once only the stress tests are left.
+    pub advice: &'a Advice,
+    /// The runs that it has simulated. One that is under way counts in part.
+    pub runs_simulated: f64,
+    /// A guess of the runs that it still needs, if it soon finds an answer.
+    pub runs_left: f64,
 }
 
 /// How far one run on this machine has come.
@@ -104,7 +119,7 @@ impl Progress<'_> {
     pub(crate) fn new(counts: RunCounts, partial_runs: f64) -> Self {
         let behind = (counts.done + counts.failed) as f64 + partial_runs;
         let fraction = (behind / counts.total.max(1) as f64).clamp(0.0, 1.0);
-        Self { counts, fraction, run: None, step: None }
+        Self { counts, fraction, run: None, step: None, search: None }
     }
 }
 

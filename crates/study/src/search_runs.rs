@@ -3,9 +3,12 @@
 use std::path::Path;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use fabric_verdict::advice::Advice;
+
 use crate::sweep::Table;
 use crate::{
     Batch, BatchControl, Error, Job, MeasuredRun, Outcome, Overrides, Progress, RunCounts, Runner,
+    SearchProgress,
 };
 
 /// All the runs of one search.
@@ -19,6 +22,8 @@ pub struct SearchRuns<'a> {
     reused: u64,
     /// What the next batch is for.
     purpose: Option<String>,
+    /// The advice so far, and how many runs are expected after the next batch.
+    interim: Option<(Advice, u64)>,
 }
 
 /// One scheme with one choice of settings, on several seeds.
@@ -32,12 +37,17 @@ impl<'a> SearchRuns<'a> {
     /// `control` is told of each batch's progress in turn.
     pub fn new(name: String, runner: &'a dyn Runner, control: &'a BatchControl<'a>) -> Self {
         let all = Batch { name, ..Batch::default() };
-        Self { runner, control, all, outcomes: Vec::new(), reused: 0, purpose: None }
+        Self { runner, control, all, outcomes: Vec::new(), reused: 0, purpose: None, interim: None }
     }
 
     /// Says what the next batch is for, in words that the reports of its progress will carry.
     pub(crate) fn announce(&mut self, purpose: String) {
         self.purpose = Some(purpose);
+    }
+
+    /// Has the reports of progress carry this `advice`, and expect so many `later_runs` after each batch.
+    pub(crate) fn publish(&mut self, advice: Advice, later_runs: u64) {
+        self.interim = Some((advice, later_runs));
     }
 
     /// How many of the runs so far were found among the runner's stored results.
@@ -84,9 +94,17 @@ impl<'a> SearchRuns<'a> {
             if first == last { format!("Run {last}") } else { format!("Runs {first} to {last}") };
         let step = self.purpose.take().map(|purpose| format!("{numbers}: {purpose}"));
         let (reused, report) = (AtomicUsize::new(0), self.control.on_progress);
+        let earlier_runs = (self.outcomes.len() as u64 - self.reused) as f64;
         let on_progress = |progress: &Progress<'_>| {
             reused.store(progress.counts.reused, Ordering::Relaxed);
-            report(&Progress { step: step.as_deref(), ..*progress });
+            let RunCounts { total, reused, .. } = progress.counts;
+            let behind = progress.fraction * total as f64;
+            let search = self.interim.as_ref().map(|(advice, later_runs)| SearchProgress {
+                advice,
+                runs_simulated: (earlier_runs + behind - reused as f64).max(0.0),
+                runs_left: total as f64 - behind + *later_runs as f64,
+            });
+            report(&Progress { step: step.as_deref(), search, ..*progress });
         };
         let control = BatchControl { on_progress: &on_progress, ..*self.control };
         self.outcomes.extend(self.runner.run(batch, &control)?);

@@ -6,6 +6,7 @@
 // The helpers are shared with tests that only `main.rs` runs.
 #![allow(dead_code)]
 
+mod auto_seeds;
 mod backoffs;
 mod campaign;
 mod causes;

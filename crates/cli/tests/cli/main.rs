@@ -2,6 +2,7 @@
 
 mod advice;
 mod advice_page;
+mod auto_seeds;
 mod backoffs;
 mod bad_input;
 mod buffers;

@@ -1,4 +1,4 @@
-//! Turns the trials of a search that has ended into its advice.
+//! Turns the trials of a search into its advice.
 
 use fabric_config::export::{Omission, omissions};
 use fabric_config::rounding::Rounding;
@@ -24,17 +24,36 @@ pub(super) enum Conclusion {
 
 /// Of the search's runs, `reused_runs` were found done.
 pub(super) fn of(mut driver: Driver, conclusion: Conclusion, reused_runs: u64) -> Advised {
-    let open_purchases = match conclusion {
-        Conclusion::Meets { id, .. } => driver.open_purchases(id),
-        _ => 0,
+    let best = conclusion.best(&driver);
+    let advice = advice(&mut driver, conclusion, reused_runs);
+    let Driver { trials, baselines, confirmer, .. } = driver;
+    // The seed draws the load, so the same load needs the same seed.
+    let job = trials.job(best.unwrap_or(baselines[0]), trials.first_seed);
+    let scenario = format!("{}\n{}", header(&advice), scenario_file::shortened(&job));
+    let warnings = trials.warnings(best, confirmer.next_seed);
+    Advised { advice, scenario, files: job.files, warnings }
+}
+
+impl Conclusion {
+    /// The trial that the advice is about, unless none has been run.
+    fn best(&self, driver: &Driver) -> Option<TrialId> {
+        match *self {
+            Self::Meets { id, .. } | Self::NotFound(Reason::Unconfirmed(id)) => Some(id),
+            Self::NotFound(Reason::UnderWay) => driver.best_pass().or_else(|| driver.trials.best()),
+            Self::NotFound(_) | Self::Impossible(_) => driver.trials.best(),
+        }
+    }
+}
+
+/// The advice of a search that has come to this `conclusion`, which may be an interim one.
+pub(super) fn advice(driver: &mut Driver, conclusion: Conclusion, reused_runs: u64) -> Advice {
+    let (outcome, open_purchases) = match conclusion {
+        Conclusion::Meets { id, .. } => (Outcome::Meets, driver.open_purchases(id)),
+        Conclusion::NotFound(_) => (Outcome::NotFound, 0),
+        Conclusion::Impossible(_) => (Outcome::Impossible, 0),
     };
-    let Driver { mut trials, baselines, confirmer, .. } = driver;
-    let (outcome, best) = match conclusion {
-        Conclusion::Meets { id, .. } => (Outcome::Meets, Some(id)),
-        Conclusion::NotFound(Reason::Unconfirmed(id)) => (Outcome::NotFound, Some(id)),
-        Conclusion::NotFound(_) => (Outcome::NotFound, trials.best()),
-        Conclusion::Impossible(_) => (Outcome::Impossible, trials.best()),
-    };
+    let best = conclusion.best(driver);
+    let Driver { trials, baselines, confirmer, .. } = driver;
     let mut search_seeds = trials.search_seeds.clone();
     search_seeds.sort_unstable();
     let written = best.unwrap_or(baselines[0]);
@@ -45,16 +64,16 @@ pub(super) fn of(mut driver: Driver, conclusion: Conclusion, reused_runs: u64) -
         reused_runs,
         budget: trials.budget,
         scenario: trials[written].candidate.scenario.name().to_owned(),
-        premises: premises(&trials, written),
+        premises: premises(trials, written),
         currency: trials[written].candidate.scenario.advise().currency.clone(),
         requirements: trials.goal.requirements.clone(),
         search_seeds,
         first_unused_seed: confirmer.next_seed,
         baselines: baselines.iter().filter_map(|&id| trials[id].result.clone()).collect(),
-        best: best.map(|id| configuration(&mut trials, id)),
+        best: best.map(|id| configuration(trials, id)),
         impossible: Vec::new(),
-        trials: listed_trials(&trials),
-        notes: notes(&trials, written, &conclusion),
+        trials: listed_trials(trials),
+        notes: notes(trials, written, &conclusion),
     };
     advice.notes.splice(..0, trials.note_on_domains([written], confirmer.next_seed));
     if open_purchases > 0 {
@@ -73,12 +92,7 @@ pub(super) fn of(mut driver: Driver, conclusion: Conclusion, reused_runs: u64) -
         _ => {}
     }
     advice.headline = advice.write_headline();
-
-    // The seed draws the load, so the same load needs the same seed.
-    let job = trials.job(written, trials.first_seed);
-    let scenario = format!("{}\n{}", header(&advice), scenario_file::shortened(&job));
-    let warnings = trials.warnings(best, confirmer.next_seed);
-    Advised { advice, scenario, files: job.files, warnings }
+    advice
 }
 
 fn premises(trials: &Trials, id: TrialId) -> Premises {
@@ -195,7 +209,7 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
     match conclusion {
         Conclusion::Meets { .. } => {
             let others = trials.tried().filter(|(_, it)| it.passes());
-            let cheaper = others.filter(|(_, it)| it.candidate.expense() < candidate.expense());
+            let cheaper = others.filter(|(_, it)| it.expense() < trials[best].expense());
             if let Some((_, Trial { candidate, .. })) = cheaper.max_by_key(|(_, it)| it.runs.len()) {
                 let titles = Vec::from_iter(candidate.changes.iter().map(|it| &it.title[..]));
                 let with = if titles.is_empty() { "no change".into() } else { titles.join(" and ") };
@@ -219,6 +233,7 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
             "The budget ended the search, because any runs that are left were kept for confirming an \
              answer. Give a larger --budget with the same --out to go on.".to_owned(),
         ),
+        Conclusion::NotFound(Reason::UnderWay) => return Vec::new(),
         Conclusion::NotFound(Reason::Exhausted) => {
             notes.push("The search ran out of changes to try, which is no proof that none would do.".to_owned());
         }

@@ -3,11 +3,15 @@
 use std::cmp::Ordering;
 
 use fabric_config::rounding::{Rounding, Roundings};
+use fabric_model::Census;
 use fabric_model::hardware::{Availability, Hardware};
 use fabric_scenario::Scenario;
 
 use crate::changes::{Catalogue, Change, Class, Cost, Difference};
 use crate::{Error, Overrides, Planner};
+
+/// Simulating, recording and measuring a message costs as much as this many link transmissions.
+const TRANSMISSIONS_PER_MESSAGE: f64 = 100.0;
 
 /// A scheme with some changes, checked and rounded so that it can be run.
 pub(crate) struct Candidate {
@@ -22,6 +26,8 @@ pub(crate) struct Candidate {
     /// The roundings that were not made, because the user has pinned their keys.
     pub pinned_roundings: Vec<Rounding>,
     pub hardware: Hardware,
+    /// What one run is expected to cost the simulator, in link transmissions.
+    pub work: f64,
 }
 
 /// How much trouble a candidate is. Candidates are compared field by field, in this order.
@@ -60,6 +66,8 @@ impl Candidate {
         let experiment = scenario.build(label, scenario.seed())?;
         catalogue.check_ecn(&experiment.fabric, &changes)?;
         let hardware = experiment.fabric.hardware();
+        let census = Census::of(&experiment);
+        let work = census.link_transmissions + TRANSMISSIONS_PER_MESSAGE * census.messages;
 
         let mut rounded = Roundings::of_choices(&experiment, label);
         rounded.overrides.retain(|(key, _)| !catalogue.is_pinned(key));
@@ -74,7 +82,16 @@ impl Candidate {
         {
             return Err(Error::Refused(format!("`{key}` is pinned, and would become {to}")));
         }
-        Ok(Self { scheme, changes, overrides, scenario, roundings, pinned_roundings, hardware })
+        Ok(Self {
+            scheme,
+            changes,
+            overrides,
+            scenario,
+            roundings,
+            pinned_roundings,
+            hardware,
+            work,
+        })
     }
 
     pub fn label(&self) -> &str {
@@ -82,7 +99,12 @@ impl Candidate {
     }
 
     pub fn expense(&self) -> Expense {
-        Expense { availability: self.hardware.availability, ..Expense::at_least(&self.changes) }
+        Expense::at_least(&self.changes).on(&self.hardware)
+    }
+
+    /// Its overrides with one more column for the table of all runs, which says how a run is special.
+    pub fn overrides_and(&self, column: &str, value: String) -> Overrides {
+        [self.overrides.clone(), vec![(column.to_owned(), value)]].concat()
     }
 
     /// Its changes of hardware.
@@ -118,10 +140,18 @@ fn moved_pins(
 }
 
 impl Expense {
-    /// What a candidate with these `changes` costs if its hardware turns out to be standard.
+    /// What a candidate with these `changes` costs if its scheme needs only standard hardware.
     pub fn at_least(changes: &[Change]) -> Self {
-        let Cost { class, price, hardware_steps, changes, .. } = Cost::of(changes);
-        Self { class, price, hardware_steps, availability: Availability::Standard, changes }
+        let Cost { class, price, hardware_steps, changes, needs_special_hardware, .. } =
+            Cost::of(changes);
+        let availability =
+            if needs_special_hardware { Availability::Special } else { Availability::Standard };
+        Self { class, price, hardware_steps, availability, changes }
+    }
+
+    /// The same with the availability of this `hardware`.
+    pub fn on(self, hardware: &Hardware) -> Self {
+        Self { availability: hardware.availability, ..self }
     }
 
     /// The same without regard to the number of changes.

@@ -5,7 +5,10 @@
 use std::collections::VecDeque;
 
 use fabric_verdict::advice::Evaluation;
+use itertools::Itertools;
 
+use super::candidate::Expense;
+use super::combine::combinations;
 use super::proposer::{Proposer, Scope};
 use super::trials::{MIN_GAIN, TrialId, Trials};
 use crate::changes::{Change, Class};
@@ -139,8 +142,11 @@ impl CauseFollower {
         let result = trials[parent].result.as_ref().expect("a parent has been run");
         // Most settings cannot beat a bound, and are not worth a run then.
         let is_bounded = misses_a_bound(result) && !scope.is_last_resort;
-        let is_open =
-            |change: &Change| change.class <= dearest && (!is_bounded || change.can_beat_a_bound());
+        let is_open = |change: &Change| {
+            change.class <= dearest
+                && (!is_bounded || change.can_beat_a_bound())
+                && scope.allows(Expense::at_least(&change.added_to(made)))
+        };
 
         let mut suggested = catalogue.suggest(made, &result.requirements);
         // Waits are measured only for missed requirements, so nothing is suggested against a defect. And
@@ -161,10 +167,12 @@ impl CauseFollower {
             }));
         helpful.sort_by(|a, b| b.0.total_cmp(&a.0));
         let helpful = Vec::from_iter(helpful.into_iter().map(|(_, change)| change.clone()));
-        let one_for_each_miss = result.shortfalls().filter_map(|missed| {
-            catalogue.suggest(made, std::slice::from_ref(missed)).into_iter().find(is_open)
+        let cures = result.shortfalls().map(|missed| {
+            Vec::from_iter(
+                catalogue.suggest(made, std::slice::from_ref(missed)).into_iter().filter(is_open),
+            )
         });
-        let combinations = [combined(made, helpful.clone()), combined(made, one_for_each_miss)];
+        let combinations = combinations(made, &helpful, &Vec::from_iter(cures));
 
         let mut singles = helpful;
         for (position, (change, gain)) in suggested.iter().zip(gains).enumerate() {
@@ -179,14 +187,14 @@ impl CauseFollower {
         if scope.cheaper_than.is_none() && !scope.is_last_resort {
             singles.sort_by_key(|change| change.class != scope.class);
         }
-        let combinations = combinations.into_iter().flatten();
+        let combinations = combinations.into_iter();
         let combinations = combinations.map(|changes| Extension { parent, changes, added: None });
         let single = |change: Change| Extension {
             parent,
             changes: change.added_to(made),
             added: Some(change),
         };
-        combinations.chain(singles.into_iter().map(single)).collect()
+        combinations.interleave(singles.into_iter().map(single)).collect()
     }
 
     /// How much closer `change` brought this `scheme` when it was last added alone, on the lead seed.
@@ -197,18 +205,6 @@ impl CauseFollower {
         let mut steps = self.steps.iter().rev().filter(is_same);
         steps.find_map(|step| Some(shortfall(step.parent)? - shortfall(step.child)?))
     }
-}
-
-/// The changes that were `made` with all of the `additions` that do not exclude an earlier one, if
-/// there are at least two of those.
-fn combined(made: &[Change], additions: impl IntoIterator<Item = Change>) -> Option<Vec<Change>> {
-    let mut chosen: Vec<Change> = Vec::new();
-    for addition in additions {
-        if !chosen.iter().any(|earlier| earlier.excludes(&addition)) {
-            chosen.push(addition);
-        }
-    }
-    (chosen.len() > 1).then(|| chosen.iter().fold(made.to_vec(), |all, it| it.added_to(&all)))
 }
 
 /// Whether a run's own bound shows that a requirement cannot be met on its hosts and links.

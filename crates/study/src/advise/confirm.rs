@@ -17,7 +17,8 @@ use crate::{Error, MeasuredRun, SearchRuns};
 /// A confirmation on fewer seeds says nothing of how much they differ.
 pub(super) const MIN_SEEDS: u64 = 2;
 
-/// A candidate that was only lucky usually fails on one of this many seeds, so they are run first.
+/// A candidate that was only lucky usually fails on one of this many seeds, so they are run first
+/// if many more are wanted.
 pub(super) const FIRST_SEEDS: u64 = 5;
 
 /// A pass that looks marginal gets more seeds, up to this many.
@@ -44,20 +45,25 @@ pub(crate) struct Confirmer {
     asked: Option<u64>,
     /// How many candidates have failed.
     pub failures: u64,
+    /// Each seed that was handed out for a confirmation, with the trial that got it.
+    taken: Vec<(TrialId, u64)>,
 }
 
-/// What came of a confirmation.
-pub(super) enum Finding {
-    Confirmed(Confirmation),
-    /// The candidate failed on some seed.
-    Refuted,
-    /// It failed on no seed, but the budget ended before that was convincing.
-    Undecided,
+/// What a confirmation needs next.
+pub(super) enum Need {
+    /// So many more fresh seeds.
+    Seeds(u64),
+    /// These runs of other trials, with which its losses must be compared.
+    Comparisons(Vec<(TrialId, u64)>),
+    /// The candidate failed on no seed, but the budget ended before that was convincing.
+    MoreBudget,
+    /// The candidate is confirmed.
+    Nothing(Confirmation),
 }
 
 impl Confirmer {
     pub fn new(first_seed: u64, asked: Option<u64>) -> Self {
-        Self { next_seed: first_seed, asked, failures: 0 }
+        Self { next_seed: first_seed, asked, failures: 0, taken: Vec::new() }
     }
 
     /// On how many seeds a candidate must pass if its margins are wide.
@@ -101,64 +107,66 @@ impl Confirmer {
         Ok(seeds)
     }
 
-    /// Runs the trial `id` on fresh seeds. Beyond the first few, it leaves `reserve` runs unspent.
-    pub(super) fn confirm(
-        &mut self,
-        trials: &mut Trials,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-        reserve: u64,
-    ) -> Result<Finding, Error> {
-        let (first, wanted) = (self.next_seed, self.seeds_wanted(trials));
-        if let Some(finding) = self.objection(trials, search_runs, id)? {
-            return Ok(finding);
-        }
-        let mut count = FIRST_SEEDS.min(wanted).min(affordable_seeds(trials, id, 0));
-        if count < MIN_SEEDS {
-            return Ok(Finding::Undecided);
-        }
-        loop {
-            self.run_fresh(trials, search_runs, &[id], count)?;
-            if let Some(finding) = self.objection(trials, search_runs, id)? {
-                return Ok(finding);
-            }
-            let runs = Vec::from_iter(trials[id].runs.range(first..).map(|(_, run)| run));
-            let (done, confirmation) = (runs.len() as u64, judge(trials, &runs, PROBABILITY));
-            let target = match confirmation.is_marginal {
-                true => wanted.max(MAX_SEEDS.min(2 * done)),
-                false => wanted,
-            };
-            count = target.saturating_sub(done).min(affordable_seeds(trials, id, reserve));
-            if count == 0 {
-                let is_convincing = done >= MIN_SEEDS_IF_MARGINAL
-                    || !judge(trials, &runs, MIN_PROBABILITY).is_marginal;
-                let needed = if is_convincing { 0 } else { MIN_SEEDS_IF_MARGINAL };
-                let needed = needed.max(self.asked.unwrap_or(0));
-                if done >= needed {
-                    return Ok(Finding::Confirmed(confirmation));
-                }
-                // The reserve is of no use without an answer.
-                count = affordable_seeds(trials, id, 0).min(needed - done);
-                if count == 0 {
-                    return Ok(Finding::Undecided);
-                }
-            }
-        }
+    /// Hands out `count` fresh seeds for the confirmation of the trial `id`.
+    pub(super) fn take_seeds(&mut self, id: TrialId, count: u64) -> Range<u64> {
+        let seeds = self.next_seed..self.next_seed + count;
+        self.next_seed = seeds.end;
+        self.taken.extend(seeds.clone().map(|seed| (id, seed)));
+        seeds
     }
 
-    /// Returns the finding, if the trial `id` has failed on some seed or its losses cannot all be compared.
-    fn objection(
-        &mut self,
+    /// Notes that the trial `id` has failed. Returns whether its confirmation had begun.
+    pub(super) fn note_failure(&mut self, id: TrialId) -> bool {
+        let had_begun = self.taken.iter().any(|&(owner, _)| owner == id);
+        self.failures += u64::from(had_begun);
+        had_begun
+    }
+
+    /// Says what the trial `id` needs, which has failed on no seed. It may have the `available` runs, but
+    /// beyond its first seeds it leaves a `reserve` of them.
+    pub(super) fn need(
+        &self,
         trials: &mut Trials,
-        search_runs: &mut SearchRuns<'_>,
         id: TrialId,
-    ) -> Result<Option<Finding>, Error> {
-        let is_compared = compare_losses(trials, search_runs, id)?;
-        if !trials[id].passes() {
-            self.failures += 1;
-            return Ok(Some(Finding::Refuted));
+        available: u64,
+        reserve: u64,
+    ) -> Need {
+        let mut comparisons = open_comparisons(trials, id);
+        if !comparisons.is_empty() {
+            comparisons.truncate(available as usize);
+            return if available == 0 { Need::MoreBudget } else { Need::Comparisons(comparisons) };
         }
-        Ok((!is_compared).then_some(Finding::Undecided))
+        let runs_per_seed = 1 + schemes_to_compare(trials, id).len() as u64;
+        let affordable = |reserve: u64| available.saturating_sub(reserve) / runs_per_seed;
+        let own = self
+            .taken
+            .iter()
+            .filter(|(owner, seed)| *owner == id && !trials.search_seeds.contains(seed));
+        let runs = Vec::from_iter(own.filter_map(|(_, seed)| trials[id].runs.get(seed)));
+        let (done, wanted) = (runs.len() as u64, self.seeds_wanted(trials));
+        let first = if wanted < 2 * FIRST_SEEDS { wanted.min(affordable(reserve)) } else { 0 };
+        let first = first.max(FIRST_SEEDS.min(wanted)).min(done + affordable(0));
+        if done.max(first) < MIN_SEEDS {
+            return Need::MoreBudget;
+        }
+        if done < first {
+            return Need::Seeds(first - done);
+        }
+        let confirmation = judge(trials, &runs, PROBABILITY);
+        let target =
+            if confirmation.is_marginal { wanted.max(MAX_SEEDS.min(2 * done)) } else { wanted };
+        if let count @ 1.. = target.saturating_sub(done).min(affordable(reserve)) {
+            return Need::Seeds(count);
+        }
+        let is_convincing =
+            done >= MIN_SEEDS_IF_MARGINAL || !judge(trials, &runs, MIN_PROBABILITY).is_marginal;
+        let needed = if is_convincing { 0 } else { MIN_SEEDS_IF_MARGINAL };
+        // The reserve is of no use without an answer.
+        match (needed.max(self.asked.unwrap_or(0)).saturating_sub(done), affordable(0)) {
+            (0, _) => Need::Nothing(confirmation),
+            (_, 0) => Need::MoreBudget,
+            (lacking, affordable) => Need::Seeds(lacking.min(affordable)),
+        }
     }
 }
 
@@ -171,37 +179,16 @@ fn schemes_to_compare(trials: &Trials, id: TrialId) -> Vec<usize> {
     (0..trials.catalogues.len()).filter(|it| has_lost && differs(it)).collect()
 }
 
-/// On how many more seeds the trial `id` can be run and compared, if `reserve` runs are left unspent.
-fn affordable_seeds(trials: &Trials, id: TrialId, reserve: u64) -> u64 {
-    let runs_per_seed = 1 + schemes_to_compare(trials, id).len() as u64;
-    trials.remaining().saturating_sub(reserve) / runs_per_seed
-}
-
-/// Runs each scheme, as the scenario has it, on the seeds on which the trial `id` has lost messages. That shows
-/// whether the faults are to blame, or the trial's scheme or changes. Returns false if the budget ended before the last.
-fn compare_losses(
-    trials: &mut Trials,
-    search_runs: &mut SearchRuns<'_>,
-    id: TrialId,
-) -> Result<bool, Error> {
-    if !trials[id].passes() {
-        return Ok(true);
-    }
+/// The runs that are still to do of each scheme, as the scenario has it, on the seeds on which the trial `id`
+/// has lost messages. They show whether the faults are to blame, or the trial's scheme or changes.
+fn open_comparisons(trials: &mut Trials, id: TrialId) -> Vec<(TrialId, u64)> {
     let schemes = schemes_to_compare(trials, id).into_iter();
     let unchanged = Vec::from_iter(schemes.filter_map(|it| trials.prepare(it, Vec::new()).ok()));
     let mut losses = Vec::from_iter(trials[id].losses.iter().filter(|&(_, &lost)| lost > 0));
     losses.sort_by_key(|&(_, &lost)| Reverse(lost));
     let requests =
         losses.iter().flat_map(|&(&seed, _)| unchanged.iter().map(move |&it| (it, seed)));
-    let mut open =
-        Vec::from_iter(requests.filter(|(it, seed)| !trials[*it].runs.contains_key(seed)));
-    let is_affordable = open.len() as u64 <= trials.remaining();
-    open.truncate(trials.remaining() as usize);
-    if !open.is_empty() {
-        search_runs.announce("checking whether lost messages were avoidable".to_owned());
-        trials.run(search_runs, open)?;
-    }
-    Ok(is_affordable)
+    requests.filter(|(it, seed)| !trials[*it].runs.contains_key(seed)).collect()
 }
 
 /// Judges `runs` that all pass, and predicts what a further seed will beat with this `probability`.

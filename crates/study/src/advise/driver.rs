@@ -1,37 +1,38 @@
-//! The search itself: which batch to run next, and when to stop.
+//! The search itself: which round of runs comes next, and when to stop.
 //!
-//! Each step looks at all the trials so far and does one of these things.
+//! The runs of a round do not wait for each other, so each round has all that can be decided from the
+//! trials so far. Its size never depends on the machine, and so neither does the answer.
 //!
-//! - At first it runs each scheme as the scenario has it.
-//! - If none passes, it asks the [`Proposer`]s for more. It opens placement only when settings have
-//!   stalled, and hardware only after that. If that fails too, it searches each of the [`Purchases`].
-//! - Otherwise it takes the cheapest that passes. It runs that on the rest of the search's seeds,
-//!   then tries its simplifications, every cheaper purchase and a few other cheaper rivals, and at last confirms it.
+//! - The first round runs each scheme as the scenario has it.
+//! - While nothing passes, the [`Proposer`]s fill the round, within the present [`Stage`].
+//! - Otherwise the round is about the cheapest pass. It has that trial's rivals, which are its
+//!   simplifications and other cheaper candidates, beside the seeds that confirm it.
 //!
-//! Any of those runs can make another trial the cheapest that passes, and the next step then starts
-//! from that one. So whatever is confirmed has already been simplified, and is not changed afterwards.
+//! A rival that passes is the subject of the next round. The search ends when the cheapest pass is
+//! confirmed and has no rival left, so the answer has no needless change.
 //!
 //! A search that compares schemes must treat all alike, whichever passes first. It therefore takes
 //! [`Driver::survey`] as its step, and confirms each scheme's result at the end.
 
 use fabric_measure::phrases::counted;
 use fabric_verdict::advice::Confirmation;
+use itertools::Itertools;
 
 use super::candidate::Expense;
-use super::confirm::{Confirmer, FIRST_SEEDS, Finding, MIN_SEEDS};
+use super::confirm::{Confirmer, FIRST_SEEDS, MIN_SEEDS, Need};
 use super::proposer::{Proposer, Scope};
 use super::purchases::Purchases;
-use super::simplify::simplifications;
+use super::simplify::{other_steps, simplifications};
+use super::stages::Stage;
 use super::stress;
 use super::trials::{TrialId, Trials};
-use crate::changes::Class;
 use crate::{Error, SearchRuns};
 
-/// The most candidates in one round. It does not depend on the machine, so neither does the answer.
-const MAX_ROUND: u64 = 8;
+/// The most candidates that the proposers give for one round.
+pub(super) const MAX_ROUND: u64 = 16;
 
 /// A small budget is divided into about this many rounds, so that later ones can build on earlier.
-const MIN_ROUNDS: u64 = 8;
+const MIN_ROUNDS: u64 = 10;
 
 /// How many rounds look for something cheaper, if the cheapest pass needs special hardware, another
 /// placement or a purchase. If only fewer changes could be cheaper, there is one round.
@@ -43,8 +44,9 @@ const MAX_FAILURES: u64 = 3;
 /// A pass that leaves this share of every limit on the search's seeds has enough room.
 const AMPLE_ROOM: f64 = 0.15;
 
-/// A pass with several changes must hold on this many seeds before it is simplified.
-const SEEDS_FOR_SIMPLIFYING: u64 = 3;
+/// A pass with more changes than this is likely to lose some. While its rivals run, it gets only the
+/// few seeds that show whether it was lucky.
+const MAX_CHANGES_IF_LIKELY_FINAL: usize = 3;
 
 /// How many of the seeds that refute a candidate join the search's seeds.
 const MAX_COUNTEREXAMPLES: usize = 2;
@@ -64,14 +66,6 @@ pub(crate) struct Driver {
     cheaper_rounds: Vec<Expense>,
 }
 
-/// A part of the search in which nothing passes yet.
-struct Stage {
-    /// What the proposers are asked for, or `None` if the stage searches the purchases instead.
-    scope: Option<Scope>,
-    /// It ends at the latest when this share of the runs for exploring has been spent.
-    until_share: f64,
-}
-
 /// How a search ended.
 pub(super) enum Ending {
     Confirmed(TrialId, Confirmation),
@@ -89,6 +83,8 @@ pub(super) enum Reason {
     Unmeasurable(usize),
     /// Nothing passes, and there is nothing left to try.
     Exhausted,
+    /// The search has not ended yet.
+    UnderWay,
 }
 
 impl Driver {
@@ -98,29 +94,7 @@ impl Driver {
         confirmer: Confirmer,
         proposers: Vec<Box<dyn Proposer>>,
     ) -> Self {
-        let changes = trials.catalogues.iter().flat_map(|catalogue| catalogue.changes());
-        let mut classes =
-            Vec::from_iter(changes.map(|change| change.class).chain([Class::Setting]));
-        classes.sort();
-        classes.dedup();
-        let scope =
-            |class, is_last_resort| Some(Scope { class, cheaper_than: None, is_last_resort });
-        let dearest = classes[classes.len() - 1];
-        let mut scopes = Vec::from_iter(classes.iter().map(|&class| scope(class, false)));
-        if dearest == Class::Hardware {
-            scopes.push(None);
-        }
-        // Each stage but the last may spend half of what the earlier ones have left at the least.
-        let mut stages = Vec::from_iter((1..).zip(&scopes).map(|(number, &scope)| Stage {
-            scope,
-            until_share: if number == scopes.len() {
-                1.0
-            } else {
-                1.0 - 1.0 / f64::from(1 << number)
-            },
-        }));
-        stages.push(Stage { scope: scope(dearest, true), until_share: 1.0 });
-        stages.reverse();
+        let stages = Stage::all(&trials.catalogues);
         let purchases = Purchases::new(&trials.catalogues);
         Self {
             trials,
@@ -175,7 +149,7 @@ impl Driver {
 
     /// The cheapest trial that has failed on no seed. Of equally cheap ones it is that with the most
     /// room, which is the most likely to be confirmed.
-    fn best_pass(&self) -> Option<TrialId> {
+    pub(super) fn best_pass(&self) -> Option<TrialId> {
         let mut passes = Vec::from_iter(self.trials.tried().filter(|(_, trial)| trial.passes()));
         if self.is_cautious() {
             let most_room = passes.iter().map(|(_, it)| -it.shortfall()).fold(0.0, f64::max);
@@ -184,7 +158,7 @@ impl Driver {
             passes.retain(|(_, trial)| -trial.shortfall() >= least_room);
         }
         let best = passes.into_iter().min_by(|(_, a), (_, b)| {
-            let by_expense = a.candidate.expense().total_cmp(&b.candidate.expense());
+            let by_expense = a.expense().total_cmp(&b.expense());
             by_expense.then(a.shortfall().total_cmp(&b.shortfall()))
         });
         best.map(|(id, _)| id)
@@ -208,48 +182,108 @@ impl Driver {
         self.trials.remaining() < 2 * for_one + MAX_COUNTEREXAMPLES as u64
     }
 
-    /// Takes the trial `id`, which has failed on no seed so far, one step towards being the answer.
+    /// Runs the next round about the trial `id`, which is the cheapest that has failed on no seed.
     fn settle(
         &mut self,
         search_runs: &mut SearchRuns<'_>,
         id: TrialId,
     ) -> Result<Option<Ending>, Error> {
-        let missing = self.trials.missing_seeds(id);
-        if missing.len() as u64 + MIN_SEEDS > self.trials.remaining() {
-            return Ok(Some(Ending::GaveUp(Reason::Unconfirmed(id))));
+        let (missing, lead) = (self.trials.missing_seeds(id), self.trials.lead_seed());
+        let unconfirmed = Ok(Some(Ending::GaveUp(Reason::Unconfirmed(id))));
+        if !missing.is_empty() && missing.len() as u64 + MIN_SEEDS > self.trials.remaining() {
+            return unconfirmed;
         }
-        if !missing.is_empty() {
-            search_runs.announce("checking a pass on the search's other seeds".to_owned());
-            // Most lucky passes fail on the lead seed, which is the hardest, so that is run alone first.
-            let count = if missing[0] == self.trials.lead_seed() { 1 } else { missing.len() };
-            self.trials.run(search_runs, missing[..count].iter().map(|&seed| (id, seed)))?;
-            return Ok(None);
-        }
-        if self.widen_seeds(search_runs, id)? {
-            return Ok(None);
+        if missing.contains(&lead) {
+            return self.recheck_passes(search_runs, id).map(|()| None);
         }
         let for_confirming = self.confirmer.seeds_wanted(&self.trials).min(FIRST_SEEDS);
-        let other_seeds = self.trials.search_seeds.len() as u64 - 1;
-        if self.simplify(search_runs, id, for_confirming + other_seeds)?
-            || self.try_cheaper_purchases(search_runs, id)?
-            || self.try_other_steps(search_runs, id)?
-            || self.try_cheaper(search_runs, id)?
-        {
-            return Ok(None);
-        }
-        // If this one is refuted, there must be runs left to confirm the next.
-        let has_rival = self.trials.tried().any(|(other, trial)| other != id && trial.passes());
-        let for_rival = for_confirming + other_seeds + MAX_COUNTEREXAMPLES as u64;
-        let reserve = stress::MIN_RUNS + if has_rival { for_rival } else { 0 };
-        Ok(match self.confirmer.confirm(&mut self.trials, search_runs, id, reserve)? {
-            Finding::Confirmed(confirmation) => Some(Ending::Confirmed(id, confirmation)),
-            Finding::Undecided => Some(Ending::GaveUp(Reason::Unconfirmed(id))),
-            Finding::Refuted => {
-                self.adopt_worst_seeds(id);
-                self.try_upgrades(search_runs, id)?;
-                None
+        let for_a_pass = for_confirming + self.trials.search_seeds.len() as u64 - 1;
+        let rivals = self.rivals(id, for_a_pass);
+        let mut round = Vec::from_iter(missing.into_iter().map(|seed| (id, seed)));
+        round.extend(rivals.iter().map(|&rival| (rival, lead)));
+
+        // A rival that passes makes the seeds of a confirmation needless, which a short budget cannot afford.
+        let (planned, mut fresh) = (round.len() as u64, 0);
+        if planned == 0 || self.spare_runs() >= planned + 4 * FIRST_SEEDS {
+            // If this one is refuted, there must be runs left to confirm the next.
+            let has_next = self.trials.tried().any(|(other, it)| other != id && it.passes());
+            let for_next = if has_next { for_a_pass + MAX_COUNTEREXAMPLES as u64 } else { 0 };
+            let is_final = rivals.is_empty()
+                || self.trials[id].candidate.changes.len() <= MAX_CHANGES_IF_LIKELY_FINAL;
+            let available = self.trials.remaining() - planned;
+            match self.confirmer.need(&mut self.trials, id, available, stress::MIN_RUNS + for_next)
+            {
+                Need::Seeds(count) => fresh = if is_final { count } else { count.min(MIN_SEEDS) },
+                Need::Comparisons(runs) => round.extend(runs),
+                _ if planned > 0 => {}
+                Need::Nothing(confirmation) => {
+                    return Ok(Some(Ending::Confirmed(id, confirmation)));
+                }
+                Need::MoreBudget => return unconfirmed,
             }
-        })
+        }
+        round.splice(..0, self.confirmer.take_seeds(id, fresh).map(|seed| (id, seed)));
+        let (seeds, others) =
+            (counted(fresh, "new seed"), counted(rivals.len() as u64, "cheaper candidate"));
+        search_runs.announce(match (fresh, rivals.len()) {
+            (0, 0) => "checking a pass on the seeds so far".to_owned(),
+            (0, _) => format!("trying {others}"),
+            (_, 0) => format!("confirming on {seeds}"),
+            _ => format!("confirming on {seeds}, and trying {others}"),
+        });
+        self.trials.run(search_runs, round)?;
+        if !self.trials[id].passes() && self.confirmer.note_failure(id) {
+            self.adopt_worst_seeds(id);
+            self.try_upgrades(search_runs, id)?;
+        }
+        Ok(None)
+    }
+
+    /// Runs the trial `id`, and the next cheapest passes that lack the lead seed, on that seed. It has
+    /// just refuted another pass, so most lucky ones fail on it.
+    fn recheck_passes(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        id: TrialId,
+    ) -> Result<(), Error> {
+        let lead = self.trials.lead_seed();
+        let unchecked = self
+            .trials
+            .tried()
+            .filter(|(other, it)| *other != id && it.passes() && !it.runs.contains_key(&lead));
+        let mut others = Vec::from_iter(unchecked);
+        others.sort_by(|(_, a), (_, b)| a.expense().total_cmp(&b.expense()));
+        others.truncate((self.round_size() / 2).saturating_sub(1) as usize);
+        let round = Vec::from_iter([id].into_iter().chain(others.into_iter().map(|(it, _)| it)));
+        search_runs.announce("checking what has passed on a harder seed".to_owned());
+        self.run_round(search_runs, &round)
+    }
+
+    /// The untried candidates that would take the place of the trial `id` if they passed. They leave
+    /// `reserve` runs of the budget.
+    fn rivals(&mut self, id: TrialId, reserve: u64) -> Vec<TrialId> {
+        let mut rivals = simplifications(&mut self.trials, id);
+        let most = self.trials.remaining().saturating_sub(reserve) as usize;
+        let (expense, spare_runs) = (self.trials[id].expense(), self.spare_runs());
+        let room = |rivals: &[TrialId]| spare_runs.saturating_sub(rivals.len() as u64);
+        rivals.extend(self.purchases.propose(&mut self.trials, Some(expense), room(&rivals)));
+        if -self.trials[id].shortfall() < AMPLE_ROOM {
+            let count = room(&rivals).min(MAX_ROUND) as usize;
+            rivals.extend(other_steps(&mut self.trials, id).into_iter().take(count));
+        }
+        // If only fewer changes could be cheaper, the likely ones have been tried already.
+        let (allowed, size) = match expense.is_lowest_tier() {
+            true => (1, self.round_size().div_ceil(4)),
+            false => (CHEAPER_ROUNDS, self.round_size()),
+        };
+        let done = self.cheaper_rounds.iter().filter(|&&tier| tier == expense.tier()).count();
+        if let Some(class) = expense.class.filter(|_| done < allowed && !self.is_cautious()) {
+            let scope = Scope { class, cheaper_than: Some(expense), is_last_resort: false };
+            let cheaper = self.ask_proposers(scope, size.min(room(&rivals)));
+            self.cheaper_rounds.extend(cheaper.first().map(|_| expense.tier()));
+            rivals.extend(cheaper);
+        }
+        rivals.into_iter().unique().take(most).collect()
     }
 
     /// Runs the settings of the trial `id`, which has been refuted, on the next dearer purchases. Its own
@@ -267,28 +301,6 @@ impl Driver {
         self.run_round(search_runs, &round)
     }
 
-    /// Runs the trial `id` on further seeds, which join the search's, if that has very few. Simplifying
-    /// a trial that was only lucky takes many runs. Returns whether it ran any.
-    fn widen_seeds(
-        &mut self,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-    ) -> Result<bool, Error> {
-        let count = SEEDS_FOR_SIMPLIFYING.saturating_sub(self.trials.search_seeds.len() as u64);
-        let has_several_changes = self.trials[id].candidate.changes.len() > 1;
-        if count == 0 || !has_several_changes || self.spare_runs() < MAX_ROUND {
-            return Ok(false);
-        }
-        let seeds = self.confirmer.next_seed..self.confirmer.next_seed + count;
-        self.confirmer.next_seed = seeds.end;
-        search_runs.announce("checking a pass on further seeds".to_owned());
-        self.trials.run(search_runs, seeds.clone().map(|seed| (id, seed)))?;
-        self.adopt_worst_seeds(id);
-        let others = Vec::from_iter(seeds.filter(|seed| !self.trials.search_seeds.contains(seed)));
-        self.trials.search_seeds.extend(others);
-        Ok(true)
-    }
-
     /// Puts the seeds on which the trial `id` failed worst in front of the search's seeds, because a pass
     /// on those says the most.
     fn adopt_worst_seeds(&mut self, id: TrialId) {
@@ -302,94 +314,14 @@ impl Driver {
         trials.search_seeds.splice(..0, worst.into_iter().map(|(_, seed)| seed));
     }
 
-    /// Runs the simplifications of the trial `id`, but leaves `reserve` runs. Returns whether it ran any.
-    fn simplify(
-        &mut self,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-        reserve: u64,
-    ) -> Result<bool, Error> {
-        let mut round = simplifications(&mut self.trials, id);
-        round.truncate(self.trials.remaining().saturating_sub(reserve) as usize);
-        search_runs.announce("looking for changes that are not needed".to_owned());
-        self.run_round(search_runs, &round)?;
-        Ok(!round.is_empty())
-    }
-
-    /// If the trial `id` has one setting changed and little room, runs that setting's other steps, which
-    /// are no more trouble. Returns whether it ran any.
-    fn try_other_steps(
-        &mut self,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-    ) -> Result<bool, Error> {
-        let trial = &self.trials[id];
-        let (scheme, expense) = (trial.candidate.scheme, trial.candidate.expense());
-        let [change] = &trial.candidate.changes[..] else { return Ok(false) };
-        if change.class != Class::Setting || -trial.shortfall() >= AMPLE_ROOM {
-            return Ok(false);
-        }
-        let steps =
-            self.trials.catalogues[scheme].changes().iter().filter(|it| it.group == change.group);
-        let mut round = Vec::new();
-        for changes in Vec::from_iter(steps.map(|step| step.added_to(&[]))) {
-            let admitted = Scope::ALL.admit(&mut self.trials, scheme, changes);
-            round.extend(
-                admitted.filter(|&other| self.trials[other].candidate.expense() <= expense),
-            );
-        }
-        round.truncate(self.spare_runs().min(MAX_ROUND) as usize);
-        search_runs.announce("trying other steps of the same change".to_owned());
-        self.run_round(search_runs, &round)?;
-        Ok(!round.is_empty())
-    }
-
-    /// Runs a round of settings on a purchase that is cheaper than that of the trial `id`. Returns whether
-    /// it ran any.
-    fn try_cheaper_purchases(
-        &mut self,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-    ) -> Result<bool, Error> {
-        let (limit, spare_runs) = (self.trials[id].candidate.expense(), self.spare_runs());
-        let round = self.purchases.propose(&mut self.trials, Some(limit), spare_runs);
-        let count = counted(round.len() as u64, "candidate");
-        search_runs.announce(format!("trying {count} on cheaper hardware"));
-        self.run_round(search_runs, &round)?;
-        Ok(!round.is_empty())
-    }
-
     /// How many purchases are cheaper than that of the trial `id`, and have not been searched to the end.
     pub(super) fn open_purchases(&mut self, id: TrialId) -> usize {
         self.purchases.count_open(&self.trials, self.trials[id].candidate.expense())
     }
 
-    /// Runs a round of candidates that are cheaper than the trial `id`. Returns whether it ran any.
-    fn try_cheaper(
-        &mut self,
-        search_runs: &mut SearchRuns<'_>,
-        id: TrialId,
-    ) -> Result<bool, Error> {
-        let expense = self.trials[id].candidate.expense();
-        let allowed = if expense.is_lowest_tier() { 1 } else { CHEAPER_ROUNDS };
-        let done = self.cheaper_rounds.iter().filter(|&&tier| tier == expense.tier()).count();
-        let Some(class) = expense.class.filter(|_| done < allowed && !self.is_cautious()) else {
-            return Ok(false);
-        };
-        let scope = Scope { class, cheaper_than: Some(expense), is_last_resort: false };
-        let round = self.propose(scope);
-        if !round.is_empty() {
-            self.cheaper_rounds.push(expense.tier());
-            search_runs
-                .announce(format!("trying {}", counted(round.len() as u64, "cheaper candidate")));
-            self.run_round(search_runs, &round)?;
-        }
-        Ok(!round.is_empty())
-    }
-
     /// Runs a round of new candidates. If there are none, it simplifies the one that came closest.
     fn explore(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<Option<Ending>, Error> {
-        while let Some(&Stage { scope, until_share }) = self.stages.last()
+        while let Some(&stage @ Stage { scope, until_share }) = self.stages.last()
             && self.spare_runs() > 0
         {
             let used = self.trials.used();
@@ -397,27 +329,25 @@ impl Driver {
             let spare_runs = self.spare_runs();
             let round = match scope {
                 _ if !has_runs => Vec::new(),
-                Some(scope) => self.propose(scope),
+                Some(scope) => self.ask_proposers(scope, self.round_size()),
                 None => self.purchases.propose(&mut self.trials, None, spare_runs),
             };
             if round.is_empty() {
                 self.stages.pop();
                 continue;
             }
-            let what = match scope.map_or(Class::Hardware, |it| it.class) {
-                Class::Setting => "settings",
-                Class::Placement => "settings or placement",
-                Class::Hardware => "settings, placement or hardware",
-            };
             let count = counted(round.len() as u64, "change");
-            search_runs.announce(format!("trying {count} of {what}"));
+            search_runs.announce(format!("trying {count} of {}", stage.subject()));
             self.run_round(search_runs, &round)?;
             return Ok(None);
         }
-        if let Some(&closest) = self.trials.closest_first().first()
-            && self.simplify(search_runs, closest, 0)?
-        {
-            return Ok(None);
+        if let Some(&closest) = self.trials.closest_first().first() {
+            let mut round = simplifications(&mut self.trials, closest);
+            round.truncate(self.trials.remaining() as usize);
+            if !round.is_empty() {
+                search_runs.announce("looking for changes that are not needed".to_owned());
+                return self.run_round(search_runs, &round).map(|()| None);
+            }
         }
         if self.complete_best(search_runs)? {
             return Ok(None);
@@ -439,9 +369,8 @@ impl Driver {
         Ok(true)
     }
 
-    fn propose(&mut self, scope: Scope) -> Vec<TrialId> {
-        let size = (self.trials.budget / MIN_ROUNDS).clamp(2, MAX_ROUND).min(self.spare_runs());
-        self.ask_proposers(scope, size)
+    fn round_size(&self) -> u64 {
+        (self.trials.budget / MIN_ROUNDS).clamp(2, MAX_ROUND).min(self.spare_runs())
     }
 
     fn ask_proposers(&mut self, scope: Scope, size: u64) -> Vec<TrialId> {

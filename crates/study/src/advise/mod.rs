@@ -7,13 +7,13 @@
 //! |---|---|
 //! | `candidate` | Checks a scheme with some changes, and rounds it to what hardware accepts |
 //! | `trials` | Keeps every candidate with its runs, and the account of the budget |
-//! | `driver` | Decides which batch comes next, and when to stop |
-//! | `proposer`, `causes`, `refine` | Choose new candidates |
+//! | `driver`, `stages` | Decide which round of runs comes next, and when to stop |
+//! | `proposer`, `causes`, `combine`, `refine` | Choose new candidates |
 //! | `purchases` | Searches the settings on each combination of the listed hardware, from the cheapest up |
 //! | `evolution` | Draws values for the numeric axes, near the best so far |
 //! | `simplify` | Lists the cheaper versions of a candidate |
 //! | `confirm` | Runs a candidate on seeds that have had no part in the search |
-//! | `stress` | Runs the answer with a failed link and with more load |
+//! | `stress`, `cuts` | Run the answer with failed links and with more load |
 //! | `account`, `scenario_file` | Turn the trials into the [`Advice`] and into `advised.toml` |
 //!
 //! [`tune`](crate::tune) and [`buffer`](crate::buffer) are this search with a catalogue of a few axes, and a
@@ -25,7 +25,9 @@
 mod account;
 mod candidate;
 mod causes;
+mod combine;
 mod confirm;
+mod cuts;
 mod driver;
 mod evolution;
 pub(crate) mod goal;
@@ -34,6 +36,7 @@ mod purchases;
 mod refine;
 mod scenario_file;
 mod simplify;
+mod stages;
 mod stress;
 mod trials;
 
@@ -46,7 +49,7 @@ use crate::changes::{self, Catalogue, Choices};
 use crate::{Axis, Error, InputFile, Planner, SearchKind, SearchRuns, Seeds, reports};
 use account::Conclusion;
 use causes::CauseFollower;
-use driver::Ending;
+use driver::{Ending, MAX_ROUND, Reason};
 use refine::Refiner;
 
 pub(crate) use confirm::Confirmer;
@@ -69,16 +72,29 @@ pub struct Advising {
     pub vary: Vec<Axis>,
     /// Keys or tables that must stay as they are.
     pub pins: Vec<String>,
+    /// Whether the answer must also pass if one link between switches fails, on every seed.
+    // Off by default, because it takes up to six runs for each pass, and the answer often needs special
+    // hardware. Use it if the limits must hold through a failure. See journal/233-the-worst-link-failure.md.
+    pub survive_link: bool,
 }
 
 impl Advising {
     /// The default of [`Self::budget`].
-    pub const BUDGET: u64 = 200;
+    pub const BUDGET: u64 = 400;
+
+    /// A budget that suits [`Self::survive_link`], and the command's default with that.
+    pub const BUDGET_TO_SURVIVE: u64 = 1200;
 }
 
 impl Default for Advising {
     fn default() -> Self {
-        Self { budget: Self::BUDGET, fresh_seeds: None, vary: Vec::new(), pins: Vec::new() }
+        Self {
+            budget: Self::BUDGET,
+            fresh_seeds: None,
+            vary: Vec::new(),
+            pins: Vec::new(),
+            survive_link: false,
+        }
     }
 }
 
@@ -107,7 +123,11 @@ impl Advising {
         if self.fresh_seeds.is_some_and(|count| count < confirm::MIN_SEEDS) {
             return refuse("confirming an answer takes at least 2 fresh seeds");
         }
-        let choices = Choices { vary: self.vary.clone(), pins: self.pins.clone() };
+        let choices = Choices {
+            vary: self.vary.clone(),
+            pins: self.pins.clone(),
+            expects_faults: self.survive_link,
+        };
         let catalogues = Catalogue::for_each_scheme(&planner, &choices)?;
         let scenario = catalogues[0].load(&[])?;
         if scenario.requirements().is_empty() {
@@ -130,6 +150,7 @@ impl Advising {
         let schemes = 0..catalogues.len();
         let confirmer = Confirmer::new(seeds.end, self.fresh_seeds);
         let mut trials = Trials::new(planner, catalogues, goal, self.budget, seeds.collect());
+        trials.survives_cuts = self.survive_link;
         let baselines = schemes.map(|it| trials.prepare_baseline(it)).collect::<Result<_, _>>()?;
         let proposers: Vec<Box<dyn Proposer>> =
             vec![Box::new(CauseFollower::default()), Box::new(Refiner::default())];
@@ -143,6 +164,22 @@ impl Adviser {
     pub fn run(mut self, search_runs: &mut SearchRuns<'_>) -> Result<Advised, Error> {
         let conclusion = self.search(search_runs)?;
         Ok(account::of(self.driver, conclusion, search_runs.reused()))
+    }
+
+    /// Has the reports of progress carry the advice so far, and a guess of the runs after the next round.
+    fn publish(&mut self, search_runs: &mut SearchRuns<'_>, conclusion: Conclusion) {
+        let Driver { trials, confirmer, .. } = &self.driver;
+        let for_ending = confirmer.next_seeds(trials).count() as u64 + cuts::MAX_CUTS;
+        let later_runs = match (&conclusion, self.driver.best_pass()) {
+            (Conclusion::Meets { .. }, _) => 0,
+            (_, Some(_)) => for_ending,
+            (_, None) => 2 * MAX_ROUND + for_ending,
+        };
+        let later_runs = later_runs.min(trials.remaining_runs());
+        search_runs.publish(
+            account::advice(&mut self.driver, conclusion, search_runs.reused()),
+            later_runs,
+        );
     }
 
     fn search(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<Conclusion, Error> {
@@ -167,9 +204,16 @@ impl Adviser {
                 }
                 examined_seeds = seeds;
             }
+            self.publish(search_runs, Conclusion::NotFound(Reason::UnderWay));
             match self.driver.step(search_runs)? {
                 None => {}
                 Some(Ending::Confirmed(id, confirmation)) => {
+                    let answer = Conclusion::Meets {
+                        id,
+                        confirmation: confirmation.clone(),
+                        stress_tests: Vec::new(),
+                    };
+                    self.publish(search_runs, answer);
                     let (trials, seeds) = (&mut self.driver.trials, &confirmation.result.seeds);
                     let stress_tests = stress::run(trials, search_runs, id, seeds)?;
                     return Ok(Conclusion::Meets { id, confirmation, stress_tests });

@@ -4,6 +4,12 @@ use super::candidate::Expense;
 use super::trials::{TrialId, Trials};
 use crate::changes::{Change, Class};
 
+/// A candidate whose run costs over this many times that of the scenario waits until all else has failed.
+const MAX_WORK_FACTOR: f64 = 4.0;
+
+/// A run of at most this many link transmissions is too short for its cost to matter.
+const NEGLIGIBLE_WORK: f64 = 2e7;
+
 /// A method of choosing candidates. It must decide by results alone, and never by the clock or the
 /// machine, so that a search which is begun again finds its runs done.
 pub(crate) trait Proposer: Send {
@@ -19,7 +25,7 @@ pub(crate) struct Scope {
     pub class: Class,
     /// If some candidate passes already, what that one costs.
     pub cheaper_than: Option<Expense>,
-    /// Whether all else has failed, so that unpromising candidates are worth a run too.
+    /// Whether all else has failed, so that unpromising or very long runs are worth doing too.
     pub is_last_resort: bool,
 }
 
@@ -44,6 +50,13 @@ impl Scope {
             return None;
         }
         let id = trials.prepare(scheme, changes).ok()?;
-        (trials.is_untried(id) && self.allows(trials[id].candidate.expense())).then_some(id)
+        let candidate = &trials[id].candidate;
+        let usual_work = trials
+            .tried()
+            .find(|(_, it)| it.candidate.scheme == scheme)
+            .map_or(0.0, |(_, first)| first.candidate.work);
+        let is_affordable = self.is_last_resort
+            || candidate.work <= NEGLIGIBLE_WORK.max(MAX_WORK_FACTOR * usual_work);
+        (is_affordable && trials.is_untried(id) && self.allows(candidate.expense())).then_some(id)
     }
 }

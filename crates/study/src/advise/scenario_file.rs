@@ -1,9 +1,9 @@
-//! A resolved scenario without the settings that have their defaults, so that a person can read it.
+//! Rewrites a job's resolved scenario: with an edit, or without its defaults so that a person can read it.
 
 use fabric_model::settings::Settings;
 use toml::{Table, Value};
 
-use crate::Job;
+use crate::{Error, Job, JobFactory};
 
 const UNSET: &str = "none";
 
@@ -91,12 +91,23 @@ fn add_differences(short: &mut Table, wanted: &Table, actual: &Table) {
     }
 }
 
+/// Returns the `job` with its scenario edited and resolved again, or why that is refused.
+pub(super) fn edited(job: Job, edit: impl FnOnce(&mut Table)) -> Result<Job, String> {
+    let mut table = job.scenario.parse().expect("a resolved scenario is TOML");
+    edit(&mut table);
+    let job = Job { scenario: table.to_string(), ..job };
+    match job.load() {
+        Ok(scenario) => Ok(JobFactory::default().job(&scenario, &job.label, job.seed)),
+        Err(Error::Scenario(error)) => Err(format!("that is refused: {}", error.problem())),
+        Err(error) => Err(error.to_string()),
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use fabric_scenario::{Request, Scenario, Shipped};
 
     use super::*;
-    use crate::JobFactory;
 
     fn short(name: &str, profile: Option<&str>, sets: &[&str]) -> Option<String> {
         let scenario = Scenario::load(&Request {

@@ -1,34 +1,38 @@
 //! Cheaper versions of a candidate. Running them removes needless changes, and measures what each
 //! of the others is worth.
 
+use itertools::Itertools;
+
+use super::proposer::Scope;
 use super::trials::{TrialId, Trials};
-use crate::changes::Change;
+use crate::changes::{Change, Class};
 
 /// Returns the versions of the trial `id` that have fewer changes and have not been run.
 pub(super) fn simplifications(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
-    let scheme = trials[id].candidate.scheme;
-    let untried = |trials: &mut Trials, versions: Vec<Vec<Change>>| {
-        let mut ids = Vec::new();
-        for changes in versions {
-            if let Ok(simpler) = trials.prepare(scheme, changes)
-                && trials[simpler].is_waiting()
-                && !ids.contains(&simpler)
-            {
-                ids.push(simpler);
-            }
-        }
-        ids
+    let candidate = &trials[id].candidate;
+    let without_one = (0..candidate.changes.len()).map(|it| candidate.without(it));
+    let versions =
+        Vec::from_iter(shared_with_all_that_pass(trials, id).into_iter().chain(without_one));
+    let scheme = candidate.scheme;
+    let mut ids = Vec::from_iter(
+        versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique(),
+    );
+    ids.retain(|&simpler| trials[simpler].is_waiting());
+    ids
+}
+
+/// If the trial `id` has one setting changed, returns that setting's untried steps, which are no more trouble.
+pub(super) fn other_steps(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
+    let (scheme, expense) = (trials[id].candidate.scheme, trials[id].expense());
+    let [change @ Change { class: Class::Setting, .. }] = &trials[id].candidate.changes[..] else {
+        return Vec::new();
     };
-    let shortcut = Vec::from_iter(shared_with_all_that_pass(trials, id));
-    match untried(trials, shortcut) {
-        shortcut if !shortcut.is_empty() => shortcut,
-        _ => {
-            let candidate = &trials[id].candidate;
-            let without_one = (0..candidate.changes.len()).map(|it| candidate.without(it));
-            let versions = without_one.collect();
-            untried(trials, versions)
-        }
-    }
+    let steps = trials.catalogues[scheme].changes().iter().filter(|it| it.group == change.group);
+    let steps = Vec::from_iter(steps.map(|step| step.added_to(&[])));
+    let mut ids =
+        Vec::from_iter(steps.into_iter().filter_map(|it| Scope::ALL.admit(trials, scheme, it)));
+    ids.retain(|&other| trials[other].candidate.expense() <= expense);
+    ids
 }
 
 /// The changes of the trial `id` that every passing trial of its scheme has too. If several changes

@@ -1,16 +1,18 @@
-//! Runs an answer under worse conditions than the scenario's: with a failed link, and with more load. If
+//! Runs an answer under worse conditions than the scenario's: with failed links, and with more load. If
 //! it has settings that an export leaves out, it is also run without those.
 //!
 //! All tests take seeds on which the answer has passed, so whatever fails is due to the condition.
 
 use fabric_config::export::{Fate, accounts};
-use fabric_model::ids::NodeId;
-use fabric_model::topology::Topology;
+use fabric_model::Fabric;
 use fabric_verdict::advice::{Stress, StressTest};
-use toml::{Table, Value};
+use itertools::Itertools;
+use toml::Value;
 
+use super::cuts::{Cut, MAX_CUTS};
+use super::scenario_file::edited;
 use super::trials::{TrialId, Trials};
-use crate::{BusiestLink, Error, Job, JobFactory, SearchRuns};
+use crate::{Error, Job, MeasuredRun, SearchRuns};
 
 /// One run for each of the two tests that every answer has.
 pub(super) const MIN_RUNS: u64 = 2;
@@ -27,8 +29,10 @@ const UNSET_BY_EXPORT: [(&str, &str); 2] = [("switch", "queue_limit"), ("nic", "
 struct Plan {
     kind: Stress,
     condition: String,
-    /// A job for each seed, or why the test cannot be run.
+    /// Its jobs, or why the test cannot be run. Of several on one seed, the worst result counts.
     jobs: Result<Vec<Job>, String>,
+    /// If it looks for the worst cut, that of each job, in words and as a fault.
+    cuts: Vec<(String, String)>,
 }
 
 /// Runs the tests on the trial `id`, which was confirmed on these `seeds`.
@@ -39,76 +43,102 @@ pub(super) fn run(
     seeds: &[u64],
 ) -> Result<Vec<StressTest>, Error> {
     let omitted = omitted_keys(trials, id, seeds[0])?;
-    let affordable = (trials.remaining() / (MIN_RUNS + u64::from(!omitted.is_empty()))) as usize;
-    let seeds = &seeds[..(seeds.len() / CONFIRMED_PER_SEED).min(affordable).max(1)];
-    let mut plans = vec![failed_link(trials, id, seeds)?, more_load(trials, id, seeds)];
+    let affordable = trials.remaining_runs() / (1 + MAX_CUTS + u64::from(!omitted.is_empty()));
+    let few = &seeds[..(seeds.len() / CONFIRMED_PER_SEED).min(affordable as usize).max(1)];
+    // An answer that had to survive the cuts has been run with them on all its seeds.
+    let cut_seeds = if trials.survives_cuts { seeds } else { few };
+    let mut plans = vec![failed_link(trials, id, cut_seeds)?, more_load(trials, id, few)];
     if !omitted.is_empty() {
-        plans.push(as_exported(trials, id, seeds, &omitted));
+        plans.push(as_exported(trials, id, few, &omitted));
     }
-    let mut jobs = Vec::new();
+    plans.extend(worst_cut(trials, id, cut_seeds)?);
+    let (mut jobs, mut room) = (Vec::new(), trials.remaining_runs());
     for plan in &mut plans {
-        match &plan.jobs {
-            Ok(own) if (jobs.len() + own.len()) as u64 <= trials.remaining() => {
-                let mut overrides = trials[id].candidate.overrides.clone();
-                overrides.push(("stress".to_owned(), plan.condition.clone()));
-                jobs.extend(own.iter().map(|job| (overrides.clone(), job.clone())));
-            }
-            Ok(_) => plan.jobs = Err("the budget was spent".to_owned()),
-            Err(_) => {}
+        let Ok(own) = &plan.jobs else { continue };
+        let new = own.iter().filter(|job| !trials.has_done(job)).count() as u64;
+        if new > room {
+            plan.jobs = Err("the budget was spent".to_owned());
+            continue;
         }
+        room -= new;
+        let overrides = trials[id].candidate.overrides_and("stress", plan.condition.clone());
+        jobs.extend(own.iter().map(|job| (overrides.clone(), job.clone())));
     }
-    search_runs.announce("trying the answer with a failed link and with more load".to_owned());
+    search_runs.announce("trying the answer with failed links and with more load".to_owned());
     let results = trials.run_jobs(search_runs, jobs)?;
-    let mut results = results.iter();
-    let test = |Plan { kind, condition, jobs }| match jobs {
-        Ok(jobs) => {
-            // The scenario's own faults excuse only what the answer loses anyway.
-            let runs = Vec::from_iter(results.by_ref().take(jobs.len()));
-            let result = trials.evaluate_against(&runs, [&trials[id]], "otherwise");
-            StressTest { kind, condition, result: Some(result), skipped: None }
-        }
-        Err(reason) => StressTest { kind, condition, result: None, skipped: Some(reason) },
-    };
-    Ok(plans.into_iter().map(test).collect())
+    let mut results = &results[..];
+    Ok(plans.into_iter().map(|plan| plan.judge(trials, id, &mut results)).collect())
 }
 
-/// On each seed, this cuts the link between switches that the answer used most on that seed.
-///
-/// The link is down from the start and the routes know it, so this measures life without the link.
-/// The moment of a failure loses packets, and then the retransmission timeout would decide everything.
+impl Plan {
+    fn new(kind: Stress, condition: String, jobs: Result<Vec<Job>, String>) -> Self {
+        Self { kind, condition, jobs, cuts: Vec::new() }
+    }
+
+    /// Judges the trial `id` by the results of this test's jobs, which it takes from the front of `results`.
+    fn judge(self, trials: &Trials, id: TrialId, results: &mut &[MeasuredRun]) -> StressTest {
+        let Self { kind, condition, jobs, cuts } = self;
+        let mut test = StressTest { kind, condition, fault: None, result: None, skipped: None };
+        let own = match jobs {
+            Ok(jobs) => results.split_off(..jobs.len()).expect("every job has a result"),
+            Err(reason) => return StressTest { skipped: Some(reason), ..test },
+        };
+        let mut worst_first =
+            Vec::from_iter(own.iter().map(|run| trials.goal.score(&[run])).enumerate());
+        worst_first.sort_by(|a, b| b.1.partial_cmp(&a.1).expect("no score is NaN"));
+        if let Some((words, fault)) = cuts.get(worst_first[0].0) {
+            test.condition += &format!(" ({words})");
+            test.fault = Some(fault.clone());
+        }
+        let runs = worst_first.iter().map(|&(position, _)| &own[position]);
+        let runs = Vec::from_iter(runs.unique_by(|run| run.summary.seed));
+        // The scenario's own faults excuse only what the answer loses anyway.
+        StressTest {
+            result: Some(trials.evaluate_against(&runs, [&trials[id]], "otherwise")),
+            ..test
+        }
+    }
+}
+
+fn fabric_of(trials: &Trials, id: TrialId, seed: u64) -> Result<Fabric, Error> {
+    let candidate = &trials[id].candidate;
+    Ok(candidate.scenario.build(candidate.label(), seed)?.fabric)
+}
+
+/// On each seed, this takes away the link between switches that the answer used most on that seed.
 fn failed_link(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Plan, Error> {
-    let (kind, trial) = (Stress::FailedLink, &trials[id]);
-    let fabric = trial.candidate.scenario.build(trial.candidate.label(), seeds[0])?.fabric;
-    let links = seeds.iter().filter_map(|&seed| Some((seed, trial.runs[&seed].busiest_link?)));
-    let links = Vec::from_iter(links.map(|(seed, link)| (seed, Cable::of(link, &fabric.topology))));
-    let condition = match &links[..] {
+    let (kind, fabric) = (Stress::FailedLink, &fabric_of(trials, id, seeds[0])?);
+    let cut = |&seed: &u64| Some((seed, Cut::from_start(trials.uncut_run(id, seed), fabric)?));
+    let cuts = Vec::from_iter(seeds.iter().filter_map(cut));
+    let mut condition = "its busiest link between switches down from the start".to_owned();
+    match &cuts[..] {
         [] => {
             let jobs = Err("no traffic crosses a link between two switches".to_owned());
-            return Ok(Plan { kind, condition: "a failed link".to_owned(), jobs });
+            return Ok(Plan::new(kind, "a failed link".to_owned(), jobs));
         }
-        [(_, Cable { ends, .. })] => {
-            let [a, b] = ends.map(|node| fabric.topology.name(node));
-            format!("its busiest link between switches down from the start ({a} to {b})")
-        }
-        _ => "its busiest link between switches down from the start".to_owned(),
+        [(_, only)] => condition += &format!(" ({})", only.ends_in_words(fabric)),
+        _ => {}
+    }
+    let jobs = cuts.iter().map(|&(seed, cut)| cut.added_to(trials.job(id, seed), fabric));
+    Ok(Plan::new(kind, condition, jobs.collect()))
+}
+
+/// On each seed, this cuts a link at each weak point of the answer's run in turn.
+fn worst_cut(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Option<Plan>, Error> {
+    let fabric = &fabric_of(trials, id, seeds[0])?;
+    let on_seed = |&seed: &u64| {
+        Cut::during(trials.uncut_run(id, seed), fabric).into_iter().map(move |cut| (seed, cut))
     };
-    let job = |&(seed, Cable { ends: [a, b], number }): &(u64, Cable)| {
-        edited(trials.job(id, seed), |scenario| {
-            // The scenario's own faults must take as long to route around as the user says.
-            if fabric.faults.is_empty()
-                && let Some(Value::Table(routing)) = scenario.get_mut("routing")
-            {
-                routing.insert("reconvergence".into(), "0ps".into());
-            }
-            let (a, b) = (a.0, b.0);
-            let fault = toml::toml! { kind = "link_down" a = a b = b link = number at = "0ps" };
-            let faults = scenario.entry("faults").or_insert_with(|| Value::Array(Vec::new()));
-            if let Value::Array(faults) = faults {
-                faults.push(fault.into());
-            }
-        })
+    let cuts = Vec::from_iter(seeds.iter().flat_map(on_seed));
+    let condition = match cuts.len() {
+        0 => return Ok(None),
+        1 => "a link that fails during the run".to_owned(),
+        count => format!("the worst of {count} single link failures during the run"),
     };
-    Ok(Plan { kind, condition, jobs: links.iter().map(job).collect() })
+    let jobs = cuts.iter().map(|&(seed, cut)| cut.added_to(trials.job(id, seed), fabric)).collect();
+    let cuts =
+        cuts.iter().map(|(_, cut)| (cut.in_words(fabric), cut.as_fault().to_string())).collect();
+    Ok(Some(Plan { kind: Stress::WorstCut, condition, jobs, cuts }))
 }
 
 fn more_load(trials: &Trials, id: TrialId, seeds: &[u64]) -> Plan {
@@ -119,7 +149,7 @@ fn more_load(trials: &Trials, id: TrialId, seeds: &[u64]) -> Plan {
         })
     };
     let condition = format!("{:.0}% more load", 100.0 * (LOAD_FACTOR - 1.0));
-    Plan { kind: Stress::MoreLoad, condition, jobs: seeds.iter().map(job).collect() }
+    Plan::new(Stress::MoreLoad, condition, seeds.iter().map(job).collect())
 }
 
 /// Returns those of [`UNSET_BY_EXPORT`] that the export of the trial `id` would leave out.
@@ -150,34 +180,5 @@ fn as_exported(trials: &Trials, id: TrialId, seeds: &[u64], omitted: &[(&str, &s
     };
     let keys = Vec::from_iter(omitted.iter().map(|(table, key)| format!("{table}.{key}")));
     let condition = format!("{} unset", keys.join(" and "));
-    Plan { kind: Stress::AsExported, condition, jobs: seeds.iter().map(job).collect() }
-}
-
-/// One link, as a `[[faults]]` table names it.
-#[derive(Clone, Copy)]
-struct Cable {
-    ends: [NodeId; 2],
-    /// Its place among the links between those nodes, from 1.
-    number: u32,
-}
-
-impl Cable {
-    fn of(BusiestLink { node, port, .. }: BusiestLink, topology: &Topology) -> Self {
-        let ports = &topology.ports(NodeId(node))[..usize::from(port)];
-        let peer = ports[ports.len() - 1].peer;
-        let number = ports.iter().filter(|link| link.peer == peer).count() as u32;
-        Self { ends: [NodeId(node), peer], number }
-    }
-}
-
-/// Returns the `job` with its scenario edited and resolved again, or why that is refused.
-fn edited(job: Job, edit: impl FnOnce(&mut Table)) -> Result<Job, String> {
-    let mut table = job.scenario.parse().expect("a resolved scenario is TOML");
-    edit(&mut table);
-    let job = Job { scenario: table.to_string(), ..job };
-    match job.load() {
-        Ok(scenario) => Ok(JobFactory::default().job(&scenario, &job.label, job.seed)),
-        Err(Error::Scenario(error)) => Err(format!("that is refused: {}", error.problem())),
-        Err(error) => Err(error.to_string()),
-    }
+    Plan::new(Stress::AsExported, condition, seeds.iter().map(job).collect())
 }

@@ -9,7 +9,8 @@ use fabric_model::hardware::Hardware;
 use fabric_verdict::advice::Evaluation;
 use fabric_verdict::{LOSSES, WatchdogActions, note_on_domains};
 
-use super::candidate::Candidate;
+use super::candidate::{Candidate, Expense};
+use super::cuts::{Cut, MAX_CUTS};
 use super::goal::{Goal, shortfall};
 use crate::changes::{Catalogue, Change};
 use crate::search_runs::Candidate as JobGroup;
@@ -20,7 +21,7 @@ use crate::{Error, Job, Key, MeasuredRun, Overrides, Planner, SearchRuns};
 pub(crate) const MIN_GAIN: f64 = 0.005;
 
 /// The position of a trial among the [`Trials`].
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) struct TrialId(usize);
 
 /// A candidate and its runs so far, of which there may be none.
@@ -28,6 +29,7 @@ pub(crate) struct Trial {
     pub candidate: Candidate,
     /// The key of its job on the first seed. Candidates with equal keys have the same effect.
     key: Key,
+    /// Its result on each seed. If it must survive a failed link, that is its worst with any cut.
     pub runs: BTreeMap<u64, MeasuredRun>,
     /// The [losses](Goal::losses) of those `runs` that have no defect, by seed.
     pub losses: BTreeMap<u64, u64>,
@@ -46,6 +48,8 @@ pub(crate) struct Trials {
     /// For a scheme and the overrides of some hardware, the catalogue on that hardware.
     on_hardware: HashMap<(usize, Overrides), Arc<Catalogue>>,
     pub goal: Goal,
+    /// Whether a run passes only if it also passes with each of its cuts.
+    pub survives_cuts: bool,
     pub budget: u64,
     /// The seed that the user gave, or else the scenario's.
     pub first_seed: u64,
@@ -87,6 +91,11 @@ impl Trial {
         WatchdogActions::sum(actions).added_to(self.candidate.hardware.clone())
     }
 
+    /// How much trouble it is, with the [hardware](Self::hardware) that its results need.
+    pub fn expense(&self) -> Expense {
+        self.candidate.expense().on(&self.hardware())
+    }
+
     /// See [`shortfall`]. It is infinite before the first run.
     pub fn shortfall(&self) -> f64 {
         self.result.as_ref().map_or(f64::INFINITY, shortfall)
@@ -108,6 +117,7 @@ impl Trials {
             catalogues,
             on_hardware,
             goal,
+            survives_cuts: false,
             budget,
             first_seed,
             search_seeds,
@@ -303,9 +313,24 @@ impl Trials {
         self.results.len() as u64
     }
 
-    /// The runs that the budget still allows.
+    /// How often the budget still allows a trial to be run on a seed. Each time may take several runs.
     pub fn remaining(&self) -> u64 {
+        self.remaining_runs() / if self.survives_cuts { 1 + MAX_CUTS } else { 1 }
+    }
+
+    /// The runs that the budget still allows.
+    pub fn remaining_runs(&self) -> u64 {
         self.budget - self.used()
+    }
+
+    /// Whether this `job` would cost no run.
+    pub fn has_done(&self, job: &Job) -> bool {
+        self.results.contains_key(&job.key())
+    }
+
+    /// The run of the trial `id` on a `seed` that it has had, without any cut.
+    pub fn uncut_run(&self, id: TrialId, seed: u64) -> &MeasuredRun {
+        &self.results[&self.job(id, seed).key()]
     }
 
     pub fn job(&self, id: TrialId, seed: u64) -> Job {
@@ -336,7 +361,10 @@ impl Trials {
         let jobs = sound
             .iter()
             .map(|&(id, seed)| (self[id].candidate.overrides.clone(), self.job(id, seed)));
-        let results = self.run_jobs(search_runs, jobs.collect())?;
+        let mut results = self.run_jobs(search_runs, jobs.collect())?;
+        if self.survives_cuts {
+            self.cut_links(search_runs, &sound, &mut results)?;
+        }
         for (&(id, seed), run) in sound.iter().zip(results) {
             let losses = self.losses(&run);
             let trial = &mut self.trials[id.0];
@@ -351,6 +379,38 @@ impl Trials {
             if sound.iter().any(|it| it.0 == id) || self[id].losses.values().any(|&it| it > 0) {
                 let seeds = Vec::from_iter(self[id].runs.keys().copied());
                 self.trials[id.0].result = Some(self.evaluate(id, &seeds));
+            }
+        }
+        Ok(())
+    }
+
+    /// Repeats those of the `results` of the `requests` that pass with each of their cuts, and puts the
+    /// worst result in the place of each.
+    fn cut_links(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        requests: &[(TrialId, u64)],
+        results: &mut [MeasuredRun],
+    ) -> Result<(), Error> {
+        let (mut positions, mut jobs) = (Vec::new(), Vec::new());
+        for (position, (&(id, seed), run)) in requests.iter().zip(&*results).enumerate() {
+            if !self.goal.evaluate([run]).passes {
+                continue;
+            }
+            let candidate = &self[id].candidate;
+            let fabric = &candidate.scenario.build(candidate.label(), seed)?.fabric;
+            for cut in Cut::from_start(run, fabric).into_iter().chain(Cut::during(run, fabric)) {
+                let job = cut.added_to(self.job(id, seed), fabric);
+                let job = job
+                    .map_err(|why| Error::Refused(format!("no link can be cut, because {why}")))?;
+                positions.push(position);
+                jobs.push((candidate.overrides_and("stress", cut.in_words(fabric)), job));
+            }
+        }
+        search_runs.announce("cutting links in the runs that passed".to_owned());
+        for (position, cut) in positions.into_iter().zip(self.run_jobs(search_runs, jobs)?) {
+            if self.goal.score(&[&cut]) > self.goal.score(&[&results[position]]) {
+                results[position] = cut;
             }
         }
         Ok(())
@@ -371,7 +431,7 @@ impl Trials {
                 groups.push(JobGroup { changes, jobs: vec![job] });
             }
         }
-        assert!(groups.len() as u64 <= self.remaining(), "a batch exceeds the budget");
+        assert!(groups.len() as u64 <= self.remaining_runs(), "a batch exceeds the budget");
         let results = search_runs.run(&groups)?.into_iter().flatten();
         self.results.extend(new_keys.into_iter().zip(results));
         Ok(keys.iter().map(|key| self.results[key].clone()).collect())

@@ -17,6 +17,8 @@ pub(super) struct Baseline {
     pub faults: Vec<Fault>,
     /// The resolved scenario, which spells out every key.
     pub resolved: Table,
+    /// Whether the search will add faults of its own.
+    pub expects_faults: bool,
 }
 
 impl Baseline {
@@ -27,6 +29,7 @@ impl Baseline {
             experiment: scenario.build(label, scenario.seed())?,
             faults: scenario.listed_faults().to_vec(),
             resolved: resolved.parse().expect("a resolved scenario is TOML"),
+            expects_faults: false,
         })
     }
 

@@ -19,6 +19,8 @@ pub struct Choices {
     pub vary: Vec<Axis>,
     /// Keys or tables that must stay as they are.
     pub pins: Vec<String>,
+    /// Whether the search will add faults, so that quicker recovery from loss is worth offering.
+    pub expects_faults: bool,
 }
 
 /// The changes that are open to one scheme of a scenario.
@@ -55,7 +57,7 @@ impl Catalogue {
                 )));
             }
         }
-        let choices = Choices { vary, pins: choices.pins.clone() };
+        let choices = Choices { vary, ..choices.clone() };
         labels.iter().map(|label| Self::new(planner, label, &labels, &choices)).collect()
     }
 
@@ -104,7 +106,8 @@ impl Catalogue {
         let in_table = Vec::from_iter(in_table);
         scenario.advise().pin.iter().try_for_each(|pin| pins.add_checked(pin, labels))?;
 
-        let baseline = Baseline::of(&scenario, label)?;
+        let baseline =
+            Baseline { expects_faults: choices.expects_faults, ..Baseline::of(&scenario, label)? };
         let (changes, axes) = (Vec::new(), Vec::new());
         let mut catalogue = Self {
             planner: planner.clone(),
@@ -125,7 +128,10 @@ impl Catalogue {
     /// that: a second uplink allows load balancing, and more buffer allows deeper thresholds.
     pub fn on_hardware(&self, hardware: &[Change]) -> Result<Self, Error> {
         let mut catalogue = Self {
-            baseline: Baseline::of(&self.load(hardware)?, self.label())?,
+            baseline: Baseline {
+                expects_faults: self.baseline.expects_faults,
+                ..Baseline::of(&self.load(hardware)?, self.label())?
+            },
             fixed: self.overrides(hardware),
             ..self.clone()
         };

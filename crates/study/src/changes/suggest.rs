@@ -52,12 +52,16 @@ fn is_in(part: &Change, made: &[Change]) -> bool {
 }
 
 /// Orders changes that have the same remedy. For some remedies the boldest change cured most often.
+///
+/// Splitting slices is what makes NCCL use all its QPs at once, so it comes first. But a run's messages
+/// then grow with its QPs, so the fewest are tried first.
 fn preference(change: &Change) -> (i64, usize) {
     use Remedy::*;
     let is_bolder_better =
         matches!(change.remedy, MoreQps | FewerQps | LaterMarking | EarlierMarking | EarlierPauses);
     let step = i64::from(change.step);
     match is_bolder_better {
+        _ if change.remedy == MoreQps && change.parts().len() > 1 => (i64::MIN + step, 0),
         true => (-step, usize::MAX - change.parts().len()),
         false => (step, 0),
     }

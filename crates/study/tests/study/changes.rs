@@ -25,7 +25,7 @@ fn request(text: &str, sets: &[&str]) -> Request {
 pub fn catalogues(text: &str, sets: &[&str], vary: &[&str]) -> Result<Vec<Catalogue>, Error> {
     let vary = vary.iter().map(|axis| axis.parse().unwrap()).collect();
     let planner = Planner::new(request(text, sets), Arc::default());
-    Catalogue::for_each_scheme(&planner, &Choices { vary, pins: Vec::new() })
+    Catalogue::for_each_scheme(&planner, &Choices { vary, ..Choices::default() })
 }
 
 pub fn catalogue(text: &str, sets: &[&str], vary: &[&str]) -> Catalogue {

@@ -173,6 +173,9 @@ pub struct StressTest {
     pub kind: Stress,
     /// What was done, in words that follow "With", as in "20% more load".
     pub condition: String,
+    /// The worst of the cuts that were tried, if it is such a test, as an item of a scenario's `faults`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub fault: Option<String>,
     /// The result against the unchanged requirements, unless the test was not run.
     pub result: Option<Evaluation>,
     /// Why it was not run, if it was not.
@@ -189,6 +192,8 @@ pub enum Stress {
     MoreLoad,
     /// `switch.queue_limit` with PFC and `nic.ack_priority` are unset, since no export can set them.
     AsExported,
+    /// One link between two switches fails during the run, at the worst of several places and times.
+    WorstCut,
 }
 
 /// A requirement that nothing can meet.

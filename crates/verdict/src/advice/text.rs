@@ -8,43 +8,57 @@ use crate::{Assessment, RequirementStatus};
 impl Advice {
     /// The answer, then the changes, the evidence and the notes. It has no final newline.
     pub fn text(&self) -> String {
+        format!("{}\n\n{}", self.opening_text(), self.closing_text())
+    }
+
+    /// The part of the [text](Self::text) that is known before the stress tests.
+    pub fn opening_text(&self) -> String {
         let mut paragraphs = vec![vec![self.headline.clone()]];
         paragraphs.push(self.impossible.iter().map(|it| it.sentence()).collect());
         let currency = self.currency.as_deref();
         match (self.outcome, &self.best) {
             (Outcome::Meets, Some(answer)) => {
-                paragraphs.extend(answer_paragraphs(answer, currency))
+                let unstressed = Configuration { stress_tests: Vec::new(), ..answer.clone() };
+                paragraphs.extend(answer_paragraphs(&unstressed, currency));
             }
             (Outcome::NotFound, Some(closest)) => {
                 paragraphs.extend(closest_paragraphs(closest, currency))
             }
             _ => {}
         }
+        joined(paragraphs)
+    }
+
+    /// The rest of the [text](Self::text): the stress tests, the notes and the cost.
+    pub fn closing_text(&self) -> String {
+        let mut stresses = Vec::new();
+        if let Some(best) = &self.best {
+            stresses.extend(best.stress_tests.iter().map(|it| it.sentence()));
+            stresses.extend(best.failed_export_test().and(best.export_sentence()));
+        }
         let tried = counted(self.trials.len() as u64, "configuration");
         let cost = match self.total_runs() {
             0 => "That took no simulation.".to_owned(),
             runs => format!("The search tried {tried} in {runs} of its {} runs.", self.budget),
         };
-        paragraphs.push(self.notes.iter().cloned().chain([cost]).collect());
-        paragraphs.retain(|lines| !lines.is_empty());
-        let text = Vec::from_iter(paragraphs.iter().map(|lines| lines.join("\n"))).join("\n\n");
-        // Titles and tags come from the user's files, and must not send commands to the terminal.
-        text.replace(|letter: char| letter.is_control() && letter != '\n', " ")
+        joined(vec![stresses, self.notes.iter().cloned().chain([cost]).collect()])
     }
 }
 
-fn answer_paragraphs(answer: &Configuration, currency: Option<&str>) -> [Vec<String>; 4] {
+fn joined(mut paragraphs: Vec<Vec<String>>) -> String {
+    paragraphs.retain(|lines| !lines.is_empty());
+    let text = Vec::from_iter(paragraphs.iter().map(|lines| lines.join("\n"))).join("\n\n");
+    // Titles and tags come from the user's files, and must not send commands to the terminal.
+    text.replace(|letter: char| letter.is_control() && letter != '\n', " ")
+}
+
+fn answer_paragraphs(answer: &Configuration, currency: Option<&str>) -> [Vec<String>; 3] {
     let mut evidence = Vec::new();
     if let Some(confirmation) = &answer.confirmation {
         evidence.push(confirmation.sentence());
         evidence.extend(confirmation.result.requirements.iter().map(requirement_line));
     }
-    [
-        change_lines(answer, currency),
-        export_lines(answer),
-        evidence,
-        answer.stress_tests.iter().map(|it| it.sentence()).collect(),
-    ]
+    [change_lines(answer, currency), export_lines(answer), evidence]
 }
 
 fn closest_paragraphs(closest: &Configuration, currency: Option<&str>) -> [Vec<String>; 3] {

@@ -46,6 +46,20 @@ impl Advice {
     }
 }
 
+impl Configuration {
+    /// Describes it in one sentence, as the best that a search has found so far.
+    pub fn interim_sentence(&self) -> String {
+        let changes = listed(self.changes.iter().map(|it| &it.title));
+        let form = changes.map_or_else(|| self.unchanged_form(), |it| format!("with {it}"));
+        let missed = listed(self.result.shortfalls().map(|it| it.requirement.key().title()));
+        let faults =
+            self.result.defects.iter().cloned().chain(missed.map(|it| format!("misses {it}")));
+        let outcome = listed(faults).unwrap_or_else(|| "has passed so far".to_owned());
+        let sentence = format!("Best so far, unconfirmed: {} {form}. It {outcome}.", self.scheme);
+        sentence.replace(char::is_control, " ")
+    }
+}
+
 impl Impossibility {
     /// The best possible figure and the reason for it.
     pub fn sentence(&self) -> String {
@@ -92,13 +106,16 @@ impl Configuration {
         self.not_exported.iter().filter(|it| it.may_affect_results)
     }
 
+    /// The stress test without what an export leaves out, if it failed.
+    pub(super) fn failed_export_test(&self) -> Option<&StressTest> {
+        let mut tests = self.stress_tests.iter().filter(|it| it.kind == Stress::AsExported);
+        tests.find(|it| it.result.as_ref().is_some_and(|result| !result.passes))
+    }
+
     /// Warns of the [caveats](Self::export_caveats), if there are any, by their keys.
     pub fn export_sentence(&self) -> Option<String> {
         let keys = listed(self.export_caveats().map(NotExported::subject))?;
-        let has_failed = |it: &&StressTest| {
-            it.kind == Stress::AsExported && it.result.as_ref().is_some_and(|it| !it.passes)
-        };
-        let consequence = match self.stress_tests.iter().find(has_failed) {
+        let consequence = match self.failed_export_test() {
             Some(test) => format!("and with {} it does not pass", test.condition),
             None => "so a real fabric may not give these results".to_owned(),
         };
@@ -205,6 +222,7 @@ impl StressTest {
     pub fn title(&self) -> String {
         match self.kind {
             Stress::FailedLink => "With a link that is down from the start".to_owned(),
+            Stress::WorstCut => "With a link that fails during the run".to_owned(),
             Stress::MoreLoad | Stress::AsExported => format!("With {}", self.condition),
         }
     }

@@ -3,9 +3,12 @@
 use std::collections::HashMap;
 use std::io::Write;
 use std::sync::{Arc, Mutex};
+use std::time::{Duration, Instant};
 
+use fabric_bench::search::SearchProgress;
+use fabric_bench::search::advice::Outcome;
 use fabric_bench::{Progress, RunCounts, RunProgress, RunStage};
-use indicatif::{MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
+use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
 const STEPS: u64 = 10_000;
 
@@ -17,6 +20,8 @@ enum Layout {
     BarPerRun(Bars, HashMap<usize, Bar>),
     /// The bar is made at the first report, so that its estimate leaves out the time spent planning.
     OneBar(Option<BatchBar>),
+    /// It takes the place of `OneBar` if the batches are those of a search for advice.
+    Search(SearchBar),
 }
 
 impl ProgressDisplay {
@@ -32,6 +37,19 @@ impl ProgressDisplay {
 
     fn with(layout: Layout) -> Self {
         Self(Arc::new(Mutex::new(Some(layout))))
+    }
+
+    /// Returns a function that prints a line on standard output, with a search's bar out of the way.
+    pub fn printer(&self) -> impl Fn(&str) + Send + Sync + use<> {
+        let layout = self.0.clone();
+        move |text| {
+            // The command's last lines go to the same place, and report any failure.
+            let print = || _ = writeln!(std::io::stdout(), "{text}");
+            match &*layout.lock().expect("drawing does not panic") {
+                Some(Layout::Search(search)) => search.bar.suspend(print),
+                _ => print(),
+            }
+        }
     }
 
     /// For `Options::on_progress`. It does nothing once the display has been dropped.
@@ -55,7 +73,11 @@ impl Drop for ProgressDisplay {
 
 impl Layout {
     fn show(&mut self, progress: &Progress<'_>) {
+        if progress.search.is_some() && !matches!(self, Self::Search(_)) {
+            *self = Self::Search(SearchBar::new());
+        }
         match (self, progress.run) {
+            (Self::Search(bar), _) => bar.show(progress),
             (Self::OneBar(_), Some(RunProgress { stage: RunStage::Running(_), .. })) => {}
             (Self::OneBar(bar), _) => {
                 let bar = bar.get_or_insert_with(BatchBar::new);
@@ -99,6 +121,49 @@ impl Bars {
 impl Bar {
     pub fn set(&self, share: f64) {
         self.0.set_position((share * STEPS as f64) as u64);
+    }
+}
+
+/// One bar for a whole search for advice. Each new best candidate gets a line above it.
+struct SearchBar {
+    bar: ProgressBar,
+    began: Instant,
+    step: String,
+    best: String,
+}
+
+impl SearchBar {
+    fn new() -> Self {
+        let style = ProgressStyle::with_template("{prefix} {wide_bar}{msg}");
+        let bar = ProgressBar::new(STEPS).with_style(style.expect("the template is valid"));
+        let bar = bar.with_finish(ProgressFinish::AndClear);
+        Self { bar, began: Instant::now(), step: String::new(), best: String::new() }
+    }
+
+    /// Without a terminal there is no bar, so each step gets a line on standard error instead.
+    fn show(&mut self, progress: &Progress<'_>) {
+        let Some(SearchProgress { advice, runs_simulated, runs_left, .. }) = progress.search else {
+            return;
+        };
+        let seconds_left = self.began.elapsed().as_secs_f64() * runs_left / runs_simulated;
+        let time_left = Duration::try_from_secs_f64(seconds_left);
+        let time_left =
+            time_left.map(|it| format!(" (about {} left)", HumanDuration(it))).unwrap_or_default();
+        if let Some(step) = progress.step.filter(|&step| step != self.step) {
+            let best = advice.best.as_ref().filter(|_| advice.outcome != Outcome::Meets);
+            if let Some(best) = best.map(|it| it.interim_sentence()).filter(|it| *it != self.best) {
+                self.bar.suspend(|| _ = writeln!(std::io::stderr(), "{best}"));
+                self.best = best;
+            }
+            if self.bar.is_hidden() {
+                _ = writeln!(std::io::stderr(), "{step}{time_left}.");
+            }
+            self.step = step.to_owned();
+            self.bar.set_prefix(step.to_owned());
+        }
+        self.bar
+            .set_position((STEPS as f64 * runs_simulated / (runs_simulated + runs_left)) as u64);
+        self.bar.set_message(time_left);
     }
 }
 

@@ -8,7 +8,7 @@ use super::{Baseline, Change, Remedy, setting};
 
 const QP_COUNTS: [u16; 6] = [1, 2, 4, 8, 16, 32];
 /// The verbs API takes a timeout of 4.096 µs × 2ⁿ. These are the values of n that are offered.
-const TIMEOUT_EXPONENTS: [u32; 2] = [10, 8];
+const TIMEOUT_EXPONENTS: [u32; 4] = [10, 8, 6, 4];
 
 pub(super) fn changes(baseline: &Baseline) -> Vec<Change> {
     [
@@ -65,7 +65,7 @@ fn split_transfers(baseline: &Baseline) -> Vec<Change> {
     let more = qps(baseline).into_iter().filter(|it| it.remedy == Remedy::MoreQps);
     let has_several = baseline.settings().nccl.qps(&baseline.settings().nic, 1) > 1;
     let alone = has_several.then(|| split.clone());
-    more.filter(|it| it.step % 2 == 0).map(with_split).chain(alone).collect()
+    more.filter(|it| (2..=4).contains(&it.step)).map(with_split).chain(alone).collect()
 }
 
 /// The flags of LL and LL128 take some of a link, so a scenario that forbids Simple is offered Simple.
@@ -110,7 +110,8 @@ fn recovery(baseline: &Baseline) -> Vec<Change> {
     let can_reorder = settings.routing.balance != Balance::Ecmp
         || settings.nic.path_selection != PathSelection::Fixed;
     let has_link_loss = fabric.topology.cables().any(|cable| cable.loss > 0.0);
-    if !has_lossy_data && !can_reorder && !has_link_loss && fabric.faults.is_empty() {
+    let has_faults = baseline.expects_faults || !fabric.faults.is_empty();
+    if !has_lossy_data && !can_reorder && !has_link_loss && !has_faults {
         return Vec::new();
     }
     let mut changes = Vec::new();
@@ -126,6 +127,19 @@ fn recovery(baseline: &Baseline) -> Vec<Change> {
             changes.push(Change { title, step, ..change });
         }
     }
+    // A timeout that is shorter than the wait in a queue resends needlessly, unless it only sends a probe.
+    let probe = Change {
+        title: "a loss probe in place of a resend at each timeout".to_owned(),
+        ..setting(&Remedy::Recovery, "nic.timeout_action", "probe")
+    };
+    let with_probe = |timeout: &Change| {
+        let (title, parts) = (
+            format!("{}, with {}", timeout.title, probe.title),
+            vec![timeout.clone(), probe.clone()],
+        );
+        Change { step: 0, ..Change::of_parts(Remedy::Recovery, "nic.rto", title, parts) }
+    };
+    changes.extend(Vec::from_iter(changes.iter().filter(|it| it.step > 2).map(with_probe)));
     let repeat = setting(&Remedy::Recovery, "nic.recovery", "selective-repeat");
     changes.push(Change { title: "selective repeat".to_owned(), ..repeat });
     changes

@@ -9,7 +9,7 @@ use std::num::{NonZeroU64, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use fabric_bench::search::Search;
-use fabric_bench::{Options, Scenario, ScenarioBuilder, SeedCount};
+use fabric_bench::{Options, Progress, Scenario, ScenarioBuilder, SeedCount};
 use fabric_study::Seeds;
 
 use crate::cluster::choice;
@@ -157,11 +157,28 @@ impl RunnerArgs {
         options: Options,
         plan: impl FnOnce(&Options) -> fabric_bench::Result<Search<Answer>>,
     ) -> Result<Answer, Failure> {
+        self.search_printing(dir, options, plan, |_| None)
+    }
+
+    /// Does as [`Self::search`], and prints whatever `early_text` makes of a report of progress.
+    fn search_printing<Answer>(
+        &self,
+        dir: &Path,
+        options: Options,
+        plan: impl FnOnce(&Options) -> fabric_bench::Result<Search<Answer>>,
+        early_text: impl Fn(&Progress<'_>) -> Option<String> + Send + Sync + 'static,
+    ) -> Result<Answer, Failure> {
         let display = ProgressDisplay::one_bar();
         let interrupts = Interrupts::default();
-        let search = plan(
-            &options.out(dir).on_progress(display.callback()).cancellation(interrupts.token()),
-        )?;
+        let (show, print) = (display.callback(), display.printer());
+        let on_progress = move |progress: &Progress<'_>| {
+            if let Some(text) = early_text(progress) {
+                print(&text);
+            }
+            show(progress);
+        };
+        let search =
+            plan(&options.out(dir).on_progress(on_progress).cancellation(interrupts.token()))?;
         choice::announce(self.cluster.as_deref());
         interrupts.install()?;
         Ok(search.run()?)

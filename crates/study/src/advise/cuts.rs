@@ -1,0 +1,85 @@
+//! The failures of single links that a configuration is tested with.
+
+use fabric_measure::units::Nanos;
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use toml::Value;
+
+use crate::weak_points::{MAX_WEAK_POINTS, WeakPoint};
+use crate::{Job, MeasuredRun};
+
+/// The most cuts that one run is repeated with.
+pub(super) const MAX_CUTS: u64 = 1 + MAX_WEAK_POINTS as u64;
+
+/// One link between two switches, which fails and stays down.
+#[derive(Clone, Copy)]
+pub(super) struct Cut {
+    ends: [NodeId; 2],
+    /// The link's place among those between its ends, from 1.
+    number: u32,
+    at_ns: u64,
+}
+
+impl Cut {
+    /// The cut that measures life without the busiest link of a `run`, if it used any.
+    pub fn from_start(run: &MeasuredRun, fabric: &Fabric) -> Option<Self> {
+        run.busiest_link
+            .and_then(|it| Self::at(WeakPoint { node: it.node, port: it.port, at_ns: 0 }, fabric))
+    }
+
+    /// The cuts that measure the moment of a failure. A `run` without weak points loses its busiest
+    /// link halfway through.
+    pub fn during(run: &MeasuredRun, fabric: &Fabric) -> Vec<Self> {
+        let at_ns = run.summary.simulated_time_ns / 2;
+        let halfway = run.busiest_link.map(|it| WeakPoint { node: it.node, port: it.port, at_ns });
+        let points = halfway.into_iter();
+        points.filter_map(|point| Self::at(point, fabric)).collect()
+    }
+
+    fn at(WeakPoint { node, port, at_ns }: WeakPoint, fabric: &Fabric) -> Option<Self> {
+        let ports = fabric.topology.ports(NodeId(node)).get(..usize::from(port))?;
+        let peer = ports.last()?.peer;
+        let number = ports.iter().filter(|link| link.peer == peer).count() as u32;
+        Some(Self { ends: [NodeId(node), peer], number, at_ns })
+    }
+
+    /// "leaf-1 to spine-0".
+    pub fn ends_in_words(self, fabric: &Fabric) -> String {
+        let [a, b] = self.ends.map(|node| fabric.topology.name(node));
+        format!("{a} to {b}")
+    }
+
+    /// "link 2 from leaf-1 to spine-0, at 2.14 ms".
+    pub fn in_words(self, fabric: &Fabric) -> String {
+        format!(
+            "link {} from {}, at {}",
+            self.number,
+            self.ends_in_words(fabric),
+            Nanos::from(self.at_ns)
+        )
+    }
+
+    /// The cut as an item of a scenario's `faults`.
+    pub fn as_fault(self) -> Value {
+        let ([a, b], number, at) =
+            (self.ends.map(|node| node.0), self.number, format!("{}ns", self.at_ns));
+        toml::toml! { kind = "link_down" a = a b = b link = number at = at }.into()
+    }
+
+    /// Returns the `job`, which has this `fabric`, with the cut. Routes know of a cut at time zero at
+    /// once, unless the scenario has faults of its own, which must take as long as the user says.
+    pub fn added_to(self, job: Job, fabric: &Fabric) -> Result<Job, String> {
+        super::scenario_file::edited(job, |scenario| {
+            if self.at_ns == 0
+                && fabric.faults.is_empty()
+                && let Some(Value::Table(routing)) = scenario.get_mut("routing")
+            {
+                routing.insert("reconvergence".into(), "0ps".into());
+            }
+            let faults = scenario.entry("faults").or_insert_with(|| Value::Array(Vec::new()));
+            if let Value::Array(faults) = faults {
+                faults.push(self.as_fault());
+            }
+        })
+    }
+}
