@@ -44,6 +44,15 @@ impl Error {
     }
 }
 
+impl From<fabric_sampled::Error> for Error {
+    fn from(error: fabric_sampled::Error) -> Self {
+        match error {
+            fabric_sampled::Error::Refused(reason) => Self::Refused(reason),
+            fabric_sampled::Error::Engine(error) => Self::Engine(error),
+        }
+    }
+}
+
 impl From<OutputError> for Error {
     fn from(error: OutputError) -> Self {
         match error {

@@ -4,9 +4,7 @@ use std::io;
 use std::path::Path;
 
 use fabric_check::check_records;
-use fabric_engine::{
-    CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput, run_with_checkpoints,
-};
+use fabric_engine::{CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput};
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
     Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
@@ -15,6 +13,7 @@ use fabric_measure::{
 use fabric_model::Experiment;
 use fabric_model::hardware::Hardware;
 use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, read_plain};
+use fabric_sampled::{Simulation, WindowExecutor};
 use fabric_scenario::Scenario;
 use fabric_verdict::RunResult;
 use serde::{Deserialize, Serialize};
@@ -31,6 +30,7 @@ pub struct PreparedRun<'a> {
     experiment: Experiment,
     recovery: Recovery<'a>,
     asked_unix_micros: Option<u64>,
+    executor: Option<&'a dyn WindowExecutor>,
 }
 
 /// The summary and metrics of a run that has ended. Unlike its tables, they are small enough to keep
@@ -71,9 +71,6 @@ impl<'a> PreparedRun<'a> {
     /// Builds the run for one of the `scenario`'s labels.
     pub fn new(scenario: &'a Scenario, label: &'a str, seed: u64) -> Result<Self, Error> {
         let experiment = scenario.build(label, seed)?;
-        if experiment.fabric.settings.engine != fabric_model::settings::Engine::Packet {
-            return Err(Error::Refused("only the packet engine can run so far".to_owned()));
-        }
         Ok(Self {
             scenario,
             label,
@@ -81,17 +78,23 @@ impl<'a> PreparedRun<'a> {
             experiment,
             recovery: Recovery::default(),
             asked_unix_micros: None,
+            executor: None,
         })
     }
 
     /// The most threads that are likely to make the run faster.
     pub fn useful_threads(&self) -> usize {
-        fabric_engine::useful_threads(&self.experiment.fabric.topology)
+        fabric_sampled::useful_threads(&self.experiment)
     }
 
     /// Changes how the run takes checkpoints and resumes.
     pub fn with(self, recovery: Recovery<'a>) -> Self {
         Self { recovery, ..self }
+    }
+
+    /// Has the windows of a sampled run done by `executor`, and not on the run's own cores.
+    pub fn with_windows_on(self, executor: &'a dyn WindowExecutor) -> Self {
+        Self { executor: Some(executor), ..self }
     }
 
     /// Sets when the run was asked for. A run that is resumed keeps its first such time.
@@ -106,7 +109,9 @@ impl<'a> PreparedRun<'a> {
         placement: &Placement,
         control: &RunControl<'_>,
     ) -> Result<Run, Error> {
-        let Self { scenario, label, seed, experiment, recovery, asked_unix_micros } = self;
+        let Self { scenario, label, seed, experiment, recovery, asked_unix_micros, executor } =
+            self;
+        fabric_sampled::check_engine(&experiment, placement)?;
         let summary = Summary {
             build: Some(BUILD.to_owned()),
             asked_unix_micros,
@@ -133,10 +138,15 @@ impl<'a> PreparedRun<'a> {
             (control.on_progress)(share);
         };
         let control = &RunControl { on_progress: &on_progress, ..*control };
-        let summary = match recovery.interval {
-            Some(Recovery::NEVER) => fabric_engine::run(&experiment, placement, begun, control),
-            _ => run_with_checkpoints(&experiment, placement, begun, control, checkpoints),
+        let simulation = Simulation {
+            experiment: &experiment,
+            requirements: scenario.requirements(),
+            placement,
+            control,
+            checkpoints: (recovery.interval != Some(Recovery::NEVER)).then_some(checkpoints),
+            executor,
         };
+        let summary = fabric_sampled::run(&simulation, begun);
         let summary = summary.map_err(|error| with_remedy(error.into()))?;
         if !summary.can_resume() {
             folder.remove();

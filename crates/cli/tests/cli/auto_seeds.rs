@@ -51,13 +51,17 @@ fn the_flag_wins_over_the_scenario_and_a_bad_count_is_refused() {
         assert_eq!(names_in(&test_dir.path(&format!("{count}/hpcc"))).len(), count);
     }
     for flag in ["--seeds many", "--set seeds=0", "--set seeds=[1,2]"] {
-        test_dir.call(&format!("run scenario.toml {flag}")).exits(2).complains("to 100000, or auto");
+        test_dir
+            .call(&format!("run scenario.toml {flag}"))
+            .exits(2)
+            .complains("to 100000, or auto");
     }
 }
 
 #[test]
 fn the_library_adds_seeds_to_a_comparison_and_refuses_them_for_a_search() {
-    let (scenario, options) = (INCAST.parse::<Scenario>().unwrap(), Options::new().auto_seeds().threads(2));
+    let (scenario, options) =
+        (INCAST.parse::<Scenario>().unwrap(), Options::new().auto_seeds().threads(2));
     let results = scenario.compare(&options).unwrap();
     assert!(results.verdict().auto_seeds.is_some() && results.verdict().seeds.len() >= 5);
     let error = Search::advice(&scenario, &Advising::default(), &options).err().unwrap();

@@ -194,7 +194,15 @@ impl<'a> Repeater<'a> {
             should_stop.store(is_over, Ordering::Relaxed);
         };
         let control = RunControl { on_progress, should_stop };
-        let summary = fabric_engine::run(experiment, placement, output, &control)?;
+        let simulation = fabric_sampled::Simulation {
+            experiment,
+            requirements: &self.setup.requirements,
+            placement,
+            control: &control,
+            checkpoints: None,
+            executor: None,
+        };
+        let summary = fabric_sampled::run(&simulation, output)?;
         let figures = match Termination::of(&summary) {
             Termination::Interrupted => return Ok(None),
             Termination::Refused | Termination::InvariantViolated => None,

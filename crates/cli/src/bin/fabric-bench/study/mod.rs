@@ -37,7 +37,7 @@ pub struct ScenarioArgs {
     /// with windows of packets (default: the scenario's, or packet)
     #[arg(long, value_parser = ["packet", "fluid", "sampled"])]
     pub engine: Option<String>,
-    /// The share of the traffic that the sampled engine gives packets, up to 100% (default: auto)
+    /// Use the sampled engine, with packets for this share of the traffic, up to 100% (default: auto)
     #[arg(long, value_name = "SHARE")]
     pub coverage: Option<fabric_model::settings::Coverage>,
     /// Change one setting, as in switch.buffer=16MB
@@ -79,7 +79,8 @@ impl ScenarioArgs {
 
     /// The settings that the flags change, as `--set` takes them.
     pub fn assignments(&self) -> Vec<String> {
-        let engine = self.engine.iter().map(|engine| format!("engine={engine}"));
+        let implied = self.coverage.map(|_| "sampled");
+        let engine = self.engine.as_deref().or(implied).map(|engine| format!("engine={engine}"));
         let coverage = self.coverage.iter().map(|coverage| format!("coverage={coverage}"));
         self.sets.iter().cloned().chain(engine).chain(coverage).collect()
     }

@@ -1,0 +1,128 @@
+//! The times of a run that are worth packets, in one list for each reason.
+
+use std::cmp::Reverse;
+
+use fabric_fluid::Signals;
+use fabric_measure::{Metric, MetricKey};
+use fabric_model::random::Random;
+use fabric_model::units::Time;
+use fabric_records::{Load, LoadKind};
+use itertools::Itertools;
+
+use crate::combine::FluidRun;
+use crate::span::Span;
+
+/// The most times in one list, other than that of the faults.
+const MAX_CANDIDATES: usize = 48;
+
+/// The times that are worth packets for one reason, with the most useful first.
+pub(crate) struct Candidates {
+    pub purpose: String,
+    /// Whether they bear on one of the figures that were asked about.
+    pub is_decisive: bool,
+    /// Whether each is a read or a write, which is timed only if a window holds all of it.
+    pub are_operations: bool,
+    pub spans: Vec<Span>,
+}
+
+/// Returns the lists of a `run`, and says which can decide the figures with these `keys`.
+pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
+    use Metric::*;
+    let mut random = Random::new(run.experiment.fabric.seed, "windows", 0);
+    let asks = |metrics: &[Metric], tag: Option<&str>| {
+        let is_about = |key: &MetricKey| tag.is_none_or(|tag| run.can_decide(key, tag));
+        keys.iter().any(|key| metrics.contains(&key.metric) && is_about(key))
+    };
+    let list = |purpose: &str, is_decisive, spans| Candidates {
+        purpose: purpose.to_owned(),
+        is_decisive,
+        are_operations: false,
+        spans,
+    };
+    let mut lists = vec![list("a fault", true, faults(run))];
+    for load in &run.summary.loads {
+        let (noun, [median, tails @ ..]) = match load.kind {
+            LoadKind::Reads => ("read", [ReadP50, ReadP99, ReadMax]),
+            LoadKind::Writes => ("write", [WriteP50, WriteP99, WriteMax]),
+            _ => continue,
+        };
+        for (kind, metrics, share) in [("slow", &tails[..], 0.01), ("typical", &[median], 0.5)] {
+            let spans = operations_near(share, load, run, &mut random);
+            let purpose = format!("a {kind} {noun} of {}", load.tag);
+            let is_decisive = asks(metrics, Some(&load.tag));
+            lists.push(Candidates { are_operations: true, ..list(&purpose, is_decisive, spans) });
+        }
+    }
+    for (key, source) in run.sources.iter().filter(|(key, _)| key.metric == PausedShare) {
+        let Some((from_ns, until_ns)) = source.during_ns else { continue };
+        let is_decisive = keys
+            .iter()
+            .any(|it| it.load == key.load && matches!(it.metric, PausedShare | PausedShareMax));
+        let purpose = format!("the pauses of {}", key.load.as_deref().unwrap_or("any load"));
+        lists.push(list(&purpose, is_decisive, vec![Span::of_nanos(from_ns, until_ns)]));
+    }
+    let of_speed = [
+        IterationTime,
+        ExposedCommunication,
+        CriticalCollectiveTime,
+        CollectiveTime,
+        BusBandwidth,
+        BusBandwidthMin,
+        SlowdownP50,
+        SlowdownP99,
+        LastDelivery,
+        Throughput,
+        VictimShare,
+        WriteP50,
+        WriteP99,
+        WriteMax,
+    ];
+    for (tag, busy) in run.experiment.tags.iter().zip(&run.survey.busy_times) {
+        let mut spans = Vec::from_iter(busy.times.iter().copied().map(Span::at));
+        random.shuffle(&mut spans);
+        spans.truncate(MAX_CANDIDATES);
+        lists.push(list(&format!("traffic of {tag}"), asks(&of_speed, Some(tag)), spans));
+    }
+    let of_buffers = asks(&[Overflow, Drops, TrimmedPackets, PeakQueue, PeakBuffer], None);
+    let of_pauses =
+        asks(&[PausedShare, PausedShareMax, PauseFrames, LongestPause, Deadlocks], None);
+    lists.extend([
+        list("a deep queue", of_buffers, worst_slots(run, |it| it.deepest_queue.0)),
+        list("a long pause", of_pauses, worst_slots(run, |it| it.longest_pause.as_picos())),
+        list("many pauses", of_pauses, worst_slots(run, |it| it.pauses)),
+        list("a large incast", false, worst_slots(run, |it| it.largest_fan_in.into())),
+        list("lost packets", of_buffers, worst_slots(run, |it| it.lost_packets)),
+    ]);
+    lists.retain(|list| !list.spans.is_empty());
+    lists
+}
+
+/// Returns the beginnings of the faults, and then their ends, as far as they come before the traffic's end.
+fn faults(run: &FluidRun<'_>) -> Vec<Span> {
+    let faults = || run.experiment.fabric.faults.iter();
+    let times = faults().map(|it| it.from).sorted().chain(faults().map(|it| it.until).sorted());
+    times.filter(|&time: &Time| time < run.survey.end()).dedup().map(Span::at).collect()
+}
+
+/// Returns the reads or writes of `load` around the one that this `share` of them is slower than. That one and
+/// the slowest of those come first.
+fn operations_near(share: f64, load: &Load, run: &FluidRun<'_>, random: &mut Random) -> Vec<Span> {
+    let all = run.survey.operations_of(load.first_id);
+    let rank = (share * all.len() as f64) as usize;
+    let reach = rank.min(all.len() / 10).max(MAX_CANDIDATES / 2);
+    let near = rank.saturating_sub(reach)..(rank + reach).min(all.len());
+    let mut ranks = Vec::from_iter(near.clone());
+    if rank > 0 {
+        random.shuffle(&mut ranks);
+    }
+    let ranks = [rank, near.start].into_iter().chain(ranks).unique();
+    ranks.filter_map(|rank| Some(all.get(rank)?.1)).take(MAX_CANDIDATES).collect()
+}
+
+/// Returns the slots with the most of a `signal`, each from before its longest pause began.
+fn worst_slots(run: &FluidRun<'_>, signal: impl Fn(&Signals) -> u64) -> Vec<Span> {
+    let slots = run.survey.slots.iter().filter(|slot| signal(&slot.signals) > 0);
+    let worst =
+        slots.k_smallest_by_key(MAX_CANDIDATES, |it| (Reverse(signal(&it.signals)), it.span));
+    worst.map(|it| Span { from: it.span.from - it.signals.longest_pause, ..it.span }).collect()
+}

@@ -1,0 +1,167 @@
+//! Spends a budget of transmissions on windows.
+//!
+//! The lists of candidates take turns, and those that can decide a requirement get more turns. What they leave of
+//! the budget goes to windows at random, in proportion to the traffic. No two windows overlap.
+
+use fabric_model::Fabric;
+use fabric_model::random::Random;
+use fabric_model::units::{Duration, Time};
+use itertools::Itertools;
+
+use crate::candidates::Candidates;
+use crate::span::Span;
+use crate::survey::Survey;
+use crate::window::warm_up;
+
+/// The share of the budget that is kept for windows at random.
+const RANDOM_SHARE: f64 = 0.15;
+
+/// The budget is enough for so many windows of the usual size.
+const USUAL_WINDOWS: f64 = 16.0;
+
+/// No window takes more than this share of the budget, unless the shortest does.
+const MAX_WINDOW_SHARE: f64 = 0.4;
+
+/// The shortest window lasts so many times its warm-up.
+const MIN_WARM_UPS: u64 = 5;
+
+/// The turns of a list that can decide a requirement, for each turn of another.
+const DECISIVE_TURNS: usize = 3;
+
+/// A window goes on for this many times the fluid model's time of its read or write, as packets may be slower.
+const OPERATION_ALLOWANCE: f64 = 1.3;
+
+/// A time that gets packets.
+#[derive(Debug, Clone, PartialEq)]
+pub(crate) struct Window {
+    pub span: Span,
+    pub purpose: String,
+}
+
+/// Chooses the windows of one run.
+pub(crate) struct Chooser<'a> {
+    survey: &'a Survey,
+    warm_up: Duration,
+    /// The fluid model can hand over only at multiples of this.
+    step: Duration,
+    random: Random,
+    /// The transmissions of a usual window, and of the largest.
+    usual_cost: f64,
+    max_cost: f64,
+    /// The windows of earlier rounds, which cannot grow any more.
+    done: Vec<Span>,
+    chosen: Vec<Window>,
+}
+
+impl<'a> Chooser<'a> {
+    /// The sizes of windows follow from `usual_budget`, so a larger budget buys more of them.
+    pub fn new(survey: &'a Survey, fabric: &Fabric, step: Duration, usual_budget: f64) -> Self {
+        Self {
+            survey,
+            warm_up: warm_up(fabric),
+            step,
+            random: Random::new(fabric.seed, "windows", 1),
+            usual_cost: usual_budget / USUAL_WINDOWS,
+            max_cost: usual_budget * MAX_WINDOW_SHARE,
+            done: Vec::new(),
+            chosen: Vec::new(),
+        }
+    }
+
+    /// Returns new windows with about `budget` transmissions in all. The first round has at least one.
+    pub fn choose(&mut self, mut lists: Vec<Candidates>, budget: f64) -> Vec<Window> {
+        lists.sort_by_key(|list| !list.is_decisive);
+        let turns = lists.iter().flat_map(|list| {
+            let period = if list.is_decisive { 1 } else { DECISIVE_TURNS };
+            (1..).zip(&list.spans).map(move |(place, &span)| (place * period, list, span))
+        });
+        for (_, list, span) in turns.sorted_by_key(|&(turn, ..)| turn) {
+            let span = self.window_for(span, list.are_operations);
+            self.add_if_affordable(span, &list.purpose, budget * (1.0 - RANDOM_SHARE));
+        }
+        let (mut tiles, mut spent) = (self.tiles(), self.spent());
+        self.random.shuffle(&mut tiles);
+        for span in tiles {
+            let cost = self.survey.transmissions_in(span);
+            if spent + cost / 2.0 <= budget {
+                spent += cost;
+                self.chosen.push(Window { span, purpose: "at random".to_owned() });
+            }
+        }
+        self.done.extend(self.chosen.iter().map(|window| window.span));
+        std::mem::take(&mut self.chosen)
+    }
+
+    fn spent(&self) -> f64 {
+        self.chosen.iter().map(|window| self.survey.transmissions_in(window.span)).sum()
+    }
+
+    /// Returns a window that has warmed up by the start of `target`, and holds as much of it as one may.
+    fn window_for(&self, target: Span, is_operation: bool) -> Span {
+        let from = self.at_step(target.from - self.warm_up);
+        let allowance = if is_operation { OPERATION_ALLOWANCE } else { 1.0 };
+        let wanted = target.from + target.length().scaled(allowance);
+        let least = self.end_after(from, if is_operation { 0.0 } else { self.usual_cost });
+        let most = match self.end_after(from, self.max_cost) {
+            end if end >= self.survey.end() => Time::NEVER,
+            end => end,
+        };
+        Span { from, until: self.at_step(wanted).min(most).max(least) }
+    }
+
+    /// Returns the end of a window that begins `from` then and has so many `transmissions`, or is the shortest.
+    fn end_after(&self, from: Time, transmissions: f64) -> Time {
+        let shortest = from + self.warm_up * MIN_WARM_UPS;
+        let earlier = self.survey.transmissions_before(from);
+        let end =
+            if transmissions > 0.0 { self.survey.time_of(earlier + transmissions) } else { from };
+        end.max(shortest).next_multiple(self.step)
+    }
+
+    fn at_step(&self, time: Time) -> Time {
+        time.next_multiple(self.step) - self.step
+    }
+
+    /// Adds a window, joined with those that it overlaps, if all then have no more transmissions than `budget`.
+    fn add_if_affordable(&mut self, span: Span, purpose: &str, budget: f64) {
+        let overlaps = |other: Span| other.overlap(span) > Duration::ZERO;
+        let cost = |span| self.survey.transmissions_in(span);
+        let others =
+            Vec::from_iter(self.chosen.iter().map(|it| it.span).filter(|&it| overlaps(it)));
+        let joined = others.iter().copied().fold(span, Span::joined);
+        let added = cost(joined) - others.iter().copied().map(cost).sum::<f64>();
+        let is_first = self.chosen.is_empty() && self.done.is_empty();
+        if self.done.iter().any(|&it| overlaps(it))
+            || (!others.is_empty() && cost(joined) > self.max_cost)
+            || (!is_first && self.spent() + added > budget)
+        {
+            return;
+        }
+        let replaced = Vec::from_iter(self.chosen.extract_if(.., |it| overlaps(it.span)));
+        let purpose =
+            replaced.into_iter().next().map_or_else(|| purpose.to_owned(), |it| it.purpose);
+        self.chosen.push(Window { span: joined, purpose });
+    }
+
+    /// Cuts all the traffic that no window has into windows of the usual size.
+    fn tiles(&self) -> Vec<Span> {
+        let end = Span::at(self.survey.end().next_multiple(self.step));
+        let taken = self.chosen.iter().map(|it| it.span).chain(self.done.iter().copied()).sorted();
+        let mut tiles = Vec::new();
+        for (before, after) in
+            [Span::at(Time::ZERO)].into_iter().chain(taken).chain([end]).tuple_windows()
+        {
+            let mut from = before.until;
+            while from < after.from {
+                let until = self.end_after(from, self.usual_cost);
+                // What is left would be too short for a window of its own.
+                let until =
+                    if self.end_after(until, 0.0) > after.from { after.from } else { until };
+                tiles.push(Span { from, until });
+                from = until;
+            }
+        }
+        tiles.retain(|&span| self.survey.transmissions_in(span) > 0.0);
+        tiles
+    }
+}

@@ -1,0 +1,196 @@
+//! The figures of the fabric: pauses, queues, losses and deadlocks.
+//!
+//! They come from the packets. The fluid model's tables say how much of each the windows have left out.
+
+use fabric_measure::{Metric, MetricKey, lossless_queues_at_limit};
+use fabric_records::{DropCause, LoadKind};
+
+use super::fluid_run::FluidRun;
+use super::range::Range;
+use crate::Error;
+use crate::sampler::Sample;
+use crate::span::Span;
+use crate::window::{PausedTimes, WindowResult, after_warm_up};
+
+/// Two packet runs have peaks that differ by about this factor, and counts that differ by about the next.
+const NOISE_OF_PEAKS: f64 = 1.15;
+const NOISE_OF_COUNTS: f64 = 1.5;
+
+/// Two packet runs have shares of time paused that differ by about this factor, and by this much besides.
+const NOISE_OF_SHARES: f64 = 1.1;
+const MIN_NOISE_OF_SHARES: f64 = 0.02;
+
+/// What the fluid model had in the times for which the windows were measured.
+#[derive(Default)]
+struct FluidInWindows {
+    /// The sum of [`PausedTimes::of_worst_queues`] over the windows, in picoseconds.
+    paused: f64,
+    pauses: f64,
+    longest_pause_ns: f64,
+    deepest_queue: f64,
+    overflow: f64,
+    drops: f64,
+    trims: f64,
+}
+
+/// What both engines say about the fabric.
+pub(super) struct FabricEvidence<'a> {
+    run: &'a FluidRun<'a>,
+    samples: &'a [Sample],
+    coverage: f64,
+    fluid: FluidInWindows,
+    /// Whether a lossless queue of the fluid model reached `switch.queue_limit`.
+    is_fluid_at_limit: bool,
+}
+
+impl<'a> FabricEvidence<'a> {
+    /// The `samples` must be in order of time.
+    pub fn of(run: &'a FluidRun<'a>, samples: &'a [Sample], coverage: f64) -> Result<Self, Error> {
+        let measured = |sample: &Sample| after_warm_up(sample.window.span, &run.experiment.fabric);
+        let spans = Vec::from_iter(samples.iter().map(measured));
+        let touched_by = |span: Span| {
+            let first = spans.partition_point(|it| it.until <= span.from);
+            first..spans.partition_point(|it| it.from <= span.until).max(first)
+        };
+        let is_within = |at_ns| !touched_by(Span::of_nanos(at_ns, at_ns)).is_empty();
+        let mut fluid = FluidInWindows::default();
+        let mut paused = Vec::from_iter(spans.iter().map(|_| PausedTimes::default()));
+        run.records.pauses.for_each(|pause| {
+            let span = Span::of_nanos(pause.from_ns, pause.until_ns);
+            for index in touched_by(span) {
+                paused[index].add(pause, spans[index]);
+                fluid.pauses += 1.0;
+                let seen_ns = span.overlap(spans[index]).as_nanos() as f64;
+                fluid.longest_pause_ns = fluid.longest_pause_ns.max(seen_ns);
+            }
+        })?;
+        fluid.paused = paused.into_iter().map(|it| it.of_worst_queues().as_picos() as f64).sum();
+        run.records.drops.for_each(|drop| {
+            if is_within(drop.at_ns) {
+                fluid.drops += 1.0;
+                fluid.overflow +=
+                    f64::from(matches!(drop.cause, DropCause::Overflow | DropCause::Lossy));
+            }
+        })?;
+        run.records.trims.for_each(|trims| {
+            fluid.trims += if is_within(trims.from_ns) { trims.packets.into() } else { 0.0 };
+        })?;
+        let slots = samples.iter().flat_map(|it| run.survey.slots_in(it.window.span));
+        fluid.deepest_queue = slots.map(|it| it.signals.deepest_queue.as_f64()).fold(0.0, f64::max);
+        let is_fluid_at_limit = lossless_queues_at_limit(run.summary, run.records)? > 0;
+        Ok(Self { run, samples, coverage, fluid, is_fluid_at_limit })
+    }
+
+    /// Returns the estimate of a figure that the fluid model has as `fluid`, if it is one of the fabric.
+    pub fn estimate(&self, key: &MetricKey, fluid: f64) -> Option<Range> {
+        self.samples.first()?;
+        Some(match key.metric {
+            Metric::PausedShare | Metric::PausedShareMax => self.paused_share(key, fluid),
+            Metric::LongestPause => self.peak(key, fluid, self.fluid.longest_pause_ns).for_a_tail(),
+            Metric::PeakQueue => self.peak(key, fluid, self.fluid.deepest_queue),
+            Metric::PeakBuffer => {
+                let seen = self.most(key);
+                Range::exactly(seen.max(fluid)).including(seen).widened(NOISE_OF_PEAKS)
+            }
+            Metric::PauseFrames => {
+                let share_seen = self.fluid.pauses / self.run.records.pauses.len().max(1) as f64;
+                self.count(key, fluid, fluid * share_seen)
+            }
+            Metric::Overflow => self.losses(key, fluid, self.fluid.overflow),
+            Metric::Drops => self.losses(key, fluid, self.fluid.drops),
+            Metric::TrimmedPackets => self.count(key, fluid, self.fluid.trims),
+            Metric::Deadlocks => {
+                let found = self.sum(|it| it.deadlocks as f64);
+                Range::exactly(found)
+                    .including(found + fluid + self.sum(|it| it.untested_cycles as f64))
+            }
+            Metric::Undelivered => self.undelivered(fluid),
+            _ => return None,
+        })
+    }
+
+    fn sum(&self, of: impl Fn(&WindowResult) -> f64) -> f64 {
+        self.samples.iter().map(|it| of(&it.packets)).sum()
+    }
+
+    /// Returns the largest figure of any window.
+    fn most(&self, key: &MetricKey) -> f64 {
+        self.samples.iter().filter_map(|it| it.packets.figures.get(key)).fold(0.0, f64::max)
+    }
+
+    /// The packets' peak is raised by as much as the `fluid` peak is above that `in_windows`.
+    fn peak(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
+        let seen = self.most(key);
+        let figure = seen + (fluid - in_windows).max(0.0);
+        let range = Range::exactly(figure).including(seen);
+        // A window may have been handed a peak, or have missed one that the fluid model rightly has.
+        range.including(figure + (fluid - figure) * (1.0 - self.coverage)).widened(NOISE_OF_PEAKS)
+    }
+
+    /// The packets' count is scaled by the share of the `fluid` count that was `in_windows`.
+    fn count(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
+        let seen = self.sum(|it| it.figures.get(key).unwrap_or_default());
+        let unseen = (fluid - in_windows).max(0.0);
+        let figure = seen + if in_windows > 0.0 { unseen * seen / in_windows } else { unseen };
+        // If the fluid model misses these events, the windows are only as likely to have them as any time is.
+        let at_most = (seen + unseen).max(seen + (seen - in_windows) * (1.0 / self.coverage - 1.0));
+        Range::exactly(figure).including(seen).including(at_most).widened(NOISE_OF_COUNTS)
+    }
+
+    fn losses(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
+        let count = self.count(key, fluid, in_windows);
+        if self.is_fluid_at_limit { count.including(f64::INFINITY) } else { count }
+    }
+
+    /// A sender gives up only after far longer than a window, so the figure stays the fluid model's. It is
+    /// certain unless the packets have shown a way to lose messages that the fluid model lacks.
+    fn undelivered(&self, fluid: f64) -> Range {
+        let has_faults = !self.run.experiment.fabric.faults.is_empty();
+        let doubts = self.sum(|it| (it.untested_cycles + it.deadlocks + it.losses[0]) as f64);
+        let failed = self.sum(|it| it.failed_messages as f64);
+        let range = Range::exactly(fluid).widened(NOISE_OF_COUNTS);
+        match fluid > 0.0 {
+            true if has_faults => range,
+            true => range.including(0.0),
+            false if doubts + failed > 0.0 => range.including(f64::INFINITY),
+            false => range,
+        }
+    }
+
+    /// There are two estimates, and the interval holds both. One is the largest share in any window, which is
+    /// right for operations that fit in one. The other scales the `fluid` share by how much longer the
+    /// packets were paused.
+    fn paused_share(&self, key: &MetricKey, fluid: f64) -> Range {
+        let (seen, paused) = (self.most(key), self.sum(|it| it.paused.as_picos() as f64));
+        if paused == 0.0 && fluid == 0.0 {
+            return Range::exactly(0.0);
+        }
+        let ratio = if self.fluid.paused > 0.0 { paused / self.fluid.paused } else { 1.0 };
+        let scaled = (fluid * ratio).min(1.0);
+        let during = self.run.sources.get(key).and_then(|it| it.during_ns);
+        let worst = during.map(|(from_ns, until_ns)| Span::of_nanos(from_ns, until_ns));
+        let is_seen = |span| self.samples.iter().any(|it| it.window.span.contains(span));
+        let range = match worst {
+            Some(span) if is_seen(span) && !self.has_long_operations(key) => {
+                Range::exactly(seen).including(scaled)
+            }
+            Some(_) if self.has_long_operations(key) => Range::exactly(scaled).including(fluid),
+            Some(_) => Range::exactly(scaled.max(seen)).including(scaled).including(fluid),
+            None if self.has_long_operations(key) => Range::exactly(0.0).including(seen),
+            None => Range::exactly(seen),
+        };
+        let Range { figure, low, high } = range.widened(NOISE_OF_SHARES);
+        let (low, high) = (low - MIN_NOISE_OF_SHARES, high + MIN_NOISE_OF_SHARES);
+        Range { figure, low: low.max(0.0), high: high.min(1.0) }
+    }
+
+    /// Returns whether the share is one of a collective. A window holds only a part of that, or does not know
+    /// which messages belong to it, and a part can have a far larger share than the whole.
+    fn has_long_operations(&self, key: &MetricKey) -> bool {
+        let is_single = |load: &fabric_records::Load| {
+            Some(load.tag.as_str()) == self.run.tag_of(key)
+                && !matches!(load.kind, LoadKind::Collective { .. } | LoadKind::Job { .. })
+        };
+        key.load.is_none() || !self.run.summary.loads.iter().any(is_single)
+    }
+}

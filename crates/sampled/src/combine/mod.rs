@@ -1,0 +1,114 @@
+//! Corrects the figures of the fluid pass by what the windows have shown, and gives each an interval.
+//!
+//! | Figures | Corrected by | In |
+//! |---|---|---|
+//! | Iterations, collectives and throughputs | How much longer packets took to move the same load | `stretch` |
+//! | Reads and writes | The times of those that had packets, and their ratio for the others | `tails` |
+//! | Pauses, queues, losses and deadlocks | What the packets did, scaled by what the windows left out | `fabric` |
+//!
+//! `journal/221-combining-windows.md` has the measurements behind the widths of the intervals.
+
+mod fabric;
+mod fluid_run;
+mod range;
+mod stretch;
+mod tails;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_measure::{Better, Metric, MetricKey};
+use fabric_records::{Estimate, SampledWindow, Sampling};
+
+pub(crate) use fluid_run::FluidRun;
+
+use crate::Error;
+use crate::sampler::Sample;
+use fabric::FabricEvidence;
+use range::Range;
+
+/// Returns what the summary says of a `run` with these `samples`, which are in order of time.
+pub(crate) fn combine(run: &FluidRun<'_>, samples: &[Sample]) -> Result<Sampling, Error> {
+    let covered: f64 = samples.iter().map(|it| run.survey.transmissions_in(it.window.span)).sum();
+    let coverage = (covered / run.survey.transmissions().max(1.0)).min(1.0);
+    let fabric = FabricEvidence::of(run, samples, coverage)?;
+    let of_key = |(key, fluid): (&MetricKey, f64)| {
+        let range = fabric.estimate(key, fluid).or_else(|| estimate(run, samples, key, fluid))?;
+        Some((key.clone(), range))
+    };
+    let finished = run.metrics.iter().filter(|(key, fluid)| {
+        fluid.is_finite() && run.sources.get(key).is_none_or(|it| it.never_finished.is_none())
+    });
+    let ranges = BTreeMap::from_iter(finished.filter_map(of_key));
+    let estimates = ranges.iter().filter_map(|(key, &own)| {
+        let Range { figure, low, high } = worst_of_loads(key, own, &ranges);
+        let high = high.is_finite().then_some(high);
+        Some((key.to_string(), Estimate { fluid: run.metrics.get(key)?, figure, low, high }))
+    });
+    let packets = || samples.iter().map(|sample| &sample.packets);
+    let mut broken_promises = BTreeMap::<u8, BTreeSet<String>>::new();
+    for (promise, way) in packets().flat_map(|it| &it.broken_promises) {
+        broken_promises.entry(*promise).or_default().insert(way.clone());
+    }
+    let [overflow, lossy_drops, trimmed_packets] =
+        std::array::from_fn(|kind| packets().map(|it| it.losses[kind]).sum());
+    Ok(Sampling {
+        coverage,
+        windows: samples.iter().map(listed).collect(),
+        broken_promises: broken_promises.into_iter().collect(),
+        lossless_queues_at_limit: packets()
+            .map(|it| it.lossless_queues_at_limit)
+            .max()
+            .unwrap_or(0),
+        overflow,
+        lossy_drops,
+        trimmed_packets,
+        estimates: estimates.collect(),
+    })
+}
+
+fn listed(sample: &Sample) -> SampledWindow {
+    SampledWindow {
+        from_ns: sample.window.span.from.as_nanos(),
+        until_ns: sample.window.span.until.as_nanos(),
+        purpose: sample.window.purpose.clone(),
+        link_transmissions: sample.packets.transmissions,
+    }
+}
+
+/// A figure of the whole run is that of its worst load, and packets may make another load the worst.
+fn worst_of_loads(key: &MetricKey, own: Range, all: &BTreeMap<MetricKey, Range>) -> Range {
+    let of_loads = all.iter().filter(|(it, _)| key.load.is_none() && it.metric == key.metric);
+    let worse = if key.metric.better() == Better::Lower { f64::max } else { f64::min };
+    of_loads.fold(own, |worst, (_, &range)| worst.zip(range, worse))
+}
+
+/// Returns the estimate of a figure of the load, unless no window has had any of that load.
+fn estimate(run: &FluidRun<'_>, samples: &[Sample], key: &MetricKey, fluid: f64) -> Option<Range> {
+    use Metric::*;
+    let stretch_of = |tag: &str| stretch::of_tags(&run.tags_under(tag), samples);
+    if key.metric == VictimShare {
+        let control = stretch_of("control").map_or(1.0, |it| it.figure);
+        return Some(stretch_of("victim")?.for_a_tail().map(|it| fluid * control / it));
+    }
+    let tag = run.tag_of(key)?;
+    Some(match key.metric {
+        ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax => {
+            // The checkpoint of a job is far longer than a window.
+            let factor = tails::factor(key.metric, tag, run, samples);
+            factor.or_else(|| Some(stretch_of(tag)?.for_a_tail()))?.map(|it| fluid * it)
+        }
+        IterationTime | LastDelivery => {
+            let delays = run.network_times(tag, key.metric).into_iter().map(|(tag, time)| {
+                stretch_of(tag).unwrap_or(stretch::UNMEASURED).map(|it| time * (it - 1.0))
+            });
+            stretch_of(tag)?;
+            delays.fold(Range::exactly(fluid), |sum, delay| sum.zip(delay, |a, b| a + b))
+        }
+        CollectiveTime | ExposedCommunication | CriticalCollectiveTime => {
+            stretch_of(tag)?.map(|it| fluid * it)
+        }
+        BusBandwidth => stretch_of(tag)?.map(|it| fluid / it),
+        BusBandwidthMin | Throughput => stretch_of(tag)?.for_a_tail().map(|it| fluid / it),
+        _ => return None,
+    })
+}

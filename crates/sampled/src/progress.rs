@@ -1,0 +1,127 @@
+//! How fast each part of the load moves in a window. Both engines are measured by this same code.
+
+use std::collections::BTreeMap;
+
+use fabric_measure::Loads;
+use fabric_model::hand_over::{HandOver, UnderWay};
+use fabric_model::ids::NodeId;
+use fabric_model::record::Record;
+use fabric_model::topology::Topology;
+use fabric_model::units::{Duration, Time};
+use fabric_model::workload::Message;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::parts::{Part, PartKind, Transfer};
+use crate::span::Span;
+
+/// What one part of the load did in a window.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Progress {
+    /// The payload that arrived.
+    pub bytes: i64,
+    /// The time for which it was under way, summed over its [`Stream`]s.
+    pub busy: Duration,
+    /// Whether a message of it was still under way at the end.
+    pub is_unfinished: bool,
+}
+
+impl Progress {
+    /// Returns the picoseconds that a byte took, which is infinite if none arrived.
+    pub fn pace(self) -> f64 {
+        self.busy.as_picos() as f64 / self.bytes.max(0) as f64
+    }
+}
+
+pub(crate) type ProgressByPart = BTreeMap<Part, Progress>;
+
+/// The messages that are timed together, from the first posting to the last ACK: those of one read or write,
+/// those of one rank of a job, or any other message alone. A rank's time includes its waits for other ranks.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+struct Stream {
+    part: Part,
+    member: u64,
+}
+
+#[derive(Default)]
+struct StreamTotals {
+    span: Option<Span>,
+    bytes: i64,
+    is_unfinished: bool,
+}
+
+/// Adds up the progress from one hand-over to another.
+pub(crate) struct ProgressMeter<'a> {
+    loads: &'a Loads<'a>,
+    topology: &'a Topology,
+    start: Time,
+    streams: FxHashMap<Stream, StreamTotals>,
+}
+
+impl<'a> ProgressMeter<'a> {
+    /// Begins at `start`. The engine `records_delivered` if the messages that lack only their ACK then will
+    /// get records.
+    pub fn new(
+        loads: &'a Loads<'a>,
+        topology: &'a Topology,
+        start: &HandOver,
+        records_delivered: bool,
+    ) -> Self {
+        let mut meter = Self { loads, topology, start: start.now, streams: FxHashMap::default() };
+        for (src, it) in under_way(start).filter(|(_, it)| records_delivered || !it.is_delivered) {
+            meter.stream(src, &it.message.message).bytes -= it.arrived.0 as i64;
+        }
+        meter
+    }
+
+    pub fn add(&mut self, records: &[Record]) {
+        let topology = self.topology;
+        for Transfer { src, message, span } in
+            records.iter().filter_map(|it| Transfer::of(it, topology))
+        {
+            self.include(src, message, span).bytes += message.bytes.0 as i64;
+        }
+    }
+
+    pub fn finish(mut self, end: &HandOver) -> ProgressByPart {
+        for (src, it) in under_way(end) {
+            let span = Span { from: it.posted_at, until: end.now };
+            let totals = self.include(src, &it.message.message, span);
+            totals.bytes += it.arrived.0 as i64;
+            totals.is_unfinished |= !it.is_delivered;
+        }
+        let mut parts = ProgressByPart::new();
+        for (stream, totals) in self.streams {
+            let progress = parts.entry(stream.part).or_default();
+            progress.bytes += totals.bytes;
+            progress.busy += totals.span.map(Span::length).unwrap_or_default();
+            progress.is_unfinished |= totals.is_unfinished;
+        }
+        parts
+    }
+
+    fn include(&mut self, src: NodeId, message: &Message, span: Span) -> &mut StreamTotals {
+        let span = Span { from: span.from.max(self.start), ..span };
+        let totals = self.stream(src, message);
+        totals.span = Some(totals.span.map_or(span, |it| it.joined(span)));
+        totals
+    }
+
+    fn stream(&mut self, src: NodeId, message: &Message) -> &mut StreamTotals {
+        let part = Part::of(message, self.loads);
+        let member = match part.kind {
+            PartKind::Operation { .. } => 0,
+            PartKind::Job { .. } => src.0.into(),
+            PartKind::Messages => message.id.0,
+        };
+        self.streams.entry(Stream { part, member }).or_default()
+    }
+}
+
+/// Returns each message on a QP with its sender, other than clear-to-sends.
+fn under_way(state: &HandOver) -> impl Iterator<Item = (NodeId, &UnderWay)> {
+    let all = state.hosts.iter().flat_map(|host| {
+        host.qps.iter().flat_map(|qp| &qp.messages).map(|it| (host.runner.host(), it))
+    });
+    all.filter(|(_, it)| !it.message.message.id.is_clear_to_send())
+}

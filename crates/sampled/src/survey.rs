@@ -1,0 +1,143 @@
+//! What the fluid pass has seen, from which windows are chosen and weighed.
+
+use fabric_fluid::Signals;
+use fabric_measure::Loads;
+use fabric_model::record::Record;
+use fabric_model::topology::Topology;
+use fabric_model::units::{Duration, Time};
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::parts::{Part, PartKind, Transfer};
+use crate::span::Span;
+
+/// A flow file may have a tag for every message. Only so many have their busy times sampled.
+const MAX_TAGS: u32 = 256;
+
+/// The most times that are kept for one tag.
+const MAX_BUSY_TIMES: usize = 128;
+
+/// What happened when in the fluid pass.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct Survey {
+    /// The intervals in which anything was on the network, in order.
+    pub slots: Vec<Slot>,
+    /// The time of each read and write.
+    pub operations: FxHashMap<Part, Span>,
+    /// For each tag, by its id.
+    pub busy_times: Vec<BusyTimes>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Slot {
+    pub span: Span,
+    pub signals: Signals,
+    /// The transmissions of all earlier slots.
+    earlier: u64,
+}
+
+/// A systematic sample of the times at which one tag's messages are under way. A time is the likelier the more
+/// are under way, so slow transfers get more of them.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct BusyTimes {
+    pub times: Vec<Time>,
+    /// A time is kept whenever the transfers have added up to this much more.
+    stride: Duration,
+    to_next: Duration,
+}
+
+impl Default for BusyTimes {
+    fn default() -> Self {
+        Self { times: Vec::new(), stride: Duration::from_micros(1), to_next: Duration::ZERO }
+    }
+}
+
+impl BusyTimes {
+    fn add(&mut self, mut span: Span) {
+        while span.length() > self.to_next {
+            span.from = span.from + self.to_next;
+            self.times.push(span.from);
+            if self.times.len() > MAX_BUSY_TIMES {
+                self.times = self.times.iter().copied().step_by(2).collect();
+                self.stride = self.stride * 2;
+            }
+            self.to_next = self.stride;
+        }
+        self.to_next = self.to_next.saturating_sub(span.length());
+    }
+}
+
+impl Survey {
+    pub fn add_slot(&mut self, span: Span, signals: Signals) {
+        if signals != Signals::default() && span.length() > Duration::ZERO {
+            self.slots.push(Slot { span, signals, earlier: self.transmissions() as u64 });
+        }
+    }
+
+    pub fn add_records(&mut self, records: &[Record], loads: &Loads<'_>, topology: &Topology) {
+        for Transfer { message, span, .. } in
+            records.iter().filter_map(|it| Transfer::of(it, topology))
+        {
+            let part = Part::of(message, loads);
+            if matches!(part.kind, PartKind::Operation { .. }) {
+                self.operations.entry(part).and_modify(|it| *it = it.joined(span)).or_insert(span);
+            }
+            if part.tag < MAX_TAGS {
+                let count = self.busy_times.len().max(part.tag as usize + 1);
+                self.busy_times.resize_with(count, BusyTimes::default);
+                self.busy_times[part.tag as usize].add(span);
+            }
+        }
+    }
+
+    /// Returns the transmissions of data packets in the whole run. Budgets and coverage are counted in these.
+    pub fn transmissions(&self) -> f64 {
+        self.slots.last().map_or(0, |it| it.earlier + it.signals.transmissions) as f64
+    }
+
+    pub fn transmissions_in(&self, span: Span) -> f64 {
+        self.transmissions_before(span.until) - self.transmissions_before(span.from)
+    }
+
+    pub fn transmissions_before(&self, time: Time) -> f64 {
+        let Some(slot) = self.slots.get(self.slots.partition_point(|it| it.span.until <= time))
+        else {
+            return self.transmissions();
+        };
+        let share = (time - slot.span.from).ratio(slot.span.length());
+        slot.earlier as f64 + share * slot.signals.transmissions as f64
+    }
+
+    /// Returns the last time by which there have been no more than so many `transmissions`, or the end of
+    /// the traffic.
+    pub fn time_of(&self, transmissions: f64) -> Time {
+        let is_earlier =
+            |it: &Slot| (it.earlier + it.signals.transmissions) as f64 <= transmissions;
+        let Some(slot) = self.slots.get(self.slots.partition_point(is_earlier)) else {
+            return self.end();
+        };
+        let share = (transmissions - slot.earlier as f64) / slot.signals.transmissions as f64;
+        slot.span.from + slot.span.length().scaled(share)
+    }
+
+    /// Returns when the traffic ends.
+    pub fn end(&self) -> Time {
+        self.slots.last().map_or(Time::ZERO, |it| it.span.until)
+    }
+
+    /// Returns the slots that share some time with `span`.
+    pub fn slots_in(&self, span: Span) -> &[Slot] {
+        let later = &self.slots[self.slots.partition_point(|it| it.span.until <= span.from)..];
+        &later[..later.partition_point(|it| it.span.from < span.until)]
+    }
+
+    /// Returns the reads or writes of the load with this first id, slowest first.
+    pub fn operations_of(&self, first_id: u64) -> Vec<(Part, Span)> {
+        let all = self.operations.iter().map(|(&part, &span)| (part, span));
+        let mut own = Vec::from_iter(all.filter(
+            |(part, _)| matches!(part.kind, PartKind::Operation { load, .. } if load == first_id),
+        ));
+        own.sort_by_key(|&(part, span)| (std::cmp::Reverse(span.length()), part));
+        own
+    }
+}

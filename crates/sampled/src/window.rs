@@ -1,0 +1,234 @@
+//! One window of packets, as a pure function of the experiment and a hand-over.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::AtomicBool;
+
+use fabric_check::{Promise, check_records};
+use fabric_engine::{RunControl, RunOutput, WindowEnd, initial_summary, run_window, write_records};
+use fabric_measure::metrics::Measures;
+use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
+use fabric_model::hand_over::HandOver;
+use fabric_model::record::{Event, Record};
+use fabric_model::units::{Duration, Time};
+use fabric_model::{Experiment, Fabric};
+use fabric_records::{Records, Run, RunWriter, Summary};
+use serde::{Deserialize, Serialize};
+
+use crate::Error;
+use crate::progress::{ProgressByPart, ProgressMeter};
+use crate::restart_points::{pack, unpack};
+use crate::span::Span;
+
+/// Queues and pauses have settled this many base round trips after a hand-over. See
+/// `journal/220-the-hand-over.md`.
+const WARM_UP_ROUND_TRIPS: u64 = 8;
+
+/// All that a window needs besides its run's experiment.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct WindowTask {
+    /// A packed [`HandOver`].
+    hand_over: Vec<u8>,
+    until: Time,
+    /// The tags that requirements name, which get figures of their own however many tags there are.
+    required_tags: Vec<String>,
+}
+
+/// What a window has shown. It takes some kilobytes.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct WindowResult {
+    pub(crate) progress: ProgressByPart,
+    /// The figures of the time after the warm-up, from what finished in it.
+    pub(crate) figures: Metrics,
+    /// See [`PausedTimes`].
+    pub(crate) paused: Duration,
+    pub(crate) lossless_queues_at_limit: u64,
+    /// As [`Summary::losses_at_full_queues`] has them.
+    pub(crate) losses: [u64; 3],
+    pub(crate) failed_messages: u64,
+    pub(crate) deadlocks: u64,
+    pub(crate) untested_cycles: u64,
+    /// The number of each promise that was broken, with one way in which it was.
+    pub(crate) broken_promises: Vec<(u8, String)>,
+    pub(crate) transmissions: u64,
+}
+
+/// Runs windows elsewhere than on the run's own cores.
+pub trait WindowExecutor: Sync {
+    /// Returns what [`WindowTask::run`] gives, wherever and however often that has to be called. Many threads
+    /// call this at once.
+    fn run(&self, task: &WindowTask, should_stop: &AtomicBool) -> Result<WindowResult, Error>;
+}
+
+/// Returns how long after a hand-over the packets' queues and pauses can be relied on.
+pub(crate) fn warm_up(fabric: &Fabric) -> Duration {
+    fabric.base_rtt * WARM_UP_ROUND_TRIPS
+}
+
+/// Returns the part of a window's `span` that follows its warm-up. The start of a run needs none.
+pub(crate) fn after_warm_up(span: Span, fabric: &Fabric) -> Span {
+    let warm_up = if span.from == Time::ZERO { Duration::ZERO } else { warm_up(fabric) };
+    Span { from: (span.from + warm_up).min(span.until), ..span }
+}
+
+impl WindowTask {
+    pub(crate) fn new(start: &HandOver, until: Time, requirements: &[Requirement]) -> Self {
+        let required_tags = requirements.iter().filter_map(|it| it.load.clone()).collect();
+        Self { hand_over: pack(start), until, required_tags }
+    }
+
+    /// Simulates and measures the window. The result does not depend on the number of `threads`.
+    pub fn run(
+        &self,
+        experiment: &Experiment,
+        threads: usize,
+        should_stop: &AtomicBool,
+    ) -> Result<WindowResult, Error> {
+        let damaged = || Error::Refused("the hand-over of a window is damaged".to_owned());
+        let mut start: HandOver = unpack(&self.hand_over).ok_or_else(damaged)?;
+        start.split_units(&experiment.fabric);
+        let fabric = &experiment.fabric;
+        let summary = Summary { engine: None, ..initial_summary(experiment, "window", "window") };
+        let loads = Loads::of(&summary);
+        let mut meter = ProgressMeter::new(&loads, &fabric.topology, &start, false);
+        let measured = after_warm_up(Span { from: start.now, until: self.until }, fabric);
+        let mut records = Vec::new();
+        let control = RunControl { on_progress: &|_| {}, should_stop };
+        let end = run_window(experiment, &start, self.until, threads, &control, |batch| {
+            meter.add(&batch);
+            records.extend(batch.into_iter().filter_map(|it| kept(it, measured.from, fabric)));
+        })?;
+        let WindowEnd { state, transmissions, deadlocks, untested_cycles } = end;
+        let progress = meter.finish(&state);
+        records.extend(paths(&state, fabric));
+        drop((start, state));
+        let measured = self.measure(experiment, summary.clone(), records, measured)?;
+        Ok(WindowResult { progress, transmissions, deadlocks, untested_cycles, ..measured })
+    }
+
+    /// Measures and checks the `records` as those of any run are, by way of a temporary run folder.
+    fn measure(
+        &self,
+        experiment: &Experiment,
+        summary: Summary,
+        records: Vec<Record>,
+        span: Span,
+    ) -> Result<WindowResult, Error> {
+        // If this process is killed, the prefix keeps the folder from being taken for a run.
+        let scratch = tempfile::Builder::new().prefix(fabric_durable::STAGING_PREFIX).tempdir();
+        let unwritable = |error: std::io::Error| {
+            fabric_records::Error::Write(std::env::temp_dir(), error.into())
+        };
+        let scratch = scratch.map_err(unwritable)?;
+        let dir = scratch.path().join("window");
+        let summary = Summary { simulated_time_ns: span.until.as_nanos(), ..summary };
+        let output = RunOutput { writer: RunWriter::create(&dir, &summary, "")?, summary };
+        write_records(experiment, records, output)?;
+        let run = Run::open(&dir)?;
+        let records = Records::read(&run)?;
+        let measures = Measures::of(&run.summary, &records, Some(&self.setup(experiment)))?;
+        let findings = check_records(&run, &records)?.findings;
+        let about_packets = findings.iter().filter(|it| it.promise != Promise::HonestStatus);
+        let broken = about_packets.flat_map(|finding| {
+            finding.violations.keys().map(|&way| (finding.promise as u8, way.to_owned()))
+        });
+        let mut paused = PausedTimes::default();
+        records.pauses.for_each(|pause| paused.add(pause, span))?;
+        Ok(WindowResult {
+            progress: ProgressByPart::new(),
+            figures: of_finished(&measures),
+            paused: paused.of_worst_queues(),
+            lossless_queues_at_limit: measures.congestion.lossless_queues_at_limit,
+            losses: run.summary.losses_at_full_queues(),
+            failed_messages: run.summary.messages.failed,
+            deadlocks: 0,
+            untested_cycles: 0,
+            broken_promises: broken.collect(),
+            transmissions: 0,
+        })
+    }
+
+    fn setup(&self, experiment: &Experiment) -> Setup {
+        let about = |tag: &String| Requirement {
+            load: Some(tag.clone()),
+            ..Requirement::parse(Metric::Undelivered, "none").expect("this is a requirement")
+        };
+        setup_of(experiment, self.required_tags.iter().map(about).collect())
+    }
+}
+
+/// Returns what measuring needs to know of a run of `experiment`.
+pub(crate) fn setup_of(experiment: &Experiment, requirements: Vec<Requirement>) -> Setup {
+    Setup {
+        fabric: experiment.fabric.clone(),
+        requirements,
+        description: fabric_measure::Description::of(experiment),
+        loads_in_domains: BTreeSet::new(),
+    }
+}
+
+/// Returns `record` as it is measured, if it is. Losses and pauses count only `from` the end of the warm-up,
+/// because the burst that fills the queues can cause some.
+fn kept(mut record: Record, from: Time, fabric: &Fabric) -> Option<Record> {
+    let uses_network = |peer| !fabric.topology.share_domain(record.node, peer);
+    let is_kept = match &mut record.event {
+        Event::Ended { message, .. } => uses_network(message.dst),
+        Event::Delivered { src, .. } => uses_network(*src),
+        Event::PauseEnded { since, .. } => {
+            *since = from.max(*since);
+            record.at > from
+        }
+        Event::Dropped { .. } => record.at >= from,
+        Event::Trimmed(trims) => trims.from >= from,
+        Event::PathUsed(_)
+        | Event::WatchdogActed { .. }
+        | Event::PortTotals { .. }
+        | Event::NodeTotals { .. } => true,
+        _ => false,
+    };
+    is_kept.then_some(record)
+}
+
+/// Returns records that tell each QP's path. Paths are otherwise traced from the order in which QPs were opened,
+/// which a window does not show.
+fn paths(state: &HandOver, fabric: &Fabric) -> impl Iterator<Item = Record> {
+    let hosts = state.hosts.iter().filter(|_| fabric.path_records().is_none());
+    hosts.flat_map(|host| {
+        host.qps.iter().filter(|qp| qp.posted > 0).map(|qp| Record {
+            at: Time::ZERO,
+            node: host.runner.host(),
+            event: Event::QpMoved { qp: qp.id, port: qp.port, entropy: qp.entropy },
+        })
+    })
+}
+
+/// A window cuts messages off, and what never finishes has the worst figure. This returns the figures of the rest.
+fn of_finished(measures: &Measures) -> Metrics {
+    let figures = measures.metrics.iter().filter_map(|(key, figure)| {
+        let is_pause = matches!(key.metric, Metric::PausedShare | Metric::PausedShareMax);
+        match measures.sources.get(key).filter(|it| it.never_finished.is_some() && !is_pause) {
+            Some(source) => Some((key.clone(), source.of_finished?.0)),
+            None => Some((key.clone(), figure)),
+        }
+    });
+    figures.collect()
+}
+
+/// For how long each queue was paused within a span.
+#[derive(Default)]
+pub(crate) struct PausedTimes(rustc_hash::FxHashMap<(u32, u16, u8), Duration>);
+
+impl PausedTimes {
+    /// Which queue is paused longest is a matter of chance, so so many are taken together.
+    const WORST_QUEUES: usize = 8;
+
+    pub fn add(&mut self, pause: &fabric_records::PauseRow, within: Span) {
+        let paused = Span::of_nanos(pause.from_ns, pause.until_ns).overlap(within);
+        *self.0.entry((pause.node, pause.port, pause.priority)).or_default() += paused;
+    }
+
+    /// Returns the sum over the queues that were paused longest.
+    pub fn of_worst_queues(self) -> Duration {
+        use itertools::Itertools;
+        self.0.into_values().k_largest(Self::WORST_QUEUES).fold(Duration::ZERO, |sum, it| sum + it)
+    }
+}
