@@ -2,14 +2,17 @@
 """Measures a local cluster, for docs/benchmarks.md. It needs Python 3.11.
 
 bench/cluster.py throughput --workers 1000 --runs 10000
+bench/cluster.py overload --workers 60 --server-cores 0
 bench/cluster.py listing --runs 100000
 bench/cluster.py faults
 """
 
 import argparse
 import http.client
+import itertools
 import json
 import os
+import pathlib
 import shutil
 import signal
 import statistics
@@ -46,8 +49,12 @@ def timed(args):
 
 
 def up():
-    flags = f"--workers {options.workers} --threads 1 --as-separate-machines"
-    return timed(f"cluster up --local --dir c {flags}")
+    flags = f"--servers {options.servers} --workers {options.workers} --threads 1 --as-separate-machines"
+    took = timed(f"cluster up --local --dir c {flags}")
+    for server, core in zip(status()["servers"], itertools.cycle(options.server_cores)):
+        for pid in server["pid"], server["etcd_pid"]:
+            subprocess.run(["taskset", "-a", "-c", "-p", str(core), str(pid)], check=True, stdout=subprocess.DEVNULL)
+    return took
 
 
 def status():
@@ -71,7 +78,7 @@ def cpu_seconds(pid):
 
 def throughput():
     print(f"up: {up():.1f} s")
-    took = timed(f"sweep scenario.toml --seeds {options.runs} --out sweep {THERE}")
+    took = timed(f"sweep scenario.toml --seeds {options.runs} --out sweep {options.flags} {THERE}")
     now = status()
     spent = {
         "servers": sum(cpu_seconds(it["pid"]) for it in now["servers"]),
@@ -81,11 +88,49 @@ def throughput():
     print(f"{options.runs} runs in {took:.1f} s: {options.runs / took:.0f} a second")
     print("CPU ms for each run:", {k: round(1000 * v / options.runs, 1) for k, v in spent.items()})
     runs = all_runs()
+    commits = commit_times(runs)
+    middle = commits[len(commits) // 10 : -len(commits) // 10]
+    print(f"without the first and the last tenth: {len(middle) / (middle[-1] - middle[0]):.0f} a second")
+    stores = [pathlib.Path("c", it["name"], "store") for it in now["servers"]]
+    fullest = max(sum(it.stat().st_size for it in store.rglob("*") if it.is_file()) for store in stores)
+    print(f"the fullest store has {fullest / options.runs / 1000:.1f} kB for each run")
     attempts = [attempt for run in runs for attempt in run["attempts"]]
     print(
         f"{sum(run['result']['summary']['saved'] for run in runs)} saved, {len(attempts)} attempts,",
         f"by {len({attempt['worker'] for attempt in attempts})} workers",
     )
+
+
+def overload():
+    """Has `--workers` saturate the servers, then ten times as many, and then pauses the servers for 6 s."""
+
+    def report(when):
+        def ended():
+            sweep = json.loads(call(f"sweeps list --json {THERE}"))[0]
+            return time.time(), sweep["runs"] - sweep["queued"] - sweep["running"]
+
+        time.sleep(5)
+        began, before = ended()
+        time.sleep(15)
+        now, after = ended()
+        lost = sum(log.read_text().count("joining again") for log in pathlib.Path("c").glob("worker-*.log"))
+        print(f"{when}: {(after - before) / (now - began):.0f} runs a second, {lost} leases lost", flush=True)
+
+    up()
+    call(f"sweep scenario.toml --seeds {options.runs} --out sweep --detach {options.flags} {THERE}")
+    while not status()["running"]:
+        time.sleep(0.5)
+    report(f"{options.workers} workers")
+    options.workers *= 10
+    up()
+    report(f"{options.workers} workers")
+    pids = [pid for it in status()["servers"] for pid in (it["pid"], it["etcd_pid"])]
+    for how, seconds in (signal.SIGSTOP, 6), (signal.SIGCONT, 0):
+        for pid in pids:
+            os.kill(pid, how)
+        time.sleep(seconds)
+    report("after the pause")
+    call("sweep --cancel sweep")
 
 
 def listing():
@@ -183,16 +228,21 @@ def faults():
         print(f"{name}: at most {gap:.1f} s without a result; {len(times) - 2} in {FAULT_SECONDS} s")
 
 
+TRIALS = {trial.__name__: trial for trial in (throughput, overload, listing, faults)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-parser.add_argument("what", choices=["throughput", "listing", "faults"])
+parser.add_argument("what", choices=TRIALS)
+parser.add_argument("--servers", type=int, default=3)
+parser.add_argument("--server-cores", type=int, nargs="*", default=[], help="give these to the servers, in turn")
+parser.add_argument("--flags", default="", help="for the sweep, as in --flags=--metrics-only")
 parser.add_argument("--workers", type=int, default=4)
 parser.add_argument("--runs", type=int, default=50000)
 parser.add_argument("--binary", type=os.path.abspath, default="target/release/fabric-bench")
 options = parser.parse_args()
+os.sched_setaffinity(0, os.sched_getaffinity(0) - set(options.server_cores))
 with tempfile.TemporaryDirectory() as folder:
     os.chdir(folder)
     open("scenario.toml", "w").write(SCENARIO)
     try:
-        {"throughput": throughput, "listing": listing, "faults": faults}[options.what]()
+        TRIALS[options.what]()
     finally:
         call("cluster down --dir c")

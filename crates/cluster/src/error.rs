@@ -17,6 +17,9 @@ pub struct Error {
     pub kind: Kind,
     /// What happened.
     pub message: String,
+    /// How long a server that cannot keep up asks the caller to stay away.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_ms: Option<u32>,
 }
 
 /// The kinds of failure.
@@ -31,7 +34,7 @@ pub enum Kind {
     NotFound,
     /// The request is over a limit.
     TooLarge,
-    /// The caller is of another build.
+    /// The caller simulates or measures otherwise, or has another protocol.
     OtherBuild,
     /// The lease has run out, the attempt has ended, or the sweep was cancelled.
     #[serde(rename = "over")]
@@ -48,7 +51,7 @@ pub enum Kind {
 
 impl Kind {
     pub(crate) fn because(self, message: impl Display) -> Error {
-        Error { kind: self, message: message.to_string() }
+        Error { kind: self, message: message.to_string(), retry_after_ms: None }
     }
 
     /// Whether the caller must change something before asking again.

@@ -19,10 +19,12 @@
 //! | `gang` | the workers that share one split run |
 
 pub mod api;
+mod batcher;
 mod bundle;
 mod catalog;
 mod client;
 mod config;
+mod delta;
 mod earlier;
 mod error;
 mod etcd;

@@ -1,28 +1,36 @@
 //! The HTTP client for one server. [`crate::Client`] has one for each, and fails over between them.
 
 use std::path::Path;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use axum::body::Bytes;
+use fabric_study::MEASURING;
 use futures_util::{Stream, TryStreamExt};
 use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use tokio::time::{Instant, sleep_until};
 
-use crate::api::{AS_OF, Call, FILES, GetRevision, HEALTH, LONG_DEADLINE, OWN_FILES};
+use crate::api::{
+    AS_OF, Call, FILES, GetRevision, HEALTH, LONG_DEADLINE, MEASURING_HEADER, OWN_FILES, PROTOCOL,
+    PROTOCOL_HEADER,
+};
 use crate::config::http;
 use crate::error::{Error, Kind, Result};
 use crate::store::Store;
 use crate::transfer::{chunks_of, receive};
 use crate::{ClusterFile, Hash, RunResult};
 
-const PROBE_EVERY: Duration = Duration::from_secs(2);
-const PROBE_DEADLINE: Duration = Duration::from_secs(3);
+/// Longer than the time between a worker's heartbeats, which therefore spare it any probe.
+const PROBE_AFTER: Duration = Duration::from_millis(2400);
+const PROBE_DEADLINE: Duration = Duration::from_millis(2600);
 
 #[derive(Clone)]
 pub(crate) struct ServerClient {
     http: reqwest::Client,
     url: Arc<str>,
     token: Arc<str>,
+    /// When it last showed that it has a quorum.
+    last_answer: Arc<Mutex<Instant>>,
 }
 
 impl ServerClient {
@@ -33,6 +41,7 @@ impl ServerClient {
             http: http.clone(),
             url: url.trim_end_matches('/').into(),
             token: cluster.token.as_str().into(),
+            last_answer: Arc::new(Mutex::new(Instant::now())),
         };
         Ok(cluster.servers.iter().map(server_client).collect())
     }
@@ -105,21 +114,31 @@ impl ServerClient {
     /// that is stopped or cut off. Asking on the side can.
     async fn with_health_checks<T>(&self, request: impl Future<Output = Result<T>>) -> Result<T> {
         let fell_silent = async {
+            let mut since = Instant::now();
             loop {
-                tokio::time::sleep(PROBE_EVERY).await;
-                self.probe().await?;
+                sleep_until(since + PROBE_AFTER).await;
+                if *self.last_answer() <= since {
+                    self.probe().await?;
+                    *self.last_answer() = Instant::now();
+                }
+                since = *self.last_answer();
             }
         };
         tokio::select! {
             biased;
-            answer = request => answer,
+            answer = request => answer.inspect(|_| *self.last_answer() = Instant::now()),
             error = fell_silent => error,
         }
     }
 
+    fn last_answer(&self) -> MutexGuard<'_, Instant> {
+        self.last_answer.lock().expect("nothing panics while it is locked")
+    }
+
     fn request(&self, method: Method, path: &str, deadline: Duration) -> RequestBuilder {
         let url = format!("{}{path}", self.url);
-        self.http.request(method, url).bearer_auth(&self.token).timeout(deadline)
+        let request = self.http.request(method, url).bearer_auth(&self.token).timeout(deadline);
+        request.header(PROTOCOL_HEADER, PROTOCOL).header(MEASURING_HEADER, MEASURING)
     }
 }
 

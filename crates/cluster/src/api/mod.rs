@@ -16,11 +16,17 @@ pub use splits::*;
 pub use users::*;
 pub use workers::*;
 
+/// The version of the requests, answers and records. Raise it when one side would misread the other.
+/// Commit 578639dc and earlier ones give none.
+pub const PROTOCOL: u32 = 3;
+
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
 /// The largest input file or packed run folder.
 pub const MAX_FILE_BYTES: u64 = 32 << 30;
-/// The largest resolved scenario, or summary.
+/// A file up to this size is sent with the request that needs it, which spares a round trip.
+pub(crate) const MAX_INLINE_BYTES: u64 = 256 << 10;
+/// The largest summary, or text of a scenario in a request. See [`JobSpec::shared`] for longer ones.
 pub const MAX_TEXT_BYTES: usize = 512 << 10;
 /// The most runs that one request may name.
 pub const MAX_RUNS: usize = 500;
@@ -34,6 +40,11 @@ pub(crate) const OWN_FILES: &str = "/api/peer/files";
 
 /// The header in which a request gives the answer to [`GetRevision`].
 pub(crate) const AS_OF: &str = "as-of-revision";
+
+/// The headers in which this program gives its [`PROTOCOL`] and its [`fabric_study::MEASURING`].
+/// A request without them is taken to be of the server's own.
+pub(crate) const PROTOCOL_HEADER: &str = "fabric-protocol";
+pub(crate) const MEASURING_HEADER: &str = "fabric-measuring";
 
 /// For requests that copy no files.
 const SHORT_DEADLINE: Duration = Duration::from_secs(20);
@@ -106,6 +117,7 @@ calls! {
     "workers/heartbeat" Heartbeat => Vec<crate::AttemptId>, Duration::from_millis(2500);
     "workers/claim" Claim => Option<Assignment>, SHORT_DEADLINE;
     "workers/commit" Commit => (), LONG_DEADLINE;
+    "workers/deliver" Deliver => (), LONG_DEADLINE;
     "workers/interrupt" Interrupt => (), SHORT_DEADLINE;
     "workers/leave" Leave => (), SHORT_DEADLINE;
     "musters/invite" Invite => usize, Duration::from_millis(2500);

@@ -4,17 +4,20 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 
-use super::RequestId;
+use super::{Blob, RequestId};
 use crate::Hash;
 
 /// Asks a server to hold an intact, fsynced copy of each of these files.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 pub(crate) struct StoreCopies {
     pub files: BTreeSet<Hash>,
     /// The index of a server that has them.
     pub source: usize,
     /// The subject and the id of the record that is to use them, if it has yet to be written.
     pub user: Option<(Hash, RequestId)>,
+    /// The contents of one of the files, which the server then need not fetch.
+    #[serde(default)]
+    pub contents: Option<Blob>,
 }
 
 /// The answer to [`StoreCopies`]: the machine that now holds the copies.

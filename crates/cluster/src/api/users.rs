@@ -7,6 +7,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use super::{RequestId, WorkerStatus};
+pub use crate::delta::Delta;
 use crate::{Hash, RunRecord, RunResult, State};
 
 /// Who is there, and how much is there to do?
@@ -107,8 +108,11 @@ pub struct JobSpec {
     pub label: String,
     /// The seed.
     pub seed: u64,
-    /// The resolved scenario.
+    /// The resolved scenario, unless that is `shared`.
     pub scenario: String,
+    /// A long scenario is given as its differences from a stored file, which its sweep's jobs share.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub shared: Option<SharedScenario>,
     /// The only files that it can read, by plain names.
     pub inputs: BTreeMap<String, Hash>,
     /// Its values of what the sweep varies, for listings.
@@ -118,6 +122,15 @@ pub struct JobSpec {
     #[serde(default)]
     #[serde(rename = "manner")]
     pub job_options: super::JobOptions,
+}
+
+/// A resolved scenario, most of which is in the store.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct SharedScenario {
+    /// The stored text.
+    pub base: Hash,
+    /// How the scenario differs from it.
+    pub delta: Delta,
 }
 
 /// Store some of a sweep's jobs. The answer names that part. Nothing is run until [`OpenSweep`].
@@ -292,10 +305,22 @@ impl DeleteRuns {
 }
 
 impl JobSpec {
-    /// Its run's key, on this build.
+    /// Its run's key on this build, unless its scenario is shared.
     pub fn key(&self) -> Hash {
+        self.key_with(&self.scenario)
+    }
+
+    /// Its run's key on this build, given the whole text of its `scenario`.
+    pub(crate) fn key_with(&self, scenario: &str) -> Hash {
         let inputs = self.inputs.iter().map(|(name, &hash)| (name.as_str(), hash.into()));
-        Job::key_of(BUILD, &self.label, self.seed, &self.scenario, inputs).into()
+        Job::key_of(BUILD, &self.label, self.seed, scenario, inputs).into()
+    }
+
+    /// Its inputs, and the text that its scenario shares under a name that no input can have.
+    pub(crate) fn stored_files(&self) -> BTreeMap<String, Hash> {
+        let shared =
+            self.shared.iter().map(|it| (format!(".scenario-{}", it.base.short()), it.base));
+        self.inputs.clone().into_iter().chain(shared).collect()
     }
 }
 
@@ -307,6 +332,7 @@ impl From<&Job> for JobSpec {
             label,
             seed: job.seed,
             scenario,
+            shared: None,
             inputs: inputs.collect(),
             varied: String::new(),
             job_options: super::JobOptions::default(),

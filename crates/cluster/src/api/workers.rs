@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::{JobSpec, Role};
+use super::{Blob, JobSpec, Role};
 use crate::{AttemptId, Cause, RunResult, WorkerId};
 
 /// What a worker says of itself.
@@ -75,6 +75,15 @@ pub struct Commit {
     pub attempt: AttemptId,
     /// Its result.
     pub result: RunResult,
+}
+
+/// Do as [`Commit`], with a bundle that is small enough to go with the request.
+#[derive(Serialize, Deserialize)]
+pub struct Deliver {
+    /// The commit.
+    pub commit: Commit,
+    /// The contents of its result's bundle.
+    pub bundle: Blob,
 }
 
 /// An attempt has ended without a result.

@@ -79,6 +79,7 @@ struct Place {
 pub(crate) struct Wanted {
     /// The part's file of jobs, and the index in it.
     pub job: Option<(Hash, usize)>,
+    pub sweep: Hash,
     pub submission: RequestId,
     pub submitted_at: i64,
 }
@@ -186,6 +187,7 @@ impl Catalog {
         let record = self.sweeps.get(&sweep)?;
         Some(Wanted {
             job: place.part.part()?.jobs.map(|file| (file, place.index)),
+            sweep,
             submission: record.submission()?.id,
             submitted_at: record.time,
         })

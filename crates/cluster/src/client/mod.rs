@@ -2,6 +2,7 @@
 
 mod remote;
 mod results;
+mod submission;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -88,7 +89,9 @@ impl Client {
                 tracing::warn!("still trying: {last_error}");
             }
             // At random, so that a thousand workers do not all come back at once.
-            tokio::time::sleep(Duration::from_millis(fastrand::u64(100..500))).await;
+            let asked = errors.iter().filter_map(|error| error.retry_after_ms).max().unwrap_or(0);
+            let (least, most) = (100 + u64::from(asked) / 2, 500 + u64::from(asked) * 3 / 2);
+            tokio::time::sleep(Duration::from_millis(fastrand::u64(least..most))).await;
         }
     }
 }

@@ -1,27 +1,20 @@
 //! A cluster as somewhere to run batches, for callers that are not async.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use fabric_study::{
-    BUILD, Batch, BatchControl, BatchManifest, Job, JobEntry, Key, Outcome, RunCounts, Runner,
-};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use fabric_study::{Batch, BatchControl, BatchManifest, JobEntry, Key, Outcome, RunCounts, Runner};
 use tokio::time::sleep;
 
-use super::{Client, upload_again};
-use crate::api::{
-    Call, CancelSweep, Follow, JobSpec, MAX_REQUEST_BYTES, MAX_RUNS, OpenSweep, ReadRuns,
-    RequestId, Submit, Sweep,
-};
+use super::Client;
+use super::submission::Submission;
+use crate::api::{Call, CancelSweep, Follow, MAX_RUNS, ReadRuns, Sweep};
 use crate::error::{At, Kind, Result};
 use crate::process::{local, single_threaded_runtime};
 use crate::{ClusterFile, Hash, RunRecord, State};
 
-const JOBS_IN_A_REQUEST: usize = 200;
-const REQUESTS_AT_ONCE: usize = 4;
 const MAX_RESUBMISSIONS: usize = 10;
 const MIN_POLL_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -89,13 +82,14 @@ impl Runner for Remote {
         batch: &Batch,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
-        let outline = batch.manifest();
+        let submission = Submission::of(batch, self.client.job_options);
+        let outline = &submission.outline;
         let submit_and_follow = || async {
             let reused = tokio::select! {
-                reused = self.client.submit(batch, &outline, &self.owner) => reused?,
+                reused = self.client.submit(&submission, &self.owner) => reused?,
                 () = stopped(watch) => return Ok(vec![Outcome::Pending; outline.jobs.len()]),
             };
-            self.client.follow(batch.id().into(), &outline, reused, watch).await
+            self.client.follow(submission.id, outline, reused, watch).await
         };
         // A cluster lacks a sweep that it has confirmed only if most of its disks are lost.
         for _ in 0..MAX_RESUBMISSIONS {
@@ -163,76 +157,6 @@ impl Client {
         Ok(records)
     }
 
-    /// Returns how many of the runs had a result already.
-    async fn submit(&self, batch: &Batch, outline: &BatchManifest, owner: &str) -> Result<usize> {
-        let mut seen = HashSet::new();
-        let distinct =
-            batch.jobs.iter().zip(&outline.jobs).filter(|(_, entry)| seen.insert(entry.key));
-        let jobs: Vec<_> = distinct.map(|(job, _)| job).collect();
-        let outline = serde_json::to_vec(outline).expect("an outline is plain data");
-        let sweep = Sweep {
-            id: batch.id().into(),
-            name: batch.name.clone(),
-            owner: owner.to_owned(),
-            submitted: jiff::Timestamp::now(),
-            runs: jobs.len(),
-            outline: Hash::of(&outline),
-            is_cancelled: false,
-        };
-        let longest = jobs.iter().map(|(job, _)| job.scenario.len()).max().unwrap_or(0);
-        let size = (MAX_REQUEST_BYTES / 4 / longest.max(1)).clamp(1, JOBS_IN_A_REQUEST);
-        let mut requests = jobs.chunks(size).map(|jobs| self.add(batch, jobs));
-        // The first goes alone, so that the inputs that all share are sent once.
-        let mut parts = Vec::new();
-        if let Some(first) = requests.next() {
-            parts.push(first.await?);
-        }
-        let rest: Vec<_> = stream::iter(requests).buffered(REQUESTS_AT_ONCE).try_collect().await?;
-        parts.extend(rest);
-
-        let open = OpenSweep { build: BUILD.into(), sweep, parts, request: RequestId::default() };
-        let (open, outline) = (&open, &outline);
-        let opened = self.on_any_server(|server_client| async move {
-            server_client.upload(open.sweep.outline, outline.clone().into()).await?;
-            server_client.call(open).await
-        });
-        match opened.await {
-            Err(error) if error.kind == Kind::MissingFile => Err(Kind::NotFound.because(error)),
-            opened => Ok(opened?.reused),
-        }
-    }
-
-    async fn add(&self, batch: &Batch, jobs: &[&(Job, Vec<String>)]) -> Result<Hash> {
-        let files = jobs.iter().flat_map(|(job, _)| job.files.values());
-        let files = files.map(|file| (file.hash().into(), file.contents())).collect();
-        let spec = |(job, values): &(Job, Vec<String>)| JobSpec {
-            varied: batch.describe(values),
-            job_options: self.job_options,
-            ..job.into()
-        };
-        let jobs = jobs.iter().copied().map(spec).collect();
-        self.call_with(&Submit { build: BUILD.into(), jobs }, &files).await
-    }
-
-    /// Makes a call that needs `files`, which are sent only if the cluster lacks one.
-    async fn call_with<C: Call>(
-        &self,
-        call: &C,
-        files: &BTreeMap<Hash, &[u8]>,
-    ) -> Result<C::Reply> {
-        self.on_any_server(|server_client| async move {
-            match server_client.call(call).await {
-                Err(error) if error.kind == Kind::MissingFile => {}
-                answer => return answer,
-            }
-            for (&hash, contents) in files {
-                server_client.upload(hash, contents.to_vec().into()).await?;
-            }
-            server_client.call(call).await.map_err(upload_again)
-        })
-        .await
-    }
-
     /// Waits for as long as it takes: the sweep is safe in the stores, whatever else is down.
     async fn follow(
         &self,
@@ -242,6 +166,7 @@ impl Client {
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>> {
         let (retrying, mut ended) = (self.with_retry_timeout(Duration::MAX), HashMap::new());
+        let own_runs = HashSet::<Hash>::from_iter(outline.jobs.iter().map(|job| job.key.into()));
         let follow = async {
             let (mut since, mut pending, mut said) = (0, HashSet::new(), Vec::new());
             loop {
@@ -253,6 +178,13 @@ impl Client {
                 if since != 0 && is_idle && update.changed.is_empty() {
                     since = 0;
                     continue;
+                }
+                if update.changed.iter().any(|(run, _)| !own_runs.contains(run)) {
+                    return Err(Kind::Unavailable.because(format!(
+                        "the cluster has been upgraded to another build, which goes on with the \
+                         sweep. Repeat this command with that build, or use `sweeps attach {}`",
+                        sweep.short()
+                    )));
                 }
                 let (waiting, mut settled): (Vec<_>, Vec<_>) =
                     update.changed.into_iter().partition(|(_, state)| state.is_pending());

@@ -1,6 +1,7 @@
 //! The parts of etcd's v3 API that the cluster uses, through its JSON gateway. That needs no
 //! `protoc`, and is the same from etcd 3.4 on.
 
+mod batches;
 mod checksum;
 mod members;
 mod wire;
@@ -8,11 +9,12 @@ mod wire;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::Duration;
 
-use serde::de::{DeserializeOwned, IgnoredAny};
+use serde::de::DeserializeOwned;
 use serde_json::{Value, json};
 
 pub(crate) use wire::{Entry, Event, Guard, Op, Page, Range};
 
+use crate::batcher::Load;
 use crate::error::{Error, Kind, Result};
 
 /// Long enough for an election, and short enough that a lost request does not hold up work.
@@ -33,6 +35,7 @@ pub(crate) struct Etcd {
     pub is_damaged: AtomicBool,
     /// Set when etcd refuses a write because its quota is used up.
     pub is_full: AtomicBool,
+    batches: batches::Batches,
 }
 
 /// The changes to some keys, in order.
@@ -45,7 +48,17 @@ pub(crate) struct Watch<'a> {
 impl Etcd {
     pub fn new(http: reqwest::Client, endpoints: Vec<String>, prefix: &str) -> Self {
         let ((current, is_damaged, is_full), prefix) = (Default::default(), prefix.to_owned());
-        Self { http, endpoints, current, prefix, requires_checksums: true, is_damaged, is_full }
+        let batches = batches::Batches::paced_by(&Load::default());
+        Self {
+            http,
+            endpoints,
+            current,
+            prefix,
+            requires_checksums: true,
+            is_damaged,
+            is_full,
+            batches,
+        }
     }
 
     pub async fn range(&self, range: &Range) -> Result<Page> {
@@ -86,10 +99,14 @@ impl Etcd {
 
     /// Does all of `ops` if every guard holds, and then returns the revision that they have.
     pub async fn transact(&self, guards: &[Guard], ops: &[Op]) -> Result<Option<i64>> {
+        let request = self.transaction(guards, ops);
+        Ok(self.post::<wire::Transacted>("kv/txn", &request).await?.revision())
+    }
+
+    fn transaction(&self, guards: &[Guard], ops: &[Op]) -> Value {
         let guards: Vec<_> = guards.iter().map(|guard| guard.request(&self.prefix)).collect();
         let ops: Vec<_> = ops.iter().map(|op| op.request(&self.prefix)).collect();
-        let request = json!({"compare": guards, "success": ops});
-        Ok(self.post::<wire::Transacted>("kv/txn", &request).await?.revision())
+        json!({"compare": guards, "success": ops})
     }
 
     pub async fn apply(&self, ops: &[Op]) -> Result<()> {
@@ -105,11 +122,6 @@ impl Etcd {
         let request = json!({"ID": lease.to_string()});
         let renewed: wire::Streamed<wire::Lease> = self.post("lease/keepalive", &request).await?;
         Ok(renewed.result.seconds_left > 0)
-    }
-
-    pub async fn revoke_lease(&self, lease: i64) -> Result<()> {
-        let request = json!({"ID": lease.to_string()});
-        self.post::<IgnoredAny>("kv/lease/revoke", &request).await.map(drop)
     }
 
     /// The changes to `range` after `revision`. They must come at least every few seconds.

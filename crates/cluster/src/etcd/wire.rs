@@ -86,9 +86,21 @@ pub(super) struct Read {
 
 #[derive(Deserialize)]
 pub(super) struct Transacted {
+    #[serde(default)]
     header: Header,
     #[serde(default)]
     succeeded: bool,
+}
+
+#[derive(Deserialize)]
+pub(super) struct NestedTransactions {
+    header: Header,
+    responses: Vec<Nested>,
+}
+
+#[derive(Deserialize)]
+struct Nested {
+    response_txn: Transacted,
 }
 
 #[serde_as]
@@ -147,7 +159,20 @@ impl Range {
     }
 }
 
+impl NestedTransactions {
+    /// For each transaction, its revision if its guards held.
+    pub fn revisions(&self) -> Vec<Option<i64>> {
+        let successes = self.responses.iter().map(|it| it.response_txn.succeeded);
+        successes.map(|has_succeeded| has_succeeded.then_some(self.header.revision)).collect()
+    }
+}
+
 impl Guard {
+    pub(super) fn key(&self) -> &str {
+        let (Self::Unchanged(key, _) | Self::Present(key)) = self;
+        key
+    }
+
     pub(super) fn request(&self, prefix: &str) -> Value {
         let (key, result, revision) = match self {
             Self::Unchanged(key, revision) => (key, "EQUAL", *revision),
@@ -166,6 +191,15 @@ impl Op {
     /// The key goes when the lease runs out.
     pub fn put_for(lease: i64, key: String, value: &impl Serialize) -> Self {
         Self::Put { key, value: serde_json::to_vec(value).expect("values are plain data"), lease }
+    }
+
+    pub(super) fn key(&self) -> &str {
+        let (Self::Put { key, .. } | Self::Delete(Range { from: key, .. })) = self;
+        key
+    }
+
+    pub(super) fn value_bytes(&self) -> usize {
+        if let Self::Put { value, .. } = self { value.len() } else { 0 }
     }
 
     pub fn delete(key: String) -> Self {

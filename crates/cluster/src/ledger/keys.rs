@@ -6,8 +6,10 @@ use crate::{Hash, WorkerId};
 pub const LIVE: &str = "live/";
 /// A `RunRecord`, without any result, for each run that has been attempted and has no record yet.
 pub const RUNS: &str = "live/run/";
-/// A `WorkerStatus` for each worker, which goes with its lease.
+/// A `WorkerStatus` for each worker, which is its lease. The servers remove it when that runs out.
 pub const WORKERS: &str = "live/worker/";
+/// The workers whose heartbeats some server has just had.
+pub const RENEWED: &str = "live/renewed";
 /// A `ServerStatus` for each server, which goes with its lease.
 pub const SERVERS: &str = "live/server/";
 /// The `Rendezvous` of the split run that is gathering workers, if one is.

@@ -4,11 +4,11 @@
 pub(crate) mod keys;
 mod rendezvous;
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::sync::Semaphore;
-
-use crate::api::WorkerStatus;
+use crate::api::{RequestId, WorkerStatus};
+use crate::batcher::{Batcher, Load};
 use crate::catalog::Sealed;
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Entry, Etcd, Guard, Op};
@@ -16,16 +16,14 @@ use crate::{Hash, RunRecord, ServerFile, WorkerId};
 
 /// The version of the ledger's keys and values. It is in every key, so versions never meet.
 pub(crate) const VERSION: u32 = 2;
-/// A new leader starts every lease afresh. So losing a worker along with the leader takes an
+/// Leases hardly age during an election. So losing a worker along with etcd's leader takes an
 /// election and then this long to notice, and work must resume within 15 s.
 pub(crate) const LEASE: Duration = Duration::from_secs(8);
-const WORKERS_AT_ONCE: usize = 32;
+const RENEWAL_INTERVAL: Duration = Duration::from_millis(100);
 
 pub(crate) struct Ledger {
-    pub etcd: Etcd,
-    /// A thousand workers wait here rather than inside etcd, where they would delay the leases,
-    /// the heartbeat and people's requests as well.
-    pub worker_permits: Semaphore,
+    pub etcd: Arc<Etcd>,
+    renewals: Arc<Batcher<WorkerId, ()>>,
 }
 
 /// A run's entry as it was read. It is replaced only if nobody else has replaced it since.
@@ -51,10 +49,11 @@ impl Fence {
 
 impl Ledger {
     /// A request that was meant for another `generation` of etcd finds none of this one's keys.
-    pub fn new(file: &ServerFile, generation: u64) -> Result<Self> {
+    pub fn new(file: &ServerFile, generation: u64, load: &Load) -> Result<Self> {
         let prefix = format!("{}v{VERSION}/{generation:x}/", file.etcd.prefix);
         let etcd = Etcd::new(file.http_for_etcd()?, file.own_etcd_endpoints(), &prefix);
-        Ok(Self { etcd, worker_permits: Semaphore::new(WORKERS_AT_ONCE) })
+        let renewals = Batcher::new(|| RENEWAL_INTERVAL, |workers| workers.len());
+        Ok(Self { etcd: etcd.paced_by(load).into(), renewals })
     }
 
     pub async fn slots(&self, runs: &[Hash]) -> Result<Vec<Slot>> {
@@ -63,7 +62,7 @@ impl Ledger {
     }
 
     pub async fn slot(&self, run: Hash) -> Result<Slot> {
-        slot(run, self.etcd.get(keys::run(run)).await?)
+        slot(run, self.etcd.get_in_batch(keys::run(run)).await?)
     }
 
     /// Writes a run's entry and does `ops`. Returns the new slot, or `None` if the old one has changed.
@@ -76,11 +75,11 @@ impl Ledger {
     ) -> Result<Option<Slot>> {
         let guards = fences.iter().map(|fence| fence.guard.clone()).chain([slot.guard()]);
         ops.push(Op::put(keys::run(slot.key), &run));
-        if let Some(revision) = self.etcd.transact(&Vec::from_iter(guards), &ops).await? {
+        if let Some(revision) = self.etcd.transact_in_batch(guards.collect(), ops).await? {
             return Ok(Some(Slot { key: slot.key, run: Some(run), revision }));
         }
         for fence in fences {
-            if self.etcd.transact(std::slice::from_ref(&fence.guard), &[]).await?.is_none() {
+            if self.etcd.transact_in_batch(vec![fence.guard.clone()], Vec::new()).await?.is_none() {
                 return Err(fence.broken.clone());
             }
         }
@@ -90,7 +89,7 @@ impl Ledger {
     /// Does nothing if the slot has changed.
     pub async fn clear(&self, slot: &Slot) -> Result<()> {
         let ops = [keys::run(slot.key), keys::ending(slot.key)].map(Op::delete);
-        self.etcd.transact(&[slot.guard()], &ops).await.map(drop)
+        self.etcd.transact_in_batch(vec![slot.guard()], ops.into()).await.map(drop)
     }
 
     pub async fn ending(&self, run: Hash) -> Result<Option<Sealed>> {
@@ -100,20 +99,34 @@ impl Ledger {
     }
 
     pub async fn register_worker(&self, status: &WorkerStatus) -> Result<WorkerId> {
-        let worker = WorkerId(self.etcd.grant_lease(LEASE).await?);
-        self.put_worker_status(worker, status).await.map(|()| worker)
+        let worker = WorkerId((RequestId::default().0 >> 1) as i64);
+        let put = Op::put(keys::worker(worker), status);
+        self.etcd.transact_in_batch(Vec::new(), vec![put]).await.map(|_| worker)
     }
 
     pub async fn put_worker_status(&self, worker: WorkerId, status: &WorkerStatus) -> Result<()> {
-        self.etcd.apply(&[Op::put_for(worker.0, keys::worker(worker), status)]).await
+        let Fence { guard, broken } = Fence::leased(worker);
+        let put = Op::put(keys::worker(worker), status);
+        self.etcd.transact_in_batch(vec![guard], vec![put]).await?.map(drop).ok_or(broken)
     }
 
+    /// Tells every server that a worker is alive. That does not bring back a lease which has ended.
     pub async fn renew(&self, worker: WorkerId) -> Result<()> {
-        if self.etcd.renew_lease(worker.0).await? { Ok(()) } else { Err(lease_ran_out()) }
+        let etcd = self.etcd.clone();
+        let write = move |workers: Vec<WorkerId>| {
+            let (etcd, put) = (etcd.clone(), Op::put(keys::RENEWED.into(), &workers));
+            async move { etcd.apply(&[put]).await.map(|()| vec![(); workers.len()]) }
+        };
+        self.renewals.add(worker, write).await
+    }
+
+    pub async fn end_lease(&self, worker: WorkerId) -> Result<()> {
+        let delete = Op::delete(keys::worker(worker));
+        self.etcd.transact_in_batch(Vec::new(), vec![delete]).await.map(drop)
     }
 
     pub async fn worker(&self, worker: WorkerId) -> Result<WorkerStatus> {
-        self.etcd.get(keys::worker(worker)).await?.ok_or_else(lease_ran_out)?.parse()
+        self.etcd.get_in_batch(keys::worker(worker)).await?.ok_or_else(lease_ran_out)?.parse()
     }
 }
 

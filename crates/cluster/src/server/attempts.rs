@@ -8,7 +8,7 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 use jiff::Timestamp;
 
 use super::Server;
-use crate::api::{JobSpec, Rendezvous, RequestId, Role};
+use crate::api::{Blob, JobSpec, Rendezvous, RequestId, Role};
 use crate::error::{Kind, Result};
 use crate::etcd::Op;
 use crate::ledger::{Fence, Ledger, Slot, keys};
@@ -27,7 +27,6 @@ impl Server {
         open_attempt_count: usize,
     ) -> Result<Option<(JobSpec, Role)>> {
         let ledger = self.ledger()?;
-        let _permit = ledger.worker_permits.acquire().await;
         let started = Timestamp::now();
         let slot = self.current_slot(&ledger, id.run).await?;
         let Some(wanted) = self.replica().catalog.wanted(id.run) else { return Ok(None) };
@@ -53,6 +52,8 @@ impl Server {
                 return self.put(&ledger, &slot, run, &[]).await.map(|_| None);
             }
         };
+        // Another sweep may have planned the run, and shared another text.
+        run.inputs.extend(job.stored_files());
         let (mut fences, mut ops) = (vec![Fence::leased(id.worker)], Vec::new());
         let followers = job.job_options.followers;
         if followers > 0 {
@@ -96,12 +97,16 @@ impl Server {
         .await
     }
 
-    pub(super) async fn commit_result(&self, id: AttemptId, mut result: RunResult) -> Result<()> {
+    pub(super) async fn commit_result(
+        &self,
+        id: AttemptId,
+        mut result: RunResult,
+        bundle: Option<Blob>,
+    ) -> Result<()> {
         let (ledger, request) = (self.ledger()?, RequestId::of(&id));
         let mut files = result.files();
         files.extend(ledger.slot(id.run).await?.run.iter().flat_map(RunRecord::files));
-        self.replicate(files, Some((id.run, request))).await?.record_in(&mut result);
-        let _permit = ledger.worker_permits.acquire().await;
+        self.replicate_with(files, Some((id.run, request)), bundle).await?.record_in(&mut result);
         self.change(id.run, &[Fence::leased(id.worker)], |run| match run {
             _ if self.replica().catalog.knows(id.run, request) => Ok(()),
             Some(run) => run.commit(id, result.clone()),

@@ -13,7 +13,7 @@ use futures_util::stream::FuturesUnordered;
 
 use super::Server;
 use super::limits::check_limit;
-use crate::api::{CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies};
+use crate::api::{Blob, CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies};
 use crate::error::{Kind, Result};
 use crate::process::run_blocking;
 use crate::server_client::ServerClient;
@@ -60,7 +60,17 @@ impl Copies {
 impl Server {
     /// Puts files on two machines, or fails. If all the servers are on one, two of them will do.
     pub(super) async fn replicate(&self, files: BTreeSet<Hash>, user: Promise) -> Result<Copies> {
-        let copies = self.copy_to_all_servers(files, user).await?;
+        self.replicate_with(files, user, None).await
+    }
+
+    /// Does as [`Self::replicate`]. One of the files may be in no store yet, and have these `contents`.
+    pub(super) async fn replicate_with(
+        &self,
+        files: BTreeSet<Hash>,
+        user: Promise,
+        contents: Option<Blob>,
+    ) -> Result<Copies> {
+        let copies = self.copy_to_all_servers(files, user, contents).await?;
         if self.is_enough(&copies) {
             return Ok(copies);
         }
@@ -94,7 +104,7 @@ impl Server {
     pub(super) async fn recount(&self, files: BTreeSet<Hash>) -> Result<Copies> {
         let began = Instant::now();
         loop {
-            let copies = self.copy_to_all_servers(files.clone(), None).await?;
+            let copies = self.copy_to_all_servers(files.clone(), None, None).await?;
             if self.is_enough(&copies) || began.elapsed() >= WAIT_FOR_ANOTHER_COPY {
                 return Ok(copies);
             }
@@ -103,14 +113,19 @@ impl Server {
     }
 
     /// Has every server that is up hold the files.
-    async fn copy_to_all_servers(&self, files: BTreeSet<Hash>, user: Promise) -> Result<Copies> {
-        let request = StoreCopies { files, source: self.file.index(), user };
+    async fn copy_to_all_servers(
+        &self,
+        files: BTreeSet<Hash>,
+        user: Promise,
+        contents: Option<Blob>,
+    ) -> Result<Copies> {
+        let request = Arc::new(StoreCopies { files, source: self.file.index(), user, contents });
         self.ensure_durable(&request).await?;
         let mut copies = Copies { holders: vec![self.machine.clone()], last_error: None };
         // These are tasks, so that a slow server still gets its copy.
         let ask = |server_client: ServerClient| {
             let request = request.clone();
-            tokio::spawn(async move { server_client.call(&request).await })
+            tokio::spawn(async move { server_client.call(&*request).await })
         };
         let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
         loop {
@@ -142,16 +157,25 @@ impl Server {
         self: Arc<Self>,
         request: StoreCopies,
     ) -> Result<CopyLocation> {
-        self.ensure_durable(&request).await?;
+        self.ensure_durable(&request.into()).await?;
         Ok(CopyLocation { machine: self.machine.clone() })
     }
 
-    async fn ensure_durable(&self, request: &StoreCopies) -> Result<()> {
+    async fn ensure_durable(&self, request: &Arc<StoreCopies>) -> Result<()> {
         if let Some(record) = request.user {
             let pin = Pin { record, files: request.files.clone(), since: Instant::now() };
             self.pins.lock().await.push(pin);
         }
-        for &file in &request.files {
+        let (store, at_hand) = (self.store.clone(), request.clone());
+        let lacking = run_blocking(move || {
+            if let Some(Blob(contents)) = &at_hand.contents {
+                store.admit_contents(contents)?;
+            }
+            let (here, lacking): (Vec<_>, Vec<_>) =
+                at_hand.files.iter().partition(|&&file| store.is_intact(file));
+            here.into_iter().try_for_each(|file| store.confirm(file)).map(|()| lacking)
+        });
+        for file in lacking.await? {
             self.ensure_local_copy(file, request.source).await?;
             let store = self.store.clone();
             run_blocking(move || store.confirm(file)).await?;

@@ -3,14 +3,16 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::Server;
-use super::limits::{check_build, check_limit, check_name, check_result};
+use super::limits::{check_limit, check_name, check_result};
 use super::mirror::Mirror;
 use crate::api::{
-    Assignment, Claim, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, Role, WorkerStatus,
+    Assignment, Blob, Claim, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, Role,
+    WorkerStatus,
 };
 use crate::error::{Kind, Result};
 use crate::{AttemptId, Cause, Hash, WorkerId};
@@ -33,7 +35,6 @@ const MAX_TROUBLE_BYTES: usize = 8 << 10;
 
 impl Server {
     pub(super) async fn join(self: Arc<Self>, join: Join) -> Result<WorkerId> {
-        check_build(&join.build)?;
         let WorkerStatus { name, machine, threads, progress, trouble, .. } = &join.status;
         check_name(name).and(check_name(machine))?;
         check_limit("threads", *threads, MAX_THREADS)?;
@@ -42,14 +43,9 @@ impl Server {
     }
 
     pub(super) async fn claim(self: Arc<Self>, claim: Claim) -> Result<Option<Assignment>> {
-        check_build(&claim.build)?;
         let Claim { worker, claim, .. } = claim;
         let deadline = Instant::now() + LONG_POLL;
-        let known = self.mirror().workers.get(&worker).cloned();
-        let status = match known {
-            Some(status) => status,
-            None => self.ledger()?.worker(worker).await?,
-        };
+        let status = self.worker_status(worker).await?;
         while let Ok(slot) = timeout_at(deadline, self.wait_for_rendezvous_slot(worker)).await {
             if let Some((attempt, invitation)) = slot
                 && let Ok(job) = self.job(attempt.run).await?
@@ -58,8 +54,9 @@ impl Server {
                 return Ok(Some(Assignment { attempt, job, role, threads: 1 }));
             }
             let Ok(work) = timeout_at(deadline, self.wait_for_work(&status)).await else { break };
-            let Some((run, open_attempt_count)) = work else { continue };
-            let attempt = AttemptId { worker, claim, run };
+            let Some((run, open_attempt_count, _turn)) = work else { continue };
+            let (attempt, _counted) =
+                (AttemptId { worker, claim, run }, self.admission.load.count());
             let begun = self.begin(attempt, &status.name, open_attempt_count).await;
             if let Some((job, role)) = begun.inspect_err(|_| self.mirror().queue.release(run))? {
                 let threads = self.mirror().cores_for_each_run();
@@ -69,9 +66,22 @@ impl Server {
         Ok(None)
     }
 
+    /// It fails if the worker's lease has run out.
+    async fn worker_status(&self, worker: WorkerId) -> Result<WorkerStatus> {
+        let known = self.mirror().workers.get(&worker).cloned();
+        match known {
+            Some(status) => Ok(status),
+            None => self.ledger()?.worker(worker).await,
+        }
+    }
+
     /// A run, now reserved, and how many attempts it has open; or `None` once a rendezvous opens.
-    async fn wait_for_work(&self, worker: &WorkerStatus) -> Option<(Hash, usize)> {
+    async fn wait_for_work(
+        &self,
+        worker: &WorkerStatus,
+    ) -> Option<(Hash, usize, tokio::sync::SemaphorePermit<'_>)> {
         let _first_in_line = self.idle_workers.lock().await;
+        let turn = self.admission.claims.acquire().await.expect("it is never closed");
         loop {
             {
                 let mut mirror = self.mirror();
@@ -85,7 +95,7 @@ impl Server {
                     fresh.map(|run| (run, 0)).or_else(|| mirror.run_for_backup_attempt(worker));
                 if let Some((run, open_attempt_count)) = work {
                     mirror.queue.reserve(run);
-                    return Some((run, open_attempt_count));
+                    return Some((run, open_attempt_count, turn));
                 }
             }
             _ = timeout(POLL_INTERVAL, self.mirror_changed.notified()).await;
@@ -96,6 +106,7 @@ impl Server {
         let Heartbeat { worker, attempts, next_claim, trouble } = beat;
         check_report(&attempts, trouble.as_deref())?;
         self.ledger()?.renew(worker).await?;
+        let status = self.worker_status(worker).await?;
         let held: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
         let (to_release, in_doubt) = self.mirror().compare(worker, &held, next_claim);
         for &(id, reason) in &to_release {
@@ -108,8 +119,7 @@ impl Server {
         let ended = in_doubt.into_iter().filter(|id| !open.contains(id));
 
         let progress: Vec<_> = attempts.into_iter().filter(|&(_, tenths)| tenths > 0).collect();
-        let status = self.mirror().workers.get(&worker).cloned();
-        if let Some(status) = status.filter(|it| it.progress != progress || it.trouble != trouble) {
+        if status.progress != progress || status.trouble != trouble {
             self.ledger()?
                 .put_worker_status(worker, &WorkerStatus { progress, trouble, ..status })
                 .await?;
@@ -117,11 +127,17 @@ impl Server {
         Ok(ended.chain(to_release.into_iter().map(|(id, _)| id)).collect())
     }
 
-    pub(super) async fn commit(self: Arc<Self>, commit: Commit) -> Result<()> {
+    pub(super) async fn commit(
+        self: Arc<Self>,
+        commit: Commit,
+        bundle: Option<Blob>,
+    ) -> Result<()> {
         let Commit { attempt, result } = commit;
         check_result(&result)?;
         let files = result.files();
-        let committed = self.commit_result(attempt, result).await;
+        let _turn = self.take_turn(&self.admission.commits).await?;
+        let _counted = self.admission.load.count();
+        let committed = self.commit_result(attempt, result, bundle).await;
         if committed.as_ref().is_err_and(|error| error.kind == Kind::Gone) {
             let discard = self.replica().catalog.discard(RequestId::of(&attempt), files);
             self.write(vec![discard]).await?;
@@ -143,18 +159,20 @@ impl Server {
         for id in held {
             self.end_attempt(id, Cause::Released, "its worker was told to stop").await?;
         }
-        // It fails if the lease has gone already, and otherwise the lease soon will.
-        _ = self.ledger()?.etcd.revoke_lease(worker.0).await;
-        Ok(())
+        self.ledger()?.end_lease(worker).await
     }
 
-    /// etcd decides that a worker is lost. Every server acts on it, and the first one counts. They
-    /// likewise clear the entries that a server which has died left in the ledger.
+    /// Every server ends the leases that have run out and their attempts, and the first one counts.
+    /// They likewise clear the entries that a server which has died left in the ledger.
     pub(super) async fn tidy_ledger(&self) {
         loop {
             sleep(POLL_INTERVAL).await;
             if self.check_health().is_err() {
                 continue;
+            }
+            let expired = self.mirror().leases.expired();
+            if let Ok(ledger) = self.ledger() {
+                join_all(expired.into_iter().map(|worker| ledger.end_lease(worker))).await;
             }
             let mut lost: Vec<_> = {
                 let mut mirror = self.mirror();

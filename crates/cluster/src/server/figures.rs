@@ -5,7 +5,6 @@ use fabric_study::MeasuredRun;
 
 use super::Server;
 use crate::error::{At, Result};
-use crate::process::run_blocking;
 use crate::{RunRecord, RunResult};
 
 impl Server {
@@ -14,10 +13,8 @@ impl Server {
         let Some(RunResult { figures: Some(file), measured, .. }) = &mut record.result else {
             return Ok(());
         };
-        self.ensure_local_copy(*file, self.file.index()).await?;
-        let path = self.store.path(*file);
-        let read = move || serde_json::from_slice(&std::fs::read(&path).at(&path)?).at(&path);
-        let whole: MeasuredRun = run_blocking(read).await?;
+        let json = self.read_file(*file).await?;
+        let whole: MeasuredRun = serde_json::from_slice(&json).at(&self.store.path(*file))?;
         // The record's summary has `saved`, `copies` and `attempts` as the commit left them.
         let summary =
             fabric_records::Summary { loads: whole.summary.loads, ..measured.summary.clone() };

@@ -1,19 +1,39 @@
 //! What a server refuses, whoever asks.
 
+use fabric_study::{BUILD, MEASURING};
+
 use crate::RunResult;
-use crate::api::MAX_TEXT_BYTES;
+use crate::api::{MAX_TEXT_BYTES, PROTOCOL};
 use crate::bundle::is_plain_name;
 use crate::error::{Kind, Result};
 
 const MAX_NAME_BYTES: usize = 200;
 
+/// All that servers must have in common to work together.
+pub(super) fn identity() -> String {
+    format!("{BUILD} (measuring {MEASURING}, protocol {PROTOCOL})")
+}
+
 pub(super) fn check_build(build: &str) -> Result<()> {
-    let ours = fabric_study::BUILD;
-    if build == ours {
+    check_same(build == BUILD, format_args!("is build {build}"))
+}
+
+pub(super) fn check_measuring(measuring: &str) -> Result<()> {
+    check_same(measuring == MEASURING, format_args!("measures runs with other code ({measuring})"))
+}
+
+pub(super) fn check_protocol(protocol: &str) -> Result<()> {
+    check_same(protocol.parse() == Ok(PROTOCOL), format_args!("speaks protocol {protocol}"))
+}
+
+fn check_same(is_same: bool, difference: std::fmt::Arguments<'_>) -> Result<()> {
+    if is_same {
         return Ok(());
     }
-    let problem = format!("this is build {build}, and the cluster runs {ours}; use the same one");
-    Err(Kind::OtherBuild.because(problem))
+    Err(Kind::OtherBuild.because(format!(
+        "this {difference}, and the cluster runs {}; use the same fabric-bench as its servers",
+        identity()
+    )))
 }
 
 pub(super) fn check_result(result: &RunResult) -> Result<()> {

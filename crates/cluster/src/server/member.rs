@@ -85,7 +85,7 @@ impl Server {
 
     /// A team's etcd cannot be replaced, but the cluster's keys in it can.
     async fn keep_to_teams_etcd(&self) -> Result<()> {
-        let ledger = Arc::new(Ledger::new(&self.file, 0)?);
+        let ledger = Arc::new(Ledger::new(&self.file, 0, &self.admission.load)?);
         self.ledger.send_replace(Some(ledger.clone()));
         loop {
             sleep(WATCH_INTERVAL).await;
@@ -201,7 +201,7 @@ impl Server {
             format!("--initial-cluster-token={}{generation:x}", self.file.etcd.prefix),
         ];
         let child = etcd_process::start(&self.file, &self.dir, &data, &flags)?;
-        let ledger = Ledger::new(&self.file, generation)?;
+        let ledger = Ledger::new(&self.file, generation, &self.admission.load)?;
         let mut member = lock(&self.member);
         (member.pid, member.state.generation) = (child.id(), Some(generation));
         self.ledger.send_replace(Some(ledger.into()));

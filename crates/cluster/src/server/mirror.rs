@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use tokio::time::sleep;
 
+use super::leases::Leases;
 use super::queue::{PendingRun, Queue};
 use super::rendezvous::RendezvousSlots;
 use super::{Server, lock};
@@ -33,6 +34,7 @@ pub(super) struct Mirror {
     pub queue: Queue,
     pub rendezvous_slots: RendezvousSlots,
     pub workers: HashMap<WorkerId, WorkerStatus>,
+    pub leases: Leases,
     /// By index.
     pub servers: BTreeMap<usize, ServerStatus>,
     /// The catalog's time when the watch began.
@@ -81,9 +83,17 @@ impl Mirror {
                 self.attempted.insert(key, (run, Instant::now()));
             }
         } else if is_in(keys::WORKERS) && is_gone {
-            self.workers.remove(&WorkerId(entry.key_part(2)?));
+            let worker = WorkerId(entry.key_part(2)?);
+            self.workers.remove(&worker);
+            self.leases.end(worker);
         } else if is_in(keys::WORKERS) {
-            self.workers.insert(WorkerId(entry.key_part(2)?), entry.parse()?);
+            let worker = WorkerId(entry.key_part(2)?);
+            self.workers.insert(worker, entry.parse()?);
+            self.leases.begin(worker, Instant::now());
+        } else if is_in(keys::RENEWED) && !is_gone {
+            for worker in entry.parse::<Vec<WorkerId>>()? {
+                self.leases.renew(worker, Instant::now());
+            }
         } else if is_in(keys::SERVERS) && is_gone {
             self.servers.remove(&entry.key_part(2)?);
         } else if is_in(keys::SERVERS) {
@@ -235,6 +245,7 @@ impl Server {
                 let mut mirror = self.mirror();
                 mirror.apply(&event.entry, event.is_deletion())?;
                 if event.entry.key == own_key && !event.is_deletion() {
+                    mirror.leases.note_own_heartbeat(Instant::now());
                     // After a pause, a heartbeat from before it can arrive before the next is sent.
                     let previous = mirror.last_own_heartbeat.replace(Instant::now());
                     if previous.is_some_and(|seen| seen.elapsed() >= HEARTBEAT_TIMEOUT) {

@@ -1,6 +1,8 @@
 //! A server: a store, an etcd member and the API. Any server can answer anything.
 
+mod admission;
 mod attempts;
+mod carry_over;
 mod checkpoints;
 mod copies;
 mod dispatch;
@@ -8,6 +10,8 @@ mod etcd_process;
 mod figures;
 mod folder;
 mod founding;
+mod jobs;
+mod leases;
 mod limits;
 mod member;
 mod mirror;
@@ -73,13 +77,14 @@ pub(crate) struct Server {
     /// The ledger of the etcd that this server is part of, if it is part of one.
     ledger: watch::Sender<Option<Arc<Ledger>>>,
     /// The jobs of the parts that were last handed out from.
-    jobs: Mutex<sweeps::JobCache>,
+    jobs: Mutex<jobs::JobCache>,
     /// Holds the checkpoints of pending runs.
     pending_dir: PathBuf,
     mirror: Mutex<Mirror>,
     mirror_changed: Notify,
     /// Idle workers wait here in turn, so that new work wakes one of them and not a thousand.
     idle_workers: tokio::sync::Mutex<()>,
+    admission: admission::Admission,
     /// Locked while files are removed.
     pins: Arc<tokio::sync::Mutex<Vec<copies::Pin>>>,
     repaired: AtomicU64,
@@ -197,6 +202,7 @@ impl Server {
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),
             idle_workers: tokio::sync::Mutex::default(),
+            admission: admission::Admission::default(),
             pins: Arc::default(),
             repaired: AtomicU64::new(0),
             lacking: Mutex::default(),
@@ -213,6 +219,7 @@ impl Server {
             self.send_heartbeats(),
             self.follow_ledger(),
             self.tidy_ledger(),
+            self.carry_over_sweeps(),
             self.scrub(),
             self.clear_checkpoints()
         );

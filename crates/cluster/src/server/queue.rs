@@ -118,6 +118,11 @@ impl Queue {
         Vec::from_iter(old.map(|(&run, _)| run)).into_iter().for_each(|run| self.release(run));
     }
 
+    /// The sweeps that have pending runs.
+    pub fn sweeps(&self) -> Vec<Hash> {
+        self.sweep_queues.keys().copied().collect()
+    }
+
     /// Whether the run is pending.
     pub fn has(&self, run: Hash) -> bool {
         self.entries.contains_key(&run)

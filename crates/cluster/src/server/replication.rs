@@ -11,10 +11,11 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{RwLock, watch};
 use tokio::time::{sleep, timeout};
 
-use super::limits::check_limit;
+use super::limits::{check_limit, identity};
 use super::{Server, lock};
 use crate::ServerFile;
 use crate::api::{Call, GetPeerStatus, MAX_REQUEST_BYTES, RequestId};
+use crate::batcher::{Batcher, pause};
 use crate::catalog::{Name, Sealed};
 use crate::config::server_name;
 use crate::error::{At, Kind, Result};
@@ -40,12 +41,19 @@ pub(super) struct Replication {
     changed: watch::Sender<()>,
     /// Held for writing while the store is read afresh, and for reading while it is changed.
     disk: Arc<RwLock<()>>,
+    writes: Arc<Batcher<Write, ()>>,
     /// The records that could not be read at that time.
     unreadable: Mutex<BTreeSet<Name>>,
     /// The store is known to lack a record that the replica says it has.
     is_in_doubt: AtomicBool,
     /// Nothing is exchanged until an earlier version's store has its records.
     pub is_open: AtomicBool,
+}
+
+/// Records for this server's disk, and the peer's question that they came with, if any.
+struct Write {
+    records: Vec<Sealed>,
+    offer: Option<Question>,
 }
 
 /// Asks a server for the rest of its feed, and offers it some records.
@@ -80,13 +88,14 @@ impl Replication {
         // A last survivor first makes sure that it is the last.
         let disk = if disk == Disk::Trusted { disk } else { Disk::Unverified };
         let Contents { records, unreadable } = store.records.read_all()?;
-        let own = Standing::new(new_boot(), fabric_study::BUILD, machine, disk, memory);
+        let own = Standing::new(new_boot(), &identity(), machine, disk, memory);
         let own = Standing { high_water_mark: latest(&unreadable), ..own };
         let replica = Replica::open(file.index(), file.cluster.servers.len(), own, records);
         Ok(Self {
             replica: Arc::new(Mutex::new(replica)),
             changed: watch::Sender::new(()),
             disk: Arc::default(),
+            writes: Batcher::new(|| Duration::ZERO, |writes| writes.len()),
             unreadable: Mutex::new(unreadable),
             is_in_doubt: AtomicBool::new(false),
             is_open: AtomicBool::new(false),
@@ -183,20 +192,22 @@ impl Server {
         if records.is_empty() {
             return Ok(());
         }
-        let Replication { replica, changed, disk, .. } = &self.replication;
-        let (replica, changed, store) = (replica.clone(), changed.clone(), self.store.clone());
-        let disk = disk.clone().read_owned().await;
-        run_blocking(move || {
-            store.records.write(&records)?;
-            let mut replica = lock(&replica);
-            for Sealed { name, record, .. } in records {
-                replica.hold(name, record, offer.as_ref());
+        let Replication { replica, changed, disk, writes, .. } = &self.replication;
+        let shared = (replica.clone(), changed.clone(), disk.clone(), self.store.clone());
+        let write = move |writes: Vec<Write>| {
+            let (replica, changed, disk, store) = shared.clone();
+            async move {
+                let (disk, answers) = (disk.read_owned().await, vec![(); writes.len()]);
+                run_blocking(move || {
+                    write_all(&store, &replica, writes)?;
+                    drop(disk);
+                    changed.send_replace(());
+                    Ok(answers)
+                })
+                .await
             }
-            drop((replica, disk));
-            changed.send_replace(());
-            Ok(())
-        })
-        .await
+        };
+        writes.add(Write { records, offer }, write).await
     }
 
     pub(super) async fn replicate_records(&self) {
@@ -294,7 +305,9 @@ impl Server {
     async fn keep_exchanging(&self, peer: usize) {
         let mut said = None;
         loop {
+            let began = tokio::time::Instant::now();
             let exchanged = self.exchange_with(peer).await;
+            pause(began, self.admission.load.interval()).await;
             let error = exchanged.as_ref().err().map(|error| error.message.clone());
             if let Some(error) = error.as_ref().filter(|_| error != said) {
                 tracing::warn!("cannot exchange records with {}: {error}", server_name(peer));
@@ -403,6 +416,24 @@ impl Server {
         let path = self.store.dir.join(MEMORY);
         run_blocking(move || fabric_durable::write(&path, &json).at(&path)).await
     }
+}
+
+/// Writes each record once, although several peers may have sent it.
+fn write_all(store: &Store, replica: &Mutex<Replica>, mut writes: Vec<Write>) -> Result<()> {
+    let mut names = BTreeSet::new();
+    for Write { records, .. } in &mut writes {
+        records.retain(|sealed| lock(replica).needs(sealed) && names.insert(sealed.name));
+    }
+    if !names.is_empty() {
+        store.records.write(&Vec::from_iter(writes.iter().flat_map(|it| it.records.clone())))?;
+    }
+    let mut replica = lock(replica);
+    for Write { records, offer } in writes {
+        for Sealed { name, record, .. } in records {
+            replica.hold(name, record, offer.as_ref());
+        }
+    }
+    Ok(())
 }
 
 /// A record that cannot be read still shows how far its store had come, so damage does not make a

@@ -2,19 +2,22 @@
 
 use std::sync::Arc;
 
-use axum::body::{Body, HttpBody};
-use axum::extract::{DefaultBodyLimit, Path, Request, State};
+use axum::body::{Body, Bytes, HttpBody};
+use axum::extract::{DefaultBodyLimit, FromRequest, Path, Request, State};
 use axum::http::{HeaderMap, HeaderValue, header};
 use axum::middleware::{Next, from_fn, from_fn_with_state};
 use axum::response::{IntoResponse, Response};
 use axum::routing::{get, post};
 use axum::{Json, Router};
 use futures_util::TryStreamExt;
+use serde::Deserialize;
 
 use super::Server;
+use super::limits::{check_build, check_measuring, check_protocol};
 use crate::Hash;
 use crate::api::{
-    AS_OF, Call, FILES, GetPeerStatus, GetRevision, HEALTH, MAX_REQUEST_BYTES, OWN_FILES,
+    AS_OF, Call, Deliver, FILES, GetPeerStatus, GetRevision, HEALTH, MAX_REQUEST_BYTES,
+    MEASURING_HEADER, OWN_FILES, PROTOCOL_HEADER,
 };
 use crate::catalog::AsOf;
 use crate::error::{Error, Kind, Result};
@@ -27,9 +30,12 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::list_runs)
         .answer(Server::find_run)
         .answer(Server::read_runs)
+        .answer(Server::follow)
+        .answer(Server::list_sweeps)
+        .answer(Server::find_sweep)
+        .route_layer(from_fn_with_state(server.clone(), limit_queries))
+        .merge(for_the_same_build())
         .answer(Server::verify_run)
-        .answer_dated(Server::open_sweep)
-        .answer(Server::submit)
         .answer_dated(Server::save_run)
         .answer_dated(Server::delete_runs)
         .route(HEALTH, get(()))
@@ -39,14 +45,10 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
             server.read().await?;
             Ok(server.replica().catalog.time())
         })
-        .answer(Server::follow)
-        .answer(Server::list_sweeps)
-        .answer(Server::find_sweep)
         .answer_dated(Server::cancel_sweep)
         .answer_dated(Server::forget_sweep)
-        .answer(Server::join)
-        .answer(Server::claim)
-        .answer(Server::commit)
+        .answer(|server, commit| server.commit(commit, None))
+        .answer(|server, Deliver { commit, bundle }| server.commit(commit, Some(bundle)))
         .answer(Server::interrupt)
         .answer(Server::leave)
         .answer(Server::invite)
@@ -57,8 +59,9 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::list_checkpoints)
         .answer(Server::collect_garbage)
         .route_layer(from_fn_with_state(server.clone(), require_quorum))
-        // A server that is only slow must not cost its workers their leases. etcd decides on those.
+        // A server that is only slow must not cost its workers their leases.
         .answer(Server::heartbeat)
+        .route_layer(from_fn(require_protocol))
         // The stores do without etcd.
         .route(&format!("{OWN_FILES}/{{hash}}"), get(download_own))
         .answer(Server::store_copies)
@@ -71,6 +74,16 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .with_state(server.clone())
         .merge(pages)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+}
+
+/// The requests that lead to results, which must all be simulated and measured alike.
+fn for_the_same_build() -> Router<Arc<Server>> {
+    Router::new()
+        .answer_dated(Server::open_sweep)
+        .answer(Server::submit)
+        .answer(Server::join)
+        .answer(Server::claim)
+        .route_layer(from_fn(require_build))
 }
 
 trait Answer {
@@ -146,8 +159,46 @@ async fn keep_from_browsers(request: Request, next: Next) -> Result<Response> {
 }
 
 async fn require_quorum(State(server): Shared, request: Request, next: Next) -> Result<Response> {
-    server.check_health()?;
+    server.check_health().map_err(|error| server.with_backoff(error))?;
     Ok(next.run(request).await)
+}
+
+/// The body is read first, so that a caller which stops half-way holds no turn.
+async fn limit_queries(State(server): Shared, request: Request, next: Next) -> Result<Response> {
+    let (request, _) = with_body_read(request).await?;
+    let _turn = server.take_turn(&server.admission.queries).await?;
+    Ok(next.run(request).await)
+}
+
+async fn require_protocol(request: Request, next: Next) -> Result<Response> {
+    header_of(&request, PROTOCOL_HEADER).map_or(Ok(()), check_protocol)?;
+    Ok(next.run(request).await)
+}
+
+/// Another build's request may have other fields, so its build is checked before the rest is read.
+async fn require_build(request: Request, next: Next) -> Result<Response> {
+    #[derive(Deserialize)]
+    struct Caller {
+        build: String,
+    }
+    let (request, body) = with_body_read(request).await?;
+    serde_json::from_slice(&body).map_or(Ok(()), |Caller { build }| check_build(&build))?;
+    header_of(&request, MEASURING_HEADER).map_or(Ok(()), check_measuring)?;
+    Ok(next.run(request).await)
+}
+
+async fn with_body_read(request: Request) -> Result<(Request, Bytes)> {
+    let (parts, body) = request.into_parts();
+    let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &()).await;
+    let body = body.map_err(|refusal| match refusal.status() == Kind::TooLarge.status() {
+        true => Kind::TooLarge.because(refusal),
+        false => Kind::Invalid.because(refusal),
+    })?;
+    Ok((Request::from_parts(parts, body.clone().into()), body))
+}
+
+fn header_of<'a>(request: &'a Request, name: &str) -> Option<&'a str> {
+    request.headers().get(name).map(|value| value.to_str().unwrap_or_default())
 }
 
 async fn upload(State(server): Shared, Path(hash): Path<Hash>, body: Body) -> Result<()> {

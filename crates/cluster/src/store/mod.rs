@@ -4,6 +4,7 @@ mod records;
 
 use std::fs;
 use std::future::ready;
+use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant, SystemTime};
@@ -87,6 +88,24 @@ impl Store {
             Err(Error { kind: Kind::DiskFull, .. }) => Err(self.refuse()),
             admitted => admitted.map(drop),
         }
+    }
+
+    /// Does as [`Self::admit`] for a file that is in memory, unless a sound copy is there.
+    pub fn admit_contents(&self, contents: &[u8]) -> Result<()> {
+        let hash = Hash::of(contents);
+        if self.is_intact(hash) {
+            return Ok(());
+        }
+        self.make_room(contents.len() as u64)?;
+        let write = || -> io::Result<()> {
+            let mut staged = tempfile::NamedTempFile::new_in(self.incoming())?;
+            staged.write_all(contents)?;
+            staged.as_file().sync_all()?;
+            Ok(staged.persist(self.path(hash)).map(drop)?)
+        };
+        write()
+            .at(&self.dir)
+            .map_err(|it| if it.kind == Kind::DiskFull { self.refuse() } else { it })
     }
 
     /// Fails unless so many more bytes of a file can be taken. Checkpoints are removed to make room

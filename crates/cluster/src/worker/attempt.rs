@@ -13,7 +13,7 @@ use tokio::sync::OwnedSemaphorePermit as Cores;
 
 use super::Worker;
 use super::task::{BUNDLE, Report, TASK, Task};
-use crate::api::{Assignment, Commit, Interrupt, JobSpec, Role};
+use crate::api::{Assignment, Blob, Commit, Deliver, Interrupt, JobSpec, MAX_INLINE_BYTES, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};
 use crate::process::own_command;
@@ -25,7 +25,7 @@ struct AttemptFailure(Cause, String);
 impl From<Error> for AttemptFailure {
     fn from(error: Error) -> Self {
         let cause = match error.kind {
-            Kind::Unauthorized => Cause::Released,
+            Kind::Unauthorized | Kind::OtherBuild => Cause::Released,
             kind if kind.is_client_error() => Cause::InvalidScenario,
             Kind::DiskFull | Kind::Local => Cause::WorkerFault,
             _ => Cause::Crashed,
@@ -64,12 +64,6 @@ impl Worker {
         tenths: &AtomicU8,
     ) -> Result<(), AttemptFailure> {
         let attempt = assignment.attempt;
-        if assignment.job.key() != attempt.run {
-            return Err(AttemptFailure(
-                Cause::InvalidScenario,
-                "it was submitted for another build".into(),
-            ));
-        }
         // The disk may have filled while the worker waited for this run.
         self.check_disk().map_err(|error| AttemptFailure(Cause::Released, error.message))?;
         self.get_inputs(&assignment.job).await?;
@@ -99,19 +93,23 @@ impl Worker {
 
     async fn commit(&self, attempt: AttemptId, result: RunResult, bundle: &Path) -> Result<()> {
         let (result, figures) = RunResult::for_ledger(result.bundle, result.measured);
-        let (commit, tries) = (&Commit { attempt, result }, &AtomicU8::new(0));
-        let figures = figures.as_deref();
+        let is_small = figures.is_none() && bundle.metadata().at(bundle)?.len() <= MAX_INLINE_BYTES;
+        let contents = Blob(if is_small { fs::read(bundle).at(bundle)? } else { Vec::new() });
+        let deliver = &Deliver { commit: Commit { attempt, result }, bundle: contents };
+        let (commit, figures, tries) = (&deliver.commit, figures.as_deref(), &AtomicU8::new(0));
         self.client
             .on_any_server(|server_client| async move {
-                server_client.upload_result(&commit.result, bundle, figures).await?;
+                let committed = if is_small {
+                    server_client.call(deliver).await
+                } else {
+                    server_client.upload_result(&commit.result, bundle, figures).await?;
+                    server_client.call(commit).await
+                };
                 // If a file is still missing after a few uploads, it is an input that is lost.
                 let may_retry = |error: &Error| {
                     error.kind == Kind::MissingFile && tries.fetch_add(1, Relaxed) < 5
                 };
-                server_client
-                    .call(commit)
-                    .await
-                    .map_err(|it| if may_retry(&it) { upload_again(it) } else { it })
+                committed.map_err(|it| if may_retry(&it) { upload_again(it) } else { it })
             })
             .await
     }
@@ -119,7 +117,7 @@ impl Worker {
     /// The runs of a sweep share their inputs, so these stay until the worker is idle.
     async fn get_inputs(&self, job: &JobSpec) -> Result<()> {
         let dir = self.inputs_dir();
-        for &file in job.inputs.values() {
+        for file in job.stored_files().into_values() {
             let path = dir.join(file.to_string());
             if !path.exists() {
                 fs::create_dir_all(&dir).at(&dir)?;

@@ -11,11 +11,11 @@ use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
 
 use super::checkpoints::ServerCheckpoints;
 use super::task::{BUNDLE, Report, TASK, Task};
-use crate::api::{JobSpec, Role};
+use crate::api::{JobSpec, Role, SharedScenario};
 use crate::error::{At, Kind, Result};
 use crate::gang::{Gang, room_for};
 use crate::process::local;
-use crate::{Cause, RunResult, bundle};
+use crate::{Cause, Hash, RunResult, bundle};
 
 /// Does the run that a worker has prepared in `dir`. `start_pool` starts rayon's global pool with at
 /// most so many threads, and says whether it could.
@@ -118,16 +118,20 @@ impl Task {
     /// Reads the job's inputs into memory, and checks that what it has read is the run that was asked
     /// for. A damaged input is removed, so that the next attempt on this worker fetches it again.
     fn load(&self) -> Result<Job> {
-        let JobSpec { label, seed, scenario, inputs, .. } = self.job.clone();
-        let files = inputs.into_iter().map(|(name, hash)| {
+        let read = |name: &str, hash: Hash| {
             let path = self.inputs.join(hash.to_string());
             let file = InputFile::new(fs::read(&path).at(&path)?.into());
             if hash != file.hash().into() {
                 _ = fs::remove_file(&path);
                 return Err(Kind::Local.because(format!("the worker's copy of {name} is damaged")));
             }
-            Ok((name, file))
-        });
+            Ok(file)
+        };
+        let JobSpec { label, seed, mut scenario, shared, inputs, .. } = self.job.clone();
+        if let Some(SharedScenario { base, delta }) = shared {
+            scenario = delta.apply(read("the scenario", base)?.contents())?;
+        }
+        let files = inputs.into_iter().map(|(name, hash)| read(&name, hash).map(|it| (name, it)));
         let job = Job { label, seed, scenario, files: files.collect::<Result<_>>()? };
         if self.attempt.run != job.key().into() {
             return Err(Kind::Local.because("the worker's copy of the job is damaged"));

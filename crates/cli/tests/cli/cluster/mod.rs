@@ -17,6 +17,7 @@ mod servers;
 mod slurm;
 mod splits;
 mod stores;
+mod upgrades;
 mod workers;
 
 use std::path::PathBuf;

@@ -92,6 +92,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
         label: "hpcc".into(),
         seed: 1,
         scenario: INCAST.into(),
+        shared: None,
         inputs: BTreeMap::new(),
         varied: String::new(),
         job_options: Default::default(),

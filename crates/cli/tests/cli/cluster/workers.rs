@@ -352,10 +352,14 @@ fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
     child_but(first);
 }
 
-/// Writes `other.sh`, which runs the command as a build whose id is all zeros.
 fn make_another_build(cluster: &Cluster) {
+    make_a_program_without(cluster, BUILD);
+}
+
+/// Writes `other.sh`, which runs the command as a program in which this `identity` is all zeros.
+pub(super) fn make_a_program_without(cluster: &Cluster, identity: &str) {
     let mut program = std::fs::read(env!("CARGO_BIN_EXE_fabric-bench")).unwrap();
-    let (ours, mut at) = (BUILD.as_bytes(), 0);
+    let (ours, mut at) = (identity.as_bytes(), 0);
     while let Some(found) = program[at..].windows(ours.len()).position(|bytes| bytes == ours) {
         at += found;
         program[at..][..ours.len()].fill(b'0');

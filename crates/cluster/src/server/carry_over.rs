@@ -1,0 +1,78 @@
+//! Moves the sweeps that another build has left unfinished to this one.
+//!
+//! A run's key has its build in it, and builds may give other results. So such a sweep is submitted
+//! again whole, under its own id, and none of its rows is from the earlier build.
+
+use std::collections::{BTreeSet, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use fabric_study::{BUILD, BatchManifest};
+use tokio::time::sleep;
+
+use super::{Server, lock};
+use crate::Hash;
+use crate::api::{OpenSweep, RequestId, Submit};
+use crate::catalog::{AsOf, Submission};
+use crate::error::{Kind, Result};
+
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
+
+impl Server {
+    pub(super) async fn carry_over_sweeps(self: &Arc<Self>) {
+        let mut settled = BTreeSet::new();
+        loop {
+            sleep(POLL_INTERVAL).await;
+            let sweeps = self.mirror().queue.sweeps();
+            for sweep in sweeps {
+                let submission = self.replica().catalog.sweep(sweep).map(|it| it.id);
+                if self.check_health().is_err() || settled.contains(&submission) {
+                    continue;
+                }
+                if let Err(error) = self.carry_over(sweep).await {
+                    tracing::warn!("cannot move sweep {} to this build: {error}", sweep.short());
+                    let partners = self.replica().partners(self.uptime()).count();
+                    if error.kind.is_transient() || partners < self.other_indices().count() {
+                        continue;
+                    }
+                    lock(&self.jobs).stranded.insert(sweep);
+                }
+                settled.insert(submission);
+            }
+        }
+    }
+
+    /// Does nothing to a sweep of this build. Every server makes the same request, so it counts once.
+    async fn carry_over(self: &Arc<Self>, sweep: Hash) -> Result<()> {
+        self.read().await?;
+        let (submission, as_of) = {
+            let catalog = &self.replica().catalog;
+            (catalog.sweep(sweep).cloned(), AsOf(Some(catalog.time())))
+        };
+        let submission = submission.filter(|it| !it.sweep.is_cancelled);
+        let Some(Submission { mut sweep, id, mut parts, .. }) = submission else { return Ok(()) };
+        let mut new_keys = HashMap::new();
+        for part in &mut parts {
+            let stored = self.jobs_in(*part).await?;
+            if stored.build == BUILD {
+                return Ok(());
+            }
+            let jobs = (0..).map_while(|index| stored.get(index)).collect();
+            let new = self.clone().submit(Submit { build: BUILD.into(), jobs }).await?;
+            let (catalog, old) = (&self.replica().catalog, std::mem::replace(part, new));
+            new_keys.extend(catalog.runs_in(&[old]).zip(catalog.runs_in(&[new])));
+        }
+        let unreadable = || Kind::Invalid.because("its jobs cannot be read");
+        let outline = serde_json::from_slice(&self.read_file(sweep.outline).await?);
+        let mut outline: BatchManifest = outline.map_err(|_| unreadable())?;
+        for job in &mut outline.jobs {
+            job.key = (*new_keys.get(&job.key.into()).ok_or_else(unreadable)?).into();
+        }
+        let outline = serde_json::to_vec(&outline).expect("it is plain data");
+        sweep.outline = self.store_file(outline).await?;
+        tracing::info!("sweep {} is submitted again for this build", sweep.id.short());
+        let request = RequestId::of(&(id, BUILD));
+        let open = OpenSweep { build: BUILD.into(), sweep, parts, request };
+        self.clone().open_sweep(open, as_of).await.map(drop)
+    }
+}

@@ -1,0 +1,149 @@
+//! The jobs of a part of a sweep, which are one stored file.
+
+use std::collections::{HashMap, HashSet};
+use std::future::ready;
+use std::sync::Arc;
+
+use fabric_study::BUILD;
+use serde::{Deserialize, Serialize};
+
+use super::limits::{check_limit, check_plain, json_bytes};
+use super::{Server, lock};
+use crate::Hash;
+use crate::api::{JobSpec, MAX_FOLLOWERS, MAX_INPUTS, MAX_RUNS, MAX_TEXT_BYTES, Submit};
+use crate::catalog::{Part, PlannedRun};
+use crate::delta::{Base, Delta};
+use crate::error::{At, Kind, Result};
+use crate::process::run_blocking;
+
+/// A value can be a whole table, and a listing has no use for that.
+const MAX_VARIED_CHARS: usize = 400;
+const MAX_PARTS_IN_MEMORY: usize = 64;
+
+/// The stored file of a part. Each job has its differences from one `scenario` in place of its own.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Jobs {
+    pub build: String,
+    scenario: String,
+    jobs: Vec<(Delta, JobSpec)>,
+}
+
+#[derive(Default)]
+pub(super) struct JobCache {
+    /// The files that were last read.
+    files: HashMap<Hash, Arc<Jobs>>,
+    /// The sweeps of another build that cannot be submitted for this one.
+    pub stranded: HashSet<Hash>,
+}
+
+impl Server {
+    pub(super) async fn submit(self: Arc<Self>, Submit { jobs, .. }: Submit) -> Result<Hash> {
+        check_limit("jobs", jobs.len(), MAX_RUNS)?;
+        jobs.iter().try_for_each(check_job)?;
+        let json = serde_json::to_vec(&Jobs::of(&jobs)).expect("it is plain data");
+        let file = self.store_file(json).await?;
+        let files = jobs.iter().flat_map(|job| job.stored_files().into_values()).chain([file]);
+        self.replicate_or_request_upload(files.collect(), None).await?;
+        let part = Part { jobs: Some(file), runs: self.plan(jobs).await? };
+        self.write(vec![part.seal(file)]).await.map(|()| file)
+    }
+
+    /// The job of a run that is wanted, or why it can never be done.
+    pub(super) async fn job(&self, run: Hash) -> Result<Result<JobSpec, &'static str>> {
+        const OTHER_BUILD: &str = "it was submitted for another build";
+        let wanted = self.replica().catalog.wanted(run);
+        let wanted = wanted.ok_or(Kind::Unavailable.because("the run is no longer wanted"))?;
+        let Some((file, index)) = wanted.job else { return Ok(Err(OTHER_BUILD)) };
+        let jobs = match self.jobs_in(file).await {
+            Ok(jobs) => jobs,
+            Err(_) if self.is_lost(file).await? => {
+                return Ok(Err("no copy of its scenario is sound; submit it again"));
+            }
+            Err(error) => return Err(Kind::Unavailable.because(error)),
+        };
+        if jobs.build != BUILD && !lock(&self.jobs).stranded.contains(&wanted.sweep) {
+            return Err(
+                Kind::Unavailable.because("the queued sweeps are being moved to this build")
+            );
+        }
+        Ok(jobs.get(index).filter(|_| jobs.build == BUILD).ok_or(OTHER_BUILD))
+    }
+
+    pub(super) async fn jobs_in(&self, file: Hash) -> Result<Arc<Jobs>> {
+        if let Some(jobs) = lock(&self.jobs).files.get(&file) {
+            return Ok(jobs.clone());
+        }
+        let json = self.read_file(file).await?;
+        let jobs = Arc::<Jobs>::new(serde_json::from_slice(&json).unwrap_or_default());
+        let files = &mut lock(&self.jobs).files;
+        if files.len() >= MAX_PARTS_IN_MEMORY {
+            files.clear();
+        }
+        files.insert(file, jobs.clone());
+        Ok(jobs)
+    }
+
+    /// Puts a file in this server's store alone.
+    pub(super) async fn store_file(&self, contents: Vec<u8>) -> Result<Hash> {
+        let file = Hash::of(&contents);
+        let chunks = futures_util::stream::once(ready(Ok(contents.into())));
+        self.store.admit(file, chunks).await.map(|()| file)
+    }
+
+    pub(super) async fn read_file(&self, file: Hash) -> Result<Vec<u8>> {
+        self.ensure_local_copy(file, self.file.index()).await?;
+        let path = self.store.path(file);
+        run_blocking(move || std::fs::read(&path).at(&path)).await
+    }
+
+    async fn plan(&self, jobs: Vec<JobSpec>) -> Result<Vec<PlannedRun>> {
+        let (mut runs, base_of) = (Vec::new(), |job: &JobSpec| Some(job.shared.as_ref()?.base));
+        for jobs in jobs.chunk_by(|one, next| base_of(one) == base_of(next)) {
+            let base = match base_of(&jobs[0]) {
+                Some(file) => self.read_file(file).await?,
+                None => Vec::new(),
+            };
+            let jobs = jobs.to_vec();
+            let plan = move || jobs.iter().map(|job| planned(job, &base)).collect();
+            runs.extend(run_blocking::<Vec<_>>(plan).await?);
+        }
+        Ok(runs)
+    }
+}
+
+impl Jobs {
+    fn of(jobs: &[JobSpec]) -> Self {
+        let scenario = jobs.first().map_or("", |job| &job.scenario);
+        let base = Base::new(scenario);
+        let jobs = jobs.iter().map(|job| {
+            (base.delta_to(&job.scenario), JobSpec { scenario: String::new(), ..job.clone() })
+        });
+        Self { build: BUILD.into(), scenario: scenario.into(), jobs: jobs.collect() }
+    }
+
+    pub fn get(&self, index: usize) -> Option<JobSpec> {
+        let (delta, job) = self.jobs.get(index)?;
+        Some(JobSpec { scenario: delta.apply(self.scenario.as_bytes()).ok()?, ..job.clone() })
+    }
+}
+
+/// `base` is the text that the job's scenario shares, if it shares one.
+fn planned(job: &JobSpec, base: &[u8]) -> Result<PlannedRun> {
+    let whole = job.shared.as_ref().map(|shared| shared.delta.apply(base)).transpose()?;
+    Ok(PlannedRun {
+        key: job.key_with(whole.as_ref().unwrap_or(&job.scenario)),
+        scheme: job.label.clone(),
+        seed: job.seed,
+        varied: job.varied.chars().take(MAX_VARIED_CHARS).collect(),
+        inputs: job.stored_files(),
+    })
+}
+
+/// A server never parses a scenario. The worker's loader can reach only the job's inputs.
+fn check_job(job: &JobSpec) -> Result<()> {
+    check_limit("bytes in a scenario, files aside", job.scenario.len(), MAX_TEXT_BYTES)?;
+    check_limit("bytes in a job", json_bytes(job), 2 * MAX_TEXT_BYTES)?;
+    check_limit("more workers for one run", job.job_options.followers, MAX_FOLLOWERS)?;
+    check_limit("input files", job.inputs.len(), MAX_INPUTS)?;
+    job.inputs.keys().chain([&job.label]).try_for_each(|name| check_plain(name))
+}
