@@ -11,8 +11,11 @@ use crate::changes::{Change, Class};
 pub(super) fn simplifications(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
     let candidate = &trials[id].candidate;
     let without_one = (0..candidate.changes.len()).map(|it| candidate.without(it));
-    let versions =
-        Vec::from_iter(shared_with_all_that_pass(trials, id).into_iter().chain(without_one));
+    // Changes that were offered together, such as a scheme's parameters, tend to be needless together.
+    let without_remedy = candidate.changes.iter().map(|change| {
+        Vec::from_iter(candidate.changes.iter().filter(|it| !it.has_remedy_of(change)).cloned())
+    });
+    let versions = Vec::from_iter(without_several(trials, id).into_iter().chain(without_one).chain(without_remedy));
     let scheme = candidate.scheme;
     let mut ids = Vec::from_iter(
         versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique(),
@@ -35,15 +38,19 @@ pub(super) fn other_steps(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
     ids
 }
 
-/// The changes of the trial `id` that every passing trial of its scheme has too. If several changes
-/// can each be left out, this tries leaving them all out at once.
-fn shared_with_all_that_pass(trials: &Trials, id: TrialId) -> Option<Vec<Change>> {
+/// The versions of the trial `id` without two, three and more of the changes that some other pass of its
+/// scheme does without. The change whose lack has left the most room goes first.
+fn without_several(trials: &Trials, id: TrialId) -> Vec<Vec<Change>> {
     let candidate = &trials[id].candidate;
-    let mut shared = candidate.changes.clone();
-    for (_, other) in trials.tried() {
-        if other.passes() && other.candidate.scheme == candidate.scheme {
-            shared.retain(|change| other.candidate.changes.contains(change));
-        }
-    }
-    (shared.len() + 1 < candidate.changes.len()).then_some(shared)
+    let passes = || trials.tried().map(|(_, it)| it).filter(|it| it.passes() && it.candidate.scheme == candidate.scheme);
+    let mut spare = Vec::from_iter(candidate.changes.iter().filter_map(|change| {
+        let lacking = passes().filter(|it| !it.candidate.changes.contains(change));
+        Some((lacking.map(|it| it.shortfall()).reduce(f64::min)?, change))
+    }));
+    spare.sort_by(|a, b| a.0.total_cmp(&b.0));
+    let without = |count: usize| {
+        let is_kept = |change: &&Change| spare[..count].iter().all(|(_, it)| it != change);
+        candidate.changes.iter().filter(is_kept).cloned().collect()
+    };
+    (2..=spare.len()).rev().map(without).collect()
 }

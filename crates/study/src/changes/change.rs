@@ -99,6 +99,11 @@ impl Change {
         changes
     }
 
+    /// Returns whether the two help in the same way.
+    pub fn has_remedy_of(&self, other: &Self) -> bool {
+        self.remedy == other.remedy
+    }
+
     /// Returns whether it can help a run that is ruled out by its own bound. Of the settings that are
     /// offered, only NCCL's protocol can.
     pub fn can_beat_a_bound(&self) -> bool {
