@@ -13,6 +13,9 @@ use crate::{Error, Overrides, Planner};
 /// Simulating, recording and measuring a message costs as much as this many link transmissions.
 const TRANSMISSIONS_PER_MESSAGE: f64 = 100.0;
 
+/// A run of at most this much [work](Candidate::work) takes a second or two, and is not worth economising on.
+const MAX_WORK_IF_SHORT: f64 = 2e7;
+
 /// A scheme with some changes, checked and rounded so that it can be run.
 pub(crate) struct Candidate {
     /// The position of the scheme's [`Catalogue`].
@@ -96,6 +99,11 @@ impl Candidate {
 
     pub fn label(&self) -> &str {
         &self.scenario.labels()[0]
+    }
+
+    /// Whether its runs take long enough for their cost to matter.
+    pub fn is_long(&self) -> bool {
+        self.work > MAX_WORK_IF_SHORT
     }
 
     pub fn expense(&self) -> Expense {

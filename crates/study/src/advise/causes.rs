@@ -2,7 +2,7 @@
 //! closest, and adds the changes that the bounds and the waits of its misses suggest. It does no reruns
 //! for causes, because trying a change tests it just as well.
 
-use std::collections::VecDeque;
+use std::collections::{HashSet, VecDeque};
 
 use fabric_verdict::advice::Evaluation;
 use itertools::Itertools;
@@ -109,8 +109,9 @@ impl CauseFollower {
         scope: Scope,
         count: usize,
     ) -> Vec<TrialId> {
-        // The most promising scheme has two turns for each of the others'.
-        let turns = Vec::from_iter((0..queues.len().min(1)).chain(0..queues.len()));
+        // The most promising scheme has three turns for each of the others'.
+        let extra = std::iter::repeat_n(0, queues.len().min(1));
+        let turns = Vec::from_iter(extra.clone().chain(0..queues.len()).chain(extra));
         let mut batch = Vec::new();
         for &turn in turns.iter().cycle() {
             if batch.len() == count || queues.iter().all(VecDeque::is_empty) {
@@ -183,6 +184,12 @@ impl CauseFollower {
                 singles.push(change.clone());
             }
         }
+        // One wait can hide another, so a round tries each remedy before it tries any twice.
+        let (firsts, others): (Vec<_>, Vec<_>) = {
+            let mut seen = HashSet::new();
+            singles.into_iter().partition(|change| seen.insert(change.remedy()))
+        };
+        let mut singles = [firsts, others].concat();
         // The cheaper classes have had their turn when a dearer one is opened.
         if scope.cheaper_than.is_none() && !scope.is_last_resort {
             singles.sort_by_key(|change| change.class != scope.class);

@@ -6,7 +6,7 @@ use itertools::Itertools;
 use crate::changes::Change;
 
 /// How many of the cures for each missed requirement are combined with those for the others.
-const MAX_CURES: usize = 3;
+const MAX_CURES: usize = 4;
 
 /// Cures are combined for at most this many requirements.
 const MAX_MISSES: usize = 4;
@@ -28,7 +28,7 @@ pub(super) fn combinations(
         let is_allowed = |change: &&Change| allows_special || change.special_hardware.is_none();
         let best_cures = cures.iter().map(|all| {
             Vec::from_iter(
-                all.iter().filter(is_allowed).unique_by(|it| &it.group).take(MAX_CURES).enumerate(),
+                all.iter().filter(is_allowed).unique_by(|it| it.remedy()).take(MAX_CURES).enumerate(),
             )
         });
         let choices =

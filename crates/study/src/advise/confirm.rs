@@ -89,6 +89,12 @@ impl Confirmer {
         self.next_seed..self.next_seed + count.min(trials.remaining())
     }
 
+    /// Returns the next `count` seeds, which are no longer fresh afterwards.
+    pub(super) fn skip(&mut self, count: u64) -> Range<u64> {
+        self.next_seed += count;
+        self.next_seed - count..self.next_seed
+    }
+
     /// Runs all these trials on the same `count` fresh seeds, and returns those seeds.
     pub fn run_fresh(
         &mut self,
@@ -97,8 +103,7 @@ impl Confirmer {
         ids: &[TrialId],
         count: u64,
     ) -> Result<Range<u64>, Error> {
-        let seeds = self.next_seed..self.next_seed + count;
-        self.next_seed = seeds.end;
+        let seeds = self.skip(count);
         search_runs.announce(format!("confirming on {}", counted(count, "new seed")));
         trials.run(
             search_runs,
@@ -109,8 +114,7 @@ impl Confirmer {
 
     /// Hands out `count` fresh seeds for the confirmation of the trial `id`.
     pub(super) fn take_seeds(&mut self, id: TrialId, count: u64) -> Range<u64> {
-        let seeds = self.next_seed..self.next_seed + count;
-        self.next_seed = seeds.end;
+        let seeds = self.skip(count);
         self.taken.extend(seeds.clone().map(|seed| (id, seed)));
         seeds
     }

@@ -48,6 +48,12 @@ const AMPLE_ROOM: f64 = 0.15;
 /// few seeds that show whether it was lucky.
 const MAX_CHANGES_IF_LIKELY_FINAL: usize = 3;
 
+/// Runs whose work differs by at most this factor take about as long.
+const SIMILAR_WORK: f64 = 1.3;
+
+/// On how many further seeds a scenario with long runs is tried, to find a hard one for the search.
+const TRIAL_SEEDS: u64 = 3;
+
 /// How many of the seeds that refute a candidate join the search's seeds.
 const MAX_COUNTEREXAMPLES: usize = 2;
 
@@ -113,10 +119,7 @@ impl Driver {
         search_runs: &mut SearchRuns<'_>,
     ) -> Result<Option<Ending>, Error> {
         if self.trials.used() == 0 && self.trials.remaining() > 0 {
-            let affordable = self.baselines.iter().take(self.trials.remaining() as usize);
-            let round = Vec::from_iter(affordable.copied());
-            search_runs.announce("running the scenario as it is".to_owned());
-            return self.run_round(search_runs, &round).map(|()| None);
+            return self.run_baselines(search_runs).map(|()| None);
         }
         if let Some(position) = self.unmeasurable_requirement() {
             return Ok(Some(Ending::GaveUp(Reason::Unmeasurable(position))));
@@ -125,6 +128,25 @@ impl Driver {
             Some(id) => self.settle(search_runs, id),
             None => self.explore(search_runs),
         }
+    }
+
+    /// Runs each scheme as the scenario has it. On an easy seed many candidates would pass by luck, and
+    /// refuting them takes several rounds. So if runs are long, the search starts on the hardest of a few.
+    fn run_baselines(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<(), Error> {
+        let (first, lead) = (self.baselines[0], self.trials.lead_seed());
+        let affordable = self.baselines.iter().take(self.trials.remaining() as usize);
+        let mut round = Vec::from_iter(affordable.map(|&id| (id, lead)));
+        let has_room = self.spare_runs() >= round.len() as u64 + MIN_ROUNDS * TRIAL_SEEDS;
+        let seeds = self.confirmer.skip(if self.trials[first].candidate.is_long() && has_room { TRIAL_SEEDS } else { 0 });
+        round.extend(seeds.clone().map(|seed| (first, seed)));
+        search_runs.announce("running the scenario as it is".to_owned());
+        self.trials.run(search_runs, round)?;
+        let shortfall = |seed| self.trials.shortfall_on(first, seed).unwrap_or(f64::NEG_INFINITY);
+        let hardest = seeds.max_by(|&a, &b| shortfall(a).total_cmp(&shortfall(b)));
+        if let Some(hardest) = hardest.filter(|&seed| shortfall(seed) > shortfall(lead)) {
+            self.trials.search_seeds.insert(0, hardest);
+        }
+        Ok(())
     }
 
     /// Runs a round of new candidates on all the search's seeds, even if some trial passes already.
@@ -148,7 +170,7 @@ impl Driver {
     }
 
     /// The cheapest trial that has failed on no seed. Of equally cheap ones it is that with the most
-    /// room, which is the most likely to be confirmed.
+    /// room, which is the most likely to be confirmed, unless its runs take far longer.
     pub(super) fn best_pass(&self) -> Option<TrialId> {
         let mut passes = Vec::from_iter(self.trials.tried().filter(|(_, trial)| trial.passes()));
         if self.is_cautious() {
@@ -157,10 +179,11 @@ impl Driver {
                 if self.has_last_chance() { most_room } else { AMPLE_ROOM.min(most_room / 2.0) };
             passes.retain(|(_, trial)| -trial.shortfall() >= least_room);
         }
-        let best = passes.into_iter().min_by(|(_, a), (_, b)| {
-            let by_expense = a.expense().total_cmp(&b.expense());
-            by_expense.then(a.shortfall().total_cmp(&b.shortfall()))
-        });
+        let cheapest = passes.iter().map(|(_, it)| it.expense()).min_by(Expense::total_cmp)?;
+        passes.retain(|(_, it)| it.expense() == cheapest);
+        let least_work = passes.iter().map(|(_, it)| it.candidate.work).fold(f64::INFINITY, f64::min);
+        passes.retain(|(_, it)| !it.candidate.is_long() || it.candidate.work <= SIMILAR_WORK * least_work);
+        let best = passes.into_iter().min_by(|(_, a), (_, b)| a.shortfall().total_cmp(&b.shortfall()));
         best.map(|(id, _)| id)
     }
 

@@ -7,9 +7,6 @@ use crate::changes::{Change, Class};
 /// A candidate whose run costs over this many times that of the scenario waits until all else has failed.
 const MAX_WORK_FACTOR: f64 = 4.0;
 
-/// A run of at most this many link transmissions is too short for its cost to matter.
-const NEGLIGIBLE_WORK: f64 = 2e7;
-
 /// A method of choosing candidates. It must decide by results alone, and never by the clock or the
 /// machine, so that a search which is begun again finds its runs done.
 pub(crate) trait Proposer: Send {
@@ -56,7 +53,7 @@ impl Scope {
             .find(|(_, it)| it.candidate.scheme == scheme)
             .map_or(0.0, |(_, first)| first.candidate.work);
         let is_affordable = self.is_last_resort
-            || candidate.work <= NEGLIGIBLE_WORK.max(MAX_WORK_FACTOR * usual_work);
+            || !candidate.is_long() || candidate.work <= MAX_WORK_FACTOR * usual_work;
         (is_affordable && trials.is_untried(id) && self.allows(candidate.expense())).then_some(id)
     }
 }

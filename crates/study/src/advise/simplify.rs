@@ -7,21 +7,28 @@ use super::proposer::Scope;
 use super::trials::{TrialId, Trials};
 use crate::changes::{Change, Class};
 
+/// A trial with more changes than this first loses several at a time, and only then one by one.
+const MAX_CHANGES_IF_REMOVED_SINGLY: usize = 5;
+
 /// Returns the versions of the trial `id` that have fewer changes and have not been run.
 pub(super) fn simplifications(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
     let candidate = &trials[id].candidate;
     let without_one = (0..candidate.changes.len()).map(|it| candidate.without(it));
     // Changes that were offered together, such as a scheme's parameters, tend to be needless together.
     let without_remedy = candidate.changes.iter().map(|change| {
-        Vec::from_iter(candidate.changes.iter().filter(|it| !it.has_remedy_of(change)).cloned())
+        Vec::from_iter(candidate.changes.iter().filter(|it| it.remedy() != change.remedy()).cloned())
     });
-    let versions = Vec::from_iter(without_several(trials, id).into_iter().chain(without_one).chain(without_remedy));
-    let scheme = candidate.scheme;
-    let mut ids = Vec::from_iter(
-        versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique(),
-    );
-    ids.retain(|&simpler| trials[simpler].is_waiting());
-    ids
+    let mut versions = Vec::from_iter(without_several(trials, id).into_iter().chain(without_remedy));
+    let (scheme, count, without_one) = (candidate.scheme, candidate.changes.len(), Vec::from_iter(without_one));
+    let mut untried = |versions: Vec<Vec<Change>>| {
+        let mut ids = Vec::from_iter(versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique());
+        ids.retain(|&simpler| trials[simpler].is_waiting());
+        ids
+    };
+    if count <= MAX_CHANGES_IF_REMOVED_SINGLY || untried(versions.clone()).is_empty() {
+        versions.splice(..0, without_one);
+    }
+    untried(versions)
 }
 
 /// If the trial `id` has one setting changed, returns that setting's untried steps, which are no more trouble.

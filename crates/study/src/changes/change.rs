@@ -1,6 +1,7 @@
 //! One thing that an operator would do, and what a set of such things costs.
 
 use std::cmp::Ordering;
+use std::hash::Hash;
 
 use serde::Serialize;
 
@@ -99,9 +100,9 @@ impl Change {
         changes
     }
 
-    /// Returns whether the two help in the same way.
-    pub fn has_remedy_of(&self, other: &Self) -> bool {
-        self.remedy == other.remedy
+    /// Returns a value that is equal for changes which help in the same way.
+    pub fn remedy(&self) -> impl Eq + Hash + use<> {
+        self.remedy.clone()
     }
 
     /// Returns whether it can help a run that is ruled out by its own bound. Of the settings that are

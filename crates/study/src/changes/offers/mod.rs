@@ -19,7 +19,7 @@ use super::space::Space;
 use crate::Axis;
 
 /// The way in which a change can help, by which it is matched with the causes of failures.
-#[derive(Debug, Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq, Eq, Hash)]
 pub(super) enum Remedy {
     /// The scheme's default parameters and ECN thresholds.
     Defaults,
