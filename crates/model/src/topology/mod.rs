@@ -1,9 +1,11 @@
 //! The graph of a fabric: its nodes and links, and the shortest paths through them.
 //!
 //! A host with a single link is always reached through its leaf, so forwarding tables need no entry
-//! for it. They have entries only for *routing nodes*: the switches, and the few hosts that are not
-//! attached by a single link to a switch. That keeps the tables of a large fabric small.
+//! for it. They have entries only for *routing nodes*: the switches, and the hosts that are not
+//! attached by a single link to a switch. Routing nodes that are `twins` share an entry. That keeps the
+//! tables of a large fabric small.
 
+mod first_hops;
 mod given_names;
 mod medium;
 mod name_lookup;
@@ -11,8 +13,10 @@ mod names;
 mod paths;
 mod routes;
 mod servers;
+mod twins;
 
 use std::cmp::Reverse;
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
@@ -25,6 +29,7 @@ pub use servers::ScaleUp;
 
 use crate::ids::{NodeId, PortId};
 use crate::units::{Bytes, Duration, Length, Rate};
+use twins::Twins;
 
 /// A node's tier. A switch's tier follows from its distance to the nearest host.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -143,13 +148,15 @@ struct RoutingNode {
     neighbours: Vec<(u32, PortId)>,
 }
 
-/// The nodes and links of a fabric. Each node's ports are numbered in the order of its links.
+/// The nodes and links of a fabric. Each node's ports are numbered in the order of its links. Clones share
+/// the large tables.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub struct Topology {
     tiers: Vec<Tier>,
-    ports: Vec<Vec<Attachment>>,
+    ports: Arc<[Vec<Attachment>]>,
     route_targets: Vec<RouteTarget>,
-    routing_nodes: Vec<RoutingNode>,
+    routing_nodes: Arc<[RoutingNode]>,
+    twins: Arc<Twins>,
     /// The connected component of each routing node, named by its lowest switch. Hosts do not
     /// forward, so they join no components.
     components: Vec<u32>,
@@ -169,7 +176,11 @@ impl Topology {
     /// # Panics
     /// If a link joins a node to itself or to an unknown node, or gives a node too many ports.
     pub fn new(is_switch: &[bool], links: &[Link]) -> Self {
-        let mut ports = vec![Vec::new(); is_switch.len()];
+        let mut counts = vec![0; is_switch.len()];
+        for end in links.iter().flat_map(|link| [link.a, link.b]) {
+            counts[end.index()] += 1;
+        }
+        let mut ports = Vec::from_iter(counts.into_iter().map(Vec::with_capacity));
         for &Link { a, b, cable } in links {
             let [at_a, at_b] = [a, b].map(|end| ports[end.index()].len());
             assert!(a != b && at_a.max(at_b) < Self::MAX_PORTS, "link {a}-{b} cannot be made");
@@ -181,15 +192,17 @@ impl Topology {
         let mut topology = Self {
             switches_by_tier: names::switches_by_tier(&tiers),
             tiers,
-            ports,
+            ports: ports.into(),
             route_targets,
-            routing_nodes,
+            routing_nodes: routing_nodes.into(),
+            twins: Arc::default(),
             components: Vec::new(),
             roles: Default::default(),
             ids_in_file: Vec::new(),
             given_names: Default::default(),
         };
         topology.components = topology.find_components();
+        topology.twins = Arc::new(Twins::of(&topology));
         topology
     }
 
@@ -206,13 +219,20 @@ impl Topology {
 
     /// Multiplies every link's rate by `factor`.
     pub fn scale_rates(&mut self, factor: f64) {
-        self.ports.iter_mut().flatten().for_each(|port| port.cable.rate = port.cable.rate * factor);
+        Arc::make_mut(&mut self.ports)
+            .iter_mut()
+            .flatten()
+            .for_each(|port| port.cable.rate = port.cable.rate * factor);
     }
 
     /// Multiplies the rate of every link between two switches by `factor`.
     pub fn scale_rates_between_switches(&mut self, factor: f64) {
         let is_switch = |node: usize| self.tiers[node] != Tier::Host;
-        for (_, ports) in self.ports.iter_mut().enumerate().filter(|(node, _)| is_switch(*node)) {
+        for (_, ports) in Arc::make_mut(&mut self.ports)
+            .iter_mut()
+            .enumerate()
+            .filter(|(node, _)| is_switch(*node))
+        {
             for port in ports.iter_mut().filter(|port| is_switch(port.peer.index())) {
                 port.cable.rate = port.cable.rate * factor;
             }
@@ -228,20 +248,21 @@ impl Topology {
             let total_bps: f64 = uplinks.iter().map(|(_, port)| port.cable.rate.as_bps()).sum();
             for &(position, Attachment { peer, peer_port, .. }) in &uplinks {
                 let mean = Rate::from_bps(total_bps / uplinks.len() as f64);
-                self.ports[switch][position].cable.rate = mean;
-                self.ports[peer.index()][peer_port.index()].cable.rate = mean;
+                let ports = Arc::make_mut(&mut self.ports);
+                ports[switch][position].cable.rate = mean;
+                ports[peer.index()][peer_port.index()].cable.rate = mean;
             }
         }
     }
 
     /// Makes every link carry its packets without corrupting any.
     pub fn remove_loss(&mut self) {
-        self.ports.iter_mut().flatten().for_each(|port| port.cable.loss = 0.0);
+        Arc::make_mut(&mut self.ports).iter_mut().flatten().for_each(|port| port.cable.loss = 0.0);
     }
 
     /// Lengthens every link's delay by the `extra` of the tier at each of its two ends.
     pub fn add_delay_at_each_end(&mut self, extra: impl Fn(Tier) -> Duration) {
-        for (ports, &tier) in self.ports.iter_mut().zip(&self.tiers) {
+        for (ports, &tier) in Arc::make_mut(&mut self.ports).iter_mut().zip(&self.tiers) {
             for port in ports {
                 port.cable.delay += extra(tier) + extra(self.tiers[port.peer.index()]);
             }
@@ -343,6 +364,11 @@ impl Topology {
         self.route_target(node).last_hop.is_none()
     }
 
+    /// Returns how many entries a forwarding table has, apart from those for a switch's own neighbours.
+    pub fn forwarding_entries(&self) -> usize {
+        self.twins.destination_classes
+    }
+
     pub(crate) fn route_target(&self, node: NodeId) -> RouteTarget {
         self.route_targets[node.index()]
     }
@@ -386,7 +412,7 @@ impl Topology {
 
     fn find_components(&self) -> Vec<u32> {
         let mut components = vec![u32::MAX; self.routing_nodes.len()];
-        for (first, routing_node) in (0..).zip(&self.routing_nodes) {
+        for (first, routing_node) in (0..).zip(&*self.routing_nodes) {
             if components[first as usize] == u32::MAX && !self.is_host(routing_node.node) {
                 components[first as usize] = first;
                 self.walk_shortest_paths(first, |_, far, _| components[far as usize] = first);
@@ -418,8 +444,11 @@ fn routing_nodes(
         _ => None,
     };
     let nodes: Vec<_> = (0..ports.len()).filter(|&node| only_uplink(node).is_none()).collect();
-    let routing_node_at =
-        |node: NodeId| nodes.binary_search(&node.index()).ok().map(|at| at as u32);
+    let mut indexes = vec![None; ports.len()];
+    for (index, &node) in (0..).zip(&nodes) {
+        indexes[node] = Some(index);
+    }
+    let routing_node_at = |node: NodeId| indexes[node.index()];
     let route_target = |node| {
         let uplink = only_uplink(node);
         let routing_node =

@@ -2,6 +2,7 @@
 //! times.
 
 mod cut;
+mod trees;
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -14,16 +15,7 @@ use super::{Attachment, LinkProperties, Routes, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::units::Duration;
 use cut::Cut;
-
-/// A shortest-path tree from one routing node.
-#[derive(Clone)]
-struct Tree {
-    /// For each other routing node, the previous one on the path, and that one's egress port.
-    previous: Vec<Option<(u32, PortId)>>,
-    /// Whether some equal-cost paths differ in the rate of a hop, so that which is the quickest can
-    /// depend on the size of a message.
-    has_unequal_rates: bool,
-}
+use trees::Trees;
 
 /// The cables of one path, in order.
 type Cables = SmallVec<[LinkProperties; 8]>;
@@ -39,8 +31,7 @@ const MAX_CONTENDERS: usize = 256;
 /// difference.
 pub struct Paths<'a> {
     topology: &'a Topology,
-    /// The tree from each routing node, computed when first needed.
-    trees: Vec<OnceLock<Tree>>,
+    trees: OnceLock<Trees>,
     /// From each routing node whose paths have unequal rates, the contenders to every other.
     contenders: Vec<OnceLock<Vec<Vec<Cables>>>>,
     has_unequal_parallel_links: OnceLock<bool>,
@@ -54,11 +45,10 @@ impl<'a> Paths<'a> {
     /// Creates an empty cache of paths.
     pub fn new(topology: &'a Topology) -> Self {
         let count = topology.routing_nodes.len();
-        let (trees, routes) = (vec![OnceLock::new(); count], vec![OnceLock::new(); count]);
-        let contenders = vec![OnceLock::new(); count];
+        let (contenders, routes) = (vec![OnceLock::new(); count], vec![OnceLock::new(); count]);
         Self {
             topology,
-            trees,
+            trees: OnceLock::new(),
             contenders,
             has_unequal_parallel_links: OnceLock::new(),
             routes,
@@ -165,7 +155,8 @@ impl<'a> Paths<'a> {
     fn contenders_from(&self, src: NodeId, dst: NodeId) -> Vec<Cables> {
         let topology = self.topology;
         let (from, to) = (topology.route_target(src), topology.route_target(dst));
-        if !self.tree(from.routing_node).has_unequal_rates && !self.has_unequal_parallel_links() {
+        if !self.trees().has_unequal_rates(from.routing_node) && !self.has_unequal_parallel_links()
+        {
             return vec![self.along_tree(src, dst)];
         }
         let by_node = self.contenders[from.routing_node as usize].get_or_init(|| {
@@ -200,8 +191,8 @@ impl<'a> Paths<'a> {
         *self.has_unequal_parallel_links.get_or_init(|| self.topology.nodes().any(has_unequal))
     }
 
-    fn tree(&self, from: u32) -> &Tree {
-        self.trees[from as usize].get_or_init(|| self.best_paths(from))
+    fn trees(&self) -> &Trees {
+        self.trees.get_or_init(|| Trees::new(self.topology))
     }
 
     /// Returns whether paths from `host` are found by searching from each of its leaves. Many hosts
@@ -215,13 +206,15 @@ impl<'a> Paths<'a> {
     fn along_tree(&self, src: NodeId, dst: NodeId) -> SmallVec<[LinkProperties; 8]> {
         let topology = self.topology;
         let (from, to) = (topology.route_target(src), topology.route_target(dst));
-        let tree = &self.tree(from.routing_node).previous;
+        let trees = self.trees();
         let cable = |routing_node, port| self.cable(routing_node, port);
         let mut cables: SmallVec<_> =
             to.last_hop.map(|p| cable(to.routing_node, p)).into_iter().collect();
         let mut reached = to.routing_node;
         while reached != from.routing_node {
-            let Some((near, port)) = tree[reached as usize] else { return SmallVec::new() };
+            let Some((near, port)) = trees.previous(from.routing_node, reached, topology) else {
+                return SmallVec::new();
+            };
             cables.push(cable(near, port));
             reached = near;
         }
@@ -295,24 +288,6 @@ impl<'a> Paths<'a> {
             });
         }
         longest
-    }
-
-    fn best_paths(&self, from: u32) -> Tree {
-        let mut previous = vec![None; self.topology.routing_nodes.len()];
-        let mut has_unequal_rates = false;
-        // For each routing node reached so far, its best path.
-        let mut best = vec![Cables::new(); previous.len()];
-        self.topology.walk_shortest_paths(from, |near, far, port| {
-            let far = far as usize;
-            let (mut new, known) = (Cables::from_slice(&best[near as usize]), &best[far]);
-            new.push(self.cable(near, port));
-            has_unequal_rates |= new.iter().zip(known).any(|(new, known)| new.rate != known.rate);
-            if previous[far].is_none() || rank_of(&new) < rank_of(known) {
-                previous[far] = Some((near, port));
-                best[far] = new;
-            }
-        });
-        Tree { previous, has_unequal_rates }
     }
 
     fn cable(&self, routing_node: u32, port: PortId) -> LinkProperties {

@@ -1,19 +1,26 @@
 //! Forwarding tables. A node's table lists, for each destination, all its ports that are on a
 //! shortest path.
 
+use std::cmp::Reverse;
+
 use rustc_hash::{FxHashMap, FxHashSet};
 use serde::{Deserialize, Serialize};
 
+use super::first_hops::{FirstHops, Way};
+use super::twins::Destination;
 use super::{Tier, Topology};
 use crate::ids::{NodeId, PortId};
 use crate::prefetch::{CACHE_LINE, prefetch};
 
+const BY_MEMBER: u32 = u32::MAX;
+
 /// The forwarding table of one node.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Routes {
-    own_routing_node: u32,
-    /// For each routing node, the range of `ports` that leads to it. Most destinations share a
-    /// range.
+    /// The class of the node, and its position there.
+    own: (u32, u16),
+    /// For each class of destinations, the range of `ports` that leads to it. Most share a range. If the end
+    /// is [`BY_MEMBER`], each member has an entry of its own, and the start is the index of the first.
     ranges: Vec<(u32, u32)>,
     ports: Vec<PortId>,
 }
@@ -28,6 +35,10 @@ impl Outages {
             (topology.route_target(a).routing_node, topology.route_target(b).routing_node)
         });
         Self(routing_nodes.flat_map(|(a, b)| [(a, b), (b, a)]).collect())
+    }
+
+    fn ends(&self) -> impl Iterator<Item = u32> {
+        self.0.iter().map(|&(near, _)| near)
     }
 
     fn is_up(&self, near: u32, far: u32) -> bool {
@@ -64,12 +75,12 @@ impl Topology {
 impl Routes {
     /// Computes the table of `node`, which must be a routing node, for a fabric without faults.
     pub fn of(node: NodeId, topology: &Topology) -> Self {
-        Self::along(node, topology, |_, _| true)
+        Self::along(node, topology, std::iter::empty(), |_, _| true)
     }
 
     /// Computes the table of `node` with shortest paths that avoid the `outages`.
     pub fn around(node: NodeId, topology: &Topology, outages: &Outages) -> Self {
-        Self::along(node, topology, |near, far| outages.is_up(near, far))
+        Self::along(node, topology, outages.ends(), |near, far| outages.is_up(near, far))
     }
 
     /// Computes the table of `node` for the escape class, avoiding the `outages`. These routes
@@ -92,12 +103,13 @@ impl Routes {
             )
         };
         let root = distances(own).iter().position(|&distance| distance != u32::MAX);
-        let depths = distances(root.map_or(own, |root| root as u32));
+        let root = root.map_or(own, |root| root as u32);
+        let depths = distances(root);
         // The search skips hosts, so their depth is `u32::MAX`, which puts them below every switch.
         let is_down = |near: u32, far: u32| {
             outages.is_up(near, far) && depths[far as usize] > depths[near as usize]
         };
-        let mut routes = Self::along(node, topology, is_down);
+        let mut routes = Self::along(node, topology, outages.ends().chain([root]), is_down);
         let start = routes.ports.len() as u32;
         let ports = (0..).map(PortId).zip(topology.ports(node));
         let up =
@@ -109,44 +121,58 @@ impl Routes {
         routes
     }
 
-    fn along(node: NodeId, topology: &Topology, allows: impl Fn(u32, u32) -> bool) -> Self {
-        let own_routing_node = topology.route_target(node).routing_node;
-        let neighbours = &topology.routing_nodes[own_routing_node as usize].neighbours;
-        let bit_of =
-            |routing_node| neighbours.binary_search_by_key(&routing_node, |&(far, _)| far).ok();
-
-        // For each destination, a bit mask of the neighbours through which a shortest path to it
-        // leaves.
-        let words = neighbours.len().div_ceil(64).max(1);
-        let mut first_hops = vec![0u64; topology.routing_nodes.len() * words];
-        topology.walk_allowed_paths(own_routing_node, allows, |near, far, _| {
-            let (from, to) = (near as usize * words, far as usize * words);
-            if near != own_routing_node {
-                (0..words).for_each(|word| first_hops[to + word] |= first_hops[from + word]);
-            } else if let Some(bit) = bit_of(far) {
-                first_hops[to + bit / 64] |= 1 << (bit % 64);
-            }
-        });
+    /// Computes a table with the arguments of [`FirstHops::new`].
+    fn along(
+        node: NodeId,
+        topology: &Topology,
+        exceptions: impl Iterator<Item = u32>,
+        allows: impl Fn(u32, u32) -> bool,
+    ) -> Self {
+        let routing_node_of = |node| topology.route_target(node).routing_node;
+        let found = FirstHops::new(topology, routing_node_of(node), exceptions, allows);
 
         // Ports are listed with the highest neighbour first, as in HPCC's ns-3. Parallel links are
         // sorted by their cables, so that a hash picks the same cable whatever the order of a
         // file's lines.
-        let mut candidates: Vec<_> = (0..).map(PortId).zip(topology.ports(node)).collect();
-        candidates.sort_by_key(|(_, port)| (std::cmp::Reverse(port.peer), port.cable.preference()));
-        let mut ports = Vec::new();
-        let mut add_range = |bits: &[u64]| {
+        let links = (0..).map(PortId).zip(topology.ports(node));
+        let mut candidates = Vec::from_iter(links.filter_map(|(id, link)| {
+            let neighbour = found.position_of(routing_node_of(link.peer))?;
+            Some((Reverse(neighbour), link.cable.preference(), id))
+        }));
+        candidates.sort_unstable();
+        let (mut ports, mut known) = (Vec::new(), FxHashMap::default());
+        let mut range_of = |way| {
             let start = ports.len() as u32;
-            let is_first_hop = |peer| {
-                let bit = bit_of(topology.route_target(peer).routing_node);
-                bit.is_some_and(|bit| bits[bit / 64] & 1 << (bit % 64) != 0)
-            };
-            ports.extend(candidates.iter().filter(|(_, p)| is_first_hop(p.peer)).map(|(id, _)| id));
-            (start, ports.len() as u32)
+            match way {
+                Way::Direct(neighbour) => {
+                    let first = candidates.partition_point(|it| it.0 < Reverse(neighbour));
+                    let parallel = candidates[first..].iter().take_while(|it| it.0.0 == neighbour);
+                    ports.extend(parallel.map(|it| it.2));
+                    (start, ports.len() as u32)
+                }
+                Way::Through(set) => *known.entry(set).or_insert_with(|| {
+                    let is_in_set =
+                        |neighbour: usize| set[neighbour / 64] >> (neighbour % 64) & 1 == 1;
+                    ports.extend(candidates.iter().filter(|it| is_in_set(it.0.0)).map(|it| it.2));
+                    (start, ports.len() as u32)
+                }),
+            }
         };
-        let mut known = FxHashMap::default();
-        let ranges = first_hops.chunks(words);
-        let ranges = ranges.map(|bits| *known.entry(bits).or_insert_with(|| add_range(bits)));
-        Self { own_routing_node, ranges: ranges.collect(), ports }
+        let twins = &*topology.twins;
+        let mut ranges = vec![(0, 0); twins.destination_classes];
+        for (number, class) in (0..).zip(&twins.classes[..twins.destination_classes]) {
+            ranges[number as usize] = match class.members[..] {
+                _ if found.is_uniform(number) => range_of(found.way_to_class(number)),
+                [only] => range_of(found.way_to(only)),
+                _ => {
+                    let first = ranges.len() as u32;
+                    ranges.extend(class.members.iter().map(|&it| range_of(found.way_to(it))));
+                    (first, BY_MEMBER)
+                }
+            };
+        }
+        let Destination { class, member, .. } = twins.destinations[node.index()];
+        Self { own: (class, member), ranges, ports }
     }
 
     /// Prefetches the table, unless it has more cache lines than so many `lookups` could touch.
@@ -161,11 +187,103 @@ impl Routes {
     /// Returns the equal-cost ports towards `host`. The list is empty if the host is unreachable.
     #[inline(always)]
     pub fn ports_to<'a>(&'a self, host: NodeId, topology: &'a Topology) -> &'a [PortId] {
-        let route_target = &topology.route_targets[host.index()];
-        if route_target.routing_node == self.own_routing_node {
-            return route_target.last_hop.as_slice();
+        let Destination { class, member, ref last_hop } = topology.twins.destinations[host.index()];
+        if (class, member) == self.own {
+            return &std::slice::from_ref(last_hop)
+                [..usize::from(*last_hop != PortId::OUT_OF_BAND)];
         }
-        let (start, end) = self.ranges[route_target.routing_node as usize];
+        let (start, end) = match self.ranges[class as usize] {
+            (first, BY_MEMBER) => self.ranges[first as usize + usize::from(member)],
+            range => range,
+        };
         &self.ports[start as usize..end as usize]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::random::Random;
+    use crate::topology::{Link, LinkProperties};
+    use crate::units::{Duration, Rate};
+
+    fn link(a: usize, b: usize) -> Link {
+        let cable = LinkProperties::new(Rate::REFERENCE, Duration::from_micros(1));
+        Link { a: NodeId(a as u32), b: NodeId(b as u32), cable }
+    }
+
+    /// Draws groups of three nodes, of which the first three are hosts. Groups are joined in full, so that
+    /// their members are twins, and a few more links then set some apart.
+    fn drawn_links(random: &mut Random) -> Vec<Link> {
+        let mut links = Vec::new();
+        for a in [0, 1, 1, 2, 2, 3, 4, 5, 6, 7] {
+            let b = 3 + random.below(5);
+            links.extend((0..9).filter(|_| a != b).map(|it| link(3 * a + it / 3, 3 * b + it % 3)));
+        }
+        for _ in 0..random.below(3) {
+            let [a, b] = [0; 2].map(|_| random.below(24));
+            links.extend((a != b).then(|| link(a, b)));
+        }
+        links
+    }
+
+    /// Returns the ports of `node` that are on a shortest path to `host`, by a search over all nodes.
+    fn by_plain_search(
+        node: NodeId,
+        host: NodeId,
+        topology: &Topology,
+        outages: &Outages,
+    ) -> Vec<PortId> {
+        let (target, own) = (topology.route_target(host), topology.route_target(node).routing_node);
+        if target.routing_node == own {
+            return Vec::from_iter(target.last_hop);
+        }
+        let distances = topology.walk_allowed_paths(
+            target.routing_node,
+            |a, b| outages.is_up(a, b),
+            |_, _, _| {},
+        );
+        let is_nearer = |port: &PortId| {
+            let peer = topology.ports(node)[port.index()].peer;
+            let next = topology.route_target(peer).routing_node;
+            (peer == host || !topology.is_host(peer))
+                && outages.is_up(own, next)
+                && distances[next as usize] < distances[own as usize]
+        };
+        topology.port_ids(node).filter(is_nearer).collect()
+    }
+
+    #[test]
+    fn tables_with_one_entry_for_twins_agree_with_a_search_over_all_nodes() {
+        for seed in 0..300 {
+            let mut random = Random::new(seed, "test", 0);
+            let links = drawn_links(&mut random);
+            let topology = Topology::new(&Vec::from_iter((0..24).map(|it| it >= 9)), &links);
+            let down = (0..random.below(6)).map(|_| links[random.below(links.len())]);
+            let outages = Outages::between(down.map(|it| (it.a, it.b)), &topology);
+            for node in topology.nodes().filter(|&it| topology.is_routing_node(it)) {
+                let routes = Routes::around(node, &topology, &outages);
+                for host in topology.hosts() {
+                    let mut found = routes.ports_to(host, &topology).to_vec();
+                    found.sort_unstable();
+                    let expected = by_plain_search(node, host, &topology, &outages);
+                    assert_eq!(found, expected, "{node} to {host}, seed {seed}");
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn hosts_on_the_same_leaves_of_all_planes_share_an_entry() {
+        let (hosts, leaves) = (1024, 8);
+        let leaf = |plane, index| hosts + plane * leaves + index;
+        let mut links = Vec::new();
+        for plane in 0..2 {
+            links.extend((0..hosts).map(|host| link(host, leaf(plane, host % leaves))));
+            links.extend((0..leaves).map(|index| link(leaf(plane, index), leaf(2, plane))));
+        }
+        let topology =
+            Topology::new(&Vec::from_iter((0..leaf(2, 2)).map(|it| it >= hosts)), &links);
+        assert_eq!(Routes::of(NodeId(leaf(2, 0) as u32), &topology).ranges.len(), leaves);
     }
 }

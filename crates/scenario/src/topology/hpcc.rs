@@ -6,7 +6,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::topology::{Link, LinkProperties, Topology};
 
 use super::cables::checked_cable;
-use super::check_size;
+use super::{check_size, check_tables};
 use crate::error::Error;
 use crate::source::{Source, Token, warning_of_uncounted};
 
@@ -110,7 +110,7 @@ pub(super) fn check_routes(topology: &Topology) -> Result<(), Error> {
     const MOST: usize = 1 << 16;
     match topology.nodes().filter(|&node| topology.is_routing_node(node)).count() {
         _ if topology.node_count() == 0 => Err(Error::new("there are no nodes", "add some")),
-        ..=MOST => Ok(()),
+        ..=MOST => Ok(check_tables(topology, &[])?),
         count => Err(Error::new(
             format!("{count} nodes are switches, or hosts with no link or with several"),
             format!("check the number of nodes; at most {MOST} may need routes of their own"),

@@ -238,11 +238,25 @@ impl Graph {
     }
 }
 
+/// Refuses a fabric whose forwarding tables would not fit in memory.
+fn check_tables(topology: &Topology, keys: &[&str]) -> Result<(), Invalid> {
+    const MAX_ENTRIES: usize = 1 << 28;
+    let switches = topology.node_count() - topology.hosts().count();
+    let entries = switches * topology.forwarding_entries();
+    if entries <= MAX_ENTRIES {
+        return Ok(());
+    }
+    Err(Invalid::new(
+        keys,
+        format!("the forwarding tables of its {switches} switches would have {entries} entries"),
+        format!("use fewer switches, for at most {MAX_ENTRIES}"),
+    ))
+}
+
 /// Refuses a fabric that is too large to build, and blames `keys`.
 fn check_size(nodes: u64, switches: u64, links: u64, keys: &[&str]) -> Result<(), Invalid> {
-    // Routing tables grow with the square of the number of switches.
     let limits =
-        [(nodes, 1 << 20, "nodes"), (switches, 1 << 14, "switches"), (links, 1 << 23, "links")];
+        [(nodes, 1 << 20, "nodes"), (switches, 1 << 16, "switches"), (links, 1 << 23, "links")];
     match limits.into_iter().find(|(count, most, _)| count > most) {
         Some((count, most, what)) => Err(Invalid::new(
             keys,

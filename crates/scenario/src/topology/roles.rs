@@ -7,6 +7,7 @@ use fabric_model::invalid::{Invalid, require};
 use fabric_model::topology::Topology;
 
 use super::cables::{LinkOverrides, NamedLinks};
+use super::check_tables;
 use super::servers::{ServerShape, Servers};
 use super::storage::{Attach, Storage};
 use super::wiring::{LinkGroup, NodeRange, Wiring};
@@ -131,7 +132,7 @@ impl<'a> Roles<'a> {
             storage_switches.extend(network.switches.into_iter().flat_map(NodeRange::iter));
         }
         let topology = self.mark(wiring.finish(named)?).with_storage_network(&storage_switches);
-        check_tables(&topology)?;
+        check_tables(&topology, &["servers.count", "planes", "servers.nics", "storage.attach"])?;
         Ok(topology)
     }
 
@@ -171,22 +172,6 @@ impl<'a> Roles<'a> {
             None => topology,
         }
     }
-}
-
-/// Refuses a fabric whose forwarding tables would not fit in memory. Each switch has an entry for
-/// every switch, and for every host that does not have exactly one link.
-fn check_tables(topology: &Topology) -> Result<(), Invalid> {
-    const MAX_ENTRIES: usize = 1 << 28;
-    let switches = topology.node_count() - topology.hosts().count();
-    let entries = switches * topology.nodes().filter(|&it| topology.is_routing_node(it)).count();
-    if entries <= MAX_ENTRIES {
-        return Ok(());
-    }
-    Err(Invalid::new(
-        &["servers.count", "planes", "servers.nics", "storage.attach"],
-        format!("the forwarding tables of its {switches} switches would have {entries} entries"),
-        format!("use fewer servers or planes, for at most {MAX_ENTRIES}"),
-    ))
 }
 
 /// Takes `count` hosts from the ends of `leaves`, one from each in turn. They hold more than that.
