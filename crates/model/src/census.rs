@@ -9,9 +9,9 @@ use rustc_hash::FxHashMap;
 
 use crate::experiment::Experiment;
 use crate::ids::NodeId;
+use crate::path_lengths::{LeafDistances, PathLength};
 use crate::random::Random;
-use crate::topology::Paths;
-use crate::units::Bytes;
+use crate::units::{Bytes, Duration};
 use crate::workload::job::{Job, OpKind};
 use crate::workload::{
     Background, Communicator, Load, LoadKind, Plan, Reads, Storage, WriteStarts, Writes,
@@ -24,6 +24,13 @@ const MAX_SAMPLES: usize = 4096;
 /// simulator about as much as 16 full packets that each cross four links, so that is the most that
 /// such a transfer counts for in a run's progress.
 pub(crate) const MAX_WORK_OF_SCALE_UP_TRANSFER: Bytes = Bytes(16 * 4096);
+
+const ONE_LINK: PathLength = PathLength {
+    links: 1,
+    round_trip: Duration::ZERO,
+    longest_link: Duration::ZERO,
+    has_loss: false,
+};
 
 /// The expected size of a run.
 #[derive(Debug, Clone, Copy, Default, PartialEq)]
@@ -53,7 +60,7 @@ struct Batch {
 
 struct Counter<'a> {
     experiment: &'a Experiment,
-    paths: Paths<'a>,
+    distances: &'a LeafDistances,
     random: Random,
     total: Census,
 }
@@ -62,8 +69,12 @@ impl Census {
     /// Counts what `experiment` will send.
     pub fn of(experiment: &Experiment) -> Self {
         let fabric = &experiment.fabric;
-        let (paths, random) = (Paths::new(&fabric.topology), Random::new(0, "census", 0));
-        let mut counter = Counter { experiment, paths, random, total: Self::default() };
+        let distances = match &fabric.leaf_distances {
+            Some(distances) => distances,
+            None => &LeafDistances::new(&fabric.topology, |_| ONE_LINK),
+        };
+        let random = Random::new(0, "census", 0);
+        let mut counter = Counter { experiment, distances, random, total: Self::default() };
         for load in &fabric.loads {
             match &load.kind {
                 LoadKind::Collective(job) => {
@@ -95,10 +106,12 @@ impl Census {
 impl Counter<'_> {
     /// Returns how many links a packet crosses, which is none inside a scale-up domain.
     fn links(&self, src: NodeId, dst: NodeId) -> f64 {
-        if self.experiment.fabric.topology.share_domain(src, dst) {
+        let topology = &self.experiment.fabric.topology;
+        if topology.share_domain(src, dst) {
             return 0.0;
         }
-        self.paths.between(src, dst).len() as f64
+        let shortest = self.distances.between((src, dst), false, topology, |_| ONE_LINK);
+        shortest.map_or(0.0, |it| it.links.into())
     }
 
     /// Adds a `batch` whose packets cross this many `links` on average.
@@ -157,15 +170,10 @@ impl Counter<'_> {
 
     fn add_job(&mut self, load: &Load, job: &Job) {
         let iterations = f64::from(job.iterations);
-        let (mut calls, mut positions) = (Vec::new(), FxHashMap::default());
-        for (communicator, plan, _) in job.planned_calls() {
-            let position = *positions.entry(std::ptr::from_ref(plan)).or_insert_with(|| {
-                calls.push((communicator, plan, 0.0));
-                calls.len() - 1
-            });
-            calls[position].2 += iterations;
-        }
-        self.add_calls(calls.into_iter());
+        let calls = job.planned_calls();
+        self.add_calls(
+            calls.map(|it| (it.communicator, it.plan, f64::from(it.count) * iterations)),
+        );
         for (rank, op, _) in job.writes() {
             if let OpKind::Write { bytes, every, .. } = op.kind {
                 let times = f64::from(job.iterations / every);

@@ -48,9 +48,8 @@ use writes::Writes;
 pub(crate) const LOAD_KEYS: [&str; 6] =
     ["training", "jobs", "reads", "writes", "background", "flows"];
 
-/// Of jobs and reads, each of which gets a row even if it is never sent. It is twice those of a ring
-/// all-reduce over 32,768 hosts.
-const MAX_MESSAGES: u64 = 1 << 32;
+/// The most messages that jobs, reads and writes may have together, which is about 10¹².
+const MAX_MESSAGES: u64 = 1 << 40;
 
 /// Where the seed could decide whether drawn hosts reach each other, they must do so on the seeds from 1 to this.
 const TRIAL_SEEDS: u64 = 16;
@@ -276,7 +275,7 @@ impl TrafficBuilder<'_> {
             let problem = format!("by here the run has up to {} messages", self.messages);
             return Err(Error::new(
                 problem,
-                "use fewer iterations, reads or hosts, for under 2^32",
+                "use fewer iterations, reads or hosts, for under 2^40",
             ));
         }
         self.next_id = self.id_after(ids)?;

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use fabric_model::workload::job::{Job, OpKind};
-use fabric_model::workload::{Communicator, LoadKind, Plan};
+use fabric_model::workload::LoadKind;
+use fabric_model::workload::job::{Job, OpKind, PlannedCall};
 use fabric_scenario::{Error, Scenario};
 
 use crate::{assert_refused, first_run, load, shipped};
@@ -132,11 +132,11 @@ fn every_pipeline_can_run_whatever_its_depth_and_its_micro_batches() {
 fn the_shipped_llama_puts_27_tb_of_training_on_the_network() {
     let job = job(shipped("llama-70b", &[]));
     assert_eq!(job.programs().ranks.len(), 2_048);
-    let crossing =
-        job.planned_calls().filter(|(communicator, ..)| !communicator.is_in_one_domain());
+    let crossing = job.planned_calls().filter(|it| !it.communicator.is_in_one_domain());
     // This leaves out the flags of NCCL's protocols.
-    let data = |(communicator, plan, _): (&Communicator, &Plan, _)| {
-        plan.call().bytes.as_f64() * plan.call().operation.buffers_sent(communicator.ranks())
+    let data = |PlannedCall { communicator, plan, count, .. }| {
+        let buffers = plan.call().operation.buffers_sent(communicator.ranks()) * f64::from(count);
+        plan.call().bytes.as_f64() * buffers
     };
     let terabytes = crossing.map(data).sum::<f64>() / 1e12;
     assert!((27.0..27.5).contains(&terabytes), "{terabytes}");
@@ -161,10 +161,10 @@ fn a_job_that_cannot_work_is_refused_at_the_key_with_a_remedy() {
         ("iterations = 0", "from 1 to 10000"),
         ("checkpoint = { every = 2 }", "the number of iterations"),
         ("checkpoint = { servers = 'gpus' }", "both a rank and a checkpoint's server"),
-        ("checkpoint = { block = '1B', bytes = '1000GB' }", "under 2^32"),
+        ("checkpoint = { block = '1B', bytes = '100000GB' }", "under 2^40"),
         ("checkpoint = { stripes = 5 }", "the number of servers"),
     ] {
-        let line = if words.contains(" is ") || words.contains("agree") || words.contains("2^32") {
+        let line = if words.contains(" is ") || words.contains("agree") || words.contains("2^40") {
             "s.toml:10"
         } else {
             "s.toml:12"

@@ -2,13 +2,19 @@
 //!
 //! As in NCCL, no rank can end a collective, a send or a receive before all the ranks in it have
 //! begun, and the collectives of one communicator run one after another.
+//!
+//! A large job has few distinct programs. So each is first run only once, as if all its ranks had to keep in
+//! step. That can only add waits, so if this run ends, the real one does too.
 
 use rustc_hash::FxHashMap;
 
 use super::graph::{Graph, Series};
-use super::matching::{Matches, Member, SharedSeries};
+use super::matching::{ListId, Matches, Member, SharedSeries};
 use super::{ProgramError, Programs};
 
+/// The most operations that all ranks together may have, if they must be run one by one. That takes four
+/// bytes for each.
+const MAX_OPERATIONS: u64 = 1 << 28;
 /// An error names no more than this many operations of a cycle.
 const MAX_SHOWN: usize = 6;
 /// Stands for the number of missing dependencies of an operation that has ended.
@@ -20,8 +26,10 @@ type Place = (u32, u32);
 struct DryRun<'a> {
     programs: &'a Programs,
     graphs: &'a [Graph],
-    matches: &'a Matches<'a>,
-    /// For each rank and operation, how many operations must still end before it can begin.
+    /// Returns the members with which a rank shares one of its series.
+    members_of: &'a dyn Fn(u32, Series) -> &'a [Member<'a>],
+    /// For each rank and operation, how many operations must still end before it can begin. It is empty
+    /// for a rank that is not run.
     missing: Vec<Vec<u32>>,
 }
 
@@ -31,12 +39,30 @@ pub(super) fn check(
     graphs: &[Graph],
     matches: &Matches<'_>,
 ) -> Result<(), ProgramError> {
-    let mut dry_run = DryRun { programs, graphs, matches, missing: Vec::new() };
-    dry_run.run();
-    let stuck = (0..).zip(&dry_run.missing).find_map(|(rank, missing)| {
-        missing.iter().position(|&count| count != ENDED).map(|index| (rank, index as u32))
-    });
-    let Some(stuck) = stuck else { return Ok(()) };
+    let in_step = InStep::of(programs, matches);
+    let members_of = &|rank: u32, series| {
+        let ops = &graphs[programs.ranks[rank as usize].program as usize].series[&series];
+        &in_step.groups[in_step.group_of[&Member { rank, ops }.list()]][..]
+    };
+    let mut dry_run = DryRun { programs, graphs, members_of, missing: Vec::new() };
+    if dry_run.run(in_step.ranks.iter().flatten().copied()).is_none() {
+        return Ok(());
+    }
+    let ranks = 0..programs.ranks.len() as u32;
+    let operations: u64 = ranks.clone().map(|rank| programs.of(rank).ops.len() as u64).sum();
+    if operations > MAX_OPERATIONS {
+        return Err(ProgramError {
+            place: None,
+            problem: format!(
+                "ranks with one program cannot keep in step, and their {operations} operations are too \
+                 many to check one by one"
+            ),
+            remedy: format!("use a smaller job, with at most {MAX_OPERATIONS}"),
+        });
+    }
+    let members_of = &|rank, series| &matches[&SharedSeries::of(series, rank, programs)][..];
+    let mut dry_run = DryRun { programs, graphs, members_of, missing: Vec::new() };
+    let Some(stuck) = dry_run.run(ranks) else { return Ok(()) };
     let cycle = dry_run.cycle_behind(stuck);
     let others = cycle.iter().skip(1).map(|&(rank, index)| programs.describe(rank, index));
     let mut steps = Vec::from_iter(others.take(MAX_SHOWN));
@@ -55,6 +81,42 @@ pub(super) fn check(
     ))
 }
 
+/// The job as it is if one rank of each program stands for all. Series that any ranks share then form
+/// one *group*.
+struct InStep<'a> {
+    /// The rank that stands for each program, unless no rank has it.
+    ranks: Vec<Option<u32>>,
+    groups: Vec<Vec<Member<'a>>>,
+    group_of: FxHashMap<ListId, usize>,
+}
+
+impl<'a> InStep<'a> {
+    fn of(programs: &Programs, matches: &Matches<'a>) -> Self {
+        let mut ranks = vec![None; programs.programs.len()];
+        let (mut groups, mut group_of) = (Vec::<Vec<Member<'_>>>::new(), FxHashMap::default());
+        for members in matches.values() {
+            for member in members {
+                let own = *group_of.entry(member.list()).or_insert_with(|| {
+                    let program = programs.ranks[member.rank as usize].program;
+                    let rank = *ranks[program as usize].get_or_insert(member.rank);
+                    groups.push(vec![Member { rank, ..*member }]);
+                    groups.len() - 1
+                });
+                let mut pair = [own, group_of[&members[0].list()]];
+                pair.sort_by_key(|&it| groups[it].len());
+                if let Ok([smaller, larger]) = groups.get_disjoint_mut(pair) {
+                    group_of.extend(smaller.iter().map(|it| (it.list(), pair[1])));
+                    larger.append(smaller);
+                }
+            }
+        }
+        for (rank, own) in (0..).zip(&programs.ranks) {
+            ranks[own.program as usize].get_or_insert(rank);
+        }
+        Self { ranks, groups, group_of }
+    }
+}
+
 impl<'a> DryRun<'a> {
     fn graph(&self, rank: u32) -> &'a Graph {
         &self.graphs[self.programs.ranks[rank as usize].program as usize]
@@ -63,13 +125,15 @@ impl<'a> DryRun<'a> {
     /// Returns the members of the series that an operation is in, and its position there.
     fn counterparts(&self, (rank, index): Place) -> Option<(&'a [Member<'a>], usize)> {
         let series = Series::of(self.programs.op(rank, index).kind)?;
-        let members = &self.matches[&SharedSeries::of(series, rank, self.programs)];
+        let members = (self.members_of)(rank, series);
         Some((members, self.graph(rank).positions[index as usize] as usize))
     }
 
-    fn run(&mut self) {
+    /// Runs these `ranks`, and returns their first operation that cannot end, if there is one.
+    fn run(&mut self, ranks: impl Iterator<Item = u32>) -> Option<Place> {
         let mut begun = Vec::new();
-        for rank in 0..self.programs.ranks.len() as u32 {
+        self.missing = vec![Vec::new(); self.programs.ranks.len()];
+        for rank in ranks {
             let ops = &self.programs.of(rank).ops;
             let mut missing = Vec::from_iter(ops.iter().map(|op| op.after.len() as u32));
             for &next in self.graph(rank).next_collectives.iter().flatten() {
@@ -77,7 +141,7 @@ impl<'a> DryRun<'a> {
             }
             let roots = self.graph(rank).roots.iter().filter(|&&it| missing[it as usize] == 0);
             begun.extend(roots.map(|&index| (rank, index)));
-            self.missing.push(missing);
+            self.missing[rank as usize] = missing;
         }
         // How many ranks have begun each shared operation, which is known by its first member's.
         let mut arrivals = FxHashMap::<Place, usize>::default();
@@ -96,6 +160,9 @@ impl<'a> DryRun<'a> {
                 }
             }
         }
+        (0..).zip(&self.missing).find_map(|(rank, missing)| {
+            missing.iter().position(|&count| count != ENDED).map(|index| (rank, index as u32))
+        })
     }
 
     fn end(&mut self, (rank, index): Place, begun: &mut Vec<Place>) {

@@ -178,7 +178,7 @@ impl Executor {
         self.was_ready.clear();
         self.collectives_ended.clear();
         // A message that arrived after its operation had ended was taken for an early one.
-        let first_id = cx.load.first_id.0 + u64::from(self.iteration) * cx.job.ids_per_iteration;
+        let first_id = cx.job.first_id(cx.load, self.iteration);
         self.early = self.early.split_off(&first_id);
         self.schedule_iteration(cx.now, cx.job);
     }

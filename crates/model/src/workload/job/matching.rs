@@ -3,10 +3,11 @@
 
 use std::collections::BTreeMap;
 
+use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use super::graph::{Graph, Series};
-use super::{MAX_OPERATIONS, Op, OpKind, ProgramError, Programs, Slot};
+use super::{Op, OpKind, ProgramError, Programs, Slot};
 
 /// A series of operations, as all the ranks that take part in it name it. Ranks are those of the job.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -57,6 +58,16 @@ pub(super) struct Member<'a> {
     pub rank: u32,
     pub ops: &'a [u32],
 }
+
+impl Member<'_> {
+    /// Identifies the member's list of operations, which all ranks with its program share.
+    pub fn list(self) -> ListId {
+        self.ops.as_ptr()
+    }
+}
+
+/// The address of the list of one series of one program.
+pub(super) type ListId = *const u32;
 
 /// For each series, its members in the order of their ranks. They all have equally many operations,
 /// and those at the same position match.
@@ -119,12 +130,10 @@ impl Programs {
                 }
             }
         }
-        let mut operations = 0;
         for ((rank, own), memberships) in self.ranks.iter().enumerate().zip(memberships) {
-            let Some(program) = self.programs.get(own.program as usize) else {
+            if own.program as usize >= self.programs.len() {
                 return refuse(format!("rank {rank} has no program"), "give it one");
-            };
-            operations += program.ops.len() as u64;
+            }
             let mut used = own.communicators.clone();
             used.sort_unstable();
             if let Some(twice) = used.windows(2).find(|pair| pair[0] == pair[1]) {
@@ -135,10 +144,6 @@ impl Programs {
                 let problem = format!("rank {rank} uses communicator {other}, but is not in it");
                 return refuse(problem, "add the rank to the communicator, or use another");
             }
-        }
-        if operations > MAX_OPERATIONS {
-            let problem = format!("the ranks have {operations} operations in each iteration");
-            return refuse(problem, &format!("use a smaller job, with at most {MAX_OPERATIONS}"));
         }
         Ok(())
     }
@@ -196,11 +201,14 @@ impl Programs {
                 members.push(Member { rank, ops });
             }
         }
+        let mut compared = FxHashSet::default();
         for (&series, members) in &matches {
             for rank in series.ranks(self) {
                 let found = members.binary_search_by_key(&rank, |member| member.rank);
                 let other = found.map_or(Member { rank, ops: &[] }, |at| members[at]);
-                self.compare(members[0], other)?;
+                if compared.insert((members[0].list(), other.list())) {
+                    self.compare(members[0], other)?;
+                }
             }
         }
         Ok(matches)

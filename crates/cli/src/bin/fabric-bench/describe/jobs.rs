@@ -3,7 +3,7 @@
 use fabric_measure::phrases::counted;
 use fabric_measure::units::{Bytes, Nanos};
 use fabric_model::Experiment;
-use fabric_model::workload::job::{Job, OpKind, Program};
+use fabric_model::workload::job::{Job, OpKind, PlannedCall, Program};
 use fabric_model::workload::{Load, LoadKind};
 
 use crate::table::table;
@@ -70,10 +70,11 @@ fn totals(job: &Job) -> Vec<Totals> {
         totals.payload += payload;
         totals.uses_network |= uses_network;
     };
-    for (communicator, plan, traffic) in job.planned_calls() {
-        let payload = plan.payload() * f64::from(job.iterations);
+    for PlannedCall { communicator, plan, traffic, count } in job.planned_calls() {
+        let count = u64::from(count) * u64::from(job.iterations);
+        let payload = plan.payload() * count as f64;
         let uses_network = !communicator.is_in_one_domain();
-        add(traffic, job.iterations.into(), plan.call().bytes.0, payload, uses_network);
+        add(traffic, count, plan.call().bytes.0, payload, uses_network);
     }
     for (_, op, payload) in job.writes() {
         if let OpKind::Write { bytes, every, .. } = op.kind {

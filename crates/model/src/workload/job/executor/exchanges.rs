@@ -37,10 +37,10 @@ impl Executor {
     pub(super) fn begin_communication(&mut self, mut task: Task, cx: &mut JobContext<'_>) {
         let JobContext { now, load, job, .. } = *cx;
         task.began = Some(now);
-        let exchange = job.exchange_of(self.rank, task.index).expect("it is not a computation");
-        let ids = job.ids(load, task.iteration, exchange);
-        let Exchange { plan, traffic, .. } = job.exchanges[exchange as usize];
-        let state = if let Some(mut writer) = job.writer(load, task.iteration, exchange) {
+        let exchange = job.exchange_of(load, task.iteration, self.rank, task.index);
+        let exchange = exchange.expect("it is not a computation");
+        let Exchange { ids, plan, traffic, .. } = exchange.clone();
+        let state = if let Some(mut writer) = job.writer(load, &exchange) {
             writer.status = task.status;
             writer.post(&job.storage, cx.ready);
             State::Writer(writer)
@@ -89,10 +89,9 @@ impl Executor {
     /// Keeps a `completion` until its operation begins, if that is one of this job's.
     pub fn keep_if_early(&mut self, completion: Completion, load: &Load, job: &Job) {
         if completion.kind != CompletionKind::Acked
-            && let Some((iteration, exchange)) = job.locate(load, completion.id)
+            && let Some(exchange) = job.locate(load, completion.id)
         {
-            let first_id = job.ids(load, iteration, exchange).start;
-            self.early.entry(first_id).or_default().push(completion);
+            self.early.entry(exchange.ids.start).or_default().push(completion);
         }
     }
 
