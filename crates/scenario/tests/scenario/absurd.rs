@@ -53,7 +53,8 @@ fn thousands_of_labels_are_sent_to_a_sweep() {
 
 #[test]
 fn a_job_that_could_never_be_written_down_is_refused() {
-    let job = |iterations| format!("training=[{{ranks='5-7',bytes='1B',iterations={iterations}}}]");
+    let job =
+        |iterations| format!("training=[{{ranks='5-7',bytes='1GB',iterations={iterations}}}]");
     assert!(load(SMALL, &[&job(1_000_000), "reads=[]"]).is_ok());
     assert_refused(load(SMALL, &[&job(u32::MAX), "reads=[]"]), &job(u32::MAX), "messages");
 }

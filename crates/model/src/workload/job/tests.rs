@@ -6,7 +6,7 @@ use crate::record::{Ending, OperationRecord};
 use crate::topology::{Link, LinkProperties};
 use crate::units::{Bytes, Rate};
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, LoadKind, Outcome, ReadyMessage, Workload};
+use crate::workload::{CompletionStatus, LoadKind, Operation, Outcome, ReadyMessage, Workload};
 
 /// Every message takes this long, and is acknowledged as it arrives.
 const TRIP_NS: u64 = 1_000;
@@ -200,4 +200,27 @@ fn a_failed_message_fails_what_waits_for_it_and_the_job_still_ends() {
     let succeeded = records.iter().filter(|(record, _)| record.ending == Ending::Acked);
     assert_eq!(Vec::from_iter(succeeded.map(|(it, _)| (it.iteration, it.index))), [(0, 2)]);
     assert_eq!(records.len(), 6);
+}
+
+/// Makes a job in which all ranks run one program, which gathers on each of their `communicators` in turn.
+fn job_of_one_program(communicators: [[u32; 2]; 3]) -> Result<(), ProgramError> {
+    let pairs = vec![vec![0, 1], vec![1, 2], vec![2, 0]];
+    let mut programs = Programs { communicators: pairs, ..Programs::default() };
+    let (traffic, mut program) = (programs.traffic_named(""), Program::default());
+    let first = program.push("op", gather(0, 8), [], traffic);
+    program.push("op", gather(1, 8), [first], traffic);
+    programs.programs.push(program);
+    programs
+        .ranks
+        .extend(communicators.map(|it| RankProgram { program: 0, communicators: it.into() }));
+    let graphs = programs.graphs()?;
+    deadlock::check(&programs, &graphs, &programs.matches(&graphs)?)
+}
+
+#[test]
+fn ranks_with_one_program_that_cannot_keep_in_step_are_refused_only_if_they_deadlock() {
+    // Rank 1 makes its second call with rank 2's first.
+    assert_eq!(job_of_one_program([[0, 2], [0, 1], [1, 2]]), Ok(()));
+    let error = job_of_one_program([[0, 2], [1, 0], [2, 1]]).unwrap_err();
+    assert!(error.problem.contains("can never end"), "{error:?}");
 }
