@@ -4,7 +4,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use fabric_model::units::Bytes;
-use fabric_validation::{Error, Plan, hardware, render, simai, uet_htsim};
+use fabric_validation::{Error, Plan, fluid, hardware, render, simai, uet_htsim};
 
 use crate::exit::{Exit, Failure, Outcome, print_line};
 use crate::progress::Bars;
@@ -39,6 +39,30 @@ enum Suite {
     UetHtsim(UetHtsimArgs),
     /// Run collectives that were measured with SimAI, and compare their messages and times
     Simai(SimaiArgs),
+    /// Run drawn scenarios under the fluid and sampled engines, and compare them with packet runs
+    Fluid(FluidArgs),
+}
+
+#[derive(clap::Args)]
+struct FluidArgs {
+    /// How many scenarios to draw
+    #[arg(long, value_name = "N", default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
+    scenarios: u32,
+    /// The number of the first scenario
+    #[arg(long, default_value_t = 1001, value_parser = clap::value_parser!(u32).range(1..))]
+    seed: u32,
+    /// How many packet runs each scenario has, each with 1 ns more in its switches
+    #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=100))]
+    packet_runs: u64,
+    /// The share of the traffic that gets packets in the sampled runs
+    #[arg(long, value_name = "SHARE", default_value = "10%")]
+    coverage: fabric_model::settings::Coverage,
+    /// The most threads to use (default: every core)
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Print JSON, with each scenario's file, instead of tables
+    #[arg(long)]
+    json: bool,
 }
 
 #[derive(clap::Args)]
@@ -106,6 +130,7 @@ impl Args {
             Some(Suite::Hardware(args)) => args.threads,
             Some(Suite::UetHtsim(args)) => args.common.threads,
             Some(Suite::Simai(args)) => args.common.threads,
+            Some(Suite::Fluid(args)) => args.threads,
             None => self.threads,
         }
     }
@@ -116,8 +141,22 @@ pub fn validate(args: Args) -> Outcome {
         Some(Suite::Hardware(args)) => against_hardware(args),
         Some(Suite::UetHtsim(args)) => against_uet_htsim(args),
         Some(Suite::Simai(args)) => against_simai(args),
+        Some(Suite::Fluid(args)) => against_packets(args),
         None => against_hpcc_ns3(args),
     }
+}
+
+fn against_packets(args: FluidArgs) -> Outcome {
+    let FluidArgs { scenarios, seed, packet_runs, coverage, threads, json } = args;
+    let numbers = u64::from(seed)..u64::from(seed) + u64::from(scenarios);
+    let threads = threads.map_or(0, NonZeroUsize::get);
+    let plan = fluid::Plan { numbers, packet_runs, coverage: coverage.to_string(), threads };
+    let bar = Bars::default().add("validating".to_owned());
+    let cases = fluid::validate(&plan, &|share| bar.set(share))?;
+    drop(bar);
+    print_line(if json { fluid::render::json(&cases) } else { fluid::render::text(&cases) })?;
+    let mut figures = cases.iter().flat_map(|case| &case.figures);
+    Ok(if figures.any(|it| it.contradictions(it.sampled) > 0) { Exit::Failed } else { Exit::Done })
 }
 
 fn against_hardware(args: HardwareArgs) -> Outcome {

@@ -1,0 +1,173 @@
+//! Draws the scenarios on which the engines are compared.
+//!
+//! Their fabrics are small, so that a packet run takes seconds. They last about a hundred windows, so that a
+//! sampled run leaves most of the time to the fluid model, as it does on a large fabric.
+
+use fabric_model::random::Random;
+use serde::Serialize;
+
+/// What a scenario is about.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Theme {
+    /// Rings on random hosts, whose paths collide.
+    Collisions,
+    /// Incasts, whose pauses spread to other traffic.
+    Victims,
+    /// A mixture of experts, with its all-to-alls.
+    Experts,
+    /// Rings and reads while a link fails and is repaired.
+    Faults,
+    /// Rings, reads and background traffic together.
+    Tenants,
+}
+
+const THEMES: [Theme; 5] =
+    [Theme::Collisions, Theme::Victims, Theme::Experts, Theme::Faults, Theme::Tenants];
+
+const SCHEMES: [&str; 4] = ["dcqcn", "hpcc", "sprayed", "trimmed"];
+
+const VARIANTS: &str = r#"
+[scheme.sprayed]
+base = "dcqcn"
+set = { routing.balance = "adaptive-packet", nic.recovery = "selective-repeat" }
+
+[scheme.trimmed]
+base = "nscc"
+set = { priorities.lossless = [], switch.trimming.enabled = true, nic.recovery = "selective-repeat", nic.path_selection = "reps" }
+"#;
+
+/// One drawn scenario. Its requirements name the figures to compare, and their limits mean nothing.
+#[derive(Debug, Clone, Serialize)]
+pub struct Drawn {
+    /// The number that it was drawn from, which is also its seed.
+    pub number: u64,
+    /// What it is about.
+    pub theme: Theme,
+    /// The label of its one scheme.
+    pub scheme: &'static str,
+    /// The scenario file.
+    pub toml: String,
+}
+
+struct Dice(Random);
+
+impl Dice {
+    fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+        choices[self.0.below(N)]
+    }
+}
+
+impl Drawn {
+    /// Any 20 consecutive numbers have each theme under each scheme.
+    pub fn new(number: u64) -> Self {
+        let dice = &mut Dice(Random::new(number, "validation", 0));
+        let theme = THEMES[(number % THEMES.len() as u64) as usize];
+        let scheme = SCHEMES[(number % SCHEMES.len() as u64) as usize];
+        let gbps = dice.one_of([100, 200, 400]);
+        let sizes = Sizes { gbps, leaves: dice.one_of([6, 8]), duration_us: 16_000_000 / gbps };
+        let (requirements, tables) = match theme {
+            Theme::Collisions => (vec![OF_RINGS], clos(sizes, dice) + &rings(sizes, 3, dice)),
+            Theme::Victims => {
+                let loads = reads(sizes, dice) + &background(sizes, dice);
+                (vec![OF_READS, OF_BACKGROUND], clos(sizes, dice) + &loads)
+            }
+            Theme::Experts => (vec![OF_EXPERTS], experts(sizes, dice)),
+            Theme::Faults => {
+                let loads = rings(sizes, 1, dice) + &reads(sizes, dice) + &fault(sizes, dice);
+                (vec![OF_RINGS, OF_READS], clos(sizes, dice) + &loads)
+            }
+            Theme::Tenants => {
+                let loads = rings(sizes, 1, dice) + &reads(sizes, dice) + &background(sizes, dice);
+                (vec![OF_RINGS, OF_READS, OF_BACKGROUND], clos(sizes, dice) + &loads)
+            }
+        };
+        let toml = format!(
+            "name = \"drawn-{number}\"\nschemes = [\"{scheme}\"]\nseed = {number}\n\
+             nic.rto = \"4ms\"\nwatchdog.bound = \"100ms\"\nswitch.queue_limit = \"none\"\n\
+             switch.buffer = \"{}MB\"\npacket.payload = \"4096B\"\n\n\
+             [requirements]\noverflow = \"none\"\n{}\n{VARIANTS}{tables}",
+            dice.one_of([12, 16, 32]),
+            requirements.join("\n"),
+        );
+        Self { number, theme, scheme, toml }
+    }
+}
+
+const OF_RINGS: &str = "bus_bandwidth = \"over 1MB/s\"\niteration_time = \"under 100s\"";
+const OF_READS: &str = "read_p99 = \"under 100s\"";
+const OF_BACKGROUND: &str = "bystander.paused_share = \"at most 100%\"";
+const OF_EXPERTS: &str = "iteration_time = \"under 100s\"";
+
+#[derive(Clone, Copy)]
+struct Sizes {
+    gbps: u64,
+    leaves: u64,
+    /// About how long the load lasts. A link carries 2 GB in that time.
+    duration_us: u64,
+}
+
+fn clos(Sizes { gbps, leaves, .. }: Sizes, dice: &mut Dice) -> String {
+    format!(
+        "\n[topology]\nkind = \"clos\"\nhosts_per_leaf = 12\nleaves = {leaves}\nspines = {}\n\
+         rate = \"{gbps}Gbps\"\nlength = \"{}m\"\n",
+        dice.one_of([3, 4, 6]),
+        dice.one_of([10, 30, 60]),
+    )
+}
+
+fn rings(sizes: Sizes, jobs: u64, dice: &mut Dice) -> String {
+    let (mebibytes, iterations) = dice.one_of([(16, 12), (32, 6), (64, 3)]);
+    format!(
+        "\n[[training]]\njobs = {jobs}\nranks = {}\nplacement = \"random\"\nbytes = \"{mebibytes}MiB\"\n\
+         iterations = {iterations}\ncompute = \"{}us\"\n",
+        dice.one_of([16, 24]),
+        sizes.duration_us / iterations / 2,
+    )
+}
+
+fn reads(sizes: Sizes, dice: &mut Dice) -> String {
+    let (kibibytes, count) = dice.one_of([(128, 600), (256, 300), (1024, 80)]);
+    format!(
+        "\n[[reads]]\nservers = 24\nclients = {}\nplacement = \"spread\"\nfan_in = {}\n\
+         bytes = \"{kibibytes}KiB\"\ncount = {count}\nwithin = \"{}us\"\n",
+        dice.one_of([4, 8]),
+        dice.one_of([12, 24]),
+        sizes.duration_us,
+    )
+}
+
+fn background(sizes: Sizes, dice: &mut Dice) -> String {
+    format!(
+        "\n[[background]]\ntag = \"bystander\"\nhosts = 16\nplacement = \"spread\"\nbytes = \"{}MiB\"\n\
+         load = {}\nduration = \"{}us\"\n",
+        dice.one_of([1, 4]),
+        dice.one_of([0.1, 0.2]),
+        sizes.duration_us,
+    )
+}
+
+fn fault(sizes: Sizes, dice: &mut Dice) -> String {
+    format!(
+        "\n[[faults]]\nkind = \"link_down\"\na = \"leaf-{}\"\nb = \"spine-{}\"\nat = \"{}us\"\nfor = \"{}us\"\n",
+        dice.one_of([0, 1, 2, 3]),
+        dice.one_of([0, 1, 2]),
+        sizes.duration_us / dice.one_of([3, 5, 40]),
+        sizes.duration_us / dice.one_of([2, 4]),
+    )
+}
+
+fn experts(Sizes { gbps, .. }: Sizes, dice: &mut Dice) -> String {
+    format!(
+        "\n[servers]\ncount = 4\ngpus = 8\ngpu = \"h800\"\n\n\
+         [topology]\nkind = \"rail-optimised\"\nrate = \"{gbps}Gbps\"\nservers_per_leaf = 2\n\
+         length = \"30m\"\n\n\
+         [[jobs]]\ntag = \"moe\"\nranks = 32\n\
+         model = {{ parameters = 2.02e9, layers = 2, hidden = {}, sequence = {}, experts = 64, \
+         experts_per_token = {}, expert_parameters = 2e9 }}\n\
+         parallelism = {{ expert = 32, micro_batches = 2, sharding = \"optimiser\" }}\n",
+        dice.one_of([2048, 3072]),
+        dice.one_of([1024, 1536]),
+        dice.one_of([2, 4]),
+    )
+}

@@ -1,0 +1,186 @@
+//! Compares the fluid and the sampled engine with the packet engine, on drawn scenarios.
+//!
+//! A packet run is chaotic: one nanosecond more in a switch can move a figure by a tenth. So each scenario has
+//! several packet runs that differ by that much, and an error is the distance from their range.
+
+mod draw;
+pub mod render;
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use fabric_measure::{Figure, MetricKey, Metrics, Provenances, Setup, Unit};
+use fabric_records::Records;
+use fabric_scenario::{Request, Scenario};
+use rayon::prelude::*;
+use serde::Serialize;
+
+pub use draw::{Drawn, Theme};
+
+use crate::Error;
+use crate::scratch::{ScratchRun, on_threads};
+
+/// Limits are tried this far from the packet runs' median, on each side.
+const DISTANCE_OF_LIMITS: f64 = 0.2;
+
+/// The limits of a share are at least this far from it, since a fifth of nothing is no distance.
+const MIN_DISTANCE_OF_SHARES: f64 = 0.1;
+
+/// What to compare.
+pub struct Plan {
+    /// The numbers from which the scenarios are drawn.
+    pub numbers: Range<u64>,
+    /// How many packet runs each scenario has. It must be at least 1.
+    pub packet_runs: u64,
+    /// The setting `coverage` of the sampled runs.
+    pub coverage: String,
+    /// The most threads to use. With 0, each core has one.
+    pub threads: usize,
+}
+
+/// One scenario under all three engines.
+#[derive(Serialize)]
+pub struct Case {
+    /// The scenario.
+    #[serde(flatten)]
+    pub drawn: Drawn,
+    /// The share of the traffic that had packets in the sampled run.
+    pub coverage: f64,
+    /// The figures that its requirements name.
+    pub figures: Vec<Comparison>,
+}
+
+/// One figure under all three engines.
+#[derive(Serialize)]
+pub struct Comparison {
+    /// Which figure it is.
+    pub key: MetricKey,
+    /// Its value in each packet run, in ascending order.
+    pub packets: Vec<Figure>,
+    /// What the fluid engine says.
+    pub fluid: Estimate,
+    /// What the sampled engine says.
+    pub sampled: Estimate,
+}
+
+/// A figure with its interval.
+#[derive(Clone, Copy, Serialize)]
+pub struct Estimate {
+    /// The figure.
+    pub figure: Figure,
+    /// The least and the most that a packet run is expected to give.
+    pub interval: [Figure; 2],
+}
+
+impl Comparison {
+    fn range(&self) -> [f64; 2] {
+        [self.packets[0].0, self.packets[self.packets.len() - 1].0]
+    }
+
+    /// Returns the signed distance of an `estimate` from the range of the packet runs. It is relative, except
+    /// for shares and counts.
+    pub fn error(&self, estimate: Estimate) -> f64 {
+        let ([least, most], figure) = (self.range(), estimate.figure.0);
+        let nearest = figure.clamp(least, most);
+        match self.key.metric.unit() {
+            _ if figure == nearest => 0.0,
+            Unit::Share | Unit::Count => figure - nearest,
+            _ => figure / nearest - 1.0,
+        }
+    }
+
+    /// Returns whether the interval of an `estimate` lies wholly outside the packet runs' range. Some limit
+    /// would then get a pass or a fail that they all contradict.
+    pub fn is_missed_by(&self, estimate: Estimate) -> bool {
+        let ([least, most], [low, high]) = (self.range(), estimate.interval);
+        high.0 < least || most < low.0
+    }
+
+    /// Returns the limits that are tried: "none" for a count, and otherwise one on each side of the median.
+    pub fn limits(&self) -> Vec<f64> {
+        let median = self.packets[self.packets.len() / 2].0;
+        let distance = match self.key.metric.unit() {
+            Unit::Count => return vec![0.5],
+            Unit::Share => (median * DISTANCE_OF_LIMITS).max(MIN_DISTANCE_OF_SHARES),
+            _ => median * DISTANCE_OF_LIMITS,
+        };
+        [median - distance, median + distance].into_iter().filter(|&limit| limit > 0.0).collect()
+    }
+
+    /// Returns for how many of those limits an `estimate` is unsure.
+    pub fn unsure(&self, estimate: Estimate) -> usize {
+        let [low, high] = estimate.interval;
+        self.limits().into_iter().filter(|limit| (low.0..=high.0).contains(limit)).count()
+    }
+
+    /// Returns for how many of them it is sure of what every packet run contradicts.
+    pub fn contradictions(&self, estimate: Estimate) -> usize {
+        let ([least, most], [low, high]) = (self.range(), estimate.interval);
+        let is_between =
+            |&limit: &f64| (high.0 < limit && limit < least) || (most < limit && limit < low.0);
+        self.limits().into_iter().filter(is_between).count()
+    }
+}
+
+/// Runs the scenarios of a `plan`. `on_progress` gets the share of the runs that are done.
+pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<Case>, Error> {
+    let all = (plan.numbers.end - plan.numbers.start) * (plan.packet_runs + 2);
+    let done = AtomicUsize::new(0);
+    let on_run = || on_progress((done.fetch_add(1, Ordering::Relaxed) + 1) as f64 / all as f64);
+    on_threads(plan.threads, || {
+        plan.numbers
+            .clone()
+            .into_par_iter()
+            .map(|it| compare(Drawn::new(it), plan, &on_run))
+            .collect()
+    })
+}
+
+fn compare(drawn: Drawn, plan: &Plan, on_run: &(dyn Fn() + Sync)) -> Result<Case, Error> {
+    let latency_ns = fabric_model::settings::SwitchSettings::default().latency.as_nanos();
+    let estimates = [
+        vec!["engine=fluid".to_owned()],
+        vec!["engine=sampled".to_owned(), format!("coverage={}", plan.coverage)],
+    ];
+    let exact =
+        (0..plan.packet_runs).map(|more| vec![format!("switch.latency={}ns", latency_ns + more)]);
+    let settings = Vec::from_iter(estimates.into_iter().chain(exact));
+    let runs =
+        settings.into_par_iter().map(|sets| Measured::of(&drawn, sets).inspect(|_| on_run()));
+    let runs = runs.collect::<Result<Vec<_>, _>>()?;
+    let ([fluid, sampled], packets) = runs.split_first_chunk().expect("there are two estimates");
+    let figures = fluid.keys.iter().filter_map(|key| {
+        let figures = packets.iter().map(|run| run.metrics.get(key).map(Figure));
+        let mut packets = figures.collect::<Option<Vec<_>>>()?;
+        packets.sort_by(|a, b| a.0.total_cmp(&b.0));
+        let (fluid, sampled) = (fluid.estimate(key)?, sampled.estimate(key)?);
+        Some(Comparison { key: key.clone(), packets, fluid, sampled })
+    });
+    Ok(Case { figures: figures.collect(), coverage: sampled.coverage, drawn })
+}
+
+/// What is kept of one run.
+struct Measured {
+    keys: Vec<MetricKey>,
+    metrics: Metrics,
+    sources: Provenances,
+    coverage: f64,
+}
+
+impl Measured {
+    fn of(drawn: &Drawn, sets: Vec<String>) -> Result<Self, Error> {
+        let request = Request { text: Some(drawn.toml.clone()), sets, ..Request::default() };
+        let scenario = Scenario::load(&request)?;
+        let run = ScratchRun::new(&scenario, drawn.scheme, drawn.number)?;
+        let setup = Setup::given(&scenario, &run)?;
+        let (metrics, sources) = Metrics::of(&run.summary, &Records::read(&run)?, Some(&setup))?;
+        let keys = setup.requirements.iter().map(|it| it.key()).collect();
+        Ok(Self { keys, metrics, sources, coverage: run.summary.coverage() })
+    }
+
+    fn estimate(&self, key: &MetricKey) -> Option<Estimate> {
+        let figure = Figure(self.metrics.get(key)?);
+        let interval = self.sources.get(key).and_then(|it| it.interval).unwrap_or([figure; 2]);
+        Some(Estimate { figure, interval })
+    }
+}
