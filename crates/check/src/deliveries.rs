@@ -4,20 +4,20 @@
 //! in any order are judged alike, but in the order of time few are held at once.
 
 use std::collections::hash_map::Entry;
+use std::hash::BuildHasher;
 
 use fabric_records::{
-    DeliveryRow, Error, MessageRow, NodeNames, Outcome, Records, Status, Summary, TableCursor,
+    Condensed, DeliveryRow, Error, MessageRow, NodeNames, Outcome, Records, Status, Summary,
 };
-use rustc_hash::FxHashMap;
+use rayon::prelude::*;
+use rustc_hash::{FxBuildHasher, FxHashMap};
 
 use crate::folder::Totals;
-use crate::order::{MessageBatch, OrderChecker};
+use crate::order::OrderChecker;
 use crate::unrecorded::Gaps;
 use crate::{Finding, Promise};
 
 const DUPLICATE: &str = "duplicate deliveries";
-/// The order of so many messages is judged while as many more are paired.
-const MESSAGES_AT_ONCE: usize = 1 << 14;
 
 /// Pairs messages with their deliveries.
 struct Matcher<'a> {
@@ -31,7 +31,7 @@ struct Matcher<'a> {
     repeats: Vec<DeliveryRow>,
     /// The messages that have had no delivery yet.
     awaited: FxHashMap<u64, MessageRow>,
-    messages: MessageBatch,
+    order: OrderChecker,
 }
 
 /// A set that takes a few bits for each id, if they are close together.
@@ -45,6 +45,18 @@ impl Ids {
         std::mem::replace(word, *word | bit) & bit == 0
     }
 
+    fn union_if_disjoint(self, other: Self) -> Option<Self> {
+        let (mut larger, smaller) =
+            if self.0.len() < other.0.len() { (other, self) } else { (self, other) };
+        for (place, bits) in smaller.0 {
+            let word = larger.0.entry(place).or_default();
+            if std::mem::replace(word, *word | bits) & bits != 0 {
+                return None;
+            }
+        }
+        Some(larger)
+    }
+
     fn contains(&self, id: u64) -> bool {
         self.0.get(&(id / 64)).is_some_and(|word| word & 1 << (id % 64) != 0)
     }
@@ -56,29 +68,28 @@ pub(crate) fn check(
     names: &NodeNames,
     totals: &mut Totals,
 ) -> Result<Finding, Error> {
-    let (listed, early, repeats, awaited, messages) = Default::default();
-    let finding = Finding::new(Promise::ExactlyOnce);
     let gaps = Gaps::of(summary);
-    let mut matcher = Matcher { names, gaps, finding, listed, early, repeats, awaited, messages };
-    let mut deliveries = records.deliveries.start();
-    let (mut order, mut paired) = (OrderChecker::default(), MessageBatch::default());
-    for group in 0..records.messages.group_count() {
-        for messages in records.messages.group(group)?.chunks(MESSAGES_AT_ONCE) {
-            std::mem::swap(&mut paired, &mut matcher.messages);
-            let pair = || matcher.add_messages(messages, &mut deliveries, totals);
-            rayon::join(pair, || order.walk(&mut paired)).0?;
-        }
-    }
-    while let Some(delivery) = deliveries.next_if(|_| true)? {
-        matcher.add_delivery(delivery);
-    }
-    let ((mut finding, unjudged), counts) = (matcher.finish(order), totals.messages);
+    let count = |rows: &[MessageRow]| {
+        let mut own = Totals::default();
+        rows.iter().for_each(|message| own.add_message(message));
+        own.messages
+    };
+    records.messages.summarise(count, |counts| totals.add_counts(counts))?;
+    records.collectives.for_each(|slices| totals.add_slices(slices))?;
+    let (mut finding, unjudged) = match are_sound_in_shards(records, names, gaps) {
+        true => (Finding::new(Promise::ExactlyOnce), 0),
+        false => judge(records, names, gaps)?,
+    };
+    let counts = totals.messages;
     finding.evidence = format!(
         "{} messages delivered, {} failed, {} unfinished",
         counts.delivered,
         counts.failed,
         counts.unfinished()
     );
+    if let Some(condensed) = &summary.condensed {
+        add_check_during_run(&mut finding, condensed);
+    }
     if summary.unlisted() > 0 {
         finding.evidence +=
             &format!("; {} more were never sent, and have no rows", summary.unlisted());
@@ -104,22 +115,69 @@ pub(crate) fn check(
     Ok(finding)
 }
 
-impl Matcher<'_> {
-    /// Adds each of the `messages` after the `deliveries` that came before it was acknowledged.
-    fn add_messages(
-        &mut self,
-        messages: &[MessageRow],
-        deliveries: &mut TableCursor<'_, DeliveryRow>,
-        totals: &mut Totals,
-    ) -> Result<(), Error> {
-        for message in messages {
+/// Judges all the rows in order. Also returns how many messages cannot be judged.
+fn judge(records: &Records, names: &NodeNames, gaps: Gaps<'_>) -> Result<(Finding, u64), Error> {
+    let (mut matcher, mut deliveries) = (Matcher::new(names, gaps), records.deliveries.start());
+    for group in 0..records.messages.group_count() {
+        for message in records.messages.group(group)?.iter() {
             while let Some(it) = deliveries.next_if(|it| Some(it.at_ns) <= message.acked_ns)? {
-                self.add_delivery(it);
+                matcher.add_delivery(it);
             }
-            totals.add_message(message);
-            self.add_message(message);
+            matcher.add_message(message);
         }
-        Ok(())
+    }
+    while let Some(delivery) = deliveries.next_if(|_| true)? {
+        matcher.add_delivery(delivery);
+    }
+    Ok(matcher.finish().0)
+}
+
+/// Judges shards of the connections side by side, and returns whether that shows the promise to be kept.
+/// A shard could misname a violation, since it sees nothing of the others, so [`judge`] must name any.
+fn are_sound_in_shards(records: &Records, names: &NodeNames, gaps: Gaps<'_>) -> bool {
+    let tables = records.messages.held().zip(records.deliveries.held());
+    let shards = rayon::current_num_threads();
+    let Some((messages, deliveries)) = tables.filter(|_| shards > 1) else { return false };
+    let shard_of = |connection: u64| (FxBuildHasher.hash_one(connection) % shards as u64) as usize;
+    let (messages, deliveries) = rayon::join(
+        || messages.shards(shards, |it| shard_of(it.connection.unwrap_or_default())),
+        || deliveries.shards(shards, |it| shard_of(it.connection)),
+    );
+    let ids_if_sound = (messages, deliveries).into_par_iter().map(|(messages, deliveries)| {
+        let mut matcher = Matcher::new(names, gaps);
+        let mut deliveries = deliveries.into_iter().flatten().peekable();
+        for message in messages.into_iter().flatten() {
+            while let Some(it) = deliveries.next_if(|it| Some(it.at_ns) <= message.acked_ns) {
+                matcher.add_delivery(it);
+            }
+            matcher.add_message(message);
+        }
+        deliveries.for_each(|delivery| matcher.add_delivery(delivery));
+        let ((finding, unjudged), ids) = matcher.finish();
+        (finding.violations.is_empty() && unjudged == 0).then_some(ids)
+    });
+    ids_if_sound.try_reduce(Ids::default, Ids::union_if_disjoint).is_some()
+}
+
+/// Adds what a run found itself, as it replaced the rows of its slices with totals.
+fn add_check_during_run(finding: &mut Finding, condensed: &Condensed) {
+    finding.evidence += &format!(
+        "; {} are slices without rows, so for those this rests on the run's own check of {} messages \
+         as they were delivered",
+        condensed.slices, condensed.checked_messages
+    );
+    for (kind, found) in &condensed.violations {
+        let all = finding.violations.entry("violations found during the run").or_default();
+        all.count = all.count.saturating_add(found.count);
+        all.examples.push(format!("{kind}: {}, such as {}", found.count, found.example));
+    }
+}
+
+impl<'a> Matcher<'a> {
+    fn new(names: &'a NodeNames, gaps: Gaps<'a>) -> Self {
+        let (listed, early, repeats, awaited, order) = Default::default();
+        let finding = Finding::new(Promise::ExactlyOnce);
+        Self { names, gaps, finding, listed, early, repeats, awaited, order }
     }
 
     fn add_message(&mut self, message: &MessageRow) {
@@ -150,11 +208,11 @@ impl Matcher<'_> {
         if let Some(violation) = violation(message, delivery) {
             self.finding.add_violation(violation, || describe(delivery, self.names));
         }
-        self.messages.add(message, Some(delivery.at_ns), self.gaps);
+        self.order.add(message, Some(delivery.at_ns), self.gaps);
     }
 
-    /// Judges all that has found no partner. Also returns how many messages cannot be judged.
-    fn finish(self, mut order: OrderChecker) -> (Finding, u64) {
+    /// Judges all that has found no partner. Also returns how many messages cannot be judged, and the ids of all.
+    fn finish(self) -> ((Finding, u64), Ids) {
         let Self {
             names,
             gaps,
@@ -163,7 +221,7 @@ impl Matcher<'_> {
             early,
             repeats: mut strays,
             awaited,
-            mut messages,
+            mut order,
         } = self;
         strays.extend(early.into_values());
         strays.sort_by_key(|delivery| (delivery.at_ns, delivery.id));
@@ -183,11 +241,10 @@ impl Matcher<'_> {
                     name(message, names)
                 });
             }
-            messages.add(message, None, gaps);
+            order.add(message, None, gaps);
         }
-        order.walk(&mut messages);
         order.check(&mut finding);
-        (finding, unjudged)
+        ((finding, unjudged), listed)
     }
 }
 

@@ -69,6 +69,10 @@ pub(crate) fn check(
     } else if trimmed > 0 {
         finding.evidence += &format!("; {lossy} lossy packets dropped, {trimmed} trimmed");
     }
+    let unlisted = summary.condensed.as_ref().map_or(0, |it| it.unlisted_drops.total());
+    if unlisted > 0 {
+        finding.evidence += &format!("; {unlisted} later drops have no rows, and were not judged");
+    }
     finding.evidence += Gaps::of(summary).caveat();
     Ok(finding)
 }

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use fabric_records::{
-    DropCause, MessageCounts, MessageRow, Outcome, PauseRow, Run, Status, Summary, WatchdogCounts,
+    CollectiveRow, DropCause, MessageCounts, MessageRow, Outcome, PauseRow, Run, Status, Summary,
+    WatchdogCounts,
 };
 
 use crate::{Finding, Promise};
@@ -16,6 +17,8 @@ pub(crate) struct Totals {
     pub lossy_to_faults: u64,
     pub trimmed_packets: u64,
     pub watchdog: WatchdogCounts,
+    /// The slices that have totals in place of rows.
+    slices: u64,
     paused_ns: u64,
     longest_pause_ns: u64,
 }
@@ -29,6 +32,24 @@ impl Totals {
             counts.delivered += 1;
             counts.delivered_bytes = counts.delivered_bytes.saturating_add(message.bytes);
         }
+    }
+
+    pub fn add_counts(&mut self, more: MessageCounts) {
+        let counts = &mut self.messages;
+        counts.total = counts.total.saturating_add(more.total);
+        counts.delivered = counts.delivered.saturating_add(more.delivered);
+        counts.failed += more.failed;
+        counts.delivered_bytes = counts.delivered_bytes.saturating_add(more.delivered_bytes);
+    }
+
+    pub fn add_slices(&mut self, &CollectiveRow { slices, bytes, .. }: &CollectiveRow) {
+        self.slices = self.slices.saturating_add(slices);
+        self.add_counts(MessageCounts {
+            total: slices,
+            delivered: slices,
+            failed: 0,
+            delivered_bytes: bytes,
+        });
     }
 
     pub fn add_pause(&mut self, pause: &PauseRow) {
@@ -73,14 +94,25 @@ pub(crate) fn check_totals(run: &Run, totals: &Totals) -> Finding {
     compare("messages.delivered", messages.delivered, totals.messages.delivered);
     compare("messages.failed", messages.failed, totals.messages.failed);
     compare("messages.delivered_bytes", messages.delivered_bytes, totals.messages.delivered_bytes);
+    let condensed = summary.condensed.clone().unwrap_or_default();
+    compare("condensed.slices", condensed.slices, totals.slices);
     for &cause in DropCause::ALL {
-        let counted = totals.drops.get(&cause).copied().unwrap_or(0);
+        let listed = totals.drops.get(&cause).copied().unwrap_or(0);
+        let counted = listed + condensed.unlisted_drops.of(cause);
         compare(&format!("drops.{cause}"), drops.of(cause), counted);
     }
     if let Some(claimed) = drops.lossy_to_faults {
-        compare("drops.lossy_to_faults", claimed, totals.lossy_to_faults);
+        compare(
+            "drops.lossy_to_faults",
+            claimed,
+            totals.lossy_to_faults + condensed.unlisted_drops.lossy_to_faults.unwrap_or(0),
+        );
     }
-    compare("trimmed_packets", summary.trimmed_packets, totals.trimmed_packets);
+    compare(
+        "trimmed_packets",
+        summary.trimmed_packets,
+        totals.trimmed_packets.saturating_add(condensed.unlisted_trims),
+    );
     compare("pause.total_ns", pause.total_ns, totals.paused_ns);
     compare("pause.longest_ns", pause.longest_ns, totals.longest_pause_ns);
     compare("watchdog.deadlocks", watchdog.deadlocks, totals.watchdog.deadlocks);

@@ -1,27 +1,14 @@
 //! The half of promise 2 that is about order: each connection's messages arrive by sequence.
 
 use fabric_records::{MessageRow, Outcome};
-use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use crate::Finding;
 use crate::unrecorded::Gaps;
 
-/// There may be a connection for every message, so they are walked in groups, side by side. It is a
-/// prime, since connections' numbers come in steps.
-const GROUPS: usize = 13;
-
 /// Takes messages in any order. It keeps only those that come out of turn, or may be at fault.
 #[derive(Default)]
-pub(crate) struct OrderChecker([QpGroup; GROUPS]);
-
-/// Messages that have yet to be walked, by group.
-#[derive(Default)]
-pub(crate) struct MessageBatch([Vec<SequencedMessage>; GROUPS]);
-
-/// Some of the connections.
-#[derive(Default)]
-struct QpGroup {
+pub(crate) struct OrderChecker {
     qps: FxHashMap<Option<u64>, QpProgress>,
     deferred: Vec<SequencedMessage>,
 }
@@ -47,12 +34,11 @@ struct QpProgress {
     latest_received_ns: Option<u64>,
 }
 
-impl MessageBatch {
+impl OrderChecker {
     pub fn add(&mut self, message: &MessageRow, received_ns: Option<u64>, gaps: Gaps<'_>) {
         let MessageRow { connection, id, start_ns, outcome, .. } = *message;
         let Some(sequence) = message.sequence else { return };
-        let waiting = &mut self.0[connection.unwrap_or_default() as usize % GROUPS];
-        waiting.push(SequencedMessage {
+        let message = SequencedMessage {
             connection,
             sequence,
             id,
@@ -60,38 +46,17 @@ impl MessageBatch {
             received_ns,
             may_lack_delivery: outcome == Outcome::Failed || gaps.may_hide_delivery(message),
             may_follow_lost_rows: gaps.may_hide_earlier_messages(message),
-        });
-    }
-}
-
-impl OrderChecker {
-    /// Takes all of the `messages`.
-    pub fn walk(&mut self, messages: &mut MessageBatch) {
-        self.0
-            .par_iter_mut()
-            .zip(&mut messages.0)
-            .for_each(|(group, messages)| group.walk(messages));
-    }
-
-    pub fn check(self, finding: &mut Finding) {
-        self.0.into_iter().for_each(|group| group.check(finding));
-    }
-}
-
-impl QpGroup {
-    fn walk(&mut self, messages: &mut Vec<SequencedMessage>) {
-        for message in messages.drain(..) {
-            let progress = self.qps.entry(message.connection).or_default();
-            if progress.violations(&message).next().is_none() {
-                progress.advance(&message);
-            } else {
-                self.deferred.push(message);
-            }
+        };
+        let progress = self.qps.entry(connection).or_default();
+        if progress.violations(&message).next().is_none() {
+            progress.advance(&message);
+        } else {
+            self.deferred.push(message);
         }
     }
 
     /// Walks the rest of each connection, up to the last message that was received.
-    fn check(mut self, finding: &mut Finding) {
+    pub fn check(mut self, finding: &mut Finding) {
         self.deferred
             .sort_unstable_by_key(|message| (message.connection, message.sequence, message.id));
         for messages in self.deferred.chunk_by(|a, b| a.connection == b.connection) {

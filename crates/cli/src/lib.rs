@@ -62,9 +62,10 @@ pub use fabric_verdict::Verdict;
 /// The rows of a run's tables, for [`RunResult::rows`]. `docs/records.md` describes every column.
 pub mod tables {
     pub use fabric_records::{
-        BackoffRow, DeliveryRow, DropCause, DropRow, FaultRow, IncastRow, MessageRow, MoveRow,
-        NodeRow, Outcome, PathRow, PauseRow, PortPriorityRow, PortRow, QpTraceRow, QueueRow, Real,
-        Row, TABLES, Tier, TrimRow, WatchdogRow,
+        BackoffRow, CollectiveRow, DeliveryRow, DropCause, DropRow, FaultRow, IncastRow,
+        MessageRow, MoveRow, NodeRow, Outcome, PathRow, PauseRow, PortPriorityRow, PortRow,
+        QpTraceRow, QueueRow, Real, Row, SlowdownRow, TABLES, Tier, TransferRow, TrimRow,
+        WatchdogRow,
     };
 }
 

@@ -26,8 +26,8 @@ use crate::threads::{self, Growth, ThreadBudget};
 /// After this many attempts have each lost a subprocess, the run is left incomplete.
 const MAX_ATTEMPTS: u32 = 3;
 
-/// The largest thread pool for writing records. Larger pools were no faster, and took more memory.
-const MAX_POOL_THREADS: usize = 16;
+/// The largest thread pool for writing records. The recorder has this many shards.
+const MAX_POOL_THREADS: usize = 32;
 
 /// The inputs that all the attempts at one run share.
 pub(crate) struct Attempts<'a> {

@@ -12,9 +12,9 @@ use crate::checkpoint::Checkpointer;
 use crate::error::Error;
 use crate::recorder::{EpochRecords, Recorder};
 
-/// A batch of this many records takes some milliseconds to write, which is enough to be worth
-/// waking the pool's threads.
-const RECORDS_PER_BATCH: usize = 1 << 17;
+/// A batch has this many records for each thread. They fit in its cache, and take it a few milliseconds, which
+/// is enough to be worth waking it.
+const RECORDS_PER_THREAD: usize = 1 << 14;
 
 /// Buffers the records of successive epochs, and passes them on in sorted batches.
 pub(crate) struct RecordBatcher<'a> {
@@ -46,21 +46,34 @@ impl<'a> RecordBatcher<'a> {
         if !records.is_empty() {
             self.pending.push(records);
         }
-        if self.pending_records < RECORDS_PER_BATCH { Ok(()) } else { self.flush() }
+        if self.pending_records < RECORDS_PER_THREAD * self.threads() {
+            Ok(())
+        } else {
+            self.write()
+        }
+    }
+
+    /// Writes all pending records, and readies the checkpointer for a checkpoint that follows them.
+    pub fn flush(&mut self) -> Result<(), Error> {
+        self.write()?;
+        if let Some(checkpointer) = &mut self.checkpointer {
+            checkpointer.recorder_state = self.recorder.save();
+        }
+        Ok(())
     }
 
     /// Sorts all pending records, and passes them to the recorder and to the checkpoints' log.
-    pub fn flush(&mut self) -> Result<(), Error> {
+    fn write(&mut self) -> Result<(), Error> {
         let Self { recorder, checkpointer, pool, pending, pending_records } = self;
         *pending_records = 0;
         Ok(pool.install(|| {
             let sorted = Recorder::sort(pending);
-            let log = || {
+            let mut log = |records: &[&_], totals: &_| {
                 if let Some(checkpointer) = checkpointer {
-                    checkpointer.log(&sorted);
+                    checkpointer.log(records, totals);
                 }
             };
-            let written = rayon::join(|| recorder.write(&sorted), log).0;
+            let written = recorder.write(&sorted, &mut log);
             pending.par_drain(..).for_each(drop);
             written
         })?)

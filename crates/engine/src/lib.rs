@@ -146,8 +146,8 @@ pub fn write_records(
     records: Vec<Record>,
     output: RunOutput,
 ) -> Result<(), Error> {
-    let mut recorder = Recorder::new(experiment, &output.writer, output.summary)?;
-    recorder.write(&Recorder::sort(&[vec![records]]))?;
+    let mut recorder = Recorder::new(experiment, &output.writer, output.summary)?.with_all_rows();
+    recorder.write(&Recorder::sort(&[vec![records]]), &mut |_, _| {})?;
     let cycles = recorder.take_cycles();
     recorder.write_cycles(&deadlock::presume(cycles))?;
     let summary = recorder.into_summary();

@@ -89,7 +89,9 @@ impl ModelRun<'_> {
                         Err(Error::StoppedWhileRestoring) => break 'attempt None,
                         replayed => replayed?,
                     };
-                    let saved = checkpoints.read_snapshots(manifest).and_then(|mut it| it.pop());
+                    let saved = checkpoints
+                        .read_snapshots(manifest, &mut recorder)
+                        .and_then(|mut it| it.pop());
                     if is_replayed && saved.is_some_and(|it| model.restore(it.bytes())) {
                         break 'attempt self.run_from(Some(from), model, recorder, pool)?;
                     }

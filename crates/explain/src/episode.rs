@@ -7,9 +7,7 @@ use std::sync::Arc;
 use fabric_measure::samples::Sampler;
 use fabric_measure::units::Slowdown;
 use fabric_measure::{Figure, slowdown};
-use fabric_records::{
-    Error, FaultKind, FaultRow, Incident, MessageRow, NodeNames, Tier, WatchdogRow,
-};
+use fabric_records::{Error, FaultKind, FaultRow, Incident, NodeNames, Tier, WatchdogRow};
 use rayon::iter::Either;
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -133,7 +131,7 @@ pub struct Victim {
 struct Participants {
     culprits: BTreeMap<Arc<str>, ContributingTraffic>,
     /// By tag, the slowdown of each message.
-    victims: BTreeMap<Arc<str>, Sampler<Slowdown>>,
+    victims: BTreeMap<Arc<str>, (Sampler<Slowdown>, u64)>,
 }
 
 impl Episode {
@@ -330,35 +328,40 @@ impl Participants {
             .flat_map_iter(|qp| qp.during(part).iter().filter(is_new).map(move |it| (qp, it)));
         let (culprits, hit): (Vec<_>, Vec<_>) = messages
             .filter_map(|(qp, message)| match is_culprit(qp, message.span) {
-                true => Some(Either::Left(message.row)),
-                false => meets_pauses(qp, message.span)
-                    .then(|| Either::Right((&message.row.tag, slowdown(message.row)))),
+                true => Some(Either::Left(message)),
+                false => meets_pauses(qp, message.span).then(|| {
+                    Either::Right((&message.row.tag, slowdown(message.row), message.count))
+                }),
             })
             .partition_map(|either| either);
-        culprits.into_iter().for_each(|row| self.add_culprit(row));
+        culprits.into_iter().for_each(|message| self.add_culprit(message, tree.span));
         for alike in hit.chunk_by(|a, b| a.0 == b.0) {
-            let slowdowns = self.victims.entry(alike[0].0.clone()).or_default();
+            let (slowdowns, messages) = self.victims.entry(alike[0].0.clone()).or_default();
             alike.iter().for_each(|it| slowdowns.push(it.1));
+            *messages = alike.iter().map(|it| it.2).fold(*messages, u64::saturating_add);
         }
     }
 
-    fn add_culprit(&mut self, message: &MessageRow) {
+    fn add_culprit(&mut self, posted: &PostedMessage, episode: Span) {
+        let message = posted.row;
         let culprit = self.culprits.entry(message.tag.clone()).or_insert_with(|| {
             let (senders, receivers) = Default::default();
             ContributingTraffic { tag: message.tag.clone(), senders, receivers, bytes: 0 }
         });
         culprit.senders.insert(message.src);
         culprit.receivers.insert(message.dst);
-        culprit.bytes = culprit.bytes.saturating_add(message.bytes);
+        // A transfer may last far longer than the episode, so only some of its slices took part.
+        let share = posted.span.overlap_ns(episode) as f64 / posted.span.length_ns().max(1) as f64;
+        let count = ((share * posted.count as f64) as u64).clamp(1, posted.count);
+        culprit.bytes = culprit.bytes.saturating_add(message.bytes / posted.count * count);
     }
 
     fn finish(self) -> (Vec<ContributingTraffic>, Vec<Victim>) {
         let mut culprits: Vec<_> = self.culprits.into_values().collect();
         culprits.sort_by_key(|culprit| Reverse(culprit.bytes));
         culprits.truncate(TAGS_KEPT);
-        let victim = |(tag, slowdowns): (Arc<str>, Sampler<Slowdown>)| {
-            let slowdowns = slowdowns.finish();
-            let (messages, median) = (slowdowns.iter().len() as u64, slowdowns.percentile(50.0)?);
+        let victim = |(tag, (slowdowns, messages)): (Arc<str>, (Sampler<Slowdown>, u64))| {
+            let median = slowdowns.finish().percentile(50.0)?;
             Some(Victim { tag, messages, slowdown: Figure(median.0) })
         };
         let mut victims: Vec<_> = self.victims.into_iter().filter_map(victim).collect();

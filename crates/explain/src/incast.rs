@@ -215,6 +215,7 @@ fn find(run_index: &RunIndex, loads: &Loads) -> Result<(Vec<Incast>, Backoffs), 
     const MESSAGE: u64 = 0;
     const BACKOFF: u64 = 1;
     let Records { messages, backoffs, .. } = run_index.records;
+    let messages = messages.except_slices();
     let end_of = |row: &MessageRow| {
         delivered_ns(row).or(row.failed_ns).unwrap_or(run_index.summary.simulated_time_ns)
     };

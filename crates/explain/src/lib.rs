@@ -132,7 +132,7 @@ struct MessageSummary {
     slowest: BTreeMap<TrafficKind, MessageRow>,
     /// Whether any QP carried more than one.
     is_any_reused: bool,
-    /// Whether each can be sent before the first word of it comes back.
+    /// If none did, whether each can be sent before the first word of it comes back.
     are_all_short: bool,
 }
 
@@ -279,7 +279,8 @@ impl InactivityReason {
         let is_granted = needs.is_some_and(|needs| needs.granting.is_some());
         // A QP keeps its rate, so what one short message learns can slow the next.
         let can_learn = message_summary.is_any_reused || is_granted;
-        if message_summary.slowest.is_empty() || (has_backed_off && can_learn) {
+        let is_unused = message_summary.slowest.is_empty() && records.transfers.is_empty();
+        if is_unused || (has_backed_off && can_learn) {
             None
         } else if !can_learn && message_summary.are_all_short {
             Some(Self::ShortMessages)
@@ -317,17 +318,27 @@ impl MessageSummary {
                 run_index.links_of(message.src).map(|link| link.time_for(message.bytes)).min();
             sending_ns.is_some_and(|sending_ns| 2 * sending_ns <= message.ideal_ns)
         };
-        let mut all = Self { slowest: BTreeMap::new(), is_any_reused: false, are_all_short: true };
-        run_index.records.messages.for_each(|message| {
-            if !message.uses_network() {
-                return;
-            }
-            let kept = all.slowest.entry(kind_of(message)).or_insert_with(|| message.clone());
+        let new = || Self { slowest: BTreeMap::new(), is_any_reused: false, are_all_short: true };
+        let offer = |all: &mut Self, kind, message: &MessageRow| {
+            let kept = all.slowest.entry(kind).or_insert_with(|| message.clone());
             if time(message) > time(kept) {
                 kept.clone_from(message);
             }
-            all.is_any_reused |= message.sequence > Some(0);
-            all.are_all_short = all.are_all_short && is_short(message);
+        };
+        let of_rows = |rows: &[MessageRow]| {
+            let mut part = new();
+            for message in rows.iter().filter(|it| it.uses_network()) {
+                offer(&mut part, kind_of(message), message);
+                part.is_any_reused |= message.sequence > Some(0);
+                part.are_all_short = part.are_all_short && !part.is_any_reused && is_short(message);
+            }
+            part
+        };
+        let mut all = Self { is_any_reused: !run_index.records.transfers.is_empty(), ..new() };
+        run_index.records.messages.summarise(of_rows, |part| {
+            part.slowest.iter().for_each(|(&kind, message)| offer(&mut all, kind, message));
+            all.is_any_reused |= part.is_any_reused;
+            all.are_all_short &= part.are_all_short;
         })?;
         Ok(all)
     }

@@ -33,6 +33,8 @@ pub(super) struct QpTraffic<'a> {
 pub(super) struct PostedMessage<'a> {
     pub row: &'a MessageRow,
     pub span: Span,
+    /// How many messages it stands for, which is more than one for a transfer of a condensed run.
+    pub count: u64,
     connection: u64,
     sequence: u64,
 }
@@ -62,6 +64,8 @@ pub(super) struct Qps<'a> {
     traced_until_ns: Option<u64>,
     /// Which packets switches recorded the ports of.
     pub path_records: Option<PathRecords>,
+    /// Until when those records are complete.
+    recorded_until_ns: u64,
     /// What each switch recorded.
     recorded_by_switch: FxHashMap<u64, PathRows<'a>>,
 }
@@ -73,17 +77,20 @@ pub(super) struct Disruptions {
     /// A fault moves routes, and a sender that hears nothing for long tries another path. Earlier
     /// builds did not record that, so any drop counts too.
     first_reroute_ns: u64,
+    /// When a condensed run began to thin its records of paths.
+    thinned_from_ns: u64,
 }
 
 impl Disruptions {
-    pub fn of(records: &Records) -> Result<Self, Error> {
+    pub fn of(summary: &Summary, records: &Records) -> Result<Self, Error> {
         let mut paused = FxHashSet::default();
         records.pauses.for_each(|it| _ = paused.insert(((it.node, it.port), it.priority)))?;
         let faults = records.faults.iter().map(|fault| fault.from_ns);
         let mut first_reroute_ns = faults.min().unwrap_or(u64::MAX);
         records.drops.for_each(|drop| first_reroute_ns = first_reroute_ns.min(drop.at_ns))?;
         records.moves.for_each(|it| first_reroute_ns = first_reroute_ns.min(it.at_ns))?;
-        Ok(Self { paused, first_reroute_ns })
+        let thinned = summary.condensed.as_ref().and_then(|it| it.thinned_from_ns.get("paths"));
+        Ok(Self { paused, first_reroute_ns, thinned_from_ns: thinned.copied().unwrap_or(u64::MAX) })
     }
 }
 
@@ -180,6 +187,7 @@ impl<'a> Qps<'a> {
             next_hops: FxHashMap::default(),
             traced_until_ns: None,
             path_records,
+            recorded_until_ns: disruptions.thinned_from_ns,
             recorded_by_switch: PathRows::grouped_by(paths, |row| row.node.into()),
         };
         let traced = tracer.and_then(|tracer| qps.trace(tracer, &disruptions.paused));
@@ -312,7 +320,8 @@ impl<'a> Qps<'a> {
 
     /// Whether it is certain which congested ports each QP used, up to this time.
     pub fn are_certain_at(&self, at_ns: u64) -> bool {
-        self.path_records.is_some() || self.are_traced_at(at_ns)
+        (self.path_records.is_some() && at_ns <= self.recorded_until_ns)
+            || self.are_traced_at(at_ns)
     }
 
     /// Whether every port of each QP's path is known, and not only the ends and the congested ones.
@@ -337,13 +346,17 @@ pub(super) fn span_of(row: &MessageRow, summary: &Summary) -> Option<Span> {
 pub(super) fn posted<'a>(
     summary: &Summary,
     messages: &'a Table<MessageRow>,
+    transfers: &'a Table<(MessageRow, u64)>,
 ) -> Vec<PostedMessage<'a>> {
     let of_row = |row: &'a MessageRow| {
         let (connection, sequence) = (row.connection?, row.sequence.unwrap_or_default());
-        Some(PostedMessage { row, span: span_of(row, summary)?, connection, sequence })
+        Some(PostedMessage { row, span: span_of(row, summary)?, count: 1, connection, sequence })
     };
     let rows: Vec<_> = messages.par_iter().filter(|row| of_row(row).is_some()).collect();
     let mut all: Vec<_> = rows.into_par_iter().map(|row| of_row(row).expect("as above")).collect();
+    let of_transfer =
+        |(row, count): &'a _| Some(PostedMessage { count: u64::max(*count, 1), ..of_row(row)? });
+    all.par_extend(transfers.par_iter().filter_map(of_transfer));
     all.par_sort_unstable_by_key(|it| (it.connection, it.sequence));
     all.par_chunk_by_mut(|a, b| a.connection == b.connection).for_each(|messages| {
         // Older records do not say when a message failed, but it had before the next was delivered.

@@ -64,6 +64,8 @@ struct Tables<'a> {
     records: &'a Records,
     tracer: Option<Tracer<'a>>,
     disruptions: Disruptions,
+    /// The transfers of a condensed run as messages, each with its number of slices.
+    transfers: Table<(MessageRow, u64)>,
     sample_interval_ns: u64,
 }
 
@@ -83,12 +85,18 @@ impl RowSource<'_> {
             (fabric.and_then(Tracer::new), recorded.queue_interval.as_nanos());
         let (tables, posted) = (OnceLock::new(), OnceLock::new());
         let index = || {
-            let disruptions = Disruptions::of(records)?;
+            let disruptions = Disruptions::of(summary, records)?;
+            let mut transfers = Vec::new();
+            records.transfers.summarise(
+                |rows| rows.iter().map(|it| (it.as_message(), it.slices)).collect(),
+                |rows| transfers.push(rows),
+            )?;
             let tables = tables.get_or_init(|| Tables {
                 summary,
                 records,
                 tracer,
                 disruptions,
+                transfers: transfers.into(),
                 sample_interval_ns,
             });
             let open =
@@ -189,14 +197,15 @@ impl RowSource<'_> {
 impl Tables<'_> {
     /// `posted` is an empty place for what the index borrows.
     fn index<'a>(
-        &self,
+        &'a self,
         messages: &'a Table<MessageRow>,
         queues: &'a Table<QueueRow>,
         paths: &'a Table<PathRow>,
         posted: &'a OnceLock<Vec<PostedMessage<'a>>>,
     ) -> IndexedRows<'a> {
         let trace = || {
-            let posted = posted.get_or_init(|| qps::posted(self.summary, messages));
+            let posted =
+                posted.get_or_init(|| qps::posted(self.summary, messages, &self.transfers));
             let paths = (paths, self.summary.path_records);
             Qps::of(posted, paths, self.records, &self.disruptions, self.tracer.as_ref())
         };

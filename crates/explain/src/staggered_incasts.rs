@@ -44,7 +44,7 @@ impl StaggeredIncasts {
         }
         let mut all = Self { min_bytes, by_receiver: FxHashMap::default() };
         let mut large = records.messages.sorter();
-        records.messages.for_each(|message| {
+        records.messages.except_slices().for_each(|message| {
             if let Some(start_ns) = message.start_ns
                 && all.is_large(message)
                 && is_candidate(message)

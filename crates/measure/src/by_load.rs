@@ -7,15 +7,14 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_model::Fabric;
-use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Outcome, Status, Summary};
+use fabric_records::{Load, LoadKind, Status, Summary};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
 
 use super::flows::Part;
-use super::operations::{Loads, Operation, Operations};
-use super::traffic::slowdown;
+use super::operations::{Loads, Operation};
+use super::slowdowns::{DeliveryCounts, Group, Slowdowns};
 use super::worst::WorstLoads;
-use super::{Backgrounds, HostGroups, Series, SizeClass, blocking_checkpoints, compute_between};
+use super::{HostGroups, Series, blocking_checkpoints, compute_between};
 use crate::samples::{is_maximum, nearest_rank};
 use crate::units::{Fairness, Nanos};
 use crate::{Metric, Provenance, Samples};
@@ -28,89 +27,39 @@ const WRITE_METRICS: [Metric; 3] = [Metric::WriteP50, Metric::WriteP99, Metric::
 const SLOWDOWN_PERCENTILES: [(Metric, f64); 2] =
     [(Metric::SlowdownP50, 50.0), (Metric::SlowdownP99, 99.0)];
 
-/// The messages whose slowdowns are comparable: those of one size class in one part of the load.
-#[derive(Clone, PartialEq, Eq, Hash)]
-struct Group {
-    part: Part,
-    class: SizeClass,
-}
-
-#[derive(Default)]
-struct DeliveryCounts {
-    /// How many messages use the network. Only those have a slowdown.
-    on_network: u64,
-    undelivered: u64,
-    last_delivery_ns: Option<u64>,
-}
-
 /// Measures the figures that come from single messages, reads and iterations.
-pub fn of_messages<'a>(
+pub(crate) fn of_messages<'a>(
     summary: &Summary,
-    messages: &LongTable<MessageRow>,
+    (operations, slowdowns): (&[(&Load, Vec<Operation>)], &Slowdowns),
     fabric: Option<&Fabric>,
-    backgrounds: &Backgrounds,
     host_groups: &HostGroups,
     reported_tags: &'a BTreeSet<&'a str>,
-) -> Result<WorstLoads<'a>, Error> {
-    let loads = Loads::of(summary);
-    let mut operations = Operations::of(summary, messages, fabric)?;
-    let mut indices = FxHashMap::default();
-    let mut groups: Vec<(Group, DeliveryCounts)> = Vec::new();
-    let mut slowdowns = messages.sorter().with_room_for(messages.len());
-    messages.for_each(|message| {
-        operations.add(message);
-        let group = Group {
-            part: Part::of(message, &loads, backgrounds, host_groups),
-            class: SizeClass::of(message.bytes),
-        };
-        let index = *indices.entry(group).or_insert_with_key(|group| {
-            groups.push((group.clone(), DeliveryCounts::default()));
-            groups.len() - 1
-        });
-        let (_, counts) = &mut groups[index];
-        counts.undelivered += u64::from(message.outcome != Outcome::Delivered);
-        counts.last_delivery_ns = counts.last_delivery_ns.max(message.delivered_ns);
-        if message.uses_network() {
-            counts.on_network += 1;
-            // A slowdown is never negative, so its bits sort as it does.
-            slowdowns.push([index as u64, slowdown(message).0.to_bits()]);
-        }
-    })?;
-
-    for (tag, &unlisted) in &summary.unlisted_messages {
-        // Only their tag is known, so they count with those of its messages that fared worst.
-        let of_tag = groups.iter_mut().filter(|(group, _)| *group.part.tag == **tag);
-        if let Some((_, counts)) = of_tag.max_by_key(|(_, counts)| counts.undelivered) {
-            counts.on_network = counts.on_network.saturating_add(unlisted);
-            counts.undelivered = counts.undelivered.saturating_add(unlisted);
-        }
-    }
-
+) -> WorstLoads<'a> {
+    let (loads, groups) = (Loads::of(summary), &slowdowns.groups);
     let mut worst = WorstLoads::new(reported_tags);
     let mut names = offer_operations(&mut worst, operations, fabric, summary.status);
     names.extend(backgrounds_that_share_tags(summary));
-    let slowdowns = slowdowns.sort();
-    for (index, sorted) in &slowdowns.iter().chunk_by(|&[index, _]| index) {
-        let (group, counts) = &groups[index as usize];
+    slowdowns.for_each_group(|position, sorted| {
+        let (group, counts) = &groups[position];
         let mut source = group.part.source(&names, &host_groups.names);
         source.part = source.part.map(|name| format!("{name}, messages of {}", group.class));
-        let percentiles = counts.percentiles(sorted.map(|[_, bits]| f64::from_bits(bits)));
+        let percentiles = counts.percentiles(sorted);
         offer_slowdowns(&mut worst, &percentiles, counts, &source);
         if let Some(tag) = group.part.job_tag(&loads) {
             let source = Provenance { load: Some(tag.to_owned()), ..source };
             worst.offer_again(|worst| offer_slowdowns(worst, &percentiles, counts, &source));
         }
-    }
-    offer_deliveries(&mut worst, &groups, |part| [Some(&part.tag), None]);
+    });
+    offer_deliveries(&mut worst, groups, |part| [Some(&part.tag), None]);
     let job_tags =
         BTreeSet::from_iter(groups.iter().filter_map(|(group, _)| group.part.job_tag(&loads)));
     // Another load, or a part of another job, may have the job's own tag, and then counts with it.
     worst.offer_again(|worst| {
-        offer_deliveries(worst, &groups, |part| {
+        offer_deliveries(worst, groups, |part| {
             [part.job_tag(&loads), job_tags.get(&*part.tag).copied()]
         });
     });
-    Ok(worst)
+    worst
 }
 
 impl DeliveryCounts {
@@ -118,16 +67,21 @@ impl DeliveryCounts {
         self.on_network.saturating_sub(self.undelivered) as usize
     }
 
-    /// The [`SLOWDOWN_PERCENTILES`] of the messages that finished, from the `sorted` slowdowns of all.
-    /// The others are infinitely slow, and so come last.
-    fn percentiles(&self, sorted: impl Iterator<Item = f64>) -> Vec<(Metric, f64, f64)> {
+    /// The [`SLOWDOWN_PERCENTILES`] of the messages that finished, from the `sorted` slowdowns of all, each
+    /// with its count. The others are infinitely slow, and so come last.
+    fn percentiles(&self, sorted: impl Iterator<Item = (f64, u64)>) -> Vec<(Metric, f64, f64)> {
         let ranks = SLOWDOWN_PERCENTILES.map(|(_, percent)| nearest_rank(percent, self.finished()));
-        let at_rank = |(rank, figure)| {
-            let wanted =
-                SLOWDOWN_PERCENTILES.into_iter().zip(ranks).filter(move |&(_, it)| it == rank);
-            wanted.map(move |((metric, percent), _)| (metric, percent, figure))
-        };
-        (1..=self.finished()).zip(sorted).flat_map(at_rank).collect()
+        let wanted = SLOWDOWN_PERCENTILES.into_iter().zip(ranks);
+        let mut wanted = wanted.filter(|&(_, rank)| rank <= self.finished()).peekable();
+        let (mut found, mut passed) = (Vec::new(), 0u64);
+        for (figure, count) in sorted {
+            passed = passed.saturating_add(count);
+            while let Some(((metric, percent), _)) = wanted.next_if(|&(_, it)| it as u64 <= passed)
+            {
+                found.push((metric, percent, figure));
+            }
+        }
+        found
     }
 }
 
@@ -157,11 +111,10 @@ fn offer_slowdowns(
 /// load, by its first id.
 fn offer_operations(
     worst: &mut WorstLoads,
-    operations: Operations,
+    loads: &[(&Load, Vec<Operation>)],
     fabric: Option<&Fabric>,
     status: Status,
 ) -> BTreeMap<u64, String> {
-    let loads = Vec::from_iter(operations.by_load());
     let parts = Vec::from_iter(loads.chunk_by(|(a, _), (b, _)| is_same_job(a, b)));
     let kind_of = |part: &[(&Load, _)]| {
         let Load { tag, kind, .. } = part[0].0;

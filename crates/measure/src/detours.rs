@@ -37,8 +37,10 @@ pub fn events(records: &Records) -> Result<Sorted<4>, Error> {
             events.push([row.connection, row.from_ns, row.until_ns, port]);
         }
     })?;
-    records.messages.for_each(|message| {
-        if let Some((connection, span)) = message.connection.zip(Interval::of(message)) {
+    records.for_each_message_or_transfer(|message| {
+        if let Some((connection, span)) = message.connection.zip(Interval::of(message))
+            && message.uses_network()
+        {
             events.push([connection, span.from_ns, span.until_ns, MESSAGE]);
         }
     })?;

@@ -33,13 +33,30 @@ impl Part {
         backgrounds: &Backgrounds,
         host_groups: &HostGroups,
     ) -> Self {
+        let (first_id, host_group) = Self::place_of(message, loads, backgrounds, host_groups);
+        Self { tag: message.tag.clone(), first_id, host_group }
+    }
+
+    /// The part that the slice `id` with this `tag` belongs to.
+    pub(crate) fn of_slice(id: u64, tag: &Arc<str>, loads: &Loads) -> Self {
+        let first_id = loads.owner(id).map(|(load, _)| load.first_id);
+        Self { tag: tag.clone(), first_id, host_group: None }
+    }
+
+    /// What tells the part of `message` from the others with its tag: a load's first id, or a group of hosts.
+    pub(crate) fn place_of(
+        message: &MessageRow,
+        loads: &Loads,
+        backgrounds: &Backgrounds,
+        host_groups: &HostGroups,
+    ) -> (Option<u64>, Option<u32>) {
         let owner = loads.owner(message.id).map(|(load, _)| load.first_id);
         let first_id = owner.or_else(|| backgrounds.owner(message.id));
         let host_group = match first_id {
             Some(_) => None,
             None => host_groups.group_of(Some(&message.tag), message.src),
         };
-        Self { tag: message.tag.clone(), first_id, host_group }
+        (first_id, host_group)
     }
 
     /// The tag of the job, if the part is one kind of traffic of a job of programs and has another tag.

@@ -46,7 +46,7 @@ impl<'a> HostGroups<'a> {
                 of_all_tags.connect(a, b);
             })?;
             by_place.iter_mut().chain([&mut of_all_tags]).for_each(Components::close);
-            records.messages.for_each(|message| {
+            records.messages.except_slices().for_each(|message| {
                 if let Some(place) = place_of(message) {
                     by_place[place].connect(message.src, message.dst);
                     of_all_tags.connect(message.src, message.dst);
@@ -83,7 +83,7 @@ fn for_each_that_meets_another(
     mut visit: impl FnMut(usize, u32, u32),
 ) -> Result<(), Error> {
     let mut ends = records.messages.sorter();
-    records.messages.for_each(|message| {
+    records.messages.except_slices().for_each(|message| {
         let Some((place, from_ns)) = place_of(message).zip(message.start_ns) else { return };
         for (host, peer) in [(message.src, message.dst), (message.dst, message.src)] {
             let place_and_peer = (place as u64) << u32::BITS | u64::from(peer);

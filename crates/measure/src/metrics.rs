@@ -8,7 +8,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use thousands::Separable;
 
 use crate::lost_operations::note_lost_operations;
+use crate::operations::Operations;
 use crate::provenance::note_queues_at_limit;
+use crate::slowdowns::Slowdowns;
 use crate::units::{Bytes, GigabitsPerSecond, GigabytesPerSecond, Nanos, Plain, Slowdown};
 use crate::{
     Backgrounds, Congestion, HostGroups, JobIterations, Provenance, Provenances, Setup, Traffic,
@@ -94,40 +96,25 @@ impl Measures {
         let fabric = setup.map(|setup| &setup.fabric);
         let backgrounds = &Backgrounds::of(fabric);
         let host_groups = &HostGroups::of(run, records, backgrounds)?;
-        let ((traffic, of_loads), ((congestion, jobs), paused)) = rayon::join(
-            || {
-                rayon::join(
-                    || Traffic::of(run, &records.messages, fabric),
-                    || {
-                        by_load::of_messages(
-                            run,
-                            &records.messages,
-                            fabric,
-                            backgrounds,
-                            host_groups,
-                            tags,
-                        )
-                    },
-                )
-            },
-            || {
-                rayon::join(
-                    || {
-                        rayon::join(
-                            || Congestion::of(run, records),
-                            || JobIterations::all(run, &records.operations),
-                        )
-                    },
-                    || paused_shares(run, records, fabric, tags),
-                )
-            },
+        let traffic = || Traffic::of_messages(run, records);
+        let operations = || Operations::by_load(run, records, fabric);
+        let slowdowns = || Slowdowns::of(run, records, backgrounds, host_groups);
+        let congestion = || Congestion::of(run, records);
+        let jobs = || JobIterations::all(run, &records.operations);
+        let paused = || paused_shares(run, records, fabric, tags);
+        let ((traffic, (operations, slowdowns)), ((congestion, jobs), paused)) = rayon::join(
+            || rayon::join(traffic, || rayon::join(operations, slowdowns)),
+            || rayon::join(|| rayon::join(congestion, jobs), paused),
         );
-        let (mut traffic, congestion, mut of_loads) = (traffic?, congestion?, of_loads?);
+        let (operations, congestion) = (operations?, congestion?);
+        let mut traffic = traffic?.with_operations(&operations, run.status);
+        let mut of_loads =
+            by_load::of_messages(run, (&operations, &slowdowns?), fabric, host_groups, tags);
         let jobs = jobs?;
         for job in &jobs {
             job.offer(&mut of_loads);
         }
-        let messages = &records.messages;
+        let messages = records.messages.except_slices();
         flows::offer_throughputs(&mut of_loads, run, messages, &traffic, backgrounds, host_groups)?;
         flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups, tags)?;
         flows::offer_write_fairnesses(&mut of_loads, run, messages, &mut traffic)?;
@@ -150,7 +137,7 @@ impl Measures {
             remove_unknown_times(run, &mut metrics, &mut sources);
         }
         note_unfinished_loads(&metrics, &mut sources);
-        note_lost_operations(run, messages, &metrics, &mut sources)?;
+        note_lost_operations(run, &records.messages, &metrics, &mut sources)?;
         note_queues_at_limit(&mut sources, congestion.lossless_queues_at_limit);
         let metrics = crate::estimates::apply(run, metrics, &mut sources);
         Ok(Self { metrics, sources, traffic, congestion, jobs })

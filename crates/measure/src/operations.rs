@@ -1,7 +1,8 @@
 //! Gathers messages into the reads and collective iterations that they belong to.
 
 use fabric_model::Fabric;
-use fabric_records::{Error, Load, LoadKind, LongTable, MessageRow, Status, Summary};
+use fabric_records::{Error, Load, LoadKind, MessageRow, Records, Status, Summary};
+use rustc_hash::FxHashMap;
 
 use super::incast::{JainSums, share};
 use super::{FirstRanks, elapsed_ns};
@@ -23,14 +24,21 @@ impl Operation {
         if let Some(share) = share(message).filter(|_| message.uses_network()) {
             self.shares.add(share);
         }
+        self.add_times(message);
+    }
+
+    fn add_times(&mut self, message: &MessageRow) {
         match message.start_ns.zip(elapsed_ns(message, message.delivered_ns)) {
             Some((start_ns, elapsed_ns)) => {
-                let (first_ns, last_ns) = self.span_ns.unwrap_or((u64::MAX, 0));
-                let began_ns = message.began_ns().unwrap_or(start_ns);
-                self.span_ns = Some((first_ns.min(began_ns), last_ns.max(start_ns + elapsed_ns)));
+                self.cover((message.began_ns().unwrap_or(start_ns), start_ns + elapsed_ns));
             }
             None => self.has_undelivered = true,
         }
+    }
+
+    fn cover(&mut self, (from_ns, until_ns): (u64, u64)) {
+        let (first_ns, last_ns) = self.span_ns.unwrap_or((u64::MAX, 0));
+        self.span_ns = Some((first_ns.min(from_ns), last_ns.max(until_ns).max(from_ns)));
     }
 
     /// From when its first host was ready to its last delivery. One without messages was never reached if the run is
@@ -73,17 +81,20 @@ impl<'a> Loads<'a> {
     }
 
     /// The load and the operation that a message belongs to.
+    #[inline]
     pub fn owner(&self, id: u64) -> Option<(&'a Load, u64)> {
         self.locate(id).map(|(place, operation)| (self.0[place], operation))
     }
 
     /// The checkpoints of a job of programs, as a load of writes, and the one that `message` belongs to.
+    #[inline]
     pub fn checkpoint_of(&self, message: &MessageRow) -> Option<(&'a Load, u64)> {
         let (job, _) = self.owner(message.id)?;
         Some((&job.checkpoints()?.writes, checkpoint_number(job, message)?))
     }
 
     /// The [checkpoint](Self::checkpoint_of) that `message` belongs to, or else its [owner](Self::owner).
+    #[inline]
     pub fn checkpoint_or_owner(&self, message: &MessageRow) -> Option<(&'a Load, u64)> {
         self.checkpoint_of(message).or_else(|| self.owner(message.id))
     }
@@ -102,9 +113,14 @@ impl<'a> Loads<'a> {
 
     /// For each load, how many of its operations and of its checkpoints there are, up to the last
     /// of which a message has started.
-    fn begun(&self, messages: &LongTable<MessageRow>) -> Result<Vec<[u64; 2]>, Error> {
+    fn begun(&self, records: &Records) -> Result<Vec<[u64; 2]>, Error> {
         let mut begun = vec![[0; 2]; self.0.len()];
-        messages.for_each(|message| {
+        records.collectives.for_each(|totals| {
+            if let Some((load, operation)) = self.locate(totals.first_id) {
+                begun[load][0] = (operation + 1).max(begun[load][0]);
+            }
+        })?;
+        records.messages.for_each(|message| {
             if let Some((load, operation)) = message.start_ns.and(self.locate(message.id)) {
                 let numbers = [Some(operation), checkpoint_number(self.0[load], message)];
                 for (begun, number) in begun[load].iter_mut().zip(numbers) {
@@ -140,19 +156,19 @@ pub struct Operations<'a> {
 impl<'a> Operations<'a> {
     /// Refuses a summary that would have it make room for far more than there are `messages`. Of a
     /// long run that ended early, it keeps only the first of the operations that never began.
-    pub fn of(
+    fn new(
         summary: &'a Summary,
-        messages: &LongTable<MessageRow>,
+        records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
         const MAX_WITHOUT_MESSAGES: u64 = 1 << 20;
-        let loads = Loads::of(summary);
+        let (loads, messages) = (Loads::of(summary), &records.messages);
         let checkpoints_of = |load: &Load| load.checkpoints().map_or(0, |it| it.writes.operations);
         let mut kept = Vec::from_iter(loads.0.iter().map(|it| [it.operations, checkpoints_of(it)]));
         let sum = |kept: &[[u64; 2]]| kept.iter().flatten().copied().fold(0, u64::saturating_add);
-        let most = messages.len() as u64 + MAX_WITHOUT_MESSAGES;
+        let most = (messages.len() + records.collectives.len()) as u64 + MAX_WITHOUT_MESSAGES;
         if sum(&kept) > most && summary.status == Status::Incomplete {
-            let (begun, kept) = (loads.begun(messages)?, kept.as_flattened_mut());
+            let (begun, kept) = (loads.begun(records)?, kept.as_flattened_mut());
             let spare = (MAX_WITHOUT_MESSAGES / kept.len() as u64).max(1);
             for (kept, begun) in kept.iter_mut().zip(begun.as_flattened()) {
                 *kept = begun.saturating_add(spare).min(*kept);
@@ -165,12 +181,61 @@ impl<'a> Operations<'a> {
         let empty = |count: u64| vec![Operation::default(); count as usize];
         let by_load = kept.iter().map(|&[operations, _]| empty(operations)).collect();
         let checkpoints = kept.iter().map(|&[_, checkpoints]| empty(checkpoints)).collect();
-        let first_ranks = FirstRanks::of(summary, messages, fabric)?;
+        let first_ranks = FirstRanks::of(summary, records, fabric)?;
         Ok(Self { loads, by_load, checkpoints, first_ranks })
     }
 
+    /// Gathers each load's operations. The checkpoints of jobs of programs come last, as loads of writes.
+    pub fn by_load(
+        summary: &'a Summary,
+        records: &Records,
+        fabric: Option<&Fabric>,
+    ) -> Result<Vec<(&'a Load, Vec<Operation>)>, Error> {
+        let mut all = Self::new(summary, records, fabric)?;
+        records.messages.except_slices().for_each(|message| all.add(message))?;
+        // The iterations of a job of programs are measured from its own table.
+        if all.loads.0.iter().any(|load| matches!(load.kind, LoadKind::Collective { .. })) {
+            all.add_times_of_slices(records)?;
+        }
+        Ok(all.finish().collect())
+    }
+
+    fn add_times_of_slices(&mut self, records: &Records) -> Result<(), Error> {
+        let Self { loads, by_load, .. } = self;
+        let of_rows = |rows: &[MessageRow]| {
+            let mut found = FxHashMap::<_, Operation>::default();
+            for row in rows {
+                if let Some(place) = loads.locate(row.id) {
+                    found.entry(place).or_default().add_times(row);
+                }
+            }
+            found
+        };
+        records.messages.summarise(of_rows, |found| {
+            for ((load, number), part) in found {
+                let Some(operation) = by_load[load].get_mut(number as usize) else { continue };
+                operation.has_undelivered |= part.has_undelivered;
+                if let Some(span_ns) = part.span_ns {
+                    operation.cover(span_ns);
+                }
+            }
+        })?;
+        // A row without slices says when work began, which counts once a later row has a delivery.
+        let mut began_ns = FxHashMap::default();
+        records.collectives.for_each(|totals| {
+            let Some(place @ (load, number)) = loads.locate(totals.first_id) else { return };
+            let began_ns = began_ns.entry(place).or_insert(u64::MAX);
+            *began_ns = totals.began_ns.min(*began_ns);
+            if let Some((it, until_ns)) =
+                by_load[load].get_mut(number as usize).zip(totals.delivered_ns)
+            {
+                it.cover((*began_ns, until_ns));
+            }
+        })
+    }
+
     /// Adds a message to its operation, if it has one and that is kept.
-    pub fn add(&mut self, message: &MessageRow) {
+    fn add(&mut self, message: &MessageRow) {
         if let Some((load, operation)) = self.loads.locate(message.id) {
             let checkpoint = checkpoint_number(self.loads.0[load], message);
             let checkpoint = checkpoint.and_then(|it| self.checkpoints[load].get_mut(it as usize));
@@ -179,8 +244,7 @@ impl<'a> Operations<'a> {
         }
     }
 
-    /// The checkpoints of jobs of programs come last, as loads of writes.
-    pub fn by_load(mut self) -> impl Iterator<Item = (&'a Load, Vec<Operation>)> {
+    fn finish(mut self) -> impl Iterator<Item = (&'a Load, Vec<Operation>)> {
         for (load, operations) in self.loads.0.iter().zip(&mut self.by_load) {
             for (number, operation) in (0..).zip(operations) {
                 if let Some((first_ns, _)) = &mut operation.span_ns {

@@ -174,10 +174,10 @@ impl PausedPaths {
         Ok(all)
     }
 
-    /// The indices of the paths that a message took, which was under way for this `span`.
-    pub fn of_message(&self, message: &MessageRow, span: Interval) -> impl Iterator<Item = usize> {
-        let parts = message.connection.and_then(|connection| self.of_qps.get(&connection));
-        let timed = message.connection.and_then(|connection| self.for_a_time.get(&connection));
+    /// The indices of the paths that a `connection` took while it was sending during this `span`.
+    pub fn of_connection(&self, connection: u64, span: Interval) -> impl Iterator<Item = usize> {
+        let parts = self.of_qps.get(&connection);
+        let timed = self.for_a_time.get(&connection);
         let timed = timed.into_iter().flatten().filter(move |(used, _)| used.touches(span));
         let always = parts.into_iter().flatten().flatten();
         always.chain(timed.map(|(_, path)| path)).map(|&path| path as usize)
@@ -223,15 +223,14 @@ impl PausedPaths {
 /// Lists `[connection, first message, hosts, priority]`. The tracer needs each sender's connections in
 /// the order in which they were opened.
 fn connections(records: &Records) -> Result<Sorted<4>, Error> {
+    let opened = |&MessageRow { id, src, dst, priority, connection, sequence, via, .. }: &_| {
+        let connection = connection.filter(|_| (sequence, via) == (Some(0), Via::Network))?;
+        Some([connection, id, u64::from(src) << u32::BITS | u64::from(dst), priority.into()])
+    };
     let mut qps = records.messages.sorter();
-    records.messages.for_each(
-        |&MessageRow { id, src, dst, priority, connection, sequence, via, .. }| {
-            if let (Some(connection), Some(0), Via::Network) = (connection, sequence, via) {
-                let hosts = u64::from(src) << u32::BITS | u64::from(dst);
-                qps.push([connection, id, hosts, priority.into()]);
-            }
-        },
-    )?;
+    let of_rows = |rows: &[MessageRow]| Vec::from_iter(rows.iter().filter_map(opened));
+    records.messages.summarise(of_rows, |found| qps.extend(found))?;
+    records.transfers.for_each(|it| qps.extend(opened(&it.as_message())))?;
     Ok(qps.sort())
 }
 

@@ -8,11 +8,13 @@
 use std::collections::BTreeSet;
 
 use fabric_model::Fabric;
-use fabric_records::{Error, LoadKind, MessageRow, NodeNames, PortRow, Records, Sorted, Summary};
+use fabric_records::{
+    Error, MessageRow, NodeNames, PortRow, Records, Sorted, Summary, TransferRow,
+};
 use itertools::Itertools;
-use rustc_hash::FxHashMap;
+use rustc_hash::FxHashSet;
 
-use super::Loads;
+use super::operation_intervals::OperationIntervals;
 use super::pause_history::{Interval, PauseHistory};
 use super::paused_paths::{PausedPaths, PausedQueue, PausedQueues};
 use super::worst::WorstLoads;
@@ -79,41 +81,45 @@ fn operations_on_paths(
     paths: &PausedPaths,
     scopes: &[Option<&str>],
 ) -> Result<Sorted<4>, Error> {
-    let loads = Loads::of(summary);
-    // An iteration of a job of programs is mostly computation, which would dilute any pause. So its
-    // operations are its collectives, sends and writes, which are known by their first message ids.
-    let mut first_ids = BTreeSet::new();
-    records.operations.for_each(|row| first_ids.extend(row.first_id))?;
-    let operation_of = |message: &MessageRow| {
-        let (load, number) = loads.owner(message.id)?;
-        match load.kind {
-            LoadKind::Job { .. } => {
-                Some((load.first_id, *first_ids.range(..=message.id).next_back()?))
-            }
-            _ => Some((load.first_id, number)),
-        }
-    };
-    let mut intervals = FxHashMap::<_, Interval>::default();
-    records.messages.for_each(|message| {
-        if let Some((operation, own)) = operation_of(message).zip(Interval::of(message)) {
-            intervals.entry(operation).and_modify(|all| all.include(own)).or_insert(own);
-        }
-    })?;
-    let mut operations = records.messages.sorter();
-    records.messages.for_each(|message| {
-        let Some(own) = Interval::of(message).filter(|_| message.uses_network()) else { return };
-        let Interval { from_ns, until_ns } = operation_of(message).map_or(own, |it| intervals[&it]);
+    let all = OperationIntervals::of(summary, records)?;
+    let uses = |message: &MessageRow, own: Interval, Interval { from_ns, until_ns }| {
         let scope_of = |tag: &str| scopes.binary_search(&Some(tag)).ok();
-        let scope = scope_of(&message.tag).unwrap_or(WHOLE_RUN);
-        // The messages of a job of programs have the tags of their kinds of traffic, and not the job's.
-        let of_job = loads.owner(message.id).filter(|(load, _)| *load.tag != *message.tag);
-        let scope_of_job = of_job.and_then(|(load, _)| scope_of(&load.tag));
-        for path in paths.of_message(message, own) {
-            for scope in [scope].into_iter().chain(scope_of_job) {
-                operations.push([from_ns, until_ns, path as u64, scope as u64]);
+        let connection = message.connection.filter(|_| message.uses_network());
+        let mut taken =
+            connection.into_iter().flat_map(move |it| paths.of_connection(it, own)).peekable();
+        let scopes = taken.peek().map_or([None; 2], |_| {
+            // The messages of a job of programs have the tags of their kinds of traffic, and not the job's.
+            let job = all.loads.owner(message.id).filter(|(load, _)| *load.tag != *message.tag);
+            [scope_of(&message.tag).or(Some(WHOLE_RUN)), job.and_then(|(it, _)| scope_of(&it.tag))]
+        });
+        taken.flat_map(move |path| {
+            scopes.into_iter().flatten().map(move |it| [from_ns, until_ns, path as u64, it as u64])
+        })
+    };
+    let of_messages = |rows: &[MessageRow]| {
+        let mut found = FxHashSet::default();
+        for message in rows.iter().filter(|it| it.uses_network()) {
+            let Some(own) = Interval::of(message) else { continue };
+            uses(message, own, all.interval_of(message.id).unwrap_or(own))
+                .for_each(|it| _ = found.insert(it));
+        }
+        found
+    };
+    let of_transfers = |rows: &[TransferRow]| {
+        let mut found = FxHashSet::default();
+        for transfer in rows {
+            let message = transfer.as_message();
+            for whole in all.collectives_of(transfer).filter_map(|id| all.interval_of(id)) {
+                let from_ns = transfer.start_ns.max(whole.from_ns);
+                let own = Interval { from_ns, until_ns: transfer.acked_ns.min(whole.until_ns) };
+                found.extend(uses(&message, own, whole));
             }
         }
-    })?;
+        found
+    };
+    let mut operations = records.messages.sorter();
+    records.messages.summarise(of_messages, |found| operations.extend(found))?;
+    records.transfers.summarise(of_transfers, |found| operations.extend(found))?;
     Ok(operations.sort())
 }
 

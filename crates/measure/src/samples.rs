@@ -3,6 +3,7 @@
 use std::marker::PhantomData;
 
 use fabric_records::{ExternalSorter, Sorted};
+use itertools::Itertools;
 
 const SIGN: u64 = 1 << 63;
 
@@ -11,6 +12,9 @@ const SIGN: u64 = 1 << 63;
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Samples<Q> {
     keys: Sorted<1>,
+    /// Further observations, of which only the counts are known. Each entry is a key, and how many of these
+    /// observations are no greater.
+    counted: Vec<(u64, usize)>,
     quantity: PhantomData<Q>,
 }
 
@@ -34,13 +38,14 @@ impl<Q: Into<f64>> Sampler<Q> {
 
     /// The observations, ready for statistics.
     pub fn finish(self) -> Samples<Q> {
-        Samples { keys: self.keys.sort(), quantity: PhantomData }
+        Samples { keys: self.keys.sort(), counted: Vec::new(), quantity: PhantomData }
     }
 }
 
 impl<Q: From<f64> + Into<f64>> FromIterator<Q> for Samples<Q> {
     fn from_iter<I: IntoIterator<Item = Q>>(observations: I) -> Self {
-        let mut samples = Self { keys: Sorted::default(), quantity: PhantomData };
+        let mut samples =
+            Self { keys: Sorted::default(), counted: Vec::new(), quantity: PhantomData };
         samples.add(observations);
         samples
     }
@@ -49,19 +54,38 @@ impl<Q: From<f64> + Into<f64>> FromIterator<Q> for Samples<Q> {
 impl<Q: From<f64> + Into<f64>> Samples<Q> {
     /// The observations, smallest first.
     pub fn iter(&self) -> impl ExactSizeIterator<Item = Q> {
-        self.keys.iter().map(|[key]| value_of(key).into())
+        let counted = self.counts().flat_map(|(key, count)| std::iter::repeat_n(key, count));
+        let mut keys = self.keys.iter().map(|[key]| key).merge(counted);
+        (0..self.len()).map(move |_| value_of(keys.next().expect("they were counted")).into())
+    }
+
+    fn len(&self) -> usize {
+        self.keys.len().saturating_add(self.counted.last().map_or(0, |&(_, all)| all))
+    }
+
+    /// The key of each distinct observation that is only counted, and its count.
+    fn counts(&self) -> impl Iterator<Item = (u64, usize)> {
+        let each = |before: &mut _, &(key, up_to): &_| {
+            Some((key, up_to - std::mem::replace(before, up_to)))
+        };
+        self.counted.iter().scan(0, each)
+    }
+
+    fn count_up_to(&self, key: u64) -> usize {
+        let counted = &self.counted[..self.counted.partition_point(|it| it.0 <= key)];
+        self.keys.count_up_to([key]).saturating_add(counted.last().map_or(0, |it| it.1))
     }
 
     /// The smallest observation that is at least as large as `percent` of them (nearest rank).
     pub fn percentile(&self, percent: f64) -> Option<Q> {
-        let rank = nearest_rank(percent, self.keys.len());
+        let rank = nearest_rank(percent, self.len());
         // The least key with that many at or under it is that of an observation.
         let (mut low, mut high) = (0, u64::MAX);
         while low < high {
             let middle = low.midpoint(high);
-            if self.keys.count_up_to([middle]) < rank { low = middle + 1 } else { high = middle }
+            if self.count_up_to(middle) < rank { low = middle + 1 } else { high = middle }
         }
-        (rank <= self.keys.len()).then(|| value_of(low).into())
+        (rank <= self.len()).then(|| value_of(low).into())
     }
 
     /// The smallest.
@@ -76,26 +100,43 @@ impl<Q: From<f64> + Into<f64>> Samples<Q> {
 
     /// The arithmetic mean.
     pub fn mean(&self) -> Option<Q> {
-        let count = self.keys.len();
+        let count = self.len();
         (count > 0).then(|| (self.iter().map(Q::into).sum::<f64>() / count as f64).into())
     }
 
     /// How many are infinite.
     pub fn infinite_count(&self) -> usize {
-        let up_to = |value| self.keys.count_up_to([key_of(value)]);
+        let up_to = |value| self.count_up_to(key_of(value));
         up_to(f64::INFINITY) - up_to(f64::MAX)
     }
 
     /// Takes in the observations of `other`.
     pub(crate) fn pool(&mut self, other: Self) {
-        if self.keys.is_empty() { *self = other } else { self.add(other.iter()) }
+        self.merge_counts(other.counts());
+        match self.keys.is_empty() {
+            true => self.keys = other.keys,
+            false => self.add(other.keys.iter().map(|[key]| value_of(key).into())),
+        }
+    }
+
+    /// Adds observations that are `sorted`, each with how often it was made.
+    pub(crate) fn add_counted(&mut self, sorted: &[(f64, u64)]) {
+        self.merge_counts(sorted.iter().map(|&(value, count)| (key_of(value), count as usize)));
+    }
+
+    fn merge_counts(&mut self, sorted: impl Iterator<Item = (u64, usize)>) {
+        let total = |all: &mut usize, (key, count)| {
+            *all = all.saturating_add(count);
+            Some((key, *all))
+        };
+        self.counted = self.counts().merge(sorted).scan(0, total).collect();
     }
 
     /// Adds observations. It sorts, so give it many at a time.
     pub(crate) fn add(&mut self, observations: impl IntoIterator<Item = Q>) {
         let mut sampler = Sampler::on(std::mem::take(&mut self.keys).reopen());
         observations.into_iter().for_each(|observation| sampler.push(observation));
-        *self = sampler.finish();
+        self.keys = sampler.finish().keys;
     }
 }
 

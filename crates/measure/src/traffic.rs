@@ -5,7 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use fabric_model::Fabric;
-use fabric_records::{Error, LoadKind, LongTable, MessageRow, Status, Summary};
+use fabric_records::{Error, Load, LoadKind, MessageRow, Records, Status, Summary};
 
 use super::elapsed_ns;
 use super::incast::fairnesses;
@@ -13,7 +13,7 @@ use super::operations::{Loads, Operation, Operations};
 use super::throughput::{self, Throughput};
 use crate::Samples;
 use crate::phrases::counted;
-use crate::samples::Sampler;
+use crate::slowdowns;
 use crate::units::{Fairness, GigabytesPerSecond, Nanos, Slowdown};
 
 /// How the load fared, in one run or pooled over several.
@@ -117,37 +117,40 @@ impl Traffic {
     /// Measures one run. Its `fabric` is `None` if its scenario could not be read.
     pub fn of(
         summary: &Summary,
-        messages: &LongTable<MessageRow>,
+        records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
-        let loads = Loads::of(summary);
+        let operations = Operations::by_load(summary, records, fabric)?;
+        Ok(Self::of_messages(summary, records)?.with_operations(&operations, summary.status))
+    }
+
+    /// The figures that do not depend on whole reads or collectives.
+    pub(crate) fn of_messages(summary: &Summary, records: &Records) -> Result<Self, Error> {
+        let (loads, messages) = (Loads::of(summary), records.messages.except_slices());
         let is_standalone = |message: &MessageRow| loads.owner(message.id).is_none();
         let tag_of = |message: &MessageRow| is_standalone(message).then(|| message.tag.clone());
         let throughput = || throughput::by_key(messages, tag_of, summary.simulated_time_ns);
         let incasts = || fairnesses(messages, is_standalone);
-        let operations = || Self::of_operations(summary, messages, fabric);
-        let ((throughput, incasts), (traffic, slowdown)) = rayon::join(
-            || rayon::join(throughput, incasts),
-            || rayon::join(operations, || slowdowns(messages)),
-        );
-        let mut traffic = Self { throughput: throughput?, slowdown: slowdown?, ..traffic? };
-        traffic.fairness.add(incasts?.iter());
-        Ok(traffic)
+        let ((throughput, incasts), slowdown) =
+            rayon::join(|| rayon::join(throughput, incasts), || slowdowns::by_size(records));
+        Ok(Self {
+            throughput: throughput?,
+            slowdown: slowdown?,
+            fairness: incasts?,
+            ..Self::default()
+        })
     }
 
-    /// The figures of reads and collectives.
-    fn of_operations(
-        summary: &Summary,
-        messages: &LongTable<MessageRow>,
-        fabric: Option<&Fabric>,
-    ) -> Result<Self, Error> {
-        let mut operations = Operations::of(summary, messages, fabric)?;
-        messages.for_each(|message| operations.add(message))?;
-        let mut traffic = Self::default();
-        for (load, operations) in operations.by_load() {
-            traffic.add_operations(&load.kind, &operations, summary.status);
+    /// Adds the figures of each load's reads or collectives.
+    pub(crate) fn with_operations(
+        mut self,
+        loads: &[(&Load, Vec<Operation>)],
+        status: Status,
+    ) -> Self {
+        for (load, operations) in loads {
+            self.add_operations(&load.kind, operations, status);
         }
-        Ok(traffic)
+        self
     }
 
     /// Takes in another run's figures.
@@ -208,19 +211,6 @@ impl Traffic {
             LoadKind::Job { .. } | LoadKind::Background | LoadKind::Flows => {}
         }
     }
-}
-
-fn slowdowns(
-    messages: &LongTable<MessageRow>,
-) -> Result<BTreeMap<SizeClass, Samples<Slowdown>>, Error> {
-    let mut by_size = BTreeMap::new();
-    messages.for_each(|message| {
-        if message.uses_network() {
-            let class = by_size.entry(SizeClass::of(message.bytes));
-            class.or_insert_with(|| Sampler::on(messages.sorter())).push(slowdown(message));
-        }
-    })?;
-    Ok(by_size.into_iter().map(|(class, sampler)| (class, sampler.finish())).collect())
 }
 
 /// A message's time until its ACK, over its ideal time.

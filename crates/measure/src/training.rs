@@ -6,7 +6,7 @@ use fabric_model::Fabric;
 use fabric_model::workload::{
     self, Algorithm, Checkpoints, Collective, LoadKind, Operation, WriteStarts, Writes,
 };
-use fabric_records::{Error, Load, LongTable, MessageRow, Summary};
+use fabric_records::{Error, Load, MessageRow, Records, Summary};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -86,7 +86,7 @@ impl FirstRanks {
     /// Finds them among a run's messages.
     pub fn of(
         summary: &Summary,
-        messages: &LongTable<MessageRow>,
+        records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
         let hides_waits = |load: &workload::Load| matches!(&load.kind, LoadKind::Collective(job) if can_hide_waits(job));
@@ -105,7 +105,7 @@ impl FirstRanks {
             Some((checkpoints.job, (number + 1) * u64::from(checkpoints.every)))
         };
         let mut ends_ns = FxHashMap::<_, FxHashMap<u32, u64>>::default();
-        messages.for_each(|message| {
+        records.for_each_message_or_transfer(|message| {
             let next = next_iteration(message)
                 .filter(|&(job, _)| hides_waits(&fabric.loads[job as usize]));
             let Some((next, (delivered_ns, acked_ns))) =

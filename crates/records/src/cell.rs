@@ -177,16 +177,18 @@ pub fn declare_column<C: Cell>(name: &str) -> String {
 /// Writes one column of a row group.
 pub fn write_column<R, C: Cell>(
     column: &mut ColumnWriter<'_>,
-    rows: &[R],
+    rows: &[Vec<R>],
     cell_of: impl Fn(&R) -> &C,
 ) -> Result<()> {
     let column = get_typed_column_writer_mut::<C::Physical>(column);
     let (mut values, mut present) = (Vec::new(), Vec::new());
-    for batch in rows.chunks(CELLS_AT_ONCE) {
+    // Pages end between batches, so the batches must not depend on how the rows came in pieces.
+    let mut rows = rows.iter().flatten().peekable();
+    while rows.peek().is_some() {
         values.clear();
         present.clear();
         let mut earlier = None;
-        for cell in batch.iter().map(&cell_of) {
+        for cell in rows.by_ref().take(CELLS_AT_ONCE).map(&cell_of) {
             let is_repeat = earlier.replace(cell).is_some_and(|earlier| cell.repeats(earlier));
             let stored = if is_repeat { values.last().cloned() } else { cell.store() };
             if C::NULLABLE {

@@ -16,6 +16,7 @@ mod cell;
 mod checksum;
 mod claims;
 mod column;
+mod condensed;
 mod engine;
 mod error;
 mod folder;
@@ -37,6 +38,7 @@ mod writer;
 
 pub use cell::Real;
 pub use checksum::{add_checksum, has_valid_checksum};
+pub use condensed::{Condensed, Occurrences};
 pub use engine::{Engine, Estimate, SampledWindow, Sampling};
 pub use error::Error;
 pub use folder::{ensure_plain_folder, open_plain, read_plain, run_dir};
@@ -47,7 +49,7 @@ pub use long::{LongTable, TableCursor};
 pub use names::{NodeName, NodeNames};
 pub use pause_order::PausesByQueue;
 pub use run::{Found, Run};
-pub use sorter::{ExternalSorter, Sorted};
+pub use sorter::{ExternalSorter, Sorted, scratch_dir};
 pub use summary::{
     DropCounts, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts, NcclChoice,
     PathRecords, PauseTotals, Status, Summary, Unrecorded, WatchdogCounts,

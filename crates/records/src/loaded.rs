@@ -24,6 +24,13 @@ impl Records {
         let nodes = run.rows::<NodeRow>()?.row_count();
         Self::read_within(run, HELD_BYTES_PER_NODE.saturating_mul(nodes).max(MIN_HELD_BYTES))
     }
+
+    /// Reads the tables side by side. A long one stays on disk if it is over `max_bytes`.
+    pub fn read_within(run: &Run, max_bytes: usize) -> Result<Self, Error> {
+        let mut records = Self::read_tables(run, max_bytes)?;
+        records.messages.set_slices_apart();
+        Ok(records)
+    }
 }
 
 /// All the rows of a table, in the order they were written.
@@ -57,6 +64,23 @@ impl<R> Table<R> {
         R: Sync,
     {
         self.groups.par_iter().flatten_iter()
+    }
+
+    /// Divides the rows into so many `shards`, side by side. Each shard has its rows in order, in pieces.
+    pub fn shards(&self, shards: usize, shard_of: impl Fn(&R) -> usize + Sync) -> Vec<Vec<Vec<&R>>>
+    where
+        R: Sync,
+    {
+        let divided = self.groups.par_iter().map(|rows| {
+            let mut pieces = vec![Vec::new(); shards];
+            rows.iter().for_each(|row| pieces[shard_of(row)].push(row));
+            pieces
+        });
+        let mut all = vec![Vec::new(); shards];
+        for pieces in divided.collect::<Vec<_>>() {
+            all.iter_mut().zip(pieces).for_each(|(shard, piece)| shard.push(piece));
+        }
+        all
     }
 
     /// How many rows there are.

@@ -5,12 +5,15 @@ use std::borrow::Cow;
 use rayon::prelude::*;
 
 use crate::loaded::ReadTable;
-use crate::{Error, ExternalSorter, MessageRow, Row, Run, Table};
+use crate::{Error, ExternalSorter, Load, LoadKind, MessageRow, Row, Run, Table};
 
 /// A sorter may take one part in so many of what a table may, for a table that is held and one that
 /// is not. A dozen are made at once, and a short run's should not need the disk.
 const SORTER_MEMORY_DIVISOR_HELD: usize = 4;
 const SORTER_MEMORY_DIVISOR_STREAMED: usize = 32;
+
+/// Each group takes several megabytes while it is read.
+const STREAMED_GROUPS_AT_ONCE: usize = 8;
 
 /// A table that is held in memory if it is short, and otherwise read again for each pass.
 #[derive(Debug)]
@@ -20,13 +23,57 @@ pub struct LongTable<R> {
     row_count: usize,
     group_count: usize,
     max_bytes: usize,
+    /// A copy of the messages that are not slices, if those are few.
+    without_slices: Option<Box<Self>>,
+}
+
+impl LongTable<MessageRow> {
+    /// The messages, in order, perhaps without the slices of collectives and sends. Those are by far the most in
+    /// many runs, so a pass that ignores them should use this.
+    pub fn except_slices(&self) -> &Self {
+        self.without_slices.as_deref().unwrap_or(self)
+    }
+
+    pub(crate) fn set_slices_apart(&mut self) {
+        let has_slices = |load: &&Load| {
+            matches!(load.kind, LoadKind::Collective { .. } | LoadKind::Job { .. })
+                && load.operation_of(load.first_id).is_some()
+        };
+        let mut jobs = Vec::from_iter(self.run.summary.loads.iter().filter(has_slices));
+        jobs.sort_by_key(|job| job.first_id);
+        let Some(table) = self.held.as_ref().filter(|_| !jobs.is_empty()) else { return };
+        let is_slice = |row: &MessageRow| {
+            jobs[..jobs.partition_point(|job| job.first_id <= row.id)].last().is_some_and(|job| {
+                job.operation_of(row.id).is_some()
+                    && job.checkpoints().is_none_or(|it| *it.writes.tag != *row.tag)
+            })
+        };
+        let others =
+            table.groups.par_iter().map(|rows| rows.iter().filter(|it| !is_slice(it)).collect());
+        let others: Vec<Vec<_>> = others.collect();
+        let row_count = others.iter().map(Vec::len).sum();
+        if row_count < self.row_count / 2 {
+            let groups: Vec<Vec<_>> =
+                others.into_par_iter().map(|it| it.into_iter().cloned().collect()).collect();
+            let (run, held) = (self.run.clone(), Some(groups.into()));
+            self.without_slices =
+                Some(Box::new(Self { run, held, row_count, without_slices: None, ..*self }));
+        }
+    }
 }
 
 impl<R: Row> ReadTable for LongTable<R> {
     fn load(run: &Run, max_bytes: usize) -> Result<Self, Error> {
         if run.predates_table::<R>() {
             let held = Some(Table::from(Vec::new()));
-            return Ok(Self { run: run.clone(), held, row_count: 0, group_count: 0, max_bytes });
+            return Ok(Self {
+                run: run.clone(),
+                held,
+                row_count: 0,
+                group_count: 0,
+                max_bytes,
+                without_slices: None,
+            });
         }
         let rows = run.rows::<R>()?;
         let (row_count, group_count) = (rows.row_count(), rows.group_count());
@@ -34,7 +81,7 @@ impl<R: Row> ReadTable for LongTable<R> {
         let is_short = run.summary.messages.total <= (max_bytes / size_of::<MessageRow>()) as u64;
         let fits = row_count <= max_bytes / size_of::<R>();
         let held = (is_short && fits).then(|| run.table()).transpose()?;
-        Ok(Self { run: run.clone(), held, row_count, group_count, max_bytes })
+        Ok(Self { run: run.clone(), held, row_count, group_count, max_bytes, without_slices: None })
     }
 
     fn read_through(&self) -> Result<(), Error> {
@@ -92,6 +139,24 @@ impl<R: Row> LongTable<R> {
     pub fn for_each(&self, mut visit: impl FnMut(&R)) -> Result<(), Error> {
         for at in 0..self.group_count {
             self.group(at)?.iter().for_each(&mut visit);
+        }
+        Ok(())
+    }
+
+    /// Makes a summary of each group of rows, side by side, and gives those to `take` in order.
+    pub fn summarise<T: Send>(
+        &self,
+        summary_of: impl Fn(&[R]) -> T + Sync,
+        mut take: impl FnMut(T),
+    ) -> Result<(), Error> {
+        let at_once = match self.held {
+            Some(_) => 4 * rayon::current_num_threads(),
+            None => STREAMED_GROUPS_AT_ONCE,
+        };
+        for first in (0..self.group_count).step_by(at_once) {
+            let groups = (first..self.group_count.min(first + at_once)).into_par_iter();
+            let summaries = groups.map(|index| Ok(summary_of(&self.group(index)?)));
+            summaries.collect::<Result<Vec<_>, Error>>()?.into_iter().for_each(&mut take);
         }
         Ok(())
     }

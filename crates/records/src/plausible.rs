@@ -7,9 +7,11 @@ use serde_json::Value as Json;
 const MAX_FIGURE: u64 = 1 << 55;
 
 /// Numbers that name things, are sets of bits or are only plotted, and are never added up.
-const LABELS: [&str; 9] = [
+const LABELS: [&str; 11] = [
     "id",
     "first_id",
+    "last_id",
+    "series",
     "connection",
     "sequence",
     "report",

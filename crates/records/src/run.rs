@@ -14,6 +14,9 @@ use crate::hashes::{Hashes, summary_json};
 use crate::tables::open::export_by_name;
 use crate::{Row, Rows, Summary, TABLES, format, plausible};
 
+/// A folder that has this many of the tables is taken for a run, whatever its name.
+const MIN_TABLES_OF_A_RUN: usize = 8;
+
 /// A run folder. Its tables are read only when asked for, and each is then compared with its hash.
 #[derive(Clone, Debug)]
 pub struct Run {
@@ -178,7 +181,7 @@ impl Run {
     }
 
     /// Whether `dir` holds what is left of a run's tables. A user's own folder may well hold a copy
-    /// of one table, so it takes half of them unless the folder has the name of a run.
+    /// of one table, so it takes many of them unless the folder has the name of a run.
     /// A folder with such a name is also taken to have them if it cannot be searched, and so is a link
     /// that leads nowhere.
     pub fn has_tables(dir: &Path) -> bool {
@@ -188,7 +191,7 @@ impl Run {
             Ok(_) => true,
             Err(error) => is_named && !matches!(error.kind(), NotFound | NotADirectory),
         };
-        let enough = if is_named { 1 } else { TABLES.len() / 2 };
+        let enough = if is_named { 1 } else { MIN_TABLES_OF_A_RUN };
         let is_out_of_reach = || is_named && dir.is_symlink() && !dir.exists();
         TABLES.iter().filter(is_there).count() >= enough || is_out_of_reach()
     }

@@ -21,6 +21,11 @@ const MIN_ITEMS_PER_READ: usize = 64;
 const DEFAULT_FOLDER: &str = "/var/tmp";
 const UNPOISONED: &str = "reading and writing a batch does not panic";
 
+/// The folder for large temporary files.
+pub fn scratch_dir() -> std::path::PathBuf {
+    std::env::var_os("TMPDIR").unwrap_or(DEFAULT_FOLDER.into()).into()
+}
+
 /// Items that are yet to be sorted.
 #[derive(Clone, Debug)]
 pub struct ExternalSorter<const N: usize> {
@@ -79,10 +84,7 @@ impl<const N: usize> ExternalSorter<N> {
     fn spill(&mut self) -> io::Result<()> {
         let file = match self.batches.last() {
             Some(batch) => batch.file.clone(),
-            None => {
-                let folder = std::env::var_os("TMPDIR").unwrap_or(DEFAULT_FOLDER.into());
-                Arc::new(Mutex::new(tempfile::tempfile_in(folder)?))
-            }
+            None => Arc::new(Mutex::new(tempfile::tempfile_in(scratch_dir())?)),
         };
         // On this thread alone. One that waits for others takes up their work, with its memory.
         self.held.sort_unstable_by(compare);

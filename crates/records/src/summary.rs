@@ -34,6 +34,9 @@ pub struct Summary {
     /// among the unfinished `messages`.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub unlisted_messages: BTreeMap<String, u64>,
+    /// What has no rows, if the run is so large that it keeps totals in place of its slices.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub condensed: Option<Box<crate::Condensed>>,
     /// Dropped packets, by cause.
     pub drops: DropCounts,
     /// Data packets that switches cut to their headers. They are not drops, unless the headers were
@@ -306,6 +309,21 @@ impl DropCounts {
         counts.chain(self.lossy_to_faults).fold(0, u64::saturating_add)
     }
 
+    /// Counts so many `packets` as dropped. The counts that bear on the promise of no loss include only
+    /// lossless packets.
+    pub fn add(&mut self, cause: DropCause, is_lossless: bool, packets: u64) {
+        let count = match cause {
+            DropCause::Lossy => &mut self.lossy,
+            DropCause::LinkError => &mut self.link_error,
+            _ if !is_lossless => self.lossy_to_faults.get_or_insert(0),
+            DropCause::Overflow => &mut self.overflow,
+            DropCause::Watchdog => &mut self.watchdog,
+            DropCause::Ttl => &mut self.ttl,
+            DropCause::CrashedOrCut => &mut self.crashed_or_cut,
+        };
+        *count = count.saturating_add(packets);
+    }
+
     /// The count for one cause.
     pub fn of(&self, cause: DropCause) -> u64 {
         match cause {
@@ -396,12 +414,14 @@ pub struct Load {
 
 impl Load {
     /// The operation of this load that a message belongs to, if any.
+    #[inline]
     pub fn operation_of(&self, id: u64) -> Option<u64> {
         let operation = id.checked_sub(self.first_id)?.checked_div(self.ids_per_operation)?;
         (operation < self.operations).then_some(operation)
     }
 
     /// The checkpoints of a job whose ranks run programs, if it writes any.
+    #[inline]
     pub fn checkpoints(&self) -> Option<&JobCheckpoints> {
         match &self.kind {
             LoadKind::Job { checkpoints, .. } => checkpoints.as_deref(),

@@ -44,7 +44,7 @@ pub trait Row: Columnar + Clone + Serialize + Send + Sync {
     const COLUMNS: &'static [&'static str];
 }
 
-pub type WriteColumn<R> = fn(&[R], &mut ColumnWriter<'_>) -> ParquetResult<()>;
+pub type WriteColumn<R> = fn(&[Vec<R>], &mut ColumnWriter<'_>) -> ParquetResult<()>;
 
 /// The part of [`Row`] that is private to this crate.
 pub trait Columnar: Sized + 'static {
@@ -82,7 +82,7 @@ macro_rules! tables {
 
         impl Records {
             /// Reads the tables side by side. A long one stays on disk if it is over `max_bytes`.
-            pub fn read_within(run: &$crate::Run, max_bytes: usize) -> Result<Self, $crate::Error> {
+            pub(crate) fn read_tables(run: &$crate::Run, max_bytes: usize) -> Result<Self, $crate::Error> {
                 use $crate::loaded::ReadTable;
                 $(let mut $table = None;)+
                 rayon::scope(|scope| {
@@ -205,9 +205,11 @@ fn properties(schema: &Schema) -> WriterProperties {
 pub struct TableWriter<R> {
     path: PathBuf,
     file: SerializedFileWriter<HashedFile>,
-    pending: Vec<R>,
-    /// The columns of the last group, which go to the file while the next is encoded.
-    encoded: Vec<Encoded>,
+    /// The rows of the next group, in pieces.
+    pending: Vec<Vec<R>>,
+    pending_rows: usize,
+    /// The columns of the last groups, which go to the file while the next are encoded.
+    encoded: Vec<Vec<Encoded>>,
 }
 
 type Encoded = (Bytes, ColumnCloseResult);
@@ -219,78 +221,79 @@ impl<R: Row> TableWriter<R> {
         let properties = Arc::new(properties(&schema));
         let file = HashedFile::create_new(&path).writing(&path)?;
         let file = SerializedFileWriter::new(file, Arc::new(schema), properties).writing(&path)?;
-        Ok(Self { path, file, pending: Vec::new(), encoded: Vec::new() })
+        Ok(Self { path, file, pending: Vec::new(), pending_rows: 0, encoded: Vec::new() })
     }
 
     pub fn push(&mut self, row: R) -> Result<(), Error> {
-        self.pending.push(row);
-        self.write_if_full()
-    }
-
-    pub fn extend_side_by_side<Item: Sync, Scratch: Default>(
-        &mut self,
-        mut items: &[Item],
-        row_of: impl Fn(&mut Scratch, &Item) -> R + Sync,
-    ) -> Result<(), Error> {
-        while !items.is_empty() {
-            let room = ROWS_PER_GROUP - self.pending.len();
-            let (fitting, rest) = items.split_at(room.min(items.len()));
-            self.pending.reserve_exact(room);
-            let fitting = fitting.par_iter().with_min_len(ROWS_PER_BATCH);
-            self.pending.par_extend(fitting.map_init(Scratch::default, &row_of));
-            self.write_if_full()?;
-            items = rest;
+        match self.pending.last_mut() {
+            Some(piece) if self.pending_rows + 1 < ROWS_PER_GROUP => piece.push(row),
+            _ => return self.append(vec![vec![row]]),
         }
+        self.pending_rows += 1;
         Ok(())
     }
 
-    fn write_if_full(&mut self) -> Result<(), Error> {
-        if self.pending.len() >= ROWS_PER_GROUP {
-            self.write_pending().writing(&self.path)?;
+    pub fn append(&mut self, pieces: Vec<Vec<R>>) -> Result<(), Error> {
+        let mut full = Vec::new();
+        for mut piece in pieces {
+            while self.pending_rows + piece.len() >= ROWS_PER_GROUP {
+                let rest = piece.split_off(ROWS_PER_GROUP - self.pending_rows);
+                self.pending.push(std::mem::replace(&mut piece, rest));
+                self.pending_rows = 0;
+                full.push(std::mem::take(&mut self.pending));
+            }
+            self.pending_rows += piece.len();
+            self.pending.extend((!piece.is_empty()).then_some(piece));
         }
-        Ok(())
+        if full.is_empty() { Ok(()) } else { self.write(full).writing(&self.path) }
     }
 
     /// Closes the table, and returns the hash of its file.
     pub fn close(mut self) -> Result<String, Error> {
         if !self.pending.is_empty() {
-            self.write_pending().writing(&self.path)?;
+            let last = std::mem::take(&mut self.pending);
+            self.write(vec![last]).writing(&self.path)?;
         }
-        append_group(&mut self.file, self.encoded).writing(&self.path)?;
+        append_groups(&mut self.file, self.encoded).writing(&self.path)?;
         self.file.into_inner().map(|file| file.hash()).writing(&self.path)
     }
 
-    /// Encodes the columns side by side.
-    fn write_pending(&mut self) -> ParquetResult<()> {
+    /// Encodes all the columns of some `groups` side by side.
+    fn write(&mut self, groups: Vec<Vec<Vec<R>>>) -> ParquetResult<()> {
         let (schema, properties) =
             (self.file.schema_descr().clone(), self.file.properties().clone());
-        let encode = |position| {
-            let mut bytes = TrackedWrite::new(Vec::new());
-            let pages = Box::new(SerializedPageWriter::new(&mut bytes));
-            let mut column = get_column_writer(schema.column(position), properties.clone(), pages);
-            R::WRITERS[position](&self.pending, &mut column)?;
-            let closed = column.close()?;
-            Ok((Bytes::from(bytes.into_inner()?), closed))
+        let encode_group = |rows: Vec<Vec<R>>| {
+            let encode = |position| {
+                let mut bytes = TrackedWrite::new(Vec::new());
+                let pages = Box::new(SerializedPageWriter::new(&mut bytes));
+                let mut column =
+                    get_column_writer(schema.column(position), properties.clone(), pages);
+                R::WRITERS[position](&rows, &mut column)?;
+                let closed = column.close()?;
+                Ok((Bytes::from(bytes.into_inner()?), closed))
+            };
+            let columns = (0..R::WRITERS.len()).into_par_iter().map(encode).collect();
+            rows.into_par_iter().for_each(drop);
+            columns
         };
-        let encode_all = || (0..R::WRITERS.len()).into_par_iter().map(encode).collect();
-        let append = || append_group(&mut self.file, std::mem::take(&mut self.encoded));
+        let encode_all =
+            || groups.into_par_iter().map::<_, ParquetResult<Vec<Encoded>>>(encode_group).collect();
+        let append = || append_groups(&mut self.file, std::mem::take(&mut self.encoded));
         let (encoded, appended): (ParquetResult<_>, _) = rayon::join(encode_all, append);
         self.encoded = appended.and(encoded)?;
-        self.pending.clear();
         Ok(())
     }
 }
 
-fn append_group(
+fn append_groups(
     file: &mut SerializedFileWriter<HashedFile>,
-    columns: Vec<Encoded>,
+    groups: Vec<Vec<Encoded>>,
 ) -> ParquetResult<()> {
-    if columns.is_empty() {
-        return Ok(());
-    }
-    let mut group = file.next_row_group()?;
-    columns.into_iter().try_for_each(|(bytes, closed)| group.append_column(&bytes, closed))?;
-    group.close().map(drop)
+    groups.into_iter().try_for_each(|columns| {
+        let mut group = file.next_row_group()?;
+        columns.into_iter().try_for_each(|(bytes, closed)| group.append_column(&bytes, closed))?;
+        group.close().map(drop)
+    })
 }
 
 /// The rows of a table, in the order they were written.

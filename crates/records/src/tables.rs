@@ -229,6 +229,78 @@ tables! {
         sequence: u64,
     }
 
+    /// In a condensed run, the slices of one collective or send that were acknowledged within 10 ms. A job's
+    /// collectives that stay inside a scale-up domain share a row, if they have one tag and iteration.
+    collectives: LongTable<CollectiveRow> {
+        /// The first of the message ids that the collective owns.
+        first_id: u64,
+        /// A label that is equal for the collectives of one communicator, tag, algorithm and number of channels.
+        series: u64,
+        /// The name of the traffic that it belongs to.
+        tag: Arc<str>,
+        /// How many slices there were. It is 0 if the collective had only begun.
+        slices: u64,
+        /// Their payload.
+        bytes: u64,
+        /// The earliest time at which a slice was ready, cleared to send or started.
+        began_ns: u64,
+        /// When the first started.
+        start_ns: Option<u64>,
+        /// When the last was delivered.
+        delivered_ns: Option<u64>,
+        /// When the last was acknowledged.
+        acked_ns: Option<u64>,
+    }
+
+    /// In a condensed run, the acknowledged slices that one connection carried for one collective, or for
+    /// successive collectives of one series.
+    transfers: LongTable<TransferRow> {
+        /// The id of the first slice.
+        id: u64,
+        /// An id of the last collective.
+        last_id: u64,
+        /// The sending host.
+        src: u32,
+        /// The receiving host.
+        dst: u32,
+        /// The priority that they travelled on.
+        priority: u8,
+        /// The name of the traffic that they belong to.
+        tag: Arc<str>,
+        /// The connection that carried them.
+        connection: u64,
+        /// The place of the first among that connection's messages.
+        sequence: u64,
+        /// Which way they went. Only training with stragglers has transfers inside a scale-up domain.
+        via: Via,
+        /// How many there were.
+        slices: u64,
+        /// Their payload.
+        bytes: u64,
+        /// When the first started.
+        start_ns: u64,
+        /// When the last was delivered.
+        delivered_ns: u64,
+        /// When the last was acknowledged.
+        acked_ns: u64,
+        /// Their mean slowdown.
+        slowdown: Real,
+    }
+
+    /// In a condensed run, how many acknowledged slices on the network had one slowdown.
+    slowdowns: LongTable<SlowdownRow> {
+        /// The first message id of their job.
+        first_id: u64,
+        /// The name of the traffic that they belong to.
+        tag: Arc<str>,
+        /// Their size, rounded up to a power of ten.
+        max_bytes: u64,
+        /// The time from start to acknowledgement, over the ideal time.
+        slowdown: Real,
+        /// How many there were.
+        slices: u64,
+    }
+
     /// A packet was dropped.
     drops: LongTable<DropRow> {
         /// When.
@@ -568,9 +640,47 @@ tables! {
     }
 }
 
+impl TransferRow {
+    /// Returns the transfer as one long message, whose slowdown is the mean of its slices'.
+    pub fn as_message(&self) -> MessageRow {
+        let elapsed_ns = self.acked_ns.saturating_sub(self.start_ns);
+        MessageRow {
+            id: self.id,
+            src: self.src,
+            dst: self.dst,
+            bytes: self.bytes,
+            priority: self.priority,
+            tag: self.tag.clone(),
+            connection: Some(self.connection),
+            sequence: Some(self.sequence),
+            start_ns: Some(self.start_ns),
+            delivered_ns: Some(self.delivered_ns),
+            acked_ns: Some(self.acked_ns),
+            ideal_ns: (elapsed_ns as f64 / self.slowdown.0.max(1.0)) as u64,
+            outcome: Outcome::Delivered,
+            via: self.via,
+            ready_ns: None,
+            cleared_ns: None,
+            failed_ns: None,
+        }
+    }
+}
+
+impl Records {
+    /// Goes through the messages, and then through the transfers [as messages](TransferRow::as_message).
+    pub fn for_each_message_or_transfer(
+        &self,
+        mut visit: impl FnMut(&MessageRow),
+    ) -> Result<(), crate::Error> {
+        self.messages.for_each(&mut visit)?;
+        self.transfers.for_each(|transfer| visit(&transfer.as_message()))
+    }
+}
+
 impl MessageRow {
     /// Returns the earliest time at which one of the message's hosts is known to have worked on it. That
     /// is its start, unless it is a slice of a collective that was ready or cleared before.
+    #[inline]
     pub fn began_ns(&self) -> Option<u64> {
         let start_ns = self.start_ns?;
         Some([self.ready_ns, self.cleared_ns].into_iter().flatten().fold(start_ns, u64::min))
@@ -578,11 +688,13 @@ impl MessageRow {
 
     /// Returns when its sender was done with it, because it was acknowledged or failed. The run folders
     /// of earlier versions do not say when a message failed.
+    #[inline]
     pub fn ended_ns(&self) -> Option<u64> {
         self.acked_ns.or(self.failed_ns)
     }
 
     /// Returns whether the message goes through NICs and switches, and not inside a scale-up domain.
+    #[inline]
     pub fn uses_network(&self) -> bool {
         self.via == Via::Network
     }

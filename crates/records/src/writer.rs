@@ -123,14 +123,9 @@ impl RunWriter {
         rows.into_iter().try_for_each(|row| table.push(row))
     }
 
-    /// Adds a row for each of the `items`, in order. The rows are made side by side, and each
-    /// thread has some `Scratch` of its own for that.
-    pub fn extend_side_by_side<Item: Sync, Scratch: Default, R: Row>(
-        &self,
-        items: &[Item],
-        row_of: impl Fn(&mut Scratch, &Item) -> R + Sync,
-    ) -> Result<(), Error> {
-        R::writer(&self.tables).lock().expect(UNPOISONED).extend_side_by_side(items, row_of)
+    /// Adds `pieces` of rows to their table, in order, without copying them.
+    pub fn append<R: Row>(&self, pieces: Vec<Vec<R>>) -> Result<(), Error> {
+        R::writer(&self.tables).lock().expect(UNPOISONED).append(pieces)
     }
 
     /// Empties the tables for a new attempt.

@@ -29,6 +29,7 @@ mod progress;
 mod progress_file;
 mod question;
 mod recovery;
+mod remake;
 pub mod reports;
 mod reruns;
 mod runner;
@@ -54,6 +55,7 @@ pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage, Sea
 pub use progress_file::ProgressFile;
 pub use question::{Question, SearchKind};
 pub use recovery::{Recovery, ensure_resumable, other_input};
+pub use remake::{RemadeFolder, remake};
 pub use reruns::{Effort, RerunOutcome, RunInquiries, do_reruns};
 pub use runner::{Batch, BatchManifest, JobEntry, Outcome, Runner};
 pub use scheduler::{PlannedRun, Scheduler, Subprocesses};

@@ -7,7 +7,7 @@ use std::{fmt, io};
 use fabric_measure::{Description, Metrics, Setup};
 use fabric_records::{Row, Run, Summary};
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{Effort, RerunOutcome, do_reruns, reports};
+use fabric_study::{Effort, RemadeFolder, RerunOutcome, do_reruns, reports, usable_cores};
 use fabric_verdict::{Comparison, SetupOf, Verdict};
 
 use super::selection::{Lead, Selection};
@@ -276,13 +276,26 @@ impl RunResult {
     }
 
     /// Reads one of the run's [`tables`](crate::tables) row by row. The row's type chooses the table.
+    ///
+    /// If the run is condensed and the table lacks rows, the run is first simulated again to make them.
     pub fn rows<R: Row>(&self) -> Result<impl Iterator<Item = Result<R>>> {
-        let rows = self.run.rows::<R>().map_err(Error::of_records)?;
-        Ok(rows.map(|row| row.map_err(Error::of_records)))
+        let (run, folder) = self.with_all_rows_of(R::TABLE)?;
+        let rows = run.rows::<R>().map_err(Error::of_records)?;
+        // The iterator owns the folder that it reads from.
+        Ok(rows.scan(folder, |_, row| Some(row.map_err(Error::of_records))))
     }
 
-    /// Writes the table of this name, such as `messages` or `pauses`, as CSV.
+    /// Writes the table of this name, such as `messages` or `pauses`, as CSV. It has what [`Self::rows`] gives.
     pub fn write_csv(&self, table: &str, out: impl io::Write) -> Result<()> {
-        self.run.export_csv(table, out).map_err(Error::of_records)
+        let (run, _folder) = self.with_all_rows_of(table)?;
+        run.export_csv(table, out).map_err(Error::of_records)
+    }
+
+    fn with_all_rows_of(&self, table: &str) -> Result<(Run, Option<RemadeFolder>)> {
+        if !self.run.summary.lacks_rows_of(table) {
+            return Ok((self.run.clone(), None));
+        }
+        let folder = RemadeFolder::new()?;
+        Ok((folder.fill(&self.run, usable_cores(None))?, Some(folder)))
     }
 }

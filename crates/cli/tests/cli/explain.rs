@@ -185,7 +185,7 @@ fn a_run_that_is_too_long_to_hold_is_measured_judged_and_explained_all_the_same(
         assert_eq!(records.messages.held().is_some(), bytes_max == usize::MAX);
         assert!(records.messages.group_count() > 1);
         (
-            Traffic::of(&run.summary, &records.messages, Some(&fabric)).unwrap(),
+            Traffic::of(&run.summary, &records, Some(&fabric)).unwrap(),
             format!("{:?}", fabric_check::check_records(&run, &records).unwrap()),
             Explanation::of(&run.summary, &records, Some(&fabric)).unwrap(),
         )

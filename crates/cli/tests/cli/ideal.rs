@@ -15,6 +15,7 @@ mod chaos;
 mod check;
 #[cfg(target_os = "linux")]
 mod cluster;
+mod condensed;
 mod counters;
 mod dilution;
 mod ecn;

@@ -15,6 +15,7 @@ mod check;
 mod cluster;
 mod combinations;
 mod command;
+mod condensed;
 mod config_export;
 mod config_import;
 mod counters;

@@ -10,11 +10,12 @@ use blake3::Hash;
 use fabric_model::record::Record;
 use rayon::prelude::*;
 
-use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest};
+use super::{BLOB_BYTES, Checkpoint, Checkpoints, Manifest, State};
 use crate::barrier::BarrierState;
 use crate::error::Error;
 use crate::executor::Executor;
 use crate::initial_state::Snapshot;
+use crate::recorder::SliceTotals;
 
 /// The capacity of the writer thread's queue. The simulation waits for the store only when the
 /// queue is full.
@@ -41,6 +42,8 @@ pub(crate) struct Checkpointer {
     tasks: SyncSender<Task>,
     /// After each checkpoint, the writer sends the time at which the adaptive interval ends.
     next_due: Receiver<Instant>,
+    /// The recorder's state after the last entry of the log, which the next checkpoint takes.
+    pub recorder_state: Vec<u8>,
 }
 
 /// A piece of work for the writer thread.
@@ -48,12 +51,7 @@ enum Task {
     /// Appends these encoded entries to the log.
     Log(Vec<Vec<u8>>),
     /// Stores and publishes a checkpoint, whose log is everything that has been appended so far.
-    Checkpoint {
-        barrier: BarrierState,
-        snapshots: Vec<Snapshot>,
-        wall_time: Duration,
-        snapshot_time: Duration,
-    },
+    Checkpoint { barrier: BarrierState, state: State, wall_time: Duration, snapshot_time: Duration },
 }
 
 impl Checkpointer {
@@ -76,13 +74,27 @@ impl Checkpointer {
         thread::Builder::new().spawn_scoped(scope, write).map_err(Error::no_thread)?;
         let (began, interval) = (Instant::now(), checkpoints.interval);
         let due = began.checked_add(interval.unwrap_or(checkpoints.store.min_interval()));
-        Ok(Self { interval, due, began, earlier_wall_time, tasks, next_due })
+        Ok(Self {
+            interval,
+            due,
+            began,
+            earlier_wall_time,
+            tasks,
+            next_due,
+            recorder_state: Vec::new(),
+        })
     }
 
-    /// Appends `records` to the log. They must be in the order in which the recorder gets them.
-    pub fn log(&mut self, records: &[&Record]) {
-        let encode = |records| postcard::to_stdvec(records).expect("records are plain data");
-        self.send(Task::Log(records.par_chunks(RECORDS_PER_ENTRY).map(encode).collect()));
+    /// Appends `records` and `totals` to the log. They must be in the order in which their rows are written.
+    pub fn log(&mut self, records: &[&Record], totals: &SliceTotals) {
+        let encode = |records: &[&Record], totals: &SliceTotals| {
+            let room = Vec::with_capacity(32 * records.len());
+            postcard::to_extend(&(records, totals), room).expect("records are plain data")
+        };
+        let chunks = records.par_chunks(RECORDS_PER_ENTRY);
+        let mut entries: Vec<_> = chunks.map(|it| encode(it, &SliceTotals::default())).collect();
+        entries.extend((!totals.is_empty()).then(|| encode(&[], totals)));
+        self.send(Task::Log(entries));
     }
 
     pub fn is_due(&mut self) -> bool {
@@ -108,14 +120,9 @@ impl Checkpointer {
         barrier: BarrierState,
     ) -> Result<(), Error> {
         let started = Instant::now();
-        let snapshots = save()?;
+        let state = State { nodes: save()?, recorder: std::mem::take(&mut self.recorder_state) };
         let wall_time = self.earlier_wall_time.saturating_add(self.began.elapsed());
-        self.send(Task::Checkpoint {
-            barrier,
-            snapshots,
-            wall_time,
-            snapshot_time: started.elapsed(),
-        });
+        self.send(Task::Checkpoint { barrier, state, wall_time, snapshot_time: started.elapsed() });
         self.due = self.interval.and_then(|interval| Instant::now().checked_add(interval));
         Ok(())
     }
@@ -149,11 +156,11 @@ impl CheckpointWriter<'_> {
                         self.tail.extend(entry);
                     }
                 }
-                Task::Checkpoint { barrier, snapshots, wall_time, snapshot_time } => {
+                Task::Checkpoint { barrier, state, wall_time, snapshot_time } => {
                     self.store_tail()?;
                     let started = Instant::now();
                     // Later checkpoints do not depend on this one, so a failure is ignored.
-                    _ = self.store(barrier, snapshots, wall_time);
+                    _ = self.store(barrier, state, wall_time);
                     let interval = (snapshot_time * INTERVAL_PER_SNAPSHOT_TIME)
                         .max(started.elapsed() * INTERVAL_PER_STORE_TIME);
                     _ = next_due
@@ -175,12 +182,12 @@ impl CheckpointWriter<'_> {
     fn store(
         &mut self,
         barrier: BarrierState,
-        nodes: Vec<Snapshot>,
+        state: State,
         wall_time: Duration,
     ) -> io::Result<()> {
         let checkpoints = self.checkpoints;
-        let bytes = postcard::to_stdvec(&nodes).map_err(io::Error::other)?;
-        drop(nodes);
+        let bytes = postcard::to_stdvec(&state).map_err(io::Error::other)?;
+        drop(state);
         let nodes = checkpoints.write_in_pieces(&bytes)?;
         let manifest = Manifest { barrier, wall_time, log: self.log.clone(), nodes };
         let bytes = postcard::to_stdvec(&(checkpoints.key, &manifest)).map_err(io::Error::other)?;

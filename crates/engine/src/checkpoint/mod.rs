@@ -1,10 +1,9 @@
 //! Checkpoints, which hold everything that a run needs to resume from a barrier, in any placement.
 //!
 //! A checkpoint is a [`Manifest`] that names blobs in a content-addressed store. Some of the blobs
-//! hold a snapshot of every node. The others hold the *log* of all the records so far, of which
-//! successive checkpoints share the older blobs. Replaying the log into a new recorder rebuilds the
-//! tables, the totals and the digest, so none of those needs to be saved. See
-//! `docs/checkpoints.md`.
+//! hold a snapshot of every node, and the state of the digest and of the open totals. The others hold the
+//! *log* of all the records and totals that have rows so far, of which successive checkpoints share the older
+//! blobs. Replaying the log into a new recorder rebuilds the tables and the summary. See `docs/checkpoints.md`.
 
 mod checkpointer;
 mod folder;
@@ -27,7 +26,7 @@ pub use folder::CheckpointFolder;
 use crate::barrier::BarrierState;
 use crate::error::Error;
 use crate::initial_state::{InitialState, Snapshot};
-use crate::recorder::Recorder;
+use crate::recorder::{Recorder, SliceTotals};
 
 /// The largest size of a blob.
 const BLOB_BYTES: usize = 4 << 20;
@@ -73,8 +72,16 @@ pub(crate) struct Manifest {
     pub wall_time: Duration,
     /// The blobs that, when concatenated, hold all the records so far.
     log: Vec<Hash>,
-    /// The blobs that, when concatenated, hold the list of all nodes' snapshots.
+    /// The blobs that, when concatenated, hold the [`State`].
     nodes: Vec<Hash>,
+}
+
+/// What a checkpoint holds besides its log.
+#[derive(Serialize, Deserialize)]
+struct State {
+    nodes: Vec<Snapshot>,
+    #[serde(with = "serde_bytes")]
+    recorder: Vec<u8>,
 }
 
 /// A manifest that is in the store, and the hash under which it is stored.
@@ -112,7 +119,7 @@ impl Checkpoints<'_> {
         recorder: &mut Recorder<'_>,
         should_stop: &AtomicBool,
     ) -> Result<Option<Vec<InitialState>>, Error> {
-        let Some(states) = self.read_nodes(manifest, experiment) else { return Ok(None) };
+        let Some(states) = self.read_state(manifest, experiment, recorder) else { return Ok(None) };
         Ok(self.replay_log(manifest, experiment, recorder, should_stop)?.then_some(states))
     }
 
@@ -133,11 +140,13 @@ impl Checkpoints<'_> {
             log.extend(blob);
             // A log entry can span blobs, so undecoded bytes are kept and joined to the next blob.
             let mut unread = log.as_slice();
-            while let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(unread) {
+            while let Ok(((records, totals), rest)) =
+                postcard::take_from_bytes::<(Vec<Record>, SliceTotals)>(unread)
+            {
                 if !records.iter().all(|record| record.is_well_formed(experiment)) {
                     return Ok(false);
                 }
-                recorder.write(&Vec::from_iter(&records))?;
+                recorder.replay(&Vec::from_iter(&records), &totals)?;
                 unread = rest;
             }
             log = unread.to_vec();
@@ -145,14 +154,15 @@ impl Checkpoints<'_> {
         Ok(log.is_empty())
     }
 
-    /// Reads the checkpoint's snapshots. Returns `None` unless there is exactly one valid snapshot
+    /// Restores the `recorder`'s state, and reads the checkpoint's snapshots. Returns `None` unless there is exactly one valid snapshot
     /// for each node.
-    fn read_nodes(
+    fn read_state(
         &self,
         manifest: &Manifest,
         experiment: &Experiment,
+        recorder: &mut Recorder<'_>,
     ) -> Option<Vec<InitialState>> {
-        let mut snapshots = self.read_snapshots(manifest)?;
+        let mut snapshots = self.read_snapshots(manifest, recorder)?;
         snapshots.sort_by_key(|snapshot| snapshot.node);
         let is_whole = snapshots.iter().map(|it| it.node).eq(experiment.fabric.topology.nodes())
             && snapshots
@@ -161,13 +171,18 @@ impl Checkpoints<'_> {
         is_whole.then(|| snapshots.into_iter().map(InitialState::Snapshot).collect())
     }
 
-    /// Reads the checkpoint's snapshots without checking what they hold.
-    pub(crate) fn read_snapshots(&self, manifest: &Manifest) -> Option<Vec<Snapshot>> {
+    /// Restores the `recorder`'s state, and reads the checkpoint's snapshots without checking what they hold.
+    pub(crate) fn read_snapshots(
+        &self,
+        manifest: &Manifest,
+        recorder: &mut Recorder<'_>,
+    ) -> Option<Vec<Snapshot>> {
         let mut bytes = Vec::new();
         for &hash in &manifest.nodes {
             bytes.extend(self.read(hash)?);
         }
-        postcard::from_bytes(&bytes).ok()
+        let state: State = postcard::from_bytes(&bytes).ok()?;
+        recorder.restore(&state.recorder).then_some(state.nodes)
     }
 
     /// Reads a blob, and returns `None` if it is missing or does not match its hash.

@@ -1,61 +1,138 @@
 //! The digest of a run: a hash of every message's outcome and times, and of every port's counters.
 //! Comparing digests shows whether two runs had the same results.
+//!
+//! BLAKE3 is a tree of hashes. This module keeps the tree's upper levels itself, so that the pieces
+//! below are hashed in parallel, and so that a checkpoint can hold the state.
 
+use blake3::hazmat::{
+    ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
+};
 use fabric_model::record::{Event, PortTotals, Record};
 use fabric_model::units::Time;
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
 
-use super::messages::{Pair, outcome};
+use super::RECORDS_PER_TASK;
+use super::messages::outcome;
+use super::shards::RecordTimes;
 
-/// Input is buffered up to this size before it is hashed, because BLAKE3 is many times faster on
-/// long inputs.
+/// The input is hashed in pieces of this size, each of which is a whole subtree.
 const PIECE_BYTES: usize = 1 << 16;
 
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 pub(super) struct Digest {
-    hasher: blake3::Hasher,
-    undigested: Vec<u8>,
+    /// How many pieces have been hashed.
+    pieces: u32,
+    /// The hashes of the subtrees that those pieces form, largest first.
+    subtrees: Vec<ChainingValue>,
+    /// The input after those pieces. It is not empty if there are any, so none of them is the root.
+    #[serde(with = "serde_bytes")]
+    tail: Vec<u8>,
 }
 
 impl Digest {
-    /// Adds `records` to the hash. `pairs` must hold one entry for each of them that ends a
-    /// message, in the same order.
-    pub fn add(&mut self, records: &[&Record], pairs: &[Pair<'_>]) {
-        let mut deliveries = pairs.iter().map(|&(_, delivered)| delivered);
-        for &&Record { at, node, ref event } in records {
-            match *event {
-                Event::Ended { message, posting, ending } => {
-                    let ends = u64::from(node.0) << 32 | u64::from(message.dst.0);
-                    self.hash([message.id.0, ends, message.bytes.0, outcome(ending) as u64]);
-                    let times = [posting.map(|it| it.start), deliveries.next().flatten(), Some(at)];
-                    self.hash(times.map(|time| time.unwrap_or(Time::NEVER).elapsed().as_picos()));
-                }
-                Event::PortTotals { ref totals, .. } => self.add_port(totals),
-                _ => {}
+    /// Adds `records` to the hash. Each that ends a message has its time of delivery in `deliveries`.
+    pub fn add(&mut self, records: &[&Record], deliveries: &RecordTimes) {
+        let encode = |(task, records): (usize, &[&Record])| {
+            let mut bytes = Vec::with_capacity(32 * records.len());
+            for (position, record) in (task * RECORDS_PER_TASK..).zip(records) {
+                encode(record, || deliveries.get(position), &mut bytes);
             }
+            bytes
+        };
+        let parts: Vec<_> = records.par_chunks(RECORDS_PER_TASK).enumerate().map(encode).collect();
+        for part in parts {
+            self.tail.extend_from_slice(&part);
+        }
+        self.hash_pieces();
+    }
+
+    fn hash_pieces(&mut self) {
+        let length = self.tail.len().saturating_sub(1) / PIECE_BYTES * PIECE_BYTES;
+        let pieces = self.tail[..length].par_chunks(PIECE_BYTES).enumerate();
+        let first = u64::from(self.pieces);
+        let hashes: Vec<_> = pieces.map(|(at, piece)| subtree(first + at as u64, piece)).collect();
+        self.tail.drain(..length);
+        for mut right in hashes {
+            self.pieces = self.pieces.wrapping_add(1);
+            let kept = self.subtrees.len().saturating_sub(self.pieces.trailing_zeros() as usize);
+            for left in self.subtrees.drain(kept..).rev() {
+                right = merge_subtrees_non_root(&left, &right, Mode::Hash);
+            }
+            self.subtrees.push(right);
         }
     }
 
-    pub fn finish(mut self) -> String {
-        self.hasher.update(&self.undigested).finalize().to_string()
+    pub fn finish(self) -> String {
+        let Some((largest, others)) = self.subtrees.split_first() else {
+            return blake3::hash(&self.tail).to_string();
+        };
+        let merge = |right, left| merge_subtrees_non_root(left, &right, Mode::Hash);
+        let right = others.iter().rfold(subtree(self.pieces.into(), &self.tail), merge);
+        merge_subtrees_root(largest, &right, Mode::Hash).to_string()
     }
 
-    fn add_port(&mut self, totals: &PortTotals) {
-        let PortTotals { traffic, marked_packets, pause_frames_sent, paused, peak_queue, .. } =
-            *totals;
-        let (sent_bytes, received_bytes) = (traffic.sent_bytes.0, traffic.received_bytes.0);
-        self.hash([traffic.sent_packets, sent_bytes, traffic.received_packets, received_bytes]);
-        self.hash([marked_packets, pause_frames_sent, paused.as_picos(), peak_queue.0]);
-        // Runs that trim nothing keep the digests that they had before this counter existed.
-        if totals.trimmed_packets > 0 {
-            self.hash([totals.trimmed_packets]);
+    /// Returns whether a state that was read from a checkpoint is possible.
+    pub fn is_valid(&self) -> bool {
+        self.subtrees.len() == self.pieces.count_ones() as usize
+            && (usize::from(self.pieces > 0)..=PIECE_BYTES).contains(&self.tail.len())
+    }
+}
+
+/// Hashes the piece of the input that has this `number`.
+fn subtree(number: u64, piece: &[u8]) -> ChainingValue {
+    let mut hasher = blake3::Hasher::new();
+    hasher.set_input_offset(number * PIECE_BYTES as u64).update(piece).finalize_non_root()
+}
+
+#[inline]
+fn encode(record: &Record, delivered: impl FnOnce() -> Option<Time>, bytes: &mut Vec<u8>) {
+    match record.event {
+        Event::Ended { message, posting, ending } => {
+            let ends = u64::from(record.node.0) << 32 | u64::from(message.dst.0);
+            append(bytes, [message.id.0, ends, message.bytes.0, outcome(ending) as u64]);
+            let times = [posting.map(|it| it.start), delivered(), Some(record.at)];
+            append(bytes, times.map(|time| time.unwrap_or(Time::NEVER).elapsed().as_picos()));
         }
+        Event::PortTotals { ref totals, .. } => encode_port(totals, bytes),
+        _ => {}
     }
+}
 
-    fn hash<const N: usize>(&mut self, words: [u64; N]) {
-        self.undigested.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
-        if self.undigested.len() >= PIECE_BYTES {
-            self.hasher.update(&self.undigested);
-            self.undigested.clear();
+fn encode_port(totals: &PortTotals, bytes: &mut Vec<u8>) {
+    let PortTotals { traffic, marked_packets, pause_frames_sent, paused, peak_queue, .. } = *totals;
+    let (sent_bytes, received_bytes) = (traffic.sent_bytes.0, traffic.received_bytes.0);
+    append(bytes, [traffic.sent_packets, sent_bytes, traffic.received_packets, received_bytes]);
+    append(bytes, [marked_packets, pause_frames_sent, paused.as_picos(), peak_queue.0]);
+    // Runs that trim nothing keep the digests that they had before this counter existed.
+    if totals.trimmed_packets > 0 {
+        append(bytes, [totals.trimmed_packets]);
+    }
+}
+
+fn append<const N: usize>(bytes: &mut Vec<u8>, words: [u64; N]) {
+    bytes.extend_from_slice(words.map(u64::to_le_bytes).as_flattened());
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_digest_is_the_plain_hash_of_its_input_however_that_is_cut() {
+        let input = Vec::from_iter((0..9 * PIECE_BYTES + 1).map(|it| (it % 251) as u8));
+        for pieces in 0..=9 {
+            for length in [pieces * PIECE_BYTES, pieces * PIECE_BYTES + 1] {
+                for step in [50_000, 3 * PIECE_BYTES] {
+                    let mut digest = Digest::default();
+                    for part in input[..length].chunks(step) {
+                        digest.tail.extend_from_slice(part);
+                        digest.hash_pieces();
+                        assert!(digest.is_valid());
+                    }
+                    assert_eq!(digest.finish(), blake3::hash(&input[..length]).to_string());
+                }
+            }
         }
     }
 }

@@ -1,16 +1,19 @@
 //! Writes the tables in which each row is copied from one record. They need no shared state,
 //! so they are written in parallel.
 
-use fabric_model::Fabric;
 use fabric_model::record::{Event, Record};
+use fabric_model::{Experiment, Fabric};
 use fabric_records::{
-    BackoffRow, DeliveryRow, Error, IncastRow, PathRow, QpTraceRow, QueueRow, Real, RunWriter,
+    BackoffRow, DeliveryRow, Error, IncastRow, OperationRow, PathRow, QpTraceRow, QueueRow, Real,
+    Row, RunWriter,
 };
 use rayon::prelude::*;
 
 use super::RECORDS_PER_TASK;
+use super::operations::{self, Words};
 
 /// The rows for one chunk of records.
+#[derive(Default)]
 struct Rows {
     deliveries: Vec<DeliveryRow>,
     queues: Vec<QueueRow>,
@@ -18,27 +21,58 @@ struct Rows {
     incast: Vec<IncastRow>,
     paths: Vec<PathRow>,
     qp_trace: Vec<QpTraceRow>,
+    operations: Vec<OperationRow>,
 }
 
-pub(super) fn write(records: &[&Record], fabric: &Fabric, writer: &RunWriter) -> Result<(), Error> {
-    let rows = |records: &[&Record]| Rows {
-        deliveries: records.iter().filter_map(|record| delivery(record, fabric)).collect(),
-        queues: records.iter().filter_map(|record| queue(record)).collect(),
-        backoffs: records.iter().filter_map(|record| backoff(record, fabric)).collect(),
-        incast: records.iter().filter_map(|record| incast(record)).collect(),
-        paths: records.iter().filter_map(|record| path(record, fabric)).collect(),
-        qp_trace: records.iter().filter_map(|record| qp_trace(record, fabric)).flatten().collect(),
-    };
-    let pieces: Vec<_> = records.par_chunks(RECORDS_PER_TASK).map(rows).collect();
-    let tables: [&(dyn Fn() -> _ + Sync); _] = [
-        &|| writer.extend(pieces.iter().flat_map(|it| &it.deliveries).cloned()),
-        &|| writer.extend(pieces.iter().flat_map(|it| &it.queues).cloned()),
-        &|| writer.extend(pieces.iter().flat_map(|it| &it.backoffs).cloned()),
-        &|| writer.extend(pieces.iter().flat_map(|it| &it.incast).cloned()),
-        &|| writer.extend(pieces.iter().flat_map(|it| &it.paths).cloned()),
-        &|| writer.extend(pieces.iter().flat_map(|it| &it.qp_trace).cloned()),
+impl Rows {
+    fn of(records: &[&Record], experiment: &Experiment) -> Self {
+        let (fabric, mut rows, mut words) = (&experiment.fabric, Self::default(), Words::default());
+        for record in records {
+            match record.event {
+                Event::Delivered { .. } => rows.deliveries.extend(delivery(record, fabric)),
+                Event::QueueSampled { .. } => rows.queues.extend(queue(record)),
+                Event::BackedOff { .. } => rows.backoffs.extend(backoff(record, fabric)),
+                Event::Metered { .. } => rows.incast.extend(incast(record)),
+                Event::PathUsed(_) => rows.paths.extend(path(record, fabric)),
+                Event::QpTraced { .. } => {
+                    rows.qp_trace.extend(qp_trace(record, fabric).unwrap_or_default());
+                }
+                Event::OperationEnded(_) => {
+                    rows.operations.extend(operations::row(record, experiment, &mut words));
+                }
+                _ => {}
+            }
+        }
+        rows
+    }
+}
+
+pub(super) fn write(
+    records: &[&Record],
+    experiment: &Experiment,
+    writer: &RunWriter,
+) -> Result<(), Error> {
+    type Task<'a> = Box<dyn FnOnce() -> Result<(), Error> + Send + 'a>;
+    fn task<'a, R: Row>(
+        pieces: &mut [Rows],
+        table: fn(&mut Rows) -> &mut Vec<R>,
+        writer: &'a RunWriter,
+    ) -> Task<'a> {
+        let rows = pieces.iter_mut().map(|piece| std::mem::take(table(piece))).collect();
+        Box::new(move || writer.append(rows))
+    }
+    let pieces = records.par_chunks(RECORDS_PER_TASK).map(|some| Rows::of(some, experiment));
+    let pieces = &mut pieces.collect::<Vec<_>>();
+    let tasks = [
+        task(pieces, |it| &mut it.deliveries, writer),
+        task(pieces, |it| &mut it.queues, writer),
+        task(pieces, |it| &mut it.backoffs, writer),
+        task(pieces, |it| &mut it.incast, writer),
+        task(pieces, |it| &mut it.paths, writer),
+        task(pieces, |it| &mut it.qp_trace, writer),
+        task(pieces, |it| &mut it.operations, writer),
     ];
-    tables.par_iter().try_for_each(|write| write())
+    tasks.into_par_iter().try_for_each(|write| write())
 }
 
 fn delivery(Record { at, node, event }: &Record, fabric: &Fabric) -> Option<DeliveryRow> {

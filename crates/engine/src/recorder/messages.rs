@@ -1,31 +1,28 @@
 //! Writes the `messages` table. Each row joins the sender's record of a message's end with the
 //! receiver's record of its delivery.
 
-use std::sync::Arc;
-
+use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
 use fabric_model::record::{Ending, Event, Record, Waiting};
 use fabric_model::settings::CollectiveSchedule;
-use fabric_model::topology::Paths;
 use fabric_model::units::Time;
 use fabric_model::workload::{Message, next_leg};
-use fabric_model::{Experiment, Fabric};
-use fabric_records::{Error, MessageRow, Outcome, RunWriter, Via};
+use fabric_records::{Error, MessageRow, Outcome, RunWriter};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::RECORDS_PER_TASK;
+use super::lookups::{Lookup, Lookups};
+use super::shards::{RecordTimes, SHARDS, Shards, shard_of};
 
-/// The names of tags, by id. Each thread has its own copies, because threads would contend for the
-/// reference counts of shared ones.
-type Tags = FxHashMap<u32, Arc<str>>;
+/// What is known of the messages whose senders have not yet recorded their end, by shard.
+#[derive(Default)]
+pub(super) struct Messages([UnderWay; SHARDS]);
 
-pub(super) struct Messages<'a> {
-    experiment: &'a Experiment,
-    paths: Paths<'a>,
-    /// The delivery times of the messages whose senders have not yet recorded their end.
+#[derive(Default)]
+struct UnderWay {
     delivered: FxHashMap<MessageId, Time>,
-    /// What the unfinished messages of collectives waited for before they were posted.
+    /// What the messages of collectives waited for before they were posted.
     waits: FxHashMap<MessageId, Waits>,
 }
 
@@ -35,61 +32,50 @@ struct Waits {
     cleared: Option<Time>,
 }
 
-/// The sender's record of a message's end, and the time of the message's delivery if it was
-/// delivered.
-pub(super) type Pair<'a> = (&'a Record, Option<Time>);
+/// For each record of a batch that ends a message, the times that other records give for that message.
+pub(super) struct MessageTimes {
+    pub delivered: RecordTimes,
+    ready: RecordTimes,
+    cleared: RecordTimes,
+}
 
-impl<'a> Messages<'a> {
-    pub fn new(experiment: &'a Experiment) -> Self {
-        let paths = Paths::new(&experiment.fabric.topology);
-        Self { experiment, paths, delivered: FxHashMap::default(), waits: FxHashMap::default() }
-    }
-
-    /// Returns a [`Pair`] for each of the `records` that ends a message, in order.
-    ///
-    /// Most messages end soon after their delivery, so chunks of records are first paired in
-    /// parallel. Only the pairs that span chunks are then completed one after another.
-    pub fn pair<'r>(&mut self, records: &[&'r Record]) -> Vec<Pair<'r>> {
-        let pieces: Vec<_> = records.par_chunks(RECORDS_PER_TASK).map(pair_within).collect();
-        let mut all = Vec::with_capacity(pieces.iter().map(|(pairs, _)| pairs.len()).sum());
-        for (mut pairs, left_over) in pieces {
-            for (record, delivered) in pairs.iter_mut().filter(|(_, it)| it.is_none()) {
-                if let Event::Ended { message, .. } = record.event {
-                    *delivered = self.delivered.remove(&message.id);
-                }
+impl Messages {
+    /// Finds the times of the messages that end among `records`.
+    pub fn pair(&mut self, records: &[&Record], fabric: &Fabric) -> MessageTimes {
+        let has_waits = fabric.settings.nccl.schedule != CollectiveSchedule::Ideal;
+        let shards = Shards::of(records, |record| match record.event {
+            Event::Ended { message: Message { id, .. }, .. }
+            | Event::Delivered { id, .. }
+            | Event::Held { id, .. } => 1 << shard_of(id.0),
+            Event::Cleared { first, messages } => (first.0..first.0 + u64::from(messages))
+                .fold(0, |bits, id| bits | 1 << shard_of(id)),
+            _ => 0,
+        });
+        let [delivered, ready, cleared] = [records.len(); 3].map(RecordTimes::new);
+        let times = MessageTimes { delivered, ready, cleared };
+        self.0.par_iter_mut().enumerate().for_each(|(shard, own)| {
+            // The clocks of a live fabric's nodes may put a wait after its message's end.
+            if has_waits && fabric.nics_can_restart {
+                shards.positions(shard).for_each(|at| own.note_wait(records[at], shard));
             }
-            self.delivered.extend(left_over);
-            all.append(&mut pairs);
-        }
-        all
-    }
-
-    /// Writes a row for each of the `pairs`, which must be those of `records`.
-    pub fn write(
-        &mut self,
-        records: &[&Record],
-        pairs: &[Pair<'_>],
-        writer: &RunWriter,
-    ) -> Result<(), Error> {
-        if self.experiment.fabric.settings.nccl.schedule != CollectiveSchedule::Ideal {
-            records.iter().for_each(|record| self.note_wait(record));
-        }
-        writer.extend_side_by_side(pairs, |tags, &pair| self.row(pair, tags))?;
-        if !self.waits.is_empty() {
-            for (record, _) in pairs {
-                if let Event::Ended { message, .. } = record.event {
-                    self.waits.remove(&message.id);
+            shards.positions(shard).for_each(|at| {
+                if has_waits && !fabric.nics_can_restart {
+                    own.note_wait(records[at], shard);
                 }
-            }
-        }
-        Ok(())
+                own.pair(records[at], at, &times);
+            });
+        });
+        times
     }
+}
 
-    fn note_wait(&mut self, record: &Record) {
+impl UnderWay {
+    fn note_wait(&mut self, record: &Record, shard: usize) {
         match record.event {
             Event::Held { id, since } => self.waits.entry(id).or_default().ready = Some(since),
             Event::Cleared { first, messages } => {
-                for id in first.0..first.0 + u64::from(messages) {
+                let ids = first.0..first.0 + u64::from(messages);
+                for id in ids.filter(|&id| shard_of(id) == shard) {
                     self.waits.entry(MessageId(id)).or_default().cleared = Some(record.at);
                 }
             }
@@ -97,74 +83,90 @@ impl<'a> Messages<'a> {
         }
     }
 
-    fn row(&self, (record, delivered): Pair<'_>, tags: &mut Tags) -> MessageRow {
+    fn pair(&mut self, record: &Record, position: usize, times: &MessageTimes) {
+        match record.event {
+            Event::Delivered { id, .. } => _ = self.delivered.insert(id, record.at),
+            Event::Ended { message, .. } => {
+                times.delivered.set(position, self.delivered.remove(&message.id));
+                if let Some(waits) = self.waits.remove(&message.id) {
+                    times.ready.set(position, waits.ready);
+                    times.cleared.set(position, waits.cleared);
+                }
+            }
+            _ => {}
+        }
+    }
+}
+
+impl MessageTimes {
+    /// Writes a row for each message that ends among `records`.
+    pub fn write(
+        &self,
+        records: &[&Record],
+        lookups: &Lookups<'_>,
+        writer: &RunWriter,
+    ) -> Result<(), Error> {
+        let rows = |(task, records): (usize, &[&Record])| {
+            let records = (task * RECORDS_PER_TASK..).zip(records);
+            let ends =
+                Vec::from_iter(records.filter(|it| matches!(it.1.event, Event::Ended { .. })));
+            lookups.lend(|lookup| ends.iter().map(|&(at, end)| self.row(at, end, lookup)).collect())
+        };
+        writer.append(records.par_chunks(RECORDS_PER_TASK).enumerate().map(rows).collect())
+    }
+
+    fn row(&self, position: usize, record: &Record, lookup: &mut Lookup<'_>) -> MessageRow {
         let Record { at, node: src, event: Event::Ended { message, posting, ending } } = *record
         else {
-            unreachable!("only the end of a message is paired")
+            unreachable!("only the end of a message has a row")
         };
         let Message { id, dst, bytes, priority, tag } = message;
-        let Experiment { fabric, tags: names, .. } = self.experiment;
-        let scale_up =
-            fabric.topology.scale_up().filter(|_| fabric.topology.share_domain(src, dst));
-        let ideal = match scale_up {
-            Some(scale_up) => scale_up.ideal_completion_time(bytes),
-            None => fabric.latency().ideal_time_between(&self.paths, (src, dst), bytes),
-        };
-        let waits = self.waits.get(&id).copied().unwrap_or_default();
+        let (via, ideal_ns) = lookup.ideal(src, dst, bytes);
         MessageRow {
             id: id.0,
             src: src.0,
             dst: dst.0,
             bytes: bytes.0,
             priority: priority.into(),
-            tag: tags.entry(tag.0).or_insert_with(|| names[tag.0 as usize].as_str().into()).clone(),
-            connection: posting.map(|posting| fabric.qp_number(src, posting.qp)),
+            tag: lookup.tag(tag),
+            connection: posting.map(|posting| lookup.experiment.fabric.qp_number(src, posting.qp)),
             sequence: posting.map(|posting| posting.sequence),
             start_ns: posting.map(|posting| posting.start.as_nanos()),
-            delivered_ns: delivered.map(Time::as_nanos),
+            delivered_ns: self.delivered.get(position).map(Time::as_nanos),
             acked_ns: (ending == Ending::Acked).then(|| at.as_nanos()),
-            ideal_ns: ideal.as_nanos(),
+            ideal_ns,
             outcome: outcome(ending),
-            via: if scale_up.is_some() { Via::ScaleUp } else { Via::Network },
-            ready_ns: waits.ready.map(Time::as_nanos),
-            cleared_ns: waits.cleared.map(Time::as_nanos),
+            via,
+            ready_ns: self.ready.get(position).map(Time::as_nanos),
+            cleared_ns: self.cleared.get(position).map(Time::as_nanos),
             failed_ns: (outcome(ending) == Outcome::Failed).then(|| at.as_nanos()),
         }
     }
-}
 
-/// Pairs the ends and deliveries within one chunk of `records`. Also returns the deliveries whose
-/// end is not in the chunk.
-fn pair_within<'r>(records: &[&'r Record]) -> (Vec<Pair<'r>>, FxHashMap<MessageId, Time>) {
-    let (mut pairs, mut delivered) = (Vec::with_capacity(records.len()), FxHashMap::default());
-    for &record in records {
-        match record.event {
-            Event::Delivered { id, .. } => _ = delivered.insert(id, record.at),
-            Event::Ended { message, .. } => pairs.push((record, delivered.remove(&message.id))),
-            _ => {}
-        }
-    }
-    (pairs, delivered)
-}
-
-/// Returns a record for each message that a relay would have sent on receiving an unfinished one among
-/// `pairs`. A relay keeps no state, so it cannot list these itself. Its sender cannot either, because it
-/// does not know whether a message without an ACK has arrived.
-pub(super) fn unsent_legs(pairs: &[Pair<'_>], fabric: &Fabric) -> Vec<Record> {
-    let unsent_leg = |&(record, delivered): &Pair<'_>| {
-        let Event::Ended { message, ending: Ending::Unfinished(_), .. } = record.event else {
-            return None;
+    /// Returns a record for each message that a relay would have sent on receiving an unfinished one among
+    /// `records`. A relay keeps no state, so it cannot list these itself. Its sender cannot either, because it
+    /// does not know whether a message without an ACK has arrived.
+    pub fn unsent_legs(&self, records: &[&Record], fabric: &Fabric) -> Vec<Record> {
+        let unsent_leg = |(position, record): (usize, &&Record)| {
+            let Event::Ended { message, ending: Ending::Unfinished(_), .. } = record.event else {
+                return None;
+            };
+            // A node of the live fabric may have lost its record of a delivery.
+            if self.delivered.get(position).is_some() || fabric.nics_can_restart {
+                return None;
+            }
+            let (relay, message) = (message.dst, next_leg(&fabric.loads, message.id)?);
+            let ending = Ending::Unfinished(Waiting::ForEarlierStep);
+            let event = Event::Ended { message, posting: None, ending };
+            Some(Record { at: record.at, node: relay, event })
         };
-        // A node of the live fabric may have lost its record of a delivery.
-        if delivered.is_some() || fabric.nics_can_restart {
-            return None;
-        }
-        let (relay, message) = (message.dst, next_leg(&fabric.loads, message.id)?);
-        let ending = Ending::Unfinished(Waiting::ForEarlierStep);
-        let event = Event::Ended { message, posting: None, ending };
-        Some(Record { at: record.at, node: relay, event })
-    };
-    pairs.iter().filter_map(unsent_leg).collect()
+        records
+            .par_iter()
+            .enumerate()
+            .with_min_len(RECORDS_PER_TASK)
+            .filter_map(unsent_leg)
+            .collect()
+    }
 }
 
 pub(super) fn outcome(ending: Ending) -> Outcome {

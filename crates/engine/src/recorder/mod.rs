@@ -1,30 +1,36 @@
 //! Turns the nodes' records into the tables of the run folder, the totals in its summary, and the
 //! digest.
 
+mod condenser;
 mod diagnosis;
 mod digest;
 mod direct_rows;
 mod incidents;
 mod initial_summary;
+mod lookups;
 mod messages;
 mod operations;
+mod shards;
 mod totals;
 
 use fabric_model::pause_bound::SafeBound;
-use fabric_model::record::Record;
+use fabric_model::record::{Event, Record};
 use fabric_model::settings::TimeoutAction;
 use fabric_model::units::Time;
 use fabric_model::{Experiment, ProgressCounters};
 use fabric_records::{Error, RunWriter, Status, Summary};
 use rayon::prelude::*;
 
+pub(crate) use condenser::SliceTotals;
 pub use initial_summary::initial_summary;
 pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;
 use crate::deadlock::{Cycle, CycleFinder, Reports};
+use condenser::{Condenser, Remainder};
 use diagnosis::StallDiagnosis;
 use digest::Digest;
+use lookups::Lookups;
 use messages::Messages;
 use totals::Totals;
 
@@ -34,12 +40,18 @@ pub(crate) type EpochRecords = Vec<Vec<Record>>;
 /// The number of records in one parallel task, chosen so that they fit in a core's cache.
 const RECORDS_PER_TASK: usize = 1 << 12;
 
-/// Consumes the records of one run. The simulation is paused while records are written, so the
-/// recorder's components work in parallel.
+/// Takes what the tables are made from, so that [`Recorder::replay`] can make them again.
+pub(crate) type Log<'a> = &'a mut (dyn FnMut(&[&Record], &SliceTotals) + Send);
+
+/// Consumes the records of one run. Its components work in parallel.
 pub(crate) struct Recorder<'a> {
     experiment: &'a Experiment,
     totals: Totals<'a>,
-    messages: Messages<'a>,
+    lookups: Lookups<'a>,
+    messages: Messages,
+    /// Whether single slices are condensed. Totals that arrive as such always go to the condenser.
+    is_condensed: bool,
+    condenser: Condenser,
     digest: Digest,
 }
 
@@ -65,9 +77,17 @@ impl<'a> Recorder<'a> {
         Ok(Self {
             experiment,
             totals,
-            messages: Messages::new(experiment),
+            lookups: Lookups::new(experiment),
+            messages: Messages::default(),
+            is_condensed: experiment.is_condensed(),
+            condenser: Condenser::default(),
             digest: Digest::default(),
         })
+    }
+
+    /// Makes the recorder give every message a row, however many there are.
+    pub fn with_all_rows(self) -> Self {
+        Self { is_condensed: false, ..self }
     }
 
     /// Returns references to the records of successive `epochs`, sorted by time and node within
@@ -81,31 +101,76 @@ impl<'a> Recorder<'a> {
         epochs.iter().flatten().for_each(|piece| records.extend(piece));
         let mut rest = records.as_mut_slice();
         let slices = Vec::from_iter(epochs.iter().map_while(|it| rest.split_off_mut(..length(it))));
-        slices.into_par_iter().for_each(|slice| slice.par_sort_by_key(|it| (it.at, it.node)));
+        slices.into_par_iter().for_each(sort_epoch);
         records
     }
 
     /// Writes `records`, which must be in the order that [`Self::sort`] gives.
-    pub fn write(&mut self, records: &[&Record]) -> Result<(), Error> {
-        let Self { experiment, totals, messages, digest } = self;
+    pub fn write(&mut self, records: &[&Record], log: Log<'_>) -> Result<(), Error> {
+        let Self { condenser, lookups, digest, .. } = self;
+        if self.is_condensed {
+            let add_to_digest = |records: &[&Record], times: &_| digest.add(records, times);
+            let Remainder { records, totals } = condenser.condense(records, lookups, add_to_digest);
+            let records = Vec::from_iter(records.iter().map(AsRef::as_ref));
+            rayon::join(|| self.write_rows(&records, &totals, false), || log(&records, &totals)).0
+        } else {
+            let all = records.par_iter().with_min_len(RECORDS_PER_TASK).copied();
+            let of_slices: Vec<_> =
+                all.filter(|it| matches!(it.event, Event::SlicesEnded(_))).collect();
+            let totals = condenser.condense(&of_slices, lookups, |_, _| {}).totals;
+            rayon::join(|| self.write_rows(records, &totals, true), || log(records, &totals)).0
+        }
+    }
+
+    /// Writes the rows of `records` and of the totals of `slices`, and adds both to the summary.
+    fn write_rows(
+        &mut self,
+        records: &[&Record],
+        slices: &SliceTotals,
+        adds_to_digest: bool,
+    ) -> Result<(), Error> {
+        let Self { experiment, totals, lookups, messages, digest, .. } = self;
         let (fabric, writer) = (totals.fabric, totals.writer);
+        slices.count(&mut totals.summary);
         let of_messages = || {
-            let pairs = messages.pair(records);
-            let write = || messages.write(records, &pairs, writer);
-            let written = rayon::join(write, || digest.add(records, &pairs)).0;
-            written.map(|()| messages::unsent_legs(&pairs, fabric))
+            let times = messages.pair(records, fabric);
+            let hash = || {
+                if adds_to_digest {
+                    digest.add(records, &times.delivered);
+                }
+                times.unsent_legs(records, fabric)
+            };
+            let (written, legs) = rayon::join(|| times.write(records, lookups, writer), hash);
+            written.map(|()| legs)
         };
-        let totalled = || records.iter().try_for_each(|record| totals.write(record));
-        let direct = || {
-            direct_rows::write(records, fabric, writer)?;
-            operations::write(records, experiment, writer)
-        };
-        let others = || rayon::join(totalled, direct);
-        let (messages, (totalled, direct)) = rayon::join(of_messages, others);
-        let legs = messages?;
-        totalled.and(direct)?;
+        let direct = || direct_rows::write(records, experiment, writer);
+        let ((legs, totalled), (direct, of_slices)) = rayon::join(
+            || rayon::join(of_messages, || totals.write_all(records)),
+            || rayon::join(direct, || slices.write(lookups, writer)),
+        );
+        let legs = totalled.and(direct).and(of_slices).and(legs)?;
+        if legs.is_empty() {
+            return Ok(());
+        }
         // Unfinished messages come only in a run's last records, so this order is the same in every placement.
-        if legs.is_empty() { Ok(()) } else { self.write(&Vec::from_iter(&legs)) }
+        self.write_rows(&Vec::from_iter(&legs), &SliceTotals::default(), true)
+    }
+
+    /// Returns the state that a checkpoint needs besides its [`Log`].
+    pub fn save(&self) -> Vec<u8> {
+        postcard::to_stdvec(&(&self.digest, &self.condenser)).expect("the state is plain data")
+    }
+
+    /// Takes over a state from [`Self::save`], and returns whether it was valid.
+    pub fn restore(&mut self, state: &[u8]) -> bool {
+        let Ok(restored) = postcard::from_bytes(state) else { return false };
+        (self.digest, self.condenser) = restored;
+        self.digest.is_valid()
+    }
+
+    /// Writes the rows of one entry of a [`Log`] again.
+    pub fn replay(&mut self, records: &[&Record], slices: &SliceTotals) -> Result<(), Error> {
+        self.write_rows(records, slices, false)
     }
 
     /// Returns the cycles of pauses on which a watchdog has acted. All records must have been written.
@@ -113,8 +178,16 @@ impl<'a> Recorder<'a> {
         std::mem::take(&mut self.totals.cycles).into_cycles(self.totals.fabric)
     }
 
-    /// Completes the `watchdog` table with the `reports` on those cycles, and with the storms.
+    /// Completes the tables: `watchdog` with the `reports` on those cycles and with the storms, and the others
+    /// with the totals that are still open.
     pub fn write_cycles(&mut self, reports: &Reports) -> Result<(), Error> {
+        let mut condenser = std::mem::take(&mut self.condenser);
+        let Remainder { records, totals } = condenser.drain();
+        self.replay(&Vec::from_iter(records.iter().map(AsRef::as_ref)), &totals)?;
+        let Totals { writer, summary, .. } = &mut self.totals;
+        if self.is_condensed || summary.condensed.is_some() {
+            condenser.finish(&self.lookups, writer, summary)?;
+        }
         self.totals.write_cycles(reports)
     }
 
@@ -194,5 +267,21 @@ impl<'a> Recorder<'a> {
             diagnosis: lines,
             ..summary
         }
+    }
+}
+
+/// Sorts the records of one epoch by time and node, and keeps the order of ties. Sorting keys that hold each
+/// record's position is several times faster than following references for every comparison.
+fn sort_epoch(records: &mut [&Record]) {
+    let key = |(position, record): (usize, &&Record)| {
+        let place = u64::from(record.node.0) << u32::BITS | position as u64;
+        u128::from(record.at.elapsed().as_picos()) << u64::BITS | u128::from(place)
+    };
+    let unsorted = records.to_vec();
+    let mut keys: Vec<_> =
+        unsorted.par_iter().enumerate().with_min_len(RECORDS_PER_TASK).map(key).collect();
+    keys.par_sort_unstable();
+    for (record, key) in records.iter_mut().zip(keys) {
+        *record = unsorted[key as u32 as usize];
     }
 }

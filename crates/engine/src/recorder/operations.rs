@@ -1,27 +1,31 @@
-//! Writes the `operations` table. A record holds only an operation's place and times, and the rest
+//! Makes the rows of the `operations` table. A record holds only an operation's place and times, and the rest
 //! of its row is looked up in the job.
+
+use std::sync::Arc;
 
 use fabric_model::Experiment;
 use fabric_model::record::{Ending, Event, OperationRecord, Record};
 use fabric_model::units::Time;
 use fabric_model::workload::LoadKind;
 use fabric_model::workload::job::OpKind;
-use fabric_records::{Error, OperationKind, OperationRow, RunWriter};
+use fabric_records::{OperationKind, OperationRow};
+use rustc_hash::FxHashMap;
 
 use super::messages::outcome;
 
-pub(super) fn write(
-    records: &[&Record],
-    experiment: &Experiment,
-    writer: &RunWriter,
-) -> Result<(), Error> {
-    if !experiment.fabric.loads.iter().any(|load| matches!(load.kind, LoadKind::Job(_))) {
-        return Ok(());
-    }
-    writer.extend(records.iter().filter_map(|record| row(record, experiment)))
+/// The texts of some rows. Rows that share one copy of a text are quicker to make and to write.
+#[derive(Default)]
+pub(super) struct Words<'a> {
+    names: FxHashMap<&'a str, Arc<str>>,
+    collectives: FxHashMap<u8, Arc<str>>,
 }
 
-fn row(Record { at, node, event }: &Record, experiment: &Experiment) -> Option<OperationRow> {
+pub(super) fn row<'a>(
+    Record { at, node, event }: &Record,
+    experiment: &'a Experiment,
+    Words { names, collectives }: &mut Words<'a>,
+) -> Option<OperationRow> {
+    let mut shared = |text: &'a str| names.entry(text).or_insert_with(|| text.into()).clone();
     let Event::OperationEnded(record) = event else { return None };
     let OperationRecord { rank, iteration, index, ending, .. } = **record;
     let load = &experiment.fabric.loads[record.load as usize];
@@ -39,17 +43,18 @@ fn row(Record { at, node, event }: &Record, experiment: &Experiment) -> Option<O
         OpKind::Write { is_blocking: false, .. } => (OperationKind::AsyncWrite, None, None),
     };
     let ids = job.ids_of(load, iteration, rank, index);
-    let tag = || experiment.tags[job.tag(load, op.traffic).0 as usize].as_str().into();
+    let tag = || experiment.tags[job.tag(load, op.traffic).0 as usize].as_str();
     Some(OperationRow {
         job: record.load,
         rank,
         host: node.0,
         iteration,
         index,
-        name: op.name.as_str().into(),
+        name: shared(op.name.as_str()),
         kind,
-        collective: collective.map(|operation| operation.to_string().into()),
-        tag: ids.is_some().then(tag),
+        collective: collective
+            .map(|it| collectives.entry(it as u8).or_insert_with(|| it.to_string().into()).clone()),
+        tag: ids.is_some().then(|| shared(tag())),
         communicator: slot.map(|slot| programs.communicator(rank, slot)),
         bytes: op.kind.bytes().0,
         first_id: ids.as_ref().map(|ids| ids.start),

@@ -10,7 +10,9 @@ use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::{Bytes, Time};
 use fabric_model::workload::Message;
 use fabric_records::{self as rows, Error, RunWriter, Summary};
+use rayon::prelude::*;
 
+use super::RECORDS_PER_TASK;
 use super::diagnosis::StallDiagnosis;
 use crate::deadlock::CycleFinder;
 
@@ -38,9 +40,23 @@ pub(super) struct Totals<'a> {
 }
 
 impl Totals<'_> {
+    /// Adds `records` to the totals. Those of delivered messages are by far the most, and are counted in
+    /// parallel.
+    pub fn write_all(&mut self, records: &[&Record]) -> Result<(), Error> {
+        let parts: Vec<_> = records.par_chunks(RECORDS_PER_TASK).map(count_delivered).collect();
+        for (delivered, bytes, others) in parts {
+            let counts = &mut self.summary.messages;
+            counts.total = counts.total.saturating_add(delivered);
+            counts.delivered = counts.delivered.saturating_add(delivered);
+            counts.delivered_bytes = counts.delivered_bytes.saturating_add(bytes);
+            others.into_iter().try_for_each(|record| self.write(record))?;
+        }
+        Ok(())
+    }
+
     /// Adds `record` to the totals and writes its row, unless its table is one that `messages` or
     /// `direct_rows` writes.
-    pub fn write(&mut self, record: &Record) -> Result<(), Error> {
+    fn write(&mut self, record: &Record) -> Result<(), Error> {
         let (at, at_ns, node) = (record.at, record.at.as_nanos(), record.node);
         self.cycles.observe(record, self.fabric);
         match record.event {
@@ -69,7 +85,8 @@ impl Totals<'_> {
             Event::Dropped { port, priority, src, dst, cause } => {
                 let is_lossless = self.fabric.settings.priorities.lossless.contains(priority);
                 let (node, port, priority) = (node.0, port.number(), priority.into());
-                let (src, dst, cause) = (src.0, dst.0, self.count_drop(cause, is_lossless));
+                let (src, dst, cause) = (src.0, dst.0, drop_cause(cause));
+                self.summary.drops.add(cause, is_lossless, 1);
                 self.writer.push(rows::DropRow { at_ns, node, port, priority, src, dst, cause })
             }
             Event::QpMoved { qp, port, entropy } => {
@@ -103,35 +120,12 @@ impl Totals<'_> {
         let counts = &mut self.summary.messages;
         counts.total = counts.total.saturating_add(1);
         match ending {
-            Ending::Acked => {
-                counts.delivered += 1;
-                counts.delivered_bytes = counts.delivered_bytes.saturating_add(message.bytes.0);
-            }
+            Ending::Acked => unreachable!("delivered messages are counted together"),
             Ending::Failed => counts.failed += 1,
             Ending::Unfinished(waiting) => {
                 self.diagnosis.add_message(src, message, waiting, &self.fabric.topology)
             }
         }
-    }
-
-    fn count_drop(&mut self, cause: DropCause, is_lossless: bool) -> rows::DropCause {
-        let drops = &mut self.summary.drops;
-        let (count, cause) = match cause {
-            DropCause::Overflow => (&mut drops.overflow, rows::DropCause::Overflow),
-            DropCause::Lossy => (&mut drops.lossy, rows::DropCause::Lossy),
-            DropCause::CrashedOrCut => (&mut drops.crashed_or_cut, rows::DropCause::CrashedOrCut),
-            DropCause::Watchdog => (&mut drops.watchdog, rows::DropCause::Watchdog),
-            DropCause::Ttl => (&mut drops.ttl, rows::DropCause::Ttl),
-            DropCause::LinkError => (&mut drops.link_error, rows::DropCause::LinkError),
-        };
-        // The counts that bear on promise 1 (no loss on lossless priorities) include only lossless
-        // packets.
-        if is_lossless || matches!(cause, rows::DropCause::Lossy | rows::DropCause::LinkError) {
-            *count += 1;
-        } else {
-            *drops.lossy_to_faults.get_or_insert(0) += 1;
-        }
-        cause
     }
 
     fn write_trims(&mut self, node: NodeId, trims: &Trims) -> Result<(), Error> {
@@ -203,6 +197,37 @@ impl Totals<'_> {
             name,
             server,
         })
+    }
+}
+
+/// Returns how many messages `records` report as delivered, their payload, and the records that may bear
+/// on other totals.
+fn count_delivered<'r>(records: &[&'r Record]) -> (u64, u64, Vec<&'r Record>) {
+    let (mut delivered, mut bytes, mut others) = (0, 0u64, Vec::new());
+    for &record in records {
+        match record.event {
+            Event::Ended { message, ending: Ending::Acked, .. } => {
+                delivered += 1;
+                bytes = bytes.saturating_add(message.bytes.0);
+            }
+            Event::Delivered { .. }
+            | Event::Held { .. }
+            | Event::Cleared { .. }
+            | Event::BackedOff { .. } => {}
+            _ => others.push(record),
+        }
+    }
+    (delivered, bytes, others)
+}
+
+pub(super) fn drop_cause(cause: DropCause) -> rows::DropCause {
+    match cause {
+        DropCause::Overflow => rows::DropCause::Overflow,
+        DropCause::Lossy => rows::DropCause::Lossy,
+        DropCause::CrashedOrCut => rows::DropCause::CrashedOrCut,
+        DropCause::Watchdog => rows::DropCause::Watchdog,
+        DropCause::Ttl => rows::DropCause::Ttl,
+        DropCause::LinkError => rows::DropCause::LinkError,
     }
 }
 

@@ -105,7 +105,10 @@ fn an_impossible_checkpoint_is_ignored_though_its_hashes_are_right() {
     let larger = two_messages().set("switch.buffer", "1GB").experiment().fabric;
     let mut inflated = valid.clone();
     inflated[2].1 = bytes((Node::new(&larger, NodeId(2), Workload::default()), vec![(); 0]));
-    let (no_records, malformed) = (bytes(vec![(); 0]), bytes(vec![record_of_unknown_node()]));
+    let entry = |records: Vec<_>| bytes((records, vec![(); 0], vec![(); 0]));
+    let (no_records, malformed) = (entry(Vec::new()), entry(vec![record_of_unknown_node()]));
+    // Every count and length in the state of a new recorder is zero.
+    let recorder = vec![0_u8; 1024];
     for (until, log, nodes, is_accepted) in [
         (at(100), vec![&no_records], &valid[..], true),
         (Time::NEVER, vec![&no_records], &valid[..], false),
@@ -128,7 +131,7 @@ fn an_impossible_checkpoint_is_ignored_though_its_hashes_are_right() {
             hash
         };
         let (log, nodes) =
-            (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes(nodes))]);
+            (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes((nodes, &recorder)))]);
         let from = if until == at(300) { at(200) } else { Time::ZERO };
         let barrier = (from, until, ProgressCounters::default(), Time::ZERO, 0_u64, None::<()>);
         let manifest = put(&bytes(("key", barrier, std::time::Duration::MAX, log, nodes)));

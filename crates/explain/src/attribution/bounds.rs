@@ -7,6 +7,7 @@ use super::Context;
 use super::demand::{
     DeliveryDemand, IterationDemand, Limit, MinTime, StorageDemand, Transfer, throughput_bound,
 };
+use super::planned_bounds::iteration_demand;
 
 /// For any iteration of `load`. They all send the same. A late rank is sure to hold up only a
 /// job's very first iteration, so it counts only if the metric `needs_first_alone`.
@@ -15,12 +16,27 @@ pub(super) fn iteration(
     load: &Load,
     needs_first_alone: bool,
 ) -> Result<MinTime, Error> {
-    let mut demand = IterationDemand::default();
-    cx.run_index.records.messages.for_each(|message| {
-        if load.operation_of(message.id) == Some(0) {
-            demand.add(&cx.cuts, Transfer::of_row(message));
-        }
-    })?;
+    let (records, mut demand) = (cx.run_index.records, IterationDemand::default());
+    if cx.run_index.summary.condensed.is_none() {
+        records.messages.for_each(|message| {
+            if load.operation_of(message.id) == Some(0) {
+                demand.add(&cx.cuts, Transfer::of_row(message));
+            }
+        })?;
+    } else if let Some(given) = cx.owner(load.first_id)
+        && let iteration = cx.job_of(load.first_id).map_or(0, |(.., iteration)| iteration)
+        && let Some(planned) = iteration_demand(&cx.cuts, given, iteration)
+    {
+        demand = planned;
+    } else {
+        records.transfers.for_each(|it| {
+            if load.operation_of(it.last_id) == Some(0) && it.id >= load.first_id {
+                demand.add(&cx.cuts, Transfer::of_row(&it.as_message()));
+            }
+        })?;
+        // A transfer is many steps, so only its bytes bound the time.
+        return Ok(demand.min_time(&cx.cuts));
+    }
     Ok(match (cx.job_of(load.first_id), &load.kind) {
         (Some((given, _, iteration)), LoadKind::Collective { .. }) => {
             demand.min_time_of_collective(&cx.cuts, given, iteration, needs_first_alone)
@@ -32,7 +48,7 @@ pub(super) fn iteration(
 /// For a percentile of the reads or writes of `load`.
 pub(super) fn storage(cx: &Context, load: &Load, percent: f64) -> Result<MinTime, Error> {
     let mut demand = StorageDemand::new(load.kind == LoadKind::Reads);
-    cx.run_index.records.messages.for_each(|message| {
+    cx.run_index.records.messages.except_slices().for_each(|message| {
         // The checkpoints of a job of programs share their range of ids with its other messages.
         let is_own = *message.tag == *load.tag;
         if let Some(number) = load.operation_of(message.id).filter(|_| is_own) {

@@ -123,6 +123,15 @@ impl<'a> Context<'a> {
         self.jobs_tags.get(tag).is_some_and(|tags| tags.contains(&own))
     }
 
+    /// Whether `message` stands for slices of which the run has kept only totals.
+    pub fn lacks_rows(&self, message: &fabric_records::MessageRow) -> bool {
+        self.run_index.summary.condensed.is_some()
+            && message.acked_ns.is_some()
+            && self
+                .owner(message.id)
+                .is_some_and(|it| it.launch_of(MessageId(message.id)).is_some())
+    }
+
     /// Whether a message is a block of a storage write or of a checkpoint.
     pub fn is_write(&self, id: u64) -> bool {
         self.owner(id).is_some_and(|load| match load.kind {

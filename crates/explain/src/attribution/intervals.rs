@@ -8,7 +8,7 @@ use fabric_measure::{
     blocking_checkpoints, compute_between, delivered_ns, samples, share, slowdown,
 };
 use fabric_model::random::Random;
-use fabric_records::{Error, Load, LoadKind, MessageRow};
+use fabric_records::{Error, Load, LoadKind, MessageRow, Records};
 use itertools::Itertools;
 use rustc_hash::FxHashMap;
 
@@ -28,6 +28,7 @@ const MIN_INCAST_MESSAGES: usize = 8;
 const MIN_HOSTS_FOR_LATENESS: usize = 4;
 
 /// Something whose time counts towards a metric.
+#[derive(Clone)]
 pub(super) struct MeasuredInterval {
     /// The message that ended it, or the first that failed.
     pub last: MessageRow,
@@ -144,18 +145,22 @@ fn operations_by_load(
             groups.entry((load.first_id, number)).or_default().add(message);
         }
     };
-    let messages = &cx.run_index.records.messages;
+    let Records { messages, transfers, .. } = cx.run_index.records;
+    let is_storage = storage_percentile(miss.requirement.metric).is_some();
+    let messages = if is_storage { messages.except_slices() } else { messages };
+    let mut of_transfers = FxHashMap::default();
+    transfers.for_each(|transfer| add(&mut of_transfers, &transfer.as_message()))?;
     let parts = cx.row_source.each(&Vec::from_iter(0..messages.group_count()), |&part| {
         let mut groups = FxHashMap::default();
         messages.group(part)?.iter().for_each(|message| add(&mut groups, message));
         Ok(groups)
     })?;
     let mut groups = BTreeMap::<_, Group>::new();
-    for (key, part) in parts.into_iter().flatten() {
+    for (key, part) in parts.into_iter().flatten().chain(of_transfers) {
         groups.entry(key).or_default().merge(part);
     }
     let mut by_load = BTreeMap::<_, Vec<_>>::new();
-    let first_ranks = FirstRanks::of(cx.run_index.summary, messages, Some(cx.fabric))?;
+    let first_ranks = FirstRanks::of(cx.run_index.summary, cx.run_index.records, Some(cx.fabric))?;
     for (operation @ (first_id, _), mut group) in groups {
         group.first_start_ns = group.first_start_ns.map(|it| first_ranks.began_ns(operation, it));
         by_load.entry(first_id).or_default().push(group);
@@ -329,7 +334,7 @@ pub(super) fn whole_run(cx: &Context, miss: &Miss) -> Result<Vec<MeasuredInterva
     let tag = miss.requirement.load.as_deref();
     let mut all = Group::default();
     let mut first_starts = FxHashMap::default();
-    cx.run_index.records.messages.for_each(|message| {
+    cx.run_index.records.for_each_message_or_transfer(|message| {
         if cx.is_under(&message.tag, tag) {
             all.add(message);
             let first_ns = first_starts.entry(message.src).or_insert(u64::MAX);

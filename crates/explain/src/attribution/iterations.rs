@@ -220,6 +220,10 @@ fn communication_costs<'a>(
     let steps = sample_by_weight(steps.collect(), MAX_STEPS);
     let (mut costs, mut intervals) = (Costs::default(), Vec::new());
     for (&(step, time_ns), last) in steps.iter().zip(last_messages(cx, &steps)?) {
+        if last.is_none() && cx.run_index.summary.condensed.is_some() {
+            costs.add(Cause::Unknown, time_ns, || super::WITHOUT_ROWS.to_owned());
+            continue;
+        }
         let end = last.as_ref().and_then(|last| end_for(step, last));
         let end_ns = end.map_or(0, |(end_ns, _)| end_ns).max(step.from_ns);
         let weight_per_ns = time_ns / (step.until_ns - step.from_ns) as f64;
@@ -275,7 +279,7 @@ fn end_for(step: &Step, message: &MessageRow) -> Option<(u64, bool)> {
 fn of_unfinished(cx: &Context, job: &JobIterations) -> Result<Breakdown, Error> {
     let intervals =
         intervals::undelivered_among(cx, |message| job.load.operation_of(message.id).is_some())?;
-    let whole = time_of(&intervals, "an iteration");
+    let whole = time_of(cx, &intervals, "an iteration");
     Ok(Breakdown { costs: time_shares(cx, &intervals)?, whole, ..Breakdown::default() })
 }
 
@@ -293,7 +297,7 @@ fn of_repeated_collective(cx: &Context, miss: &Miss) -> Result<Breakdown, Error>
     if miss.figure.is_infinite() {
         let collective = of_operations(cx, &Miss { requirement, figure, ..*miss }, load)?;
         if collective.costs.total() == 0.0 && checkpoints_ns.is_infinite() {
-            let whole = time_of(&checkpoints, "a checkpoint");
+            let whole = time_of(cx, &checkpoints, "a checkpoint");
             return Ok(Breakdown {
                 costs: time_shares(cx, &checkpoints)?,
                 whole,

@@ -55,6 +55,10 @@ use usage::Query;
 /// The most transfers whose links are examined for one requirement.
 const MAX_TRANSFERS: usize = 64;
 
+/// What is said of a wait for slices that have no rows.
+const WITHOUT_ROWS: &str = "The run is condensed, so it does not show what single slices waited for. \
+                            `fabric-bench explain --slices` makes their rows again.";
+
 /// A requirement that a run missed.
 pub(crate) struct Miss<'a> {
     requirement: &'a Requirement,
@@ -172,11 +176,11 @@ fn analyse(cx: &Context, miss: &Miss) -> Result<Breakdown, Error> {
                 None => time_shares(cx, &intervals)?,
             };
             let bound = Some(least.into_limit());
-            Ok(Breakdown { bound, ..unbounded(costs, &time_of(&intervals, "the run")) })
+            Ok(Breakdown { bound, ..unbounded(costs, &time_of(cx, &intervals, "the run")) })
         }
         SlowdownP50 | SlowdownP99 => {
             let intervals = intervals::near_slowdown(cx, miss)?;
-            let whole = time_of(&intervals, "a message with about that slowdown");
+            let whole = time_of(cx, &intervals, "a message with about that slowdown");
             Ok(unbounded(time_shares(cx, &intervals)?, &whole))
         }
         Throughput => {
@@ -245,7 +249,7 @@ fn of_operations(
     let whole = if is_storage && miss.figure.is_finite() {
         format!("the {} that {noun} takes", Nanos(miss.figure))
     } else {
-        time_of(&intervals, noun)
+        time_of(cx, &intervals, noun)
     };
     Ok(Breakdown { costs, whole, bound, job: load.job })
 }
@@ -276,9 +280,12 @@ fn mean_time_ns(intervals: &[MeasuredInterval]) -> f64 {
 }
 
 /// "the 57 ms that an iteration takes".
-fn time_of(intervals: &[MeasuredInterval], noun: &str) -> String {
+fn time_of(cx: &Context, intervals: &[MeasuredInterval], noun: &str) -> String {
     if intervals.iter().any(|it| fabric_measure::delivered_ns(&it.last).is_none()) {
         return "the time for which messages that were never delivered were held up".to_owned();
+    }
+    if intervals.iter().any(|it| cx.lacks_rows(&it.last)) {
+        return format!("the time that {noun} takes");
     }
     format!("the {} that {noun} takes", Nanos(mean_time_ns(intervals)))
 }
@@ -287,8 +294,13 @@ fn time_of(intervals: &[MeasuredInterval], noun: &str) -> String {
 fn time_shares(cx: &Context, intervals: &[MeasuredInterval]) -> Result<Costs, Error> {
     let total_weight: f64 = intervals.iter().map(|it| it.weight).sum();
     let mut shares = Costs::default();
+    let (condensed, intervals): (Vec<_>, Vec<_>) =
+        intervals.iter().cloned().partition(|it| cx.lacks_rows(&it.last));
+    for interval in condensed {
+        shares.add(Cause::Unknown, interval.weight / total_weight, || WITHOUT_ROWS.to_owned());
+    }
     let mut waits = Vec::new();
-    for (interval, path) in intervals.iter().zip(critical_path::follow(cx, intervals)?) {
+    for (interval, path) in intervals.iter().zip(critical_path::follow(cx, &intervals)?) {
         let share_per_ns = interval.weight / total_weight / interval.time_ns.max(1.0);
         shares.add_scaled(&path.costs, share_per_ns);
         waits.extend(

@@ -42,6 +42,24 @@ struct Planned<'a> {
     key: &'a MetricKey,
 }
 
+/// Returns the collectives and sends of one `iteration`, unless they have too many messages.
+pub(super) fn iteration_demand(
+    cuts: &Cuts,
+    load: &Load,
+    iteration: u32,
+) -> Option<IterationDemand> {
+    let launches = load.launches(iteration);
+    let messages: f64 = launches.iter().map(|launch| launch.plan.volume().messages).sum();
+    if messages > MAX_MESSAGES as f64 {
+        return None;
+    }
+    let mut demand = IterationDemand::default();
+    for launch in launches {
+        launch.for_each_message(|src, it| demand.add(cuts, Transfer::of(src, &it)));
+    }
+    Some(demand)
+}
+
 impl Planned<'_> {
     fn covers(&self, tag: TagId) -> bool {
         self.key.load.as_ref().is_none_or(|own| *own == self.experiment.tags[tag.0 as usize])
@@ -76,7 +94,8 @@ impl Planned<'_> {
                     busiest.0 - 1.0,
                     format!("one rank alone computes for {busiest}."),
                 );
-                let network = self.iteration(load, 0).map(|it| limit(it.min_time(&self.cuts)));
+                let network =
+                    iteration_demand(&self.cuts, load, 0).map(|it| limit(it.min_time(&self.cuts)));
                 Some(network.filter(|it| it.figure > compute.figure).unwrap_or(compute))
             }
             (Throughput, LoadKind::Background(_)) => {
@@ -103,26 +122,12 @@ impl Planned<'_> {
         Some(demand.min_time(&self.cuts, storage_percentile(self.key.metric)?))
     }
 
-    /// Returns the collectives and sends of one `iteration`, unless they have too many messages.
-    fn iteration(&self, load: &Load, iteration: u32) -> Option<IterationDemand> {
-        let launches = load.launches(iteration);
-        let messages: f64 = launches.iter().map(|launch| launch.plan.volume().messages).sum();
-        if messages > MAX_MESSAGES as f64 {
-            return None;
-        }
-        let mut demand = IterationDemand::default();
-        for launch in launches {
-            launch.for_each_message(|src, it| demand.add(&self.cuts, Transfer::of(src, &it)));
-        }
-        Some(demand)
-    }
-
     /// Returns the least time of any iteration at the job's largest size.
     fn collective(&self, load: &Load, job: &Collective) -> Option<MinTime> {
         let is_alone = job.iterations() == 1 || self.key.metric == Metric::BusBandwidthMin;
         let needs_first_alone = is_alone && self.starts_as_planned();
         let iteration = first_at_largest_size(job);
-        let demand = self.iteration(load, iteration)?;
+        let demand = iteration_demand(&self.cuts, load, iteration)?;
         Some(demand.min_time_of_collective(&self.cuts, load, iteration, needs_first_alone))
     }
 

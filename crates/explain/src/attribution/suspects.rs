@@ -35,7 +35,7 @@ pub(super) fn of(
     };
     let other_loads = tag.and_then(|tag| other_loads(cx, metric, tag, job));
     let mut pairs = FxHashSet::default();
-    cx.run_index.records.messages.for_each(|message| {
+    cx.run_index.records.for_each_message_or_transfer(|message| {
         if message.uses_network() && cx.is_under(&message.tag, tag) {
             pairs.insert((message.src, message.dst));
         }

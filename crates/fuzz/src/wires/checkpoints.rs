@@ -48,17 +48,20 @@ static TAKEN: LazyLock<Vec<Taken>> = LazyLock::new(|| {
 });
 
 /// Corrupts everything in a checkpoint but the nodes' own state. The manifest, the log and the list
-/// of nodes each have a forger, and a fourth damages the bytes of the files.
+/// of nodes with the recorder's state each have a forger, and a fourth damages the bytes of the files.
 fn checkpoint(input: &[u8]) {
     let (choice, mut forgers) = forgers(input, 4);
     let taken = &TAKEN[choice % TAKEN.len()];
-    let genuine: Vec<Snapshot> = postcard::from_bytes(&taken.nodes).unwrap();
+    let (genuine, recorder): (Vec<Snapshot>, Vec<u8>) = postcard::from_bytes(&taken.nodes).unwrap();
     let places: Vec<_> = (0_usize..).zip(&genuine).map(|(place, &(id, _))| (id, place)).collect();
     let places = forgers[2].forge(&postcard::to_stdvec(&places).unwrap());
     let places: Vec<(u32, usize)> = postcard::from_bytes(&places).unwrap_or_default();
     let own = |id| genuine.iter().find(|it| it.0 == id).unwrap_or(&genuine[0]);
     let nodes: Vec<_> = places.into_iter().map(|(id, _)| (id, &own(id).1)).collect();
-    let (log, nodes) = (forgers[1].forge(&taken.log), postcard::to_stdvec(&nodes).unwrap());
+    let (log, nodes) = (
+        forgers[1].forge(&taken.log),
+        postcard::to_stdvec(&(nodes, forgers[2].forge(&recorder))).unwrap(),
+    );
     let store = taken.with(log, nodes, |manifest| forgers[0].forge(manifest));
     for hash in store.order.lock().unwrap().iter() {
         let mut blobs = store.blobs.lock().unwrap();

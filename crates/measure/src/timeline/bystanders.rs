@@ -1,6 +1,6 @@
 //! The throughput of each message of the victims, the controls, or other traffic on the side.
 
-use fabric_records::{Error, LoadKind, Outcome, Records, Sorted, Summary};
+use fabric_records::{Error, Load, LoadKind, Outcome, Records, Sorted, Summary};
 use serde::Serialize;
 
 use super::{Series, rounded};
@@ -55,7 +55,16 @@ pub fn of(summary: &Summary, records: &Records) -> Result<Vec<Bystanders>, Error
     tags.sort_by_key(|&tag| (tag != "victim", tag != "control", tag));
     tags.dedup();
     tags.truncate(TAGS_SHOWN);
-    let (messages, mut position) = (&records.messages, 0);
+    let shares_a_tag = |load: &Load| match &load.kind {
+        LoadKind::Job { tags: own, .. } => {
+            own.iter().chain([&load.tag]).any(|it| tags.contains(&&**it))
+        }
+        LoadKind::Collective { .. } => tags.contains(&&*load.tag),
+        _ => false,
+    };
+    let has_slices = summary.loads.iter().any(shares_a_tag);
+    let messages = if has_slices { &records.messages } else { records.messages.except_slices() };
+    let mut position = 0;
     let mut points =
         Vec::from_iter(tags.iter().map(|_| messages.sorter().with_room_for(messages.len())));
     messages.for_each(|message| {

@@ -127,7 +127,7 @@ fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
 
 fn busy(host: u32, edges: &[u64], summary: &Summary, records: &Records) -> Result<Busy, Error> {
     let (mut busy, mut spans) = (Busy::new(), records.messages.sorter());
-    records.messages.for_each(|message| {
+    records.for_each_message_or_transfer(|message| {
         if message.dst == host && message.uses_network() {
             busy.entry(message.src).or_default();
             let until_ns =

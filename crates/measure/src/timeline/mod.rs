@@ -86,7 +86,11 @@ fn start_ns(
     let end_ns = summary.simulated_time_ns;
     let mut first_ns =
         annotations.iter().map(|annotation| annotation.from_ns).fold(end_ns, u64::min);
-    records.messages.for_each(|it| first_ns = first_ns.min(it.start_ns.unwrap_or(end_ns)))?;
+    let mut lower = |start_ns: Option<u64>| first_ns = first_ns.min(start_ns.unwrap_or(end_ns));
+    records
+        .messages
+        .summarise(|rows| rows.iter().filter_map(|it| it.start_ns).min(), &mut lower)?;
+    records.collectives.for_each(|totals| lower(totals.start_ns))?;
     Ok(if (end_ns / 2..end_ns).contains(&first_ns) { first_ns } else { 0 })
 }
 

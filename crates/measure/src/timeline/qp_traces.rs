@@ -69,7 +69,7 @@ pub fn of(
     })?;
     let mut first_messages = vec![None; shown.len()];
     if !shown.is_empty() {
-        records.messages.for_each(|message| {
+        records.for_each_message_or_transfer(|message| {
             if let Some(position) = shown.iter().position(|it| Some(it.3) == message.connection) {
                 first_messages[position]
                     .get_or_insert_with(|| (message.tag.clone(), message.priority));

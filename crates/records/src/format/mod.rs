@@ -16,8 +16,8 @@ pub(crate) mod columns;
 use serde::Deserialize;
 
 use crate::{
-    Load, LoadKind, MoveRow, OperationRow, PathRow, PortPriorityRow, QpTraceRow, Row, Summary,
-    TrimRow,
+    CollectiveRow, Load, LoadKind, MoveRow, OperationRow, PathRow, PortPriorityRow, QpTraceRow,
+    Row, SlowdownRow, Summary, TransferRow, TrimRow,
 };
 
 /// The format that this version writes. Raise it when a reader of the present one would misread a
@@ -43,6 +43,8 @@ pub(crate) fn number_in(json: &[u8]) -> Result<Option<u32>, String> {
 pub(crate) fn may_lack_table(table: &str, summary: &Summary) -> bool {
     let is_job = |load: &Load| matches!(load.kind, LoadKind::Job { .. });
     let would_be_empty = (table == PathRow::TABLE && summary.path_records.is_none())
+        || ([CollectiveRow::TABLE, TransferRow::TABLE, SlowdownRow::TABLE].contains(&table)
+            && summary.condensed.is_none())
         || (table == TrimRow::TABLE && summary.trimmed_packets == 0)
         || (table == OperationRow::TABLE && !summary.loads.iter().any(is_job));
     would_be_empty || [PortPriorityRow::TABLE, QpTraceRow::TABLE, MoveRow::TABLE].contains(&table)

@@ -12,6 +12,7 @@ use fabric_study::planned_beside;
 use fabric_verdict::Comparison;
 
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
+use crate::remake::with_all_rows;
 use crate::signals::Interrupts;
 
 #[derive(clap::Args)]
@@ -25,6 +26,9 @@ pub struct Args {
     /// verdict.json and report.html of a comparison's folder are updated
     #[arg(long, conflicts_with = "message")]
     causes: bool,
+    /// For condensed runs, simulate each again, to show what its single slices met
+    #[arg(long, conflicts_with_all = ["message", "causes"])]
+    slices: bool,
     /// The most threads for those reruns (default: every core)
     #[arg(long, value_name = "N", requires = "causes")]
     pub threads: Option<NonZeroUsize>,
@@ -43,6 +47,9 @@ pub fn explain(args: &Args) -> Outcome {
     match args.message {
         Some(id) => follow(id, &runs),
         None if args.causes => find_causes(args),
+        None if args.slices => runs.iter().try_fold(Exit::Done, |_, run| {
+            with_all_rows(run, None, |run| explain_runs(vec![run.clone()], &run.dir))
+        }),
         None => explain_runs(runs, &args.run),
     }
 }
@@ -94,13 +101,24 @@ fn explain_runs(mut runs: Vec<Run>, dir: &Path) -> Outcome {
 fn follow(id: u64, runs: &[Run]) -> Outcome {
     let mut is_found = false;
     for run in runs {
-        if measure::has_records(run).map_err(Failure::bad_input)?
-            && let Some(message_trace) =
-                MessageTrace::of_message(run, id).map_err(Failure::bad_input)?
-        {
-            is_found = true;
-            print_line(message_trace.text(&run.dir.display().to_string()) + "\n")?;
+        if !measure::has_records(run).map_err(Failure::bad_input)? {
+            continue;
         }
+        let mut print = |trace: Option<MessageTrace>| {
+            is_found |= trace.is_some();
+            trace.map_or(Ok(Exit::Done), |it| {
+                print_line(it.text(&run.dir.display().to_string()) + "\n")
+            })
+        };
+        let find = |run: &Run| MessageTrace::of_message(run, id).map_err(Failure::bad_input);
+        match find(run)? {
+            None if measure::Loads::of(&run.summary).owner(id).is_some()
+                && run.summary.condensed.is_some() =>
+            {
+                with_all_rows(run, None, |run| print(find(run)?))?
+            }
+            found => print(found)?,
+        };
     }
     let remedy = "`fabric-bench export RUN messages` lists the ids";
     let missing = || Failure::bad_input(format!("there is no message {id}; {remedy}"));

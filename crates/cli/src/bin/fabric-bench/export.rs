@@ -24,6 +24,9 @@ pub struct Args {
     /// that HPCC's simulator writes; nccl-tests, for the collectives in that layout; pcap, for a
     /// port's traffic; or perfetto, for a timeline
     table: String,
+    /// For a condensed run, give only the rows that it has stored, and do not simulate it again
+    #[arg(long)]
+    stored: bool,
     #[command(flatten)]
     file: FileArgs,
 }
@@ -69,21 +72,42 @@ fn parse_port(text: &str) -> Result<(String, Option<u16>), std::num::ParseIntErr
     Ok((node.to_owned(), port.map(str::parse).transpose()?))
 }
 
-pub fn export(Args { run, table, file }: &Args) -> Outcome {
+pub fn export(Args { run, table, stored, file }: &Args) -> Outcome {
     let run = crate::folders::one_run(run)?;
-    match table.as_str() {
-        "pcap" => file.capture(&run),
-        "perfetto" => file.timeline(&run),
+    let needs_slices = ["pcap", "perfetto", "hpcc-fct"].contains(&table.as_str());
+    if !stored && (needs_slices || run.summary.lacks_rows_of(table)) && file.suit(table) {
+        crate::remake::with_all_rows(&run, file.threads, |run| export_from(run, table, file))
+    } else {
+        export_from(&run, table, file)
+    }
+}
+
+fn export_from(run: &Run, table: &str, file: &FileArgs) -> Outcome {
+    match table {
+        "pcap" => file.capture(run),
+        "perfetto" => file.timeline(run),
         _ if *file != FileArgs::default() => {
             Err(Failure::bad_input("only pcap and perfetto take flags; tables are printed whole"))
         }
-        "counters" => counters(&run),
-        "nccl-tests" => nccl_tests(&run),
-        table => print_table(&run, table),
+        "counters" => counters(run),
+        "nccl-tests" => nccl_tests(run),
+        table => print_table(run, table),
     }
 }
 
 impl FileArgs {
+    /// Whether these are the flags that `table` needs. Wrong ones are refused without waiting for a run.
+    fn suit(&self, table: &str) -> bool {
+        match table {
+            "pcap" | "perfetto" => {
+                self.out.is_some()
+                    && self.span().is_ok()
+                    && self.port.is_some() == (table == "pcap")
+            }
+            _ => *self == Self::default(),
+        }
+    }
+
     fn capture(&self, run: &Run) -> Outcome {
         let missing = || Failure::bad_input("say which port to capture, as in --port leaf-0:1");
         let (name, port) = self.port.clone().ok_or_else(missing)?;
@@ -174,7 +198,7 @@ fn counters(run: &Run) -> Outcome {
 
 fn nccl_tests(run: &Run) -> Outcome {
     let fabric = fabric_measure::Setup::of(run).ok().map(|setup| setup.fabric);
-    let measure = |all: Tables| Traffic::of(&run.summary, &all.messages, fabric.as_ref());
+    let measure = |all: Tables| Traffic::of(&run.summary, &all, fabric.as_ref());
     let traffic = Tables::read(run).and_then(measure).map_err(Failure::bad_input)?;
     let text = fabric_report::nccl_tests(&traffic);
     print_line(

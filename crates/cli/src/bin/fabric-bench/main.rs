@@ -19,6 +19,7 @@ mod memory;
 mod messaging;
 mod progress;
 mod reference;
+mod remake;
 mod report;
 mod run;
 mod schemes;

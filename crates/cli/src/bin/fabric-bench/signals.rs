@@ -99,7 +99,7 @@ fn wait_out_grace(mut poll: impl FnMut() -> Option<Duration>) {
     }
 }
 
-/// Has a signal remove this unfinished file before it ends the command. The file is hidden, and may
+/// Has a signal remove this temporary file or folder before it ends the command. It is hidden, and may
 /// be large. If no thread can be had for that, a signal only ends the command.
 pub fn remove_on_signal(staged: &Path) {
     let (staged, (ready, is_ready)) = (staged.to_owned(), std::sync::mpsc::channel::<()>());
@@ -107,7 +107,7 @@ pub fn remove_on_signal(staged: &Path) {
         let signals = Signals::new(SIGNALS);
         drop(ready);
         if let Some(signal) = signals.ok().and_then(|mut signals| signals.forever().next()) {
-            _ = std::fs::remove_file(staged);
+            _ = std::fs::remove_file(&staged).or_else(|_| std::fs::remove_dir_all(&staged));
             _ = signal_hook::low_level::emulate_default_handler(signal);
         }
     });

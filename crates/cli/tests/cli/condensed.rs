@@ -1,0 +1,167 @@
+//! A run that keeps totals in place of its slices has the results of one that keeps every row.
+
+use std::cell::Cell;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use fabric_engine::{Placement, RunControl};
+use fabric_records::{MessageRow, Run};
+use fabric_study::{MeasuredRun, PreparedRun, Recovery};
+use serde_json::json;
+
+use crate::harness::{RunFolder, TestDir};
+use crate::random_scenario;
+
+/// A job and training with stragglers, among incasts that cause pauses, and with a link that fails.
+const MIXED: &str = r#"schemes = ["pfc-only"]
+servers = { count = 8, gpus = 4 }
+storage = { hosts = 8, attach = "own-leaves" }
+topology = { kind = "rail-optimised", servers_per_leaf = 4 }
+switch = { xoff = "60kB" }
+records = { queue_floor = "20kB", queue_interval = "5us" }
+requirements = { iteration_time = "under 1ms", bus_bandwidth = "over 900GB/s", read_p99 = "under 10us", paused_share = "under 1%", slowdown_p99 = "under 1.1x" }
+reads = [{ servers = "storage", clients = 8, count = 12, within = "10ms", bytes = "256KiB" }]
+faults = [{ kind = "link_down", a = "leaf-0", b = "spine-0", at = "4ms", for = "3ms" }]
+[[training]]
+ranks = 8
+placement = "random"
+collective = "broadcast"
+bytes = "1MiB"
+iterations = 12
+compute = "400us"
+stragglers = { ranks = 2, jitter = "200us" }
+[[jobs]]
+ranks = 16
+iterations = 8
+model = { parameters = 4e6, layers = 2, hidden = 256, sequence = 128 }
+parallelism = { tensor = 2, pipeline = 2, micro_batches = 2 }
+"#;
+const CONDENSE: &str = "--set records.max_slice_rows=0";
+
+fn open(folder: &RunFolder<'_>) -> Run {
+    Run::open(&folder.path("")).unwrap()
+}
+
+fn assert_same_results(whole: &Run, condensed: &Run) {
+    let [a, b] = [whole, condensed].map(|run| MeasuredRun::of(run).unwrap());
+    let totals = |MeasuredRun { summary: it, .. }: &MeasuredRun| {
+        (it.digest.clone(), it.messages, it.drops, it.trimmed_packets, it.pause)
+    };
+    assert_eq!(totals(&a), totals(&b));
+    assert_eq!(a.metrics, b.metrics);
+    assert_eq!(a.broken_promises, b.broken_promises);
+}
+
+#[test]
+fn a_condensed_run_has_the_same_digest_and_metrics_and_makes_its_rows_on_request() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    test_dir.call("run scenario.toml --threads 1 --out whole").exits(0);
+    test_dir.call(&format!("run scenario.toml --threads 3 --out o {CONDENSE}")).exits(0);
+    let [whole, run] = ["whole", "o"].map(|out| test_dir.run_folder(out, "pfc-only", 1));
+
+    assert_same_results(&open(&whole), &open(&run));
+    let summary = open(&run).summary;
+    let condensed = summary.condensed.unwrap();
+    assert!(summary.pause.frames > 0 && whole.summary().get("condensed").is_none());
+    assert_eq!(
+        Vec::from_iter(condensed.thinned_from_ns.keys().filter(|it| *it != "drops")),
+        ["paths", "queues", "transfers"]
+    );
+    let stored = run.export("messages --stored").lines().count() as u64 - 1;
+    assert!(stored < condensed.slices && stored + condensed.slices == summary.messages.total);
+    let judged = format!("the run's own check of {} messages", summary.messages.total);
+    test_dir.call("check o").exits(0).prints(&judged);
+
+    for table in ["messages", "paths", "nccl-tests"] {
+        assert!(run.export(table) == whole.export(table), "{table}");
+    }
+    let messages = Vec::from_iter(open(&whole).rows::<MessageRow>().unwrap().map(Result::unwrap));
+    let slice = messages.iter().find(|it| it.uses_network() && *it.tag == *"training").unwrap();
+    test_dir
+        .call(&format!("explain o --message {}", slice.id))
+        .exits(0)
+        .complains("simulated again");
+    test_dir.call("explain o --slices").exits(0).complains("simulated again");
+    let results = fabric_bench::Results::open(test_dir.path("o")).unwrap();
+    assert!(results.runs()[0].rows::<MessageRow>().unwrap().map(Result::unwrap).eq(messages));
+}
+
+#[test]
+fn rows_are_made_only_by_the_same_build_and_only_if_they_have_the_digest() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    test_dir.call(&format!("run scenario.toml --out o {CONDENSE}")).exits(0);
+    let run = test_dir.run_folder("o", "pfc-only", 1);
+    let doctor = |field: &str, value| {
+        let mut summary = run.summary();
+        *summary.pointer_mut(field).unwrap() = value;
+        run.doctor("summary.json", summary.to_string());
+    };
+
+    doctor("/digest", json!("0".repeat(64)));
+    test_dir
+        .call("export o/pfc-only/seed-1 messages")
+        .exits(3)
+        .complains("did not give its digest");
+    doctor("/build", json!("0123abcd"));
+    let stored = run.export("messages --stored");
+    test_dir
+        .call("export o/pfc-only/seed-1 messages")
+        .exits(3)
+        .prints(&stored)
+        .complains("only build 0123abcd");
+    test_dir.call("report o").exits(0);
+
+    doctor("/condensed/violations", json!({ "gaps": { "count": 2, "example": "message 7" } }));
+    test_dir.call("check o").exits(1).prints("gaps: 2, such as message 7");
+}
+
+#[test]
+fn a_condensed_run_that_is_resumed_has_the_same_tables() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    test_dir.call(&format!("run scenario.toml --threads 1 --out calm {CONDENSE}")).exits(0);
+    let [calm, folder] = ["calm", "o"].map(|out| test_dir.run_folder(out, "pfc-only", 1));
+    let scenario = fabric_measure::load_scenario(&open(&calm)).unwrap();
+
+    for attempt in 1.. {
+        let (barriers, should_stop) = (Cell::new(0), AtomicBool::new(false));
+        let on_progress =
+            |_| should_stop.store(barriers.replace(barriers.get() + 1) > 15, Ordering::Relaxed);
+        let control = RunControl { on_progress: &on_progress, should_stop: &should_stop };
+        let prepared = PreparedRun::new(&scenario, "pfc-only", 1).unwrap();
+        let prepared = prepared.with(Recovery { may_resume: true, ..Recovery::default() });
+        let run = prepared.run(
+            &test_dir.path("o/pfc-only/seed-1"),
+            &Placement::Threads(1 + attempt % 2),
+            &control,
+        );
+        if !run.unwrap().summary.can_resume() {
+            assert!(attempt > 3);
+            break;
+        }
+    }
+    folder.assert_same_result_as(&calm);
+    assert_eq!(folder.summary()["condensed"], calm.summary()["condensed"]);
+    for table in fabric_records::TABLES {
+        let hash = |run: &RunFolder<'_>| run.summary()["files"][format!("{table}.parquet")].clone();
+        assert_eq!(hash(&folder), hash(&calm), "{table}");
+    }
+}
+
+/// `CONDENSED_SEEDS=100..200` tries other seeds.
+#[test]
+fn random_scenarios_with_faults_have_the_same_results_when_condensed() {
+    let mut condensed = 0;
+    for seed in random_scenario::seeds("CONDENSED_SEEDS", 0..24) {
+        println!("CONDENSED_SEEDS={seed}..{}", seed + 1);
+        let test_dir = TestDir::new();
+        let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
+        let [whole, run] = [("whole", ""), ("o", CONDENSE)].map(|(out, flags)| {
+            test_dir.call(&format!(
+                "run scenario.toml --scheme {scheme} --threads 1 --out {out} {flags}"
+            ));
+            open(&test_dir.run_folder(out, scheme, seed + 1))
+        });
+        assert_same_results(&whole, &run);
+        condensed += u32::from(run.summary.condensed.is_some());
+    }
+    assert!(condensed > 0);
+}

@@ -1,0 +1,240 @@
+//! Replaces the records of a large run's slices with totals, so that its folder and its checkpoints
+//! stay small. `docs/large-runs.md` says what is kept.
+//!
+//! Each sender belongs to one `shard`, which pairs its messages with their deliveries and checks their
+//! `order`. It adds each acknowledged slice to the totals of its collective (`collectives`), to a transfer
+//! of its connection (`transfers`) and to the `slowdowns`. `paths` and `thinning` limit the other tables.
+//!
+//! Where a batch ends depends on when checkpoints are taken, so nothing here may depend on it. Whatever is
+//! decided for all shards together is decided at the end of a [`PERIOD`] of simulated time.
+
+mod collectives;
+mod order;
+mod paths;
+mod shard;
+mod slowdowns;
+mod thinning;
+mod transfers;
+
+use std::borrow::Cow;
+use std::collections::BTreeMap;
+
+use fabric_model::Fabric;
+use fabric_model::record::{Event, Record};
+use fabric_model::units::{Duration, Time};
+use fabric_records::{Error, RunWriter, Summary};
+use rayon::prelude::*;
+use serde::{Deserialize, Serialize};
+
+use super::RECORDS_PER_TASK;
+use super::lookups::Lookups;
+use super::shards::{RecordTimes, SHARDS, Shards, shard_of};
+use collectives::CollectiveTotals;
+use shard::{Limits, Shard, ShardOutput};
+use slowdowns::Slowdowns;
+use thinning::Thinning;
+use transfers::Transfer;
+
+const PERIOD: Duration = Duration::from_millis(1);
+/// The totals of the collectives that are under way become rows this often.
+const COLLECTIVES_INTERVAL: Duration = Duration::from_millis(10);
+
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Condenser {
+    shards: [Shard; SHARDS],
+    slowdowns: Slowdowns,
+    thinning: Thinning,
+    period_end: Time,
+    interval_end: Time,
+    limits: Limits,
+    /// How many transfers and records of paths have been given out.
+    transfers: u64,
+    paths: u64,
+}
+
+/// Totals that are complete, and ready to become rows.
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct SliceTotals {
+    collectives: Vec<CollectiveTotals>,
+    transfers: Vec<Transfer>,
+}
+
+/// What is left of a batch of records.
+#[derive(Default)]
+pub(super) struct Remainder<'r> {
+    /// The records that keep their rows, in order.
+    pub records: Vec<Cow<'r, Record>>,
+    pub totals: SliceTotals,
+}
+
+/// Returns the sender of the data that a record is about, or the receiver for a clear-to-send.
+fn owner(record: &Record) -> Option<u64> {
+    let node = match record.event {
+        Event::Delivered { src, .. } => src,
+        Event::PathUsed(used) => used.src,
+        Event::Ended { .. }
+        | Event::SlicesEnded(_)
+        | Event::Held { .. }
+        | Event::Cleared { .. }
+        | Event::BackedOff { .. } => record.node,
+        _ => return None,
+    };
+    Some(node.0.into())
+}
+
+impl Condenser {
+    /// Condenses sorted `records`. It calls `on_paired` for successive parts of them, with the time of
+    /// delivery of each message that ends there.
+    pub fn condense<'r>(
+        &mut self,
+        mut records: &[&'r Record],
+        lookups: &Lookups<'_>,
+        mut on_paired: impl FnMut(&[&Record], &RecordTimes) + Send,
+    ) -> Remainder<'r> {
+        let mut remainder = Remainder::default();
+        let route_changes = route_changes(&lookups.experiment.fabric);
+        while let Some(first) = records.first() {
+            if first.at >= self.period_end {
+                self.renew_limits(thinning::budget(&lookups.experiment.fabric));
+                self.period_end = first.at.next_multiple(PERIOD);
+            }
+            if first.at >= self.interval_end {
+                self.take_collectives(&mut remainder.totals);
+                self.interval_end = first.at.next_multiple(COLLECTIVES_INTERVAL);
+            }
+            let length = records.partition_point(|it| it.at < self.period_end).max(1);
+            let (part, rest) = records.split_at(length);
+            let deliveries = RecordTimes::new(part.len());
+            let shards = Shards::of(part, |record| owner(record).map_or(0, |it| 1 << shard_of(it)));
+            let batch = shard::Batch {
+                records: part,
+                deliveries: &deliveries,
+                limits: self.limits,
+                route_changes: &route_changes,
+            };
+            let outputs = (self.shards.par_iter_mut().enumerate())
+                .map(|(number, shard)| shard.condense(batch, shards.positions(number), lookups))
+                .collect();
+            let gather = || self.gather(part, outputs, &lookups.experiment.fabric, &mut remainder);
+            rayon::join(gather, || on_paired(part, &deliveries));
+            records = rest;
+        }
+        remainder
+    }
+
+    /// Adds what the shards have made of `records` to the `remainder`, with the records that are no shard's.
+    fn gather<'r>(
+        &mut self,
+        records: &[&'r Record],
+        outputs: Vec<ShardOutput<'r>>,
+        fabric: &Fabric,
+        remainder: &mut Remainder<'r>,
+    ) {
+        let all = records.par_iter().enumerate().with_min_len(RECORDS_PER_TASK);
+        let others = all.filter(|(_, record)| owner(record).is_none());
+        let mut kept: Vec<_> = others.map(|(at, &record)| (at, Cow::Borrowed(record))).collect();
+        kept.retain(|(_, record)| self.thinning.keeps(record, fabric));
+        let mut transfers = Vec::new();
+        for mut output in outputs {
+            kept.append(&mut output.records);
+            transfers.append(&mut output.transfers);
+            self.paths = self.paths.saturating_add(output.paths);
+            self.slowdowns.add(output.slowdowns);
+        }
+        self.slowdowns.compact_if_large();
+        kept.sort_by_cached_key(|&(position, _)| position);
+        transfers.sort_by_cached_key(|&(position, _)| position);
+        self.transfers = self.transfers.saturating_add(transfers.len() as u64);
+        remainder.records.extend(kept.into_iter().map(|(_, record)| record));
+        remainder.totals.transfers.extend(transfers.into_iter().map(|(_, transfer)| transfer));
+    }
+
+    fn take_collectives(&mut self, totals: &mut SliceTotals) {
+        let mut all = BTreeMap::<_, CollectiveTotals>::new();
+        for (key, own) in self.shards.iter_mut().flat_map(|shard| shard.collectives.drain()) {
+            all.entry(key).and_modify(|sum| sum.add(&own)).or_insert(own);
+        }
+        totals.collectives.extend(all.into_values());
+    }
+
+    fn renew_limits(&mut self, budget: u64) {
+        self.limits = Limits {
+            max_transfer_span: transfers::max_span(self.transfers, budget),
+            thins_paths: self.paths > budget,
+        };
+        if self.limits.max_transfer_span.is_some() {
+            self.thinning.note("transfers", self.period_end);
+        }
+        if self.limits.thins_paths {
+            self.thinning.note("paths", self.period_end);
+        }
+    }
+
+    /// Returns all that is still held, once the run has no more records.
+    pub fn drain(&mut self) -> Remainder<'static> {
+        let mut rest = Remainder::default();
+        self.take_collectives(&mut rest.totals);
+        let (transfers, paths): (Vec<_>, Vec<_>) =
+            self.shards.par_iter_mut().map(Shard::drain).unzip();
+        rest.totals.transfers = transfers.concat();
+        rest.totals.transfers.par_sort_by_cached_key(Transfer::order);
+        rest.records = paths.into_iter().flatten().map(Cow::Owned).collect();
+        rest.records.par_sort_by_cached_key(|record| (record.at, record.node));
+        rest
+    }
+
+    /// Writes the slowdowns, and completes the `summary`. The condenser must have been drained.
+    pub fn finish(
+        self,
+        lookups: &Lookups<'_>,
+        writer: &RunWriter,
+        summary: &mut Summary,
+    ) -> Result<(), Error> {
+        let condensed = summary.condensed.get_or_insert_default();
+        for shard in &self.shards {
+            shard.report_order(&lookups.experiment.fabric, condensed);
+        }
+        condensed.slowdowns_are_rounded = lookups.lend(|it| self.slowdowns.write(it, writer))?;
+        self.thinning.complete(summary, &lookups.experiment.fabric);
+        Ok(())
+    }
+}
+
+/// Returns the times, in order, at which a fault begins or ends, or at which routes have adapted to that.
+fn route_changes(fabric: &Fabric) -> Vec<Time> {
+    let times = fabric.faults.iter().flat_map(|it| [it.from, it.until]);
+    let lag = fabric.settings.routing.reconvergence;
+    let mut all =
+        Vec::from_iter(times.filter(|&it| it != Time::NEVER).flat_map(|it| [it, it + lag]));
+    all.sort_unstable();
+    all
+}
+
+impl SliceTotals {
+    pub fn is_empty(&self) -> bool {
+        self.collectives.is_empty() && self.transfers.is_empty()
+    }
+
+    /// Adds the slices to the counts in `summary`.
+    pub(super) fn count(&self, summary: &mut Summary) {
+        for totals in &self.collectives {
+            let (counts, condensed) =
+                (&mut summary.messages, summary.condensed.get_or_insert_default());
+            for count in [&mut counts.total, &mut counts.delivered, &mut condensed.slices] {
+                *count = count.saturating_add(totals.slices);
+            }
+            counts.delivered_bytes = counts.delivered_bytes.saturating_add(totals.bytes);
+        }
+    }
+
+    pub(super) fn write(&self, lookups: &Lookups<'_>, writer: &RunWriter) -> Result<(), Error> {
+        let of_collectives = self.collectives.par_chunks(RECORDS_PER_TASK).map(|some| {
+            lookups.lend(|lookup| some.iter().map(|totals| totals.row(lookup)).collect())
+        });
+        writer.append(of_collectives.collect())?;
+        let of_transfers = self.transfers.par_chunks(RECORDS_PER_TASK).map(|some| {
+            lookups.lend(|lookup| some.iter().map(|transfer| transfer.row(lookup)).collect())
+        });
+        writer.append(of_transfers.collect())
+    }
+}

@@ -1,0 +1,69 @@
+//! Divides a batch of records into shards, each of which has state of its own and can be handled on
+//! its own thread.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use fabric_model::record::Record;
+use fabric_model::units::{Duration, Time};
+use rayon::prelude::*;
+
+use super::RECORDS_PER_TASK;
+
+/// The number of shards. It is fixed, because their state is saved in checkpoints.
+pub(super) const SHARDS: usize = 32;
+
+/// For each task's part of a batch, the positions in the batch of each shard's records.
+pub(super) struct Shards(Vec<[Vec<u32>; SHARDS]>);
+
+/// Returns the shard that a `key` belongs to.
+#[inline]
+pub(super) fn shard_of(key: u64) -> usize {
+    (key.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - SHARDS.ilog2())) as usize
+}
+
+impl Shards {
+    /// Gives each of the `records` to the shards whose bits `shards_of` sets.
+    pub fn of(records: &[&Record], shards_of: impl Fn(&Record) -> u32 + Sync) -> Self {
+        let divide = |(task, records): (usize, &[&Record])| {
+            let mut shards = std::array::from_fn(|_| Vec::with_capacity(records.len() / SHARDS));
+            for (position, record) in ((task * RECORDS_PER_TASK) as u32..).zip(records) {
+                let mut bits = shards_of(record);
+                while bits != 0 {
+                    shards[bits.trailing_zeros() as usize].push(position);
+                    bits &= bits - 1;
+                }
+            }
+            shards
+        };
+        Self(records.par_chunks(RECORDS_PER_TASK).enumerate().map(divide).collect())
+    }
+
+    /// Iterates over the positions of one shard's records, in order.
+    pub fn positions(&self, shard: usize) -> impl Iterator<Item = usize> {
+        self.0.iter().flat_map(move |task| &task[shard]).map(|&position| position as usize)
+    }
+}
+
+/// A time, or none, for each record of a batch. Each shard sets those of its own records.
+pub(super) struct RecordTimes(Vec<AtomicU64>);
+
+impl RecordTimes {
+    const NONE: u64 = u64::MAX;
+
+    pub fn new(records: usize) -> Self {
+        Self((0..records).map(|_| AtomicU64::new(Self::NONE)).collect())
+    }
+
+    #[inline]
+    pub fn set(&self, position: usize, time: Option<Time>) {
+        if let Some(time) = time {
+            self.0[position].store(time.elapsed().as_picos(), Ordering::Relaxed);
+        }
+    }
+
+    #[inline]
+    pub fn get(&self, position: usize) -> Option<Time> {
+        let picos = self.0[position].load(Ordering::Relaxed);
+        (picos != Self::NONE).then(|| Time::ZERO + Duration::from_picos(picos))
+    }
+}

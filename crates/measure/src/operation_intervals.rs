@@ -1,0 +1,90 @@
+//! When each operation's messages were under way, for the share of that time which was paused.
+//!
+//! An iteration of a job of programs is mostly computation, which would dilute any pause. So its
+//! operations are its collectives, sends and writes, which are known by their first message ids.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_records::{Error, LoadKind, MessageRow, OperationRow, Records, Summary, TransferRow};
+use itertools::Itertools;
+use rayon::prelude::*;
+use rustc_hash::FxHashMap;
+
+use crate::Loads;
+use crate::pause_history::Interval;
+
+/// The interval of each operation, by its load's first id and by its number or its own first id.
+#[derive(Default)]
+struct Intervals(FxHashMap<(u64, u64), Interval>);
+
+impl Extend<((u64, u64), Interval)> for Intervals {
+    fn extend<I: IntoIterator<Item = ((u64, u64), Interval)>>(&mut self, parts: I) {
+        for (operation, part) in parts {
+            self.0.entry(operation).and_modify(|all| all.include(part)).or_insert(part);
+        }
+    }
+}
+
+pub struct OperationIntervals<'a> {
+    pub loads: Loads<'a>,
+    /// The first ids of the operations of jobs, in order.
+    first_ids: Vec<u64>,
+    intervals: Intervals,
+    /// In a condensed run, the series of each collective by its first id, and the same pairs by series.
+    series: BTreeMap<u64, u64>,
+    by_series: BTreeSet<(u64, u64)>,
+}
+
+impl<'a> OperationIntervals<'a> {
+    pub fn of(summary: &'a Summary, records: &Records) -> Result<Self, Error> {
+        let mut first_ids = Vec::new();
+        let of_rows =
+            |rows: &[OperationRow]| rows.iter().filter_map(|it| it.first_id).sorted_unstable();
+        records.operations.summarise(of_rows, |ids| first_ids.extend(ids.dedup()))?;
+        first_ids.par_sort_unstable();
+        first_ids.dedup();
+        let (intervals, series, by_series) = Default::default();
+        let all = Self { loads: Loads::of(summary), first_ids, intervals, series, by_series };
+
+        let (mut intervals, mut series) = (Intervals::default(), Vec::new());
+        let of_rows = |rows: &[MessageRow]| {
+            let mut found = Intervals::default();
+            found
+                .extend(rows.iter().filter_map(|it| all.operation_of(it.id).zip(Interval::of(it))));
+            found
+        };
+        records.messages.summarise(of_rows, |found| intervals.extend(found.0))?;
+        records.collectives.for_each(|totals| {
+            let span = totals.start_ns.zip(totals.acked_ns);
+            let own = span.map(|(from_ns, until_ns)| Interval { from_ns, until_ns });
+            intervals.extend(all.operation_of(totals.first_id).zip(own));
+            series.push((totals.first_id, totals.series));
+        })?;
+        let by_series = series.iter().map(|&(first_id, series)| (series, first_id)).collect();
+        Ok(Self { intervals, series: series.into_iter().collect(), by_series, ..all })
+    }
+
+    fn operation_of(&self, id: u64) -> Option<(u64, u64)> {
+        let (load, number) = self.loads.owner(id)?;
+        let first_id = || self.first_ids[..self.first_ids.partition_point(|&it| it <= id)].last();
+        match load.kind {
+            LoadKind::Job { .. } => Some((load.first_id, *first_id()?)),
+            _ => Some((load.first_id, number)),
+        }
+    }
+
+    /// The interval of the operation that the message `id` belongs to, if any.
+    pub fn interval_of(&self, id: u64) -> Option<Interval> {
+        self.intervals.0.get(&self.operation_of(id)?).copied()
+    }
+
+    /// The first ids of the collectives whose slices a `transfer` carried.
+    pub fn collectives_of(&self, transfer: &TransferRow) -> impl Iterator<Item = u64> {
+        let first = self.series.range(..=transfer.id).next_back();
+        first.into_iter().flat_map(|(&first_id, &series)| {
+            let all =
+                self.by_series.range((series, first_id)..=(series, transfer.last_id.max(first_id)));
+            all.map(|&(_, first_id)| first_id)
+        })
+    }
+}

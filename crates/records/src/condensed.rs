@@ -1,0 +1,57 @@
+//! What the summary of a condensed run says about the rows that it leaves out.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{BackoffRow, DeliveryRow, DropCounts, MessageRow, Row, Summary, TransferRow};
+
+/// What a run has left out of its tables, because it is too large. See `docs/large-runs.md`.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Condensed {
+    /// How many acknowledged slices have totals in place of rows.
+    pub slices: u64,
+    /// How many messages were checked for exactly-once, in-order delivery during the run.
+    pub checked_messages: u64,
+    /// What that check found, by kind.
+    pub violations: BTreeMap<String, Occurrences>,
+    /// Whether the table `slowdowns` is rounded up, by less than 0.01%.
+    pub slowdowns_are_rounded: bool,
+    /// The tables that have less detail after some time, each with that time.
+    pub thinned_from_ns: BTreeMap<String, u64>,
+    /// The drops that are counted but have no rows.
+    pub unlisted_drops: DropCounts,
+    /// The trimmed packets that are counted but have no rows.
+    pub unlisted_trims: u64,
+}
+
+/// How often one kind of violation was found.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Occurrences {
+    /// How often.
+    pub count: u64,
+    /// One of the messages or connections that had it.
+    pub example: String,
+}
+
+impl Summary {
+    /// Whether the table of this name would have more rows if the run were not condensed.
+    pub fn lacks_rows_of(&self, table: &str) -> bool {
+        self.condensed.as_ref().is_some_and(|condensed| {
+            [MessageRow::TABLE, DeliveryRow::TABLE, BackoffRow::TABLE].contains(&table)
+                || (table != TransferRow::TABLE && condensed.thinned_from_ns.contains_key(table))
+        })
+    }
+}
+
+impl Condensed {
+    /// Adds `count` violations of one `kind`. The example that is kept does not depend on the order of the calls.
+    pub fn add_violation(&mut self, kind: &str, count: u64, example: String) {
+        let first = || Occurrences { count: 0, example: example.clone() };
+        let found = self.violations.entry(kind.to_owned()).or_insert_with(first);
+        found.count = found.count.saturating_add(count);
+        if example < found.example {
+            found.example = example;
+        }
+    }
+}
