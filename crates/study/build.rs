@@ -18,7 +18,7 @@ const MEASURING: [&str; 3] = ["check", "measure", "explain"];
 fn main() -> Result<()> {
     let settings = ["scenario/presets", "scenario/profiles"];
     println!("cargo::rustc-env=FABRIC_BUILD={}", identity(&SIMULATION, &settings)?);
-    let figures = ["study/src/execute.rs", "study/src/busiest_link.rs"];
+    let figures = ["study/src/execute.rs", "study/src/busiest_link.rs", "study/src/weak_points.rs"];
     println!("cargo::rustc-env=FABRIC_MEASURING={}", identity(&MEASURING, &figures)?);
     Ok(())
 }

@@ -20,7 +20,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
-use crate::{BUILD, BusiestLink, Error, JobFactory, MEASURING, ProgressFile, Recovery, files};
+use crate::{
+    BUILD, BusiestLink, Error, JobFactory, MEASURING, ProgressFile, Recovery, WeakPoint, files,
+};
 
 /// A run that is built and has not begun.
 pub struct PreparedRun<'a> {
@@ -59,6 +61,9 @@ pub struct MeasuredRun {
     /// The link between switches that it used most, if it used any.
     #[serde(default)]
     pub busiest_link: Option<BusiestLink>,
+    /// Where and when a failed link would hurt it most. Only a run that meets its requirements has any.
+    #[serde(default)]
+    pub weak_points: Vec<WeakPoint>,
     /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
     #[serde(default)]
     pub lossless_queues_at_limit: u64,
@@ -175,6 +180,12 @@ impl MeasuredRun {
         let hardware = setup.as_ref().map(Setup::hardware);
         let busiest_link = (records.as_ref().zip(setup.as_ref()))
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
+        let weak_points = match records.as_ref().zip(setup.as_ref()) {
+            Some((records, setup)) if diagnoses.is_empty() && !setup.requirements.is_empty() => {
+                WeakPoint::all(&run.summary, records, setup, &sources)?
+            }
+            _ => Vec::new(),
+        };
         let at_limit =
             records.as_ref().map(|records| lossless_queues_at_limit(&run.summary, records));
         let requirements = match setup {
@@ -190,6 +201,7 @@ impl MeasuredRun {
             broken_promises,
             hardware,
             busiest_link,
+            weak_points,
             lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),
             measuring: Some(MEASURING.to_owned()),
         })

@@ -4,6 +4,13 @@
 //! losses, but the last packet of a message has nothing behind it and waits for a whole timeout.
 //! That costs most at the end of the operation that decides a requirement.
 
+use std::collections::{BTreeMap, BTreeSet, HashMap};
+
+use fabric_measure::{Loads, Provenances, Setup, Unit};
+use fabric_model::Fabric;
+use fabric_model::ecmp::{OpenedQps, Tracer};
+use fabric_model::ids::{MessageId, NodeId};
+use fabric_records::{Error, MessageRow, PortRow, Records, Summary, Tier};
 use serde::{Deserialize, Serialize};
 
 /// The most weak points of a run.
@@ -18,4 +25,172 @@ pub struct WeakPoint {
     pub port: u16,
     /// The time.
     pub at_ns: u64,
+}
+
+/// A read, a write, an iteration or a single message, as far as it crosses links between switches.
+struct Operation {
+    start_ns: u64,
+    end_ns: u64,
+    /// The message that was delivered last.
+    last: MessageRow,
+}
+
+impl WeakPoint {
+    /// Finds the weak points of the loads that decide the run's limits on times and rates.
+    pub(crate) fn all(
+        summary: &Summary,
+        records: &Records,
+        setup: &Setup,
+        sources: &Provenances,
+    ) -> Result<Vec<Self>, Error> {
+        let timed = setup
+            .requirements
+            .iter()
+            .filter(|it| !matches!(it.metric.unit(), Unit::Share | Unit::Bytes));
+        let deciding = timed.filter_map(|it| {
+            it.load.as_deref().or(sources.get(&it.key()).and_then(|it| it.load.as_deref()))
+        });
+        let (mut tails, mut queued) = (Vec::new(), Vec::new());
+        for operation in longest_operations(summary, records, &setup.fabric, &deciding.collect())? {
+            let inbound = inbound_ports(records, &setup.fabric, operation.last.dst);
+            tails.extend(last_packet(summary, records, &setup.fabric, &operation, &inbound)?);
+            queued.extend(last_queue(records, &operation, &inbound)?);
+        }
+        Ok(tails.into_iter().chain(queued).take(MAX_WEAK_POINTS).collect())
+    }
+}
+
+/// The longest operation of each of these `tags`, or of all the traffic if there are none.
+fn longest_operations(
+    summary: &Summary,
+    records: &Records,
+    fabric: &Fabric,
+    tags: &BTreeSet<&str>,
+) -> Result<Vec<Operation>, Error> {
+    let loads = Loads::of(summary);
+    let leaf = |host: u32| fabric.topology.ports(NodeId(host)).first().map(|it| it.peer);
+    let mut longest = BTreeMap::<Option<&str>, Operation>::new();
+    let mut offer = |tag, new: Operation| {
+        let rank = |it: &Operation| (it.end_ns.saturating_sub(it.start_ns), it.last.id);
+        if longest.get(&tag).is_none_or(|kept| rank(kept) < rank(&new)) {
+            longest.insert(tag, new);
+        }
+    };
+    let mut operations = HashMap::<_, Operation>::new();
+    records.messages.for_each(|message| {
+        let Some((start_ns, end_ns)) = message.start_ns.zip(message.delivered_ns) else { return };
+        let is_known = message.src.max(message.dst) < fabric.topology.node_count() as u32;
+        if !is_known || !message.uses_network() || leaf(message.src) == leaf(message.dst) {
+            return;
+        }
+        let owner = loads.owner(message.id);
+        let tag = tags.get(&*message.tag).or_else(|| tags.get(&*owner?.0.tag)).copied();
+        let alone = || Operation { start_ns, end_ns, last: message.clone() };
+        match owner {
+            _ if tag.is_none() && !tags.is_empty() => {}
+            None => offer(tag, alone()),
+            Some((load, number)) => {
+                let all = operations.entry((tag, load.first_id, number)).or_insert_with(alone);
+                all.start_ns = all.start_ns.min(start_ns);
+                if end_ns > all.end_ns {
+                    *all = Operation { start_ns: all.start_ns, ..alone() };
+                }
+            }
+        }
+    })?;
+    for ((tag, ..), operation) in operations {
+        offer(tag, operation);
+    }
+    Ok(longest.into_values().collect())
+}
+
+/// The ports by which other switches send to the switches of this `host`.
+fn inbound_ports<'a>(records: &'a Records, fabric: &Fabric, host: u32) -> Vec<&'a PortRow> {
+    let topology = &fabric.topology;
+    let leaves = topology.ports(NodeId(host)).iter().map(|it| it.peer);
+    let links = leaves.flat_map(|leaf| topology.ports(leaf).iter().map(move |it| (it.peer, leaf)));
+    let links =
+        BTreeSet::from_iter(links.filter(|&(a, b)| !topology.is_host(a) && !topology.is_host(b)));
+    records.ports.iter().filter(|it| links.contains(&(NodeId(it.node), NodeId(it.peer)))).collect()
+}
+
+/// Where and when the last packet of the `operation` was on one of the `inbound` links. That is exact
+/// under ECMP, if the packet met no queue afterwards. Otherwise the busiest of the links is taken.
+fn last_packet(
+    summary: &Summary,
+    records: &Records,
+    fabric: &Fabric,
+    Operation { last, end_ns, .. }: &Operation,
+    inbound: &[&PortRow],
+) -> Result<Option<WeakPoint>, Error> {
+    let path = ecmp_path(records, fabric, last)?;
+    let rank = |it: &&&PortRow| (path.contains(&(it.node, it.port)), it.sent_bytes);
+    let Some(link) = inbound.iter().max_by_key(rank) else { return Ok(None) };
+    let is_last_hop = |it: &&PortRow| (it.node, it.peer) == (link.peer, last.dst);
+    let Some(last_hop) = records.ports.iter().find(is_last_hop) else { return Ok(None) };
+
+    let payload = fabric.settings.packet.payload.0;
+    let frame = summary.full_frame_bytes.saturating_sub(payload)
+        + last.bytes.saturating_sub(1) % payload
+        + 1;
+    let sending_ns = frame as f64 * 8e9 / last_hop.rate_bps as f64;
+    let cables_ns = (last_hop.delay_ps as f64 + link.delay_ps as f64 / 2.0) / 1e3;
+    let pipelines_ns =
+        summary.switch_latency_ns.saturating_add(summary.pipelines_ns(Tier::Leaf, Tier::Host));
+    let before_ns = pipelines_ns.saturating_add((sending_ns + cables_ns).ceil() as u64);
+    Ok(Some(WeakPoint {
+        node: link.node,
+        port: link.port,
+        at_ns: end_ns.saturating_sub(before_ns),
+    }))
+}
+
+/// The ports that a `message` left by. There are none if its packets took many paths.
+fn ecmp_path(
+    records: &Records,
+    fabric: &Fabric,
+    message: &MessageRow,
+) -> Result<Vec<(u32, u16)>, Error> {
+    let Some(tracer) = Tracer::new(fabric) else { return Ok(Vec::new()) };
+    let mut openers = Vec::new();
+    records.messages.for_each(|it| {
+        if it.src == message.src
+            && it.sequence == Some(0)
+            && it.uses_network()
+            && it.connection <= message.connection
+        {
+            openers.push(it.clone());
+        }
+    })?;
+    openers.sort_by_key(|it| it.connection);
+    let (mut history, mut trace) = (OpenedQps::default(), None);
+    for opener in &openers {
+        let (hosts, first) = ((NodeId(opener.src), NodeId(opener.dst)), MessageId(opener.id));
+        trace = opener
+            .priority
+            .try_into()
+            .ok()
+            .and_then(|priority| tracer.open(&mut history, hosts, priority, first));
+    }
+    Ok(trace.iter().flat_map(|it| &it.data).map(|(node, port)| (node.0, port.0 + 1)).collect())
+}
+
+/// The last sample during the `operation` at which packets of its priority waited at an `inbound` port.
+fn last_queue(
+    records: &Records,
+    operation: &Operation,
+    inbound: &[&PortRow],
+) -> Result<Option<WeakPoint>, Error> {
+    let ports = BTreeSet::from_iter(inbound.iter().map(|it| (it.node, it.port)));
+    let mut last = None;
+    records.queues.for_each(|it| {
+        if (operation.start_ns..operation.end_ns).contains(&it.at_ns)
+            && it.priority == operation.last.priority
+            && it.bytes > 0
+            && ports.contains(&(it.node, it.port))
+        {
+            last = last.max(Some((it.at_ns, it.bytes, it.node, it.port)));
+        }
+    })?;
+    Ok(last.map(|(at_ns, _, node, port)| WeakPoint { node, port, at_ns }))
 }

@@ -30,6 +30,7 @@ fn result(bundle: &str) -> RunResult {
         broken_promises: Vec::new(),
         hardware: None,
         busiest_link: None,
+        weak_points: Vec::new(),
         lossless_queues_at_limit: 0,
         measuring: None,
     };

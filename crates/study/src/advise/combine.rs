@@ -28,7 +28,11 @@ pub(super) fn combinations(
         let is_allowed = |change: &&Change| allows_special || change.special_hardware.is_none();
         let best_cures = cures.iter().map(|all| {
             Vec::from_iter(
-                all.iter().filter(is_allowed).unique_by(|it| it.remedy()).take(MAX_CURES).enumerate(),
+                all.iter()
+                    .filter(is_allowed)
+                    .unique_by(|it| it.remedy())
+                    .take(MAX_CURES)
+                    .enumerate(),
             )
         });
         let choices =

@@ -32,7 +32,8 @@ impl Cut {
     pub fn during(run: &MeasuredRun, fabric: &Fabric) -> Vec<Self> {
         let at_ns = run.summary.simulated_time_ns / 2;
         let halfway = run.busiest_link.map(|it| WeakPoint { node: it.node, port: it.port, at_ns });
-        let points = halfway.into_iter();
+        let points =
+            run.weak_points.iter().copied().chain(halfway.filter(|_| run.weak_points.is_empty()));
         points.filter_map(|point| Self::at(point, fabric)).collect()
     }
 

@@ -137,7 +137,11 @@ impl Driver {
         let affordable = self.baselines.iter().take(self.trials.remaining() as usize);
         let mut round = Vec::from_iter(affordable.map(|&id| (id, lead)));
         let has_room = self.spare_runs() >= round.len() as u64 + MIN_ROUNDS * TRIAL_SEEDS;
-        let seeds = self.confirmer.skip(if self.trials[first].candidate.is_long() && has_room { TRIAL_SEEDS } else { 0 });
+        let seeds = self.confirmer.skip(if self.trials[first].candidate.is_long() && has_room {
+            TRIAL_SEEDS
+        } else {
+            0
+        });
         round.extend(seeds.clone().map(|seed| (first, seed)));
         search_runs.announce("running the scenario as it is".to_owned());
         self.trials.run(search_runs, round)?;
@@ -181,9 +185,13 @@ impl Driver {
         }
         let cheapest = passes.iter().map(|(_, it)| it.expense()).min_by(Expense::total_cmp)?;
         passes.retain(|(_, it)| it.expense() == cheapest);
-        let least_work = passes.iter().map(|(_, it)| it.candidate.work).fold(f64::INFINITY, f64::min);
-        passes.retain(|(_, it)| !it.candidate.is_long() || it.candidate.work <= SIMILAR_WORK * least_work);
-        let best = passes.into_iter().min_by(|(_, a), (_, b)| a.shortfall().total_cmp(&b.shortfall()));
+        let least_work =
+            passes.iter().map(|(_, it)| it.candidate.work).fold(f64::INFINITY, f64::min);
+        passes.retain(|(_, it)| {
+            !it.candidate.is_long() || it.candidate.work <= SIMILAR_WORK * least_work
+        });
+        let best =
+            passes.into_iter().min_by(|(_, a), (_, b)| a.shortfall().total_cmp(&b.shortfall()));
         best.map(|(id, _)| id)
     }
 

@@ -104,6 +104,8 @@ fn miss(assessment: &Assessment) -> f64 {
     let excess = match (assessment.status, assessment.margin) {
         (RequirementStatus::Pass, _) => return 0.0,
         (RequirementStatus::Fail, Some(margin)) => -margin.0,
+        (RequirementStatus::Unsure, Some(margin)) if margin.0 < 0.0 => -margin.0,
+        (RequirementStatus::Unsure, _) => return MIN_MISS,
         _ => return 1.0,
     };
     let share = match metric.better() {
@@ -133,6 +135,7 @@ pub(crate) mod tests {
             broken_promises: Vec::new(),
             hardware: None,
             busiest_link: None,
+            weak_points: Vec::new(),
             lossless_queues_at_limit: 0,
             measuring: None,
         }

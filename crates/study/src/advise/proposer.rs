@@ -53,7 +53,8 @@ impl Scope {
             .find(|(_, it)| it.candidate.scheme == scheme)
             .map_or(0.0, |(_, first)| first.candidate.work);
         let is_affordable = self.is_last_resort
-            || !candidate.is_long() || candidate.work <= MAX_WORK_FACTOR * usual_work;
+            || !candidate.is_long()
+            || candidate.work <= MAX_WORK_FACTOR * usual_work;
         (is_affordable && trials.is_untried(id) && self.allows(candidate.expense())).then_some(id)
     }
 }

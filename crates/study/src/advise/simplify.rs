@@ -16,12 +16,18 @@ pub(super) fn simplifications(trials: &mut Trials, id: TrialId) -> Vec<TrialId> 
     let without_one = (0..candidate.changes.len()).map(|it| candidate.without(it));
     // Changes that were offered together, such as a scheme's parameters, tend to be needless together.
     let without_remedy = candidate.changes.iter().map(|change| {
-        Vec::from_iter(candidate.changes.iter().filter(|it| it.remedy() != change.remedy()).cloned())
+        Vec::from_iter(
+            candidate.changes.iter().filter(|it| it.remedy() != change.remedy()).cloned(),
+        )
     });
-    let mut versions = Vec::from_iter(without_several(trials, id).into_iter().chain(without_remedy));
-    let (scheme, count, without_one) = (candidate.scheme, candidate.changes.len(), Vec::from_iter(without_one));
+    let mut versions =
+        Vec::from_iter(without_several(trials, id).into_iter().chain(without_remedy));
+    let (scheme, count, without_one) =
+        (candidate.scheme, candidate.changes.len(), Vec::from_iter(without_one));
     let mut untried = |versions: Vec<Vec<Change>>| {
-        let mut ids = Vec::from_iter(versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique());
+        let mut ids = Vec::from_iter(
+            versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique(),
+        );
         ids.retain(|&simpler| trials[simpler].is_waiting());
         ids
     };
@@ -49,7 +55,12 @@ pub(super) fn other_steps(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
 /// scheme does without. The change whose lack has left the most room goes first.
 fn without_several(trials: &Trials, id: TrialId) -> Vec<Vec<Change>> {
     let candidate = &trials[id].candidate;
-    let passes = || trials.tried().map(|(_, it)| it).filter(|it| it.passes() && it.candidate.scheme == candidate.scheme);
+    let passes = || {
+        trials
+            .tried()
+            .map(|(_, it)| it)
+            .filter(|it| it.passes() && it.candidate.scheme == candidate.scheme)
+    };
     let mut spare = Vec::from_iter(candidate.changes.iter().filter_map(|change| {
         let lacking = passes().filter(|it| !it.candidate.changes.contains(change));
         Some((lacking.map(|it| it.shortfall()).reduce(f64::min)?, change))
