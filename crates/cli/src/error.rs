@@ -53,6 +53,14 @@ pub enum Error {
 }
 
 impl Error {
+    /// Returns whether the request itself is wrong, so that repeating it cannot help.
+    pub fn is_bad_input(&self) -> bool {
+        matches!(
+            self,
+            Self::Scenario { .. } | Self::PauseBoundTooTight { .. } | Self::InvalidInput(_)
+        )
+    }
+
     pub(crate) fn invalid_input(problem: impl Display) -> Self {
         Self::InvalidInput(problem.to_string())
     }

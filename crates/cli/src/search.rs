@@ -76,13 +76,17 @@ fn question(
 
 /// Reads the `advice.json` that a search left in `dir`, and makes its `report.html` again.
 pub fn rewrite_advice_report(dir: &Path) -> Result<advice::Advice> {
-    let source = dir.join("advice.json");
-    let json = SearchKind::Advise.read_answer(dir).map_err(|error| error.to_string());
-    let advice: advice::Advice = json
-        .and_then(|json| serde_json::from_slice(&json).map_err(|error| error.to_string()))
-        .map_err(|why| Error::InvalidInput(format!("cannot read {}: {why}", source.display())))?;
+    let advice = read_advice(dir)?;
     reports::in_folder(dir).write(&[(reports::PAGE, fabric_report::advice_html(&advice))])?;
     Ok(advice)
+}
+
+/// Reads the `advice.json` that a search left in `dir`.
+pub fn read_advice(dir: &Path) -> Result<advice::Advice> {
+    let source = dir.join("advice.json");
+    let json = SearchKind::Advise.read_answer(dir).map_err(|error| error.to_string());
+    json.and_then(|json| serde_json::from_slice(&json).map_err(|error| error.to_string()))
+        .map_err(|why| Error::InvalidInput(format!("cannot read {}: {why}", source.display())))
 }
 
 impl Search<Tuned> {

@@ -21,7 +21,9 @@ const NAME: &str = "fabric-bench";
 /// `fabric-bench cluster <role>`, of this very build even if an upgrade has replaced its file.
 pub(crate) fn own_command(role: &str) -> Command {
     let running = Some(PathBuf::from("/proc/self/exe")).filter(|path| path.exists());
-    let program = running.or_else(|| std::env::current_exe().ok()).unwrap_or(NAME.into());
+    let script = fabric_engine::program::script().map(PathBuf::from);
+    let program =
+        script.or(running).or_else(|| std::env::current_exe().ok()).unwrap_or(NAME.into());
     let mut command = Command::new(program);
     // A group of its own keeps a terminal's Ctrl-C from it.
     command.arg0(NAME).args(["cluster", role]).process_group(0);

@@ -81,6 +81,7 @@ mod partitioning;
 mod pause_bound_check;
 mod placement;
 mod processes;
+pub mod program;
 mod recorder;
 mod replay;
 mod scheduler;

@@ -101,7 +101,7 @@ macro_rules! tables {
         /// What works on all of the tables.
         pub(crate) mod open {
             use std::io::Write;
-            use std::path::Path;
+            use std::path::{Path, PathBuf};
             use std::sync::Mutex;
 
             use parquet::errors::Result as ParquetResult;
@@ -133,6 +133,19 @@ macro_rules! tables {
                         $(scope.spawn(|_| $table = self.$table.into_inner().expect(UNPOISONED).close());)+
                     });
                     Ok([$((table_file(stringify!($table)), $table?)),+].into())
+                }
+            }
+
+            impl Run {
+                /// Checks the named table as [`Run::rows`] does, and returns its file for another reader.
+                /// There is none if the run predates that table.
+                pub fn checked_table(&self, table: &str) -> Result<Option<PathBuf>, Error> {
+                    match table {
+                        $(stringify!($table) if self.predates_table::<$row>() => return Ok(None),)+
+                        $(stringify!($table) => drop(self.rows::<$row>()?),)+
+                        _ => return Err(Error::UnknownTable(table.to_owned())),
+                    }
+                    Ok(Some($crate::folder::table_path(&self.dir, table)))
                 }
             }
 

@@ -132,7 +132,8 @@ impl Array {
         outputs(&self.dir).write(&[(SCRIPT_NAME, SCRIPT)]).map_err(of_output)?;
         if !program.exists() {
             let staged = AtomicFile::replacing(&program).at(&program)?;
-            fs::copy(std::env::current_exe().map_err(local)?, staged.staged_path()).at(&program)?;
+            fs::copy(fabric_engine::program::path().map_err(local)?, staged.staged_path())
+                .at(&program)?;
             staged.commit().at(&program)?;
         }
         Ok(program)

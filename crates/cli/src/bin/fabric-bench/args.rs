@@ -5,6 +5,8 @@ use std::sync::LazyLock;
 
 use clap::{Parser, Subcommand};
 
+pub const NAME: &str = "fabric-bench";
+
 /// The build is what a cluster's machines must share, and what results are reused by.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let commit = option_env!("FABRIC_COMMIT").map(|commit| format!("commit {commit}, "));
@@ -15,6 +17,7 @@ static VERSION: LazyLock<String> = LazyLock::new(|| {
 /// Compare congestion-control schemes on a simulated lossless fabric, packet by packet.
 #[derive(Parser)]
 #[command(
+    name = NAME,
     version = VERSION.as_str(),
     after_help = "Exit codes: 0 done, 1 a promise broken or a figure missed, 2 bad input, 3 incomplete."
 )]

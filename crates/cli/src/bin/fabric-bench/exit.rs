@@ -79,14 +79,14 @@ impl From<fabric_scenario::Error> for Failure {
 
 impl From<fabric_bench::Error> for Failure {
     fn from(error: fabric_bench::Error) -> Self {
-        use fabric_bench::Error::{InvalidInput, PauseBoundTooTight, Scenario};
+        use fabric_bench::Error::Scenario;
         match error {
             Scenario { error, point: None } => error.into(),
             Scenario { error, point: Some(point) } => Self {
                 exit: Exit::BadInput,
                 report: Box::new(move || Report::new(error).wrap_err(format!("with {point}"))),
             },
-            InvalidInput(_) | PauseBoundTooTight { .. } => Self::bad_input(error),
+            _ if error.is_bad_input() => Self::bad_input(error),
             _ => Self::incomplete(error),
         }
     }

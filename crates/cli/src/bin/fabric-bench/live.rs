@@ -221,7 +221,7 @@ fn launcher<'a>(
     patience: WallTime,
 ) -> Result<Launcher<'a>, Failure> {
     plan.ensure_can_start().map_err(refused)?;
-    let program = std::env::current_exe().map_err(Failure::incomplete)?;
+    let program = fabric_engine::program::path().map_err(Failure::incomplete)?;
     Ok(Launcher {
         folder,
         plan,

@@ -1,55 +1,68 @@
 //! The `fabric-bench` command: arguments in, progress and tables out. It is a client of the
 //! `fabric_bench` library, and adds what belongs to a process: the terminal, signals, the allocator
 //! and exit codes.
+//!
+//! `crates/python` compiles these sources too, as a module. So each module here is `pub(crate)`, and a
+//! new dependency also goes in that crate's manifest.
 
-mod args;
-mod check;
-mod cluster;
-mod config;
-mod conformance;
-mod describe;
-mod exit;
-mod explain;
-mod export;
-mod folders;
-mod global_pool;
-mod init;
-mod live;
-mod memory;
-mod messaging;
-mod progress;
-mod reference;
-mod remake;
-mod report;
-mod run;
-mod schemes;
-mod serve;
-mod signals;
-mod study;
-mod table;
-mod validate;
+pub(crate) mod args;
+pub(crate) mod check;
+pub(crate) mod cluster;
+pub(crate) mod config;
+pub(crate) mod conformance;
+pub(crate) mod describe;
+pub(crate) mod exit;
+pub(crate) mod explain;
+pub(crate) mod export;
+pub(crate) mod folders;
+pub(crate) mod global_pool;
+pub(crate) mod init;
+pub(crate) mod live;
+pub(crate) mod memory;
+pub(crate) mod messaging;
+pub(crate) mod progress;
+pub(crate) mod reference;
+pub(crate) mod remake;
+pub(crate) mod report;
+pub(crate) mod run;
+pub(crate) mod schemes;
+pub(crate) mod serve;
+pub(crate) mod signals;
+pub(crate) mod study;
+pub(crate) mod table;
+pub(crate) mod validate;
 
 use std::process::ExitCode;
 
 use clap::Parser;
+use fabric_engine::program;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
-use args::{Args, Command};
+use args::{Args, Command, NAME};
 use exit::{Exit, Failure};
 use memory::Pages;
 
 fn main() -> ExitCode {
-    let command = Args::parse().command;
+    execute().into()
+}
+
+/// Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
+pub(crate) fn raise_file_limit() {
+    let maximum = getrlimit(Resource::Nofile).maximum;
+    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+}
+
+/// Does what the command's arguments ask for.
+pub(crate) fn execute() -> Exit {
+    let command = Args::parse_from([NAME.into()].into_iter().chain(program::arguments())).command;
     memory::configure_children(match command {
         Command::Sweep(_) | Command::Cluster(cluster::Command::Worker(_)) => Pages::Huge,
         Command::Live(_) => Pages::SmallAndShared,
         _ => Pages::Small,
     });
-    // Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
-    let maximum = getrlimit(Resource::Nofile).maximum;
-    _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
+    raise_file_limit();
     if let Err(failure) = global_pool::start_for(&command) {
-        return failure.print().into();
+        return failure.print();
     }
     let outcome = match command {
         Command::Init(args) => init::init(&args),
@@ -89,5 +102,5 @@ fn main() -> ExitCode {
             .map(|()| Exit::Done)
             .map_err(Failure::incomplete),
     };
-    outcome.unwrap_or_else(Failure::print).into()
+    outcome.unwrap_or_else(Failure::print)
 }

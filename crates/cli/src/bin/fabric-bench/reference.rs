@@ -20,7 +20,7 @@ pub fn settings() -> Outcome {
 
 pub fn completions(shell: Shell) -> Outcome {
     let mut script = Vec::new();
-    clap_complete::generate(shell, &mut Args::command(), env!("CARGO_BIN_NAME"), &mut script);
+    clap_complete::generate(shell, &mut Args::command(), crate::args::NAME, &mut script);
     let script = String::from_utf8_lossy(&script);
     if shell != Shell::Bash {
         return print_line(script);

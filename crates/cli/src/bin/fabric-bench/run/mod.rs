@@ -73,7 +73,7 @@ pub fn run(args: &Args) -> Outcome {
 fn options(args: &Args, cluster: Option<&Path>) -> Result<Options, Failure> {
     let mut options = args.what.options(args.seeds, args.threads, cluster);
     if let Some(processes) = args.processes {
-        let program = std::env::current_exe().map_err(Failure::incomplete)?;
+        let program = fabric_engine::program::path().map_err(Failure::incomplete)?;
         options = options.processes(processes).node_program(program);
     }
     let checkpointing = args.recovery.checkpoint_every.unwrap_or_default();

@@ -45,8 +45,8 @@ pub fn start(sweep: &SweepHandle) -> Outcome {
         let staged = AtomicFile::replacing(&log)?;
         let stderr = staged.file().try_clone()?;
         staged.commit()?;
-        Command::new(std::env::current_exe()?)
-            .args(std::env::args_os().skip(1))
+        Command::new(fabric_engine::program::path()?)
+            .args(fabric_engine::program::arguments())
             .arg("--in-background")
             .stdin(Stdio::null())
             .stdout(Stdio::null())
