@@ -1,5 +1,6 @@
 //! Simulates a window of a run with packets, from the state that another engine has handed over.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering;
 
 use fabric_model::hand_over::HandOver;
@@ -23,7 +24,7 @@ use crate::wait_for::WaitForGraph;
 
 /// How a window ended.
 pub struct WindowEnd {
-    /// The state of the hosts, from which another window could go on.
+    /// The state of the hosts at the end, from which another window could go on.
     pub state: HandOver,
     /// Data packets and ACKs, once for each link crossed.
     pub transmissions: u64,
@@ -33,43 +34,55 @@ pub struct WindowEnd {
     pub untested_cycles: u64,
 }
 
-/// Simulates `experiment` with packets from `start` until just before `until`, on at most so many
-/// `threads`. The result does not depend on their number.
-///
-/// `on_records` gets the records in batches, each sorted by time and node. The last batch has the nodes'
-/// totals and the messages that are still on their QPs, but nothing of the load that is still to come.
+/// What a window reports while it runs, in order of time.
+pub enum WindowEvent {
+    /// Some records, sorted by time and node. The last batch has the nodes' totals and the messages that
+    /// are still on their QPs, but nothing of the load that is still to come.
+    Records(Vec<Record>),
+    /// The state of the hosts at the end of the warm-up. It is reported exactly once.
+    WarmedUp(HandOver),
+}
+
+/// Simulates `experiment` with packets from `start` until the end of the `measured` time, on at most so many
+/// `threads`. The result does not depend on their number. The time before the measured one is the warm-up.
 pub fn run_window(
     experiment: &Experiment,
     start: &HandOver,
-    until: Time,
+    measured: Range<Time>,
     threads: usize,
     control: &RunControl<'_>,
-    mut on_records: impl FnMut(Vec<Record>),
+    mut on_event: impl FnMut(WindowEvent),
 ) -> Result<WindowEnd, Error> {
     let fabric = &experiment.fabric;
+    let until = measured.end;
     let budget = ThreadBudget { threads, ..ThreadBudget::default() };
     let interval = barrier_interval(fabric);
     let (mut cycles, mut work) = (CycleFinder::default(), Work::default());
     let snapshots = with_executor(fabric, budget, initial_states(fabric, start), |executor| {
         let mut from = start.now;
-        loop {
-            if control.should_stop.load(Ordering::Relaxed) {
-                return Err(Error::StoppedInWindow);
+        let mut save_at = |until: Time, on_event: &mut dyn FnMut(WindowEvent)| {
+            while from < until {
+                if control.should_stop.load(Ordering::Relaxed) {
+                    return Err(Error::StoppedInWindow);
+                }
+                let now = from.next_multiple(interval).min(until);
+                let report = executor.advance(from, now)?;
+                report.ensure_no_violation(fabric, now)?;
+                work = Work {
+                    transmissions: report.progress.transmissions,
+                    barriers: work.barriers + 1,
+                };
+                let mut records = Vec::from_iter(report.records.into_iter().flatten());
+                records.sort_by_key(|it| (it.at, it.node));
+                records.iter().for_each(|record| cycles.observe(record, fabric));
+                on_event(WindowEvent::Records(records));
+                from = report.next_event;
             }
-            let now = from.next_multiple(interval).min(until);
-            let report = executor.advance(from, now)?;
-            report.ensure_no_violation(fabric, now)?;
-            work =
-                Work { transmissions: report.progress.transmissions, barriers: work.barriers + 1 };
-            let mut records = Vec::from_iter(report.records.into_iter().flatten());
-            records.sort_by_key(|it| (it.at, it.node));
-            records.iter().for_each(|record| cycles.observe(record, fabric));
-            on_records(records);
-            from = report.next_event;
-            if from >= until {
-                return executor.save();
-            }
-        }
+            executor.save()
+        };
+        let (_, warm) = decode(save_at(measured.start, &mut on_event)?, fabric, measured.start)?;
+        on_event(WindowEvent::WarmedUp(warm));
+        save_at(until, &mut on_event)
     })?;
     let (nodes, state) = decode(snapshots, fabric, until)?;
     // A watchdog would act on a cycle that lasts, but without one this is the only sign of a deadlock.
@@ -77,7 +90,7 @@ pub fn run_window(
     let mut out = Outbox::default();
     nodes.into_iter().for_each(|node| node.finish_without_workload(fabric, until, &mut out));
     out.records.iter().for_each(|record| cycles.observe(record, fabric));
-    on_records(out.records);
+    on_event(WindowEvent::Records(out.records));
     let test = DeadlockTest { experiment, control, threads, work, progress: 1.0 };
     let reports = test.judge_from(|| initial_states(fabric, start), &cycles.into_cycles(fabric))?;
     let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;

@@ -27,8 +27,11 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
     }
     let estimated = measured.iter().map(|(key, fluid)| {
         let sampled = run.sampling.as_ref().and_then(|it| it.estimates.get(&key.to_string()));
+        // Whether a load finishes can depend on single packets, and no window is long enough to show it.
+        let is_unfinished = sources.get(key).is_some_and(|it| it.never_finished.is_some());
         let (basis, figure, interval) = match sampled {
             Some(it) => (Engine::Sampled, it.figure, [it.low, it.high.unwrap_or(f64::INFINITY)]),
+            None if is_unfinished => (Engine::Fluid, fluid, [0.0, f64::INFINITY]),
             None => (Engine::Fluid, fluid, fluid_interval(key, fluid, &measured, run)),
         };
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };

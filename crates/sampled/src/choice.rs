@@ -23,7 +23,7 @@ const USUAL_WINDOWS: f64 = 16.0;
 const MAX_WINDOW_SHARE: f64 = 0.4;
 
 /// The shortest window lasts so many times its warm-up.
-const MIN_WARM_UPS: u64 = 5;
+const MIN_WARM_UPS: u64 = 4;
 
 /// The turns of a list that can decide a requirement, for each turn of another.
 const DECISIVE_TURNS: usize = 3;
@@ -98,7 +98,7 @@ impl<'a> Chooser<'a> {
 
     /// Returns a window that has warmed up by the start of `target`, and holds as much of it as one may.
     fn window_for(&self, target: Span, is_operation: bool) -> Span {
-        let from = self.at_step(target.from - self.warm_up);
+        let from = self.at_step(target.from - self.warm_up - self.step);
         let allowance = if is_operation { OPERATION_ALLOWANCE } else { 1.0 };
         let wanted = target.from + target.length().scaled(allowance);
         let least = self.end_after(from, if is_operation { 0.0 } else { self.usual_cost });

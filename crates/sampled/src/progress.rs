@@ -50,7 +50,8 @@ struct StreamTotals {
     is_unfinished: bool,
 }
 
-/// Adds up the progress from one hand-over to another.
+/// Adds up the progress between two states of one engine. The engines differ in which bytes on the wire they count
+/// as arrived, and that cancels only if both states are from the same.
 pub(crate) struct ProgressMeter<'a> {
     loads: &'a Loads<'a>,
     topology: &'a Topology,
@@ -59,16 +60,9 @@ pub(crate) struct ProgressMeter<'a> {
 }
 
 impl<'a> ProgressMeter<'a> {
-    /// Begins at `start`. The engine `records_delivered` if the messages that lack only their ACK then will
-    /// get records.
-    pub fn new(
-        loads: &'a Loads<'a>,
-        topology: &'a Topology,
-        start: &HandOver,
-        records_delivered: bool,
-    ) -> Self {
+    pub fn new(loads: &'a Loads<'a>, topology: &'a Topology, start: &HandOver) -> Self {
         let mut meter = Self { loads, topology, start: start.now, streams: FxHashMap::default() };
-        for (src, it) in under_way(start).filter(|(_, it)| records_delivered || !it.is_delivered) {
+        for (src, it) in under_way(start) {
             meter.stream(src, &it.message.message).bytes -= it.arrived.0 as i64;
         }
         meter

@@ -16,7 +16,7 @@ use crate::cores::{Cores, Lease};
 use crate::fluid_pass::Notes;
 use crate::progress::{ProgressByPart, ProgressMeter};
 use crate::span::Span;
-use crate::window::{WindowExecutor, WindowResult, WindowTask};
+use crate::window::{WindowExecutor, WindowResult, WindowTask, after_warm_up};
 
 /// The fluid model's records are taken, and a cancellation is noticed, after so much simulated time.
 const REPLAY_STRIDE: Duration = Duration::from_millis(1);
@@ -105,11 +105,10 @@ impl<'a> Sampler<'a> {
         let Span { from, until } = window.span;
         let mut fluid = self.model_before(from, idle)?;
         self.advance(&mut fluid, from, lease.count, |_| {})?;
-        let start = fluid.snapshot();
-        let task = WindowTask::new(&start, until, self.requirements);
-        let topology = &self.experiment.fabric.topology;
-        let mut meter = ProgressMeter::new(self.notes.loads, topology, &start, true);
-        drop(start);
+        let task = WindowTask::new(&fluid.snapshot(), until, self.requirements);
+        let fabric = &self.experiment.fabric;
+        self.advance(&mut fluid, after_warm_up(window.span, fabric).from, lease.count, |_| {})?;
+        let mut meter = ProgressMeter::new(self.notes.loads, &fabric.topology, &fluid.snapshot());
         self.advance(&mut fluid, until, lease.count, |records| meter.add(records))?;
         let progress = meter.finish(&fluid.snapshot());
         idle.lock().expect("pushing does not panic").extend(has_successor.then_some(fluid));

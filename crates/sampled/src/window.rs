@@ -4,7 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicBool;
 
 use fabric_check::{Promise, check_records};
-use fabric_engine::{RunControl, RunOutput, WindowEnd, initial_summary, run_window, write_records};
+use fabric_engine::{
+    RunControl, RunOutput, WindowEnd, WindowEvent, initial_summary, run_window, write_records,
+};
 use fabric_measure::metrics::Measures;
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::hand_over::HandOver;
@@ -21,7 +23,7 @@ use crate::span::Span;
 
 /// Queues and pauses have settled this many base round trips after a hand-over. See
 /// `journal/220-the-hand-over.md`.
-const WARM_UP_ROUND_TRIPS: u64 = 8;
+const WARM_UP_ROUND_TRIPS: u64 = 12;
 
 /// All that a window needs besides its run's experiment.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -89,16 +91,25 @@ impl WindowTask {
         let fabric = &experiment.fabric;
         let summary = Summary { engine: None, ..initial_summary(experiment, "window", "window") };
         let loads = Loads::of(&summary);
-        let mut meter = ProgressMeter::new(&loads, &fabric.topology, &start, false);
+        let mut meter = None;
         let measured = after_warm_up(Span { from: start.now, until: self.until }, fabric);
         let mut records = Vec::new();
         let control = RunControl { on_progress: &|_| {}, should_stop };
-        let end = run_window(experiment, &start, self.until, threads, &control, |batch| {
-            meter.add(&batch);
-            records.extend(batch.into_iter().filter_map(|it| kept(it, measured.from, fabric)));
-        })?;
+        let on_event = |event| match event {
+            WindowEvent::WarmedUp(state) => {
+                meter = Some(ProgressMeter::new(&loads, &fabric.topology, &state));
+            }
+            WindowEvent::Records(batch) => {
+                if let Some(meter) = &mut meter {
+                    meter.add(&batch);
+                }
+                records.extend(batch.into_iter().filter_map(|it| kept(it, measured.from, fabric)));
+            }
+        };
+        let end =
+            run_window(experiment, &start, measured.from..self.until, threads, &control, on_event)?;
         let WindowEnd { state, transmissions, deadlocks, untested_cycles } = end;
-        let progress = meter.finish(&state);
+        let progress = meter.expect("the window has warmed up").finish(&state);
         records.extend(paths(&state, fabric));
         drop((start, state));
         let measured = self.measure(experiment, summary.clone(), records, measured)?;
