@@ -19,6 +19,7 @@ use crate::deadlock;
 use crate::error::Error;
 use crate::initial_state::Snapshot;
 use crate::recorder::Recorder;
+use crate::violation::catching_panics;
 
 /// Adding up the progress of all hosts is slow, so it is reported only this often.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(100);
@@ -64,48 +65,55 @@ impl ModelRun<'_> {
         model: &mut dyn NetworkModel,
         output: &mut RunOutput,
     ) -> Result<Summary, Error> {
-        let Self { experiment, control, .. } = *self;
-        let pool = ThreadPoolBuilder::new().num_threads(self.threads).build();
-        let pool = &pool.map_err(Error::no_thread)?;
         let summary = Summary {
             attempts: output.summary.attempts + 1,
             began_unix_seconds: Some(UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64()),
             ..output.summary.clone()
         };
-        let ended = 'attempt: {
-            if let Some(checkpoints) = &self.checkpoints {
-                for from in checkpoints.list() {
-                    let manifest = &from.manifest;
-                    let summary = Summary {
-                        resumed_from_ns: Some(manifest.barrier.from.as_nanos()),
-                        wall_seconds: manifest.wall_time.as_secs_f64(),
-                        ..summary.clone()
-                    };
-                    let mut recorder = Recorder::new(experiment, &output.writer, summary)?;
-                    let should_stop = control.should_stop;
-                    let replay =
-                        || checkpoints.replay_log(manifest, experiment, &mut recorder, should_stop);
-                    let is_replayed = match pool.install(replay) {
-                        Err(Error::StoppedWhileRestoring) => break 'attempt None,
-                        replayed => replayed?,
-                    };
-                    let saved = checkpoints
-                        .read_snapshots(manifest, &mut recorder)
-                        .and_then(|mut it| it.pop());
-                    if is_replayed && saved.is_some_and(|it| model.restore(it.bytes())) {
-                        break 'attempt self.run_from(Some(from), model, recorder, pool)?;
-                    }
-                    drop(recorder);
-                    output.writer.restart()?;
-                }
-            }
-            let recorder = Recorder::new(experiment, &output.writer, summary.clone())?;
-            self.run_from(None, model, recorder, pool)?
+        let (reason, diagnosis) = match self.attempt(model, output, &summary) {
+            Ok(Some(summary)) => return Ok(summary),
+            Ok(None) | Err(Error::StoppedWhileRestoring) => (Summary::INTERRUPTED, Vec::new()),
+            Err(Error::InvariantViolated(problem)) => (Summary::INVARIANT_VIOLATED, vec![problem]),
+            Err(error) => return Err(error),
         };
-        if ended.is_none() {
-            output.writer.restart()?;
+        output.writer.restart()?;
+        Ok(Summary { reason: Some(reason.to_owned()), diagnosis, ..summary })
+    }
+
+    /// Runs the `model` from the newest checkpoint that can be restored, or else from time zero.
+    fn attempt(
+        &self,
+        model: &mut dyn NetworkModel,
+        output: &mut RunOutput,
+        summary: &Summary,
+    ) -> Result<Option<Summary>, Error> {
+        let Self { experiment, control, .. } = *self;
+        let pool = ThreadPoolBuilder::new().num_threads(self.threads).build();
+        let pool = &pool.map_err(Error::no_thread)?;
+        if let Some(checkpoints) = &self.checkpoints {
+            for from in checkpoints.list() {
+                let manifest = &from.manifest;
+                let summary = Summary {
+                    resumed_from_ns: Some(manifest.barrier.from.as_nanos()),
+                    wall_seconds: manifest.wall_time.as_secs_f64(),
+                    ..summary.clone()
+                };
+                let mut recorder = Recorder::new(experiment, &output.writer, summary)?;
+                let should_stop = control.should_stop;
+                let replay =
+                    || checkpoints.replay_log(manifest, experiment, &mut recorder, should_stop);
+                let is_replayed = pool.install(replay)?;
+                let saved =
+                    checkpoints.read_snapshots(manifest, &mut recorder).and_then(|mut it| it.pop());
+                if is_replayed && saved.is_some_and(|it| model.restore(it.bytes())) {
+                    return self.run_from(Some(from), model, recorder, pool);
+                }
+                drop(recorder);
+                output.writer.restart()?;
+            }
         }
-        Ok(ended.unwrap_or(Summary { reason: Some(Summary::INTERRUPTED.to_owned()), ..summary }))
+        let recorder = Recorder::new(experiment, &output.writer, summary.clone())?;
+        self.run_from(None, model, recorder, pool)
     }
 
     /// Runs the `model` on from the checkpoint `from`. Returns `None` if the run is cancelled.
@@ -149,7 +157,12 @@ impl ModelRun<'_> {
         let mut next_report = Instant::now();
         loop {
             let mut records = Vec::new();
-            let has_more = model.advance(&mut records);
+            let mut has_more = false;
+            let advanced = catching_panics(|| {
+                has_more = model.advance(&mut records);
+                Ok(())
+            });
+            advanced.map_err(Error::InvariantViolated)?;
             batcher.add(vec![records])?;
             if !has_more {
                 return Ok(true);

@@ -297,6 +297,10 @@ impl Plan {
             let scenario =
                 Scenario::load(&Request { defaults, allows_no_load: true, ..request.clone() })?;
             let experiment = scenario.build(&scenario.labels()[0], scenario.seed())?;
+            anyhow::ensure!(
+                experiment.fabric.settings.engine == fabric_model::settings::Engine::Packet,
+                "a live fabric carries real packets, so `engine` must be \"packet\""
+            );
             anyhow::Ok((scaled_down(experiment, scale.unwrap_or(1))?, scenario))
         };
         let draft = build(Vec::new())?.0.fabric;

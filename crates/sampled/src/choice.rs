@@ -9,6 +9,7 @@ use fabric_model::units::{Duration, Time};
 use itertools::Itertools;
 
 use crate::candidates::Candidates;
+use crate::sample::Window;
 use crate::span::Span;
 use crate::survey::Survey;
 use crate::window::warm_up;
@@ -31,19 +32,10 @@ const DECISIVE_TURNS: usize = 3;
 /// A window goes on for this many times the fluid model's time of its read or write, as packets may be slower.
 const OPERATION_ALLOWANCE: f64 = 1.3;
 
-/// A time that gets packets.
-#[derive(Debug, Clone, PartialEq)]
-pub(crate) struct Window {
-    pub span: Span,
-    pub purpose: String,
-}
-
 /// Chooses the windows of one run.
 pub(crate) struct Chooser<'a> {
     survey: &'a Survey,
     warm_up: Duration,
-    /// The fluid model can hand over only at multiples of this.
-    step: Duration,
     random: Random,
     /// The transmissions of a usual window, and of the largest.
     usual_cost: f64,
@@ -55,11 +47,10 @@ pub(crate) struct Chooser<'a> {
 
 impl<'a> Chooser<'a> {
     /// The sizes of windows follow from `usual_budget`, so a larger budget buys more of them.
-    pub fn new(survey: &'a Survey, fabric: &Fabric, step: Duration, usual_budget: f64) -> Self {
+    pub fn new(survey: &'a Survey, fabric: &Fabric, usual_budget: f64) -> Self {
         Self {
             survey,
             warm_up: warm_up(fabric),
-            step,
             random: Random::new(fabric.seed, "windows", 1),
             usual_cost: usual_budget / USUAL_WINDOWS,
             max_cost: usual_budget * MAX_WINDOW_SHARE,
@@ -98,7 +89,7 @@ impl<'a> Chooser<'a> {
 
     /// Returns a window that has warmed up by the start of `target`, and holds as much of it as one may.
     fn window_for(&self, target: Span, is_operation: bool) -> Span {
-        let from = self.at_step(target.from - self.warm_up - self.step);
+        let from = self.at_step(target.from - self.warm_up - self.survey.step);
         let allowance = if is_operation { OPERATION_ALLOWANCE } else { 1.0 };
         let wanted = target.from + target.length().scaled(allowance);
         let least = self.end_after(from, if is_operation { 0.0 } else { self.usual_cost });
@@ -115,11 +106,11 @@ impl<'a> Chooser<'a> {
         let earlier = self.survey.transmissions_before(from);
         let end =
             if transmissions > 0.0 { self.survey.time_of(earlier + transmissions) } else { from };
-        end.max(shortest).next_multiple(self.step)
+        end.max(shortest).next_multiple(self.survey.step)
     }
 
     fn at_step(&self, time: Time) -> Time {
-        time.next_multiple(self.step) - self.step
+        time.next_multiple(self.survey.step) - self.survey.step
     }
 
     /// Adds a window, joined with those that it overlaps, if all then have no more transmissions than `budget`.
@@ -145,7 +136,7 @@ impl<'a> Chooser<'a> {
 
     /// Cuts all the traffic that no window has into windows of the usual size.
     fn tiles(&self) -> Vec<Span> {
-        let end = Span::at(self.survey.end().next_multiple(self.step));
+        let end = Span::at(self.survey.end().next_multiple(self.survey.step));
         let taken = self.chosen.iter().map(|it| it.span).chain(self.done.iter().copied()).sorted();
         let mut tiles = Vec::new();
         for (before, after) in

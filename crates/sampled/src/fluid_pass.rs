@@ -63,6 +63,7 @@ impl NetworkModel for FluidPass<'_> {
         let threads = self.cores.count().min(self.max_threads);
         let signals = fluid.advance(from.next_multiple(slot), threads, records);
         if let Some(Notes { loads, survey, restart_points }) = &mut self.notes {
+            survey.step = fluid.step();
             survey.add_slot(Span { from, until: fluid.now() }, signals);
             survey.add_records(records, loads, &self.experiment.fabric.topology);
             restart_points.offer(fluid, survey.transmissions());
@@ -79,17 +80,18 @@ impl NetworkModel for FluidPass<'_> {
     }
 
     fn save(&self) -> Vec<u8> {
-        let survey = self.notes.as_ref().map(|notes| &notes.survey);
-        postcard::to_stdvec(&(self.fluid().state(), survey)).expect("a state is plain data")
+        let noted = self.notes.as_ref().map(|notes| (&notes.survey, &notes.restart_points));
+        postcard::to_stdvec(&(self.fluid().state(), noted)).expect("a state is plain data")
     }
 
     fn restore(&mut self, saved: &[u8]) -> bool {
-        let Ok((state, survey)) = postcard::from_bytes::<(State, Option<Survey>)>(saved) else {
+        let Ok((state, noted)) = postcard::from_bytes::<(State, Option<_>)>(saved) else {
             return false;
         };
         let Ok(fluid) = Fluid::from_state(self.experiment, state) else { return false };
         self.fluid = Some(fluid);
-        if let Some((notes, survey)) = self.notes.as_mut().zip(survey) {
+        if let Some((notes, (survey, restart_points))) = self.notes.as_mut().zip(noted) {
+            notes.restart_points = restart_points;
             notes.survey = survey;
         }
         true

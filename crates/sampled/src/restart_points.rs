@@ -15,6 +15,7 @@ const POINTS: f64 = 64.0;
 const MAX_BYTES: usize = 1 << 30;
 
 /// States of one run, in order of time, with about equally many transmissions between them.
+#[derive(serde::Serialize, serde::Deserialize)]
 pub(crate) struct RestartPoints {
     points: Vec<(Time, Vec<u8>)>,
     stride: f64,

@@ -6,7 +6,6 @@ use fabric_engine::{Checkpoints, ModelRun, Placement, RunControl, RunOutput};
 use fabric_fluid::Fluid;
 use fabric_measure::{Loads, MetricKey, Metrics, Requirement};
 use fabric_model::settings::{Coverage, Engine};
-use fabric_model::units::Time;
 use fabric_model::{Census, Experiment};
 use fabric_records::{Records, Run, Sampling, Summary};
 
@@ -16,6 +15,7 @@ use crate::cores::Cores;
 use crate::fluid_pass::{FluidPass, Notes};
 use crate::restart_points::RestartPoints;
 use crate::sampler::Sampler;
+use crate::saved_samples::SavedSamples;
 use crate::survey::Survey;
 use crate::window::{WindowExecutor, setup_of};
 use crate::{Error, candidates};
@@ -128,6 +128,7 @@ impl Simulation<'_> {
             survey: Survey::default(),
             restart_points: RestartPoints::new(budget.transmissions),
         });
+        let saved = &SavedSamples::read(checkpoints);
         let mut pass = FluidPass::new(experiment, cores, notes)?;
         let share = if budget.is_some() { STAGES[0] } else { 1.0 };
         let on_progress = &|done| (self.control.on_progress)(done * share);
@@ -138,7 +139,7 @@ impl Simulation<'_> {
             let mut summary = match budget.zip(pass.notes).filter(|_| run.summary.digest.is_some())
             {
                 Some((budget, notes)) => {
-                    let sampling = self.sample(run.clone(), &notes, budget, cores);
+                    let sampling = self.sample(run.clone(), &notes, budget, cores, saved);
                     with_sampling(run.summary, sampling)?
                 }
                 None => run.summary,
@@ -156,6 +157,7 @@ impl Simulation<'_> {
         notes: &Notes<'_>,
         budget: Budget,
         cores: &Cores,
+        saved: &SavedSamples<'_>,
     ) -> Result<Sampling, Error> {
         let Self { experiment, requirements, executor, control, .. } = *self;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
@@ -164,10 +166,10 @@ impl Simulation<'_> {
         let (metrics, sources) = &Metrics::of(summary, records, Some(&setup))?;
         let fluid = FluidRun { experiment, survey, summary, records, metrics, sources };
         let should_stop = control.should_stop;
-        let sampler = Sampler { experiment, requirements, notes, cores, executor, should_stop };
-        let step = notes.restart_points.last_until(Time::ZERO, experiment)?.step();
+        let sampler =
+            Sampler { experiment, requirements, notes, cores, executor, saved, should_stop };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();
-        let mut chooser = Chooser::new(survey, &experiment.fabric, step, usual_budget);
+        let mut chooser = Chooser::new(survey, &experiment.fabric, usual_budget);
         let mut samples = Vec::new();
         let mut round = |lists, share: f64, [from, until]: [f64; 2]| {
             let windows = chooser.choose(lists, share * survey.transmissions());

@@ -11,22 +11,16 @@ use fabric_model::units::{Duration, Time};
 use itertools::Itertools;
 
 use crate::Error;
-use crate::choice::Window;
 use crate::cores::{Cores, Lease};
 use crate::fluid_pass::Notes;
-use crate::progress::{ProgressByPart, ProgressMeter};
+use crate::progress::ProgressMeter;
+use crate::sample::{Sample, Window};
+use crate::saved_samples::SavedSamples;
 use crate::span::Span;
-use crate::window::{WindowExecutor, WindowResult, WindowTask, after_warm_up};
+use crate::window::{WindowExecutor, WindowTask, after_warm_up};
 
 /// The fluid model's records are taken, and a cancellation is noticed, after so much simulated time.
 const REPLAY_STRIDE: Duration = Duration::from_millis(1);
-
-/// One window under both engines.
-pub(crate) struct Sample {
-    pub window: Window,
-    pub fluid: ProgressByPart,
-    pub packets: WindowResult,
-}
 
 pub(crate) struct Sampler<'a> {
     pub experiment: &'a Experiment,
@@ -34,6 +28,7 @@ pub(crate) struct Sampler<'a> {
     pub notes: &'a Notes<'a>,
     pub cores: &'a Cores,
     pub executor: Option<&'a dyn WindowExecutor>,
+    pub saved: &'a SavedSamples<'a>,
     pub should_stop: &'a AtomicBool,
 }
 
@@ -49,6 +44,8 @@ impl<'a> Sampler<'a> {
         on_progress: impl Fn(f64),
     ) -> Result<Vec<Sample>, Error> {
         let cost = |window: &Window| self.notes.survey.transmissions_in(window.span) + 1.0;
+        let (saved, windows): (Vec<_>, Vec<_>) =
+            windows.into_iter().map(|it| self.saved.get(&it).ok_or(it)).partition_result();
         let all: f64 = windows.iter().map(cost).sum();
         let max_threads = fabric_engine::useful_threads(&self.experiment.fabric.topology);
         let (idle, has_failed) = (&IdleModels::default(), &AtomicBool::new(false));
@@ -66,7 +63,9 @@ impl<'a> Sampler<'a> {
                 begun += cost(&window);
                 let work = move || {
                     let sample = self.sample_one(window, has_successor, lease, idle);
-                    sample.inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
+                    sample
+                        .inspect(|it| self.saved.add(it))
+                        .inspect_err(|_| has_failed.store(true, Ordering::Relaxed))
                 };
                 let spawned = std::thread::Builder::new().spawn_scoped(scope, work);
                 threads.push(spawned.map_err(fabric_engine::Error::no_thread)?);
@@ -74,7 +73,7 @@ impl<'a> Sampler<'a> {
             let join = |thread: std::thread::ScopedJoinHandle<'_, _>| {
                 thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
             };
-            threads.into_iter().map(join).collect()
+            threads.into_iter().map(join).chain(saved.into_iter().map(Ok)).collect()
         })
     }
 

@@ -20,6 +20,8 @@ const MAX_BUSY_TIMES: usize = 128;
 /// What happened when in the fluid pass.
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Survey {
+    /// The step of the fluid model, which can hand over only at its multiples.
+    pub step: Duration,
     /// The intervals in which anything was on the network, in order.
     pub slots: Vec<Slot>,
     /// The time of each read and write.

@@ -19,6 +19,7 @@ mod condensed;
 mod counters;
 mod dilution;
 mod ecn;
+mod engines;
 mod explain;
 mod harness;
 #[cfg(target_os = "linux")]

@@ -26,6 +26,7 @@ mod dilution;
 mod documents;
 mod earlier_versions;
 mod ecn;
+mod engines;
 mod explain;
 mod hardware;
 mod harness;

@@ -5,6 +5,7 @@
 //! *log* of all the records and totals that have rows so far, of which successive checkpoints share the older
 //! blobs. Replaying the log into a new recorder rebuilds the tables and the summary. See `docs/checkpoints.md`.
 
+mod annex;
 mod checkpointer;
 mod folder;
 

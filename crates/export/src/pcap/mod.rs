@@ -41,6 +41,10 @@ impl Capture {
     /// Writes what the port sent and received. If the replay then turns out not to be the same run,
     /// that is an error, and `out` must be thrown away.
     pub fn write(&self, run: &Run, mut out: impl Write) -> Result<(), Error> {
+        if !run.summary.basis().is_packet() {
+            let problem = "this run did not simulate every packet; run it with `--engine packet`";
+            return Err(Error::Refused(problem.to_owned()));
+        }
         let recorded = run.rows::<PortRow>()?.collect::<Result<Vec<_>, _>>()?;
         let mut experiment = experiment_of(run)?;
         let near = self.find_port(&experiment.fabric)?;

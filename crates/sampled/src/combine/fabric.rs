@@ -8,7 +8,7 @@ use fabric_records::{DropCause, LoadKind};
 use super::fluid_run::FluidRun;
 use super::range::Range;
 use crate::Error;
-use crate::sampler::Sample;
+use crate::sample::Sample;
 use crate::span::Span;
 use crate::window::{PausedTimes, WindowResult, after_warm_up};
 

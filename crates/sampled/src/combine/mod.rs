@@ -22,7 +22,7 @@ use fabric_records::{Estimate, SampledWindow, Sampling};
 pub(crate) use fluid_run::FluidRun;
 
 use crate::Error;
-use crate::sampler::Sample;
+use crate::sample::Sample;
 use fabric::FabricEvidence;
 use range::Range;
 

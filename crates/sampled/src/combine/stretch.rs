@@ -5,7 +5,7 @@ use fabric_measure::estimates::FLUID_TRANSFER_ERROR;
 
 use super::range::Range;
 use crate::progress::{Progress, ProgressByPart};
-use crate::sampler::Sample;
+use crate::sample::Sample;
 
 /// The stretch of traffic that no window has had.
 pub(super) const UNMEASURED: Range =

@@ -14,7 +14,7 @@ use super::range::Range;
 use super::stretch::{self, Measured};
 use crate::parts::Part;
 use crate::progress::Progress;
-use crate::sampler::Sample;
+use crate::sample::Sample;
 use crate::span::Span;
 
 /// Two packet runs give one operation times that differ by about this factor.

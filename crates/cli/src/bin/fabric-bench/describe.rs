@@ -1,7 +1,7 @@
 //! `fabric-bench describe`: the fabric that a scenario builds, before any time is spent on it.
 
 mod delays;
-mod estimate;
+pub mod estimate;
 mod jobs;
 mod servers;
 

@@ -76,7 +76,7 @@ impl Estimate {
         self.peak_bytes_on_one_core + further_threads as f64 * each
     }
 
-    fn seconds_on(&self, cores: usize) -> f64 {
+    pub fn seconds_on(&self, cores: usize) -> f64 {
         self.seconds_on_one_core / (cores.min(self.useful_cores) as f64).powf(SPEEDUP_EXPONENT)
     }
 }
@@ -123,7 +123,7 @@ fn count(number: f64) -> String {
 }
 
 /// "about 40 s". It has one significant digit, since no more are known.
-fn rough_time(seconds: f64) -> String {
+pub fn rough_time(seconds: f64) -> String {
     let units = [(172_800.0, 86_400.0, "days"), (7_200.0, 3_600.0, "hours"), (95.0, 60.0, "min")];
     let larger = units.into_iter().find(|&(least, ..)| seconds >= least);
     let (_, size, name) = larger.unwrap_or((1.0, 1.0, "s"));

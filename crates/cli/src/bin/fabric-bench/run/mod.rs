@@ -1,6 +1,7 @@
 //! `fabric-bench run`: every scheme on every seed, then the comparison.
 
 mod args;
+mod long_run;
 mod next;
 mod output;
 mod resume;
@@ -95,6 +96,8 @@ fn plan(
         SeedCount::Auto => AutoSeeds::LIMIT,
     };
     args.what.seeds(count).of(scenario.as_ref())?;
+    // It comes first, because a short screen has room for only a few warnings.
+    warnings.splice(..0, long_run::warning(args, scenario, count));
     let name = folder_name(scenario.name());
     let out = match &args.out {
         Some(out) => out.clone(),

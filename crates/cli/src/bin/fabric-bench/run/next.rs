@@ -29,6 +29,15 @@ pub struct NextStep {
     arguments: Vec<String>,
 }
 
+/// Returns the flag that gives a run more packets than this `coverage`.
+fn more_packets(coverage: f64) -> String {
+    match (400.0 * coverage).ceil() {
+        0.0 => "--engine sampled".to_owned(),
+        100.0.. => "--engine packet".to_owned(),
+        percent => format!("--coverage {percent}%"),
+    }
+}
+
 impl NextStep {
     /// Chooses the step after the command with these `args`, which asked for its `own` runs of a `scenario`. It
     /// `can_resume` if it was stopped on this machine before all its runs had ended.
@@ -85,6 +94,13 @@ impl NextStep {
             let more = sets.chain(seeds(args.seeds)).collect();
             let purpose = "to see it with a real switch's watchdog";
             return Self::new(purpose, again("run", schemes, more));
+        }
+        if chosen.grade == Grade::Unsure {
+            let coverage = own.iter().map(|run| run.summary.coverage()).fold(0.0, f64::max);
+            let mut words = again("run", schemes, seeds(args.seeds));
+            words.retain(|word| !["engine=", "coverage="].iter().any(|key| word.contains(key)));
+            words.push(more_packets(coverage));
+            return Self::new("to decide what is unsure, with more packets", words);
         }
         if chosen.grade != Grade::Passes {
             let purpose = "to find the cheapest change that meets the requirements";

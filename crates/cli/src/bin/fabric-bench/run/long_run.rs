@@ -1,0 +1,31 @@
+//! Tells a user at once if the packet engine will take long.
+
+use fabric_bench::Scenario;
+use fabric_model::settings::Engine;
+
+use super::Args;
+use crate::describe::estimate::{Estimate, rough_time};
+
+const LONG_SECONDS: f64 = 600.0;
+
+/// Returns a warning that names the faster command, if the packet runs of so many `seeds` will take over ten
+/// minutes. The first scheme stands for all.
+pub fn warning(args: &Args, scenario: &Scenario, seeds: u64) -> Option<String> {
+    let scenario: &fabric_scenario::Scenario = scenario.as_ref();
+    let experiment = scenario.build(scenario.labels().first()?, scenario.seed()).ok()?;
+    if experiment.fabric.settings.engine != Engine::Packet {
+        return None;
+    }
+    let runs = scenario.labels().len().saturating_mul(seeds as usize);
+    let cores = fabric_study::usable_cores(args.threads);
+    let each = Estimate::of(&experiment).seconds_on((cores / runs).max(1));
+    let seconds = each * (runs as f64 / cores as f64).max(1.0);
+    // Many small runs gain nothing, because the sampled engine gives packets to all of a small run.
+    (seconds > LONG_SECONDS && each > LONG_SECONDS / 2.0).then(|| {
+        format!(
+            "with every packet this will take {}; add `--engine sampled` for a verdict in a \
+             fraction of that time",
+            rough_time(seconds)
+        )
+    })
+}

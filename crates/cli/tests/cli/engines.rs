@@ -1,0 +1,96 @@
+//! What the commands say about runs of the fluid and the sampled engine.
+
+use serde_json::Value;
+
+use crate::harness::{TestDir, wait_for};
+
+const SCENARIO: &str = r#"schemes = ["dcqcn"]
+requirements = { read_p99 = "under 1s", read_p50 = "under 10us", overflow = "none" }
+topology = { kind = "clos", hosts_per_leaf = 8, leaves = 2, spines = 2 }
+switch.queue_limit = "none"
+reads = [{ servers = 12, clients = 2, bytes = "128KiB", count = 40, within = "40ms" }]
+"#;
+
+/// Returns the mark and the basis of the requirement on `metric`, in the verdict of the folder `o`.
+fn judged(test_dir: &TestDir, metric: &str) -> [String; 2] {
+    let verdict = std::fs::read(test_dir.path("o/verdict.json")).unwrap();
+    let verdict: Value = serde_json::from_slice(&verdict).unwrap();
+    let all = verdict["standings"][0]["requirements"].as_array().unwrap();
+    let own = all.iter().find(|it| it["requirement"]["metric"] == metric).unwrap();
+    ["mark", "basis"].map(|key| own[key].as_str().unwrap().to_owned())
+}
+
+#[test]
+fn a_packet_run_says_that_it_is_one() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    test_dir.call("run scenario.toml --out o").exits(0);
+    assert_eq!(test_dir.run_folder("o", "dcqcn", 1).summary()["engine"], "packet");
+    assert_eq!(judged(&test_dir, "overflow"), ["pass", "packet"]);
+}
+
+#[test]
+fn a_fluid_run_is_an_estimate_and_claims_no_promise() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let ended = test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
+    ended.prints("estimates of the fluid engine");
+    let summary = test_dir.run_folder("o", "dcqcn", 1).summary();
+    assert!(summary["engine"] == "fluid" && summary["status"] == "finished");
+    assert!(summary["digest"].is_string());
+    assert_eq!(judged(&test_dir, "read_p99"), ["pass", "fluid"]);
+    assert_eq!(judged(&test_dir, "read_p50"), ["fail", "fluid"]);
+    assert_eq!(judged(&test_dir, "overflow"), ["unsure", "fluid"]);
+    let checked = test_dir.call("check o").exits(0).prints("0 kept every promise");
+    checked.prints("(bounded pauses): not judged; no packet was simulated");
+    let page = std::fs::read_to_string(test_dir.path("o/report.html")).unwrap();
+    assert!(page.contains("estimates of the fluid engine"));
+}
+
+#[test]
+fn a_sampled_run_claims_the_promises_only_for_its_windows() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    test_dir
+        .call("run scenario.toml --coverage 30% --out o")
+        .exits(0)
+        .prints("from the sampled engine");
+    assert_eq!(test_dir.run_folder("o", "dcqcn", 1).summary()["engine"], "sampled");
+    assert_eq!(judged(&test_dir, "read_p99"), ["pass", "sampled"]);
+    assert_eq!(judged(&test_dir, "overflow"), ["pass", "sampled"]);
+    test_dir.call("check o").exits(0).prints("(bounded pauses): kept; judged only in the");
+}
+
+#[test]
+fn a_run_of_one_engine_does_not_stand_for_another() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
+    test_dir.call("run scenario.toml --resume --out o").exits(2);
+}
+
+#[test]
+fn a_sampled_run_that_is_killed_resumes_to_the_same_result() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let command = "run scenario.toml --coverage 30% --threads 1";
+    test_dir.call(&format!("{command} --out whole")).exits(0);
+    let mut running = test_dir.start(&format!("{command} --out o --checkpoint-every 1ms"));
+    let run = test_dir.run_folder("o", "dcqcn", 1);
+    wait_for("a checkpoint", || {
+        let has_ended = running.child.try_wait().unwrap().is_some();
+        (has_ended || run.path("checkpoints/latest").exists()).then_some(())
+    });
+    drop(running);
+    test_dir.call(&format!("{command} --out o --resume")).exits(0);
+    assert_eq!(run.digest(), test_dir.run_folder("whole", "dcqcn", 1).digest());
+}
+
+#[test]
+fn what_an_engine_cannot_do_is_refused_before_a_run_begins() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    for (flags, problem) in [
+        ("--coverage 0%", "is not a coverage"),
+        ("--set coverage=120%", "is not a coverage"),
+        ("--engine flow", "sampled"),
+        ("--engine fluid --processes 2", "only the packet engine"),
+    ] {
+        test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(2).complains(problem);
+        assert!(!test_dir.run_folder("o", "dcqcn", 1).path("summary.json").exists());
+    }
+}

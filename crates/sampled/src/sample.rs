@@ -1,0 +1,22 @@
+//! A window, and what both engines did in it.
+
+use serde::{Deserialize, Serialize};
+
+use crate::progress::ProgressByPart;
+use crate::span::Span;
+use crate::window::WindowResult;
+
+/// A time that gets packets.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Window {
+    pub span: Span,
+    pub purpose: String,
+}
+
+/// One window under both engines.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub window: Window,
+    pub fluid: ProgressByPart,
+    pub packets: WindowResult,
+}

@@ -1,0 +1,105 @@
+//! Packets go on from the state that either engine hands over.
+
+use std::sync::atomic::AtomicBool;
+
+use fabric_engine::{RunControl, WindowEvent, run_window};
+use fabric_fluid::Fluid;
+use fabric_model::Experiment;
+use fabric_model::hand_over::HandOver;
+use fabric_model::record::{Ending, Event, Record};
+use fabric_model::schemes::AnyScheme;
+use fabric_model::units::{Duration, Time};
+
+use crate::experiment;
+
+const SHORT: [&str; 4] =
+    ["training.iterations=1", "reads.count=4", "reads.within=1ms", "background.duration=1ms"];
+
+fn at(micros: u64) -> Time {
+    Time::ZERO + Duration::from_micros(micros)
+}
+
+fn fluid_at(experiment: &Experiment, time: Time) -> HandOver {
+    let mut fluid = Fluid::new(experiment).unwrap();
+    fluid.advance(time, 1, &mut Vec::new());
+    let mut state = fluid.snapshot();
+    state.split_units(&experiment.fabric);
+    state
+}
+
+fn packets(experiment: &Experiment, start: &HandOver, until: Time) -> (Vec<Record>, HandOver) {
+    let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
+    let mut records = Vec::new();
+    let end = run_window(experiment, start, start.now..until, 1, &control, |event| {
+        if let WindowEvent::Records(batch) = event {
+            records.extend(batch);
+        }
+    });
+    (records, end.unwrap().state)
+}
+
+/// Returns the microseconds of pauses and the payload that was acknowledged, `from` a time on.
+fn totals(records: &[Record], from: Time) -> [f64; 2] {
+    let [mut paused, mut bytes] = [0.0; 2];
+    for record in records.iter().filter(|record| record.at >= from) {
+        match record.event {
+            Event::PauseEnded { since, .. } => {
+                paused += (record.at - since.max(from)).ratio(Duration::from_micros(1));
+            }
+            Event::Ended { message, ending: Ending::Acked, .. } => bytes += message.bytes.as_f64(),
+            _ => {}
+        }
+    }
+    [paused, bytes]
+}
+
+#[test]
+fn every_scheme_finishes_the_load_that_the_fluid_model_hands_over() {
+    for scheme in AnyScheme::all() {
+        let sets = [&SHORT[..], &["nic.recovery=selective-repeat"]].concat();
+        let experiment = experiment(scheme.name(), &sets);
+        let start = fluid_at(&experiment, at(600));
+        assert!(start.hosts.iter().flat_map(|host| &host.qps).any(|qp| !qp.messages.is_empty()));
+        let (records, end) = packets(&experiment, &start, at(100_000));
+        for host in &end.hosts {
+            let is_sending = host.qps.iter().any(|qp| !qp.messages.is_empty());
+            let progress = host.runner.progress(&experiment.fabric, is_sending);
+            assert_eq!(progress.busy_hosts, 0, "{}", scheme.name());
+        }
+        let is_loss = |it: &Record| {
+            matches!(it.event, Event::Dropped { .. } | Event::Ended { ending: Ending::Failed, .. })
+        };
+        assert!(!records.iter().any(is_loss), "{}", scheme.name());
+    }
+}
+
+#[test]
+fn a_window_that_has_warmed_up_agrees_with_the_run_that_was_not_interrupted() {
+    let experiment = experiment("dcqcn", &["reads.within=3ms"]);
+    let start = fluid_at(&experiment, Time::ZERO);
+    let (whole, _) = packets(&experiment, &start, at(3000));
+    let (_, middle) = packets(&experiment, &start, at(1000));
+    let (handed, _) = packets(&experiment, &middle, at(3000));
+    for (handed, whole) in totals(&handed, at(1200)).into_iter().zip(totals(&whole, at(1200))) {
+        assert!(whole > 1000.0 && (0.85..1.15).contains(&(handed / whole)), "{handed} for {whole}");
+    }
+}
+
+#[test]
+fn a_link_that_failed_before_the_hand_over_is_down_and_routed_around() {
+    let fault = "faults=[{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '10us' }]";
+    let experiment = experiment("dcqcn", &[fault, "routing.reconvergence=100us", "nic.rto=1ms"]);
+    let topology = &experiment.fabric.topology;
+    let (records, _) = packets(&experiment, &fluid_at(&experiment, at(5000)), at(10_000));
+    let sent_to = |spine: &str| {
+        let sent = records.iter().find_map(|record| {
+            let Event::PortTotals { port, totals } = &record.event else { return None };
+            let ends = [record.node, topology.ports(record.node)[port.index()].peer];
+            let is_link = ends.map(|it| topology.name(it).to_string()) == ["leaf-0", spine];
+            is_link.then_some(totals.traffic.sent_packets)
+        });
+        sent.unwrap()
+    };
+    assert!(sent_to("spine-0") == 0 && sent_to("spine-1") > 0);
+    assert!(!records.iter().any(|it| matches!(it.event, Event::Dropped { .. })));
+}

@@ -1,0 +1,191 @@
+//! Whole sampled runs.
+
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use fabric_engine::{CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput};
+use fabric_measure::{Metric, Metrics, Provenances, Setup};
+use fabric_model::Experiment;
+use fabric_records::{Engine, Records, Run, RunWriter, Sampling, Summary};
+use fabric_sampled::{Error, Simulation, WindowExecutor, WindowResult, WindowTask};
+
+use crate::{experiment, scenario};
+
+const SAMPLED: [&str; 2] = ["engine=sampled", "coverage=30%"];
+
+#[derive(Default)]
+struct Means<'a> {
+    further_threads: usize,
+    checkpoints: Option<Checkpoints<'a>>,
+    executor: Option<&'a dyn WindowExecutor>,
+    /// The run is cancelled when it reports this much progress.
+    stop_at: Option<f64>,
+}
+
+struct Outcome {
+    summary: Summary,
+    metrics: Metrics,
+    sources: Provenances,
+    broken_promises: Vec<String>,
+}
+
+impl Outcome {
+    fn sampling(&self) -> &Sampling {
+        self.summary.sampling.as_ref().unwrap()
+    }
+}
+
+fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
+    let (scenario, folder) = (scenario("dcqcn", sets), tempfile::tempdir().unwrap());
+    let (experiment, dir) = (scenario.build("dcqcn", 1).unwrap(), folder.path().join("run"));
+    let summary = fabric_engine::initial_summary(&experiment, "test", "dcqcn");
+    let output = RunOutput { writer: RunWriter::create(&dir, &summary, "").unwrap(), summary };
+    let should_stop = &AtomicBool::new(false);
+    let on_progress = &|share| {
+        should_stop.fetch_or(means.stop_at.is_some_and(|it| share >= it), Ordering::Relaxed);
+    };
+    let simulation = Simulation {
+        experiment: &experiment,
+        requirements: scenario.requirements(),
+        placement: &Placement::Threads(1 + means.further_threads),
+        control: &RunControl { on_progress, should_stop },
+        checkpoints: means.checkpoints,
+        executor: means.executor,
+    };
+    let summary = fabric_sampled::run(&simulation, output).unwrap();
+    let run = Run::open(&dir).unwrap();
+    assert_eq!(run.summary, summary);
+    let setup = Setup::given(&scenario, &run).unwrap();
+    let (metrics, sources) = match summary.can_resume() {
+        true => Default::default(),
+        false => Metrics::of(&summary, &Records::read(&run).unwrap(), Some(&setup)).unwrap(),
+    };
+    Outcome {
+        summary,
+        metrics,
+        sources,
+        broken_promises: fabric_check::check(&run).unwrap().broken(),
+    }
+}
+
+/// Runs each window from bytes, on an experiment of its own, as a cluster's worker does.
+struct Worker {
+    experiment: Experiment,
+    windows: AtomicUsize,
+}
+
+impl Worker {
+    fn new() -> Self {
+        Self { experiment: experiment("dcqcn", &SAMPLED), windows: AtomicUsize::new(0) }
+    }
+}
+
+impl WindowExecutor for Worker {
+    fn run(&self, task: &WindowTask, should_stop: &AtomicBool) -> Result<WindowResult, Error> {
+        self.windows.fetch_add(1, Ordering::Relaxed);
+        let task: WindowTask = postcard::from_bytes(&postcard::to_stdvec(task).unwrap()).unwrap();
+        let result = task.run(&self.experiment, 2, should_stop)?;
+        Ok(postcard::from_bytes(&postcard::to_stdvec(&result).unwrap()).unwrap())
+    }
+}
+
+#[test]
+fn the_result_is_the_same_on_any_threads_and_on_any_executor() {
+    let (alone, worker) = (run(&SAMPLED, &Means::default()), Worker::new());
+    let threads = Means { further_threads: 3, ..Means::default() };
+    for means in [threads, Means { executor: Some(&worker), ..Means::default() }] {
+        let other = run(&SAMPLED, &means);
+        assert_eq!(
+            (&other.summary.digest, &other.metrics),
+            (&alone.summary.digest, &alone.metrics)
+        );
+    }
+    assert_eq!(worker.windows.into_inner(), alone.sampling().windows.len());
+}
+
+#[test]
+fn the_intervals_meet_the_range_of_the_packet_runs() {
+    let sampled = run(&SAMPLED, &Means::default());
+    let latency = experiment("dcqcn", &[]).fabric.settings.switch.latency.as_nanos();
+    let exact = [0, 1, 2]
+        .map(|it| run(&[&format!("switch.latency={}ns", latency + it)], &Means::default()));
+    for metric in [Metric::ReadP99, Metric::BusBandwidth, Metric::PausedShare, Metric::Overflow] {
+        let source = &sampled.sources[&metric.into()];
+        let [low, high] = source.interval.unwrap().map(|it| it.0);
+        let figures = exact.each_ref().map(|run| run.metrics.get(metric).unwrap());
+        assert_eq!(source.basis, Engine::Sampled);
+        assert!(
+            figures.iter().any(|&it| it >= low)
+                && figures.iter().any(|&it| it <= high)
+                && high <= 2.0 * low,
+            "{metric}: {low} to {high} for {figures:?}"
+        );
+    }
+}
+
+#[test]
+fn the_windows_have_the_share_of_the_traffic_that_was_asked_for() {
+    for (set, shares) in [("coverage=30%", 0.24..=0.36), ("coverage=100%", 0.999..=1.0)] {
+        let outcome = run(&["engine=sampled", set], &Means::default());
+        let Sampling { coverage, windows, .. } = outcome.sampling();
+        assert!(shares.contains(coverage), "{coverage}");
+        assert!(windows.len() > 2 && windows.is_sorted_by(|a, b| a.until_ns <= b.from_ns));
+    }
+}
+
+#[test]
+fn a_requirement_that_is_unsure_gets_more_windows() {
+    let first = run(&SAMPLED, &Means::default());
+    let limit = first.metrics.get(Metric::BusBandwidth).unwrap() * 1e3;
+    let set = format!("requirements.bus_bandwidth=over {limit:.0}MB/s");
+    let second = run(&[SAMPLED[0], SAMPLED[1], &set], &Means::default());
+    assert!(second.sampling().coverage > first.sampling().coverage + 0.08);
+}
+
+#[test]
+fn a_small_run_has_packets_from_start_to_end_by_default() {
+    let [sampled, exact] =
+        [&["engine=sampled"][..], &[]].map(|it| run(it, &Means::default()).summary);
+    assert_eq!((sampled.engine, sampled.basis()), (Some(Engine::Sampled), Engine::Packet));
+    assert_eq!(sampled.digest, exact.digest);
+}
+
+#[test]
+fn a_fault_gets_a_window_however_small_the_budget_is() {
+    let fault =
+        "faults=[{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '7ms', for = '5ms' }]";
+    let outcome =
+        run(&["engine=sampled", "coverage=0.1%", fault, "nic.rto=1ms"], &Means::default());
+    assert!(
+        outcome.sampling().windows.iter().any(|it| (it.from_ns..it.until_ns).contains(&7_000_000))
+    );
+}
+
+#[test]
+fn packets_find_the_overflow_of_a_headroom_that_is_too_small() {
+    let outcome =
+        run(&[SAMPLED[0], SAMPLED[1], "switch.headroom=10kB", "nic.rto=1ms"], &Means::default());
+    assert!(outcome.sources[&Metric::Overflow.into()].interval.unwrap()[0].0 > 0.0);
+    assert_eq!(outcome.broken_promises, ["promise 1 (no drops but by a fault)"]);
+}
+
+#[test]
+fn a_run_resumes_in_its_fluid_pass_and_among_its_windows() {
+    let whole = run(&SAMPLED, &Means::default());
+    let folder = tempfile::tempdir().unwrap();
+    let store = &CheckpointFolder::of(folder.path());
+    let every = |interval| Some(Checkpoints { store, key: "test", interval: Some(interval) });
+    for (stop_at, interval) in [(0.0, Duration::from_secs(3600)), (0.7, Duration::ZERO)] {
+        let means =
+            Means { checkpoints: every(interval), stop_at: Some(stop_at), ..Means::default() };
+        let stopped = run(&SAMPLED, &means).summary;
+        assert!(stopped.can_resume() && stopped.digest.is_none());
+    }
+    let worker = Worker::new();
+    let means =
+        Means { checkpoints: every(Duration::ZERO), executor: Some(&worker), ..Means::default() };
+    let resumed = run(&SAMPLED, &means);
+    assert_eq!(resumed.summary.digest, whole.summary.digest);
+    assert!(resumed.summary.resumed_from_ns.is_some());
+    assert!(worker.windows.into_inner() < whole.sampling().windows.len());
+}
