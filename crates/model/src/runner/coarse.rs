@@ -53,7 +53,7 @@ impl WorkloadRunner {
     /// Turns this host's `unit`, of which so much has `arrived`, into single messages.
     pub(crate) fn split(&mut self, unit: &ReadyMessage, arrived: Bytes, fabric: &Fabric) -> Split {
         let (id, count) = (unit.message.id, unit.slices());
-        let slices = (0..count).filter_map(|it| later_slice(id, it.into(), unit.status, fabric));
+        let slices = (0..count).filter_map(|it| later_slice(id, it, unit.status, fabric));
         let mut slices = slices.peekable();
         let mut split = Split {
             arrived: Outcome { id, slices: 0, status: CompletionStatus::Succeeded },
@@ -104,7 +104,7 @@ impl WorkloadRunner {
 
 fn later_slice(
     id: MessageId,
-    distance: u64,
+    distance: u32,
     status: CompletionStatus,
     fabric: &Fabric,
 ) -> Option<ReadyMessage> {

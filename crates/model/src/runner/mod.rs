@@ -13,6 +13,7 @@ mod scale_up;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::context::{Context, Outbox};
 use crate::device::ProgressCounters;
@@ -20,6 +21,7 @@ use crate::fabric::Fabric;
 use crate::ids::{MessageId, NodeId, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::packet::{Arrival, Frame, MessageTrailer, OutOfBandEvent};
+use crate::prefetch::{prefetch, prefetch_start};
 use crate::record::{Ending, Event};
 use crate::units::{Bytes, Time};
 use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, SortedQueue, Workload};
@@ -27,7 +29,7 @@ use dependencies::{announce_failure, receiver_awaits_news, trailer_of};
 use scale_up::ScaleUpLink;
 
 /// The messages of this host that have ended, and of which its workload has not yet been told.
-type Endings = Vec<Outcome>;
+type Endings = SmallVec<[Outcome; 1]>;
 
 /// One host's workload while it runs.
 ///
@@ -44,9 +46,10 @@ type Endings = Vec<Outcome>;
 /// records the operations of jobs, and the messages that never reach the network. The records of all
 /// other messages are the engine's to make. A fault stops computation and scale-up transfers by itself.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub struct WorkloadRunner {
     host: NodeId,
-    workload: Workload,
+    is_coarse: bool,
     /// The messages that the network has yet to take.
     due: Vec<ReadyMessage>,
     endings: Endings,
@@ -55,16 +58,19 @@ pub struct WorkloadRunner {
     /// deterministic.
     out_of_band_events: SortedQueue<(Time, Box<OutOfBandEvent>)>,
     out_of_band_events_handled: u64,
+    /// The next timer of `scale_up`. It is kept here so that other events need not touch the link.
+    scale_up_timer: Time,
     /// Present if the host is in a scale-up domain.
     scale_up: Option<Box<ScaleUpLink>>,
-    is_coarse: bool,
     /// The slices under way that were split from coarse units, each with the window of its connection.
     windows: FxHashMap<MessageId, u8>,
+    workload: Workload,
 }
 
 impl WorkloadRunner {
     /// Creates the runner of `host` as it is at the start of a run.
     pub fn new(fabric: &Fabric, host: NodeId, workload: Workload) -> Self {
+        let scale_up = ScaleUpLink::of(host, fabric).map(Box::new);
         Self {
             host,
             workload,
@@ -72,7 +78,8 @@ impl WorkloadRunner {
             endings: Endings::new(),
             out_of_band_events: SortedQueue::default(),
             out_of_band_events_handled: 0,
-            scale_up: ScaleUpLink::of(host, fabric).map(Box::new),
+            scale_up_timer: scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()),
+            scale_up,
             is_coarse: false,
             windows: FxHashMap::default(),
         }
@@ -88,7 +95,22 @@ impl WorkloadRunner {
     pub fn next_timer(&self) -> Time {
         (self.out_of_band_events.first().map_or(Time::NEVER, |&(at, _)| at))
             .min(self.workload.next_start())
-            .min(self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()))
+            .min(self.scale_up_timer)
+    }
+
+    /// Starts loading the runner's state into the CPU cache, some time before an event. Step 0 loads the runner
+    /// itself, and step 1 follows the pointers that it holds. This affects only speed.
+    #[inline]
+    pub fn prefetch(&self, step: usize) {
+        if step == 0 {
+            return prefetch(self);
+        }
+        prefetch_start(&self.due);
+        self.workload.prefetch();
+        if let Some(link) = self.scale_up.as_deref().filter(|_| self.scale_up_timer != Time::NEVER)
+        {
+            prefetch(link);
+        }
     }
 
     /// Does what is due at `now`, which must be [`Self::next_timer`].
@@ -223,8 +245,11 @@ impl WorkloadRunner {
 
     /// Applies the faults and repairs that are due in the host's scale-up domain.
     pub(crate) fn apply_faults(&mut self, cx: &mut Context<'_>) {
-        if let Some(link) = &mut self.scale_up {
+        if self.scale_up_timer <= cx.now
+            && let Some(link) = &mut self.scale_up
+        {
             link.apply_changes(cx);
+            self.scale_up_timer = link.next_timer();
         }
     }
 
@@ -238,7 +263,7 @@ impl WorkloadRunner {
         while let Some((_, event)) = self.out_of_band_events.pop_first_if(|it| it.0 <= cx.now) {
             self.handle_out_of_band_event(*event, &mut was_delivered, cx);
         }
-        if self.scale_up.as_ref().is_some_and(|link| link.next_timer() <= cx.now) {
+        if self.scale_up_timer <= cx.now {
             self.run_scale_up_timers(cx);
         }
         if self.workload.next_start() > cx.now {
@@ -246,12 +271,12 @@ impl WorkloadRunner {
         }
         let earlier = self.due.len();
         self.workload.take_due(cx.now, &cx.fabric.loads, &mut self.due);
-        let steps = self.workload.completed_steps();
-        for &(host, step, status) in &*steps {
-            let event = OutOfBandEvent::DependencyResolved(Dependency::Done(step), status);
-            cx.send_out_of_band(host, event);
+        if let Some(steps) = self.workload.completed_steps() {
+            for (host, step, status) in steps.drain(..) {
+                let event = OutOfBandEvent::DependencyResolved(Dependency::Done(step), status);
+                cx.send_out_of_band(host, event);
+            }
         }
-        steps.clear();
         self.dispatch(earlier, cx);
     }
 
@@ -288,6 +313,10 @@ impl WorkloadRunner {
     pub(crate) fn check_invariants(&self, fabric: &Fabric, host: NodeId) -> Checked {
         invariant!(self.host == host, "its workload is that of another host");
         invariant!(self.out_of_band_events.iter().is_sorted(), "its timers are out of order");
+        invariant!(
+            self.scale_up_timer == self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer()),
+            "the timer of its scale-up link is out of date"
+        );
         invariant!(
             self.scale_up.is_some() == fabric.topology.domain_of(host).is_some(),
             "its scale-up link is not that of the topology"

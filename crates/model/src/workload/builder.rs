@@ -60,7 +60,7 @@ impl<'a> WorkloadBuilder<'a> {
     /// Builds the workload of `node`. A switch's workload is empty.
     pub fn workload(&self, node: NodeId) -> Workload {
         let mut workload = Workload {
-            schedule: self.schedule(node),
+            schedule: Some(self.schedule(node)).filter(|it| !it.is_done()).map(Box::new),
             can_forward: self.topology.domain_of(node).is_some(),
             ..Workload::default()
         };

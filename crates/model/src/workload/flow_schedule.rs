@@ -162,14 +162,7 @@ impl FlowSchedule {
         self.starts.add(now, taker);
     }
 
-    #[inline]
     pub fn resolve(&mut self, now: Time, dependency: Dependency, status: CompletionStatus) {
-        if !self.waiting.is_empty() {
-            self.release_waiters(now, dependency, status);
-        }
-    }
-
-    fn release_waiters(&mut self, now: Time, dependency: Dependency, status: CompletionStatus) {
         let Some((first, mut others)) = self.waiting.remove(&dependency) else { return };
         self.release(now, first, status);
         while let Some(number) = self.other_waiters.next(&mut others) {

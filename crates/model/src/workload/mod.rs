@@ -16,6 +16,7 @@ mod host_index;
 mod incast;
 pub mod job;
 mod list_arena;
+mod participants;
 mod planned;
 mod reads;
 mod ready;
@@ -62,23 +63,28 @@ use collective::{Completion, CompletionKind, Rank};
 use downtime::Downtime;
 use flow_schedule::FlowSchedule;
 use job::{Executor, JobContext};
+use participants::{Ended, Owner, Participants};
 use reads::StorageServer;
 use unsent::Unsent;
 use writes::StorageClient;
 
-/// The application on one host, which produces that host's messages.
+/// The application on one host, which produces that host's messages. The fields that every event touches come
+/// first.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C)]
 pub struct Workload {
-    schedule: FlowSchedule,
-    memberships: Vec<LoadMember>,
+    /// Present if the host has flows or steps.
+    schedule: Option<Box<FlowSchedule>>,
     /// The earliest timer of the `memberships`, and the index of the first that has it.
-    next_timer: Option<(Time, usize)>,
+    next_timer: Option<(Time, u32)>,
     /// Whether any of the `memberships` is in a load of writes.
     has_writes: bool,
-    /// The operations of jobs that have ended, until they are recorded.
-    ended_operations: Vec<OperationRecord>,
     /// Whether the host is in a scale-up domain, and so may have to forward for other GPUs.
     can_forward: bool,
+    /// The operations of jobs that have ended, until they are recorded.
+    ended_operations: Vec<OperationRecord>,
+    participants: Participants,
+    memberships: Vec<LoadMember>,
 }
 
 /// This host's part in one [`Load`].
@@ -130,14 +136,15 @@ impl Workload {
         seed: u64,
         downtime: &Downtime,
     ) {
+        let owner = Owner { member: self.memberships.len() as u32, load: number as u32 };
         let (generator, start) = match &load.kind {
             LoadKind::Collective(job) => {
-                let rank = Rank::new(position as usize, job, downtime.clone());
+                let rank = Rank::new(owner, position as usize, job, downtime.clone());
                 let start = rank.next_timer();
                 (Generator::Rank(rank), Some(start))
             }
             LoadKind::Job(job) => {
-                let executor = Executor::new(number as u32, position, job, downtime.clone());
+                let executor = Executor::new(owner, position, job, downtime.clone());
                 let start = Some(executor.next_timer());
                 (Generator::Executor(Box::new(executor)), start)
             }
@@ -172,13 +179,7 @@ impl Workload {
 
     /// Sets in what units the collectives send from now on.
     pub(crate) fn set_granularity(&mut self, granularity: Granularity) {
-        for member in &mut self.memberships {
-            match &mut member.generator {
-                Generator::Rank(rank) => rank.set_granularity(granularity),
-                Generator::Executor(executor) => executor.set_granularity(granularity),
-                _ => {}
-            }
-        }
+        self.participants.set_granularity(granularity);
     }
 
     fn find_next_timer(&mut self) {
@@ -189,12 +190,25 @@ impl Workload {
     /// Returns whether another host waits for one of this host's flows or steps, and so needs
     /// out-of-band events.
     pub fn has_subscribers(&self) -> bool {
-        self.schedule.has_subscribers()
+        self.schedule.as_ref().is_some_and(|it| it.has_subscribers())
+    }
+
+    /// Returns whether the host has nothing of its own to do.
+    pub fn is_empty(&self) -> bool {
+        self.schedule.is_none() && self.memberships.is_empty()
+    }
+
+    /// See [`crate::WorkloadRunner::prefetch`].
+    #[inline]
+    pub(crate) fn prefetch(&self) {
+        self.participants.prefetch();
     }
 
     #[inline]
     pub(crate) fn next_start(&self) -> Time {
-        self.schedule.next_start().min(self.next_timer.map_or(Time::NEVER, |(at, _)| at))
+        let of_flows = self.schedule.as_ref().map_or(Time::NEVER, |it| it.next_start());
+        let of_members = self.next_timer.map_or(Time::NEVER, |(at, _)| at);
+        of_flows.min(of_members).min(self.participants.next_time())
     }
 
     /// Returns whether this workload will never produce another message.
@@ -207,40 +221,94 @@ impl Workload {
             }
             _ => member.upcoming.is_none(),
         };
-        self.schedule.is_done() && self.memberships.iter().all(has_ended)
+        self.schedule.as_ref().is_none_or(|it| it.is_done())
+            && self.memberships.iter().all(has_ended)
     }
 
     /// Appends to `ready` the messages that start by `now`, and performs the steps that are due.
+    #[inline]
     pub(crate) fn take_due(&mut self, now: Time, loads: &[Load], ready: &mut Vec<ReadyMessage>) {
-        self.schedule.take_due(now, ready);
-        while let Some((_, index)) = self.next_timer.filter(|&(at, _)| at <= now) {
-            let member = &mut self.memberships[index];
-            let load = &loads[member.load];
-            if let Some(message) = member.upcoming {
-                ready.push(ReadyMessage::new(message, CompletionStatus::Succeeded));
+        if let Some(schedule) = &mut self.schedule {
+            schedule.take_due(now, ready);
+        }
+        loop {
+            let of_participant = self.participants.due_timer(now);
+            let is_first = |own| of_participant.is_none_or(|it| own <= (it.at, it.member));
+            if let Some((_, index)) = self.next_timer.filter(|&own| own.0 <= now && is_first(own)) {
+                self.on_member_timer(now, index, loads, ready);
+            } else if of_participant.is_some_and(|it| self.participants.select(it.first_id)) {
+                let ended =
+                    self.participants.act(loads, |it, launch| it.on_timer(now, launch, ready));
+                if let Some(ended) = ended {
+                    self.on_operation_ended(now, ended, loads, ready);
+                }
+            } else {
+                return;
             }
-            member.timer = match (&mut member.generator, &load.kind) {
-                (Generator::Rank(rank), LoadKind::Collective(job)) => {
-                    rank.on_timer(now, load, job, ready);
-                    rank.next_timer()
-                }
-                (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    let records = &mut self.ended_operations;
-                    executor.on_timer(&mut JobContext { now, load, job, ready, records });
-                    executor.next_timer()
-                }
-                (Generator::StorageClient(client), LoadKind::Writes(plan)) => {
-                    client.begin(CompletionStatus::Succeeded, load, plan, ready);
-                    client.next_start(plan).unwrap_or(Time::NEVER)
-                }
-                _ => member.prepare_next(load).unwrap_or(Time::NEVER),
-            };
-            self.after_progress(loads, ready);
         }
     }
 
+    #[inline(never)]
+    fn on_member_timer(
+        &mut self,
+        now: Time,
+        index: u32,
+        loads: &[Load],
+        ready: &mut Vec<ReadyMessage>,
+    ) {
+        let (member, participants) =
+            (&mut self.memberships[index as usize], &mut self.participants);
+        let load = &loads[member.load];
+        if let Some(message) = member.upcoming {
+            ready.push(ReadyMessage::new(message, CompletionStatus::Succeeded));
+        }
+        member.timer = match (&mut member.generator, &load.kind) {
+            (Generator::Rank(rank), LoadKind::Collective(job)) => {
+                rank.begin_iteration(now, load, job, participants, ready);
+                rank.next_timer()
+            }
+            (Generator::Executor(executor), LoadKind::Job(job)) => {
+                let records = &mut self.ended_operations;
+                executor.on_timer(&mut JobContext { now, load, job, participants, ready, records });
+                executor.next_timer()
+            }
+            (Generator::StorageClient(client), LoadKind::Writes(plan)) => {
+                client.begin(CompletionStatus::Succeeded, load, plan, ready);
+                client.next_start(plan).unwrap_or(Time::NEVER)
+            }
+            _ => member.prepare_next(load).unwrap_or(Time::NEVER),
+        };
+        self.after_progress(loads, ready);
+    }
+
+    /// Tells a rank that one of its operations has ended.
+    #[inline(never)]
+    fn on_operation_ended(
+        &mut self,
+        now: Time,
+        ended: Ended,
+        loads: &[Load],
+        ready: &mut Vec<ReadyMessage>,
+    ) {
+        let member = &mut self.memberships[ended.member as usize];
+        let load = &loads[member.load];
+        member.timer = match (&mut member.generator, &load.kind) {
+            (Generator::Rank(rank), LoadKind::Collective(job)) => {
+                rank.end_iteration(now, ended.status, job);
+                rank.next_timer()
+            }
+            (Generator::Executor(executor), LoadKind::Job(job)) => {
+                let (participants, records) = (&mut self.participants, &mut self.ended_operations);
+                let cx = &mut JobContext { now, load, job, participants, ready, records };
+                executor.on_ended(ended.first_id, ended.status, cx);
+                executor.next_timer()
+            }
+            _ => unreachable!("only ranks begin operations"),
+        };
+        self.after_progress(loads, ready);
+    }
+
     /// Does what must follow whenever a member has acted.
-    #[inline]
     fn after_progress(&mut self, loads: &[Load], ready: &mut Vec<ReadyMessage>) {
         if self.has_writes {
             self.start_due_checkpoints(loads, ready);
@@ -250,8 +318,10 @@ impl Workload {
 
     /// Returns the steps that [`Self::take_due`] has completed, once for each other host that must
     /// be told. The caller must empty the list.
-    pub(crate) fn completed_steps(&mut self) -> &mut Vec<(NodeId, StepId, CompletionStatus)> {
-        &mut self.schedule.completed_steps
+    pub(crate) fn completed_steps(
+        &mut self,
+    ) -> Option<&mut Vec<(NodeId, StepId, CompletionStatus)>> {
+        Some(&mut self.schedule.as_mut()?.completed_steps)
     }
 
     /// Handles the resolution of a dependency. For a message to or from this host, call
@@ -262,11 +332,14 @@ impl Workload {
         dependency: Dependency,
         status: CompletionStatus,
     ) {
-        self.schedule.resolve(now, dependency, status);
+        if let Some(schedule) = &mut self.schedule {
+            schedule.resolve(now, dependency, status);
+        }
     }
 
     /// Handles the delivery or failure of a message to this host, and appends to `ready` the
     /// messages that it releases immediately. This must be called exactly once for each message.
+    #[inline(always)]
     pub(crate) fn on_message_completed(
         &mut self,
         now: Time,
@@ -274,7 +347,7 @@ impl Workload {
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
-        self.schedule.resolve(now, Dependency::Delivered(id), status);
+        self.on_dependency_resolved(now, Dependency::Delivered(id), status);
         let completion = match id.cleared_message() {
             Some(id) => Completion { id, kind: CompletionKind::Cleared, slices, status },
             None => Completion { id, kind: CompletionKind::Received, slices, status },
@@ -288,6 +361,7 @@ impl Workload {
 
     /// Handles the last ACK or the failure of a message from this host, and appends to `ready` the
     /// messages that it releases immediately. This must be called exactly once for each message.
+    #[inline(always)]
     pub(crate) fn on_message_acked(
         &mut self,
         now: Time,
@@ -298,7 +372,7 @@ impl Workload {
         if id.cleared_message().is_some() {
             return;
         }
-        self.schedule.resolve(now, Dependency::Acked(id), status);
+        self.on_dependency_resolved(now, Dependency::Acked(id), status);
         if self.has_writes {
             self.continue_writes(now, id, status, loads, ready);
         }
@@ -310,7 +384,7 @@ impl Workload {
         );
     }
 
-    /// Passes a completion to the rank on this host whose operation it belongs to.
+    /// Passes a completion to the operation that it belongs to.
     fn on_completion(
         &mut self,
         now: Time,
@@ -318,31 +392,23 @@ impl Workload {
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
     ) {
-        for member in &mut self.memberships {
-            let load = &loads[member.load];
-            let timer = match (&mut member.generator, &load.kind) {
-                (Generator::Rank(rank), LoadKind::Collective(job)) => {
-                    rank.on_completion(now, completion, load, job, ready).then(|| rank.next_timer())
-                }
-                (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    let records = &mut self.ended_operations;
-                    let cx = &mut JobContext { now, load, job, ready, records };
-                    executor.on_completion(completion, cx).then(|| executor.next_timer())
-                }
-                _ => None,
-            };
-            if let Some(timer) = timer {
-                member.timer = timer;
-                return self.after_progress(loads, ready);
-            }
+        if !self.participants.select(completion.id.0) {
+            return self.on_other_completion(now, completion, loads, ready);
         }
-        self.forward_or_keep(completion, loads, ready);
+        let ended = self
+            .participants
+            .act(loads, |it, launch| it.on_completion(now, completion, launch, ready));
+        if let Some(ended) = ended {
+            self.on_operation_ended(now, ended, loads, ready);
+        }
     }
 
-    /// Handles a completion that belongs to no operation that is under way on this host.
+    /// Handles a completion that is for no participant. It may be one to forward, one of a job's write, or
+    /// one of an operation that has not begun.
     #[inline(never)]
-    fn forward_or_keep(
+    fn on_other_completion(
         &mut self,
+        now: Time,
         completion: Completion,
         loads: &[Load],
         ready: &mut Vec<ReadyMessage>,
@@ -357,6 +423,13 @@ impl Workload {
                     rank.keep_if_early(completion, load, job);
                 }
                 (Generator::Executor(executor), LoadKind::Job(job)) => {
+                    let (participants, records) =
+                        (&mut self.participants, &mut self.ended_operations);
+                    let cx = &mut JobContext { now, load, job, participants, ready, records };
+                    if executor.continue_write(completion, cx) {
+                        member.timer = executor.next_timer();
+                        return self.find_next_timer();
+                    }
                     executor.keep_if_early(completion, load, job);
                 }
                 _ => {}
@@ -391,17 +464,20 @@ impl Workload {
     /// Background traffic is left out, because there is no bound on how much of it is still to
     /// come. So are the operations of jobs that have not begun, which have records of their own.
     pub(crate) fn into_remaining(self, loads: &[Load]) -> Unsent {
-        let mut unsent = Unsent::new(self.schedule.remaining().collect(), loads);
+        let mut unsent = Unsent::new(
+            self.schedule.into_iter().flat_map(|it| Vec::from_iter(it.remaining())).collect(),
+            loads,
+        );
         for mut member in self.memberships {
             let load = &loads[member.load];
             unsent.begin_part();
             match (&member.generator, &load.kind) {
                 (Generator::BackgroundSource(_), _) => continue,
                 (Generator::Rank(rank), LoadKind::Collective(job)) => {
-                    rank.add_remaining(load, job, &mut unsent);
+                    rank.add_remaining(loads, job, &self.participants, &mut unsent);
                 }
                 (Generator::Executor(executor), LoadKind::Job(job)) => {
-                    executor.add_remaining(load, job, &mut unsent);
+                    executor.add_remaining(loads, job, &self.participants, &mut unsent);
                 }
                 (Generator::StorageClient(client), LoadKind::Writes(plan)) => {
                     client.clone().add_remaining(load, plan, &mut unsent);

@@ -42,6 +42,12 @@ impl<T: Ord> SortedQueue<T> {
         }
     }
 
+    /// Starts loading the least item, or the place for it, into the CPU cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        crate::prefetch::prefetch_start(self.0.as_slices().0);
+    }
+
     pub fn len(&self) -> usize {
         self.0.len()
     }

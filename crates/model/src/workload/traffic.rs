@@ -120,6 +120,22 @@ impl Load {
         }
     }
 
+    /// Returns an execution of the `plan` with this index. The load must be of collectives.
+    #[inline(always)]
+    pub(super) fn launch_of_plan(&self, plan: u32, first_id: u64, tag: TagId) -> Launch<'_> {
+        match &self.kind {
+            LoadKind::Collective(job) => Launch {
+                communicator: job.communicator(),
+                plan: &job.plans()[plan as usize],
+                first_id: MessageId(first_id),
+                priority: self.priority,
+                tag,
+            },
+            LoadKind::Job(job) => job.launch_of_plan(self, plan, first_id, tag),
+            _ => unreachable!("only collectives have plans"),
+        }
+    }
+
     /// Returns the write that the message `id` belongs to, if the load has writers that need relays.
     fn relayed_write_of(&self, id: MessageId) -> Option<(Writer, &Storage)> {
         match &self.kind {

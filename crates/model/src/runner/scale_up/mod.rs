@@ -181,6 +181,11 @@ impl WorkloadRunner {
         {
             self.deliver(&trailer, cx);
         }
+        self.update_scale_up_timer();
+    }
+
+    fn update_scale_up_timer(&mut self) {
+        self.scale_up_timer = self.scale_up.as_ref().map_or(Time::NEVER, |it| it.next_timer());
     }
 
     pub(super) fn handle_transfer_event(&mut self, event: TransferEvent, cx: &mut Context<'_>) {
@@ -203,6 +208,7 @@ impl WorkloadRunner {
                 link.egress.on_ack(qp, sequence, &mut self.endings, cx);
             }
         }
+        self.update_scale_up_timer();
     }
 }
 

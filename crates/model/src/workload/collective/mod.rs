@@ -86,7 +86,11 @@ impl Collective {
 
     /// Returns the plan of `iteration`, which is counted over all sizes.
     pub fn plan(&self, iteration: u32) -> &Plan {
-        &self.plans[(iteration / self.iterations_per_size) as usize]
+        &self.plans[self.plan_index(iteration) as usize]
+    }
+
+    fn plan_index(&self, iteration: u32) -> u32 {
+        iteration / self.iterations_per_size
     }
 
     /// Returns the total number of iterations, over all sizes.

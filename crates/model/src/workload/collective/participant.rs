@@ -33,18 +33,17 @@ pub(crate) enum CompletionKind {
 
 /// The state of one rank in one execution of a [`Plan`].
 ///
-/// Other ranks may be ahead, so completions may arrive before [`Self::begin`]. Each method appends
+/// Completions that arrive before [`Self::begin`] must be kept until after it. Each method appends
 /// the messages to send to `ready`. After each, the owner must look at [`Self::outcome`], and arrange
 /// to call [`Self::on_timer`] at [`Self::next_timer`]. Once there is an outcome the participant can be
 /// dropped, and any further completions of its operation must be ignored.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Participant {
-    /// The completions that have arrived so far, or `None` once the rank has begun.
-    early: Option<Vec<Completion>>,
     progress: Progress,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(u8)]
 enum Progress {
     Ideal(ideal::Progress),
     Nccl(nccl::Progress),
@@ -61,7 +60,7 @@ impl Participant {
             Schedule::Collapsed(_) => Progress::Collapsed(nccl::CollapsedProgress::new(rank)),
             Schedule::Simai(schedule) => Progress::Simai(simai::Progress::new(rank, schedule)),
         };
-        Self { early: Some(Vec::new()), progress }
+        Self { progress }
     }
 
     /// Sets in what units the rank sends from now on. Only NCCL's steps have coarse ones.
@@ -80,26 +79,16 @@ impl Participant {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let early = self.early.take().expect("a rank begins an operation only once");
         match &mut self.progress {
             Progress::Ideal(progress) => progress.begin(status, launch, ready),
             Progress::Nccl(progress) => progress.begin(now, status, launch, ready),
             Progress::Collapsed(progress) => progress.begin(now, status, launch, ready),
             Progress::Simai(progress) => progress.begin(now, status, launch),
         }
-        for completion in early {
-            self.on_completion(now, completion, launch, ready);
-        }
     }
 
-    /// Returns whether [`Self::begin`] has been called.
-    pub fn has_begun(&self) -> bool {
-        self.early.is_none()
-    }
-
-    /// Handles the end of one of the operation's messages. Once the rank has begun, that may be one
-    /// that its host only forwards.
-    #[inline]
+    /// Handles the end of one of the operation's messages, which may be one that its host only forwards.
+    #[inline(always)]
     pub fn on_completion(
         &mut self,
         now: Time,
@@ -107,9 +96,6 @@ impl Participant {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        if let Some(early) = &mut self.early {
-            return early.push(completion);
-        }
         match &mut self.progress {
             Progress::Ideal(progress) => progress.on_completion(completion, launch, ready),
             Progress::Nccl(progress) => progress.on_completion(now, completion, launch, ready),
@@ -119,7 +105,7 @@ impl Participant {
     }
 
     /// Does whatever is due by `now`. A call when nothing is due is harmless.
-    #[inline]
+    #[inline(always)]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
         match &mut self.progress {
             Progress::Ideal(_) => {}
@@ -130,7 +116,7 @@ impl Participant {
     }
 
     /// Returns when [`Self::on_timer`] must next be called, which may be [`Time::NEVER`].
-    #[inline]
+    #[inline(always)]
     pub fn next_timer(&self) -> Time {
         match &self.progress {
             Progress::Ideal(_) => Time::NEVER,
@@ -141,14 +127,21 @@ impl Participant {
     }
 
     /// Returns how the operation ended on this rank, or `None` if it has not yet.
-    #[inline]
+    #[inline(always)]
     pub fn outcome(&self) -> Option<CompletionStatus> {
         match &self.progress {
-            _ if !self.has_begun() => None,
             Progress::Ideal(progress) => progress.outcome(),
             Progress::Nccl(progress) => progress.outcome(),
             Progress::Collapsed(progress) => progress.outcome(),
             Progress::Simai(progress) => progress.outcome(),
+        }
+    }
+
+    /// Starts loading what the next event is likely to need into the CPU cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Progress::Nccl(progress) = &self.progress {
+            progress.prefetch();
         }
     }
 

@@ -263,7 +263,7 @@ impl Launch<'_> {
     pub(crate) fn later_slice(
         &self,
         id: MessageId,
-        distance: u64,
+        distance: u32,
         status: CompletionStatus,
     ) -> Option<ReadyMessage> {
         nccl::Transport::new(*self).later_slice(id, distance, status)

@@ -5,15 +5,15 @@ use serde::{Deserialize, Serialize};
 use super::{Collective, Completion, Participant};
 use crate::units::Time;
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, Granularity, Load, ReadyMessage, Unsent};
+use crate::workload::participants::{Owner, Participants, Start};
+use crate::workload::{CompletionStatus, Load, ReadyMessage, Unsent};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload) struct Rank {
+    owner: Owner,
     rank: usize,
     /// The iteration that this rank is in or, while it computes, the one that it will begin next.
     iteration: u32,
-    /// The rank's part in the current iteration, or `None` while it computes.
-    participant: Option<Box<Participant>>,
     /// When the rank begins its next iteration, or [`Time::NEVER`] if that is not known yet.
     begins_at: Time,
     /// Completions that arrived before this rank began their iteration, from ranks that are ahead of
@@ -23,27 +23,18 @@ pub(in crate::workload) struct Rank {
     /// too.
     status: CompletionStatus,
     downtime: Downtime,
-    granularity: Granularity,
 }
 
 impl Rank {
-    pub fn new(rank: usize, job: &Collective, downtime: Downtime) -> Self {
+    pub fn new(owner: Owner, rank: usize, job: &Collective, downtime: Downtime) -> Self {
         Self {
+            owner,
             rank,
             iteration: 0,
-            participant: None,
             begins_at: job.start + job.stragglers.lateness(rank, 0),
             early: Vec::new(),
             status: CompletionStatus::Succeeded,
             downtime,
-            granularity: Granularity::Slices,
-        }
-    }
-
-    pub fn set_granularity(&mut self, granularity: Granularity) {
-        self.granularity = granularity;
-        if let Some(participant) = &mut self.participant {
-            participant.set_granularity(granularity);
         }
     }
 
@@ -70,54 +61,39 @@ impl Rank {
         self.schedule_next_iteration(now, job);
     }
 
-    /// Returns when [`Self::on_timer`] must next be called.
+    /// Returns when [`Self::begin_iteration`] must next be called, which may be [`Time::NEVER`].
     pub fn next_timer(&self) -> Time {
-        self.participant.as_ref().map_or(self.begins_at, |it| it.next_timer())
+        self.begins_at
     }
 
-    /// Begins the next iteration if that is due, and otherwise continues the current one.
-    pub fn on_timer(
+    /// Adds the next iteration to the `participants`. [`Self::end_iteration`] must be called when it ends there.
+    pub fn begin_iteration(
         &mut self,
         now: Time,
         load: &Load,
         job: &Collective,
+        participants: &mut Participants,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        if let Some(participant) = &mut self.participant {
-            participant.on_timer(now, job.launch(load, self.iteration), ready);
-        } else if self.begins_at <= now {
-            let launch = job.launch(load, self.iteration);
-            let mut participant = Participant::new(self.rank, launch.plan);
-            participant.set_granularity(self.granularity);
-            let is_due =
-                |it: &mut Completion| job.iteration_of(load, it.id) == Some(self.iteration);
-            for completion in self.early.extract_if(.., is_due) {
-                participant.on_completion(now, completion, launch, ready);
-            }
-            participant.begin(now, self.status, launch, ready);
-            self.participant = Some(Box::new(participant));
-            self.begins_at = Time::NEVER;
+        let is_due = |it: &mut Completion| job.iteration_of(load, it.id) == Some(self.iteration);
+        let start = Start {
+            owner: self.owner,
+            launch: job.launch(load, self.iteration),
+            plan: job.plan_index(self.iteration),
+            position: self.rank,
+            status: self.status,
+            early: self.early.extract_if(.., is_due).collect(),
+        };
+        self.begins_at = Time::NEVER;
+        if let Some(status) = participants.begin(now, start, ready) {
+            self.end_iteration(now, status, job);
         }
-        self.end_iteration_if_complete(now, job);
     }
 
-    /// Handles a `completion` if it belongs to the iteration that is under way, and returns whether it does.
-    pub fn on_completion(
-        &mut self,
-        now: Time,
-        completion: Completion,
-        load: &Load,
-        job: &Collective,
-        ready: &mut Vec<ReadyMessage>,
-    ) -> bool {
-        let Some(participant) = &mut self.participant else { return false };
-        let launch = job.launch(load, self.iteration);
-        if completion.id.0.wrapping_sub(launch.first_id.0) >= launch.plan.ids() {
-            return false;
-        }
-        participant.on_completion(now, completion, launch, ready);
-        self.end_iteration_if_complete(now, job);
-        true
+    pub fn end_iteration(&mut self, now: Time, status: CompletionStatus, job: &Collective) {
+        self.status = status;
+        self.iteration += 1;
+        self.schedule_next_iteration(now, job);
     }
 
     /// Keeps a `completion` if it belongs to an iteration that this rank has yet to begin.
@@ -128,18 +104,25 @@ impl Rank {
     }
 
     /// Adds the messages that this rank has not yet handed to the NIC.
-    pub fn add_remaining(&self, load: &Load, job: &Collective, unsent: &mut Unsent) {
-        let mut iteration = self.iteration;
+    pub fn add_remaining(
+        &self,
+        loads: &[Load],
+        job: &Collective,
+        participants: &Participants,
+        unsent: &mut Unsent,
+    ) {
+        let (load, mut iteration) = (&loads[self.owner.load as usize], self.iteration);
         while iteration < job.iterations() {
             let launch = job.launch(load, iteration);
-            let participant = self.participant.as_ref().filter(|_| iteration == self.iteration);
-            let messages = match participant {
-                Some(participant) => participant.remaining(launch),
+            let under_way = participants.remaining(launch.first_id.0, loads);
+            let has_begun = under_way.is_some();
+            let messages = match under_way {
+                Some((_, messages)) => messages,
                 None => Participant::new(self.rank, launch.plan).remaining(launch),
             };
             unsent.add_of_launch(&messages, launch);
             iteration += 1;
-            if participant.is_none() && !unsent.has_room() {
+            if !has_begun && !unsent.has_room() {
                 // The other iterations of this size have as many messages.
                 let count = messages.len() as u64 + launch.count_later_legs(&messages);
                 let next_size = iteration.next_multiple_of(job.iterations_per_size);
@@ -147,14 +130,6 @@ impl Rank {
                 iteration = next_size;
             }
         }
-    }
-
-    fn end_iteration_if_complete(&mut self, now: Time, job: &Collective) {
-        let Some(status) = self.participant.as_ref().and_then(|it| it.outcome()) else { return };
-        self.status = status;
-        self.participant = None;
-        self.iteration += 1;
-        self.schedule_next_iteration(now, job);
     }
 
     fn schedule_next_iteration(&mut self, now: Time, job: &Collective) {

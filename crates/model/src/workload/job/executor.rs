@@ -1,10 +1,9 @@
 //! Runs the program of one rank.
 //!
 //! An operation is ready when its dependencies have ended. It begins when its stream is free too,
-//! or when the collective before it on its communicator has ended. Only the operations that are
-//! under way take memory, and a message finds its operation by a search among those.
+//! or when the collective before it on its communicator has ended. Operations are made as they
+//! become ready, so the others take only one bit each.
 
-mod communications;
 mod exchanges;
 
 use std::collections::{BTreeMap, VecDeque};
@@ -16,14 +15,16 @@ use crate::record::{Ending, OperationRecord, Waiting};
 use crate::units::{Duration, Time};
 use crate::workload::collective::Completion;
 use crate::workload::downtime::Downtime;
-use crate::workload::{CompletionStatus, Granularity, Load, ReadyMessage, SortedQueue};
-use communications::Communications;
+use crate::workload::participants::{Owner, Participants};
+use crate::workload::{CompletionStatus, Load, ReadyMessage, SortedQueue};
+use exchanges::Communication;
 
 /// What an [`Executor`] is given for each event, and where it puts its results.
 pub(in crate::workload) struct JobContext<'a> {
     pub now: Time,
     pub load: &'a Load,
     pub job: &'a Job,
+    pub participants: &'a mut Participants,
     pub ready: &'a mut Vec<ReadyMessage>,
     pub records: &'a mut Vec<OperationRecord>,
 }
@@ -31,14 +32,13 @@ pub(in crate::workload) struct JobContext<'a> {
 /// The state of one rank of a [`Job`].
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(in crate::workload) struct Executor {
-    /// The index of the job among the run's loads.
-    load: u32,
+    owner: Owner,
     rank: u32,
     /// The iteration that the rank is in, or will begin next.
     iteration: u32,
-    /// For each operation of this iteration, whether it has become ready. This is empty between
-    /// iterations.
-    was_ready: Vec<bool>,
+    /// One bit for each operation of this iteration, which is set when it becomes ready. This is empty
+    /// between iterations.
+    was_ready: Vec<u8>,
     /// How many operations of this iteration have yet to end.
     unfinished: usize,
     /// `Failed` once any operation has failed. Later iterations then fail as a whole.
@@ -52,8 +52,8 @@ pub(in crate::workload) struct Executor {
     collectives_ended: BTreeMap<Slot, u32>,
     /// The collectives that are ready but wait for their communicator, by index.
     queued_collectives: BTreeMap<u32, Task>,
-    /// The operations that are sending or receiving.
-    communications: Communications,
+    /// The operations that are sending or receiving, by their first message id.
+    communications: BTreeMap<u64, Communication>,
     /// The messages that arrived before their operation began, by its first message id.
     early: BTreeMap<u64, Vec<Completion>>,
     /// The operations that have ended and whose dependents have not been told. A queue keeps a long
@@ -61,7 +61,6 @@ pub(in crate::workload) struct Executor {
     ended: VecDeque<Task>,
     timers: SortedQueue<(Time, Timer)>,
     downtime: Downtime,
-    granularity: Granularity,
 }
 
 /// An operation that has become ready.
@@ -80,15 +79,13 @@ enum Timer {
     BeginIteration,
     /// The first computation of this stream ends.
     Stream(u8),
-    /// The communication with this first message id has something to do. It may be stale.
-    Communication(u64),
 }
 
 impl Executor {
-    /// Returns the state of `rank` before the `job`, which is the load with this index, starts.
-    pub fn new(load: u32, rank: u32, job: &Job, downtime: Downtime) -> Self {
+    /// Returns the state of `rank` before the `job` starts.
+    pub fn new(owner: Owner, rank: u32, job: &Job, downtime: Downtime) -> Self {
         let mut executor = Self {
-            load,
+            owner,
             rank,
             iteration: 0,
             was_ready: Vec::new(),
@@ -98,12 +95,11 @@ impl Executor {
             streams: BTreeMap::new(),
             collectives_ended: BTreeMap::new(),
             queued_collectives: BTreeMap::new(),
-            communications: Communications::default(),
+            communications: BTreeMap::new(),
             early: BTreeMap::new(),
             ended: VecDeque::new(),
             timers: SortedQueue::default(),
             downtime,
-            granularity: Granularity::Slices,
         };
         executor.schedule_iteration(job.start, job);
         executor
@@ -123,21 +119,17 @@ impl Executor {
             match timer {
                 Timer::BeginIteration => self.begin_iteration(cx),
                 Timer::Stream(stream) => self.end_computation(stream, cx),
-                Timer::Communication(first_id) => self.on_communication_timer(first_id, cx),
             }
-            if !self.ended.is_empty() {
-                self.release_dependents(cx);
-            }
+            self.release_dependents(cx);
         }
     }
 
-    /// Handles a `completion` if it belongs to an operation that is under way, and returns whether it does.
-    pub fn on_completion(&mut self, completion: Completion, cx: &mut JobContext<'_>) -> bool {
-        let is_under_way = self.pass_on(completion, cx);
-        if !self.ended.is_empty() {
-            self.release_dependents(cx);
-        }
-        is_under_way
+    /// Handles the end of the operation that has this first message id.
+    pub fn on_ended(&mut self, first_id: u64, status: CompletionStatus, cx: &mut JobContext<'_>) {
+        let Communication { task, .. } =
+            self.communications.remove(&first_id).expect("it is under way");
+        self.end(Task { status: task.status.max(status), ..task }, cx);
+        self.release_dependents(cx);
     }
 
     /// Records the operations that have not ended, because the run has. Later iterations are left
@@ -146,9 +138,12 @@ impl Executor {
         let ending = Ending::Unfinished(Waiting::ForEarlierStep);
         let tasks = (self.streams.values().flatten())
             .chain(self.queued_collectives.values())
-            .chain(self.communications.iter().map(|it| &it.task));
+            .chain(self.communications.values().map(|it| &it.task));
         records.extend(tasks.map(|task| self.record(task, ending)));
-        for (index, _) in (0..).zip(&self.was_ready).filter(|(_, was_ready)| !**was_ready) {
+        let is_waiting = |&index: &u32| {
+            self.was_ready.get(index as usize / 8).is_some_and(|bits| bits >> (index % 8) & 1 == 0)
+        };
+        for index in (0..job.programs.of(self.rank).ops.len() as u32).filter(is_waiting) {
             if !self.is_skipped(job.programs.op(self.rank, index).kind) {
                 let task = self.task(index, Time::NEVER, None, self.status);
                 records.push(OperationRecord { ready: None, ..self.record(&task, ending) });
@@ -167,7 +162,7 @@ impl Executor {
 
     fn begin_iteration(&mut self, cx: &mut JobContext<'_>) {
         self.unfinished = cx.job.programs.of(self.rank).ops.len();
-        self.was_ready = vec![false; self.unfinished];
+        self.was_ready = vec![0; self.unfinished.div_ceil(8)];
         for &index in &cx.job.graph(self.rank).roots {
             self.on_ready(self.task(index, cx.now, None, self.status), cx);
         }
@@ -193,7 +188,7 @@ impl Executor {
     }
 
     fn on_ready(&mut self, task: Task, cx: &mut JobContext<'_>) {
-        self.was_ready[task.index as usize] = true;
+        self.was_ready[task.index as usize / 8] |= 1 << (task.index % 8);
         match cx.job.programs.op(self.rank, task.index).kind {
             kind if self.is_skipped(kind) => self.ended.push_back(task),
             OpKind::Compute { duration: Duration::ZERO, .. } => {
@@ -292,7 +287,7 @@ impl Executor {
 
     fn record(&self, task: &Task, ending: Ending) -> OperationRecord {
         OperationRecord {
-            load: self.load,
+            load: self.owner.load,
             rank: self.rank,
             iteration: task.iteration,
             index: task.index,

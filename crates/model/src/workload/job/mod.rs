@@ -290,7 +290,14 @@ impl Job {
     }
 
     /// Returns an execution of the `plan` with this index.
-    fn launch_of_plan(&self, load: &Load, plan: u32, first_id: u64, tag: TagId) -> Launch<'_> {
+    #[inline(always)]
+    pub(super) fn launch_of_plan(
+        &self,
+        load: &Load,
+        plan: u32,
+        first_id: u64,
+        tag: TagId,
+    ) -> Launch<'_> {
         let (communicator, plan) = &self.exchanges.plans[plan as usize];
         let communicator = &self.exchanges.communicators[*communicator as usize];
         Launch { communicator, plan, first_id: MessageId(first_id), priority: load.priority, tag }

@@ -57,6 +57,7 @@ impl Progress {
         }
     }
 
+    #[inline(never)]
     pub fn on_completion(
         &mut self,
         completion: Completion,

@@ -17,6 +17,7 @@ pub(super) struct AnyPattern<'a> {
 /// Implements each of these methods by calling that of the schedule's algorithm.
 macro_rules! delegate {
     ($(fn $name:ident($($argument:ident: $type:ty),*) -> $result:ty;)*) => {$(
+        #[inline(always)]
         fn $name(&self, $($argument: $type),*) -> $result {
             let Self { communicator, call, schedule } = *self;
             match schedule.algorithm {
@@ -33,9 +34,9 @@ impl Pattern for AnyPattern<'_> {
         fn connections_per_rank() -> u32;
         fn max_slices() -> u64;
         fn connection(id: ConnectionId) -> Option<Connection>;
-        fn open_connections() -> u32;
+        fn thread_groups_of(id: ConnectionId, is_inbound: bool) -> [u32; 2];
         fn thread_groups() -> u32;
         fn stage(rank: usize, thread_group: u32, index: u32) -> Option<Stage>;
-        fn chain() -> Vec<(ConnectionId, u64)>;
+        fn chain() -> Vec<(ConnectionId, u32)>;
     }
 }

@@ -161,6 +161,7 @@ impl CollapsedProgress {
         }
     }
 
+    #[inline(never)]
     pub fn on_completion(
         &mut self,
         now: Time,
@@ -189,6 +190,7 @@ impl CollapsedProgress {
         }
     }
 
+    #[inline(never)]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
         if self.sends_at <= now {
             self.sends_at = Time::NEVER;

@@ -82,18 +82,18 @@ impl Pattern for Direct<'_> {
             _ => {}
         }
         let (channel, slices) =
-            ((id.number % self.channels()) as u8, bytes.0.div_ceil(chunk.0).max(1));
+            ((id.number % self.channels()) as u8, bytes.0.div_ceil(chunk.0).max(1) as u32);
         let slicing = Slicing::pieces(bytes, chunk);
         Some(Connection { receiver, channel, slices, bytes: bytes.as_f64(), slicing })
     }
 
-    fn open_connections(&self) -> u32 {
-        self.schedule.concurrent_rounds * self.channels()
+    fn thread_groups_of(&self, id: ConnectionId, is_inbound: bool) -> [u32; 2] {
+        [2 * id.number % self.thread_groups() + u32::from(is_inbound); 2]
     }
 
     /// Each channel of each round that runs at once has one thread group to send and one to receive.
     fn thread_groups(&self) -> u32 {
-        2 * self.open_connections()
+        2 * self.schedule.concurrent_rounds * self.channels()
     }
 
     fn stage(&self, rank: usize, thread_group: u32, index: u32) -> Option<Stage> {

@@ -48,8 +48,8 @@ const SHARED_SLOTS: u64 = 16;
 const SCALE_UP_SEND_CHUNK: Bytes = Bytes(512 << 10);
 /// The most messages that one slice is split into.
 const MAX_STRIPES: usize = 128;
-/// The most slices that one connection may carry, which keeps message ids far from overflowing.
-const MAX_SLICES: u64 = 1 << 32;
+/// The most slices that one connection may carry, so that they can be counted in 32 bits.
+const MAX_SLICES: u64 = 1 << 31;
 
 /// Everything that NCCL has decided about one call on one communicator.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
@@ -65,9 +65,9 @@ pub(super) struct Schedule {
     scale_up_chunk: Bytes,
     slices_per_chunk: u64,
     /// The most slices that any connection carries.
-    max_slices: u64,
+    max_slices: u32,
     /// How many slices fit into the buffer of a connection.
-    window: u64,
+    window: u32,
     /// The longest round trip on which the windows of all sends together keep a NIC busy. It is `None` if
     /// the slices of a connection cannot be joined into one coarse unit for each stripe.
     covered_round_trip: Option<Duration>,
@@ -77,6 +77,8 @@ pub(super) struct Schedule {
     stripes: u8,
     max_legs: u8,
     uses_pxn: bool,
+    /// Whether a receiver's link may limit the transfers inside a domain, as it does in a gather.
+    may_crowd_receiver: bool,
     /// Whether this is a send or an all-to-all inside one domain, with one message for each peer.
     pub is_collapsed: bool,
     pub clear_to_send_priority: Option<Priority>,
@@ -118,12 +120,14 @@ impl Schedule {
             scale_up_chunk: slot.min(SCALE_UP_SEND_CHUNK),
             slices_per_chunk: 1,
             max_slices: 0,
-            window: SLOTS,
+            window: SLOTS as u32,
             covered_round_trip: None,
             concurrent_rounds: 1,
             stripes: stripes.clamp(1, MAX_STRIPES) as u8,
             max_legs: communicator.max_legs(),
             uses_pxn: !nccl.pxn_disable,
+            may_crowd_receiver: call.operation == Operation::Gather
+                || communicator.is_in_one_domain(),
             is_collapsed: false,
             clear_to_send_priority: nccl.ib_fifo_priority,
             start_latency: latencies.start,
@@ -145,18 +149,18 @@ impl Schedule {
                 (None, Algorithm::Tree) => tuner.tree_chunk(share, slot, protocol),
                 (None, _) => slot,
             };
-            schedule.window = SLOTS.min(buffer.0 / schedule.chunk.0);
+            schedule.window = SLOTS.min(buffer.0 / schedule.chunk.0) as u32;
         } else if protocol == Protocol::Simple {
             // A chunk has four slots and travels as two slices, so that the next rank can pass on the
             // first while the second arrives. A small chunk leaves its second slice empty.
             schedule.chunk = slot * 4;
             let is_small = share.0.div_ceil(communicator.ranks() as u64) <= slot.0 / 16;
             schedule.slices_per_chunk = if is_small { 1 } else { 2 };
-            schedule.window = 2 * schedule.slices_per_chunk;
+            schedule.window = 2 * schedule.slices_per_chunk as u32;
         }
         let slices = schedule.pattern(call, communicator).max_slices();
-        require(slices <= MAX_SLICES, "bytes", "small enough for 2^32 slices on a connection")?;
-        schedule.max_slices = slices;
+        require(slices <= MAX_SLICES, "bytes", "small enough for 2^31 slices on a connection")?;
+        schedule.max_slices = slices as u32;
         schedule.check_routes(call, communicator, topology)?;
         Ok(schedule)
     }
@@ -188,7 +192,7 @@ impl Schedule {
         self.chunk = chunk;
         self.channels = call.channels.unwrap_or(needed);
         let per_channel = (self.concurrent_rounds * u32::from(most)).div_ceil(all_channels);
-        self.window = SLOTS.min(SHARED_SLOTS / u64::from(per_channel));
+        self.window = SLOTS.min(SHARED_SLOTS / u64::from(per_channel)) as u32;
     }
 
     /// Returns whether the ring of this schedule can be replaced by a [`Collapsed`] one.
@@ -206,7 +210,7 @@ impl Schedule {
     /// Returns how many message ids each rank needs.
     pub fn ids_per_rank(&self, call: &Call, communicator: &Communicator) -> u64 {
         let pattern = self.pattern(call, communicator);
-        let slices = self.max_slices.saturating_mul(pattern.connections_per_rank().into());
+        let slices = u64::from(self.max_slices) * u64::from(pattern.connections_per_rank());
         slices.saturating_mul(self.ids_per_slice())
     }
 

@@ -19,18 +19,16 @@ pub(super) trait Pattern {
     fn max_slices(&self) -> u64;
     /// Returns the connection `id`, or `None` if its sender does not use that number.
     fn connection(&self, id: ConnectionId) -> Option<Connection>;
-    /// Returns for how many connections a rank needs room in each direction. The numbers of the outbound
-    /// ones that are open together must differ modulo this.
-    fn open_connections(&self) -> u32 {
-        self.connections_per_rank()
-    }
+    /// Returns the thread group that uses the connection `id` at its sender or, if it `is_inbound`, at its
+    /// receiver. The second one does so on a rank that lacks the first.
+    fn thread_groups_of(&self, id: ConnectionId, is_inbound: bool) -> [u32; 2];
     /// Returns how many thread groups each rank has.
     fn thread_groups(&self) -> u32;
     /// Returns stage number `index` of a thread group of `rank`, or `None` if it has no more.
     fn stage(&self, rank: usize, thread_group: u32, index: u32) -> Option<Stage>;
     /// Returns a long series of slices, of which each passes on the data of the one before. It is empty
     /// if no slice does.
-    fn chain(&self) -> Vec<(ConnectionId, u64)> {
+    fn chain(&self) -> Vec<(ConnectionId, u32)> {
         Vec::new()
     }
 }
@@ -56,7 +54,7 @@ impl ConnectionId {
 pub(super) struct Connection {
     pub receiver: usize,
     pub channel: u8,
-    pub slices: u64,
+    pub slices: u32,
     /// The size of all slices together, without the protocol's flags. It may be off by rounding.
     pub bytes: f64,
     pub slicing: Slicing,
@@ -91,15 +89,16 @@ impl Slicing {
     }
 
     /// Returns the size of a slice, without the protocol's flags.
-    pub fn bytes(&self, slice: u64) -> Bytes {
+    #[inline]
+    pub fn bytes(&self, slice: u32) -> Bytes {
         let Some(Chunks { ranks, first, per_round, is_halved }) = self.chunks else {
-            return piece(self.whole, slice, self.round);
+            return piece(self.whole, slice.into(), self.round);
         };
-        let (number, per_round) = (slice >> u8::from(is_halved), u64::from(per_round));
-        let round = piece(self.whole, number / per_round, self.round);
-        let owner = (first + 2 * ranks - (number % per_round) as u32) % ranks;
+        let number = slice >> u8::from(is_halved);
+        let round = piece(self.whole, (number / per_round).into(), self.round);
+        let owner = (first + 2 * ranks - number % per_round) % ranks;
         let chunk = part(round, owner.into(), ranks.into());
-        if is_halved { part(chunk, slice % 2, 2) } else { chunk }
+        if is_halved { part(chunk, (slice % 2).into(), 2) } else { chunk }
     }
 }
 
@@ -122,8 +121,8 @@ pub(super) struct Steps {
 
 impl Steps {
     /// Returns `count` steps, each of which both receives and sends.
-    pub fn alike(count: u64) -> Self {
-        Self::in_rounds(count, 1, 0)
+    pub fn alike(count: u32) -> Self {
+        Self::in_rounds(count.into(), 1, 0)
     }
 
     pub fn in_rounds(rounds: u64, per_round: u32, one_way: u32) -> Self {

@@ -9,50 +9,57 @@
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::connections::Connections;
+use super::connections::{Inbound, Outbound};
 use super::pattern::{ConnectionId, Pattern, Steps};
-use super::transport::{Address, Transport};
+use super::transport::{Address, Leg, Transport};
+use crate::prefetch::prefetch;
 use crate::units::Time;
 use crate::workload::collective::{Completion, CompletionKind, Launch};
 use crate::workload::{CompletionStatus, Granularity, Message, ReadyMessage, Role, SortedQueue};
 
+/// A rank with no more thread groups than this prefetches them all, before it knows which an event is for.
+const MAX_PREFETCHED_GROUPS: usize = 4;
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(in crate::workload::collective) struct Progress {
-    /// The thread groups, of which those that have finished are `None`.
-    thread_groups: Vec<Option<ThreadGroup>>,
-    running: u32,
+    thread_groups: Vec<ThreadGroup>,
     shared: Shared,
 }
 
 /// What the thread groups of a rank have in common.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 struct Shared {
-    rank: usize,
+    /// When the latency of a slice will have passed, for each thread group.
+    timers: SortedQueue<(Time, u32)>,
+    /// When the rank's start-up latency has passed.
+    started_at: Time,
+    /// How many messages have been posted and not acknowledged, in all stages together.
+    unacked: u64,
+    /// How many thread groups have not finished.
+    running: u32,
     /// `Failed` once any message has failed. Everything that this rank has yet to send then fails too,
     /// without any delay.
     status: CompletionStatus,
-    /// When the rank's start-up latency has passed.
-    started_at: Time,
     granularity: Granularity,
-    connections: Connections,
-    /// How many messages have been posted and not acknowledged, in all stages together.
-    unacked: u64,
+    rank: usize,
     /// The slices and clear-to-sends that have arrived before their stages have begun, each with
     /// the number of slices that it stands for.
     early: Vec<(Address, u32)>,
-    /// When the latency of a slice will have passed, for each thread group.
-    timers: SortedQueue<(Time, u32)>,
 }
 
-#[derive(Debug, Clone, Serialize, Deserialize)]
+/// A thread group with the connections of its stage. Most have at most one in each direction, so all that a
+/// step needs lies together in four cache lines.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C, align(64))]
 struct ThreadGroup {
-    number: u32,
-    stage_index: u32,
-    /// The indexes of the stage's connections in [`Shared::connections`].
-    inbound: SmallVec<[u32; 4]>,
-    outbound: SmallVec<[u32; 4]>,
+    outbound: SmallVec<[Outbound; 1]>,
     /// The steps that the stage has left.
     steps: Steps,
+    /// The index of the stage, or `None` if the group has finished.
+    stage: Option<u32>,
+    inbound: SmallVec<[Inbound; 1]>,
 }
 
 /// What a rank is given for each event, and where it puts its messages.
@@ -74,16 +81,16 @@ enum Posted {
 impl Progress {
     pub fn new(rank: usize) -> Self {
         let shared = Shared {
-            rank,
-            status: CompletionStatus::Succeeded,
-            started_at: Time::NEVER,
-            granularity: Granularity::Slices,
-            connections: Connections::default(),
-            unacked: 0,
-            early: Vec::new(),
             timers: SortedQueue::default(),
+            started_at: Time::NEVER,
+            unacked: 0,
+            running: 0,
+            status: CompletionStatus::Succeeded,
+            granularity: Granularity::Slices,
+            rank,
+            early: Vec::new(),
         };
-        Self { thread_groups: Vec::new(), running: 0, shared }
+        Self { thread_groups: Vec::new(), shared }
     }
 
     pub fn set_granularity(&mut self, granularity: Granularity) {
@@ -98,19 +105,18 @@ impl Progress {
         ready: &mut Vec<ReadyMessage>,
     ) {
         let event = &mut Event { now, transport: Transport::new(launch), ready };
-        let pattern = event.transport.pattern();
-        self.shared.status = status;
-        self.shared.started_at = now + event.transport.schedule.start_latency;
-        self.shared.connections = Connections::new(pattern.open_connections());
-        self.thread_groups.reserve_exact(pattern.thread_groups() as usize);
-        for number in 0..pattern.thread_groups() {
-            let thread_group = self.shared.enter_stage(number, 0, event);
-            self.running += u32::from(thread_group.is_some());
-            self.thread_groups.push(thread_group);
-            self.advance(number, event);
+        let shared = &mut self.shared;
+        shared.status = status;
+        shared.started_at = now + event.transport.schedule.start_latency;
+        shared.running = event.transport.pattern().thread_groups();
+        self.thread_groups.resize_with(shared.running as usize, ThreadGroup::default);
+        for (number, group) in (0..).zip(&mut self.thread_groups) {
+            shared.enter_stage(group, number, 0, event);
+            shared.advance(group, number, event);
         }
     }
 
+    #[inline(always)]
     pub fn on_completion(
         &mut self,
         now: Time,
@@ -118,25 +124,73 @@ impl Progress {
         launch: Launch<'_>,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let event = &mut Event { now, transport: Transport::new(launch), ready };
-        if let Some(number) = self.shared.count(completion, event) {
-            self.advance(number, event);
+        let (transport, shared) = (Transport::new(launch), &mut self.shared);
+        let Completion { id, kind, slices, status } = completion;
+        let address @ Address { slice, leg, .. } = transport.address_of(id);
+        if kind == CompletionKind::Acked && leg > 0 {
+            // Nothing waits for the ACKs of a relay.
+            return;
+        }
+        let number = thread_group_of(&self.thread_groups, address, kind, &transport);
+        let group = &mut self.thread_groups[number as usize];
+        let is_own = |leg: Leg| leg.first_id == address.first_id;
+        let outbound = |it: &&mut Outbound| leg == 0 && is_own(it.leg);
+        let may_go_on = match kind {
+            CompletionKind::Received => {
+                prefetch(group);
+                group
+                    .inbound
+                    .iter_mut()
+                    .find(|it| is_own(it.back))
+                    .map(|it| it.receive(slice, slices))
+            }
+            CompletionKind::Cleared => {
+                group.outbound.iter_mut().find(outbound).map(|it| it.clear(slice, slices))
+            }
+            CompletionKind::Acked => {
+                // A stage may end before its last ACKs have come.
+                shared.unacked -= u64::from(slices);
+                let open = group.outbound.iter_mut().find(outbound);
+                Some(open.is_some_and(|it| it.acknowledge(slice, transport.schedule.window)))
+            }
+        };
+        let Some(may_go_on) = may_go_on else {
+            return shared.forward_or_keep(address, completion, &transport, ready);
+        };
+        shared.status = shared.status.max(status);
+        // A slice that falls due in this instant is posted by the first event of its thread group.
+        if may_go_on || shared.next_timer() <= now || shared.status == CompletionStatus::Failed {
+            shared.advance(group, number, &mut Event { now, transport, ready });
         }
     }
 
+    #[inline(always)]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
         let event = &mut Event { now, transport: Transport::new(launch), ready };
         while let Some((_, number)) = self.shared.timers.pop_first_if(|&(at, _)| at <= now) {
-            self.advance(number, event);
+            if let Some(&(_, next)) = self.shared.timers.first() {
+                prefetch(&self.thread_groups[next as usize]);
+            }
+            self.shared.advance(&mut self.thread_groups[number as usize], number, event);
         }
     }
 
+    #[inline]
     pub fn next_timer(&self) -> Time {
-        self.shared.timers.first().map_or(Time::NEVER, |&(at, _)| at)
+        self.shared.next_timer()
     }
 
+    #[inline]
     pub fn outcome(&self) -> Option<CompletionStatus> {
-        (self.running == 0 && self.shared.unacked == 0).then_some(self.shared.status)
+        (self.shared.running == 0 && self.shared.unacked == 0).then_some(self.shared.status)
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        self.shared.timers.prefetch();
+        if self.thread_groups.len() <= MAX_PREFETCHED_GROUPS {
+            self.thread_groups.iter().for_each(prefetch);
+        }
     }
 
     pub fn remaining(&self, launch: Launch<'_>) -> Vec<Message> {
@@ -144,11 +198,11 @@ impl Progress {
         let pattern = transport.pattern();
         for number in 0..pattern.thread_groups() {
             let (current, opened) = match self.thread_groups.get(number as usize) {
-                Some(Some(group)) => (group.stage_index, &group.outbound[..]),
-                Some(None) => continue,
+                Some(ThreadGroup { stage: Some(stage), outbound, .. }) => (*stage, &outbound[..]),
+                Some(_) => continue,
                 None => (0, &[][..]),
             };
-            let mut posted = opened.iter().map(|&index| self.shared.connections.posted(index));
+            let mut posted = opened.iter().map(|it| it.posted);
             let stages =
                 (current..).map_while(|index| pattern.stage(self.shared.rank, number, index));
             for id in stages.flat_map(|stage| stage.outbound) {
@@ -161,15 +215,92 @@ impl Progress {
         }
         messages
     }
+}
 
-    /// Lets the thread group `number` do all that it can.
-    fn advance(&mut self, number: u32, event: &mut Event<'_>) {
-        let (place, shared) = (&mut self.thread_groups[number as usize], &mut self.shared);
-        while let Some(group) = place {
-            while shared.try_step(group, event) {}
+/// Returns the thread group that has the connection of a completion, if that is open.
+#[inline(always)]
+fn thread_group_of(
+    groups: &[ThreadGroup],
+    address: Address,
+    kind: CompletionKind,
+    transport: &Transport<'_>,
+) -> u32 {
+    let is_inbound = kind == CompletionKind::Received;
+    let [usual, otherwise] = transport.pattern().thread_groups_of(address.connection, is_inbound);
+    let is_own = |it: &Outbound| it.leg.first_id == address.first_id;
+    if usual != otherwise
+        && groups[usual as usize].stage.is_none()
+        && groups[otherwise as usize].outbound.iter().any(is_own)
+    {
+        otherwise
+    } else {
+        usual
+    }
+}
+
+impl Shared {
+    #[inline]
+    fn next_timer(&self) -> Time {
+        self.timers.first().map_or(Time::NEVER, |&(at, _)| at)
+    }
+
+    /// Handles a completion whose connection is not open, because this host is only its relay or has not
+    /// reached its stage.
+    #[inline(never)]
+    fn forward_or_keep(
+        &mut self,
+        address: Address,
+        completion: Completion,
+        transport: &Transport<'_>,
+        ready: &mut Vec<ReadyMessage>,
+    ) {
+        if !transport.forward_at(address, completion, ready) {
+            self.status = self.status.max(completion.status);
+            self.early.push((address, completion.slices));
+        }
+    }
+
+    /// Opens the connections of the stage with this `index`, and offers the empty buffers of the inbound ones
+    /// to their senders. If there is no such stage, the thread group has finished.
+    #[inline(never)]
+    fn enter_stage(
+        &mut self,
+        group: &mut ThreadGroup,
+        number: u32,
+        index: u32,
+        event: &mut Event<'_>,
+    ) {
+        let transport = event.transport;
+        let stage = transport.pattern().stage(self.rank, number, index);
+        group.stage = stage.is_some().then_some(index);
+        group.inbound.clear();
+        group.outbound.clear();
+        let Some(stage) = stage else { return self.running -= 1 };
+        group.steps = stage.steps;
+        for id in stage.inbound {
+            let mut inbound = Inbound::open(&transport.path(id));
+            for (first, slices) in take_early(&mut self.early, id) {
+                inbound.receive(first, slices);
+            }
+            self.offer_free_slots(&mut inbound, event);
+            group.inbound.push(inbound);
+        }
+        for id in stage.outbound {
+            let mut outbound = Outbound::open(&transport.path(id));
+            for (first, slices) in take_early(&mut self.early, id) {
+                outbound.clear(first, slices);
+            }
+            group.outbound.push(outbound);
+        }
+    }
+
+    /// Lets the thread group with this `number` do all that it can.
+    fn advance(&mut self, group: &mut ThreadGroup, number: u32, event: &mut Event<'_>) {
+        while let Some(stage) = group.stage {
+            self.take_steps(group, number, event);
             let mut is_complete = group.steps.next().is_none();
-            for &index in &group.outbound {
-                match shared.post_due_slices(index, event) {
+            for outbound in &mut group.outbound {
+                match self.post_due_slices(outbound, event) {
                     Posted::Some => is_complete = false,
                     Posted::AllProduced => {}
                     Posted::WholeConnection => is_complete = true,
@@ -178,128 +309,48 @@ impl Progress {
             if !is_complete {
                 return;
             }
-            for &index in &group.inbound {
-                shared.connections.close_inbound(index);
-            }
-            *place = shared.enter_stage(number, group.stage_index + 1, event);
-            self.running -= u32::from(place.is_none());
-        }
-    }
-}
-
-impl Shared {
-    /// Counts a `completion`, or passes it on if this host is only its relay. Returns the thread group
-    /// that it may have let go on.
-    fn count(&mut self, completion: Completion, event: &mut Event<'_>) -> Option<u32> {
-        let address @ Address { connection: id, slice, .. } =
-            event.transport.address_of(completion.id);
-        if completion.kind == CompletionKind::Received
-            && let Some(inbound) = self.connections.find_inbound(id)
-        {
-            self.status = self.status.max(completion.status);
-            inbound.receive(slice, completion.slices);
-            return Some(inbound.thread_group);
-        }
-        if event.transport.forward_at(address, completion, event.ready) {
-            return None;
-        }
-        self.status = self.status.max(completion.status);
-        // A slice that falls due in this instant is posted by the first event of its thread group.
-        let may_be_due = self.timers.first().is_some_and(|&(at, _)| at <= event.now)
-            || self.status == CompletionStatus::Failed;
-        match (completion.kind, self.connections.outbound_in_place_of(id)) {
-            (CompletionKind::Acked, Some(outbound)) => {
-                self.unacked -= u64::from(completion.slices);
-                let was_full = !outbound.has_room(event.transport.schedule.window);
-                if outbound.id == id {
-                    outbound.acked.add(slice, outbound.leg.stripes);
-                }
-                (was_full || may_be_due).then_some(outbound.thread_group)
-            }
-            (CompletionKind::Cleared, Some(outbound)) if outbound.id == id => {
-                let was_awaited = outbound.cleared.complete < outbound.produced;
-                outbound.clear(slice, completion.slices);
-                (was_awaited || may_be_due).then_some(outbound.thread_group)
-            }
-            _ => {
-                self.early.push((address, completion.slices));
-                None
-            }
+            self.enter_stage(group, number, stage + 1, event);
         }
     }
 
-    /// Opens the connections of a stage, and offers the empty buffers of the inbound ones to their
-    /// senders. Returns `None` if the thread group `number` has no such stage.
-    #[inline(never)]
-    fn enter_stage(
-        &mut self,
-        number: u32,
-        stage_index: u32,
-        event: &mut Event<'_>,
-    ) -> Option<ThreadGroup> {
-        let transport = event.transport;
-        let stage = transport.pattern().stage(self.rank, number, stage_index)?;
-        let (mut inbound, mut outbound) = (SmallVec::new(), SmallVec::new());
-        for id in stage.inbound {
-            let path = transport.path(id);
-            let index = self.connections.open_inbound(&path, number);
-            let state = self.connections.inbound(index);
-            for (first, slices) in take_early(&mut self.early, id) {
-                state.receive(first, slices);
-            }
-            self.offer_free_slots(index, event);
-            inbound.push(index);
-        }
-        for id in stage.outbound {
-            let index = self.connections.open_outbound(&transport.path(id), number);
-            for (first, slices) in take_early(&mut self.early, id) {
-                self.connections.outbound(index).clear(first, slices);
-            }
-            outbound.push(index);
-        }
-        Some(ThreadGroup { number, stage_index, inbound, outbound, steps: stage.steps })
-    }
-
-    /// Takes the next step of a thread group, and returns whether that was possible.
-    fn try_step(&mut self, group: &mut ThreadGroup, event: &mut Event<'_>) -> bool {
-        let Some(step) = group.steps.next() else { return false };
+    /// Takes as many steps of a thread group as are possible.
+    #[inline(always)]
+    fn take_steps(&mut self, group: &mut ThreadGroup, number: u32, event: &mut Event<'_>) {
         let (now, schedule) = (event.now, event.transport.schedule);
-        let inbound = if step.receives { &group.inbound[..] } else { &[] };
-        for &index in inbound {
-            let state = self.connections.inbound(index);
-            if state.consumed == state.received.complete {
-                if state.has_arrived_in_units() {
+        let (inbound, outbound) = (&mut group.inbound[..], &mut group.outbound[..]);
+        while let Some(step) = group.steps.next() {
+            if step.receives && !inbound.iter().all(Inbound::has_data) {
+                if inbound[0].has_arrived_in_units() {
                     group.steps = Steps::default();
                 }
-                return false;
+                return;
             }
-        }
-        let outbound = if step.sends { &group.outbound[..] } else { &[] };
-        for &index in outbound {
-            if !self.connections.outbound(index).has_room(schedule.window) {
-                return false;
+            if step.sends && !outbound.iter().all(|it| it.has_room(schedule.window)) {
+                return;
             }
-        }
-        for &index in inbound {
-            self.connections.inbound(index).consumed += 1;
-            self.offer_free_slots(index, event);
-        }
-        for &index in outbound {
-            let state = self.connections.outbound(index);
-            state.produce(now);
-            let due = now.max(self.started_at) + schedule.delay(state.leg.is_in_domain);
-            if due > now && self.status == CompletionStatus::Succeeded {
-                self.timers.add_unless_last((due, group.number));
+            for state in inbound.iter_mut().filter(|_| step.receives) {
+                state.consumed += 1;
+                self.offer_free_slots(state, event);
             }
+            for state in outbound.iter_mut().filter(|_| step.sends) {
+                state.produce(now);
+                let due = now.max(self.started_at) + schedule.delay(state.leg.is_in_domain);
+                if due > now && self.status == CompletionStatus::Succeeded {
+                    self.timers.add_unless_last((due, number));
+                }
+            }
+            group.steps.advance();
         }
-        group.steps.advance();
-        true
     }
 
     /// Sends clear-to-sends for the slots of an inbound connection's buffer that have become free.
-    #[inline]
-    fn offer_free_slots(&mut self, index: u32, Event { transport, ready, .. }: &mut Event<'_>) {
-        let (state, window) = (self.connections.inbound(index), transport.schedule.window);
+    #[inline(always)]
+    fn offer_free_slots(
+        &self,
+        state: &mut Inbound,
+        Event { transport, ready, .. }: &mut Event<'_>,
+    ) {
+        let window = transport.schedule.window;
         let end = state.slices.min(state.consumed + window);
         if !self.granularity.is_coarse() {
             while state.cleared < end {
@@ -312,45 +363,63 @@ impl Shared {
         let least =
             if state.back.is_in_domain && end < state.slices { window.div_ceil(2) } else { 1 };
         if state.cleared + least <= end {
-            let role = Role::ClearToSends { count: (end - state.cleared) as u32 };
-            let first = transport.clear_to_send(state.back, state.cleared, self.status);
-            ready.push(ReadyMessage { role, ..first });
+            let mut first = transport.clear_to_send(state.back, state.cleared, self.status);
+            first.role = Role::ClearToSends { count: end - state.cleared };
+            ready.push(first);
             state.cleared = end;
         }
     }
 
     /// Posts the slices of a connection that are due and cleared.
-    fn post_due_slices(&mut self, index: u32, event: &mut Event<'_>) -> Posted {
-        let (state, transport) = (self.connections.outbound(index), event.transport);
-        let has_failed = self.status == CompletionStatus::Failed;
+    #[inline(always)]
+    fn post_due_slices(&mut self, state: &mut Outbound, event: &mut Event<'_>) -> Posted {
         while let Some(since) = state.next_cleared() {
-            let due = self.started_at.max(since) + transport.schedule.delay(state.leg.is_in_domain);
-            if due > event.now && !has_failed {
+            let delay = event.transport.schedule.delay(state.leg.is_in_domain);
+            if self.started_at.max(since) + delay > event.now
+                && self.status == CompletionStatus::Succeeded
+            {
                 break;
             }
-            let mut role = Role::Held { since };
-            if self.granularity.is_coarse() && !has_failed && transport.may_be_coarse(state.leg) {
-                if state.posted == 0
-                    && transport.schedule.has_units(self.granularity)
-                    && let Some(messages) = transport.post_units(state.id, since, event.ready)
-                {
-                    self.unacked += messages;
-                    return Posted::WholeConnection;
-                }
-                role = Role::Slices {
-                    since,
-                    count: 1,
-                    window: 1,
-                    is_last: state.posted + 1 == state.slices,
-                };
+            if self.post(state, since, event) {
+                return Posted::WholeConnection;
             }
-            for message in transport.stripes(state.leg, &state.slicing, state.posted) {
-                event.ready.push(state.leg.data(message, self.status, role));
-            }
-            self.unacked += u64::from(state.leg.stripes);
-            state.posted += 1;
         }
         if state.posted == state.produced { Posted::AllProduced } else { Posted::Some }
+    }
+
+    /// Posts the next slice of a connection, whose data the rank has had `since` then. Returns whether it has
+    /// posted all slices at once instead.
+    #[inline(never)]
+    fn post(
+        &mut self,
+        state: &mut Outbound,
+        since: Time,
+        Event { transport, ready, .. }: &mut Event<'_>,
+    ) -> bool {
+        let mut role = Role::Held { since };
+        if self.granularity.is_coarse()
+            && self.status == CompletionStatus::Succeeded
+            && transport.may_be_coarse(state.leg)
+        {
+            if state.posted == 0
+                && transport.schedule.has_units(self.granularity)
+                && let Some(messages) = transport.post_units(state.leg, since, ready)
+            {
+                self.unacked += messages;
+                return true;
+            }
+            role = Role::Slices {
+                since,
+                count: 1,
+                window: 1,
+                is_last: state.posted + 1 == state.slices,
+            };
+        }
+        let messages = transport.stripes(state.leg, &state.slicing, state.posted);
+        ready.extend(messages.map(|message| state.leg.data(message, self.status, role)));
+        self.unacked += u64::from(state.leg.stripes);
+        state.posted += 1;
+        false
     }
 }
 
@@ -358,6 +427,14 @@ impl Shared {
 fn take_early(
     early: &mut Vec<(Address, u32)>,
     id: ConnectionId,
-) -> impl Iterator<Item = (u64, u32)> {
+) -> impl Iterator<Item = (u32, u32)> {
     early.extract_if(.., move |it| it.0.connection == id).map(|(it, slices)| (it.slice, slices))
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_thread_group_fills_four_cache_lines() {
+        assert_eq!(size_of::<super::ThreadGroup>(), 256);
+    }
 }

@@ -120,6 +120,10 @@ impl Pattern for Ring<'_> {
         })
     }
 
+    fn thread_groups_of(&self, id: ConnectionId, _: bool) -> [u32; 2] {
+        [id.number; 2]
+    }
+
     fn thread_groups(&self) -> u32 {
         self.schedule.channels.into()
     }
@@ -142,7 +146,7 @@ impl Pattern for Ring<'_> {
         Some(Stage { inbound: from(previous), outbound: from(rank), steps })
     }
 
-    fn chain(&self) -> Vec<(ConnectionId, u64)> {
+    fn chain(&self) -> Vec<(ConnectionId, u32)> {
         let (root, ranks) = (self.call.root as usize, self.communicator.ranks() as u64);
         let from =
             |distance: u64| ConnectionId::new(self.rank_after(root, distance as usize, 0), 0);
@@ -150,7 +154,7 @@ impl Pattern for Ring<'_> {
             Operation::Broadcast => (0..ranks - 1).map(|hop| (from(hop), 0)).collect(),
             Operation::Reduce => (1..ranks).map(|hop| (from(hop), 0)).collect(),
             _ => (0..self.chunks_per_round())
-                .map(|step| (from(step), step * self.schedule.slices_per_chunk))
+                .map(|step| (from(step), (step * self.schedule.slices_per_chunk) as u32))
                 .collect(),
         }
     }

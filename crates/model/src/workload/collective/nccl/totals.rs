@@ -40,8 +40,8 @@ impl Schedule {
                     false => (1.0, f64::from(self.stripes)),
                 };
                 let bytes = weight * bytes * line as f64 / data_in_line as f64;
-                volume.messages += weight * slices as f64 * legs * stripes;
-                volume.network_messages += weight * slices as f64 * network_legs * stripes;
+                volume.messages += weight * f64::from(slices) * legs * stripes;
+                volume.network_messages += weight * f64::from(slices) * network_legs * stripes;
                 volume.network_bytes += bytes * network_legs;
                 volume.scale_up_bytes += bytes * (legs - network_legs);
             }

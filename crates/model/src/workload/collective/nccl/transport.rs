@@ -32,27 +32,28 @@ pub(in crate::workload::collective) struct Transport<'a> {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Address {
     pub connection: ConnectionId,
-    pub slice: u64,
+    /// The id of the connection's first message.
+    pub first_id: MessageId,
+    pub slice: u32,
     pub leg: u8,
     pub stripe: u8,
 }
 
 /// A connection, with all that follows from where its ranks are.
 pub(super) struct Path {
-    pub id: ConnectionId,
     pub connection: Connection,
     route: Route,
     first_leg: Leg,
     /// How many slices need no clear-to-send. A GPU writes straight into the buffer of another in its
     /// domain, and that buffer is empty when the operation begins.
-    pub cleared_at_start: u64,
+    pub cleared_at_start: u32,
 }
 
 /// One leg of a connection's route, in one direction. It is all that a host needs in order to send there.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Leg {
     /// The id of the connection's first message, which is on the first leg.
-    first_id: MessageId,
+    pub first_id: MessageId,
     dst: NodeId,
     number: u8,
     channel: u8,
@@ -63,6 +64,7 @@ pub(super) struct Leg {
 
 impl<'a> Transport<'a> {
     /// Returns the transport of `launch`, whose schedule must be NCCL's and not collapsed.
+    #[inline(always)]
     pub fn new(launch: Launch<'a>) -> Self {
         let plan::Schedule::Nccl(schedule) = &launch.plan.schedule else {
             unreachable!("only NCCL's schedule has a transport")
@@ -110,7 +112,7 @@ impl<'a> Transport<'a> {
 
     /// Iterates over the messages in which relays pass on the message `id`, with their senders.
     pub fn later_legs(&self, id: MessageId) -> impl Iterator<Item = (NodeId, Message)> {
-        let Address { connection, slice, leg, stripe } = self.address_of(id);
+        let Address { connection, slice, leg, stripe, .. } = self.address_of(id);
         let path = self.path(connection);
         (leg + 1..path.legs()).filter_map(move |leg| self.stripe(&path, slice, leg, stripe))
     }
@@ -144,7 +146,7 @@ impl<'a> Transport<'a> {
 
     fn forward_data(
         &self,
-        Address { connection, slice, leg, stripe }: Address,
+        Address { connection, slice, leg, stripe, .. }: Address,
         Completion { slices, status, .. }: Completion,
         ready: &mut Vec<ReadyMessage>,
     ) -> bool {
@@ -168,7 +170,8 @@ impl<'a> Transport<'a> {
         // delivery, which must therefore not come before a rank that only receives has begun.
         let must_wait =
             !is_in_domain || schedule.is_collapsed || self.launch.plan.call().operation.has_root();
-        let index = u64::from(id.number) * schedule.max_slices * schedule.ids_per_slice();
+        let index =
+            u64::from(id.number) * u64::from(schedule.max_slices) * schedule.ids_per_slice();
         let first_leg = Leg {
             first_id: self.launch.id(id.sender(), index),
             dst: route[1],
@@ -178,7 +181,7 @@ impl<'a> Transport<'a> {
             is_in_domain,
         };
         let cleared_at_start = if must_wait { 0 } else { schedule.window };
-        Path { id, connection, route, first_leg, cleared_at_start }
+        Path { connection, route, first_leg, cleared_at_start }
     }
 
     /// Returns the connection of the message `id`. An id from a damaged run folder may have none.
@@ -187,13 +190,17 @@ impl<'a> Transport<'a> {
             .filter(|it| it.number < self.pattern().connections_per_rank())
     }
 
+    #[inline(always)]
     pub(super) fn address_of(&self, id: MessageId) -> Address {
         let (sender, index) = self.launch.locate(id);
         let (schedule, ids_per_slice) = (self.schedule, self.schedule.ids_per_slice());
         let (slice_number, in_slice) = (index / ids_per_slice, (index % ids_per_slice) as u16);
+        let max_slices = u64::from(schedule.max_slices);
+        let slice = slice_number % max_slices;
         Address {
-            connection: ConnectionId::new(sender, (slice_number / schedule.max_slices) as u32),
-            slice: slice_number % schedule.max_slices,
+            connection: ConnectionId::new(sender, (slice_number / max_slices) as u32),
+            first_id: MessageId(id.0 - u64::from(in_slice) - slice * ids_per_slice),
+            slice: slice as u32,
             leg: (in_slice / u16::from(schedule.stripes)) as u8,
             stripe: (in_slice % u16::from(schedule.stripes)) as u8,
         }
@@ -205,7 +212,7 @@ impl<'a> Transport<'a> {
         &self,
         leg: Leg,
         slicing: &Slicing,
-        slice: u64,
+        slice: u32,
     ) -> impl Iterator<Item = Message> + use<> {
         let whole = self.message(leg, slice, self.schedule.with_flags(slicing.bytes(slice)));
         (0..u64::from(leg.stripes)).map(move |stripe| Message {
@@ -219,7 +226,7 @@ impl<'a> Transport<'a> {
     pub(super) fn stripe(
         &self,
         path: &Path,
-        slice: u64,
+        slice: u32,
         leg: u8,
         stripe: u8,
     ) -> Option<(NodeId, Message)> {
@@ -232,7 +239,7 @@ impl<'a> Transport<'a> {
     pub(super) fn clear_to_send(
         &self,
         leg: Leg,
-        slice: u64,
+        slice: u32,
         status: CompletionStatus,
     ) -> ReadyMessage {
         let mut message = self.message(leg, slice, CLEAR_TO_SEND_BYTES);
@@ -247,9 +254,10 @@ impl<'a> Transport<'a> {
     }
 
     /// Returns a message of these `bytes` that has the id of the first stripe of `slice` on `leg`.
-    pub(super) fn message(&self, leg: Leg, slice: u64, bytes: Bytes) -> Message {
+    pub(super) fn message(&self, leg: Leg, slice: u32, bytes: Bytes) -> Message {
         let in_slice = u64::from(leg.number) * u64::from(self.schedule.stripes);
-        let id = MessageId(leg.first_id.0 + slice * self.schedule.ids_per_slice() + in_slice);
+        let id =
+            MessageId(leg.first_id.0 + u64::from(slice) * self.schedule.ids_per_slice() + in_slice);
         Message { id, dst: leg.dst, bytes, priority: self.launch.priority, tag: self.launch.tag }
     }
 }

@@ -116,13 +116,18 @@ impl Pattern for Tree<'_> {
         })
     }
 
+    fn thread_groups_of(&self, id: ConnectionId, _: bool) -> [u32; 2] {
+        let summing = id.number / CONNECTIONS_PER_CHANNEL * 2;
+        [summing + u32::from(!id.number.is_multiple_of(CONNECTIONS_PER_CHANNEL)), summing]
+    }
+
     /// Each channel has one thread group that sums and one that broadcasts. At the root, the first
     /// does both.
     fn thread_groups(&self) -> u32 {
         2 * u32::from(self.schedule.channels)
     }
 
-    fn chain(&self) -> Vec<(ConnectionId, u64)> {
+    fn chain(&self) -> Vec<(ConnectionId, u32)> {
         let ancestry = |rank| std::iter::successors(Some(rank), |&rank| self.parent(rank, 0));
         let deepest = (0..self.communicator.ranks()).max_by_key(|&rank| ancestry(rank).count());
         let ranks = Vec::from_iter(deepest.into_iter().flat_map(ancestry));

@@ -5,7 +5,7 @@
 //! become single slices again at any time.
 
 use super::Schedule;
-use super::pattern::{ConnectionId, Slicing, part};
+use super::pattern::{Slicing, part};
 use super::transport::{Address, Leg, Path, Transport};
 use crate::ids::MessageId;
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -15,7 +15,8 @@ use crate::workload::{CompletionStatus, Granularity, ReadyMessage, Role};
 impl Schedule {
     /// Returns the longest round trip on which the windows of all sends together keep a NIC of this `rate` busy.
     pub(super) fn round_trip_covered_at(&self, rate: Rate) -> Option<Duration> {
-        let slices = u64::from(self.concurrent_rounds) * u64::from(self.channels) * self.window;
+        let slices =
+            u64::from(self.concurrent_rounds) * u64::from(self.channels) * u64::from(self.window);
         (!self.is_collapsed)
             .then(|| rate.byte_time().times(self.chunk * slices).saturating_sub(self.network_delay))
     }
@@ -31,21 +32,20 @@ impl Transport<'_> {
     /// Returns whether a connection that begins with this `leg` may use coarse units. Inside a domain those
     /// are limited only by their sender's link, which is wrong if the receiver's may be the bottleneck.
     pub(super) fn may_be_coarse(&self, leg: Leg) -> bool {
-        let is_gather = self.launch.plan.call().operation == Operation::Gather;
-        !(leg.is_in_domain && (is_gather || self.launch.communicator.is_in_one_domain()))
+        !(leg.is_in_domain && self.schedule.may_crowd_receiver)
     }
 
-    /// Appends to `ready` all slices of the connection `id`, and returns for how many messages the sender
+    /// Appends to `ready` all slices of the connection that begins with this `leg`, and returns for how many messages the sender
     /// must then wait. Returns `None` if the connection must be sent slice by slice.
     pub(super) fn post_units(
         &self,
-        id: ConnectionId,
+        leg: Leg,
         since: Time,
         ready: &mut Vec<ReadyMessage>,
     ) -> Option<u64> {
-        let (path, status) = (self.path(id), CompletionStatus::Succeeded);
-        let count = u32::try_from(path.connection.slices).ok().filter(|&it| it > 1)?;
-        let leg = path.forwards(0);
+        let path = self.path(self.address_of(leg.first_id).connection);
+        let count = Some(path.connection.slices).filter(|&it| it > 1)?;
+        let status = CompletionStatus::Succeeded;
         if path.legs() == 1 {
             self.append_units(&path, 0, since, status, ready);
             return Some(u64::from(count) * u64::from(leg.stripes));
@@ -72,7 +72,7 @@ impl Transport<'_> {
         status: CompletionStatus,
         ready: &mut Vec<ReadyMessage>,
     ) {
-        let (count, window) = (path.connection.slices as u32, self.schedule.window as u8);
+        let (count, window) = (path.connection.slices, self.schedule.window as u8);
         let (leg, role) =
             (path.forwards(number), Role::Slices { since, count, window, is_last: true });
         for stripe in 0..leg.stripes {
@@ -93,10 +93,10 @@ impl Transport<'_> {
     pub fn later_slice(
         &self,
         id: MessageId,
-        distance: u64,
+        distance: u32,
         status: CompletionStatus,
     ) -> Option<ReadyMessage> {
-        let Address { connection, slice, leg, stripe } =
+        let Address { connection, slice, leg, stripe, .. } =
             self.address_of(id.cleared_message().unwrap_or(id));
         let path = self.path(connection);
         let slice = Some(slice + distance).filter(|&it| it < path.connection.slices)?;

@@ -53,6 +53,7 @@ impl Progress {
         }
     }
 
+    #[inline(never)]
     pub fn on_completion(&mut self, now: Time, completion: Completion, launch: Launch<'_>) {
         let schedule = schedule_of(launch);
         self.status = self.status.max(completion.status);
@@ -82,6 +83,7 @@ impl Progress {
         }
     }
 
+    #[inline(never)]
     pub fn on_timer(&mut self, now: Time, launch: Launch<'_>, ready: &mut Vec<ReadyMessage>) {
         let schedule = schedule_of(launch);
         while let Some((_, index)) = self.delayed.pop_front_if(|(at, _)| *at <= now) {

@@ -1,35 +1,41 @@
 //! The operations of a rank that send or receive messages. Collectives, sends and receives are left
-//! to a [`Participant`], and writes to a `Writer`.
+//! to the host's [`Participants`], and writes to a [`Writer`].
 
-use super::communications::{Communication, State};
-use super::{Executor, JobContext, Task, Timer};
+use serde::{Deserialize, Serialize};
+
+use super::{Executor, JobContext, Task};
 use crate::message::Waiting;
-use crate::units::Time;
-use crate::workload::collective::{Completion, CompletionKind, Participant};
+use crate::workload::collective::{Completion, CompletionKind};
 use crate::workload::job::{Exchange, Job};
-use crate::workload::{Granularity, Load, Unsent};
+use crate::workload::participants::{Participants, Start};
+use crate::workload::storage::Writer;
+use crate::workload::{Load, Unsent};
+
+/// An operation that has begun to communicate and has not ended.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct Communication {
+    pub task: Task,
+    /// The first message id that is not this operation's.
+    end_id: u64,
+    /// Present if the operation is a write.
+    writer: Option<Box<Writer>>,
+}
 
 impl Executor {
-    pub fn set_granularity(&mut self, granularity: Granularity) {
-        self.granularity = granularity;
-        for communication in self.communications.iter_mut() {
-            if let State::Participant { participant, .. } = &mut communication.state {
-                participant.set_granularity(granularity);
-            }
-        }
-    }
-
     /// Adds the messages of the operations under way that have not been handed to the NIC.
-    pub fn add_remaining(&self, load: &Load, job: &Job, unsent: &mut Unsent) {
-        let waiting = Waiting::ForEarlierStep;
-        for communication in self.communications.iter() {
+    pub fn add_remaining(
+        &self,
+        loads: &[Load],
+        job: &Job,
+        participants: &Participants,
+        unsent: &mut Unsent,
+    ) {
+        for (&first_id, communication) in &self.communications {
             unsent.begin_part();
-            match &communication.state {
-                State::Participant { participant, plan, tag } => {
-                    let launch = job.launch_of_plan(load, *plan, communication.ids.start, *tag);
-                    unsent.add_of_launch(&participant.remaining(launch), launch);
-                }
-                State::Writer(writer) => unsent.add_of_writer(writer, &job.storage, waiting),
+            if let Some(writer) = &communication.writer {
+                unsent.add_of_writer(writer, &job.storage, Waiting::ForEarlierStep);
+            } else if let Some((launch, messages)) = participants.remaining(first_id, loads) {
+                unsent.add_of_launch(&messages, launch);
             }
         }
     }
@@ -38,51 +44,54 @@ impl Executor {
         let JobContext { now, load, job, .. } = *cx;
         task.began = Some(now);
         let exchange = job.exchange_of(load, task.iteration, self.rank, task.index);
-        let exchange = exchange.expect("it is not a computation");
-        let Exchange { ids, plan, traffic, .. } = exchange.clone();
-        let state = if let Some(mut writer) = job.writer(load, &exchange) {
+        let exchange @ Exchange { ids, plan, traffic, .. } =
+            &exchange.expect("it is not a computation");
+        let mut writer = job.writer(load, exchange).map(Box::new);
+        let outcome = if let Some(writer) = &mut writer {
             writer.status = task.status;
             writer.post(&job.storage, cx.ready);
-            State::Writer(writer)
-        } else if let Some(plan) = plan {
-            let launch = job.launch_of_plan(load, plan, ids.start, job.tag(load, traffic));
+            writer.outcome(&job.storage)
+        } else if let &Some(plan) = plan {
+            let launch = job.launch_of_plan(load, plan, ids.start, job.tag(load, *traffic));
             let host = load.hosts[self.rank as usize];
             let position = launch.communicator.hosts().iter().position(|&member| member == host);
-            let position = position.expect("a rank is in its communicators");
-            let mut participant = Participant::new(position, launch.plan);
-            participant.set_granularity(self.granularity);
-            for completion in self.early.remove(&ids.start).unwrap_or_default() {
-                participant.on_completion(now, completion, launch, cx.ready);
-            }
-            participant.begin(now, task.status, launch, cx.ready);
-            State::Participant { participant, plan, tag: launch.tag }
+            let start = Start {
+                owner: self.owner,
+                launch,
+                plan,
+                position: position.expect("a rank is in its communicators"),
+                status: task.status,
+                early: self.early.remove(&ids.start).unwrap_or_default(),
+            };
+            cx.participants.begin(now, start, cx.ready)
         } else {
             // A collective of one rank has nothing to send.
-            return self.end(task, cx);
+            Some(task.status)
         };
-        let first_id = ids.start;
-        self.communications.insert(Communication { task, ids, timer: Time::NEVER, state });
-        self.after_progress(first_id, cx);
-    }
-
-    /// Passes a `completion` to its operation, and returns whether that is under way.
-    pub(super) fn pass_on(&mut self, completion: Completion, cx: &mut JobContext<'_>) -> bool {
-        let JobContext { now, load, job, .. } = *cx;
-        let Some(communication) = self.communications.find(completion.id.0) else { return false };
-        let first_id = communication.ids.start;
-        match &mut communication.state {
-            State::Participant { participant, plan, tag } => {
-                let launch = job.launch_of_plan(load, *plan, first_id, *tag);
-                participant.on_completion(now, completion, launch, cx.ready);
-            }
-            State::Writer(writer) => {
-                if !writer.relay(completion, &job.storage, cx.ready) {
-                    writer.on_acked(completion.id, completion.status, &job.storage);
-                    writer.post(&job.storage, cx.ready);
-                }
+        match outcome {
+            Some(status) => self.end(Task { status: task.status.max(status), ..task }, cx),
+            None => {
+                _ = self
+                    .communications
+                    .insert(ids.start, Communication { task, end_id: ids.end, writer })
             }
         }
-        self.after_progress(first_id, cx);
+    }
+
+    /// Passes a `completion` to its write, and returns whether it belongs to one that is under way.
+    pub fn continue_write(&mut self, completion: Completion, cx: &mut JobContext<'_>) -> bool {
+        let (id, storage) = (completion.id, &cx.job.storage);
+        let nearest = self.communications.range_mut(..=id.0).next_back();
+        let Some((&first_id, Communication { writer: Some(writer), .. })) =
+            nearest.filter(|(_, it)| id.0 < it.end_id)
+        else {
+            return false;
+        };
+        writer.on_acked(id, completion.status, storage);
+        writer.post(storage, cx.ready);
+        if let Some(status) = writer.outcome(storage) {
+            self.on_ended(first_id, status, cx);
+        }
         true
     }
 
@@ -92,40 +101,6 @@ impl Executor {
             && let Some(exchange) = job.locate(load, completion.id)
         {
             self.early.entry(exchange.ids.start).or_default().push(completion);
-        }
-    }
-
-    pub(super) fn on_communication_timer(&mut self, first_id: u64, cx: &mut JobContext<'_>) {
-        let Some(communication) = self.communications.find(first_id) else { return };
-        if communication.timer > cx.now {
-            return;
-        }
-        communication.timer = Time::NEVER;
-        if let State::Participant { participant, plan, tag } = &mut communication.state {
-            let launch = cx.job.launch_of_plan(cx.load, *plan, first_id, *tag);
-            participant.on_timer(cx.now, launch, cx.ready);
-        }
-        self.after_progress(first_id, cx);
-    }
-
-    /// Ends the operation that has this first message id if it is complete, and otherwise sets its
-    /// timer.
-    fn after_progress(&mut self, first_id: u64, cx: &mut JobContext<'_>) {
-        let communication = self.communications.find(first_id).expect("it is under way");
-        let (outcome, timer) = match &communication.state {
-            State::Participant { participant, .. } => {
-                (participant.outcome(), participant.next_timer())
-            }
-            State::Writer(writer) => (writer.outcome(&cx.job.storage), Time::NEVER),
-        };
-        if let Some(outcome) = outcome {
-            let task =
-                Task { status: communication.task.status.max(outcome), ..communication.task };
-            self.communications.remove(first_id);
-            self.end(task, cx);
-        } else if timer < communication.timer {
-            communication.timer = timer;
-            self.timers.add((timer, Timer::Communication(first_id)));
         }
     }
 }
