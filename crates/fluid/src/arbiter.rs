@@ -3,24 +3,16 @@
 //! A NIC serves its QPs in turn, so each gets an equal share unless its own limits allow less. The shares
 //! change whenever a message is posted or has been sent, and those times are exact within the step.
 
-use crate::board::LinkId;
 use crate::classes::{self, ByClass};
+use crate::clock::Step;
 use crate::context::Context;
 use crate::qp::{Allowance, Qp};
-
-/// The open QPs of a NIC, by id.
-pub(crate) type Qps = [Option<Box<Qp>>];
-
-#[inline]
-pub(crate) fn open(qps: &mut Qps, id: u32) -> &mut Qp {
-    qps[id as usize].as_mut().expect("the QP is open")
-}
 
 /// A QP that may send in this step. Times are picoseconds since the step began.
 #[derive(Debug)]
 pub(crate) struct Sender {
     qp: u32,
-    pub link: LinkId,
+
     class: u8,
     /// The highest rate and the most bytes that the QP may still send.
     max_rate: f64,
@@ -39,8 +31,8 @@ impl Sender {
     pub fn new(qp: &Qp, allowance: Allowance, cx: &Context<'_>) -> Self {
         let (posted_at, left) = qp.next_to_send().expect("a QP with an allowance has a message");
         Self {
-            qp: qp.id,
-            link: qp.route.data[0],
+            qp: qp.slot,
+
             class: qp.class,
             max_rate: allowance.rate,
             allowed: allowance.bytes,
@@ -51,10 +43,20 @@ impl Sender {
             last: 0.0,
         }
     }
+
+    /// Returns how much the QP is sure to have for its link from the start of the step.
+    #[inline]
+    pub fn sure_bytes(&self, step: Step) -> f64 {
+        if self.ready_at > 0.0 {
+            0.0
+        } else {
+            self.left.min(self.allowed).min(self.max_rate * step.length)
+        }
+    }
 }
 
 /// Lets the `senders` of one link send for a step, at `capacity` bytes per picosecond in all.
-pub(crate) fn run(senders: &mut [Sender], capacity: f64, qps: &mut Qps, cx: &mut Context<'_>) {
+pub(crate) fn run(senders: &mut [Sender], capacity: f64, qps: &mut [Qp], cx: &mut Context<'_>) {
     let (step, mut now) = (cx.step, 0.0);
     let instant = |offset: f64| step.from.saturating_add_signed(offset as i64);
     let packet_time = cx.net.packet as i64 as f64 / capacity;
@@ -79,7 +81,7 @@ pub(crate) fn run(senders: &mut [Sender], capacity: f64, qps: &mut Qps, cx: &mut
                 // moves the channels of a ring apart, until they no longer compete.
                 in_turn = in_turn.saturating_sub(1);
                 let turns = if in_turn == 1 { 1.0 } else { f64::from(in_turn) / 2.0 };
-                let qp = open(qps, sender.qp);
+                let qp = &mut qps[sender.qp as usize];
                 qp.send_rest(instant(
                     (next - turns * packet_time).max(sender.ready_at.midpoint(next)),
                 ));
@@ -98,7 +100,7 @@ pub(crate) fn run(senders: &mut [Sender], capacity: f64, qps: &mut Qps, cx: &mut
     }
     for sender in senders.iter().filter(|it| it.first <= it.last) {
         let times = (instant(sender.first), instant(sender.last));
-        open(qps, sender.qp).end_sending(times, (sender.left + 0.5) as i64 as u64, cx);
+        qps[sender.qp as usize].end_sending(times, (sender.left + 0.5) as i64 as u64, cx);
     }
 }
 

@@ -27,6 +27,8 @@ pub(crate) struct LinkCell {
     pub asked: Meter,
     /// The bytes that the link can send in a step.
     pub capacity: u64,
+    /// The link of the other direction.
+    pub reverse: LinkId,
     /// Whether some thread serves the link.
     pub is_listed: Flag,
 }
@@ -36,6 +38,7 @@ pub(crate) struct LinkCell {
 #[repr(C, align(64))]
 pub(crate) struct QueueCell {
     /// Serve: all bytes that joined before this step have left, and so has `head_share` of its own.
+    /// It is 0 while the queue stands still.
     pub head_step: Count,
     pub head_share: Real,
     /// Serve: the share of this step's arrivals that leaves at once.
@@ -50,13 +53,19 @@ pub(crate) struct QueueCell {
     pub wait_ahead: Real,
     /// Serve: how long the link needs for all bytes of the queue.
     pub drain_time: Real,
-    /// Serve: the shares of the waiting and of the arriving bytes that should leave in the next step.
-    pub next_leaving: Real,
-    pub next_passing: Real,
     /// Serve: whether the link's peer has paused the class.
     pub is_paused: Flag,
+    /// Serve: whether the class is lossless, and the switch holds enough to pause any of its peers.
+    pub may_pause: Flag,
+    /// Serve: what `head_step`, `head_share` and `passing` are expected to be in the next step.
+    pub next_head_step: Count,
+    pub next_head_share: Real,
+    pub next_passing: Real,
+
     /// Serve: the first step that has bytes beyond `switch.queue_limit`, or `u64::MAX`.
     pub over_limit_step: Count,
+    /// Serve: how many bytes can join in this step without passing that limit.
+    pub room: Count,
 
     /// Send: the class's part of the link's load. The first class has the rest, and counts nothing here.
     pub load: Meter,

@@ -91,7 +91,7 @@ impl<'a> Context<'a> {
     /// data in its other direction.
     #[inline]
     pub fn acks_on(&self, link: LinkId) -> f64 {
-        let reverse = self.board.link(self.net.link(link).reverse);
+        let reverse = self.board.link(self.board.link(link).reverse);
         reverse.load.in_step(self.step.number).min(reverse.capacity) as f64 * self.net.ack_share
     }
 }

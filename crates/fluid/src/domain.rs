@@ -8,7 +8,6 @@ use fabric_model::topology::Topology;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::arbiter::Sender;
 use crate::clock::{NEVER, Picos, SLOT};
 use crate::context::{Context, Delivery};
 use crate::host::Host;
@@ -110,24 +109,26 @@ impl Domain {
         }
     }
 
-    pub fn send(&mut self, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
-        for (host, wake) in self.hosts.iter_mut().zip(&mut self.wakes) {
-            if *wake < cx.step.until {
-                host.nic.send(senders, cx);
-            }
+    #[inline]
+    pub fn prefetch(&self, stage: usize, until: Picos) {
+        for (host, _) in self.hosts.iter().zip(&self.events).filter(|it| *it.1 < until) {
+            host.prefetch(stage, until);
         }
     }
 
-    pub fn settle(&mut self, cx: &mut Context<'_>) {
-        for (index, wake) in self.wakes.iter_mut().enumerate() {
-            if *wake < cx.step.until {
-                let nic = &mut self.hosts[index].nic;
-                nic.settle(cx);
-                *wake = nic.wakes_at;
-                self.events[index] =
-                    self.events[index].min(nic.completions.front().map_or(NEVER, |it| it.at));
-            }
-        }
+    /// Iterates over the indexes of the hosts whose NICs have something to do before `until`.
+    #[inline]
+    pub fn senders(&self, until: Picos) -> impl Iterator<Item = usize> {
+        self.wakes.iter().enumerate().filter(move |it| *it.1 < until).map(|it| it.0)
+    }
+
+    /// Ends the step of the host at this `index`.
+    #[inline]
+    pub fn settle(&mut self, index: usize, cx: &mut Context<'_>) {
+        let nic = &mut self.hosts[index].nic;
+        nic.settle(cx);
+        self.wakes[index] = nic.wakes_at;
+        self.events[index] = self.events[index].min(nic.completions.next_time());
     }
 
     pub fn follow_routes(&mut self, cx: &Context<'_>) {

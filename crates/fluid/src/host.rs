@@ -8,31 +8,32 @@ use std::collections::VecDeque;
 
 use fabric_model::ids::QpId;
 use fabric_model::packet::Arrival;
-use fabric_model::record::{Ending, Event, Posting};
+use fabric_model::record::{Ending, Event, Posting, Slices};
 use fabric_model::settings::QpCount;
-use fabric_model::{Fabric, WorkloadRunner};
+use fabric_model::{Fabric, WorkloadRunner, prefetch};
 use serde::{Deserialize, Serialize};
 
-use crate::arbiter::open;
 use crate::clock::{NEVER, Picos, picos, time};
 use crate::context::{Context, Delivery};
 use crate::nic::Nic;
 use crate::qp::{Completion, Posted};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C, align(64))]
 pub(crate) struct Host {
+    pub nic: Nic,
     /// The time of the last event.
     clock: Picos,
     /// The runner's next timer.
     timer: Picos,
     /// The messages that will arrive here, in order.
     pub deliveries: VecDeque<Delivery>,
-    pub nic: Nic,
     pub runner: WorkloadRunner,
 }
 
 impl Host {
-    pub fn new(fabric: &Fabric, runner: WorkloadRunner) -> Self {
+    pub fn new(fabric: &Fabric, mut runner: WorkloadRunner) -> Self {
+        runner.use_coarse_units(fabric);
         let (timer, nic) = (picos(runner.next_timer()), Nic::new(fabric, runner.host()));
         Self { clock: 0, timer, deliveries: VecDeque::new(), nic, runner }
     }
@@ -41,7 +42,30 @@ impl Host {
     #[inline]
     pub fn next_event(&self) -> Picos {
         let delivery = self.deliveries.front().map_or(NEVER, |it| it.at);
-        self.timer.min(delivery).min(self.nic.completions.front().map_or(NEVER, |it| it.at))
+        self.timer.min(delivery).min(self.nic.completions.next_time())
+    }
+
+    /// Starts loading what the step's first events will need. Each `stage` reads what the one before has loaded.
+    #[inline]
+    pub fn prefetch(&self, stage: usize, until: Picos) {
+        if stage == 0 {
+            return prefetch(self);
+        }
+        if stage == 1 {
+            for delivery in self.deliveries.iter().take(2) {
+                prefetch(delivery);
+            }
+            return self.nic.completions.prefetch();
+        }
+        for qp in self.nic.completions.before(until).map(|it| &self.nic.qps[it.qp as usize]) {
+            if stage == 2 {
+                prefetch(&qp.sent);
+                prefetch(&qp.posted);
+                prefetch(&qp.tally);
+            } else if let Some(message) = qp.messages.front() {
+                prefetch(message);
+            }
+        }
     }
 
     #[inline]
@@ -70,7 +94,7 @@ impl Host {
         if let Some(delivery) = self.deliveries.pop_front_if(|it| it.at == at) {
             let Delivery { src, qp, sequence, ref ready, .. } = delivery;
             let id = ready.message.id;
-            if !id.is_clear_to_send() {
+            if !id.is_clear_to_send() && !cx.net.is_tallied(ready) {
                 cx.record(
                     self.clock,
                     ready.message.dst,
@@ -78,7 +102,7 @@ impl Host {
                 );
             }
             self.runner.on_delivered(fabric, time(self.clock), ready, &mut cx.out);
-        } else if let Some(completion) = self.nic.completions.pop_front_if(|it| it.at == at) {
+        } else if let Some(completion) = self.nic.completions.take_due(at) {
             self.end_message(completion, cx);
         } else {
             self.runner.on_timer(fabric, time(self.clock), &mut cx.out);
@@ -92,20 +116,35 @@ impl Host {
     #[inline]
     fn end_message(&mut self, completion: Completion, cx: &mut Context<'_>) {
         let (fabric, now) = (cx.net.fabric, time(self.clock));
-        let qp = open(&mut self.nic.qps, completion.qp);
+        let qp = &mut self.nic.qps[completion.qp as usize];
         let sequence = qp.posted - qp.messages.len() as u64;
-        let Posted { ready, posted_at, .. } = qp.pop_message();
-        if !ready.message.id.is_clear_to_send() {
-            let posting = Some(Posting { start: time(posted_at), qp: QpId(qp.id), sequence });
+        let Posted { ready, posted_at, last_byte_at, .. } = qp.pop_message();
+        let (message, src) = (ready.message, qp.address.src);
+        let posting = Posting { start: time(posted_at), qp: QpId(qp.id), sequence };
+        let event = if message.id.is_clear_to_send() {
+            None
+        } else if completion.is_acked && cx.net.is_tallied(&ready) {
+            let began = ready.ready_at().unwrap_or(posting.start);
+            let mut slices = Slices::one(message, posting, began, time(last_byte_at), now);
+            slices.count = ready.slices().into();
+            let at_once = ready
+                .window()
+                .map_or(slices.count, |it| it.0 * slices.count / message.bytes.0.max(1));
+            slices.in_flight = slices.in_flight * at_once;
+            qp.tally.add(slices, fabric).map(|earlier| Event::SlicesEnded(Box::new(earlier)))
+        } else {
             let ending = if completion.is_acked { Ending::Acked } else { Ending::Failed };
-            cx.record(
-                self.clock,
-                qp.address.src,
-                Event::Ended { message: ready.message, posting, ending },
-            );
+            Some(Event::Ended { message, posting: Some(posting), ending })
+        };
+        if let Some(event) = event {
+            qp.has_backed_off = false;
+            cx.record(self.clock, src, event);
         }
         if fabric.settings.nic.qps == QpCount::PerMessage && !qp.is_active {
-            self.nic.qps[completion.qp as usize] = None;
+            if let Some(slices) = qp.tally.open {
+                cx.record(self.clock, src, Event::SlicesEnded(Box::new(slices)));
+            }
+            self.nic.close(completion.qp);
         }
         if completion.is_acked {
             self.runner.on_acked(fabric, now, &ready, &mut cx.out);

@@ -23,11 +23,13 @@ mod arbiter;
 mod barrier;
 mod board;
 mod classes;
+mod clear_to_send;
 mod clock;
 mod context;
 mod domain;
 mod groups;
 mod host;
+mod lane;
 mod links;
 mod network;
 mod nic;
@@ -38,7 +40,9 @@ mod run;
 mod shared;
 mod signals;
 mod snapshot;
+mod tally;
 mod totals;
+
 mod worker;
 
 pub use run::{Fluid, State};

@@ -38,10 +38,13 @@ pub(crate) struct Link {
 }
 
 /// The shared pools of all the slices of a group's switches.
-#[derive(Debug, Clone, Copy, Default)]
+#[derive(Debug, Clone, Copy)]
 pub(crate) struct Pool {
     pub size: f64,
     pub slices: f64,
+    /// The lowest [`Link::xoff`] and [`Link::alpha`] of the links that lead to the group.
+    pub least_xoff: f64,
+    pub least_alpha: f64,
 }
 
 #[derive(Debug)]
@@ -61,7 +64,10 @@ impl Links {
         let (topology, groups) = (&fabric.topology, groups::of(fabric)?);
         let mut links = Self {
             all: Vec::new(),
-            pools: vec![Pool::default(); groups.len()],
+            pools: vec![
+                Pool { size: 0.0, slices: 0.0, least_xoff: f64::MAX, least_alpha: f64::MAX };
+                groups.len()
+            ],
             of_ports: Vec::new(),
             first_ports: Vec::new(),
             intakes: FxHashMap::default(),
@@ -97,6 +103,10 @@ impl Links {
             let (node, port) = links.all[index].ports[0];
             let attachment = topology.ports(node)[port.index()];
             links.all[index].reverse = links.at(attachment.peer, attachment.peer_port);
+            let Link { peer_pool, xoff, alpha, .. } = links.all[index];
+            let pool = &mut links.pools[peer_pool as usize];
+            pool.least_xoff = pool.least_xoff.min(xoff);
+            pool.least_alpha = pool.least_alpha.min(alpha);
         }
         links.add_intakes(fabric, step);
         Ok(links)
@@ -108,8 +118,8 @@ impl Links {
             let Some(rate) = nic.receive_rate(host) else { continue };
             let id = self.all.len() as LinkId;
             self.intakes.insert(host, id);
-            self.pools[host.index()] =
-                Pool { size: nic.receive_buffer.as_f64() * 2.0, slices: 1.0 };
+            self.pools[host.index()].size = nic.receive_buffer.as_f64() * 2.0;
+            self.pools[host.index()].slices = 1.0;
             self.all.push(Link {
                 width: 1.0,
                 capacity: bytes_in(rate, step),

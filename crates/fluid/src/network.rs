@@ -5,16 +5,17 @@ use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
 use fabric_model::settings::{CnpScope, WatchdogAction};
 use fabric_model::units::{Bytes, Duration};
+use fabric_model::workload::{ReadyMessage, launch_of};
 use fabric_model::{Experiment, Fabric};
 
 use crate::board::{Board, LinkId};
 use crate::classes::{self, Class};
 use crate::clock::{NEVER, Picos, SLOT, picos};
-use crate::links::{Link, Links};
+use crate::links::{Link, Links, Pool};
 use crate::routing::Routing;
 
 /// How many steps a [`SLOT`] may have.
-const STEPS_IN_A_SLOT: [u64; 8] = [10, 16, 20, 25, 32, 40, 50, 100];
+const STEPS_IN_A_SLOT: [u64; 6] = [20, 25, 32, 40, 50, 100];
 
 /// Bytes are whole numbers, so a link must send this many in a step for its rate to be right to 1%.
 const MIN_CAPACITY: f64 = 50.0;
@@ -22,6 +23,8 @@ const MIN_CAPACITY: f64 = 50.0;
 pub(crate) struct Network<'a> {
     pub fabric: &'a Fabric,
     pub step: Picos,
+    /// Whether the slices of all collectives are recorded only as totals, as those of NCCL always are.
+    is_condensed: bool,
     pub classes: Vec<Class>,
     pub links: Links,
     pub routing: Routing<'a>,
@@ -60,6 +63,7 @@ impl<'a> Network<'a> {
         Ok(Self {
             fabric,
             step,
+            is_condensed: experiment.is_condensed(),
             classes: classes::of(experiment),
             links,
             routing: Routing::new(fabric),
@@ -95,6 +99,13 @@ impl<'a> Network<'a> {
         &self.links.all[link as usize]
     }
 
+    /// Returns whether a message is recorded only in totals.
+    #[inline]
+    pub fn is_tallied(&self, ready: &ReadyMessage) -> bool {
+        ready.is_of_nccl()
+            || (self.is_condensed && launch_of(&self.fabric.loads, ready.message.id).is_some())
+    }
+
     /// Returns the class of a priority, if any data has that priority.
     pub fn class_of(&self, priority: Priority) -> Option<u8> {
         self.classes.iter().position(|class| class.priority == priority).map(|it| it as u8)
@@ -110,6 +121,14 @@ impl<'a> Network<'a> {
     pub fn free_in(&self, pool: u32, board: &Board) -> f64 {
         let (used, pool) = (board.pools[pool as usize].get(), self.links.pools[pool as usize]);
         (pool.size - used as f64 * self.buffer_share).max(0.0) / pool.slices.max(1.0)
+    }
+
+    /// Returns whether a priority group would reach its XOFF threshold if it held all the bytes of a pool, and so
+    /// many `more`.
+    pub fn may_pause(&self, pool: u32, more: u64, board: &Board) -> bool {
+        let Pool { least_xoff, least_alpha, .. } = self.links.pools[pool as usize];
+        let bytes = (board.pools[pool as usize].get() + more) as f64 * self.buffer_share;
+        bytes > least_xoff + least_alpha * self.free_in(pool, board)
     }
 
     /// Returns by how much each priority group at the far end of a link is above its XOFF threshold, if

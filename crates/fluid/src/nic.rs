@@ -1,37 +1,40 @@
 //! The sending half of a host's NIC: it opens QPs, and steps those that have bytes to move.
 
-use std::collections::VecDeque;
-
-use fabric_model::Fabric;
 use fabric_model::ecmp::QpOpener;
 use fabric_model::ids::NodeId;
 use fabric_model::workload::ReadyMessage;
+use fabric_model::{Fabric, prefetch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use crate::arbiter::{self, Sender, open};
-use crate::board::LinkId;
+use crate::arbiter::{self, Sender};
+
+use crate::clear_to_send::ClearToSends;
 use crate::clock::{NEVER, Picos};
 use crate::context::Context;
-use crate::qp::{Completion, Qp};
+use crate::lane::Lane;
+use crate::qp::{Completions, Qp};
 use crate::routing::Address;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct Nic {
-    host: NodeId,
-    /// The QPs by id. One that was opened for a single message is `None` once that has ended.
-    pub qps: Vec<Option<Box<Qp>>>,
-    /// The QPs that have bytes to send or on their way.
-    active: SmallVec<[u32; 8]>,
-    /// When the first of those has something to do.
+    pub completions: Completions,
+    /// When the first QP of any lane has something to do.
     pub wakes_at: Picos,
-    /// The ends of messages that the host has yet to learn of, in order of time.
-    pub completions: VecDeque<Completion>,
-    /// The links that the NIC sent on in its last step, each with the bytes that ACKs took of it.
-    acks: SmallVec<[(LinkId, f32); 2]>,
+    /// The QPs, by [`Qp::slot`].
+    pub qps: Vec<Qp>,
+    /// The QPs that have bytes to send or on their way, by link and class.
+    lanes: SmallVec<[Lane; 2]>,
     /// The QPs of each destination, priority and channel.
     pools: FxHashMap<u64, Pool>,
+    clear_to_sends: ClearToSends,
+    host: NodeId,
+    /// How many QPs have ever been opened.
+    opened: u32,
+    /// The slots of the QPs that were opened for a single message, which has ended.
+    free_slots: Vec<u32>,
     opener: Box<QpOpener>,
 }
 
@@ -49,48 +52,95 @@ impl Nic {
         Self {
             host,
             qps: Vec::new(),
-            active: SmallVec::new(),
+            clear_to_sends: ClearToSends::default(),
+            opened: 0,
+            free_slots: Vec::new(),
+            lanes: SmallVec::new(),
             wakes_at: NEVER,
-            completions: VecDeque::new(),
-            acks: SmallVec::new(),
+            completions: Completions::default(),
+
             pools: FxHashMap::default(),
             opener: Box::new(QpOpener::new(fabric, host)),
         }
     }
 
-    #[inline]
-    pub fn post(&mut self, ready: ReadyMessage, now: Picos, cx: &mut Context<'_>) {
-        let (id, is_pooled) = self.qp_for(&ready, cx);
-        let qp = open(&mut self.qps, id);
-        if qp.epoch != cx.net.epoch {
-            qp.follow_routes(cx);
-        }
-        // Nothing waits for the ACK of a clear-to-send, unless receivers learn of messages only after that.
-        if ready.message.id.is_clear_to_send()
-            && qp.messages.is_empty()
-            && !qp.route.data.is_empty()
-            && !cx.net.fabric.receivers_learn_at_ack()
-        {
-            qp.pass(ready, now, cx);
-            if !is_pooled {
-                self.qps[id as usize] = None;
-            }
-            return;
-        }
-        qp.post(ready, now, cx);
-        if !std::mem::replace(&mut qp.is_active, true) {
-            self.active.push(id);
-        }
-        self.wakes_at = 0;
+    pub fn open_qps(&self) -> impl Iterator<Item = &Qp> {
+        self.qps.iter().filter(|qp| qp.is_open)
     }
 
-    /// Returns the QP that should carry a message, which is opened if it is new, and whether it is in a pool.
+    pub fn close(&mut self, slot: u32) {
+        self.qps[slot as usize].is_open = false;
+        self.free_slots.push(slot);
+    }
+
+    /// Starts loading what [`Self::send`] will need. Each `stage` reads what the one before it has loaded.
     #[inline]
-    fn qp_for(&mut self, ready: &ReadyMessage, cx: &Context<'_>) -> (u32, bool) {
-        let (message, src) = (&ready.message, self.host);
+    pub fn prefetch_for_sending(&self, stage: usize, cx: &Context<'_>) {
+        if stage == 0 {
+            prefetch(&self.qps);
+            return prefetch(&self.lanes);
+        }
+        for lane in &self.lanes {
+            lane.prefetch_for_sending(stage, &self.qps, cx);
+        }
+    }
+
+    /// Starts loading what [`Self::settle`] will need, in the same way.
+    #[inline]
+    pub fn prefetch_for_settling(&self, stage: usize, cx: &Context<'_>) {
+        if stage == 0 {
+            prefetch(&self.qps);
+            return prefetch(&self.lanes);
+        }
+        for lane in &self.lanes {
+            lane.prefetch_for_settling(stage, &self.qps, cx);
+        }
+    }
+
+    #[inline]
+    pub fn post(&mut self, mut ready: ReadyMessage, now: Picos, cx: &mut Context<'_>) {
+        let message = &ready.message;
         let key = u64::from(message.dst.0) << 16
             | (message.priority.index() as u64) << 8
             | u64::from(ready.channel);
+        if message.id.is_clear_to_send() && !cx.net.fabric.receivers_learn_at_ack() {
+            // One that has no route needs the timers of a QP.
+            let Some(unsent) =
+                self.clear_to_sends.send((self.host, key), ready, now, &mut self.opener, cx)
+            else {
+                return;
+            };
+            ready = unsent;
+        }
+        let id = self.qp_for(key, &ready, cx);
+        let qp = &mut self.qps[id as usize];
+        qp.prefetch_for_sending();
+        if qp.epoch != cx.net.epoch {
+            qp.follow_routes(cx);
+        }
+        let had_more = qp.next_to_send().is_some();
+        qp.post(ready, now, cx);
+        if !had_more {
+            self.wake(id, cx);
+        }
+    }
+
+    #[inline]
+    fn wake(&mut self, id: u32, cx: &Context<'_>) {
+        let qp = &mut self.qps[id as usize];
+        let index =
+            self.lanes.iter().take_while(|it| (it.link, it.class) < (qp.link, qp.class)).count();
+        if self.lanes.get(index).is_none_or(|it| (it.link, it.class) != (qp.link, qp.class)) {
+            self.lanes.insert(index, Lane::new(qp.link, qp.class));
+        }
+        self.lanes[index].wake(qp, cx);
+        self.wakes_at = 0;
+    }
+
+    /// Returns the slot of the QP that should carry a message of the pool `key`, and opens it if it is new.
+    #[inline]
+    fn qp_for(&mut self, key: u64, ready: &ReadyMessage, cx: &Context<'_>) -> u32 {
+        let (message, src) = (&ready.message, self.host);
         let pool = self.pools.entry(key).or_insert_with(|| {
             let size = cx.net.fabric.pool_size((src, message.dst), ready.channel).unwrap_or(0);
             Pool { qps: SmallVec::new(), size: size as u32, turn: 0 }
@@ -98,80 +148,83 @@ impl Nic {
         let turn = pool.turn;
         pool.turn = if turn + 1 < pool.size { turn + 1 } else { 0 };
         if let Some(&id) = pool.qps.get(turn as usize) {
-            return (id, true);
+            return id;
         }
-        let (id, is_pooled) = (self.qps.len() as u32, pool.size > 0);
+        let (slot, is_pooled) =
+            (self.free_slots.pop().unwrap_or(self.qps.len() as u32), pool.size > 0);
         if is_pooled {
-            pool.qps.push(id);
+            pool.qps.push(slot);
         }
-        self.open_qp(ready, is_pooled.then_some(turn.into()), cx);
-        (id, is_pooled)
+        self.open_qp(slot, ready, is_pooled.then_some(turn.into()), cx);
+        slot
     }
 
     #[inline(never)]
-    fn open_qp(&mut self, ready: &ReadyMessage, turn: Option<u64>, cx: &Context<'_>) {
+    fn open_qp(&mut self, slot: u32, ready: &ReadyMessage, turn: Option<u64>, cx: &Context<'_>) {
         let path = self.opener.open(&cx.net.routing.healthy, &ready.message, ready.channel, turn);
         let (port, entropy) = path.expect("a message's hosts are connected");
         let address = Address { src: self.host, dst: ready.message.dst, port, entropy };
-        self.qps.push(Some(Box::new(Qp::new(self.qps.len() as u32, address, ready, cx))));
+        let qp = Qp::new((self.opened, slot), address, ready, cx);
+        self.opened += 1;
+        if let Some(closed) = self.qps.get_mut(slot as usize) {
+            *closed = qp;
+            return;
+        }
+        // QPs take most of a run's memory, so their list grows in small steps.
+        if self.qps.len() == self.qps.capacity() {
+            self.qps.reserve_exact(self.qps.len() / 4 + 2);
+        }
+        self.qps.push(qp);
     }
 
     /// Moves the active QPs to the routes that hold after a fault has begun or ended.
     pub fn follow_routes(&mut self, cx: &Context<'_>) {
-        for &id in &self.active {
-            open(&mut self.qps, id).follow_routes(cx);
-            self.wakes_at = 0;
+        for id in std::mem::take(&mut self.lanes).iter().flat_map(Lane::qps) {
+            let qp = &mut self.qps[id as usize];
+            qp.follow_routes(cx);
+            qp.is_active = false;
+            self.wake(id, cx);
         }
     }
 
     /// Sends for one step. `senders` is scratch space.
     pub fn send(&mut self, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
-        senders.clear();
-        for &id in &self.active {
-            let qp = open(&mut self.qps, id);
-            if let Some(allowance) = qp.prepare(&mut |it| complete(&mut self.completions, it), cx) {
-                senders.push(Sender::new(qp, allowance, cx));
+        for lanes in self.lanes.chunk_by_mut(|a, b| a.link == b.link) {
+            senders.clear();
+            let mut acks = 0.0;
+            for lane in lanes.iter_mut().filter(|it| !it.is_empty()) {
+                lane.choose_senders(senders, &mut self.qps, &mut self.completions, cx);
+                acks = f64::from(lane.acks);
             }
-        }
-        senders.sort_by_key(|sender| sender.link);
-        let earlier = std::mem::take(&mut self.acks);
-        for senders in senders.chunk_by_mut(|a, b| a.link == b.link) {
-            let link = senders[0].link;
-            let capacity = cx.board.link(link).capacity as i64 as f64;
-            let acks = earlier.iter().find(|it| it.0 == link).map_or(0.0, |it| f64::from(it.1));
-            arbiter::run(
-                senders,
-                (capacity - acks.min(capacity / 2.0)) / cx.step.length,
-                &mut self.qps,
-                cx,
-            );
-            self.acks.push((link, 0.0));
-        }
-        for &id in &self.active {
-            open(&mut self.qps, id).offer(cx);
+            if !senders.is_empty() {
+                let capacity = cx.board.link(lanes[0].link).capacity as i64 as f64;
+                arbiter::run(
+                    senders,
+                    (capacity - acks.min(capacity / 2.0)) / cx.step.length,
+                    &mut self.qps,
+                    cx,
+                );
+            }
+            for lane in lanes {
+                lane.offer(&mut self.qps, cx);
+            }
         }
     }
 
     /// Ends the step in which the NIC has sent.
     pub fn settle(&mut self, cx: &mut Context<'_>) {
+        let mut moved = Vec::new();
         self.wakes_at = NEVER;
-        self.active.retain(|&mut id| {
-            let qp = open(&mut self.qps, id);
-            let next = qp.settle(&mut |it| complete(&mut self.completions, it), cx);
-            self.wakes_at = self.wakes_at.min(next);
-            qp.is_active = next != NEVER;
-            qp.is_active
-        });
-        for (link, bytes) in &mut self.acks {
-            *bytes = cx.acks_on(*link) as f32;
+        for lane in self.lanes.iter_mut().filter(|it| !it.is_empty()) {
+            self.wakes_at = self.wakes_at.min(lane.settle(
+                &mut self.qps,
+                &mut self.completions,
+                &mut moved,
+                cx,
+            ));
         }
-    }
-}
-
-#[inline]
-fn complete(completions: &mut VecDeque<Completion>, new: Completion) {
-    match completions.iter().rev().take_while(|it| it.at > new.at).count() {
-        0 => completions.push_back(new),
-        later => completions.insert(completions.len() - later, new),
+        for id in moved {
+            self.wake(id, cx);
+        }
     }
 }

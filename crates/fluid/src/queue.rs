@@ -213,7 +213,7 @@ impl Queue {
 
         let ratio = |part: u64, whole: u64| (part as f32 / whole.max(1) as f32).min(1.0);
         let (head_step, head_bytes) = self.batches.front().copied().unwrap_or((step.number, 1));
-        cell.head_step.set(head_step);
+        cell.head_step.set(if sent == 0 && self.waiting > 0 { 0 } else { head_step });
         cell.head_share.set(ratio(self.head_sent, head_bytes));
         let is_open = self.waiting + self.joining == 0 && self.paused_since.is_none();
         cell.passing.set(if is_open { 1.0 } else { ratio(leaving, offered) });
@@ -227,13 +227,18 @@ impl Queue {
         cell.wait_ahead.set(ahead);
         cell.wait.set((ahead + steps_waited * step.length as f32).max(paused));
 
-        let room = (2 * sent).saturating_sub(self.ahead);
-        let staying = self.waiting + self.joining;
-        cell.next_leaving.set(ratio(room, staying));
-        cell.next_passing.set(if is_open {
-            1.0
-        } else {
-            ratio(room.saturating_sub(staying), offered)
+        // The forecast assumes that the link will send as much again, and be offered as much again.
+        let mut room = (2 * sent).saturating_sub(self.ahead) + self.head_sent;
+        let mut batches = self.batches.iter().copied().chain([(step.number, self.joining)]);
+        let next_head =
+            batches.find(|&(_, bytes)| room.checked_sub(bytes).map(|rest| room = rest).is_none());
+        let (next_head_step, bytes) = next_head.unwrap_or((step.number + 1, offered));
+        cell.next_head_step.set(if sent == 0 { 0 } else { next_head_step });
+        cell.next_head_share.set(ratio(room, bytes));
+        cell.next_passing.set(match next_head {
+            _ if is_open => 1.0,
+            Some(_) => 0.0,
+            None => ratio(room, offered),
         });
     }
 
@@ -254,7 +259,7 @@ impl Queue {
 
     /// Decides what becomes of the arrivals for which the queue has no room.
     fn admit(&mut self, place: Place<'_>, cx: &Context<'_>) {
-        let (cell, mut over_limit_step) = (place.cell, u64::MAX);
+        let (cell, mut over_limit_step, mut room) = (place.cell, u64::MAX, u64::MAX);
         if !place.class.is_lossless {
             let excess =
                 self.depth().saturating_sub(self.limit(place, cx) as u64).min(self.joining);
@@ -265,6 +270,7 @@ impl Queue {
             let newest_first = std::iter::once((cx.step.number, self.joining))
                 .chain(self.batches.iter().rev().copied());
             let mut depth = self.depth();
+            room = limit.saturating_sub(self.ahead + self.waiting);
             for (number, bytes) in newest_first {
                 if depth <= limit {
                     break;
@@ -274,6 +280,11 @@ impl Queue {
             }
         }
         cell.over_limit_step.set(over_limit_step);
+        cell.room.set(room);
+        let may_pause =
+            || room != u64::MAX || cx.net.may_pause(place.link.pool, self.depth(), cx.board);
+        cell.may_pause
+            .set(place.class.is_lossless && self.waiting + self.joining > 0 && may_pause());
     }
 
     /// Sets the marking probability, and keeps the counters, the signals and the samples.

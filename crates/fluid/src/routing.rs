@@ -16,6 +16,7 @@ pub(crate) type Hops = SmallVec<[LinkId; 6]>;
 
 /// The links of one QP. Both lists are empty if the QP has no way to its receiver.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C)]
 pub(crate) struct Route {
     pub data: Hops,
     pub acks: Hops,

@@ -147,6 +147,7 @@ impl<'a> Fluid<'a> {
     fn publish_capacities(&mut self) {
         for (cell, link) in self.state.board.links.iter_mut().zip(&self.net.links.all) {
             cell.capacity = link.capacity as u64;
+            cell.reverse = link.reverse;
         }
     }
 
@@ -183,6 +184,7 @@ impl<'a> Fluid<'a> {
         let (mut signals, mut contexts) = (Signals::default(), Vec::new());
         for mut worker in workers {
             signals.add(worker.cx.signals);
+
             *link_bytes += worker.cx.link_bytes;
             busy_links.append(&mut worker.links);
             contexts.push(worker.cx);
@@ -195,7 +197,8 @@ impl<'a> Fluid<'a> {
     /// Returns how far the run has got. The load is done when no host is busy.
     pub fn progress(&self) -> ProgressCounters {
         let of_host = |host: &Host| {
-            let is_sending = host.nic.wakes_at != NEVER || !host.nic.completions.is_empty();
+            let is_sending =
+                host.nic.wakes_at != NEVER || host.nic.completions.next_time() != NEVER;
             host.runner.progress(self.net.fabric, is_sending)
         };
         let hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
@@ -213,15 +216,27 @@ impl<'a> Fluid<'a> {
         snapshot::take(&self.state.domains, self.state.now, &self.net)
     }
 
+    /// Returns the records of the slices on the network that have ended and are not recorded yet. Later records
+    /// will count those slices again.
+    pub fn pending_records(&self) -> Vec<Record> {
+        let hosts = self.state.domains.iter().flat_map(|domain| &domain.hosts);
+        let qps = hosts.flat_map(|host| host.nic.open_qps());
+        let open = qps
+            .filter_map(|qp| Some((qp.address.src, Event::SlicesEnded(Box::new(qp.tally.open?)))));
+        open.map(|(node, event)| Record { at: self.now(), node, event }).collect()
+    }
+
     /// Ends the run. Records what has not finished, and the totals of every port and node.
     pub fn finish(self, records: &mut Vec<Record>) {
+        let first_record = records.len();
+        records.extend(self.pending_records());
         let State { now, domains, board, busy_links, .. } = self.state;
-        let (mut cx, first_record) = (Context::new(&self.net, &board, now), records.len());
+        let mut cx = Context::new(&self.net, &board, now);
         for link in busy_links {
             link.finish(&mut cx);
         }
         for host in domains.into_iter().flat_map(|domain| domain.hosts) {
-            for qp in host.nic.qps.iter().flatten() {
+            for qp in host.nic.open_qps() {
                 let messages = (qp.posted - qp.messages.len() as u64..).zip(&qp.messages);
                 for (sequence, posted) in
                     messages.filter(|it| !it.1.ready.message.id.is_clear_to_send())

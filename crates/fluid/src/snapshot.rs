@@ -20,9 +20,12 @@ pub(crate) fn take(domains: &[Domain], now: Picos, net: &Network<'_>) -> HandOve
     let mut arriving = Arriving::from_iter(deliveries().map(|it| (it.src, it.qp, it.sequence)));
     let mut states = Vec::from_iter(hosts.iter().map(|host| HostState {
         runner: host.runner.clone(),
-        qps: host.nic.qps.iter().flatten().map(|qp| state_of(qp, &mut arriving, net)).collect(),
+        qps: host.nic.open_qps().map(|qp| state_of(qp, &mut arriving, net)).collect(),
         clear_to_sends: Vec::new(),
     }));
+    for state in &mut states {
+        state.qps.sort_by_key(|qp| qp.id);
+    }
     // The deliveries that no QP has claimed are those of clear-to-sends.
     for delivery in deliveries().filter(|it| arriving.contains(&(it.src, it.qp, it.sequence))) {
         let sender = hosts.partition_point(|host| host.runner.host() < delivery.src);

@@ -71,6 +71,8 @@ pub(crate) struct Worker<'a> {
     /// When each domain next has something to do, and those that have in this step.
     next_events: Vec<Picos>,
     due: Vec<usize>,
+    /// The domain and the index of each host whose NIC takes part in this step.
+    nics: Vec<(usize, usize)>,
     senders: Vec<Sender>,
     outgoing: Vec<Arrival>,
     /// The mail for each thread.
@@ -87,6 +89,7 @@ impl<'a> Worker<'a> {
             links: Vec::new(),
             next_events: Vec::new(),
             due: Vec::new(),
+            nics: Vec::new(),
             senders: Vec::new(),
             outgoing: Vec::new(),
             mail: team.inboxes.iter().map(|_| Mail::default()).collect(),
@@ -119,10 +122,22 @@ impl<'a> Worker<'a> {
         let cx = &mut self.cx;
         self.due.clear();
         self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
-        for &index in &self.due {
+        self.nics.clear();
+        for (position, &index) in self.due.iter().enumerate() {
+            look_ahead(&self.due[position..], 1, |&later, stage| {
+                self.domains[later].prefetch(stage, cx.step.until)
+            });
             let domain = &mut *self.domains[index];
             domain.run_workloads(self.team.places, &mut self.outgoing, cx);
-            domain.send(&mut self.senders, cx);
+            self.nics.extend(domain.senders(cx.step.until).map(|host| (index, host)));
+        }
+        // Each pass begins with the hosts that the one before it has left in the cache.
+        self.nics.reverse();
+        for (position, &(domain, host)) in self.nics.iter().enumerate() {
+            look_ahead(&self.nics[position..], 2, |&(domain, host), stage| {
+                self.domains[domain].hosts[host].nic.prefetch_for_sending(stage, cx)
+            });
+            self.domains[domain].hosts[host].nic.send(&mut self.senders, cx);
         }
         self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
         cx.listed.clear();
@@ -130,8 +145,14 @@ impl<'a> Worker<'a> {
 
     /// Returns when this thread next has something to do, apart from its mail.
     fn settle(&mut self) -> Picos {
+        self.nics.reverse();
+        for (position, &(domain, host)) in self.nics.iter().enumerate() {
+            look_ahead(&self.nics[position..], 2, |&(domain, host), stage| {
+                self.domains[domain].hosts[host].nic.prefetch_for_settling(stage, &self.cx)
+            });
+            self.domains[domain].settle(host, &mut self.cx);
+        }
         for &index in &self.due {
-            self.domains[index].settle(&mut self.cx);
             self.next_events[index] = self.domains[index].next_event();
         }
         let mut index = 0;
@@ -194,6 +215,17 @@ impl<'a> Worker<'a> {
                 let at = self.domains[domain].receive(host, arrival, now - now % SLOT);
                 self.next_events[domain] = self.next_events[domain].min(at);
             }
+        }
+    }
+}
+
+/// Has later `items` prefetched while the first is handled. An item passes through four stages, which are so
+/// many items `apart`.
+#[inline(always)]
+fn look_ahead<T>(items: &[T], apart: usize, prefetch: impl Fn(&T, usize)) {
+    for stage in 0..4 {
+        if let Some(item) = items.get((4 - stage) * apart) {
+            prefetch(item, stage);
         }
     }
 }

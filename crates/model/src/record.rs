@@ -77,7 +77,7 @@ pub enum Event {
     /// paths. [`crate::ecmp::Tracer`] needs them to follow the QP.
     QpMoved { qp: QpId, port: PortId, entropy: u16 },
     /// The sender has had the last ACK of some slices, which have no records of their own. Only an
-    /// engine that does not simulate single slices gives this.
+    /// engine that does not simulate single slices gives this. It may come long after that ACK.
     SlicesEnded(Box<Slices>),
 }
 
@@ -95,6 +95,8 @@ pub struct Slices {
     pub began: Time,
     /// When the last was delivered.
     pub delivered: Time,
+    /// When the last was acknowledged.
+    pub acked: Time,
     /// The time from posting to ACK, summed over the slices.
     pub in_flight: Duration,
 }
@@ -109,7 +111,7 @@ impl Slices {
         delivered: Time,
         acked: Time,
     ) -> Self {
-        Self { first, count: 1, posting, began, delivered, in_flight: acked - posting.start }
+        Self { first, count: 1, posting, began, delivered, acked, in_flight: acked - posting.start }
     }
 
     /// Adds slices that were posted `later`.
@@ -119,6 +121,7 @@ impl Slices {
         self.count += later.count;
         self.began = self.began.min(later.began);
         self.delivered = self.delivered.max(later.delivered);
+        self.acked = self.acked.max(later.acked);
         self.in_flight += later.in_flight;
     }
 }

@@ -2,18 +2,22 @@
 
 use std::collections::VecDeque;
 
+use fabric_model::prefetch;
 use fabric_model::random::Random;
 use fabric_model::schemes::{Ack, AnyState, CcEvent, Path, SendLimits};
 use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
 
-use crate::clock::{Picos, Step, picos, time};
+use crate::clock::{NEVER, Picos, Step, picos, time};
 use crate::network::Network;
 
 /// A scheme gets one ACK for a whole step while its QP meets no queue. It gets them one by one, up to this
 /// many, in a step that has marks, because some schemes average over ACKs and not over time.
 const MAX_ACKS_IN_A_STEP: u64 = 16;
+
+/// DCQCN's first cut leaves slightly more than half the rate, and should count as backing off.
+const BACKED_OFF_SHARE: f64 = 0.55;
 
 /// No switch computes this hash of a path, so a NIC that takes a QP over sees its path change.
 const TELEMETRY_PATH: u32 = u32::MAX;
@@ -28,8 +32,12 @@ pub(crate) struct Control {
     /// only if the scheme `reads_acks`.
     pub in_flight: u64,
     pub reads_acks: bool,
-    /// When each CNP arrives that is on its way, and when the receiver may send the next.
+    /// When each CNP arrives that is on its way.
     cnps: VecDeque<Picos>,
+    /// When the answer to an RTT probe arrives, and the round trip that it shows.
+    rtt_answer: (Picos, Picos),
+    pub path: Path,
+    /// When the receiver may send the next CNP.
     next_cnp: Picos,
     acks: VecDeque<Acks>,
     /// The bytes of the congestion window that the scheme knows to be acknowledged.
@@ -37,7 +45,6 @@ pub(crate) struct Control {
     /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
     hop_sent: u64,
     hop_at: Picos,
-    pub path: Path,
     pub state: AnyState,
 }
 
@@ -77,12 +84,29 @@ impl Control {
             reads_acks,
             cnps: VecDeque::new(),
             next_cnp: 0,
+            rtt_answer: (NEVER, 0),
             acks: VecDeque::new(),
             acked: 0,
             hop_sent: 0,
             hop_at: 0,
             path,
             state,
+        }
+    }
+
+    #[inline]
+    pub(super) fn prefetch(&self) {
+        prefetch(&self.in_flight);
+        prefetch(&self.path.line_rate);
+        prefetch(&self.acks);
+        prefetch(&self.hop_at);
+    }
+
+    #[inline]
+    pub(super) fn prefetch_acks(&self) {
+        prefetch(&self.state);
+        if let Some(acks) = self.acks.front() {
+            prefetch(acks);
         }
     }
 
@@ -120,8 +144,21 @@ impl Control {
         if self.reads_acks {
             while let Some(acks) = self.acks.pop_front_if(|it| it.from.midpoint(it.until) <= middle)
             {
+                // A scheme compares the telemetry of two ACKs, so the first step must have two.
+                if net.fabric.needs.telemetry && self.hop_at == 0 {
+                    self.acknowledge(
+                        Acks { until: acks.from, bytes: 0, ..acks },
+                        step.until,
+                        random,
+                        net,
+                    );
+                }
                 self.acknowledge(acks, step.until, random, net);
             }
+        }
+        if self.rtt_answer.0 <= middle {
+            let (at, rtt) = std::mem::replace(&mut self.rtt_answer, (NEVER, 0));
+            self.signal(at, CcEvent::Rtt(Duration::from_picos(rtt)), net);
         }
         self.tick_until(middle, net);
     }
@@ -176,16 +213,41 @@ impl Control {
         )
     }
 
-    /// Returns how many bytes the congestion window lets the QP send in `step`, which may be infinite.
+    /// Returns whether the rate or the window holds the QP to about half its line rate or less.
     #[inline]
-    pub(super) fn room(&self, step: Step, net: &Network<'_>) -> f64 {
-        if self.limits.window == f64::INFINITY {
-            return f64::INFINITY;
+    pub(super) fn is_backed_off(&self) -> bool {
+        let slow = self.path.line_rate * BACKED_OFF_SHARE;
+        self.limits.rate <= slow
+            || (self.reads_acks && self.limits.window <= slow.bytes_in(self.path.base_rtt))
+    }
+
+    /// Sends an RTT probe, if the scheme has asked for one. `rtt` returns how long its answer takes.
+    #[inline]
+    pub(super) fn probe_if_asked(&mut self, rtt: impl FnOnce() -> Picos) {
+        if self.state.take_rtt_request() && self.rtt_answer.0 == NEVER {
+            let rtt = rtt();
+            self.rtt_answer = (self.clock + rtt, rtt);
         }
-        let mut in_flight = self.in_flight as f64;
-        for acks in self.acks.iter().take_while(|it| it.from < step.until) {
-            let share = (step.until - acks.from) as f64 / (acks.until - acks.from).max(1) as f64;
-            in_flight -= acks.bytes as f64 * share.min(1.0);
+    }
+
+    /// Returns when the limits or the bytes in flight may next change.
+    #[inline]
+    pub(super) fn next_change(&self) -> Picos {
+        let (cnp, ack) = (self.cnps.front().copied(), self.acks.front().map(|it| it.from));
+        picos(self.limits.next_tick)
+            .min(cnp.unwrap_or(NEVER))
+            .min(ack.unwrap_or(NEVER))
+            .min(self.rtt_answer.0)
+    }
+
+    /// Returns how many bytes the congestion window lets the QP send before the time `until`.
+    #[inline]
+    pub(super) fn room(&self, until: Picos, net: &Network<'_>) -> f64 {
+        let mut in_flight = self.in_flight as i64 as f64;
+        for acks in self.acks.iter().take_while(|it| it.from < until) {
+            let share =
+                (until - acks.from) as i64 as f64 / (acks.until - acks.from).max(1) as i64 as f64;
+            in_flight -= acks.bytes as i64 as f64 * share.min(1.0);
         }
         // A packet may start while any of the window is free.
         let packets = (self.limits.window / net.window_share - in_flight) / net.packet as f64;

@@ -5,6 +5,7 @@
 
 mod control;
 mod credit;
+mod pacer;
 mod probe;
 mod recovery;
 mod rerouting;
@@ -12,24 +13,33 @@ mod transit;
 
 use std::collections::VecDeque;
 
-use fabric_model::ids::Priority;
+use fabric_model::ids::{Priority, QpId};
+use fabric_model::prefetch;
 use fabric_model::random::Random;
+use fabric_model::record::Event;
 use fabric_model::schemes::Path;
 use fabric_model::units::Rate;
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
+use crate::board::LinkId;
 use crate::clock::{NEVER, Picos};
 use crate::context::{Context, Delivery};
 use crate::routing::{Address, Route};
+use crate::tally::Tally;
 use control::{Acks, Control, HopLoad};
 use credit::Credit;
+use pacer::Pacer;
+pub(crate) use pacer::{Allowance, Turns};
 use probe::Probe;
 use recovery::Recovery;
 use rerouting::Outage;
-use transit::{Passage, Transit};
+use transit::{Passage, Transit, Watch};
 
-/// The fields that every step touches come first.
+/// Converts bits per second to bytes per picosecond.
+const BYTES_PER_PICO: f64 = 1.0 / 8e12;
+
+/// A large run's QPs do not fit in any cache, so the fields are ordered by how often they are needed.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct Qp {
@@ -42,37 +52,55 @@ pub(crate) struct Qp {
     /// The indexes in `messages` of the first that has not been sent whole, and that has not arrived whole.
     sending: u32,
     pub arriving: u32,
+
     /// The bytes that were sent in this step, and when the first and the last of them left.
     sent_in_step: u64,
     sent_from: Picos,
     sent_until: Picos,
-    /// How many messages have ever been posted.
-    pub posted: u64,
-    /// When the last message arrived, and when the last ACK of a message does.
-    last_delivery: Picos,
-    last_ack: Picos,
+    recovery: Option<Box<Recovery>>,
+    credit: Option<Box<Credit>>,
     /// The time that the last bytes and their ACKs spent in queues.
     queueing: f32,
-    pub id: u32,
+    /// The QP's index in its NIC, which a later QP may reuse.
+    pub slot: u32,
+    /// The link of the port on which the QP sends.
+    pub link: LinkId,
     /// How many faults had begun or ended when `route` was found.
     pub epoch: u32,
     pub class: u8,
     /// The class of the ACKs, if they share one with any data.
     ack_class: Option<u8>,
-    /// Whether the QP is in its NIC's list of those that have bytes to send or on their way.
+    /// Whether the QP is in a lane of its NIC.
     pub is_active: bool,
+    starts_flowlet: bool,
+    /// Whether a record says that congestion control has slowed the oldest message, or the open tally.
+    pub has_backed_off: bool,
+    /// Whether the last bytes met a queue that held or marked them.
+    pub meets_congestion: bool,
+    /// The steps between the QP's turns, when it last had one.
+    stride: u8,
+    reads_acks: bool,
+
     pub route: Route,
     transit: Transit,
-    recovery: Option<Box<Recovery>>,
-    credit: Option<Box<Credit>>,
-    probe: Option<Box<Probe>>,
-    pub outage: Option<Box<Outage>>,
+
+    pacer: Pacer,
+    pub control: Control,
+
+    /// How many messages have ever been posted.
+    pub posted: u64,
+    /// When the last message arrived, and when the last ACK of a message does.
+    last_delivery: Picos,
+    last_ack: Picos,
+    pub id: u32,
     pub address: Address,
+    probe: Probe,
+    random: Random,
+    pub tally: Tally,
+    pub outage: Option<Box<Outage>>,
     pub priority: Priority,
     pub channel: u8,
-    starts_flowlet: bool,
-    random: Random,
-    pub control: Control,
+    pub is_open: bool,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -89,21 +117,77 @@ pub(crate) struct Posted {
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Completion {
     pub at: Picos,
+    /// The slot of the QP.
     pub qp: u32,
     pub is_acked: bool,
 }
 
-/// What a QP may send in one step.
-#[derive(Debug, Clone, Copy)]
-pub(crate) struct Allowance {
-    /// In bytes per picosecond.
-    pub rate: f64,
-    pub bytes: f64,
-    pub from: Picos,
+/// The completions that a host has yet to learn of, in order of time.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Completions(VecDeque<Completion>);
+
+impl Completions {
+    #[inline]
+    fn add(&mut self, new: Completion) {
+        match self.0.iter().rev().take_while(|it| it.at > new.at).count() {
+            0 => self.0.push_back(new),
+            later => self.0.insert(self.0.len() - later, new),
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some(first) = self.0.front() {
+            prefetch(first);
+        }
+    }
+
+    #[inline]
+    pub fn before(&self, until: Picos) -> impl Iterator<Item = &Completion> {
+        self.0.iter().take_while(move |it| it.at < until)
+    }
+
+    #[inline]
+    pub fn next_time(&self) -> Picos {
+        self.0.front().map_or(NEVER, |it| it.at)
+    }
+
+    #[inline]
+    pub fn take_due(&mut self, now: Picos) -> Option<Completion> {
+        self.0.pop_front_if(|it| it.at <= now)
+    }
+}
+
+/// What a QP waits for between two visits.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// The QP cannot send before this time.
+    pub sends_at: Picos,
+    pub watch: Watch,
+}
+
+impl Wait {
+    pub const NONE: Self = Self { sends_at: 0, watch: Watch::NOTHING };
+
+    /// Returns when to look whether the wait is over.
+    #[inline]
+    pub fn next_look(&self) -> Picos {
+        if self.watch.is_set() { 0 } else { self.sends_at }
+    }
+
+    #[inline]
+    pub fn is_for_ever(&self) -> bool {
+        self.next_look() == NEVER
+    }
 }
 
 impl Qp {
-    pub fn new(id: u32, address: Address, first: &ReadyMessage, cx: &Context<'_>) -> Self {
+    pub fn new(
+        (id, slot): (u32, u32),
+        address: Address,
+        first: &ReadyMessage,
+        cx: &Context<'_>,
+    ) -> Self {
         let (net, priority) = (cx.net, first.message.priority);
         let (fabric, Address { src, dst, .. }) = (net.fabric, address);
         let uses = |&port: &_| port == address.port || fabric.settings.nic.sprays_over_ports();
@@ -116,7 +200,13 @@ impl Qp {
             packet: fabric.stream_span(fabric.settings.packet.payload),
             is_trimmed: fabric.settings.trims(priority),
         };
+        let control = Control::new(path, net);
         let mut qp = Self {
+            slot,
+            stride: 1,
+            meets_congestion: false,
+            is_open: true,
+            reads_acks: control.reads_acks,
             messages: VecDeque::new(),
             end: 0,
             sent: 0,
@@ -126,6 +216,8 @@ impl Qp {
             sent_in_step: 0,
             sent_from: 0,
             sent_until: 0,
+            pacer: Pacer::default(),
+            link: 0,
             posted: 0,
             last_delivery: 0,
             last_ack: 0,
@@ -139,14 +231,16 @@ impl Qp {
             transit: Transit::default(),
             recovery: None,
             credit: fabric.needs.granting.map(|_| Box::default()),
-            probe: None,
+            probe: Probe::default(),
             outage: None,
             address,
             priority,
             channel: first.channel,
             starts_flowlet: false,
             random: Random::new(fabric.seed, "fluid", u64::from(src.0) << 32 | u64::from(id)),
-            control: Control::new(path, net),
+            tally: Tally::default(),
+            has_backed_off: false,
+            control,
         };
         qp.follow_routes(cx);
         qp
@@ -164,15 +258,58 @@ impl Qp {
         self.messages.push_back(Posted { end: self.end, posted_at: now, last_byte_at: now, ready });
     }
 
-    /// Delivers a message that is too small to load any link, after the time that the queues make it wait.
+    /// Starts loading the fields that every visit needs.
     #[inline]
-    pub fn pass(&mut self, ready: ReadyMessage, now: Picos, cx: &mut Context<'_>) {
-        let wait = cx.board.wait_along(&self.route.data, self.class);
-        let at = now + self.route.there(ready.message.bytes.0 + cx.net.overhead) + wait;
-        self.last_delivery = self.last_delivery.max(at);
-        let (at, src) = (self.last_delivery, self.address.src);
-        cx.deliveries.push(Delivery { at, src, qp: self.id, sequence: self.posted, ready });
-        self.posted += 1;
+    pub fn prefetch_for_settling(&self) {
+        prefetch(&self.end);
+        prefetch(&self.sent_in_step);
+        prefetch(&self.route.data);
+        prefetch(&self.transit.held);
+    }
+
+    #[inline]
+    pub fn prefetch_for_sending(&self) {
+        self.prefetch_for_settling();
+        prefetch(&self.pacer.held_until);
+        self.control.prefetch();
+    }
+
+    /// Starts loading what the QP's fields point to, before it sends.
+    #[inline]
+    pub fn prefetch_route(&self, cx: &Context<'_>) {
+        if let Some(message) = self.messages.get(self.sending as usize) {
+            prefetch(message);
+        }
+        for &link in &self.route.data {
+            prefetch(cx.board.link(link));
+        }
+        if self.reads_acks {
+            self.control.prefetch_acks();
+        }
+    }
+
+    /// Starts loading what the QP's fields point to, before its bytes arrive.
+    #[inline]
+    pub fn prefetch_arrival(&self, cx: &Context<'_>) {
+        if let Some(message) = self.messages.get(self.arriving as usize) {
+            prefetch(&message.end);
+        }
+        if self.arriving < self.sending {
+            prefetch(&self.last_ack);
+        }
+        if self.reads_acks {
+            self.control.prefetch();
+        }
+        if cx.net.fabric.needs.telemetry {
+            prefetch(&self.probe);
+            for &link in self.route.data.iter().skip(1) {
+                prefetch(cx.board.link(link));
+            }
+        }
+    }
+
+    pub fn pauses_nic(&self, cx: &Context<'_>) -> bool {
+        self.transit.pauses_nic(&self.route.data, self.class, cx)
     }
 
     /// Removes the oldest message, which has ended.
@@ -198,49 +335,60 @@ impl Qp {
         self.sending += 1;
     }
 
-    /// Begins a step: takes in the feedback that is due, and returns what the QP may send, if anything.
+    /// Takes in the feedback that is due, and returns what the QP may send in this step, if anything.
     #[inline]
     pub fn prepare(
         &mut self,
-        completions: &mut impl FnMut(Completion),
+        turns: Turns,
+        completions: &mut Completions,
         cx: &Context<'_>,
     ) -> Option<Allowance> {
         let (net, step) = (cx.net, cx.step);
-        self.sent_in_step = 0;
-        if self.route.data.is_empty() && self.retry(cx) {
-            self.give_up(completions, step.until);
+        self.pacer.held_until = 0;
+        self.stride = turns.stride;
+        if self.route.data.is_empty() {
+            if self.sent < self.end && self.retry(cx) {
+                self.give_up(completions, step.until);
+            }
+            return None;
         }
-        let &first_link = self.route.data.first()?;
         self.control.catch_up(step, &mut self.random, net);
         if self.recovery.is_some() {
             self.recover(cx);
         }
         let message = self.messages.get(self.sending as usize)?;
-        if cx.board.congested(first_link, self.class).is_some_and(|it| it.is_paused.get()) {
-            return None;
+        let round_trip =
+            || (self.route.fixed + self.route.back) as i64 as f64 + f64::from(self.queueing);
+        let (mut bytes, horizon) = (f64::INFINITY, u64::from(turns.stride) * net.step);
+        if self.control.limits.window < f64::INFINITY {
+            bytes = self.control.room(step.from + horizon, net)
+                * (horizon as i64 as f64 / round_trip()).max(1.0);
         }
-        let mut bytes = self.control.room(step, net);
         if let Some(credit) = &mut self.credit {
             credit.catch_up(&mut self.control, cx);
             bytes = bytes.min(credit.balance as f64);
         }
-        let (mut rate, mut from) = (self.control.limits.rate.as_bps() / 8e12, step.from);
-        let _ = message; // WINDOW
-        let packet = net.packet as i64 as f64;
-        if rate * step.length < packet {
-            // The pacer lets whole packets go, with more than a step between them.
-            from = from.max(self.sent_from + (packet / rate) as u64);
-            bytes = bytes.min(packet);
-            rate = self.control.path.line_rate.as_bps() / 8e12;
-            if from >= step.until {
-                return None;
-            }
-            from = from.min(step.until.saturating_sub((2.0 * packet / rate) as u64).max(step.from));
-        } else if self.control.in_flight > 0 || ((self.end - self.sent) as i64 as f64) > bytes {
-            // The window opens as ACKs arrive, which they do throughout the step.
-            rate = rate.min(bytes / step.length);
+        if bytes < 1.0 {
+            self.pacer.held_until = NEVER;
+            return None;
         }
-        (bytes >= 1.0).then_some(Allowance { rate, bytes, from })
+        let mut rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
+        if let Some(window) = message.ready.window() {
+            rate = rate.min(window.as_f64() / round_trip());
+        }
+        let mut allowance = self.pacer.allow(
+            rate,
+            self.control.path.line_rate.as_bps() * BYTES_PER_PICO,
+            turns,
+            cx,
+        )?;
+        if allowance.bytes == f64::INFINITY
+            && (self.control.in_flight > 0 || (self.end - self.sent) as i64 as f64 > bytes)
+        {
+            // The window opens as ACKs arrive, which they do throughout the step.
+            allowance.rate = allowance.rate.min(bytes / step.length);
+        }
+        Some(Allowance { bytes: allowance.bytes.min(bytes), ..allowance })
     }
 
     /// Notes that the NIC has sent from `from` to `until`, and has `left` so much of its last message.
@@ -254,18 +402,39 @@ impl Qp {
         if self.sent_in_step == 0 {
             return;
         }
+        if !self.has_backed_off && self.control.is_backed_off() {
+            self.record_backoff(cx);
+        }
         let routing = &cx.net.fabric.settings.routing;
         if routing.balance.has_flowlets() {
             self.starts_flowlet =
                 self.sent_until == 0 || from >= self.sent_until + routing.flowlet_gap.as_picos();
         }
         (self.sent_from, self.sent_until) = (from, until);
+
+        let rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
+        self.pacer.on_sent(self.sent_in_step, rate);
         self.control.on_sent(cx.step.middle(), self.sent_in_step, cx.net);
+        self.control.probe_if_asked(|| {
+            let waits =
+                [&self.route.data, &self.route.acks].map(|it| cx.board.wait_along(it, self.class));
+            self.route.there(cx.net.packet) + self.route.back + waits[0] + waits[1]
+        });
         if let Some(credit) = &mut self.credit {
             credit.balance = credit.balance.saturating_sub(self.sent_in_step);
         }
         cx.signals.bytes.0 += self.sent_in_step;
         cx.link_bytes += self.sent_in_step * self.route.data.len() as u64;
+    }
+
+    #[cold]
+    fn record_backoff(&mut self, cx: &mut Context<'_>) {
+        self.has_backed_off = true;
+        let Posted { posted_at, ref ready, .. } = self.messages[0];
+        if !ready.message.id.is_clear_to_send() {
+            let event = Event::BackedOff { id: ready.message.id, qp: QpId(self.id) };
+            cx.record(posted_at.max(cx.step.from), self.address.src, event);
+        }
     }
 
     /// Tells the links of the route what to expect in this step.
@@ -279,15 +448,15 @@ impl Qp {
     }
 
     /// Ends a step: moves the QP's bytes, delivers its messages and sends feedback on its way.
-    /// Returns when the QP next has something to do.
+    /// Returns what the QP then waits for.
     #[inline]
-    pub fn settle(
-        &mut self,
-        completions: &mut impl FnMut(Completion),
-        cx: &mut Context<'_>,
-    ) -> Picos {
+    pub fn settle(&mut self, completions: &mut Completions, cx: &mut Context<'_>) -> Wait {
         let Some(&last_link) = self.route.data.last() else {
-            return self.outage.as_ref().map_or(NEVER, |outage| outage.retry_at);
+            let untimed = if self.sent < self.end { 0 } else { NEVER };
+            return Wait {
+                sends_at: self.outage.as_ref().map_or(untimed, |it| it.retry_at),
+                ..Wait::NONE
+            };
         };
         if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
             let asked_at = self.messages.get(self.sending as usize).map_or(0, |it| it.posted_at);
@@ -302,6 +471,7 @@ impl Qp {
         if was_held || self.sent_in_step > 0 {
             let (route, sent) = (&self.route.data, self.sent_in_step);
             let passage = self.transit.advance(route, self.class, sent, &mut self.random, cx);
+            self.meets_congestion = passage.marking > 0.0 || self.transit.held > 0;
             let is_intact = passage.loss.is_none() && self.recovery.is_none();
             let accepted = if is_intact { passage.arrived } else { self.accept(&passage, cx) };
             if accepted > 0 {
@@ -316,11 +486,18 @@ impl Qp {
                 self.start_flowlet(cx);
             }
         }
-        match &self.recovery {
-            _ if self.sent < self.end || self.transit.held > 0 => cx.step.until,
-            Some(recovery) => recovery.next_event(),
-            None => NEVER,
+        self.sent_in_step = 0;
+        let mut sends_at = self.recovery.as_ref().map_or(NEVER, |it| it.next_event());
+        if self.sent < self.end {
+            // A QP that uses credit asks for it in every step.
+            let is_free = self.pacer.held_until <= cx.step.until || self.credit.is_some();
+            sends_at = if is_free {
+                0
+            } else {
+                sends_at.min(self.pacer.held_until).min(self.control.next_change())
+            };
         }
+        Wait { sends_at, watch: self.transit.watch(&self.route.data) }
     }
 
     /// Handles `bytes` that the receiver accepts, which left their last queue or the NIC at these `times`.
@@ -330,7 +507,7 @@ impl Qp {
         bytes: u64,
         times: (Picos, Picos),
         passage: &Passage,
-        completions: &mut impl FnMut(Completion),
+        completions: &mut Completions,
         cx: &mut Context<'_>,
     ) {
         let (net, step) = (cx.net, cx.step);
@@ -340,7 +517,9 @@ impl Qp {
         if passage.marking > 0.0 {
             let packets = (self.arrived + bytes) / net.packet - self.arrived / net.packet;
             if packets > 0 {
-                let times = (from - ahead, until - ahead);
+                // The packets of a turn stand for packets that are spread over all steps until the next turn.
+                let spread = (u64::from(self.stride) - 1) * net.step;
+                let times = (from - ahead - (spread / 2).min(unloaded), until - ahead + spread / 2);
                 self.control.expect_cnps(times, (packets, passage.marking), &mut self.random, net);
             }
         }
@@ -348,21 +527,18 @@ impl Qp {
         let ack_wait =
             self.ack_class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));
         self.queueing = passage.wait + ack_wait as i64 as f32;
-        if self.control.reads_acks {
+        if self.reads_acks {
             let switches = self.route.acks.len() - 1;
             let mut busiest = HopLoad::default();
             if net.fabric.needs.telemetry {
                 let (links, rtt) =
                     (&self.route.data[1..], self.control.path.base_rtt.as_picos() as f32);
                 let links = &links[..switches.min(links.len())];
-                busiest = self.probe.get_or_insert_default().read(
-                    links,
-                    self.class,
-                    rtt,
-                    &mut self.random,
-                    cx,
-                );
+                busiest = self.probe.read(links, self.class, rtt, &mut self.random, cx);
             }
+            // The bursts of turns make short queues that single packets would not.
+            let of_bursts = f32::from(self.stride - 1) * step.length as f32 / 2.0;
+            busiest.drain_time = (busiest.drain_time - of_bursts).max(0.0);
             self.control.expect_acks(Acks {
                 from: from + ack_wait,
                 until: until + ack_wait,
@@ -384,7 +560,9 @@ impl Qp {
             let last_packet = (message.ready.message.bytes.0 + net.overhead).min(net.packet);
             let at = self.last_delivery.max(left_at + ahead + self.route.there(last_packet));
             (self.last_delivery, message.last_byte_at) = (at, at);
-            self.last_ack = self.last_ack.max(at + self.route.back + ack_wait);
+            // The receiver may take the message as late as the end of this step, and the ACK must follow that.
+            self.last_ack =
+                self.last_ack.max(at + self.route.back + ack_wait).max(step.until + 1000);
             let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
             cx.deliveries.push(Delivery {
                 at,
@@ -393,16 +571,16 @@ impl Qp {
                 sequence,
                 ready: message.ready.clone(),
             });
-            completions(Completion { at: self.last_ack, qp: self.id, is_acked: true });
+            completions.add(Completion { at: self.last_ack, qp: self.slot, is_acked: true });
             self.arriving += 1;
         }
     }
 
     /// Fails every message that has not arrived.
-    fn give_up(&mut self, completions: &mut impl FnMut(Completion), at: Picos) {
+    fn give_up(&mut self, completions: &mut Completions, at: Picos) {
         self.last_ack = self.last_ack.max(at);
         for _ in self.arriving as usize..self.messages.len() {
-            completions(Completion { at: self.last_ack, qp: self.id, is_acked: false });
+            completions.add(Completion { at: self.last_ack, qp: self.slot, is_acked: false });
         }
         (self.sent, self.arrived) = (self.end, self.end);
         self.sending = self.messages.len() as u32;

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Qp;
+use super::probe::Probe;
 use crate::clock::Picos;
 use crate::context::Context;
 use crate::routing::{Address, Route, by_hash};
@@ -42,9 +43,10 @@ impl Qp {
             self.control.in_flight = self.control.in_flight.saturating_sub(missing);
             self.rewind(missing);
             self.recovery = None;
-            self.probe = None;
+            self.probe = Probe::default();
         }
         self.route = route;
+        self.link = cx.net.links.at(self.address.src, self.address.port);
     }
 
     fn route_from_any_port(&mut self, cx: &Context<'_>) -> Option<Route> {

@@ -19,6 +19,8 @@ pub(super) struct Transit {
     pub held: u64,
     /// Whether the links were offered different amounts in this step, which `hops` then has.
     is_uneven: bool,
+    /// Whether the QP has to see in the next step if its bytes call for a pause.
+    may_pause: bool,
     /// One entry for each link after the NIC's, from when the QP first needs them.
     hops: Vec<Hop>,
 }
@@ -30,6 +32,37 @@ struct Hop {
     /// The number and the bytes of each step whose arrivals wait, and how many of the first have left.
     batches: VecDeque<(u64, u64)>,
     head_sent: u64,
+}
+
+/// Says when a QP's bytes next move: when the queue of a link reaches those that joined in a step.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Watch {
+    links: [LinkId; 2],
+    steps: [u64; 2],
+}
+
+impl Watch {
+    /// The watch of a QP that has no bytes in any queue.
+    pub const NOTHING: Self = Self { links: [0; 2], steps: [u64::MAX; 2] };
+    const EVERY_STEP: Self = Self { links: [0; 2], steps: [0; 2] };
+
+    #[inline]
+    pub fn is_set(&self) -> bool {
+        self.steps[0] != u64::MAX
+    }
+
+    /// Returns whether the `head` of a watched queue has reached the QP's bytes.
+    #[inline]
+    pub fn is_reached(
+        &self,
+        class: u8,
+        cx: &Context<'_>,
+        head: impl Fn(&QueueCell) -> u64,
+    ) -> bool {
+        let mut watched = self.links.iter().zip(&self.steps).take_while(|it| *it.1 != u64::MAX);
+        watched
+            .any(|(&link, &step)| cx.board.congested(link, class).is_none_or(|it| head(it) >= step))
+    }
 }
 
 /// What became of a QP's bytes in one step.
@@ -60,6 +93,7 @@ impl Transit {
         let holds_back =
             |&link| cx.board.congested(link, class).is_some_and(|it| it.next_passing.get() < 1.0);
         self.is_uneven = self.held > 0 || (sent > 0 && route[1..].iter().any(holds_back));
+        self.may_pause = false;
         if sent > 0 {
             cx.load(route[0], class, sent);
         }
@@ -81,7 +115,6 @@ impl Transit {
         cx: &mut Context<'_>,
     ) {
         self.hops.resize_with(route.len() - 1, Hop::default);
-        let is_lossless = cx.net.classes[usize::from(class)].is_lossless;
         for (hop, &[before, link]) in self.hops.iter_mut().zip(route.array_windows()) {
             hop.offered = bytes;
             if bytes > 0 && cx.load(link, class, bytes) {
@@ -91,10 +124,10 @@ impl Transit {
                 bytes += hop.held;
                 continue;
             };
-            bytes =
-                part(hop.held, queue.next_leaving.get()) + part(bytes, queue.next_passing.get());
-            if is_lossless && hop.held > 0 {
-                hop.ask_for_pause(before, class, queue, cx);
+            bytes = hop.due(queue.next_head_step.get(), queue.next_head_share.get())
+                + part(bytes, queue.next_passing.get());
+            if hop.held > 0 && queue.may_pause.get() {
+                self.may_pause |= hop.ask_for_pause(before, class, queue, cx);
             }
         }
     }
@@ -135,11 +168,11 @@ impl Transit {
         let (sent, is_lossless) = (passage.arrived, cx.net.classes[usize::from(class)].is_lossless);
         for (index, hop) in self.hops.iter_mut().enumerate() {
             let (held, arriving) = (hop.held, passage.arrived);
+            let offered = if self.is_uneven { std::mem::take(&mut hop.offered) } else { sent };
             if held == 0 && arriving == 0 {
                 continue;
             }
             if let Some(queue) = cx.board.congested(route[index + 1], class) {
-                let offered = if self.is_uneven { hop.offered } else { sent };
                 let passing = match queue.passing.get() {
                     1.0.. => arriving,
                     share => part(offered, share).min(arriving),
@@ -160,6 +193,7 @@ impl Transit {
                     queue.joined.add(staying);
                     hop.batches.push_back((cx.step.number, staying));
                     hop.held += staying;
+                    self.may_pause |= queue.may_pause.get();
                 }
             } else if held > 0 {
                 passage.arrived += hop.release(u64::MAX, 0.0);
@@ -169,6 +203,34 @@ impl Transit {
                 account(&route[index..], class, held, hop.held, cx);
             }
         }
+    }
+
+    /// Returns whether bytes are beyond the limit of the first switch's queue, which pauses the NIC.
+    pub fn pauses_nic(&self, route: &[LinkId], class: u8, cx: &Context<'_>) -> bool {
+        self.hops.first().is_some_and(|hop| {
+            cx.board.congested(route[1], class).is_some_and(|queue| hop.is_over_limit(queue, cx))
+        })
+    }
+
+    #[inline]
+    pub fn watch(&self, route: &[LinkId]) -> Watch {
+        let mut watch = Watch::NOTHING;
+        if self.held == 0 {
+            return watch;
+        }
+        let oldest = self
+            .hops
+            .iter()
+            .zip(&route[1..])
+            .filter_map(|(hop, &link)| Some((link, hop.batches.front()?.0)));
+        for (index, (link, step)) in oldest.enumerate() {
+            if self.may_pause || index == watch.links.len() {
+                return Watch::EVERY_STEP;
+            }
+            watch.links[index] = link;
+            watch.steps[index] = step;
+        }
+        watch
     }
 
     /// Returns the bytes that wait at the link at this position in the route, or beyond it.
@@ -206,6 +268,14 @@ fn draw_loss(bytes: u64, share: f32, packet: u64, random: &mut Random) -> u64 {
 }
 
 impl Hop {
+    /// Returns the bytes that [`Self::release`] would.
+    fn due(&self, head_step: u64, share: f32) -> u64 {
+        let batches = self.batches.iter().take_while(|it| it.0 <= head_step);
+        let each = batches
+            .map(|&(step, bytes)| if step == head_step { part(bytes, share) } else { bytes });
+        each.sum::<u64>().saturating_sub(self.head_sent)
+    }
+
     /// Removes and returns the bytes that joined before `head_step`, and this `share` of that step's.
     fn release(&mut self, head_step: u64, share: f32) -> u64 {
         let mut released = 0;
@@ -222,12 +292,25 @@ impl Hop {
         released
     }
 
+    /// Returns whether the newest bytes are beyond the limit of their `queue`, at the start of a step.
+    fn is_over_limit(&self, queue: &QueueCell, cx: &Context<'_>) -> bool {
+        self.batches.back().is_some_and(|&(step, _)| {
+            step >= queue.over_limit_step.get()
+                || (step + 1 == cx.step.number && queue.joined.get() > queue.room.get())
+        })
+    }
+
     /// Has the link `before` this hop's `queue` served, if the bytes that crossed it call for a pause.
-    fn ask_for_pause(&self, before: LinkId, class: u8, queue: &QueueCell, cx: &mut Context<'_>) {
-        let (ingress, over_limit_step) =
-            (cx.board.queue(before, class), queue.over_limit_step.get());
-        let is_over_limit = over_limit_step != u64::MAX
-            && self.batches.back().is_some_and(|it| it.0 >= over_limit_step);
+    /// Returns whether any are beyond the queue's limit.
+    fn ask_for_pause(
+        &self,
+        before: LinkId,
+        class: u8,
+        queue: &QueueCell,
+        cx: &mut Context<'_>,
+    ) -> bool {
+        let (ingress, is_over_limit) =
+            (cx.board.queue(before, class), self.is_over_limit(queue, cx));
         if is_over_limit {
             ingress.forced_step.set(cx.step.number);
         }
@@ -236,5 +319,6 @@ impl Hop {
         {
             cx.list(before);
         }
+        is_over_limit
     }
 }

@@ -130,6 +130,16 @@ impl Figures {
                     load.total_time += time;
                     load.longest = load.longest.max(time);
                 }
+                Event::SlicesEnded(slices) => {
+                    let load = self
+                        .loads
+                        .entry(experiment.tags[slices.first.tag.0 as usize].clone())
+                        .or_default();
+                    load.messages += slices.count;
+                    load.bytes += slices.first.bytes.0;
+                    load.end = load.end.max(micros(slices.acked.elapsed()));
+                    load.total_time += micros(slices.in_flight);
+                }
                 Event::Ended { ending: Ending::Failed, .. } => self.failed_messages += 1,
                 Event::PauseEnded { since, .. } => self.paused += micros(*at - *since),
                 Event::Dropped { .. } => self.lost_packets += 1,

@@ -8,6 +8,7 @@ use crate::ids::{NodeId, PortId};
 use crate::message::{ChannelKind, Message};
 use crate::settings::{QpCount, QpTimers};
 use crate::units::Bytes;
+use crate::workload::ReadyMessage;
 
 /// Chooses the port and the entropy value of each QP that one host opens.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -70,5 +71,13 @@ impl Fabric {
     /// include in-band telemetry.
     pub fn header_and_ack(&self) -> (Bytes, Bytes) {
         (self.data_header, self.ack_frame)
+    }
+}
+
+impl ReadyMessage {
+    /// Returns whether the message goes on one of the QPs that carry NCCL's slices.
+    #[inline]
+    pub fn is_of_nccl(&self) -> bool {
+        ChannelKind::of(self.channel) == ChannelKind::NcclData
     }
 }

@@ -230,7 +230,7 @@ impl<'r> Pass<'_, 'r> {
     /// Adds `slices` to the totals and the slowdowns, and returns them as a transfer if they need one.
     #[inline]
     fn count(&mut self, collective: &Collective, slices: &Slices) -> Option<Transfer> {
-        let &Record { at: acked, node: src, .. } = self.record();
+        let (acked, src) = (slices.acked, self.record().node);
         self.add_totals(collective, CollectiveTotals::of(collective, slices, acked));
         let &Slices { first: Message { dst, bytes, tag, .. }, count, posting, .. } = slices;
         let uses_network = !self.lookup.experiment.fabric.topology.share_domain(src, dst);

@@ -146,6 +146,7 @@ impl Units {
             posting,
             began: unit.ready_at,
             delivered,
+            acked: cx.now,
             in_flight,
         };
         match &mut self.totals {

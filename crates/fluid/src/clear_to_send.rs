@@ -1,0 +1,74 @@
+//! Carries clear-to-sends without QPs. They are too small to load a link, and nothing waits for their ACKs,
+//! so each is only delayed by the cables and the queues of its route.
+
+use fabric_model::ecmp::QpOpener;
+use fabric_model::ids::NodeId;
+use fabric_model::workload::ReadyMessage;
+use rustc_hash::FxHashMap;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::Picos;
+use crate::context::{Context, Delivery};
+use crate::routing::{Address, Hops, by_hash};
+
+/// What a [`Delivery`] has in place of a QP.
+const NO_QP: u32 = u32::MAX;
+
+/// The routes of one host's clear-to-sends, by destination, priority and channel.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct ClearToSends {
+    ways: FxHashMap<u64, Way>,
+    sent: u64,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct Way {
+    /// It is empty if a fault has cut the route.
+    links: Hops,
+    latency: Picos,
+    epoch: u32,
+    class: u8,
+}
+
+impl ClearToSends {
+    /// Sends a clear-to-send whose connection has this `key`, or gives it back if it has no route.
+    #[inline]
+    pub fn send(
+        &mut self,
+        (src, key): (NodeId, u64),
+        ready: ReadyMessage,
+        now: Picos,
+        opener: &mut QpOpener,
+        cx: &mut Context<'_>,
+    ) -> Option<ReadyMessage> {
+        let way = self.ways.entry(key).or_insert_with(|| Way::new(src, &ready, opener, cx));
+        if way.epoch != cx.net.epoch {
+            *way = Way::new(src, &ready, opener, cx);
+        }
+        if way.links.is_empty() {
+            return Some(ready);
+        }
+        let at = now + way.latency + cx.board.wait_along(&way.links, way.class);
+        cx.deliveries.push(Delivery { at, src, qp: NO_QP, sequence: self.sent, ready });
+        self.sent += 1;
+        None
+    }
+}
+
+impl Way {
+    #[inline(never)]
+    fn new(src: NodeId, ready: &ReadyMessage, opener: &mut QpOpener, cx: &Context<'_>) -> Self {
+        let (net, message) = (cx.net, &ready.message);
+        let path = opener.open(&net.routing.healthy, message, ready.channel, Some(0));
+        let address = path.map(|(port, entropy)| Address { src, dst: message.dst, port, entropy });
+        let route = address
+            .and_then(|it| net.routing.route(it, &net.links, &mut by_hash))
+            .unwrap_or_default();
+        Self {
+            latency: route.there(net.on_wire(message.bytes)),
+            links: route.data,
+            epoch: net.epoch,
+            class: net.class_of(message.priority).expect("every priority of the load has a class"),
+        }
+    }
+}

@@ -1,0 +1,258 @@
+//! The active QPs of one link and class of a NIC, and which of them a step has to visit.
+//!
+//! A collective can keep a hundred QPs busy on one NIC, and each would then send about one packet in a step.
+//! So a lane with many QPs lets only a few send in each step, in turn, and each sends for several steps at
+//! once. A QP that waits for its turn, its pacer, an ACK or a queue costs only a look at its [`Entry`].
+
+use fabric_model::prefetch;
+use serde::{Deserialize, Serialize};
+
+use crate::arbiter::Sender;
+use crate::board::LinkId;
+use crate::clock::{NEVER, Picos};
+use crate::context::Context;
+use crate::qp::{Completions, Qp, Turns, Wait};
+
+/// How QPs take turns in a lane that meets no queue, and in one that does. `stride` is the most that it may
+/// be, and more QPs send at once if that takes. Larger bursts are faster and less exact; see journal/211.
+const CLEAR: Turns = Turns { senders: 1, stride: 16 };
+const CONGESTED: Turns = Turns { senders: 2, stride: 16 };
+
+/// The same under a scheme that reads telemetry, which shows it every burst.
+const WITH_TELEMETRY: Turns = Turns { senders: 4, stride: 8 };
+
+/// For how many steps a lane counts as congested once one of its QPs has met a queue.
+const CONGESTED_STEPS: u8 = 64;
+
+const MAX_PREFETCHED: u32 = 16;
+
+/// ACKs that take less of a link than this are not worth a look at its other direction.
+const MIN_ACK_SHARE: f64 = 0.001;
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Lane {
+    pub link: LinkId,
+    pub class: u8,
+    /// The bytes that ACKs took of the link in the last step.
+    pub acks: f32,
+    /// The index of the entry that is next in turn.
+    turn: u32,
+    /// How many entries before `turn` the current step, or else the last, has offered a turn.
+    looked_at: u32,
+    /// How many entries watch a queue.
+    watching: u32,
+    /// For how many more steps the lane counts as congested.
+    congested_for: u8,
+    entries: Vec<Entry>,
+}
+
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+struct Entry {
+    wait: Wait,
+    qp: u32,
+    /// Whether the current step has visited the QP.
+    is_visited: bool,
+}
+
+impl Lane {
+    pub fn new(link: LinkId, class: u8) -> Self {
+        Self {
+            link,
+            class,
+            acks: 0.0,
+            turn: 0,
+            looked_at: 0,
+            watching: 0,
+            congested_for: 0,
+            entries: Vec::new(),
+        }
+    }
+
+    /// Returns how the lane's QPs take turns.
+    #[inline]
+    fn turns(&self, cx: &Context<'_>) -> Turns {
+        let Turns { senders, stride } = match self.congested_for {
+            _ if cx.net.fabric.needs.telemetry => WITH_TELEMETRY,
+            0 => CLEAR,
+            _ => CONGESTED,
+        };
+        Turns {
+            senders,
+            stride: (self.entries.len() >> senders.ilog2()).clamp(1, stride.into()) as u8,
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    pub fn qps(&self) -> impl Iterator<Item = u32> {
+        self.entries.iter().map(|entry| entry.qp)
+    }
+
+    #[inline]
+    pub fn prefetch_for_sending(&self, stage: usize, qps: &[Qp], cx: &Context<'_>) {
+        let (earlier, later) = self.entries.split_at(self.turn as usize);
+        for entry in
+            later.iter().chain(earlier).take(self.looked_at.clamp(1, MAX_PREFETCHED) as usize)
+        {
+            match stage {
+                1 => prefetch(entry),
+                _ if entry.wait.sends_at >= cx.step.until => {}
+                2 => qps[entry.qp as usize].prefetch_for_sending(),
+                _ => qps[entry.qp as usize].prefetch_route(cx),
+            }
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_for_settling(&self, stage: usize, qps: &[Qp], cx: &Context<'_>) {
+        for entry in self.candidates().map(|index| &self.entries[index]) {
+            match stage {
+                1 => prefetch(entry),
+                _ if !entry.is_visited => {}
+                2 => qps[entry.qp as usize].prefetch_for_settling(),
+                _ => qps[entry.qp as usize].prefetch_arrival(cx),
+            }
+        }
+    }
+
+    /// Iterates over the indexes of the entries whose bytes may move in this step, from the highest down.
+    #[inline]
+    fn candidates(&self) -> impl Iterator<Item = usize> + use<> {
+        let (all, turn) = (self.entries.len(), self.turn as usize);
+        let count = if self.watching > 0 { all } else { all.min(self.looked_at as usize) };
+        let wrapped = count.saturating_sub(turn);
+        (0..count).map(move |it| if it < wrapped { all - 1 - it } else { turn + wrapped - 1 - it })
+    }
+
+    /// Gives a QP a turn soon, after adding it if it is not in the lane.
+    #[inline]
+    pub fn wake(&mut self, qp: &mut Qp, cx: &Context<'_>) {
+        if std::mem::replace(&mut qp.is_active, true) {
+            let entry = self.entries.iter_mut().find(|it| it.qp == qp.slot);
+            entry.expect("an active QP is in its lane").wait.sends_at = 0;
+            return;
+        }
+        // Packet by packet, a message would end when every other QP had sent as much. It waits about that long
+        // for its turn, and at most a whole round.
+        let (count, bytes) = (self.entries.len(), qp.next_to_send().map_or(0, |it| it.1));
+        let steps = bytes as i64 as f64 * count as f64
+            / cx.board.link(self.link).capacity.max(1) as i64 as f64;
+        let ahead =
+            ((steps * count.div_ceil(self.turns(cx).stride.into()) as f64) as usize).min(count);
+        let mut index = self.turn as usize + ahead;
+        if index > count {
+            index -= count;
+            self.turn += 1;
+        }
+        self.entries.insert(index, Entry { wait: Wait::NONE, qp: qp.slot, is_visited: false });
+    }
+
+    /// Adds the QPs that send in this step to `senders`.
+    #[inline]
+    pub fn choose_senders(
+        &mut self,
+        senders: &mut Vec<Sender>,
+        qps: &mut [Qp],
+        completions: &mut Completions,
+        cx: &Context<'_>,
+    ) {
+        self.looked_at = 0;
+        if cx.board.congested(self.link, self.class).is_some_and(|it| it.is_paused.get()) {
+            return;
+        }
+        // At a full queue, what a NIC sends until it is paused is its whole share. So it does not wait for the next
+        // step to obey that pause.
+        let mut watching = self.entries.iter().filter(|it| it.wait.watch.is_set());
+        if self.watching > 0
+            && cx.net.fabric.settings.switch.queue_limit.is_some()
+            && watching.any(|it| qps[it.qp as usize].pauses_nic(cx))
+        {
+            return;
+        }
+        let count = self.entries.len();
+        let (turns, earlier) = (self.turns(cx), senders.len());
+
+        let mut wanted = cx.board.link(self.link).capacity as i64 as f64;
+        let mut index = self.turn as usize;
+        for _ in 0..count {
+            index = if index < count { index } else { 0 };
+            let entry = &mut self.entries[index];
+            index += 1;
+            self.looked_at += 1;
+            if entry.wait.sends_at >= cx.step.until {
+                continue;
+            }
+            entry.is_visited = true;
+            let qp = &mut qps[entry.qp as usize];
+            if let Some(allowance) = qp.prepare(turns, completions, cx) {
+                let sender = Sender::new(qp, allowance, cx);
+                wanted -= sender.sure_bytes(cx.step);
+                senders.push(sender);
+                if (senders.len() - earlier) * usize::from(turns.stride) >= count && wanted < 1.0 {
+                    break;
+                }
+            }
+        }
+        self.turn = index as u32;
+    }
+
+    /// Lets the QPs offer their bytes to the links.
+    #[inline]
+    pub fn offer(&mut self, qps: &mut [Qp], cx: &mut Context<'_>) {
+        for index in self.candidates() {
+            let entry = &mut self.entries[index];
+            entry.is_visited = entry.is_visited
+                || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head_step.get());
+            if entry.is_visited {
+                qps[entry.qp as usize].offer(cx);
+            }
+        }
+    }
+
+    /// Ends the step, and returns when any QP next has something to do. A QP that has gone to another link
+    /// is put among the `moved`.
+    #[inline]
+    pub fn settle(
+        &mut self,
+        qps: &mut [Qp],
+        completions: &mut Completions,
+        moved: &mut Vec<u32>,
+        cx: &mut Context<'_>,
+    ) -> Picos {
+        let mut is_busy = false;
+        self.congested_for = self.congested_for.saturating_sub(1);
+        for index in self.candidates() {
+            let entry = &mut self.entries[index];
+            if !std::mem::take(&mut entry.is_visited)
+                && !entry.wait.watch.is_reached(self.class, cx, |queue| queue.head_step.get())
+            {
+                continue;
+            }
+            let qp = &mut qps[entry.qp as usize];
+            self.watching -= u32::from(entry.wait.watch.is_set());
+            entry.wait = qp.settle(completions, cx);
+
+            if qp.meets_congestion {
+                self.congested_for = CONGESTED_STEPS;
+            }
+            if entry.wait.is_for_ever() || qp.link != self.link {
+                qp.is_active = false;
+                moved.extend((!entry.wait.is_for_ever()).then_some(qp.slot));
+                self.turn -= u32::from(index < self.turn as usize);
+                self.entries.remove(index);
+            } else {
+                self.watching += u32::from(entry.wait.watch.is_set());
+                is_busy |= entry.wait.sends_at == 0;
+            }
+        }
+        if cx.net.ack_share > MIN_ACK_SHARE {
+            self.acks = cx.acks_on(self.link) as f32;
+        }
+        if is_busy || self.watching > 0 {
+            return 0;
+        }
+        self.entries.iter().map(|entry| entry.wait.sends_at).min().unwrap_or(NEVER)
+    }
+}
