@@ -71,6 +71,7 @@ def interrupted_when(condition):
 
 def test_a_dict_and_a_path_give_the_digests_the_verdict_and_the_tables_of_the_command():
     printed = json.loads(command("run incast.toml --seeds 2 --set switch.buffer=8MB --out o --json").stdout)
+    printed["runs"].sort(key=lambda run: (run["scheme"], run["seed"]))
     for scenario in (INCAST, "incast.toml", Path("incast.toml")):
         results = fb.run(scenario, seeds=2, set={"switch.buffer": "8MB"})
         assert digests(results) == [run["summary"]["digest"] for run in printed["runs"]]

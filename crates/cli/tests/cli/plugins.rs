@@ -124,7 +124,7 @@ fn a_law_that_misbehaves_ends_its_own_run_in_the_same_way_in_every_placement() {
     let test_dir = TestDir::with_scenario(INCAST);
     for (functions, problem) in [
         (on_ack("if (++s->count == 9) for (volatile int i = 0;; i++);"), "did not return within"),
-        (on_ack("s->count = 1 / (int)ack->hop_count;"), "`on_ack` trapped"),
+        (on_ack("s->count = ack->acked / ack->hop_count;"), "`on_ack` trapped"),
         (on_ack("s[1].count = 1;"), "outside its memory"),
         (on_ack("volatile char big[9000]; big[s->count] = 1;"), "overflowed its stack"),
         (on_ack("static volatile int acks; acks++;"), "changed a global or static variable"),
