@@ -64,10 +64,9 @@ impl NextStep {
         let resolved = quoted_path(&resolved);
         // A folder that was resumed alone has no flags, but each of its runs has a whole scenario.
         let inputs = if is_folder { vec![resolved.clone()] } else { inputs(args) };
-        let again = |verb: &str, schemes: &[String], more: Vec<String>| {
+        let again = |verb: &str, schemes: &[String], more: Vec<String>| -> Vec<String> {
             let words = [verb.to_owned()].into_iter().chain(inputs.clone());
-            let schemes = Vec::from_iter(schemes.iter().map(|label| as_given(label, args)));
-            Vec::from_iter(words.chain(scheme_flags(&schemes)).chain(more).chain(resources(args)))
+            words.chain(scheme_flags(schemes, args)).chain(more).chain(resources(args)).collect()
         };
         let schemes = &args.what.schemes;
         // The verdict also covers the runs that earlier commands left in the folder, on their own settings.
@@ -147,7 +146,7 @@ impl NextStep {
         let mut words = vec!["run".to_owned()];
         if !is_folder {
             words.extend(inputs(args));
-            words.extend(scheme_flags(&args.what.schemes));
+            words.extend(scheme_flags(&args.what.schemes, args));
             words.extend(seeds(args.seeds));
         }
         words.push(format!("--out {}", quoted_path(dir)));
@@ -275,8 +274,9 @@ fn as_given(label: &String, args: &Args) -> String {
 }
 
 /// The flag may be repeated, which lets a long list of schemes be broken over lines.
-fn scheme_flags(schemes: &[String]) -> impl Iterator<Item = String> {
-    schemes.chunks(MAX_SCHEMES_PER_FLAG).map(|some| flag("scheme", &some.join(",")))
+fn scheme_flags(labels: &[String], args: &Args) -> Vec<String> {
+    let schemes = Vec::from_iter(labels.iter().map(|label| as_given(label, args)));
+    schemes.chunks(MAX_SCHEMES_PER_FLAG).map(|some| flag("scheme", &some.join(","))).collect()
 }
 
 fn seeds(count: Option<SeedCount>) -> Vec<String> {
