@@ -10,7 +10,7 @@ use crate::invalid::Invalid;
 use crate::latency::Latency;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
-use crate::settings::{AckEvery, Settings};
+use crate::settings::{AckEvery, Settings, WindowCounts};
 use crate::topology::Topology;
 use crate::units::{Bytes, Duration};
 use crate::workload::{FlowList, Load, LoadKind, Step, Traffic, Workload, WorkloadBuilder};
@@ -62,6 +62,11 @@ impl Experiment {
         let ack_interval = in_packets(settings.nic.ack_every)
             .or(needs.ack_every.filter(|it| it.suits(settings.nic.recovery)).and_then(in_packets))
             .unwrap_or(1);
+        let stream_overhead = match settings.nic.window_counts {
+            WindowCounts::Wire => data_header + sizes.gap,
+            WindowCounts::Payload => Bytes::ZERO,
+        };
+        let max_ack_silence = settings.max_ack_silence();
         let ecn = EcnTable::new(needs.marking, &settings.switch.ecn, &topology)?;
         let via_a_switch =
             used.longest_link + settings.switch.latency + Latency::new(&settings).in_nics();
@@ -85,6 +90,8 @@ impl Experiment {
             out_of_band_delay,
             needs,
             ack_interval,
+            stream_overhead,
+            max_ack_silence,
             ecn,
             nics_can_restart: false,
             tap: None,

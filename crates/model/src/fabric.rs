@@ -11,7 +11,7 @@ use crate::path_lengths::LeafDistances;
 use crate::record::PathRecords;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
-use crate::settings::{PathSelection, ReceiverLearns, RecordSettings, Settings, WindowCounts};
+use crate::settings::{PathSelection, ReceiverLearns, RecordSettings, Settings};
 use crate::topology::{DirectedLink, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
 use crate::workload::{Load, LoadKind, TracedPair};
@@ -57,6 +57,11 @@ pub struct Fabric {
     pub(crate) data_header: Bytes,
     /// The size of an ACK frame, including the INT that it echoes.
     pub(crate) ack_frame: Bytes,
+    /// What each packet adds to its payload in a QP's byte stream, and therefore in the congestion
+    /// window. That is nothing unless windows count bytes on the wire.
+    pub(crate) stream_overhead: Bytes,
+    /// The result of [`Settings::max_ack_silence`], which both ends of a QP need for every packet.
+    pub(crate) max_ack_silence: Duration,
     /// Whether any link that the traffic can use loses packets at random.
     pub(crate) has_link_loss: bool,
     /// Present if each QP has a base RTT of its own.
@@ -269,10 +274,7 @@ impl Fabric {
     /// congestion window. That is nothing unless windows count bytes on the wire.
     #[inline(always)]
     pub(crate) fn stream_overhead(&self) -> Bytes {
-        match self.settings.nic.window_counts {
-            WindowCounts::Wire => self.data_header + self.settings.packet.gap,
-            WindowCounts::Payload => Bytes::ZERO,
-        }
+        self.stream_overhead
     }
 
     /// Returns how many bytes of its QP's stream a full packet takes.

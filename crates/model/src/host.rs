@@ -139,7 +139,9 @@ impl Device for Host {
         packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) -> Timers {
-        self.nic.receive_packet(port, packet, cx);
+        if self.nic.receive_packet(port, packet, cx) == Timers::Unchanged {
+            return Timers::Unchanged;
+        }
         if self.nic.has_completions() {
             self.settle(cx);
         }

@@ -150,10 +150,22 @@ impl Node {
     /// Starts loading a host's state into the CPU cache, some time before the host runs. That state
     /// is behind several levels of pointers, so each `step`, counted from 0, follows the pointers
     /// that the previous step loaded. This affects only speed, and does nothing for a switch.
-    #[inline]
+    #[inline(always)]
     pub fn prefetch(&self, step: usize) {
         if let AnyDevice::Host(host) = &self.device {
             host.nic.prefetch(step);
+        }
+    }
+
+    /// Starts loading the state that a host needs for these `arrivals` into the CPU cache. This reads
+    /// their packets, so call it some time after [`Arrival::prefetch`]. It does nothing for a switch.
+    #[inline(always)]
+    pub fn prefetch_for_arrivals(&self, arrivals: &[Arrival]) {
+        let AnyDevice::Host(host) = &self.device else { return };
+        for arrival in arrivals {
+            if let Frame::Packet(packet) = &arrival.frame {
+                host.nic.prefetch_for_packet(packet);
+            }
         }
     }
 

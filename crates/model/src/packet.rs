@@ -293,22 +293,32 @@ impl Arrival {
         }
     }
 
-    /// Starts loading all the INT that this packet echoes to the sender, if it is a reply. This
-    /// reads the packet, so call it some time after [`Self::prefetch`].
+    /// Starts loading the INT that this packet echoes to the sender, if it is a reply. This reads the
+    /// packet, so call it some time after [`Self::prefetch`].
     #[inline(always)]
     pub fn prefetch_echoed_int(&self) {
         if let Frame::Packet(packet) = &self.frame
-            && let Some(telemetry) = &packet.telemetry
+            && packet.kind != Kind::Data
         {
-            // These three slots are in the three cache lines that the header takes.
-            for hop in [0, 2, 4] {
-                prefetch_if(packet.kind != Kind::Data, telemetry.slot_of(hop));
-            }
+            packet.prefetch_echoed_int();
         }
     }
 }
 
 impl Packet {
+    /// Starts loading the INT that this reply echoes to the sender. The data has usually passed as many
+    /// switches as its reply.
+    #[inline(always)]
+    pub(crate) fn prefetch_echoed_int(&self) {
+        if let Some(telemetry) = &self.telemetry {
+            let last_hop = usize::from((Self::INITIAL_TTL - 1).wrapping_sub(self.ttl));
+            // These slots are in all the cache lines that so many hops take.
+            for hop in [0, last_hop / 2, last_hop] {
+                prefetch(telemetry.slot_of(hop));
+            }
+        }
+    }
+
     /// Returns the kind of probe, if this packet is a QP's probe or the reply to one.
     #[inline(always)]
     pub(crate) fn probe(&self) -> Option<QpProbe> {

@@ -18,6 +18,13 @@ pub fn prefetch<T: ?Sized>(value: &T) {
     }
 }
 
+/// Starts loading these cache `lines` of `value`, which are counted from its start.
+#[inline(always)]
+pub(crate) fn prefetch_lines<T>(value: &T, lines: std::ops::Range<usize>) {
+    let first = std::ptr::from_ref(value).cast::<u8>();
+    lines.for_each(|line| prefetch_line(first.wrapping_add(line * CACHE_LINE)));
+}
+
 /// Starts loading the first cache line of `value`, if it is `wanted`. The condition is often
 /// unpredictable, so instead of branching this prefetches a stack address when it is false.
 #[inline(always)]

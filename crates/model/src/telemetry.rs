@@ -66,9 +66,13 @@ impl Telemetry {
         self.path = other.path;
         self.pint_code = other.pint_code;
         self.count = other.count;
-        self.inline = other.inline;
-        if usize::from(other.count) > INLINE_HOPS {
-            self.on_heap.clone_from(&other.on_heap);
+        // Only the slots in use are copied, so that a short path touches only one cache line.
+        match other.hops() {
+            [] => {}
+            [only] => self.inline[0] = *only,
+            [_, _] | [_, _, _] => self.inline[..3].copy_from_slice(&other.inline[..3]),
+            hops if hops.len() <= INLINE_HOPS => self.inline = other.inline,
+            _ => self.on_heap.clone_from(&other.on_heap),
         }
     }
 

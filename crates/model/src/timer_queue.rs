@@ -1,11 +1,13 @@
-//! The priority queue in which a node keeps its timers.
+//! The priority queues in which a node keeps its timers.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::marker::PhantomData;
 
 use serde::{Deserialize, Serialize};
 
-use crate::units::Time;
+use crate::ids::{PortId, QpId};
+use crate::units::{Duration, Time};
 
 /// A queue of timers, earliest first. Timers that expire together come out in the order of `T`, so
 /// the order in which they were added never affects a run.
@@ -44,10 +46,6 @@ impl<T: Ord> TimerQueue<T> {
         self.next_time == self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at)
     }
 
-    pub fn prefetch(&self) {
-        crate::prefetch::prefetch_start(self.items.as_slice());
-    }
-
     /// Removes and returns the earliest timer, if it has expired by `now`.
     pub fn take_due(&mut self, now: Time) -> Option<T> {
         if self.next_time > now {
@@ -56,5 +54,96 @@ impl<T: Ord> TimerQueue<T> {
         let Reverse((_, item)) = self.items.pop()?;
         self.next_time = self.items.peek().map_or(Time::NEVER, |Reverse((at, _))| *at);
         Some(item)
+    }
+}
+
+/// A [`TimerQueue`] for the timers that packets set, each of which names only a port or a QP.
+///
+/// A timer is kept as one integer, with its time above its id. The heap then compares timers without
+/// branches, which the CPU could not predict.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
+pub(crate) struct IdTimers<T> {
+    next_time: Time,
+    items: BinaryHeap<Reverse<u128>>,
+    id: PhantomData<T>,
+}
+
+/// An id that [`IdTimers`] can hold. Its bits are in the same order as the ids.
+pub(crate) trait TimerId {
+    fn to_bits(self) -> u32;
+    fn from_bits(bits: u32) -> Self;
+}
+
+impl TimerId for PortId {
+    fn to_bits(self) -> u32 {
+        self.0.into()
+    }
+
+    fn from_bits(bits: u32) -> Self {
+        Self(bits as u16)
+    }
+}
+
+impl TimerId for QpId {
+    fn to_bits(self) -> u32 {
+        self.0
+    }
+
+    fn from_bits(bits: u32) -> Self {
+        Self(bits)
+    }
+}
+
+impl<T> Default for IdTimers<T> {
+    fn default() -> Self {
+        Self { next_time: Time::NEVER, items: BinaryHeap::new(), id: PhantomData }
+    }
+}
+
+impl<T: TimerId> IdTimers<T> {
+    #[inline(always)]
+    pub fn add(&mut self, at: Time, id: T) {
+        self.next_time = self.next_time.min(at);
+        let time = u128::from(at.elapsed().as_picos());
+        self.items.push(Reverse(time << u64::BITS | u128::from(id.to_bits())));
+    }
+
+    pub fn next_time(&self) -> Time {
+        self.next_time
+    }
+
+    /// Iterates over the ids of the pending timers. The earliest comes first, and the rest in no
+    /// particular order.
+    pub fn iter(&self) -> impl Iterator<Item = T> {
+        self.items.iter().map(|&Reverse(timer)| T::from_bits(timer as u32))
+    }
+
+    /// See [`TimerQueue::is_consistent`].
+    pub fn is_consistent(&self) -> bool {
+        self.next_time == self.earliest()
+    }
+
+    /// Prefetches the earliest timers into the CPU's cache, if there are any.
+    #[inline(always)]
+    pub fn prefetch(&self) {
+        self.items.peek().map(crate::prefetch);
+    }
+
+    /// Removes and returns the earliest timer, if it has expired by `now`.
+    #[inline(always)]
+    pub fn take_due(&mut self, now: Time) -> Option<T> {
+        if self.next_time > now {
+            return None;
+        }
+        let Reverse(timer) = self.items.pop()?;
+        self.next_time = self.earliest();
+        Some(T::from_bits(timer as u32))
+    }
+
+    #[inline(always)]
+    fn earliest(&self) -> Time {
+        let picos = self.items.peek().map(|&Reverse(timer)| (timer >> u64::BITS) as u64);
+        picos.map_or(Time::NEVER, |picos| Time::ZERO + Duration::from_picos(picos))
     }
 }

@@ -29,9 +29,9 @@ impl Scheduler<'_> {
             }
             prefetch(self.first_arrivals(coming.get(3)));
             self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
-        }
-        if self.fabric.needs.telemetry {
-            self.first_arrivals(coming.first()).iter().for_each(Arrival::prefetch_echoed_int);
+            if let Some(index) = coming.first() {
+                self.slots[*index].node.prefetch_for_arrivals(self.first_arrivals(Some(index)));
+            }
         }
     }
 

@@ -39,7 +39,7 @@ mod qp_tracer;
 mod rate_limiter;
 mod reassembler;
 mod receiver;
-mod recent_map;
+mod remote_qp_map;
 mod reorder_buffer;
 mod rx_buffer;
 mod scoreboard;
@@ -54,28 +54,35 @@ mod xon;
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 use crate::context::Context;
 use crate::control::Control;
-use crate::device::ProgressCounters;
+use crate::device::{ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{MessageTrailer, Packet, PfcFrame};
+use crate::packet::{Kind, MessageTrailer, Packet, PfcFrame};
 use crate::port::{PfcTimer, Port};
+use crate::prefetch::prefetch_lines;
 use crate::record::Event;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::ReadyMessage;
 pub(crate) use completion_queue::Cqe;
 use grant_scheduler::GrantScheduler;
+use qp::QueuePair;
 use reassembler::Reassembler;
-use receiver::{Receiver, RemoteQp};
+use receiver::Receiver;
+use remote_qp_map::RemoteQp;
 use rx_buffer::RxBuffer;
 use sender::Sender;
 use throughput_meter::ThroughputMeter;
 use tx_port::{NextToSend, TxPort};
+
+/// How many cache lines at the start of a [`Nic`] hold what every packet touches.
+const HOT_LINES: usize = 3;
+/// So many of the QPs that wait at a port are prefetched before the NIC runs.
+const PREFETCHED_QPS: usize = 4;
 
 /// The state of one NIC.
 ///
@@ -84,7 +91,7 @@ use tx_port::{NextToSend, TxPort};
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct Nic {
-    tx_ports: SmallVec<[TxPort; 1]>,
+    tx_ports: Box<[TxPort]>,
     /// The earliest time at which `changes`, `pfc_timers`, `host_timer`,
     /// `rx_buffer`, `grant_scheduler` or `delayed_replies` needs attention. Few packets
     /// affect those, so caching the minimum saves reading them all after each packet.
@@ -93,10 +100,10 @@ pub(crate) struct Nic {
     rx_buffer: Option<Box<RxBuffer>>,
     /// Present if the scheme uses credit.
     grant_scheduler: Option<Box<GrantScheduler>>,
-    /// Present once a fragment of a work request has arrived.
-    reassembler: Option<Box<Reassembler>>,
     receiver: Receiver,
     sender: Sender,
+    /// Present once a fragment of a work request has arrived.
+    reassembler: Option<Box<Reassembler>>,
     /// The faults and repairs that are still to happen to this host or its links.
     changes: TimerQueue<FaultEvent>,
     pfc_timers: TimerQueue<PfcTimer>,
@@ -149,14 +156,39 @@ impl Nic {
     /// See [`crate::Node::prefetch`].
     #[inline(always)]
     pub fn prefetch(&self, step: usize) {
-        if step == 0 {
-            crate::prefetch(&self.tx_ports);
-            crate::prefetch(&self.reassembler);
-        } else if let Some(tx_port) = self.tx_ports.first() {
-            tx_port.prefetch(step, self.sender.recent_priority);
+        let priority = || self.sender.recent_priority;
+        match step {
+            0 => prefetch_lines(self, 0..HOT_LINES),
+            1 | 2 => {
+                if step == 1 {
+                    self.sender.prefetch_tables();
+                }
+                self.tx_ports.iter().for_each(|tx_port| tx_port.prefetch(step, priority()));
+            }
+            _ => {
+                for tx_port in &self.tx_ports {
+                    let waiting =
+                        (0..PREFETCHED_QPS).map_while(|it| tx_port.waiting_qp(priority(), it));
+                    for id in waiting {
+                        self.sender.prefetch_qp(id, QueuePair::SENDING_LINES);
+                    }
+                }
+                if let Some(id) = self.sender.next_paced_qp() {
+                    self.sender.prefetch_qp(id, QueuePair::SENDING_LINES);
+                }
+            }
         }
-        self.receiver.prefetch(step);
-        self.sender.prefetch(step);
+    }
+
+    /// See [`crate::Node::prefetch_for_arrivals`].
+    #[inline(always)]
+    pub fn prefetch_for_packet(&self, packet: &Packet) {
+        if packet.kind == Kind::Data {
+            self.receiver.prefetch((packet.src, packet.qp));
+        } else {
+            self.sender.prefetch_qp(packet.qp, QueuePair::ACK_LINES);
+            packet.prefetch_echoed_int();
+        }
     }
 
     /// Posts a message of the workload. [`Self::schedule_tx`] must follow.
@@ -241,39 +273,46 @@ impl Nic {
     /// has more to send.
     #[inline(always)]
     pub fn schedule_tx(&mut self, cx: &mut Context<'_>) {
-        while self.tx_ports.iter().any(TxPort::needs_scheduling) {
-            self.transmit_on_idle_ports(cx);
+        match &*self.tx_ports {
+            [only] if !only.needs_scheduling() => {}
+            _ => self.serve_ports(cx),
+        }
+    }
+
+    #[inline(never)]
+    fn serve_ports(&mut self, cx: &mut Context<'_>) {
+        loop {
+            for port in 0..self.tx_ports.len() {
+                self.serve(port, cx);
+            }
             // A QP that sprays may have queued itself at a port that has had its turn.
-            if self.tx_ports.len() == 1 {
-                break;
+            if self.tx_ports.len() == 1 || !self.tx_ports.iter().any(TxPort::needs_scheduling) {
+                return;
             }
         }
     }
 
-    fn transmit_on_idle_ports(&mut self, cx: &mut Context<'_>) {
-        let tx_ports = &mut self.tx_ports[..];
-        let mut has_sent_pfc = false;
-        for port in 0..tx_ports.len() {
-            while let tx_port = &mut tx_ports[port]
-                && tx_port.link.is_idle(cx.now)
-                && tx_port.has_work()
-            {
-                if tx_port.link.send_control_frame(&mut self.pfc_timers, cx) {
-                    has_sent_pfc = true;
-                    break;
-                }
-                match tx_port.dequeue(cx) {
-                    Some(NextToSend::Reply(reply)) => tx_port.send_reply(reply, cx),
-                    Some(NextToSend::QueuePair(id)) => self.sender.send_from(id, tx_ports, cx),
-                    None => break,
-                }
+    /// Starts the next frame of the port at this index if that is idle, and sets its timer if it has
+    /// more to send.
+    #[inline(always)]
+    fn serve(&mut self, port: usize, cx: &mut Context<'_>) {
+        let tx_ports = &mut *self.tx_ports;
+        while let tx_port = &mut tx_ports[port]
+            && tx_port.has_work()
+        {
+            if !tx_port.link.is_idle(cx.now) {
+                tx_port.link.set_wake();
+                return;
             }
-            if tx_ports[port].has_work() {
-                tx_ports[port].link.set_wake();
+            if tx_port.link.send_control_frame(&mut self.pfc_timers, cx) {
+                self.next_slow_path_timer =
+                    self.next_slow_path_timer.min(self.pfc_timers.next_time());
+                continue;
             }
-        }
-        if has_sent_pfc {
-            self.update_slow_path_timer();
+            match tx_port.dequeue(cx).expect("the port has work") {
+                NextToSend::Reply(reply) => tx_port.send_reply(reply, cx),
+                NextToSend::QueuePair(id) => self.sender.send_from(id, tx_ports, cx),
+            }
         }
     }
 
@@ -298,19 +337,28 @@ impl Nic {
         self.update_slow_path_timer();
     }
 
-    /// Handles a packet that has arrived on `port`. [`Self::schedule_tx`] must follow.
+    /// Handles a packet that has arrived on `port`. [`Self::schedule_tx`] must follow, unless the result
+    /// is [`Timers::Unchanged`]. The packet has then caused neither a reply nor a completion.
     #[inline(always)]
-    pub fn receive_packet(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
+    pub fn receive_packet(
+        &mut self,
+        port: PortId,
+        packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) -> Timers {
         let link = &mut self.tx_ports[port.index()].link;
-        if link.accept_packet(&packet, cx) {
-            match &mut self.rx_buffer {
-                Some(rx_buffer) if rx_buffer.delays(&packet, &self.receiver, cx) => {
-                    rx_buffer.add(port, link, packet, cx);
-                    self.update_slow_path_timer();
-                }
-                _ => self.handle_packet(port, packet, cx),
+        if !link.accept_packet(&packet, cx) {
+            return Timers::Unchanged;
+        }
+        if let Some(rx_buffer) = &mut self.rx_buffer {
+            std::hint::cold_path();
+            if rx_buffer.delays(&packet, &self.receiver, cx) {
+                rx_buffer.add(port, link, packet, cx);
+                self.update_slow_path_timer();
+                return Timers::MayHaveChanged;
             }
         }
+        self.handle_packet(port, packet, cx)
     }
 
     #[inline(always)]
@@ -325,15 +373,22 @@ impl Nic {
     /// Runs the pacing timers and the RTO timers that are due.
     #[inline(always)]
     pub fn run_qp_timers(&mut self, cx: &mut Context<'_>) {
-        self.sender.on_timer(&mut self.tx_ports, cx);
+        if self.sender.next_timer() <= cx.now {
+            self.sender.on_timer(&mut self.tx_ports, cx);
+        }
     }
 
     /// Starts the next frame on each port that has become free.
     #[inline(always)]
     pub fn wake_ports(&mut self, cx: &mut Context<'_>) {
-        for tx_port in self.tx_ports.iter_mut().filter(|tx_port| tx_port.link.wake_time() <= cx.now)
-        {
-            tx_port.link.wake();
+        let wake_if_due = |tx_port: &mut TxPort| {
+            if tx_port.link.free_at() <= cx.now {
+                tx_port.link.wake();
+            }
+        };
+        match &mut *self.tx_ports {
+            [only] => wake_if_due(only),
+            all => all.iter_mut().for_each(wake_if_due),
         }
         self.schedule_tx(cx);
     }

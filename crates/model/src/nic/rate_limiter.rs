@@ -1,8 +1,6 @@
 //! Congestion control on one QP: the state of its scheme, and the pacer and congestion window that
 //! enforce the limits which the scheme sets.
 
-use std::num::NonZeroU64;
-
 use serde::{Deserialize, Serialize};
 
 use super::qp_tracer::{QpTracer, Sampled};
@@ -18,18 +16,28 @@ use crate::units::{Bytes, Duration, Rate, Time};
 pub(super) const BACKED_OFF_SHARE: f64 = 0.55;
 
 /// Passes a QP's events to its scheme, and says when the QP may send.
+///
+/// Sending a packet usually needs only the fields before `tracer`, and `repr(C)` keeps them together.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct RateLimiter {
     send_limits: SendLimits,
-    /// When the last packet started, and the bytes of its frame. The pacer counts only from that
-    /// packet, so a QP that has been idle cannot send a burst.
-    last_sent: Option<(Time, NonZeroU64)>,
-    /// The earliest time at which the pacer lets the next packet start.
-    paced_until: Time,
-    path: Path,
-    state: AnyState,
+    /// When the last packet started. The pacer counts only from that packet, so a QP that has been
+    /// idle cannot send a burst.
+    last_sent_at: Time,
+    /// How long after `last_sent_at` the pacer lets the next packet start.
+    pacing_delay: Duration,
+    /// The bytes of the last packet's frame, or zero if there is no packet to count from.
+    last_frame: u32,
+    /// Whether `pacing_delay` is the time of `last_frame` at the current rate, so that it holds for
+    /// another frame of that size too.
+    is_delay_current: bool,
+    /// Whether neither the scheme nor a tracer needs to hear of the packets that are sent.
+    ignores_sent: bool,
     /// Present only if the QP is traced.
     tracer: Option<Box<QpTracer>>,
+    path: Path,
+    state: AnyState,
 }
 
 impl RateLimiter {
@@ -38,7 +46,17 @@ impl RateLimiter {
         let is_trimmed = fabric.settings.trims(priority);
         let path = Path { line_rate, base_rtt, network_rtt: fabric.base_rtt, packet, is_trimmed };
         let (state, send_limits) = fabric.scheme.start(&path);
-        Self { send_limits, last_sent: None, paced_until: Time::ZERO, path, state, tracer: None }
+        Self {
+            send_limits,
+            last_sent_at: Time::ZERO,
+            pacing_delay: Duration::ZERO,
+            last_frame: 0,
+            is_delay_current: false,
+            ignores_sent: false,
+            tracer: None,
+            path,
+            state,
+        }
     }
 
     /// Starts the scheme afresh on a port with another `line_rate`, to which its rates and windows
@@ -47,6 +65,7 @@ impl RateLimiter {
         let up_to = self.up_to();
         self.path.line_rate = line_rate;
         (self.state, self.send_limits) = fabric.scheme.start(&self.path);
+        self.ignores_sent = false;
         self.skip_pacing_delay();
         if self.up_to() < up_to {
             self.signal(now, CcEvent::Grant(up_to), fabric);
@@ -57,6 +76,8 @@ impl RateLimiter {
     pub fn adopt(&mut self, state: AnyState, limits: SendLimits) {
         self.state = state;
         self.send_limits = limits;
+        self.is_delay_current = false;
+        self.ignores_sent = false;
     }
 
     /// Returns what [`Self::adopt`] takes.
@@ -70,6 +91,7 @@ impl RateLimiter {
 
     pub fn start_trace(&mut self, now: Time) {
         self.tracer = Some(Box::new(QpTracer::new(now)));
+        self.ignores_sent = false;
     }
 
     /// Samples the state that the QP ends in, if it is traced.
@@ -94,7 +116,7 @@ impl RateLimiter {
         }
     }
 
-    #[inline(never)]
+    #[cold]
     fn tick(&mut self, fabric: &Fabric) {
         self.on_event(self.send_limits.next_tick, CcEvent::Tick, fabric);
     }
@@ -110,11 +132,19 @@ impl RateLimiter {
     /// the congestion window.
     #[inline(always)]
     pub fn on_sent(&mut self, now: Time, frame: Bytes, span: Bytes, fabric: &Fabric) {
-        self.trace(now, CcEvent::Sent(span), fabric);
-        self.send_limits =
-            fabric.scheme.on_event(&mut self.state, &self.path, now, CcEvent::Sent(span));
-        self.last_sent = NonZeroU64::new(frame.0).map(|frame| (now, frame));
-        self.pace(fabric);
+        if !self.ignores_sent {
+            self.signal_sent(now, span, fabric);
+        }
+        self.last_sent_at = now;
+        if !self.is_delay_current || self.last_frame != frame.0 as u32 {
+            self.last_frame = frame.0 as u32;
+            self.pace(fabric);
+        }
+    }
+
+    #[inline(never)]
+    fn signal_sent(&mut self, now: Time, span: Bytes, fabric: &Fabric) {
+        self.update_limits(now, CcEvent::Sent(span), fabric);
     }
 
     /// As [`Self::on_sent`], for a packet that has started on one of several ports, of this `port_rate`.
@@ -132,30 +162,43 @@ impl RateLimiter {
     ) {
         let time_at = |rate: Rate| fabric.settings.packet.time_on_link(frame, rate.byte_time());
         let slack = time_at(port_rate).saturating_sub(time_at(self.path.line_rate));
-        let allowed_at = self.paced_until.max(now - slack);
+        let allowed_at = self.paced_until().max(now - slack);
         self.on_sent(now, frame, span, fabric);
-        self.last_sent = self.last_sent.map(|(_, frame)| (allowed_at.min(now), frame));
-        self.pace(fabric);
+        self.last_sent_at = allowed_at.min(now);
     }
 
     /// Returns whether the scheme has asked for an RTT probe since the last call.
     #[inline(always)]
     pub fn take_rtt_request(&mut self) -> bool {
-        self.state.take_rtt_request()
+        !self.ignores_sent && self.state.take_rtt_request()
     }
 
     /// Lets the next packet start without waiting for the pacer.
     pub fn skip_pacing_delay(&mut self) {
-        self.last_sent = None;
-        self.paced_until = Time::ZERO;
+        self.last_sent_at = Time::ZERO;
+        self.pacing_delay = Duration::ZERO;
+        self.last_frame = 0;
+    }
+
+    /// Returns the earliest time at which the pacer lets the next packet start.
+    #[inline(always)]
+    fn paced_until(&self) -> Time {
+        self.last_sent_at + self.pacing_delay
     }
 
     /// Returns when the next packet may start under the current limits. If the congestion window is
     /// full, that is [`Time::NEVER`], and the QP has to wait for an ACK or a tick.
+    #[inline(always)]
     pub fn ready_at(&self, in_flight: Bytes) -> Time {
+        if self.is_window_full(in_flight) { Time::NEVER } else { self.paced_until() }
+    }
+
+    /// Returns whether so many bytes `in_flight` leave no room for another packet.
+    #[inline(always)]
+    pub fn is_window_full(&self, in_flight: Bytes) -> bool {
         // The congestion window is fractional, and less than one byte of room does not count.
         let has_room = in_flight.as_f64() + 1.0 <= self.send_limits.window;
-        if has_room || in_flight == Bytes::ZERO { self.paced_until } else { Time::NEVER }
+        !has_room && in_flight != Bytes::ZERO
     }
 
     /// Returns the congestion window in bytes, which is infinite if the scheme has none.
@@ -176,6 +219,7 @@ impl RateLimiter {
     /// Returns whether the scheme holds the QP to [`BACKED_OFF_SHARE`] of its line rate or less, by
     /// its rate or by its congestion window. A short path needs only a small window, so the window
     /// is judged against the QP's own `rtt` if that is less than its base round trip.
+    #[inline(always)]
     pub fn is_backed_off(&self, rtt: Duration) -> bool {
         let slow = self.path.line_rate * BACKED_OFF_SHARE;
         let small = slow.bytes_in(rtt.min(self.path.base_rtt));
@@ -184,12 +228,21 @@ impl RateLimiter {
 
     #[inline(always)]
     fn on_event(&mut self, now: Time, event: CcEvent<'_>, fabric: &Fabric) {
+        if self.update_limits(now, event, fabric) && fabric.settings.nic.repace {
+            self.pace(fabric);
+        }
+    }
+
+    /// Passes `event` to the scheme, and returns whether that has changed the rate.
+    #[inline(always)]
+    fn update_limits(&mut self, now: Time, event: CcEvent<'_>, fabric: &Fabric) -> bool {
         self.trace(now, event, fabric);
         let rate = self.send_limits.rate;
         self.send_limits = fabric.scheme.on_event(&mut self.state, &self.path, now, event);
-        if self.send_limits.rate != rate && fabric.settings.nic.repace {
-            self.pace(fabric);
-        }
+        self.ignores_sent = fabric.scheme.ignores_sent(&self.state) && self.tracer.is_none();
+        let has_changed = self.send_limits.rate != rate;
+        self.is_delay_current &= !has_changed;
+        has_changed
     }
 
     #[inline(always)]
@@ -200,9 +253,12 @@ impl RateLimiter {
     }
 
     /// Works out when the next packet may start, from the last packet and the current rate.
+    #[inline(always)]
     fn pace(&mut self, fabric: &Fabric) {
-        let Some((at, frame)) = self.last_sent else { return };
-        let byte_time = self.send_limits.rate.byte_time();
-        self.paced_until = at + fabric.settings.packet.time_on_link(Bytes(frame.get()), byte_time);
+        if self.last_frame > 0 {
+            let (frame, rate) = (Bytes(self.last_frame.into()), self.send_limits.rate);
+            self.pacing_delay = fabric.settings.packet.time_on_link(frame, rate.byte_time());
+            self.is_delay_current = true;
+        }
     }
 }

@@ -4,19 +4,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::cnp_timer::CnpTimer;
-use super::recent_map::RecentMap;
+use super::remote_qp_map::{RemoteQp, RemoteQpMap};
 use super::reorder_buffer::ReorderBuffer;
 use crate::context::Context;
-use crate::ids::{MessageId, NodeId, PortId, QpId};
+use crate::ids::{MessageId, NodeId, PortId};
 use crate::packet::{Kind, MessageTrailer, Packet, QpProbe};
 use crate::record::Event;
 use crate::settings::{CnpScope, Recovery};
 use crate::units::{Bytes, Time};
-
-/// The sending end of a QP, as its receiver knows it: the host, and the number that it gave the QP.
-pub(crate) type RemoteQp = (NodeId, QpId);
 
 /// The most packets that one ACK reports selectively. Ultra Ethernet's ACK has a map of 64 bits.
 const MAX_SELECTIVE_ACKS: usize = 64;
@@ -25,7 +23,7 @@ const MAX_SELECTIVE_ACKS: usize = 64;
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C)]
 pub(super) struct Receiver {
-    qps: RecentMap<RemoteQp, ReceiveState>,
+    qps: RemoteQpMap<ReceiveState>,
     /// It is boxed so that what every packet touches of the NIC fits in fewer cache lines.
     cold: Box<ColdState>,
 }
@@ -75,9 +73,6 @@ struct ReceiveState {
     /// The end of the last message that was delivered or skipped. After a crash, `rcv_nxt` returns
     /// to this.
     last_message_end: Bytes,
-    /// Under go-back-N, the offset of the last packet that arrived beyond the current gap, or zero
-    /// if there is no gap.
-    last_out_of_order: Bytes,
     /// The sequence number of the next message. All earlier ones have been delivered or skipped.
     next_sequence: u64,
     /// Unused if the interval between CNPs applies to the whole port.
@@ -86,7 +81,7 @@ struct ReceiveState {
     unacknowledged: u16,
     /// When the last ACK was sent.
     acknowledged_at: Time,
-    /// Present only under selective repeat, once a packet has arrived out of order.
+    /// Present once a packet has arrived out of order. Under go-back-N it lasts only as long as the gap.
     reorder_buffer: Option<Box<ReorderBuffer>>,
 }
 
@@ -106,7 +101,7 @@ pub(super) struct ReceiveOutcome {
     /// An ACK or a NAK to send.
     pub response: Option<Box<Packet>>,
     /// The messages that the packet completed, except any that were already announced as failed.
-    pub delivered: Vec<MessageTrailer>,
+    pub delivered: SmallVec<[MessageTrailer; 1]>,
     /// Whether the packet arrived beyond a gap.
     pub is_out_of_order: bool,
 }
@@ -120,7 +115,7 @@ impl Receiver {
             skipped: Some(SkippedMessages::default()),
             port_cnp_timers: BTreeMap::new(),
         };
-        Self { qps: RecentMap::default(), cold: Box::new(cold) }
+        Self { qps: RemoteQpMap::default(), cold: Box::new(cold) }
     }
 
     /// Stops remembering which messages were skipped. Only [`Self::accept_failure`] needs to know.
@@ -150,7 +145,7 @@ impl Receiver {
         if !is_fast_path {
             return FastPath::Declined;
         }
-        state.advance(span(packet, cx));
+        state.rcv_nxt += span(packet, cx);
         if state.defer_ack(packet, cx) {
             return FastPath::Coalesced;
         }
@@ -176,20 +171,23 @@ impl Receiver {
         }
 
         let span = span(&packet, cx);
-        let mut delivered = Vec::new();
+        let mut delivered = SmallVec::<[_; 1]>::new();
         let expected = state.rcv_nxt;
         let is_out_of_order = packet.offset > expected;
         // A duplicate shows that the sender has missed an ACK, and a scheme must hear of each mark.
         let mut is_urgent = packet.offset < expected
             || (packet.is_marked && cx.fabric.needs.reads_marks_from_acks());
         if packet.offset == state.rcv_nxt {
-            state.advance(span);
+            state.rcv_nxt += span;
+            if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
+                state.reorder_buffer = None;
+            }
             delivered.extend(trailer.map(|trailer| (trailer, state.rcv_nxt)));
         } else if is_out_of_order {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
                 return ReceiveOutcome {
                     response: state.discard(&packet, cx),
-                    delivered: Vec::new(),
+                    delivered: SmallVec::new(),
                     is_out_of_order,
                 };
             }
@@ -202,7 +200,7 @@ impl Receiver {
         }
         is_urgent |= !delivered.is_empty();
 
-        let mut to_report = Vec::new();
+        let mut to_report = SmallVec::new();
         let src = packet.src;
         let qp = packet.qp;
         for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered {
@@ -265,14 +263,10 @@ impl Receiver {
         Some((at, Box::new(reply(Kind::Cnp, packet, Bytes::ZERO, cx))))
     }
 
-    /// See [`crate::Node::prefetch`].
+    /// Prefetches the state of `qp` into the CPU's cache.
     #[inline(always)]
-    pub fn prefetch(&self, step: usize) {
-        match step {
-            0 => crate::prefetch(&self.qps),
-            1 => self.qps.prefetch(),
-            _ => {}
-        }
+    pub fn prefetch(&self, qp: RemoteQp) {
+        self.qps.prefetch(qp);
     }
 
     /// Returns the next offset expected from `qp`. Everything before it has arrived or was
@@ -316,13 +310,6 @@ impl Receiver {
 }
 
 impl ReceiveState {
-    /// Notes that the next `span` bytes have arrived in order, which closes any gap.
-    #[inline(always)]
-    fn advance(&mut self, span: Bytes) {
-        self.rcv_nxt += span;
-        self.last_out_of_order = Bytes::ZERO;
-    }
-
     /// Under selective repeat, keeps a packet that arrived beyond a gap, and returns whether it
     /// must be acknowledged at once.
     fn keep(&mut self, packet: &Packet, trailer: Option<MessageTrailer>, cx: &Context<'_>) -> bool {
@@ -347,7 +334,7 @@ impl ReceiveState {
     fn defer_ack(&mut self, packet: &Packet, cx: &Context<'_>) -> bool {
         let may_wait = !packet.ack_request
             && self.unacknowledged + 1 < cx.fabric.ack_interval
-            && cx.now - self.acknowledged_at < cx.fabric.settings.max_ack_silence();
+            && cx.now - self.acknowledged_at < cx.fabric.max_ack_silence;
         self.unacknowledged += u16::from(may_wait);
         may_wait
     }
@@ -400,9 +387,9 @@ impl ReceiveState {
     /// than the one before, because the sender has then gone back and lost the missing packet
     /// again.
     fn discard(&mut self, packet: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
-        let needs_nak =
-            self.last_out_of_order <= self.rcv_nxt || packet.offset <= self.last_out_of_order;
-        self.last_out_of_order = packet.offset;
+        let gap = self.reorder_buffer.get_or_insert_default();
+        let previous = std::mem::replace(&mut gap.last_discarded, packet.offset);
+        let needs_nak = previous <= self.rcv_nxt || packet.offset <= previous;
         needs_nak.then(|| Box::new(reply(Kind::Nak, packet, self.rcv_nxt, cx)))
     }
 }
@@ -464,5 +451,13 @@ fn reply(kind: Kind, data: &Packet, offset: Bytes, cx: &Context<'_>) -> Packet {
         telemetry: None,
         ext: data.ext_of_reply(),
         ..*data
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_state_of_a_qp_fills_one_cache_line_with_its_key() {
+        assert_eq!(super::RemoteQpMap::<super::ReceiveState>::SLOT_BYTES, 64);
     }
 }

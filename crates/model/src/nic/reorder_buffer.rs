@@ -18,6 +18,8 @@ pub(super) struct ReorderBuffer {
     /// The end of the furthest waiting packet that set AckReq. Its sender counts on another ACK
     /// when everything up to there has arrived.
     pub requested_up_to: Bytes,
+    /// Under go-back-N, which keeps no packets, the offset of the last one that arrived beyond the gap.
+    pub last_discarded: Bytes,
 }
 
 impl ReorderBuffer {
@@ -33,7 +35,11 @@ impl ReorderBuffer {
     /// Advances `rcv_nxt` over the waiting packets that are now in order, and adds the messages
     /// that they complete to `completed`, each with its end offset. Packets below `rcv_nxt` are
     /// discarded, because their sender has abandoned them.
-    pub fn release(&mut self, rcv_nxt: &mut Bytes, completed: &mut Vec<(MessageTrailer, Bytes)>) {
+    pub fn release(
+        &mut self,
+        rcv_nxt: &mut Bytes,
+        completed: &mut impl Extend<(MessageTrailer, Bytes)>,
+    ) {
         while let Some(first) = self.packets.first_entry().filter(|first| first.key() <= rcv_nxt) {
             let (offset, (end, trailer)) = first.remove_entry();
             if offset == *rcv_nxt {

@@ -4,6 +4,7 @@
 use super::receiver::{FastPath, ReceiveOutcome, turn_into_nack};
 use super::{Cqe, Nic};
 use crate::context::Context;
+use crate::device::Timers;
 use crate::ids::PortId;
 use crate::packet::{Detour, Kind, Packet, QpProbe};
 use crate::units::Time;
@@ -11,15 +12,44 @@ use crate::verbs::Completion;
 
 impl Nic {
     /// Acts on a packet that has arrived on `port` and does not have to wait in the receive buffer.
+    /// Its result is as that of [`Self::receive_packet`].
     #[inline(always)]
     pub(super) fn handle_packet(
         &mut self,
         port: PortId,
-        mut packet: Box<Packet>,
+        packet: Box<Packet>,
         cx: &mut Context<'_>,
-    ) {
+    ) -> Timers {
+        let is_plain = packet.ext.is_none() && self.grant_scheduler.is_none();
+        let packet = if is_plain { Some(packet) } else { self.intercept(port, packet, cx) };
+        let Some(mut packet) = packet else { return Timers::MayHaveChanged };
+        if packet.kind != Kind::Data {
+            self.receive_reply(port, packet, cx);
+            return Timers::MayHaveChanged;
+        }
+        match self.receiver.try_fast_path(&mut packet, cx) {
+            FastPath::Acknowledged => self.queue_reply(cx.now, port, packet, cx),
+            FastPath::Declined => self.receive_data(port, packet, cx),
+            FastPath::Coalesced => {
+                cx.out.packet_pool.recycle(packet);
+                return Timers::Unchanged;
+            }
+        }
+        Timers::MayHaveChanged
+    }
+
+    /// Acts on a keepalive's detour and on a demand for credit. Returns the packet if its QP must still
+    /// handle it.
+    #[inline(never)]
+    fn intercept(
+        &mut self,
+        port: PortId,
+        packet: Box<Packet>,
+        cx: &mut Context<'_>,
+    ) -> Option<Box<Packet>> {
         if packet.is_on_detour() {
-            return self.send_back(port, packet);
+            self.send_back(port, packet);
+            return None;
         }
         if let Some(grant_scheduler) = &mut self.grant_scheduler
             && packet.kind != Kind::TrimNack
@@ -28,25 +58,23 @@ impl Nic {
             let response = grant_scheduler.on_demand(port, &packet, cx.now);
             self.next_slow_path_timer = self.next_slow_path_timer.min(grant_scheduler.next_due());
             if let Some(response) = response {
-                return self.queue_reply(cx.now, port, Box::new(response.into_packet(cx)), cx);
+                self.queue_reply(cx.now, port, Box::new(response.into_packet(cx)), cx);
+                return None;
             }
         }
-        if packet.kind != Kind::Data {
-            if packet.kind == Kind::Trimmed {
-                return self.receive_trimmed(port, packet, cx);
-            }
-            if packet.kind != Kind::Ack {
-                self.count_reply(port, &packet);
-            }
-            self.sender.on_reply(port, &packet, &mut self.tx_ports, cx);
-            cx.out.packet_pool.recycle(packet);
-            return;
+        Some(packet)
+    }
+
+    /// Handles any packet other than data.
+    #[inline(never)]
+    fn receive_reply(&mut self, port: PortId, packet: Box<Packet>, cx: &mut Context<'_>) {
+        match packet.kind {
+            Kind::Ack => {}
+            Kind::Trimmed => return self.receive_trimmed(port, packet, cx),
+            _ => self.count_reply(port, &packet),
         }
-        match self.receiver.try_fast_path(&mut packet, cx) {
-            FastPath::Acknowledged => self.queue_reply(cx.now, port, packet, cx),
-            FastPath::Coalesced => cx.out.packet_pool.recycle(packet),
-            FastPath::Declined => self.receive_data(port, packet, cx),
-        }
+        self.sender.on_reply(port, &packet, &mut self.tx_ports, cx);
+        cx.out.packet_pool.recycle(packet);
     }
 
     /// Returns a keepalive that has followed this NIC's pause to the switch. If that pause is a storm,

@@ -22,7 +22,11 @@ use crate::verbs::WorkRequest;
 use crate::workload::{Message, ReadyMessage, Subscribers};
 
 /// The unfinished messages of one QP, and its offsets in them.
+///
+/// The first cache line changes only from one message to the next. A packet in the middle of a
+/// message needs only the fields from `snd_una` on.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct SendQueue {
     /// The messages that are not yet fully acknowledged, oldest first.
     wqes: VecDeque<Wqe>,
@@ -31,19 +35,21 @@ pub(super) struct SendQueue {
     cursor: usize,
     /// The offset at which the oldest message in `wqes` begins.
     head_offset: Bytes,
+    /// The offset at which the newest message ends.
+    tail_offset: Bytes,
+    /// The sequence number that the next message will get.
+    next_sequence: u64,
     /// The first offset that has not been acknowledged.
     snd_una: Bytes,
     /// The offset of the next packet to send. Go-back-N moves it back to `snd_una`.
     snd_nxt: Bytes,
     /// The highest value that `snd_nxt` has had. A packet below it is a retransmission.
     snd_max: Bytes,
-    /// The offset at which the newest message ends.
-    tail_offset: Bytes,
+    /// The offset at which the message at `cursor` ends, or `tail_offset` if everything has been sent.
+    cursor_end: Bytes,
     /// The end of the last message that was abandoned. The receiver must not wait for anything
     /// before it.
     abandoned_until: Bytes,
-    /// The sequence number that the next message will get.
-    next_sequence: u64,
 }
 
 /// A work queue entry (WQE): one message in a send queue.
@@ -70,11 +76,8 @@ pub(super) struct Segment {
     /// them.
     pub span: Bytes,
     pub is_resent: bool,
-    /// Present if this is the last packet of its message.
-    pub trailer: Option<MessageTrailer>,
-    /// Present if the receiver may still be waiting for an abandoned message. It is the offset at
-    /// which the receiver should continue.
-    pub skip_to: Option<Bytes>,
+    /// Whether this is the last packet of its message.
+    pub is_last: bool,
 }
 
 impl Wqe {
@@ -114,11 +117,9 @@ impl SendQueue {
             end_offset: self.tail_offset,
         });
         self.next_sequence += 1;
-    }
-
-    /// Prefetches the oldest message, which is usually the only one, into the CPU's cache.
-    pub fn prefetch(&self) {
-        self.wqes.front().map(|oldest| &oldest.end_offset).map(crate::prefetch);
+        if self.cursor + 1 == self.wqes.len() {
+            self.cursor_end = self.tail_offset;
+        }
     }
 
     /// Marks as backed off the messages that are not marked yet, and returns their ids. Each call
@@ -158,7 +159,7 @@ impl SendQueue {
     }
 
     pub fn has_unsent(&self) -> bool {
-        self.snd_nxt < self.tail_offset
+        self.snd_nxt < self.cursor_end
     }
 
     /// Returns whether any packet has been sent and is not acknowledged. Unlike
@@ -180,6 +181,7 @@ impl SendQueue {
     }
 
     /// Returns the bytes between `snd_una` and `snd_nxt`.
+    #[inline(always)]
     pub fn in_flight(&self) -> Bytes {
         self.snd_nxt - self.snd_una
     }
@@ -187,18 +189,32 @@ impl SendQueue {
     /// Returns the packet at `snd_nxt`, and advances `snd_nxt`. [`Self::has_unsent`] must be true.
     #[inline(always)]
     pub fn take_segment(&mut self, fabric: &Fabric) -> Segment {
-        let segment = self.segment_at(&self.wqes[self.cursor], self.snd_nxt, fabric);
+        let segment = self.segment_at(self.snd_nxt, self.cursor_end, fabric);
         self.snd_nxt += segment.span;
-        self.cursor += usize::from(segment.trailer.is_some());
+        if segment.is_last {
+            std::hint::cold_path();
+            self.move_cursor(self.cursor + 1);
+        }
         self.snd_max = self.snd_max.max(self.snd_nxt);
         segment
+    }
+
+    fn move_cursor(&mut self, index: usize) {
+        self.cursor = index;
+        self.cursor_end = self.wqes.get(index).map_or(self.tail_offset, |wqe| wqe.end_offset);
+    }
+
+    /// Returns the offset at which the receiver should continue, if it may still be waiting for an
+    /// abandoned message. Otherwise returns zero.
+    #[inline(always)]
+    pub fn skip_to(&self) -> Bytes {
+        if self.abandoned_until == self.snd_una { self.abandoned_until } else { Bytes::ZERO }
     }
 
     /// Returns the packet at `offset` again, for selective repeat. That packet must not have been
     /// acknowledged.
     pub fn resend_segment(&self, offset: Bytes, fabric: &Fabric) -> Segment {
-        let index = self.wqes.partition_point(|wqe| wqe.end_offset <= offset);
-        self.segment_at(&self.wqes[index], offset, fabric)
+        self.segment_at(offset, self.locate(offset).0.end_offset, fabric)
     }
 
     /// Returns the offset at which the oldest unfinished message begins.
@@ -214,18 +230,17 @@ impl SendQueue {
         (&self.wqes[index], offset - message_start)
     }
 
+    /// Returns the packet at `offset`, in a message that ends at `message_end`.
     #[inline(always)]
-    fn segment_at(&self, wqe: &Wqe, offset: Bytes, fabric: &Fabric) -> Segment {
-        let overhead = fabric.stream_overhead();
-        let span = (wqe.end_offset - offset).min(fabric.settings.packet.payload + overhead);
-        let trailer = (offset + span == wqe.end_offset).then(|| wqe.trailer());
-        let is_resent = offset < self.snd_max;
-        let skip_to = (self.abandoned_until == self.snd_una).then_some(self.abandoned_until);
-        let skip_to = skip_to.filter(|&offset| offset > Bytes::ZERO);
-        Segment { offset, payload: span - overhead, span, is_resent, trailer, skip_to }
+    fn segment_at(&self, offset: Bytes, message_end: Bytes, fabric: &Fabric) -> Segment {
+        let rest = message_end - offset;
+        let span = rest.min(fabric.full_span());
+        let payload = span - fabric.stream_overhead();
+        Segment { offset, payload, span, is_resent: offset < self.snd_max, is_last: span == rest }
     }
 
     /// Advances `snd_una` to the `offset` of a cumulative ACK, and returns how far it moved.
+    #[inline(always)]
     pub fn acknowledge(&mut self, offset: Bytes, fabric: &Fabric) -> Bytes {
         let newly_acked = offset.saturating_sub(self.snd_una);
         self.snd_una += newly_acked;
@@ -233,6 +248,12 @@ impl SendQueue {
             self.go_back(fabric);
         }
         newly_acked
+    }
+
+    /// Returns whether a message has been sent to its end. Only such a one can have been acknowledged.
+    #[inline(always)]
+    pub fn has_sent_a_message(&self) -> bool {
+        self.cursor > 0
     }
 
     /// Removes and returns the oldest message, if all of it has been acknowledged.
@@ -250,7 +271,7 @@ impl SendQueue {
         // back to the start of a packet that was sent, so that messages are still cut in the same
         // places.
         self.snd_una = self.snd_una.min(self.snd_max);
-        self.cursor = self.wqes.partition_point(|wqe| wqe.end_offset <= self.snd_una);
+        self.move_cursor(self.wqes.partition_point(|wqe| wqe.end_offset <= self.snd_una));
         if self.cursor < self.wqes.len() {
             let into_message = self.locate(self.snd_una).1;
             self.snd_una -= into_message
@@ -300,7 +321,8 @@ impl SendQueue {
                     .chain(ends())
                     .is_sorted_by(|before, after| before < after)
                     && ends().next_back().unwrap_or(head_offset) == tail_offset
-                    && ends().filter(|&end_offset| end_offset <= snd_nxt).count() == self.cursor,
+                    && ends().filter(|&end_offset| end_offset <= snd_nxt).count() == self.cursor
+                    && ends().nth(self.cursor).unwrap_or(tail_offset) == self.cursor_end,
                 "has offsets that are not those of its messages"
             );
         }

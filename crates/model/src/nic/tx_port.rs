@@ -13,13 +13,15 @@ use crate::context::Context;
 use crate::ids::{Priority, PrioritySet, QpId};
 use crate::packet::{Kind, Packet};
 use crate::port::Port;
-use crate::prefetch::{prefetch, prefetch_start};
+use crate::prefetch;
 use crate::units::Time;
 
 /// One port of a NIC, with its transmit queues.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct TxPort {
     pub link: Port,
+    queues: [TxQueue; Priority::COUNT],
     /// The ACKs and NAKs that go before all other packets and ignore PFC. It is empty unless
     /// `nic.acks_ignore_pause` is set.
     unpausable_acks: VecDeque<Box<Packet>>,
@@ -27,9 +29,8 @@ pub(super) struct TxPort {
     urgent_qps: VecDeque<QpId>,
     /// How many CNPs, credit requests and grants the port has sent.
     control_sent: u64,
-    queues: Box<[TxQueue; Priority::COUNT]>,
-    /// It is boxed because only a NIC that sprays over several ports reads it.
-    pub silences: Box<Silences>,
+    /// Only a NIC that sprays over several ports reads this.
+    pub silences: Silences,
 }
 
 /// What waits to be sent at one priority.
@@ -56,7 +57,7 @@ impl TxPort {
             urgent_qps: VecDeque::new(),
             control_sent: 0,
             queues: Default::default(),
-            silences: Box::default(),
+            silences: Silences::default(),
         }
     }
 
@@ -65,13 +66,19 @@ impl TxPort {
     pub fn prefetch(&self, step: usize, priority: Priority) {
         let queue = &self.queues[priority.index()];
         match step {
-            1 => prefetch(queue),
-            2 => {
-                prefetch_start(queue.replies.as_slices().0);
-                prefetch_start(queue.qps.as_slices().0);
+            1 => {
+                prefetch(&self.link);
+                prefetch(queue);
             }
+            2 => _ = queue.qps.front().map(prefetch),
             _ => {}
         }
+    }
+
+    /// Returns the QP of this `priority` that has so many `others` before it.
+    #[inline(always)]
+    pub fn waiting_qp(&self, priority: Priority, others: usize) -> Option<QpId> {
+        self.queues[priority.index()].qps.get(others).copied()
     }
 
     /// Queues a reply. If the port is not usable, the reply is discarded without being recorded as
@@ -85,6 +92,7 @@ impl TxPort {
             return self.link.send_urgent(reply);
         }
         if cx.fabric.settings.nic.acks_ignore_pause && !reply.kind.is_control() {
+            self.link.has_used_bypass = true;
             return self.unpausable_acks.push_back(reply);
         }
         self.link.backlog.insert(reply.priority);
@@ -104,8 +112,11 @@ impl TxPort {
         self.queues[probe.priority.index()].replies.push_back(probe);
     }
 
+    #[inline(always)]
     pub fn enqueue_qp(&mut self, QpAttrs { id, priority, is_urgent, .. }: QpAttrs) {
         if is_urgent {
+            std::hint::cold_path();
+            self.link.has_used_bypass = true;
             return self.urgent_qps.push_back(id);
         }
         self.link.backlog.insert(priority);
@@ -154,6 +165,7 @@ impl TxPort {
         self.link.traffic().sent_packets - self.control_sent
     }
 
+    #[inline(always)]
     pub fn has_work(&self) -> bool {
         self.link.has_work() || self.has_unpausable_ack() || self.has_urgent_qp()
     }
@@ -164,19 +176,21 @@ impl TxPort {
         self.link.wake_time() == Time::NEVER && self.has_work()
     }
 
+    #[inline(always)]
     fn has_unpausable_ack(&self) -> bool {
-        !self.unpausable_acks.is_empty() && !self.link.is_frozen()
+        self.link.has_used_bypass && !self.unpausable_acks.is_empty() && !self.link.is_frozen()
     }
 
+    #[inline(always)]
     fn has_urgent_qp(&self) -> bool {
-        !self.urgent_qps.is_empty() && self.link.can_send_urgent()
+        self.link.has_used_bypass && !self.urgent_qps.is_empty() && self.link.can_send_urgent()
     }
 
     /// Empties all the port's queues, and returns the replies that were in them.
     pub fn clear(&mut self) -> Vec<Packet> {
         self.link.backlog = PrioritySet::EMPTY;
         self.urgent_qps.clear();
-        let queues = std::mem::take(&mut *self.queues).into_iter();
+        let queues = std::mem::take(&mut self.queues).into_iter();
         self.unpausable_acks
             .drain(..)
             .chain(queues.flat_map(|queue| queue.replies))

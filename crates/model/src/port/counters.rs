@@ -1,4 +1,6 @@
-//! A port's counters for each priority. They only observe, so they are no part of a run's digest.
+//! A port's counters, in all and for each priority.
+
+use std::hint::cold_path;
 
 use serde::{Deserialize, Serialize};
 
@@ -11,6 +13,17 @@ use crate::units::Bytes;
 /// After so many packets of another priority, a port checks whether that one is now its busiest.
 const PACKETS_BETWEEN_REVIEWS: u64 = 64;
 
+/// A port's traffic, with bytes as on the wire. The narrow counters hold only the low bits, so that
+/// the port fits in a cache line. They carry into [`PriorityCounters::carried`].
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(super) struct TrafficCounters {
+    /// Telemetry reads this for every packet, so it is whole.
+    sent_bytes: u64,
+    received_bytes: u32,
+    sent_packets: u16,
+    received_packets: u16,
+}
+
 /// A port's counters for each priority, divided by how often they change.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct PriorityCounters {
@@ -18,6 +31,8 @@ pub(super) struct PriorityCounters {
     per_packet: [PacketCounters; Priority::CLASSES],
     /// All other counters, for only the priorities that have had such an event.
     per_event: Vec<PriorityTotals>,
+    /// What has overflowed from the [`TrafficCounters`].
+    carried: PortTraffic,
 }
 
 /// The counters of one priority that any packet may change.
@@ -28,7 +43,35 @@ struct PacketCounters {
     marked_packets: u64,
 }
 
+/// Adds to one of a port's narrow [`TrafficCounters`].
+macro_rules! add_with_carry {
+    ($port:ident.$counter:ident, $amount:expr, $carry:expr) => {
+        let has_overflowed;
+        ($port.traffic.$counter, has_overflowed) = $port.traffic.$counter.overflowing_add($amount);
+        if has_overflowed {
+            cold_path();
+            $port.cold.counters.carried.$counter += $carry;
+        }
+    };
+}
+
 impl Port {
+    /// Returns the traffic of all priorities together, with bytes as on the wire.
+    pub fn traffic(&self) -> PortTraffic {
+        let (low, carried) = (&self.traffic, &self.cold.counters.carried);
+        PortTraffic {
+            sent_packets: carried.sent_packets + u64::from(low.sent_packets),
+            sent_bytes: self.sent_bytes(),
+            received_packets: carried.received_packets + u64::from(low.received_packets),
+            received_bytes: carried.received_bytes + Bytes(low.received_bytes.into()),
+        }
+    }
+
+    /// Returns the bytes that the port has sent, as on the wire.
+    pub fn sent_bytes(&self) -> Bytes {
+        Bytes(self.traffic.sent_bytes)
+    }
+
     /// Returns the counters of `priority`. They have to be searched for, so use them only for what
     /// does not happen to every packet.
     #[inline(never)]
@@ -42,13 +85,17 @@ impl Port {
         self.cold.counters.per_packet[priority.index()].marked_packets += 1;
     }
 
-    /// Counts a packet that is being sent under its priority. The port's totals must include it.
+    /// Counts a packet that is being sent, in all and under its priority.
     ///
     /// Most packets of a port are on one priority. So that they need not touch the cold state, only
     /// the others are counted, and that priority's traffic is what remains of the port's totals.
     #[inline(always)]
     pub(super) fn count_sent(&mut self, priority: Priority, on_wire: Bytes) {
+        add_with_carry!(self.sent_packets, 1, 1 << u16::BITS);
+        // At 800 Gb/s this count would overflow after five years, so it is not checked.
+        self.traffic.sent_bytes += on_wire.0;
         if priority != self.usual_priority {
+            cold_path();
             let traffic = &mut self.cold.counters.per_packet[priority.index()].traffic;
             traffic.sent_packets += 1;
             traffic.sent_bytes.0 += on_wire.0;
@@ -61,7 +108,10 @@ impl Port {
     /// Counts a packet that has arrived, in the same way as [`Self::count_sent`] does.
     #[inline(always)]
     pub(super) fn count_received(&mut self, priority: Priority, on_wire: Bytes) {
+        add_with_carry!(self.received_packets, 1, 1 << u16::BITS);
+        add_with_carry!(self.received_bytes, on_wire.0 as u32, Bytes(1 << u32::BITS));
         if priority != self.usual_priority {
+            cold_path();
             let traffic = &mut self.cold.counters.per_packet[priority.index()].traffic;
             traffic.received_packets += 1;
             traffic.received_bytes.0 += on_wire.0;
@@ -88,7 +138,7 @@ impl Port {
         if priority != self.usual_priority {
             return counted(priority);
         }
-        let mut rest = self.traffic;
+        let mut rest = self.traffic();
         for other in PrioritySet::ALL.without(PrioritySet::only(priority)).iter().map(counted) {
             rest.sent_packets -= other.sent_packets;
             rest.sent_bytes -= other.sent_bytes;

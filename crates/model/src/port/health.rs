@@ -21,6 +21,9 @@ pub(super) struct Health {
     storms: u32,
     /// How often the link has gone down.
     pub outages: u32,
+    /// A packet or control frame that arrives before this time was on its way while the link was
+    /// down. It is lost, unless it was already in this node's pipeline when the link failed.
+    intact_from: Time,
     /// The packets that arrive until this time had left the cable when the link last went down.
     pipeline_drains_at: Time,
     /// Whether the watchdog has cut off the peer. Only PFC and control frames then cross the link.
@@ -54,8 +57,9 @@ impl Port {
 
     /// Whether the link was up all the while that a packet or control frame that arrives `now` was
     /// on its way.
+    #[inline(always)]
     pub fn is_arrival_intact(&self, now: Time) -> bool {
-        now >= self.intact_from
+        !self.has_had_outage || now >= self.cold.health.intact_from
     }
 
     /// Whether a packet that arrives `now` was already in this node's pipeline when its link went
@@ -111,8 +115,8 @@ impl Port {
         match (was_up, self.is_up()) {
             (true, false) => self.go_down(cx),
             (false, true) => {
-                let link = cx.fabric.topology.incoming(cx.node, self.id);
-                self.intact_from = cx.now + cx.fabric.latency().fixed(link);
+                let link = cx.fabric.topology.incoming(cx.node, self.cold.id);
+                self.cold.health.intact_from = cx.now + cx.fabric.latency().fixed(link);
                 self.cold.health.awaiting_first_pfc = self.pausable(cx);
                 self.send_control(Control::Hello { is_answer: false });
             }
@@ -227,11 +231,12 @@ impl Port {
     fn go_down(&mut self, cx: &mut Context<'_>) {
         self.end_all_pauses(cx);
         if self.is_arrival_intact(cx.now) && !self.cold.health.is_cut_off {
-            let link = cx.fabric.topology.incoming(cx.node, self.id);
+            let link = cx.fabric.topology.incoming(cx.node, self.cold.id);
             self.cold.health.pipeline_drains_at =
                 cx.now + cx.fabric.settings.receive_pipeline(link);
         }
-        self.intact_from = Time::NEVER;
+        self.has_had_outage = true;
+        self.cold.health.intact_from = Time::NEVER;
         self.has_control_frames = false;
         let cold = &mut *self.cold;
         cold.health.outages += 1;

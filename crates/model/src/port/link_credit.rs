@@ -208,7 +208,7 @@ impl Port {
 impl Port {
     /// The sizes of credits on this port's link.
     pub fn credit_sizes(&self, cx: &Context<'_>) -> LinkCreditSizes {
-        LinkCreditSizes::at(cx.node, self.id, cx.fabric)
+        LinkCreditSizes::at(cx.node, self.cold.id, cx.fabric)
     }
 
     /// Whether the peer may still send on a credit. Until it has returned that, an XON could let in
@@ -293,7 +293,7 @@ impl Port {
 
     /// When the last packet will have arrived that the peer sent before it obeyed the XOFF.
     fn quiet_from(&self, priority: Priority, cx: &Context<'_>) -> Option<Time> {
-        let link = cx.fabric.topology.incoming(cx.node, self.id);
+        let link = cx.fabric.topology.incoming(cx.node, self.cold.id);
         let round_trip = round_trip_of_pause(link, &cx.fabric.settings, cx.fabric.largest_frame());
         self.xoff_sent_at(priority).map(|xoff_sent_at| xoff_sent_at + round_trip)
     }

@@ -15,6 +15,7 @@ mod watchdog;
 mod wfq;
 
 use std::collections::VecDeque;
+use std::hint::cold_path;
 use std::num::NonZeroU16;
 
 use serde::{Deserialize, Serialize};
@@ -26,20 +27,20 @@ use crate::control::Control;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, PrioritySet};
 use crate::packet::{Arrival, Frame, Packet};
-use crate::record::{DropCause, PortTotals, PortTraffic};
+use crate::record::{DropCause, PortTotals};
 use crate::timer_queue::TimerQueue;
 use crate::topology::Attachment;
 use crate::units::{ByteTime, Bytes, Duration, Time};
 
-/// The transmitter, the scheduler and the flow control of one end of a link.
+/// The transmitter, the scheduler and the flow control of one end of a link. What an ordinary packet
+/// needs of it fills one cache line.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(align(64))]
 pub(crate) struct Port {
-    id: PortId,
     peer: NodeId,
     peer_port: PortId,
     /// The time from when a packet has been serialised until the peer acts on it.
     delay: Duration,
-    byte_time: ByteTime,
     /// The time for one byte in whole picoseconds, if that is exact, so that a frame can be timed
     /// with one multiplication.
     exact_byte_time: Option<NonZeroU16>,
@@ -50,6 +51,9 @@ pub(crate) struct Port {
     is_wake_set: bool,
     /// The priorities that have something to send.
     pub backlog: PrioritySet,
+    /// Whether the device has ever queued something that goes before all priorities. Until then it
+    /// need not look at those queues.
+    pub has_used_bypass: bool,
     /// The priorities that may not be sent now, because they are paused, the link is down or the
     /// node is frozen.
     blocked: PrioritySet,
@@ -63,15 +67,14 @@ pub(crate) struct Port {
     urgent: PrioritySet,
     /// Whether a PFC frame, a control frame or an urgent packet is waiting to be sent.
     has_control_frames: bool,
-    /// A packet or control frame that arrives before this time was on its way while the link was
-    /// down. It is lost, unless it was already in this node's pipeline when the link failed.
-    intact_from: Time,
+    /// Whether the link has ever been down. Until then every arrival is intact.
+    has_had_outage: bool,
     /// Whether the packet that is about to be sent was chosen over another priority, and must be
     /// charged to the weighted scheduler or to the shaper of trimmed packets.
     is_contended: bool,
     /// The priority that has had the most packets, whose packets are counted only in `traffic`.
     usual_priority: Priority,
-    traffic: PortTraffic,
+    traffic: counters::TrafficCounters,
     /// State that few packets need. It is boxed so that the rest of the port fits in fewer cache
     /// lines.
     cold: Box<ColdState>,
@@ -80,6 +83,8 @@ pub(crate) struct Port {
 /// The part of a [`Port`] that an ordinary packet does not touch.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 struct ColdState {
+    id: PortId,
+    byte_time: ByteTime,
     has_host: bool,
     /// The priorities for which the next PFC frame must tell the peer XOFF or XON.
     pfc_to_send: PrioritySet,
@@ -99,13 +104,12 @@ impl Port {
         let topology = &fabric.topology;
         let back = topology.ports(attachment.peer)[attachment.peer_port.index()];
         let has_host = topology.is_host(attachment.peer) || topology.is_host(back.peer);
+        let byte_time = attachment.cable.rate.byte_time();
         Self {
-            id,
             peer: attachment.peer,
             peer_port: attachment.peer_port,
             delay: fabric.latency().fixed(topology.incoming(attachment.peer, attachment.peer_port)),
-            byte_time: attachment.cable.rate.byte_time(),
-            exact_byte_time: (attachment.cable.rate.byte_time().whole_picos())
+            exact_byte_time: (byte_time.whole_picos())
                 .filter(|_| fabric.settings.packet.clock_tick.is_none()),
             free_at: Time::ZERO,
             is_wake_set: false,
@@ -115,24 +119,21 @@ impl Port {
             pausing: PrioritySet::EMPTY,
             urgent: PrioritySet::EMPTY,
             has_control_frames: false,
-            intact_from: Time::ZERO,
+            has_had_outage: false,
+            has_used_bypass: false,
             is_contended: false,
             usual_priority: Priority::ROCE,
-            traffic: PortTraffic::default(),
-            cold: Box::new(ColdState { has_host, ..ColdState::default() }),
+            traffic: counters::TrafficCounters::default(),
+            cold: Box::new(ColdState { id, byte_time, has_host, ..ColdState::default() }),
         }
     }
 
     pub fn id(&self) -> PortId {
-        self.id
+        self.cold.id
     }
 
     pub fn free_at(&self) -> Time {
         self.free_at
-    }
-
-    pub fn traffic(&self) -> &PortTraffic {
-        &self.traffic
     }
 
     /// Whether a frame could start now without overtaking one that is waiting for the port's timer.
@@ -209,11 +210,16 @@ impl Port {
     /// rest share the link by weight. Trimmed packets are strict only within their shaper's limit.
     #[inline(always)]
     pub fn choose(&mut self, cx: &Context<'_>) -> Option<Priority> {
-        let mut ready = self.backlog.without(self.blocked);
+        let ready = self.backlog.without(self.blocked);
         if !ready.has_several() {
             self.is_contended = false;
             return ready.highest();
         }
+        self.choose_among(ready, cx)
+    }
+
+    #[inline(never)]
+    fn choose_among(&mut self, mut ready: PrioritySet, cx: &Context<'_>) -> Option<Priority> {
         let shaped = cx.fabric.settings.strict_trimmed_priority();
         if let Some(shaped) = shaped
             && self.cold.header_shaper.must_yield(cx)
@@ -232,7 +238,7 @@ impl Port {
         let sizes = &cx.fabric.settings.packet;
         match self.exact_byte_time {
             Some(picos) => Duration::from_picos(sizes.on_wire(frame).0 * u64::from(picos.get())),
-            None => sizes.time_on_link(frame, self.byte_time),
+            None => sizes.time_on_link(frame, self.cold.byte_time),
         }
     }
 
@@ -240,22 +246,21 @@ impl Port {
     #[inline(always)]
     pub fn transmit(&mut self, packet: Box<Packet>, cx: &mut Context<'_>) {
         let on_wire = cx.fabric.settings.packet.on_wire(packet.frame());
-        self.traffic.sent_packets += 1;
-        // At 800 Gb/s a count of traffic would overflow after five years, so it is not checked.
-        self.traffic.sent_bytes.0 += on_wire.0;
         self.count_sent(packet.priority, on_wire);
-        if std::mem::take(&mut self.is_contended) {
+        if self.is_contended {
             self.charge_scheduler(&packet, on_wire, cx);
         }
-        if self.urgent.contains(packet.priority) {
+        if !self.urgent.is_empty() && self.urgent.contains(packet.priority) {
+            cold_path();
             self.spend_credit(packet.priority, on_wire);
         }
         self.put_on_link(packet.frame(), Frame::Packet(packet), self.delay, cx);
     }
 
     /// Charges the priority of `packet` for having been chosen over another.
-    #[inline(never)]
+    #[cold]
     fn charge_scheduler(&mut self, packet: &Packet, on_wire: Bytes, cx: &Context<'_>) {
+        self.is_contended = false;
         let settings = &cx.fabric.settings;
         if settings.strict_trimmed_priority() == Some(packet.priority) {
             let on_link = self.time_for(packet.frame(), cx);
@@ -272,12 +277,10 @@ impl Port {
     pub fn accept_packet(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
         let is_link_working = self.is_arrival_intact(cx.now) && self.is_usable();
         if !is_link_working && !self.was_in_pipeline_at_outage(cx.now) {
-            cx.record_drop(self.id, packet, DropCause::CrashedOrCut);
+            cx.record_drop(self.cold.id, packet, DropCause::CrashedOrCut);
             return false;
         }
         let on_wire = cx.fabric.settings.packet.on_wire(packet.frame());
-        self.traffic.received_packets += 1;
-        self.traffic.received_bytes.0 += on_wire.0;
         self.count_received(packet.priority, on_wire);
         true
     }
@@ -287,7 +290,7 @@ impl Port {
     pub fn finish(&mut self, cx: &mut Context<'_>) -> PortTotals {
         self.end_all_pauses(cx);
         PortTotals {
-            traffic: self.traffic,
+            traffic: self.traffic(),
             pause_frames_sent: self.cold.pfc.pause_frames_sent,
             paused: self.cold.pfc.total_paused,
             by_priority: self.totals_by_priority(cx),
@@ -303,5 +306,13 @@ impl Port {
         self.free_at = cx.now + self.time_for(size, cx);
         let at = self.free_at + delay;
         cx.out.arrivals.push(Arrival { at, node: self.peer, port: self.peer_port, frame });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn a_port_fills_one_cache_line() {
+        assert_eq!(size_of::<super::Port>(), 64);
     }
 }

@@ -47,7 +47,11 @@ impl Port {
     /// See [`crate::Node::pauses_under_way`].
     pub fn pauses_under_way(&self) -> impl Iterator<Item = PauseUnderWay> {
         PrioritySet::ALL.iter().filter_map(|priority| {
-            Some(PauseUnderWay { port: self.id, priority, since: self.paused_since(priority)? })
+            Some(PauseUnderWay {
+                port: self.cold.id,
+                priority,
+                since: self.paused_since(priority)?,
+            })
         })
     }
 
@@ -87,7 +91,7 @@ impl Port {
         for priority in pfc_to_send.iter() {
             self.counters(priority).pfc_frames_sent += 1;
         }
-        if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.byte_time) {
+        if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.cold.byte_time) {
             for priority in frame.pause.iter() {
                 let at = cx.now + hold.scaled(0.5);
                 self.cold.pfc.refresh_at[priority.index()] = at;
@@ -95,7 +99,7 @@ impl Port {
             }
         }
         self.note_pfc_sent(frame, timers, cx);
-        let link = cx.fabric.topology.outgoing(cx.node, self.id);
+        let link = cx.fabric.topology.outgoing(cx.node, self.cold.id);
         let delay = cx.fabric.latency().fixed_for_pfc(link);
         self.put_on_link(cx.fabric.settings.packet.pause, Frame::Pfc(Box::new(frame)), delay, cx);
     }
@@ -110,7 +114,8 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
         cx: &Context<'_>,
     ) {
-        let (latency, link) = (cx.fabric.latency(), cx.fabric.topology.incoming(cx.node, self.id));
+        let (latency, link) =
+            (cx.fabric.latency(), cx.fabric.topology.incoming(cx.node, self.cold.id));
         // `intact_from` is in terms of packets, so ask when one sent with this frame would arrive.
         if !self.is_arrival_intact(cx.now + (latency.fixed(link) - latency.fixed_for_pfc(link))) {
             return;
@@ -179,7 +184,7 @@ impl Port {
             self.request_credit(priority);
         }
         self.begin_pause(priority, timers, cx);
-        if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.byte_time) {
+        if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.cold.byte_time) {
             self.cold.pfc.expires_at[priority.index()] = cx.now + hold;
             self.set_timer(cx.now + hold, priority, Action::Expire, timers);
         }
@@ -227,7 +232,7 @@ impl Port {
             self.note_pause_end(priority, since, cx);
             self.cold.pfc.total_paused += cx.now - since;
             self.counters(priority).paused += cx.now - since;
-            cx.record(Event::PauseEnded { port: self.id, priority, since });
+            cx.record(Event::PauseEnded { port: self.cold.id, priority, since });
         }
     }
 }

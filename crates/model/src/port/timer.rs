@@ -71,6 +71,6 @@ impl Port {
         timers: &mut TimerQueue<PfcTimer>,
     ) {
         let outages = self.cold.health.outages;
-        timers.add(at, PfcTimer { port: self.id, priority, action, outages });
+        timers.add(at, PfcTimer { port: self.cold.id, priority, action, outages });
     }
 }

@@ -88,12 +88,20 @@ impl PauseTimes {
 impl Port {
     /// Describes this port and its pause for a report, if `priority` is paused.
     fn as_paused(&self, priority: Priority, cx: &Context<'_>) -> Option<PausedPort> {
-        self.paused_since(priority).map(|since| PausedPort { node: cx.node, port: self.id, since })
+        self.paused_since(priority).map(|since| PausedPort {
+            node: cx.node,
+            port: self.cold.id,
+            since,
+        })
     }
 
     /// Describes this port for a PFC probe, if `priority` is waiting for an XON.
     pub fn as_waiting(&self, priority: Priority, cx: &Context<'_>) -> Option<PausedPort> {
-        self.waiting_since(priority).map(|since| PausedPort { node: cx.node, port: self.id, since })
+        self.waiting_since(priority).map(|since| PausedPort {
+            node: cx.node,
+            port: self.cold.id,
+            since,
+        })
     }
 
     /// Since when `priority` has been waiting for an XON. A link credit ends a pause, but not this wait.
@@ -193,7 +201,7 @@ impl Port {
         since: Time,
         cx: &mut Context<'_>,
     ) {
-        cx.record(Event::WatchdogActed { step, port: self.id, priority, since });
+        cx.record(Event::WatchdogActed { step, port: self.cold.id, priority, since });
     }
 
     /// Records that the watchdog lets the peer send, although this port has no room for it.
@@ -486,7 +494,7 @@ impl Port {
         let since = self.cold.watchdog.keepalives_stopped_at?;
         let is_overdue = cx.now - since >= cx.fabric.settings.watchdog.hold_time();
         (is_overdue && self.is_usable()).then(|| {
-            self.cut_off(PausedPort { node: cx.node, port: self.id, since }, priority, cx);
+            self.cut_off(PausedPort { node: cx.node, port: self.cold.id, since }, priority, cx);
             WatchdogRequest::CutOff
         })
     }

@@ -251,13 +251,17 @@ impl Scheme for Dcqcn {
     }
 
     fn on_sent(&self, state: &mut State, path: &Path, _: Time, bytes: Bytes) {
-        if state.increase_at != Time::NEVER && self.increase_bytes > Bytes::ZERO {
+        if !self.ignores_sent(state) {
             state.sent_since_increase += bytes;
             if state.sent_since_increase >= self.increase_bytes {
                 state.sent_since_increase = Bytes::ZERO;
                 self.increase(state, path);
             }
         }
+    }
+
+    fn ignores_sent(&self, state: &State) -> bool {
+        state.increase_at == Time::NEVER || self.increase_bytes == Bytes::ZERO
     }
 
     fn on_tick(&self, state: &mut State, path: &Path, now: Time) {

@@ -39,7 +39,9 @@ impl Default for Hpcc {
 }
 
 /// The state that HPCC keeps for each QP.
+// The hops come last, so that a short path touches only the first cache lines.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub struct State {
     window: Window,
     /// The paper's U, the smoothed utilisation, and L, the previous ACK's telemetry.
@@ -155,6 +157,10 @@ impl Scheme for Hpcc {
 
     fn on_trim(&self, state: &mut State, path: &Path, _: Time, trim: &Trim) {
         state.window.on_trim(self.min_rate, path, trim);
+    }
+
+    fn ignores_sent(&self, _: &Self::State) -> bool {
+        true
     }
 
     fn send_limits(&self, state: &State, path: &Path) -> SendLimits {

@@ -65,6 +65,12 @@ pub trait Scheme {
     /// Called when a packet has been sent, which took `bytes` of the congestion window.
     fn on_sent(&self, state: &mut Self::State, path: &Path, now: Time, bytes: Bytes) {}
 
+    /// Returns whether [`Self::on_sent`] would do nothing in this `state`. The NIC then leaves out
+    /// those calls until the next event of another kind. This affects only speed.
+    fn ignores_sent(&self, state: &Self::State) -> bool {
+        false
+    }
+
     /// Called when a NAK or a retransmission timeout shows that a packet was lost.
     fn on_loss(&self, state: &mut Self::State, path: &Path, now: Time) {}
 

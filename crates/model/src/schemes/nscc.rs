@@ -342,6 +342,10 @@ impl Scheme for Nscc {
         }
     }
 
+    fn ignores_sent(&self, _: &Self::State) -> bool {
+        true
+    }
+
     fn send_limits(&self, state: &State, path: &Path) -> SendLimits {
         // NSCC sends only a packet that fits in the window whole.
         let window = state.window - path.packet.as_f64() + 1.0;

@@ -6,12 +6,14 @@ use serde::{Deserialize, Serialize};
 use crate::telemetry::{Hop, Telemetry};
 use crate::units::Duration;
 
+/// The hops come last, so that a short path touches only the first cache lines.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C)]
 pub(super) struct PathLoad {
     smoothed: f64,
-    previous: Telemetry,
     /// Whether the previous ACK was the first on its path.
     has_changed_path: bool,
+    previous: Telemetry,
 }
 
 impl PathLoad {

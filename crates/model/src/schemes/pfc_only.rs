@@ -33,6 +33,10 @@ impl Scheme for PfcOnly {
 
     fn start(&self, _: &Path) {}
 
+    fn ignores_sent(&self, _: &Self::State) -> bool {
+        true
+    }
+
     fn send_limits(&self, (): &(), path: &Path) -> SendLimits {
         SendLimits::paced(path.line_rate)
     }

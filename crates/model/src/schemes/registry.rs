@@ -164,6 +164,17 @@ macro_rules! register {
                 }
             }
 
+            /// See [`Scheme::ignores_sent`].
+            #[inline(always)]
+            pub(crate) fn ignores_sent(&self, state: &AnyState) -> bool {
+                match (self, state) {
+                    $((Self::$scheme(scheme), AnyState::$scheme(state)) => {
+                        scheme.ignores_sent(state)
+                    })*
+                    _ => false,
+                }
+            }
+
             /// Passes `event` to the scheme, and returns the QP's new send limits.
             ///
             /// # Panics

@@ -40,16 +40,7 @@ impl EcnAndInt {
     /// arrival instead would add the packet's time in the queue to the control loop's delay. Returns
     /// whether it marked the packet.
     #[inline(always)]
-    pub fn mark(
-        &self,
-        packet: &mut Packet,
-        depth: Bytes,
-        random: &mut Random,
-        cx: &Context<'_>,
-    ) -> bool {
-        if depth <= cx.fabric.ecn.lowest_kmin {
-            return false;
-        }
+    pub fn mark(&self, packet: &mut Packet, depth: Bytes, random: &mut Random) -> bool {
         let Some(ecn) = &self.cold.ecn else { return false };
         if depth <= ecn.kmin || packet.kind != Kind::Data {
             return false;

@@ -23,19 +23,19 @@ impl Switch {
         while let Some(change) = self.changes.take_due(cx.now) {
             match change {
                 FaultEvent::LinkDown(port) | FaultEvent::LinkUp(port) => {
-                    self.ports[port.index()].link.apply_change(change, &mut self.pfc_timers, cx)
+                    self.ports[port.index()].apply_change(change, &mut self.pfc_timers, cx)
                 }
                 // A crash also takes all links down, which empties every queue, so only the routes
                 // and the pipeline are left to reset.
                 FaultEvent::Crash => {
                     self.router.crash();
                     for port in &mut self.ports {
-                        port.link.lose_pipeline();
+                        port.lose_pipeline();
                     }
                 }
                 _ => {
                     for port in &mut self.ports {
-                        port.link.apply_change(change, &mut self.pfc_timers, cx);
+                        port.apply_change(change, &mut self.pfc_timers, cx);
                     }
                 }
             }
@@ -52,7 +52,7 @@ impl Switch {
 
     /// Handles a control frame: first the port does its part, and then the switch does the rest.
     pub(super) fn receive_control(&mut self, port: PortId, control: Control, cx: &mut Context<'_>) {
-        let link = &mut self.ports[port.index()].link;
+        let link = &mut self.ports[port.index()];
         if !link.is_arrival_intact(cx.now) {
             return;
         }
@@ -92,7 +92,7 @@ impl Switch {
         let topology = &cx.fabric.topology;
         let peers = |is_usable| {
             let links = topology.ports(cx.node).iter().zip(&self.ports);
-            links.filter(move |(_, port)| port.link.is_usable() == is_usable).map(|(to, _)| to.peer)
+            links.filter(move |(_, port)| port.is_usable() == is_usable).map(|(to, _)| to.peer)
         };
         let mut lost: Vec<NodeId> =
             peers(false).filter(|&peer| topology.is_routing_node(peer)).collect();
@@ -111,7 +111,7 @@ impl Switch {
             return;
         }
         for port in self.port_ids() {
-            let link = &mut self.ports[port.index()].link;
+            let link = &mut self.ports[port.index()];
             if link.joins_switches() {
                 link.send_control(Control::Lsa(lsa.clone()));
                 self.serve(port, cx);
@@ -132,7 +132,7 @@ impl Switch {
             Priority::ESCAPE => self.router.escape_ports_to(packet.dst, cx),
             _ => self.router.ports_to(packet.dst, topology),
         });
-        let link = |port: &PortId| &self.ports[port.index()].link;
+        let link = |port: &PortId| &self.ports[port.index()];
         let mut usable: SmallVec<[PortId; 64]> =
             listed.iter().copied().filter(|port| link(port).is_usable()).collect();
         let is_last_hop =
@@ -183,7 +183,7 @@ impl Switch {
     /// queue's limit.
     pub(super) fn take_all(&mut self, queue: QueueId, cx: &mut Context<'_>) -> Vec<QueuedPacket> {
         let (port, priority) = queue;
-        self.ports[port.index()].link.backlog.remove(priority);
+        self.ports[port.index()].backlog.remove(priority);
         while let Some((ingress, size)) = self.queues.move_within_limit(queue, Bytes::MAX_INPUT) {
             self.buffer.move_within_limit((ingress, priority), size, &cx.fabric.settings.switch);
         }

@@ -44,10 +44,10 @@ impl Switch {
 
     #[inline(never)]
     fn check_counters(&mut self, fabric: &Fabric) -> Checked {
-        let link = |(port, _): PortPriority| &self.ports[port.index()].link;
+        let link = |(port, _): PortPriority| &self.ports[port.index()];
         let has_backlog = |queue: QueueId| link(queue).backlog.contains(queue.1);
         let queued = self.queues.check_counters(fabric, has_backlog)?;
-        self.buffer.check_pgs(fabric, &queued, |port| &self.ports[port.index()].link)
+        self.buffer.check_pgs(fabric, &queued, |port| &self.ports[port.index()])
     }
 
     /// Checks that the switch's tables fit its ports, and that its timers are in order.
@@ -72,7 +72,7 @@ impl Switch {
                 && self.changes.is_consistent(),
             "its timers are out of order"
         );
-        let timed_ports = self.wakes.iter().chain(self.pfc_timers.iter().map(|timer| &timer.port));
+        let timed_ports = self.wakes.iter().chain(self.pfc_timers.iter().map(|timer| timer.port));
         for port in timed_ports {
             invariant!(port.index() < ports, "it has a timer for a port that does not exist");
         }
@@ -112,7 +112,7 @@ impl Switch {
                 }
             }
             invariant!(
-                self.ports[queue.0.index()].link.expedited(queue.1) == expedited_on_wire,
+                self.ports[queue.0.index()].expedited(queue.1) == expedited_on_wire,
                 "the port of {} is wrong about how much of its queue is expedited",
                 named(queue)
             );

@@ -41,7 +41,7 @@ use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
 use crate::random::Random;
 use crate::record::{Blockage, Event};
-use crate::timer_queue::TimerQueue;
+use crate::timer_queue::{IdTimers, TimerQueue};
 use crate::units::{Bytes, Time};
 use buffer::SharedBuffer;
 use ecn_and_int::EcnAndInt;
@@ -57,7 +57,9 @@ use trimming::Trimmer;
 /// The whole state of one switch.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Switch {
-    ports: Vec<SwitchPort>,
+    ports: Vec<Port>,
+    /// These are apart from `ports`, because most packets need neither a mark nor telemetry.
+    ecn_and_int: Vec<EcnAndInt>,
     router: Router,
     load_balancer: LoadBalancer,
     buffer: SharedBuffer,
@@ -66,7 +68,7 @@ pub(crate) struct Switch {
     /// Present only if the run records its paths.
     path_log: Option<Box<PathLog>>,
     random: Random,
-    wakes: TimerQueue<PortId>,
+    wakes: IdTimers<PortId>,
     pfc_timers: TimerQueue<PfcTimer>,
     changes: TimerQueue<FaultEvent>,
     probe_cache: watchdog::ProbeCache,
@@ -80,32 +82,23 @@ pub(crate) struct Switch {
     recent_priority: Priority,
 }
 
-/// One port of a switch. It is aligned and sized to take two cache lines.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[repr(align(64))]
-struct SwitchPort {
-    link: Port,
-    ecn_and_int: EcnAndInt,
-    /// When the present burst began: the arrival of the first bit of the last packet that found
-    /// this port idle.
-    busy_since: Time,
-}
-
 impl Switch {
     pub fn links(&self) -> impl Iterator<Item = &Port> {
-        self.ports.iter().map(|port| &port.link)
+        self.ports.iter()
     }
 
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let attachments = fabric.topology.ports(id);
-        let ports = (0..).map(PortId).zip(attachments).map(|(port, attachment)| SwitchPort {
-            link: Port::new(port, attachment, fabric),
-            ecn_and_int: EcnAndInt::new(attachment.cable.rate, attachment.peer, fabric),
-            busy_since: Time::ZERO,
-        });
+        let ports = (0..)
+            .map(PortId)
+            .zip(attachments)
+            .map(|(port, attachment)| Port::new(port, attachment, fabric));
+        let ecn_and_int =
+            attachments.iter().map(|it| EcnAndInt::new(it.cable.rate, it.peer, fabric));
         let (key, random) = crate::ecmp::key_of(id, fabric.seed);
         Self {
             ports: ports.collect(),
+            ecn_and_int: ecn_and_int.collect(),
             router: Router::new(id, &fabric.topology, fabric.seed),
             load_balancer: LoadBalancer::new(fabric, id, key),
             buffer: SharedBuffer::new(fabric, id),
@@ -113,7 +106,7 @@ impl Switch {
             queue_monitor: QueueMonitor::new(attachments.len()),
             path_log: PathLog::new(fabric, id),
             random,
-            wakes: TimerQueue::default(),
+            wakes: IdTimers::default(),
             pfc_timers: TimerQueue::default(),
             changes: fault::changes(&fabric.faults, id, &fabric.topology),
             probe_cache: watchdog::ProbeCache::default(),
@@ -138,11 +131,20 @@ impl Switch {
         self.queues.prefetch(self.recent_priority);
         crate::prefetch(&self.ports[..]);
         self.router.prefetch_for(arrivals);
-        self.wakes.iter().for_each(|&port| self.queues.prefetch_head((port, self.recent_priority)));
+        self.wakes.iter().for_each(|port| self.queues.prefetch_head((port, self.recent_priority)));
         if arrivals > self.ports.len() {
             self.buffer.prefetch(self.recent_priority);
             self.queue_monitor.prefetch(self.recent_priority);
         }
+    }
+
+    /// Notes when a burst begins at `egress`, in order to report how fast a queue reached its limit.
+    #[inline(always)]
+    fn time_burst(&mut self, ingress: PortId, egress: PortId, packet: &Packet, cx: &Context<'_>) {
+        let first_bit = cx.now - self.ports[ingress.index()].time_for(packet.frame(), cx);
+        let port = &self.ports[egress.index()];
+        let begins_burst = (port.free_at() < cx.now) & port.backlog.is_empty();
+        self.queue_monitor.observe_arrival(egress, first_bit, begins_burst);
     }
 
     /// Admits a packet to the buffer and queues it, or drops it. This may pause the ingress port's
@@ -162,7 +164,7 @@ impl Switch {
         let is_full = settings.queue_limit.is_some_and(|limit| depth + size > limit)
             && priority != Priority::ESCAPE;
         if is_full {
-            self.queue_monitor.observe_full(egress, self.ports[egress.index()].busy_since, cx.now);
+            self.queue_monitor.observe_full(egress, cx.now);
         }
 
         let is_lossless = cx.is_lossless(priority);
@@ -189,7 +191,7 @@ impl Switch {
             && (self.buffer.must_pause(pg, settings)
                 || (!is_admitted && self.buffer.must_pause_after_drop(pg)))
         {
-            self.ports[ingress.index()].link.set_pausing(priority, true);
+            self.ports[ingress.index()].set_pausing(priority, true);
             self.serve(ingress, cx);
         }
     }
@@ -205,7 +207,7 @@ impl Switch {
         self.queues.push(queue, queued, is_over_limit);
         self.recent_priority = queue.1;
         self.queue_monitor.observe(queue, self.queues.bytes(queue), cx);
-        self.ports[queue.0.index()].link.backlog.insert(queue.1);
+        self.ports[queue.0.index()].backlog.insert(queue.1);
     }
 
     #[inline(always)]
@@ -220,7 +222,7 @@ impl Switch {
 
     /// Starts the port's next frame if the port is idle, and sets a timer for the one after that.
     fn serve(&mut self, port: PortId, cx: &mut Context<'_>) {
-        let link = &mut self.ports[port.index()].link;
+        let link = &mut self.ports[port.index()];
         if link.is_idle(cx.now)
             && !link.send_control_frame(&mut self.pfc_timers, cx)
             && let Some(priority) = link.choose(cx)
@@ -233,7 +235,7 @@ impl Switch {
     /// Sets a timer for the end of the port's present frame, if another is waiting.
     #[inline(always)]
     fn wake_for_work(&mut self, port: PortId) {
-        let link = &mut self.ports[port.index()].link;
+        let link = &mut self.ports[port.index()];
         if link.has_work()
             && let Some(at) = link.set_wake()
         {
@@ -249,7 +251,7 @@ impl Switch {
         let QueuedPacket { packet, ingress, charged_to, size, .. } = self.pop(queue, cx);
         let depth = self.queues.bytes(queue);
         if depth == Bytes::ZERO {
-            self.ports[egress.index()].link.backlog.remove(priority);
+            self.ports[egress.index()].backlog.remove(priority);
         } else {
             self.queues.prefetch_head(queue);
         }
@@ -281,13 +283,22 @@ impl Switch {
         depth: Bytes,
         cx: &mut Context<'_>,
     ) {
-        let SwitchPort { link, ecn_and_int, .. } = &mut self.ports[egress.index()];
-        if ecn_and_int.mark(&mut packet, depth, &mut self.random, cx) {
+        let link = &mut self.ports[egress.index()];
+        if depth > cx.fabric.ecn.lowest_kmin
+            && self.ecn_and_int[egress.index()].mark(&mut packet, depth, &mut self.random)
+        {
             link.count_marked(packet.priority);
         }
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
-            let sent = link.traffic().sent_bytes;
-            ecn_and_int.stamp(&mut packet, egress, sent, depth, &mut self.random, cx);
+            let sent = link.sent_bytes();
+            self.ecn_and_int[egress.index()].stamp(
+                &mut packet,
+                egress,
+                sent,
+                depth,
+                &mut self.random,
+                cx,
+            );
         }
         self.transmissions += u64::from(!packet.kind.is_control());
         if packet.priority == Priority::ESCAPE && !link.joins_switches() {
@@ -300,7 +311,7 @@ impl Switch {
     /// was just freed may allow a link credit.
     #[inline(always)]
     fn resume_if_drained(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
-        let link = &mut self.ports[port.index()].link;
+        let link = &mut self.ports[port.index()];
         if !link.is_pausing(priority) {
             return;
         }
@@ -321,7 +332,7 @@ impl Switch {
         for egress in self.links().flat_map(Port::pauses_under_way) {
             let waiting = self.queues.iter((egress.port, egress.priority)).map(|it| it.ingress);
             for ingress in waiting.collect::<BTreeSet<_>>() {
-                if self.ports[ingress.index()].link.is_pausing(egress.priority) {
+                if self.ports[ingress.index()].is_pausing(egress.priority) {
                     blockages.push(Blockage { ingress, egress });
                 }
             }
@@ -335,7 +346,7 @@ impl Device for Switch {
         match frame {
             Frame::Packet(packet) => _ = self.receive_packet(port, packet, cx),
             Frame::Pfc(frame) => {
-                self.ports[port.index()].link.receive_pfc(*frame, &mut self.pfc_timers, cx);
+                self.ports[port.index()].receive_pfc(*frame, &mut self.pfc_timers, cx);
             }
             Frame::Control(control) => self.receive_control(port, *control, cx),
             Frame::OutOfBand(_) => unreachable!("out-of-band events pass only between hosts"),
@@ -349,20 +360,16 @@ impl Device for Switch {
         mut packet: Box<Packet>,
         cx: &mut Context<'_>,
     ) -> Timers {
-        let link = &mut self.ports[ingress.index()].link;
+        let link = &mut self.ports[ingress.index()];
         if !link.accept_packet(&packet, cx) {
             return Timers::Unchanged;
         }
-        // The first bit's time is needed only to report how fast a queue reached its limit, so it
-        // is not worked out if there is no limit.
-        let is_timed = cx.fabric.settings.switch.queue_limit.is_some();
-        let first_bit = if is_timed { cx.now - link.time_for(packet.frame(), cx) } else { cx.now };
         packet.ttl = packet.ttl.saturating_sub(1);
 
         let candidates = self.router.ports_to(packet.dst, &cx.fabric.topology);
         let state = || EgressState { ports: &self.ports, queues: &self.queues };
         let mut egress = self.load_balancer.pick(&packet, candidates, state, cx);
-        let is_refused = !self.ports[egress.index()].link.accepts(packet.priority);
+        let is_refused = !self.ports[egress.index()].accepts(packet.priority);
         if is_refused || packet.priority == Priority::ESCAPE || packet.ttl == 0 {
             match self.route_slow_path(&packet, cx) {
                 Ok(port) => egress = port,
@@ -382,10 +389,11 @@ impl Device for Switch {
             return Timers::MayHaveChanged;
         }
 
-        let port = &mut self.ports[egress.index()];
-        let begins_burst = (port.link.free_at() < cx.now) & port.link.backlog.is_empty();
-        port.busy_since = std::hint::select_unpredictable(begins_burst, first_bit, port.busy_since);
-        if port.link.is_idle(cx.now) && !port.link.is_blocked(packet.priority) {
+        if cx.fabric.settings.switch.queue_limit.is_some() {
+            self.time_burst(ingress, egress, &packet, cx);
+        }
+        let port = &self.ports[egress.index()];
+        if port.is_idle(cx.now) && !port.is_blocked(packet.priority) {
             self.transmit(egress, packet, Bytes::ZERO, cx);
             Timers::Unchanged
         } else {
@@ -406,7 +414,7 @@ impl Device for Switch {
         if self.changes.next_time() <= cx.now {
             self.apply_changes(cx);
         } else if let Some(timer) = self.pfc_timers.take_due(cx.now) {
-            let link = &mut self.ports[timer.port.index()].link;
+            let link = &mut self.ports[timer.port.index()];
             if let Some(request) = link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
                 self.on_watchdog_request(request, (timer.port, timer.priority), cx);
             }
@@ -420,7 +428,7 @@ impl Device for Switch {
             }
             self.serve(timer.port, cx);
         } else if let Some(port) = self.wakes.take_due(cx.now) {
-            self.ports[port.index()].link.wake();
+            self.ports[port.index()].wake();
             self.serve(port, cx);
         } else if self.router.install_at() <= cx.now {
             self.router.install(cx);
@@ -434,7 +442,7 @@ impl Device for Switch {
     }
 
     fn progress(&self, _: &Fabric) -> ProgressCounters {
-        let is_frozen = self.ports.first().is_some_and(|port| port.link.is_frozen());
+        let is_frozen = self.ports.first().is_some_and(|port| port.is_frozen());
         ProgressCounters {
             nodes_with_pending_faults: u64::from(
                 self.changes.next_time() != Time::NEVER || self.router.install_at() != Time::NEVER,
@@ -457,7 +465,7 @@ impl Device for Switch {
             cx.record(Event::Blocked { ingress, egress: egress.port, priority: egress.priority });
         }
         for port in self.port_ids() {
-            let mut totals = Box::new(self.ports[port.index()].link.finish(cx));
+            let mut totals = Box::new(self.ports[port.index()].finish(cx));
             totals.marked_packets = totals.by_priority.iter().map(|it| it.marked_packets).sum();
             self.buffer.complete(port, &mut totals);
             totals.trimmed_packets = self.trimmer.as_ref().map_or(0, |it| it.trimmed_packets(port));

@@ -124,12 +124,11 @@ impl Switch {
             return;
         };
         let (priority, settings) = (packet.priority, &cx.fabric.settings);
-        let (link, depth) =
-            (&self.ports[egress.index()].link, self.queues.bytes((egress, priority)));
+        let (link, depth) = (&self.ports[egress.index()], self.queues.bytes((egress, priority)));
         let is_wanted = log.scope == PathRecords::All
             || depth >= settings.records.queue_floor
             || link.is_blocked(priority)
-            || self.ports[ingress.index()].link.is_pausing(priority);
+            || self.ports[ingress.index()].is_pausing(priority);
         if is_wanted {
             // The packet cannot leave before the queue ahead of it has, so a pause that begins
             // within that time holds it up.
@@ -157,7 +156,7 @@ impl Switch {
     pub(super) fn log_paused_queue(&mut self, queue: QueueId, cx: &mut Context<'_>) {
         let (egress, priority) = queue;
         let Some(log) = &mut self.path_log else { return };
-        let Some(since) = self.ports[egress.index()].link.paused_since(priority) else { return };
+        let Some(since) = self.ports[egress.index()].paused_since(priority) else { return };
         let is_due = |&last: &Time| last < since && last + MIN_WHOLE_QUEUE_SPACING <= cx.now;
         let limit = if log.whole_queue_logged_at.get(&queue).is_none_or(is_due) {
             log.whole_queue_logged_at.insert(queue, cx.now);

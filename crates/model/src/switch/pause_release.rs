@@ -23,13 +23,13 @@ const LONG_XONS_PER_PORT: u64 = 2;
 impl Switch {
     /// Lets the peer of `pg` send a little, if there is room for that.
     pub(super) fn release_peer(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
-        let link = &self.ports[port.index()].link;
+        let link = &self.ports[port.index()];
         let may_send_xon =
             link.credit_baseline(priority).is_none() && link.timed_xons(priority) < MAX_TIMED_XONS;
         if may_send_xon && self.send_timed_xon(pg, cx) {
             return;
         }
-        let link = &self.ports[port.index()].link;
+        let link = &self.ports[port.index()];
         if !link.can_give_credit(priority, cx) {
             return;
         }
@@ -49,7 +49,7 @@ impl Switch {
         let incoming = cx.fabric.topology.incoming(cx.node, port);
         let ports_in_slice = self.ports.len().div_ceil(settings.switch.slices.into());
         let shares = ports_in_slice as u64 * LONG_XONS_PER_PORT;
-        let link = &mut self.ports[port.index()].link;
+        let link = &mut self.ports[port.index()];
         let frame_time = link.time_for(frame, cx);
         // A long XON lasts as long as an ordinary release. A short one lets two frames through, and
         // is all that a port gets while it still has room on loan.
@@ -76,7 +76,7 @@ impl Switch {
     pub(super) fn answer_credit_request(&mut self, pg: PgId, cx: &mut Context<'_>) {
         self.has_used_credits = true;
         let (port, priority) = pg;
-        let link = &self.ports[port.index()].link;
+        let link = &self.ports[port.index()];
         let Some(requested) = link.requested_credit(priority, cx) else { return };
         let sizes = link.credit_sizes(cx);
         self.buffer.begin_credits(pg, sizes.watchdog_memory());
@@ -89,12 +89,12 @@ impl Switch {
     fn give_credit(&mut self, pg @ (port, priority): PgId, bytes: Bytes, cx: &mut Context<'_>) {
         self.has_used_credits = true;
         let unexpedited = self.buffer.unexpedited(pg);
-        self.ports[port.index()].link.give_credit(priority, bytes, unexpedited, cx);
+        self.ports[port.index()].give_credit(priority, bytes, unexpedited, cx);
     }
 
     /// Expedites as much as the peer of `pg` has sent on credit and has not left yet.
     pub(super) fn expedite(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
-        let Some(baseline) = self.ports[port.index()].link.credit_baseline(priority) else {
+        let Some(baseline) = self.ports[port.index()].credit_baseline(priority) else {
             return;
         };
         let excess = |switch: &Self| switch.buffer.unexpedited(pg).saturating_sub(baseline);
@@ -109,7 +109,7 @@ impl Switch {
             .filter(|&queue| self.queues.bytes(queue) > Bytes::ZERO)
             .collect();
         queues.sort_by_key(|&(egress, class)| {
-            (class != Priority::ESCAPE, self.ports[egress.index()].link.is_blocked(class))
+            (class != Priority::ESCAPE, self.ports[egress.index()].is_blocked(class))
         });
         for queue in queues {
             if excess(self) == Bytes::ZERO {
@@ -122,7 +122,7 @@ impl Switch {
                 self.push_expedited(queue.0, queued, cx);
             }
             if self.queues.bytes(queue) == Bytes::ZERO {
-                self.ports[queue.0.index()].link.backlog.remove(queue.1);
+                self.ports[queue.0.index()].backlog.remove(queue.1);
             }
             self.serve(queue.0, cx);
         }
@@ -130,7 +130,7 @@ impl Switch {
 
     /// Puts a packet at the front of its queue at `egress`, behind those that are expedited already.
     fn push_expedited(&mut self, egress: PortId, mut queued: QueuedPacket, cx: &mut Context<'_>) {
-        let link = &mut self.ports[egress.index()].link;
+        let link = &mut self.ports[egress.index()];
         // A host gives credit only for its own priorities, and knows no escape class.
         if queued.packet.priority == Priority::ESCAPE && !link.joins_switches() {
             queued.packet.leave_escape_class();
@@ -146,7 +146,7 @@ impl Switch {
     /// Stops counting a packet of `pg` as expedited, because it has left `queue`.
     #[cold]
     pub(super) fn unexpedite(&mut self, queue: QueueId, pg: PgId, size: Bytes, on_wire: Bytes) {
-        self.ports[queue.0.index()].link.remove_expedited(queue.1, on_wire);
+        self.ports[queue.0.index()].remove_expedited(queue.1, on_wire);
         self.buffer.remove_expedited(pg, size);
     }
 
@@ -159,7 +159,7 @@ impl Switch {
     /// Goes on serving every PG of `port` that had link credits, after its link has been down.
     pub(super) fn settle_lost_credits(&mut self, port: PortId, cx: &mut Context<'_>) {
         for priority in PrioritySet::ALL.iter() {
-            if self.ports[port.index()].link.credit_baseline(priority).is_some() {
+            if self.ports[port.index()].credit_baseline(priority).is_some() {
                 self.settle_credit((port, priority), cx);
             }
         }

@@ -7,10 +7,10 @@
 
 use serde::{Deserialize, Serialize};
 
-use super::SwitchPort;
 use super::queues::Queues;
 use crate::context::Context;
 use crate::ids::PortId;
+use crate::port::Port;
 use crate::random::Random;
 use crate::units::{Bytes, Time};
 
@@ -20,13 +20,13 @@ const UNUSABLE: u8 = u8::MAX;
 /// The egress ports of a switch, as adaptive routing sees them.
 #[derive(Clone, Copy)]
 pub(super) struct EgressState<'a> {
-    pub ports: &'a [SwitchPort],
+    pub ports: &'a [Port],
     pub queues: &'a Queues,
 }
 
 impl EgressState<'_> {
     pub fn is_usable(&self, port: PortId) -> bool {
-        self.ports.get(port.index()).is_some_and(|port| port.link.is_usable())
+        self.ports.get(port.index()).is_some_and(|port| port.is_usable())
     }
 }
 
@@ -61,11 +61,10 @@ impl PortGrades {
         let elapsed = cx.now - self.read_at.min(cx.now);
         let readings = self.bands.iter_mut().zip(&mut self.sent);
         let attachments = cx.fabric.topology.ports(cx.node);
-        for (((band, earlier), port), attachment) in readings.zip(state.ports).zip(attachments) {
-            let link = &port.link;
+        for (((band, earlier), link), attachment) in readings.zip(state.ports).zip(attachments) {
             let queued = link.backlog.iter().map(|it| state.queues.bytes((link.id(), it)));
             let queue = queued.sum::<Bytes>().as_f64() / routing.adaptive.full_queue.as_f64();
-            let sent = link.traffic().sent_bytes;
+            let sent = link.sent_bytes();
             let recently_sent = sent.saturating_sub(std::mem::replace(earlier, sent));
             // A paused port sends little, and would otherwise look like one with room to spare.
             let load = if link.backlog.iter().any(|priority| link.is_blocked(priority)) {

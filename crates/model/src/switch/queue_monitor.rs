@@ -16,6 +16,9 @@ pub(super) struct QueueMonitor {
     peaks: PortPriorityTable<QueuePeaks>,
     /// The queues that are at or above `records.queue_floor`, which the next sample covers.
     sampled: Vec<PortPriority>,
+    /// When the present burst began at each port: the arrival of the first bit of the last packet that
+    /// found the port idle. It is kept only if queues have a limit.
+    busy_since: Vec<Time>,
     filled: Vec<Option<(Time, Duration)>>,
 }
 
@@ -34,6 +37,7 @@ impl QueueMonitor {
             next_sample: Time::NEVER,
             peaks: PortPriorityTable::new(vec![QueuePeaks::default(); ports]),
             sampled: Vec::new(),
+            busy_since: vec![Time::ZERO; ports],
             filled: vec![None; ports],
         }
     }
@@ -47,6 +51,7 @@ impl QueueMonitor {
     }
 
     /// Notes that a queue has grown to `depth`.
+    #[inline(always)]
     pub fn observe(&mut self, queue: QueueId, depth: Bytes, cx: &Context<'_>) {
         let settings = &cx.fabric.settings.records;
         let peaks = &mut self.peaks[queue];
@@ -58,8 +63,16 @@ impl QueueMonitor {
         }
     }
 
-    /// Notes that a queue of `port` has reached its limit, in a burst that began at `since`.
-    pub fn observe_full(&mut self, port: PortId, since: Time, now: Time) {
+    /// Notes a packet for `port`, whose `first_bit` arrived at this time.
+    #[inline(always)]
+    pub fn observe_arrival(&mut self, port: PortId, first_bit: Time, begins_burst: bool) {
+        let since = &mut self.busy_since[port.index()];
+        *since = std::hint::select_unpredictable(begins_burst, first_bit, *since);
+    }
+
+    /// Notes that a queue of `port` has reached its limit.
+    pub fn observe_full(&mut self, port: PortId, now: Time) {
+        let since = self.busy_since[port.index()];
         self.filled[port.index()].get_or_insert((now, now - since));
     }
 

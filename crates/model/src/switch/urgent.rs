@@ -41,10 +41,17 @@ impl Switch {
         let Some(egress) = self.follow_pauses(ingress, egress, &mut packet, cx) else { return };
         let port = &mut self.ports[egress.index()];
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
-            let sent = port.link.traffic().sent_bytes;
-            port.ecn_and_int.stamp(&mut packet, egress, sent, Bytes::ZERO, &mut self.random, cx);
+            let sent = port.sent_bytes();
+            self.ecn_and_int[egress.index()].stamp(
+                &mut packet,
+                egress,
+                sent,
+                Bytes::ZERO,
+                &mut self.random,
+                cx,
+            );
         }
-        port.link.send_urgent(packet);
+        port.send_urgent(packet);
         self.serve(egress, cx);
     }
 
@@ -107,14 +114,14 @@ impl Switch {
     /// Judges `pg` by the queues that hold its packets, for a keepalive whose path goes on by `egress`.
     fn prospect_of(&self, pg: PgId, egress: PortId, cx: &Context<'_>) -> Prospect {
         let (ingress, priority) = pg;
-        if !self.ports[ingress.index()].link.is_pausing(priority) {
+        if !self.ports[ingress.index()].is_pausing(priority) {
             return Prospect::Drains;
         }
         let holds_pg =
             |&port: &PortId| self.queues.iter((port, priority)).any(|it| it.ingress == ingress);
         let mut awaited = None;
         for port in self.port_ids().filter(holds_pg) {
-            let since = self.ports[port.index()].link.paused_since(priority);
+            let since = self.ports[port.index()].paused_since(priority);
             let paused_for = cx.now - since.unwrap_or(cx.now);
             if paused_for <= cx.fabric.settings.nic.give_up_after.scaled(LONG_PAUSE) {
                 return Prospect::Drains;

@@ -60,7 +60,7 @@ impl Switch {
     /// the cycle if the probe has come back to where it began.
     pub(super) fn follow_probe(&mut self, ingress: PortId, probe: &PfcProbe, cx: &mut Context<'_>) {
         let (priority, origin) = (probe.priority, probe.path[0]);
-        let link = &self.ports[ingress.index()].link;
+        let link = &self.ports[ingress.index()];
         if priority == Priority::ESCAPE
             || !link.is_pausing(priority)
             || !link.is_healthy()
@@ -80,7 +80,7 @@ impl Switch {
             return;
         }
         for (egress, _) in holding {
-            let link = &mut self.ports[egress.index()].link;
+            let link = &mut self.ports[egress.index()];
             let Some(here) = link.as_waiting(priority, cx) else { continue };
             let key = (probe.sent_at, origin.node, origin.port, (egress, priority));
             if here == origin {
@@ -107,7 +107,7 @@ impl Switch {
             return;
         }
         let (incident, priority, first) = (Incident::Deadlock, cycle.priority, cycle.path[0]);
-        if self.ports[first.port.index()].link.note_cycle(priority, first.since) {
+        if self.ports[first.port.index()].note_cycle(priority, first.since) {
             cx.record(Event::Watchdog { incident, priority, ports: cycle.path.clone() });
         }
         self.break_cycle(cycle, cx);
@@ -118,7 +118,7 @@ impl Switch {
     fn stuck_ports_holding(&mut self, pg: PgId, cx: &Context<'_>) -> Vec<(PortId, Bytes)> {
         let ((ingress, priority), mut ports) = (pg, Vec::new());
         for egress in self.port_ids() {
-            if self.ports[egress.index()].link.is_stuck(priority, cx) {
+            if self.ports[egress.index()].is_stuck(priority, cx) {
                 let contents = self.contents_of((egress, priority), cx);
                 ports.extend(contents.get(&ingress).map(|&bytes| (egress, bytes)));
             }
@@ -134,7 +134,7 @@ impl Switch {
     ) -> &BTreeMap<PortId, Bytes> {
         let (seen_at, contents) = self.probe_cache.contents.entry(queue).or_default();
         // A count that was made before the pause began says nothing about it.
-        let paused_since = self.ports[egress.index()].link.paused_since(priority);
+        let paused_since = self.ports[egress.index()].paused_since(priority);
         let is_stale = cx.now - *seen_at >= cx.fabric.settings.watchdog.stuck_after()
             || paused_since.unwrap_or(cx.now) > *seen_at;
         if is_stale || contents.values().copied().sum::<Bytes>() != self.queues.bytes(queue) {
@@ -152,7 +152,7 @@ impl Switch {
     pub(super) fn break_cycle(&mut self, mut cycle: PfcProbe, cx: &mut Context<'_>) {
         let here = cycle.path.remove(0);
         let queue @ (port, priority) = (here.port, cycle.priority);
-        let link = &mut self.ports[port.index()].link;
+        let link = &mut self.ports[port.index()];
         link.note_cycle(priority, here.since);
         if !cycle.path.is_empty() {
             link.send_control(Control::Cycle(cycle));
@@ -169,7 +169,7 @@ impl Switch {
     fn move_to_escape_class(&mut self, queue @ (port, priority): QueueId, cx: &mut Context<'_>) {
         let mut waiting = self.take_all(queue, cx);
         if !waiting.is_empty() {
-            let link = &self.ports[port.index()].link;
+            let link = &self.ports[port.index()];
             let since = link.paused_since(priority).unwrap_or(cx.now);
             link.record_step(WatchdogStep::Escape, priority, since, cx);
         }

@@ -20,7 +20,7 @@ const BYTE_PICOS: f64 = 8e12;
 pub struct Rate(f64);
 
 /// The inverse of a [`Rate`], for code that times every packet and cannot afford to divide.
-#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
 pub struct ByteTime(f64);
 
 impl Rate {

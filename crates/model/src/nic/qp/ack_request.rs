@@ -21,72 +21,67 @@ const MIN_ACKS_PER_WINDOW: f64 = 4.0;
 const MIN_PACKETS_PER_REQUEST: u64 = 4;
 
 /// What a QP remembers of the ACKs that it has asked for.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
 pub(super) struct AckRequests {
-    /// The bytes of the stream for which the receiver sends an ACK without being asked.
-    interval: Bytes,
     /// The end of the furthest packet that has asked for an ACK.
     requested_up_to: Bytes,
     /// When a packet last asked for an ACK.
     requested_at: Time,
 }
 
-impl AckRequests {
-    /// Returns the state of a new QP, or `None` if receivers acknowledge every packet.
-    pub fn new(fabric: &Fabric) -> Option<Self> {
-        let interval = fabric.full_span() * u64::from(fabric.ack_interval);
-        (fabric.ack_interval > 1).then(|| Self { interval, ..Self::default() })
-    }
-
-    /// Returns whether every request has been answered, and too little is `in_flight` for the
-    /// receiver to send an ACK without one.
-    pub fn is_deferred(&self, snd_una: Bytes, in_flight: Bytes) -> bool {
-        self.requested_up_to <= snd_una && in_flight < self.interval
-    }
+/// Returns the bytes of a stream for which the receiver sends an ACK without being asked.
+#[inline(always)]
+fn ack_interval(fabric: &Fabric) -> Bytes {
+    Bytes(fabric.full_span().0 * u64::from(fabric.ack_interval))
 }
 
 impl QueuePair {
-    /// Returns whether the receiver is holding back the ACK of everything in flight, and will go
+    /// Returns whether the receiver is holding back the ACK of the bytes `in_flight`, and will go
     /// on doing so until more packets arrive. The QP then has no reason to expect a reply.
     #[inline(always)]
-    pub(super) fn is_ack_deferred(&self) -> bool {
-        self.ack_requests.as_ref().is_some_and(|requests| {
-            requests.is_deferred(self.send_queue.snd_una(), self.in_flight())
-        })
+    pub(super) fn is_ack_deferred(&self, in_flight: Bytes, fabric: &Fabric) -> bool {
+        fabric.ack_interval > 1
+            && self.ack_requests.requested_up_to <= self.send_queue.snd_una()
+            && in_flight < ack_interval(fabric)
     }
 
     /// Returns whether an ACK must arrive even if the QP sends nothing more, unless a packet is
     /// lost.
     #[inline(always)]
-    pub(super) fn awaits_ack(&self) -> bool {
-        self.send_queue.awaits_ack() && !self.is_ack_deferred()
+    pub(super) fn awaits_ack(&self, fabric: &Fabric) -> bool {
+        self.send_queue.awaits_ack() && !self.is_ack_deferred(self.in_flight::<true>(), fabric)
     }
 
     /// Decides whether the packet that takes `span` bytes from `offset` sets AckReq. It `is_urgent`
     /// if it ends a message or is a retransmission. The send queue and the rate limiter must already
     /// have counted that packet.
-    #[inline(never)]
-    pub(super) fn should_request_ack(
+    #[inline(always)]
+    pub(super) fn should_request_ack<const OPTIONS: bool>(
         &mut self,
         offset: Bytes,
         span: Bytes,
         is_urgent: bool,
         cx: &Context<'_>,
     ) -> bool {
-        let is_window_full = self.rate_limiter.ready_at(self.in_flight()) == Time::NEVER;
-        let must_stop = is_window_full || self.lacks_credit();
-        let Some(requests) = &mut self.ack_requests else { return true };
+        if cx.fabric.ack_interval <= 1 {
+            return true;
+        }
+        let must_stop = self.rate_limiter.is_window_full(self.in_flight::<OPTIONS>())
+            || if OPTIONS { self.lacks_credit() } else { self.is_beyond_granted_offset() };
+        let requests = &mut self.ack_requests;
 
         let end = offset + span;
-        let unrequested = end.saturating_sub(requests.requested_up_to);
-        let share_of_window = (self.rate_limiter.window() / MIN_ACKS_PER_WINDOW)
-            .max((span * MIN_PACKETS_PER_REQUEST).as_f64());
-        let must_slide_window =
-            share_of_window < requests.interval.as_f64() && unrequested.as_f64() >= share_of_window;
+        let share_of_window = self.rate_limiter.window() / MIN_ACKS_PER_WINDOW;
+        let interval = ack_interval(cx.fabric);
+        let must_slide_window = share_of_window < interval.as_f64() && {
+            let unrequested = end.saturating_sub(requests.requested_up_to);
+            let least = span * MIN_PACKETS_PER_REQUEST;
+            least < interval && unrequested >= least && unrequested.as_f64() >= share_of_window
+        };
 
         // A slowly paced QP must still notice a dead path.
         let silence = cx.now - requests.requested_at.max(self.snd_una_moved_at);
-        let is_overdue = silence >= cx.fabric.settings.max_ack_silence();
+        let is_overdue = silence >= cx.fabric.max_ack_silence;
 
         // The first packet asks so that the scheme has a sample of the round trip early.
         let is_first = offset == Bytes::ZERO;
@@ -100,7 +95,10 @@ impl QueuePair {
 
     /// Returns the bytes that are not known to have arrived, or under selective repeat to be lost.
     #[inline(always)]
-    pub(super) fn in_flight(&self) -> Bytes {
-        self.scoreboard.as_ref().map_or(self.send_queue.in_flight(), |it| it.unresolved())
+    pub(super) fn in_flight<const OPTIONS: bool>(&self) -> Bytes {
+        match &self.scoreboard {
+            Some(scoreboard) if OPTIONS => scoreboard.unresolved(),
+            _ => self.send_queue.in_flight(),
+        }
     }
 }

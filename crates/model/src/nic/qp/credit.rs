@@ -24,8 +24,7 @@ impl QueuePair {
     /// Returns whether the QP has new data that the `credit` scheme does not yet let it send.
     #[inline(always)]
     pub(super) fn is_beyond_granted_offset(&self) -> bool {
-        (self.rate_limiter.up_to()..self.send_queue.tail_offset())
-            .contains(&self.send_queue.snd_nxt())
+        self.send_queue.snd_nxt() >= self.rate_limiter.up_to() && self.send_queue.has_unsent()
     }
 
     /// Returns whether the QP is under RCCC and has no credit, so that it may neither send nor
@@ -108,7 +107,7 @@ impl QueuePair {
     pub(super) fn on_grant(&mut self, grant: &Packet, cx: &mut Context<'_>) {
         // A grant shows that the receiver is alive. A QP that awaits no ACK is then only waiting
         // for its share of the receiver's link, which must not make a message fail.
-        if !self.awaits_ack() {
+        if !self.awaits_ack(cx.fabric) {
             self.last_progress_at = cx.now;
         }
         let timers = self.timers(cx);

@@ -62,8 +62,7 @@ impl QueuePair {
                 && !tx_port.link.is_blocked(self.attrs.priority)
             {
                 self.attrs.port = port;
-                let mut packet = self.send(tx_port, counters, cx);
-                self.add_optional_contents(&mut packet, cx.fabric);
+                let packet = self.send::<true>(tx_port, counters, cx);
                 // Like a probe, the packet is made already and travels as data.
                 tx_port.add_probe(packet);
             }

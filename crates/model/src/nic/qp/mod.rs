@@ -5,6 +5,7 @@
 //! search for a working path is in `path_search` and `plane_check`. The handling of grants is in
 //! `credit`, and that of trimmed packets is in `trim`. The choice of a port for each packet is in
 //! `spraying`. A work request that only waits is kept from failing by `keepalive`.
+//! `scheduling` gives a QP its turn at a port, and `path_change` moves it to another path.
 //! The receiving end of a QP is in `nic/receiver.rs`.
 
 mod ack_request;
@@ -12,14 +13,18 @@ mod congestion_wait;
 mod credit;
 mod hand_over;
 mod keepalive;
+mod path_change;
 mod path_search;
 mod payload;
 mod plane_check;
 mod probe;
 mod retry;
+mod scheduling;
 mod spraying;
 mod starvation;
 mod trim;
+
+use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +39,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::message::ChannelKind;
-use crate::packet::{Kind, Packet, PacketExt, QpProbe};
+use crate::packet::{CreditDemand, Kind, Packet, QpProbe};
 
 use crate::record::{Ending, Event, Posting};
 use crate::schemes::{Ack, CcEvent};
@@ -66,51 +71,34 @@ pub(super) struct QpAttrs {
 }
 
 /// The sender's state for one QP.
+///
+/// `repr(C)` keeps the order of the fields, so that sending a packet in the middle of a message
+/// touches only [`Self::SENDING_LINES`]. Those reach from the end of the send queue to the start of
+/// the rate limiter.
+///
+/// The methods for each packet have a parameter `OPTIONS`. It may be false only for a QP without
+/// [`Self::has_options`], and the code for options is then compiled out.
 #[derive(Debug, Clone, Serialize, Deserialize)]
+#[repr(C, align(64))]
 pub(super) struct QueuePair {
-    pub attrs: QpAttrs,
-    send_queue: SendQueue,
-    rate_limiter: RateLimiter,
     /// Present only under selective repeat.
     scoreboard: Option<Box<Scoreboard>>,
     /// Present only if the scheme uses credit, and the QP is not urgent.
     credit_requester: Option<Box<CreditRequester>>,
-    /// Present only if receivers coalesce ACKs.
-    ack_requests: Option<Box<AckRequests>>,
     /// Present only if each packet has an entropy value of its own.
     sprayer: Option<Box<Sprayer>>,
-    /// Present only if the QP probes after an RTO, and could move to another plane.
-    plane_check: Option<Box<PlaneCheck>>,
-    /// When the retransmission timer was last restarted.
-    rto_started_at: Time,
-    /// The last time that an ACK advanced, or that the QP was waiting for a harmless reason such as
-    /// its turn at the port. A message fails `nic.give_up_after` after this, or after it was posted
-    /// if that is later.
-    last_progress_at: Time,
-    /// The last time that a reply, such as the answer to a keepalive, showed that the QP's data can
-    /// still get through. This puts off giving up as progress does, but says nothing about whether a
-    /// packet was lost.
-    kept_alive_at: Time,
-    /// When `snd_una` last moved, in either direction.
-    snd_una_moved_at: Time,
+    /// Present only once the QP has tried several paths at once.
+    path_search: Option<Box<PathSearch>>,
     /// How far `snd_una` has moved back in all, because the receiver restarted. It is added to the
     /// offsets that the scheme sees, because schemes count their rounds by offsets that only grow.
     rewound: Bytes,
-    /// How many times the QP has gone back to `snd_una` since `snd_una` last advanced.
-    retry_count: u32,
-    trim_recovery: TrimRecovery,
-    /// When the QP last went back to `snd_una`. A loss probe that was sent before then asked about
-    /// packets that have since been resent, so its NAK is stale.
-    went_back_at: Time,
-    /// Whether the QP has ever resent after an RTO, in which case duplicates may be in flight.
-    has_timed_out: bool,
-    /// Present only once the QP has tried several paths at once.
-    path_search: Option<Box<PathSearch>>,
-    /// The QP sends no data before this time. It is set after repeated losses of the same packet,
-    /// and when trims have starved the QP.
-    backoff_until: Time,
     /// The round-trip time measured by the latest ACK, NAK or CNP, or zero before the first.
     last_rtt: Duration,
+    trim_recovery: TrimRecovery,
+    /// How many times the QP has gone back to `snd_una` since `snd_una` last advanced.
+    retry_count: u32,
+    /// Whether the QP has ever resent after an RTO, in which case duplicates may be in flight.
+    has_timed_out: bool,
     /// Whether the latest grant held the QP to about half its line rate or less. It is cleared when
     /// a message is posted to an idle QP, because the receiver is no longer scheduling the QP by
     /// then.
@@ -118,6 +106,45 @@ pub(super) struct QueuePair {
     /// Whether a work request has ever been posted to this QP. If not, the per-packet code need not
     /// look for one in the send queue.
     has_work_requests: bool,
+    /// Whether every message in the send queue has been recorded as backed off.
+    has_recorded_backoff: bool,
+    send_queue: SendQueue,
+    pub attrs: QpAttrs,
+    /// Whether the QP is in the round-robin queue of its port.
+    pub is_queued: bool,
+    /// Whether the QP is in its sender's queue of RTO timers.
+    pub has_rto_timer: bool,
+    /// Whether the QP is in its sender's list of those whose invariants are to be checked.
+    pub is_unchecked: bool,
+    /// Whether the QP has a scoreboard, a credit requester, a sprayer or work requests, or its
+    /// receiver can restart.
+    pub has_options: bool,
+    /// When the QP's earliest pacing timer fires. Timers are never cancelled, so one that fires at
+    /// any other time is stale and is ignored.
+    pub pacing_timer_at: Time,
+    /// Unused unless receivers coalesce ACKs.
+    ack_requests: AckRequests,
+    /// When the retransmission timer was last restarted.
+    rto_started_at: Time,
+    /// The last time that an ACK advanced, or that the QP was waiting for a harmless reason such as
+    /// its turn at the port. A message fails `nic.give_up_after` after this, or after it was posted
+    /// if that is later.
+    last_progress_at: Time,
+    /// When `snd_una` last moved, in either direction.
+    snd_una_moved_at: Time,
+    /// The QP sends no data before this time. It is set after repeated losses of the same packet,
+    /// and when trims have starved the QP.
+    backoff_until: Time,
+    rate_limiter: RateLimiter,
+    /// Present only if the QP probes after an RTO, and could move to another plane.
+    plane_check: Option<Box<PlaneCheck>>,
+    /// The last time that a reply, such as the answer to a keepalive, showed that the QP's data can
+    /// still get through. This puts off giving up as progress does, but says nothing about whether a
+    /// packet was lost.
+    kept_alive_at: Time,
+    /// When the QP last went back to `snd_una`. A loss probe that was sent before then asked about
+    /// packets that have since been resent, so its NAK is stale.
+    went_back_at: Time,
     /// When the QP last sent a keepalive for its work requests, or to ask for more time.
     keepalive_sent_at: Time,
 }
@@ -131,6 +158,11 @@ pub(super) struct SendCounters {
 }
 
 impl QueuePair {
+    /// The cache lines that sending a packet touches, counted from the start of the QP.
+    pub const SENDING_LINES: Range<usize> = 2..5;
+    /// The cache lines that an ACK touches, unless the scheme's state is large.
+    pub const ACK_LINES: Range<usize> = 0..8;
+
     pub fn new(attrs: QpAttrs, cx: &Context<'_>) -> Self {
         let sprayer = Sprayer::new(attrs.id, attrs.dst, attrs.port, cx).map(Box::new);
         let port_rate = cx.fabric.topology.ports(cx.node)[attrs.port.index()].cable.rate;
@@ -144,8 +176,18 @@ impl QueuePair {
         if attrs.is_urgent {
             rate_limiter.signal(cx.now, CcEvent::Grant(Bytes::MAX_INPUT), cx.fabric);
         }
+        let uses_credit = cx.fabric.needs.granting.is_some();
         Self {
             attrs,
+            is_queued: false,
+            has_rto_timer: false,
+            is_unchecked: false,
+            has_options: is_selective
+                || uses_credit
+                || sprayer.is_some()
+                || cx.fabric.nics_can_restart,
+            has_recorded_backoff: false,
+            pacing_timer_at: Time::NEVER,
             send_queue: SendQueue::default(),
             rate_limiter,
             scoreboard: is_selective
@@ -153,7 +195,7 @@ impl QueuePair {
             credit_requester: CreditRequester::new(line_rate, paths.base_rtt, timers, cx.fabric)
                 .filter(|_| !attrs.is_urgent)
                 .map(Box::new),
-            ack_requests: AckRequests::new(cx.fabric).map(Box::new),
+            ack_requests: AckRequests::default(),
             sprayer,
             plane_check: PlaneCheck::new(attrs, cx).map(Box::new),
             rto_started_at: cx.now,
@@ -188,6 +230,8 @@ impl QueuePair {
         }
         self.is_grant_limited &= !self.is_idle();
         self.has_work_requests |= work_request.is_some();
+        self.has_options |= self.has_work_requests;
+        self.has_recorded_backoff = false;
         self.send_queue.post(ready, work_request, cx.now, cx.fabric);
         // A QP keeps its congestion-control state between messages, so a new message may be held
         // back from its start. If so, that is recorded now.
@@ -205,10 +249,6 @@ impl QueuePair {
         self.rate_limiter.base_rtt()
     }
 
-    pub fn send_queue(&self) -> &SendQueue {
-        &self.send_queue
-    }
-
     /// Returns whether every message that was posted to this QP has ended.
     pub fn is_idle(&self) -> bool {
         self.send_queue.is_empty()
@@ -220,15 +260,13 @@ impl QueuePair {
     ///
     /// This first runs those timers if they are overdue, so it needs `&mut self`.
     #[inline(always)]
-    pub fn next_send_time(&mut self, cx: &Context<'_>) -> (Time, Time) {
+    pub fn next_send_time<const OPTIONS: bool>(&mut self, cx: &Context<'_>) -> (Time, Time) {
         let mut has_work = self.send_queue.has_unsent() && !self.is_beyond_granted_offset();
         let mut in_flight = self.send_queue.in_flight();
         let mut deadline = Time::NEVER;
-        if let Some(scoreboard) = &mut self.scoreboard {
-            if let Some(requests) = &self.ack_requests {
-                let snd_una = self.send_queue.snd_una();
-                scoreboard.set_ack_deferred(requests.is_deferred(snd_una, scoreboard.unresolved()));
-            }
+        let is_ack_deferred = OPTIONS && self.is_ack_deferred(self.in_flight::<true>(), cx.fabric);
+        if OPTIONS && let Some(scoreboard) = &mut self.scoreboard {
+            scoreboard.set_ack_deferred(is_ack_deferred);
             let has_found_loss = scoreboard.find_losses(cx.now, cx.fabric);
             has_work |= scoreboard.has_lost();
             in_flight = scoreboard.in_flight();
@@ -242,67 +280,75 @@ impl QueuePair {
                 self.suspect_ports();
             }
         }
-        if !has_work || self.has_exhausted_its_account() {
+        if !has_work || (OPTIONS && self.has_exhausted_its_account()) {
             return (Time::NEVER, deadline);
         }
         self.rate_limiter.catch_up(cx.now, cx.fabric);
         let mut ready_at = self.rate_limiter.ready_at(in_flight);
         // A congestion window can shrink after a packet that did not ask for an ACK. No ACK would
         // then come to open the window, so one more packet may go, and that one asks.
-        if ready_at == Time::NEVER && self.is_ack_deferred() {
+        if ready_at == Time::NEVER && self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric) {
             ready_at = self.rate_limiter.ready_at(Bytes::ZERO);
         }
         (ready_at.max(self.backoff_until), self.rate_limiter.next_tick().min(deadline))
     }
 
     /// Makes the next data packet for `tx_port`. [`Self::next_send_time`] must have allowed it.
-    pub fn send(
+    #[inline(always)]
+    pub fn send<const OPTIONS: bool>(
         &mut self,
         tx_port: &TxPort,
         counters: &mut SendCounters,
         cx: &mut Context<'_>,
     ) -> Box<Packet> {
-        if !self.awaits_ack() {
+        if !self.send_queue.awaits_ack()
+            || self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric)
+        {
             self.rto_started_at = cx.now;
             self.last_progress_at = cx.now;
         } else if self.send_queue.in_flight() == Bytes::ZERO {
             self.rto_started_at = cx.now;
         }
-        let segment = self.take_segment(cx);
+        let segment =
+            if OPTIONS { self.take_segment(cx) } else { self.send_queue.take_segment(cx.fabric) };
         if segment.is_resent {
             counters.resent_packets += 1;
         } else {
             counters.new_payload += segment.payload;
         }
         let frame = segment.payload + cx.fabric.data_header;
-        if self.has_several_ports() {
+        if OPTIONS && self.has_several_ports() {
             let rate = cx.fabric.topology.ports(cx.node)[self.attrs.port.index()].cable.rate;
             let sizes = (frame, segment.span);
             self.rate_limiter.on_sent_on_one_of_several(cx.now, sizes, rate, cx.fabric);
         } else {
             self.rate_limiter.on_sent(cx.now, frame, segment.span, cx.fabric);
         }
-        let has_ext = segment.trailer.is_some() || segment.skip_to.is_some();
-        let demand = self.spend_credit(segment.span, tx_port, cx.now);
-        let ack_request = self.ack_requests.is_none() || {
-            let is_urgent = segment.trailer.is_some() || segment.is_resent;
-            self.should_request_ack(segment.offset, segment.span, is_urgent, cx)
-        };
-        let ext = (has_ext || demand.is_some()).then(|| {
-            let trailer = segment.trailer;
-            let skip_to = segment.skip_to.unwrap_or_default();
-            Box::new(PacketExt {
-                trailer,
-                skip_to,
-                demand: demand.unwrap_or_default(),
-                ..PacketExt::default()
-            })
-        });
-        let mut packet = Packet { ext, ack_request, ..self.data_packet(segment.offset, frame, cx) };
-        if let Some(sprayer) = &mut self.sprayer {
-            packet.entropy = sprayer.next_entropy(self.attrs.port, self.attrs.entropy, cx);
+        let demand = if OPTIONS { self.spend_credit(segment.span, tx_port, cx.now) } else { None };
+        let is_urgent = segment.is_last || segment.is_resent;
+        let ack_request =
+            self.should_request_ack::<OPTIONS>(segment.offset, segment.span, is_urgent, cx);
+        let packet = Packet { ack_request, ..self.data_packet(segment.offset, frame, cx) };
+        let mut packet = cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry);
+        if segment.is_last || demand.is_some() || self.send_queue.skip_to() > Bytes::ZERO {
+            self.add_extension(&mut packet, segment.is_last, demand.unwrap_or_default());
         }
-        cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry)
+        if OPTIONS {
+            if let Some(sprayer) = &mut self.sprayer {
+                packet.entropy = sprayer.next_entropy(self.attrs.port, self.attrs.entropy, cx);
+            }
+            self.add_optional_contents(&mut packet, cx.fabric);
+        }
+        packet
+    }
+
+    /// Gives a data packet its extension, with a trailer if it `is_last` in its message.
+    #[cold]
+    fn add_extension(&self, packet: &mut Packet, is_last: bool, demand: CreditDemand) {
+        let ext = packet.ext.insert(Box::default());
+        ext.trailer = is_last.then(|| self.send_queue.locate(packet.offset).0.trailer());
+        ext.skip_to = self.send_queue.skip_to();
+        ext.demand = demand;
     }
 
     /// Returns a packet of this QP that is sent now, at `offset` in its stream of bytes, with no
@@ -330,6 +376,7 @@ impl QueuePair {
 
     /// Processes an ACK, a NAK, a CNP or a grant that has arrived on `port`, and adds the messages
     /// that it completes to `cq`.
+    #[inline(always)]
     pub fn on_reply(
         &mut self,
         port: PortId,
@@ -393,7 +440,7 @@ impl QueuePair {
                     acked: self.send_queue.snd_una() + self.rewound,
                     newly_acked,
                     sent: self.send_queue.snd_nxt() + self.rewound,
-                    in_flight: self.in_flight(),
+                    in_flight: self.in_flight::<true>(),
                     coalesced: reply.coalesced,
                     is_marked: reply.is_marked,
                     rtt,
@@ -408,14 +455,16 @@ impl QueuePair {
             _ => {}
         }
         self.last_rtt = rtt;
-        if self.rate_limiter.is_backed_off(rtt) {
+        if !self.has_recorded_backoff && self.rate_limiter.is_backed_off(rtt) {
             self.record_backoff(cx);
         }
-        self.complete_acked(newly_acked, cq, cx);
+        if self.send_queue.has_sent_a_message() || self.has_work_requests {
+            self.complete_acked(newly_acked, cq, cx);
+        }
     }
 
     /// Ends the messages that a reply has completed, which acknowledged so many bytes for the first time.
-    #[inline(always)]
+    #[inline(never)]
     fn complete_acked(
         &mut self,
         newly_acked: Bytes,
@@ -558,6 +607,7 @@ impl QueuePair {
     /// such record yet. Messages that wait in the send queue are delayed as much as the one being
     /// sent.
     fn record_backoff(&mut self, cx: &mut Context<'_>) {
+        self.has_recorded_backoff = true;
         for id in self.send_queue.mark_backed_off() {
             cx.record(Event::BackedOff { id, qp: self.attrs.id });
         }

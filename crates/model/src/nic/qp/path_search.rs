@@ -71,7 +71,7 @@ impl QueuePair {
         // The QP's own value goes first, so that the QP keeps it if it works.
         for step in 0..PATHS_PER_SEARCH {
             let entropy = self.attrs.entropy.wrapping_add(step);
-            if self.lacks_credit() && !self.awaits_ack() {
+            if self.lacks_credit() && !self.awaits_ack(cx.fabric) {
                 self.repeat_credit_request(entropy, tx_port, cx);
             } else {
                 let mut probe = self.make_probe(QpProbe::Path, cx);
@@ -84,10 +84,10 @@ impl QueuePair {
     /// Returns whether `reply` is the first answer to a search. That is a grant or the answer to a
     /// path probe, both of which echo an entropy value that has just worked in both directions.
     #[inline(always)]
-    pub fn is_answer_to_search(&self, reply: &Packet) -> bool {
+    pub fn is_answer_to_search(&self, reply: &Packet, cx: &Context<'_>) -> bool {
         self.path_search.as_ref().is_some_and(|it| it.unanswered_since.is_some())
             && (reply.probe() == Some(QpProbe::Path)
-                || (reply.kind == Kind::Grant && !self.awaits_ack()))
+                || (reply.kind == Kind::Grant && !self.awaits_ack(cx.fabric)))
     }
 
     /// Ends a search, and moves the QP to `port` and the path of `answer` if it still needs them.

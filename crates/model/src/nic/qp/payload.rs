@@ -11,7 +11,7 @@ impl QueuePair {
     /// Adds to a data packet, which [`Self::send`] has just made, whichever of the optional contents
     /// it needs. In most runs it needs none.
     #[inline(always)]
-    pub fn add_optional_contents(&self, packet: &mut Packet, fabric: &Fabric) {
+    pub(super) fn add_optional_contents(&self, packet: &mut Packet, fabric: &Fabric) {
         if fabric.nics_can_restart {
             self.add_restart_fields(packet);
         }

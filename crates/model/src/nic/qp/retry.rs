@@ -41,7 +41,7 @@ impl QueuePair {
         let is_port_blocked = tx_port.link.is_blocked(self.attrs.priority);
         // If the QP awaits no ACK, has credit and its port is not blocked, it is only waiting for
         // its pacer or its turn. That must not make a message fail.
-        if !self.awaits_ack() && !is_port_blocked && !self.lacks_credit() {
+        if !self.awaits_ack(cx.fabric) && !is_port_blocked && !self.lacks_credit() {
             self.last_progress_at = cx.now;
             self.report_progress(cx);
         }
@@ -50,11 +50,12 @@ impl QueuePair {
         if has_rto_expired || last_try_at <= cx.now {
             let is_plane_silent = self.is_plane_silent();
             self.rto_started_at = cx.now;
-            if self.awaits_ack() {
+            if self.awaits_ack(cx.fabric) {
                 self.suspect_ports();
             }
             // A receiver that is holding back its ACK is not late.
-            let is_held_back = self.send_queue.in_flight() > Bytes::ZERO && self.is_ack_deferred();
+            let is_held_back = self.send_queue.in_flight() > Bytes::ZERO
+                && self.is_ack_deferred(self.in_flight::<true>(), cx.fabric);
             if self.is_waiting_to_resend() {
                 self.rate_limiter.skip_pacing_delay();
             } else if !is_held_back && (is_plane_silent || !self.send_probes(tx_port, cx)) {
@@ -264,7 +265,13 @@ impl QueuePair {
             send_queue: std::mem::take(&mut self.send_queue),
             last_progress_at: self.stalled_since(),
             // A QP that awaits no ACK is not counted as stalled, so the ACKs remain awaited.
-            ack_requests: self.ack_requests.take(),
+            ack_requests: self.ack_requests,
+            pacing_timer_at: self.pacing_timer_at,
+            is_queued: self.is_queued,
+            has_rto_timer: self.has_rto_timer,
+            is_unchecked: self.is_unchecked,
+            has_options: self.has_options,
+            has_recorded_backoff: self.has_recorded_backoff,
             has_work_requests: self.has_work_requests,
             ..Self::new(self.attrs, cx)
         };

@@ -30,7 +30,7 @@ impl QueuePair {
         cx: &mut Context<'_>,
     ) -> (Time, Time) {
         let next_check = self.check_ports_if_stalled(tx_ports, cx);
-        let (ready_at, next_tick) = self.next_send_time(cx);
+        let (ready_at, next_tick) = self.next_send_time::<true>(cx);
         self.take_best_port(ready_at, tx_ports, cx);
         (ready_at, next_tick.min(next_check))
     }
@@ -58,7 +58,9 @@ impl QueuePair {
     /// seconds. So a stalled QP probes its ports at the priority of CNPs, which no data holds up. If
     /// only some are answered, the other planes are dead, and the QP resends what may have taken them.
     fn check_ports_if_stalled(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
-        if !self.awaits_ack() || self.scoreboard.as_ref().is_none_or(|it| it.expects_loss()) {
+        if !self.awaits_ack(cx.fabric)
+            || self.scoreboard.as_ref().is_none_or(|it| it.expects_loss())
+        {
             return Time::NEVER;
         }
         let patience = self.patience();

@@ -27,20 +27,20 @@ impl Sender {
             return;
         }
         let index = id.index_from(self.first_id);
-        assert!(index >= self.entries.len(), "QPs are handed over in order of id");
-        self.entries.resize_with(index, || None);
+        assert!(index >= self.qps.len(), "QPs are handed over in order of id");
+        self.qps.resize_with(index, || None);
         // The QP is opened as any other is, so that later QPs take their turns at the planes after it.
         let first = Message { id: MessageId(0), dst, bytes: Bytes::ZERO, priority, tag: TagId(0) };
         self.open(&first, channel, identity, false, cx);
-        let entry = self.entries[index].as_mut().expect("the QP is open");
-        entry.qp.adopt(state, tx_ports, &mut self.counters, cx);
-        if !entry.qp.is_idle() {
+        let qp = self.qps[index].as_mut().expect("the QP is open");
+        qp.adopt(state, tx_ports, &mut self.counters, cx);
+        if !qp.is_idle() {
             self.busy_qps += 1;
-            entry.note_change(&mut self.unchecked);
-            entry.leave_dead_port(tx_ports, cx);
-            entry.has_rto_timer = true;
-            self.rto_timers.add(cx.now + entry.qp.first_timer_delay(cx), id);
-            entry.schedule(tx_ports, &mut self.pacing_timers, cx);
+            qp.note_change(&mut self.unchecked);
+            qp.leave_dead_port(tx_ports, cx);
+            qp.has_rto_timer = true;
+            self.rto_timers.add(cx.now + qp.first_timer_delay(cx), id);
+            qp.schedule(tx_ports, &mut self.pacing_timers, cx);
         }
     }
 
@@ -54,10 +54,10 @@ impl Sender {
         for (&(.., channel), pool) in &self.pools {
             channels.extend(pool.qps.iter().map(|&id| (id, channel)));
         }
-        let states = self.entries.iter().flatten().map(|entry| {
-            let attrs = entry.qp.attrs;
+        let states = self.qps.iter().flatten().map(|qp| {
+            let attrs = qp.attrs;
             let channel = channels.get(&attrs.id).copied().unwrap_or(attrs.kind.channel(0));
-            entry.qp.state(channel, arrived(attrs.dst, attrs.id), fabric)
+            qp.state(channel, arrived(attrs.dst, attrs.id), fabric)
         });
         states.collect()
     }

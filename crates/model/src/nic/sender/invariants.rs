@@ -2,7 +2,7 @@
 
 use smallvec::SmallVec;
 
-use super::{QpEntry, Sender};
+use super::{QueuePair, Sender};
 use crate::ids::QpId;
 use crate::invariants::{CheckDepth, Checked, invariant};
 
@@ -11,9 +11,9 @@ impl Sender {
     #[inline]
     pub fn check_invariants(&mut self, ports: usize, depth: CheckDepth) -> Checked {
         while let Some(id) = self.unchecked.pop() {
-            if let Some(Some(entry)) = self.entries.get_mut(id.index_from(self.first_id)) {
-                entry.is_unchecked = false;
-                entry.check_invariants(CheckDepth::Counters)?;
+            if let Some(Some(qp)) = self.qps.get_mut(id.index_from(self.first_id)) {
+                qp.is_unchecked = false;
+                qp.check_and_name(CheckDepth::Counters)?;
             }
         }
         if depth == CheckDepth::Full { self.check_all(ports) } else { Ok(()) }
@@ -22,16 +22,16 @@ impl Sender {
     #[inline(never)]
     fn check_all(&self, ports: usize) -> Checked {
         let mut busy_qps = 0;
-        for (index, entry) in self.entries.iter().enumerate() {
-            let Some(entry) = entry else { continue };
-            let attrs = entry.qp.attrs;
+        for (index, qp) in self.qps.iter().enumerate() {
+            let Some(qp) = qp else { continue };
+            let attrs = qp.attrs;
             invariant!(
                 attrs.id.index_from(self.first_id) == index && attrs.port.index() < ports,
                 "QP {} is wrongly labelled",
                 attrs.id.0
             );
-            entry.check_invariants(CheckDepth::Full)?;
-            busy_qps += usize::from(!entry.qp.is_idle());
+            qp.check_and_name(CheckDepth::Full)?;
+            busy_qps += usize::from(!qp.is_idle());
         }
         invariant!(
             busy_qps == self.busy_qps,
@@ -42,28 +42,28 @@ impl Sender {
         invariant!(
             self.pacing_timers.is_consistent()
                 && self.rto_timers.is_consistent()
-                && timed.all(|id| id.index_from(self.first_id) < self.entries.len()),
+                && timed.all(|id| id.index_from(self.first_id) < self.qps.len()),
             "the timers of its QPs are out of order"
         );
         Ok(())
     }
 }
 
-impl QpEntry {
+impl QueuePair {
     /// Makes sure that the next check of the invariants includes this QP.
     #[inline(always)]
     pub(super) fn note_change(&mut self, unchecked: &mut SmallVec<[QpId; 4]>) {
         if !self.is_unchecked {
             self.is_unchecked = true;
-            unchecked.push(self.qp.attrs.id);
+            unchecked.push(self.attrs.id);
         }
     }
 
     #[inline]
-    fn check_invariants(&self, depth: CheckDepth) -> Checked {
-        let checked = self.qp.check_invariants(depth);
+    fn check_and_name(&self, depth: CheckDepth) -> Checked {
+        let checked = self.check_invariants(depth);
         checked.map_err(|problem| {
-            let attrs = self.qp.attrs;
+            let attrs = self.attrs;
             format!("QP {} to host {} {problem}", attrs.id.0, attrs.dst)
         })
     }
@@ -79,8 +79,8 @@ mod tests {
         let mut stage = NodeHarness::host(&[(0, 10)], |_| {});
         stage.at(2);
         stage.node.advance(&stage.fabric, std::iter::empty(), time(4), &mut stage.out);
-        let entry = stage.node.as_nic().sender.entries[0].as_mut().unwrap();
-        entry.qp.corrupt_bytes_in_flight();
+        let qp = stage.node.as_nic().sender.qps[0].as_mut().unwrap();
+        qp.corrupt_bytes_in_flight();
         stage.assert_violation(CheckDepth::Counters, "QP 0 to host 1 has offsets out of order");
     }
 

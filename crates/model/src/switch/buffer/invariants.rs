@@ -286,11 +286,11 @@ mod tests {
             CheckDepth::Counters,
             "port 1, priority 3 has 1960 B in its headroom, but",
             |it| {
-                it.ports[0].link.set_pausing(Priority::ROCE, false);
+                it.ports[0].set_pausing(Priority::ROCE, false);
             },
         );
         is_caught(CheckDepth::Full, "no departure will resume the peer", |it| {
-            it.ports[3].link.set_pausing(Priority::ROCE, true);
+            it.ports[3].set_pausing(Priority::ROCE, true);
         });
     }
 

@@ -1,0 +1,97 @@
+//! A QP's turns at its port: sending one packet, and then waiting in the port's queue or for a timer.
+
+use super::{QpAttrs, QueuePair, SendCounters};
+use crate::context::Context;
+use crate::ids::QpId;
+use crate::nic::tx_port::TxPort;
+use crate::timer_queue::IdTimers;
+
+impl QueuePair {
+    /// Sends one packet on the QP's idle port, which has just dequeued it, and schedules the QP again.
+    /// Its limits may have tightened while it waited, in which case it sends nothing.
+    #[inline(always)]
+    pub fn take_turn(
+        &mut self,
+        tx_ports: &mut [TxPort],
+        counters: &mut SendCounters,
+        pacing_timers: &mut IdTimers<QpId>,
+        cx: &mut Context<'_>,
+    ) {
+        if self.has_options {
+            out_of_line(|| self.take_turn_with::<true>(tx_ports, counters, pacing_timers, cx));
+        } else {
+            self.take_turn_with::<false>(tx_ports, counters, pacing_timers, cx);
+        }
+    }
+
+    /// Queues the QP at its port, if it may send as soon as that port is free. Otherwise, sets its
+    /// pacing timer for the next time at which that could change.
+    #[inline(always)]
+    pub fn schedule(
+        &mut self,
+        tx_ports: &mut [TxPort],
+        pacing_timers: &mut IdTimers<QpId>,
+        cx: &mut Context<'_>,
+    ) {
+        if self.is_queued {
+            return;
+        }
+        if self.has_options {
+            out_of_line(|| self.schedule_with::<true>(tx_ports, pacing_timers, cx));
+        } else {
+            self.schedule_with::<false>(tx_ports, pacing_timers, cx);
+        }
+    }
+
+    #[inline(always)]
+    fn take_turn_with<const OPTIONS: bool>(
+        &mut self,
+        tx_ports: &mut [TxPort],
+        counters: &mut SendCounters,
+        pacing_timers: &mut IdTimers<QpId>,
+        cx: &mut Context<'_>,
+    ) {
+        let (ready_at, _) = self.next_send_time::<OPTIONS>(cx);
+        if ready_at <= cx.now {
+            let tx_port = &mut tx_ports[self.attrs.port.index()];
+            let packet = self.send::<OPTIONS>(tx_port, counters, cx);
+            self.send_rtt_probe_if_asked(tx_port, cx);
+            tx_port.link.transmit(packet, cx);
+        }
+        self.schedule_with::<OPTIONS>(tx_ports, pacing_timers, cx);
+    }
+
+    /// Does as [`Self::schedule`], for a QP that is in no port's queue.
+    #[inline(always)]
+    fn schedule_with<const OPTIONS: bool>(
+        &mut self,
+        tx_ports: &mut [TxPort],
+        pacing_timers: &mut IdTimers<QpId>,
+        cx: &mut Context<'_>,
+    ) {
+        let (ready_at, next_tick) = match OPTIONS && self.has_several_ports() {
+            true => self.next_send_time_and_port(tx_ports, cx),
+            false => self.next_send_time::<OPTIONS>(cx),
+        };
+        let QpAttrs { id, port, .. } = self.attrs;
+        let tx_port = &mut tx_ports[port.index()];
+        self.is_queued = ready_at <= cx.now.max(tx_port.link.free_at());
+        if self.is_queued {
+            return tx_port.enqueue_qp(self.attrs);
+        }
+        let mut pacing_timer_at = ready_at.min(next_tick);
+        if OPTIONS {
+            pacing_timer_at = pacing_timer_at.min(self.request_credit_if_due(tx_port, cx));
+        }
+        if pacing_timer_at < self.pacing_timer_at {
+            self.pacing_timer_at = pacing_timer_at;
+            pacing_timers.add(pacing_timer_at, id);
+        }
+    }
+}
+
+/// Does `work` in a function of its own, so that its caller stays small.
+#[inline(never)]
+fn out_of_line(work: impl FnOnce()) {
+    work();
+}
