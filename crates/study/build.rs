@@ -16,9 +16,14 @@ const SIMULATION: [&str; 6] = ["model", "records", "scenario", "engine", "fluid"
 const MEASURING: [&str; 3] = ["check", "measure", "explain"];
 
 fn main() -> Result<()> {
-    let settings = ["scenario/presets", "scenario/profiles"];
-    println!("cargo::rustc-env=FABRIC_BUILD={}", identity(&SIMULATION, &settings)?);
-    let figures = ["study/src/execute.rs", "study/src/busiest_link.rs", "study/src/weak_points.rs"];
+    let inputs = ["scenario/presets", "scenario/profiles", "study/src/certain_miss"];
+    println!("cargo::rustc-env=FABRIC_BUILD={}", identity(&SIMULATION, &inputs)?);
+    let figures = [
+        "study/src/execute.rs",
+        "study/src/busiest_link.rs",
+        "study/src/weak_points.rs",
+        "study/src/certain_miss",
+    ];
     println!("cargo::rustc-env=FABRIC_MEASURING={}", identity(&MEASURING, &figures)?);
     Ok(())
 }

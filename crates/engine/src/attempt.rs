@@ -12,6 +12,7 @@ use crate::activity::RunUnderWay;
 use crate::barrier::BarrierState;
 use crate::batcher::RecordBatcher;
 use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::control::stop_rule::{NewStopRule, StopRule};
 use crate::control::{RunControl, RunOutput};
 use crate::coordinator::Coordinator;
 use crate::error::Error;
@@ -37,9 +38,34 @@ pub(crate) struct Attempts<'a> {
     pub control: &'a RunControl<'a>,
 }
 
+impl RunOutput {
+    /// Runs `experiment` into this folder as [`run`](crate::run) does, but only until a rule ends it.
+    ///
+    /// The run is then incomplete, but it has tables and a digest, and cannot be resumed. A rule must see
+    /// every record, so the run takes no checkpoints.
+    pub fn run_until(
+        self,
+        experiment: &Experiment,
+        placement: &Placement,
+        control: &RunControl<'_>,
+        new_rule: &NewStopRule<'_>,
+    ) -> Result<Summary, Error> {
+        Attempts { experiment, placement, checkpoints: None, control }
+            .run_until(self, Some(new_rule))
+    }
+}
+
 impl Attempts<'_> {
     /// Makes attempts until the run has an outcome, then writes the final summary and returns it.
     pub fn run(&self, output: RunOutput) -> Result<Summary, Error> {
+        self.run_until(output, None)
+    }
+
+    fn run_until(
+        &self,
+        output: RunOutput,
+        new_rule: Option<&NewStopRule<'_>>,
+    ) -> Result<Summary, Error> {
         let RunOutput { mut writer, summary: initial_summary } = output;
         let _under_way = RunUnderWay::begin();
         let started = Instant::now();
@@ -49,7 +75,12 @@ impl Attempts<'_> {
         let earlier_attempts = initial_summary.attempts;
         let mut attempts = 1;
         let mut summary = loop {
-            let lost = match self.attempt(&mut writer, &initial_summary, pool) {
+            let lost = match self.attempt(
+                &mut writer,
+                &initial_summary,
+                pool,
+                new_rule.map(|new| new()),
+            ) {
                 Err(
                     error @ (Error::ProcessLost(_)
                     | Error::TooManyUnsentMessages
@@ -97,6 +128,7 @@ impl Attempts<'_> {
         writer: &mut RunWriter,
         initial_summary: &Summary,
         pool: &ThreadPool,
+        stop_rule: Option<StopRule>,
     ) -> Result<Summary, Error> {
         if let Some(checkpoints) = &self.checkpoints {
             for checkpoint in checkpoints.list() {
@@ -107,14 +139,20 @@ impl Attempts<'_> {
                 let restore =
                     || checkpoints.restore(manifest, self.experiment, &mut recorder, should_stop);
                 if let Some(states) = pool.install(restore)? {
-                    return self.run_from(Some(checkpoint), states, recorder, pool);
+                    return self.run_from(Some(checkpoint), states, recorder, pool, stop_rule);
                 }
                 writer.restart()?;
             }
         }
         let recorder = Recorder::new(self.experiment, writer, initial_summary.clone())?;
         let experiment = self.experiment;
-        self.run_from(None, pool.install(|| InitialState::of_all_nodes(experiment)), recorder, pool)
+        self.run_from(
+            None,
+            pool.install(|| InitialState::of_all_nodes(experiment)),
+            recorder,
+            pool,
+            stop_rule,
+        )
     }
 
     /// Runs the nodes from `states`, which were restored from the checkpoint `from` if there is
@@ -125,6 +163,7 @@ impl Attempts<'_> {
         states: Vec<InitialState>,
         recorder: Recorder<'_>,
         pool: &ThreadPool,
+        stop_rule: Option<StopRule>,
     ) -> Result<Summary, Error> {
         let Self { experiment, control, .. } = *self;
         let barrier =
@@ -133,7 +172,7 @@ impl Attempts<'_> {
             let start = |checkpoints| Checkpointer::start(scope, checkpoints, from);
             let checkpointer = self.checkpoints.map(start).transpose()?;
             let batcher = RecordBatcher::new(recorder, checkpointer, pool);
-            self.execute(states, Coordinator { experiment, batcher, control, barrier })
+            self.execute(states, Coordinator { experiment, batcher, control, barrier, stop_rule })
         })
     }
 

@@ -43,6 +43,8 @@ pub(crate) enum EndReason {
     /// A pause has exceeded the bound under the watchdog that drops. That watchdog does nothing for a
     /// host that a healthy switch has paused, so no bound can be named that it is sure to keep.
     HostNotReleased,
+    /// The caller's stop rule ended the run, for this reason.
+    Stopped(&'static str),
     /// The caller cancelled the run.
     Interrupted,
 }

@@ -13,6 +13,7 @@ use fabric_records::Summary;
 use crate::barrier::{BarrierState, EndReason, QuietPeriods, barrier_interval};
 use crate::batcher::RecordBatcher;
 use crate::control::RunControl;
+use crate::control::stop_rule::{StopRule, count_unsent};
 use crate::deadlock::{self, DeadlockTest, Work};
 use crate::error::Error;
 use crate::executor::Executor;
@@ -29,12 +30,13 @@ pub(crate) struct Coordinator<'a> {
     pub batcher: RecordBatcher<'a>,
     pub control: &'a RunControl<'a>,
     pub barrier: BarrierState,
+    pub stop_rule: Option<StopRule>,
 }
 
 impl Coordinator<'_> {
     /// Advances `executor` until the run ends, and returns the run's summary.
     pub fn coordinate(self, executor: &mut dyn Executor) -> Result<Summary, Error> {
-        let Self { experiment, mut batcher, control, mut barrier } = self;
+        let Self { experiment, mut batcher, control, mut barrier, mut stop_rule } = self;
         let all_work = Census::work_of(experiment).max(1.0);
         let share_done = |progress: ProgressCounters| (progress.work.as_f64() / all_work).min(1.0);
         let quiet_periods = QuietPeriods::of(&experiment.fabric);
@@ -49,6 +51,10 @@ impl Coordinator<'_> {
             let refused = bound_check.check(&report.records);
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
+            let end = end.or_else(|| {
+                stop_rule.as_mut()?(now, share_done(progress), &report.records)
+                    .map(EndReason::Stopped)
+            });
             batcher.add(report.records)?;
             (control.on_progress)(share_done(progress));
             if let Some(end) = end {
@@ -72,8 +78,11 @@ impl Coordinator<'_> {
         }
         // No more checkpoints will be taken, so the final records need not be added to their log.
         batcher.checkpointer = None;
-        let last = executor.finish(now)?;
+        let mut last = executor.finish(now)?;
         last.ensure_no_violation(&experiment.fabric, now)?;
+        if matches!(end, EndReason::Stopped(_)) {
+            last.records.iter_mut().for_each(count_unsent);
+        }
         batcher.add(last.records)?;
         batcher.flush()?;
 

@@ -62,6 +62,12 @@ pub(crate) struct ScenarioFile {
     /// alone, put its tag before the metric, as in `storage.read_p99`.
     #[serde(default, skip_serializing_if = "Requirements::is_empty")]
     pub requirements: Requirements,
+    /// Whether a run ends as soon as it has certainly missed a requirement. `advise` sets this for its
+    /// first run of a candidate. A run that was stopped is incomplete, so no verdict ranks it.
+    // Off by default, because a verdict needs whole runs. See journal/232-screening-candidates.md for what
+    // it saves a search.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub stop_at_miss: bool,
     /// What `fabric-bench advise` may and may not change. The table has no effect on a run.
     #[serde(default, skip_serializing)]
     pub advise: AdviseTable,
@@ -109,6 +115,7 @@ impl ScenarioFile {
             load_scale: LoadScale::read(root)?,
             faults: read_part(root)?,
             requirements: requirements.unwrap_or_default(),
+            stop_at_miss: root.read("stop_at_miss")?.unwrap_or_default(),
             advise: AdviseTable::read(root)?,
         };
         if !request.allows_no_load && LOAD_KEYS.iter().all(|key| root.items(key).is_empty()) {

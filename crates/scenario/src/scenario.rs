@@ -144,6 +144,11 @@ impl Scenario {
         &self.file.requirements.0
     }
 
+    /// Whether a run ends as soon as it has certainly missed one of those.
+    pub fn stops_at_miss(&self) -> bool {
+        self.file.stop_at_miss
+    }
+
     /// What a search for advice may and may not change.
     pub fn advise(&self) -> &AdviseTable {
         &self.file.advise

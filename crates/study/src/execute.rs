@@ -18,6 +18,7 @@ use fabric_scenario::Scenario;
 use fabric_verdict::RunResult;
 use serde::{Deserialize, Serialize};
 
+use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast};
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
 use crate::{
@@ -76,6 +77,10 @@ impl<'a> PreparedRun<'a> {
     /// Builds the run for one of the `scenario`'s labels.
     pub fn new(scenario: &'a Scenario, label: &'a str, seed: u64) -> Result<Self, Error> {
         let experiment = scenario.build(label, seed)?;
+        if scenario.stops_at_miss() && !can_stop(&experiment) {
+            let needs = "the packet engine, and no more slices than `records.max_slice_rows`";
+            return Err(Error::Refused(format!("`stop_at_miss` needs {needs}")));
+        }
         Ok(Self {
             scenario,
             label,
@@ -151,7 +156,19 @@ impl<'a> PreparedRun<'a> {
             checkpoints: (recovery.interval != Some(Recovery::NEVER)).then_some(checkpoints),
             executor,
         };
-        let summary = fabric_sampled::run(&simulation, begun);
+        let summary = if scenario.stops_at_miss() {
+            let watch = MissWatch::new(&begun.summary, &experiment.fabric, scenario.requirements());
+            begun
+                .run_until(&experiment, placement, control, &|| {
+                    let mut watch = watch.clone();
+                    Box::new(move |now, share_done, records| {
+                        watch.reason_to_stop(now, share_done, records)
+                    })
+                })
+                .map_err(Into::into)
+        } else {
+            fabric_sampled::run(&simulation, begun)
+        };
         let summary = summary.map_err(|error| with_remedy(error.into()))?;
         if !summary.can_resume() {
             folder.remove();
@@ -167,7 +184,11 @@ impl MeasuredRun {
         let setup = unless_read_failed(Setup::of(run), run)?.ok();
         let (metrics, sources, diagnoses, broken_promises) = match &records {
             Some(records) => {
-                let (metrics, sources) = Metrics::of(&run.summary, records, setup.as_ref())?;
+                let (mut metrics, mut sources) =
+                    Metrics::of(&run.summary, records, setup.as_ref())?;
+                if let (Some(setup), Some(CERTAIN_MISS)) = (&setup, run.summary.reason.as_deref()) {
+                    forecast(&run.summary, records, setup, (&mut metrics, &mut sources))?;
+                }
                 let inquiries = match &setup {
                     Some(setup) => inquire(&run.summary, records, setup, &metrics, &sources)?,
                     None => Vec::new(),

@@ -16,6 +16,7 @@
 pub mod advise;
 pub mod buffer;
 mod busiest_link;
+mod certain_miss;
 pub mod changes;
 mod cores;
 mod error;

@@ -47,6 +47,13 @@ impl Planner {
         Self { request, loader, factory: Arc::default() }
     }
 
+    /// The same with this `value` for a `key`, whatever the request has set it to.
+    pub(crate) fn with(mut self, key: &str, value: &str) -> Self {
+        self.request.sets.retain(|set| key_of(set) != KeyPath::new(key));
+        self.request.sets.push(format!("{key}={value}"));
+        self
+    }
+
     /// The scenario with `changes`, checked under all of its schemes or else `only` one. A preset among
     /// the changes goes below the sizes that the request sets, which would otherwise be lost.
     pub fn load(

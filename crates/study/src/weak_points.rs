@@ -8,9 +8,8 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fabric_measure::{Loads, Provenances, Setup, Unit};
 use fabric_model::Fabric;
-use fabric_model::ecmp::{OpenedQps, Tracer};
-use fabric_model::ids::{MessageId, NodeId};
-use fabric_records::{Error, MessageRow, PortRow, Records, Summary, Tier};
+use fabric_model::ids::NodeId;
+use fabric_records::{Error, MessageRow, PathRecords, PortRow, Records, Summary, Tier};
 use serde::{Deserialize, Serialize};
 
 /// The most weak points of a run.
@@ -36,13 +35,17 @@ struct Operation {
 }
 
 impl WeakPoint {
-    /// Finds the weak points of the loads that decide the run's limits on times and rates.
+    /// Finds the weak points of the loads that decide the run's limits on times and rates. A run
+    /// whose switches recorded no paths has none.
     pub(crate) fn all(
         summary: &Summary,
         records: &Records,
         setup: &Setup,
         sources: &Provenances,
     ) -> Result<Vec<Self>, Error> {
+        if summary.path_records.is_none() {
+            return Ok(Vec::new());
+        }
         let timed = setup
             .requirements
             .iter()
@@ -53,7 +56,10 @@ impl WeakPoint {
         let (mut tails, mut queued) = (Vec::new(), Vec::new());
         for operation in longest_operations(summary, records, &setup.fabric, &deciding.collect())? {
             let inbound = inbound_ports(records, &setup.fabric, operation.last.dst);
-            tails.extend(last_packet(summary, records, &setup.fabric, &operation, &inbound)?);
+            tails.extend(match summary.path_records {
+                Some(PathRecords::All) => recorded_last_packet(records, &operation, &inbound)?,
+                _ => likely_last_packet(summary, records, &setup.fabric, &operation, &inbound),
+            });
             queued.extend(last_queue(records, &operation, &inbound)?);
         }
         Ok(tails.into_iter().chain(queued).take(MAX_WEAK_POINTS).collect())
@@ -114,20 +120,37 @@ fn inbound_ports<'a>(records: &'a Records, fabric: &Fabric, host: u32) -> Vec<&'
     records.ports.iter().filter(|it| links.contains(&(NodeId(it.node), NodeId(it.peer)))).collect()
 }
 
-/// Where and when the last packet of the `operation` was on one of the `inbound` links. That is exact
-/// under ECMP, if the packet met no queue afterwards. Otherwise the busiest of the links is taken.
-fn last_packet(
+/// Where and when the last packet of the `operation` left by one of the `inbound` ports. That is known if
+/// switches recorded every path, and its QP sent nothing after it.
+fn recorded_last_packet(
+    records: &Records,
+    operation: &Operation,
+    inbound: &[&PortRow],
+) -> Result<Option<WeakPoint>, Error> {
+    let mut last = None;
+    records.paths.for_each(|it| {
+        let is_inbound =
+            |&port: &u16| inbound.iter().any(|link| (link.node, link.port) == (it.node, port));
+        if Some(it.connection) == operation.last.connection && it.from_ns < operation.end_ns {
+            last = last.max(it.ports().find(is_inbound).map(|port| (it.until_ns, it.node, port)));
+        }
+    })?;
+    // Times are rounded down, so the packet may arrive just after the one that is recorded.
+    Ok(last.map(|(at_ns, node, port)| WeakPoint { node, port, at_ns: at_ns.saturating_add(1) }))
+}
+
+/// When the last packet of the `operation` was on one of the `inbound` links, if it met no queue
+/// afterwards. Its link is not known, so the busiest is taken.
+fn likely_last_packet(
     summary: &Summary,
     records: &Records,
     fabric: &Fabric,
     Operation { last, end_ns, .. }: &Operation,
     inbound: &[&PortRow],
-) -> Result<Option<WeakPoint>, Error> {
-    let path = ecmp_path(records, fabric, last)?;
-    let rank = |it: &&&PortRow| (path.contains(&(it.node, it.port)), it.sent_bytes);
-    let Some(link) = inbound.iter().max_by_key(rank) else { return Ok(None) };
+) -> Option<WeakPoint> {
+    let link = inbound.iter().max_by_key(|it| it.sent_bytes)?;
     let is_last_hop = |it: &&PortRow| (it.node, it.peer) == (link.peer, last.dst);
-    let Some(last_hop) = records.ports.iter().find(is_last_hop) else { return Ok(None) };
+    let last_hop = records.ports.iter().find(is_last_hop)?;
 
     let payload = fabric.settings.packet.payload.0;
     let frame = summary.full_frame_bytes.saturating_sub(payload)
@@ -138,41 +161,7 @@ fn last_packet(
     let pipelines_ns =
         summary.switch_latency_ns.saturating_add(summary.pipelines_ns(Tier::Leaf, Tier::Host));
     let before_ns = pipelines_ns.saturating_add((sending_ns + cables_ns).ceil() as u64);
-    Ok(Some(WeakPoint {
-        node: link.node,
-        port: link.port,
-        at_ns: end_ns.saturating_sub(before_ns),
-    }))
-}
-
-/// The ports that a `message` left by. There are none if its packets took many paths.
-fn ecmp_path(
-    records: &Records,
-    fabric: &Fabric,
-    message: &MessageRow,
-) -> Result<Vec<(u32, u16)>, Error> {
-    let Some(tracer) = Tracer::new(fabric) else { return Ok(Vec::new()) };
-    let mut openers = Vec::new();
-    records.messages.for_each(|it| {
-        if it.src == message.src
-            && it.sequence == Some(0)
-            && it.uses_network()
-            && it.connection <= message.connection
-        {
-            openers.push(it.clone());
-        }
-    })?;
-    openers.sort_by_key(|it| it.connection);
-    let (mut history, mut trace) = (OpenedQps::default(), None);
-    for opener in &openers {
-        let (hosts, first) = ((NodeId(opener.src), NodeId(opener.dst)), MessageId(opener.id));
-        trace = opener
-            .priority
-            .try_into()
-            .ok()
-            .and_then(|priority| tracer.open(&mut history, hosts, priority, first));
-    }
-    Ok(trace.iter().flat_map(|it| &it.data).map(|(node, port)| (node.0, port.0 + 1)).collect())
+    Some(WeakPoint { node: link.node, port: link.port, at_ns: end_ns.saturating_sub(before_ns) })
 }
 
 /// The last sample during the `operation` at which packets of its priority waited at an `inbound` port.

@@ -1,5 +1,8 @@
 //! `advise` on planted problems whose cheapest cure is known.
 
+mod screening;
+mod survival;
+
 use fabric_model::units::Bytes;
 use rustix::process::Signal;
 use serde_json::{Value, json};
@@ -348,9 +351,12 @@ fn the_answer_is_the_same_on_other_threads_and_after_interruptions() {
                 .then_some(())
         });
         signal(running.child.id(), how);
-        running.wait();
+        let ended = running.wait();
+        if how == Signal::INT {
+            ended.exits(3).complains("Best so far, unconfirmed").prints("The closest was dcqcn");
+        }
     }
-    test_dir.call(command).exits(0);
+    test_dir.call(command).exits(0).complains(" left).");
     assert!(read_json(&test_dir, "out/advice.json")["reused_runs"].as_u64() >= Some(8));
     assert_eq!(findings(&test_dir, "out"), findings(&test_dir, "whole"));
 }
@@ -458,6 +464,17 @@ fn an_answer_under_which_the_lossless_watchdog_acted_is_not_on_sale() {
         advice["best"]["hardware"]["availability"].take()
     };
     assert_eq!(["10ms", "200us"].map(availability), ["standard", "not_on_sale"]);
+}
+
+#[test]
+fn the_answer_is_printed_once_and_before_the_stress_tests_begin() {
+    let test_dir = TestDir::with_scenario(READ);
+    test_dir.write("merged", "exec \"$@\" 2>&1");
+    let command = "advise scenario.toml --scheme dcqcn --fresh-seeds 2 --threads 2";
+    let printed = test_dir.start_under("sh merged", command).wait().exits(0).stdout;
+    let (before, after) = printed.split_once("trying the answer").unwrap();
+    assert!(before.contains("Confirmed on") && !after.contains("Confirmed on"), "{printed}");
+    assert!(after.contains("With 20% more load"), "{printed}");
 }
 
 #[test]

@@ -75,7 +75,13 @@ pub fn run_subprocesses_as_threads(
             dir,
             should_stop: control.should_stop,
         };
-        Coordinator { experiment, batcher, control, barrier: BarrierState::default() }
-            .coordinate(&mut executor)
+        Coordinator {
+            experiment,
+            batcher,
+            control,
+            barrier: BarrierState::default(),
+            stop_rule: None,
+        }
+        .coordinate(&mut executor)
     })
 }

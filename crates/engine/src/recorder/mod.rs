@@ -214,6 +214,7 @@ impl<'a> Recorder<'a> {
             EndReason::Deadlock => Some(Summary::DEADLOCK),
             EndReason::Stalled => Some(Summary::STALLED),
             EndReason::Refused(_) | EndReason::HostNotReleased => Some(Summary::BOUND_TOO_TIGHT),
+            EndReason::Stopped(reason) => Some(reason),
             EndReason::Interrupted => Some(Summary::INTERRUPTED),
         };
         let is_stuck = matches!(end, EndReason::Deadlock | EndReason::Stalled);

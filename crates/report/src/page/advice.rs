@@ -276,7 +276,7 @@ fn trials(advice: &Advice) -> Option<Markup> {
                         @for change in &trial.changes { div { (prose(change)) } }
                         (defects(&trial.result))
                     }
-                    td { (trial.result.seeds.len()) }
+                    td { (trial.result.seeds.len()) @if trial.has_estimate { " (estimate)" } }
                     @for it in &trial.result.requirements { td { (sheet::marked_figure(it)) } }
                 } } }
             } }

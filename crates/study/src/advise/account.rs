@@ -3,6 +3,7 @@
 use fabric_config::export::{Omission, omissions};
 use fabric_config::rounding::Rounding;
 use fabric_measure::phrases::counted;
+use fabric_model::record::PathRecords;
 use fabric_verdict::LOSSES;
 use fabric_verdict::advice::{
     self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Impossibility,
@@ -183,7 +184,10 @@ fn worth(trials: &mut Trials, id: TrialId, position: usize) -> Worth {
         Ok(without) => without,
         Err(reason) => return Worth::Required { reason },
     };
-    let is_shared = |seed: &u64| trials[without].runs.contains_key(seed);
+    let is_shared = |seed: &u64| {
+        trials[without].runs.contains_key(seed)
+            && [id, without].iter().all(|&it| trials[it].estimated_seed != Some(*seed))
+    };
     let seeds = Vec::from_iter(trials[id].runs.keys().copied().filter(is_shared));
     if seeds.is_empty() {
         return Worth::Unmeasured;
@@ -196,6 +200,7 @@ fn listed_trials(trials: &Trials) -> Vec<advice::Trial> {
         Some(advice::Trial {
             changes: trial.candidate.changes.iter().map(|it| it.title.clone()).collect(),
             after_runs: trial.after_runs,
+            has_estimate: trial.estimated_seed.is_some(),
             result: trial.result.clone()?,
         })
     }));
@@ -217,6 +222,7 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
                 notes.push(format!("With {with}, {scheme} is cheaper and failed on no seed, but it has less room and was not confirmed."));
             }
             notes.extend(losses_note(&trials[best]));
+            notes.extend(spraying_note(trials, best));
             notes.extend(on_sale_note(trials, best));
             notes.extend(missing_price_note(&trials.catalogues[candidate.scheme], candidate));
         }
@@ -277,6 +283,18 @@ fn notes(trials: &Trials, best: TrialId, conclusion: &Conclusion) -> Vec<String>
 fn losses_note(answer: &Trial) -> Option<String> {
     let most = counted(Some(answer.most_undelivered()).filter(|&it| it > 0)?, "message");
     Some(format!("It leaves up to {most} undelivered on a seed."))
+}
+
+/// Warns that the cuts may have missed the worst moment, if the `answer` spreads a QP over many paths.
+fn spraying_note(trials: &Trials, answer: TrialId) -> Option<String> {
+    let fabric = trials[answer].candidate.fabric(trials.first_seed).ok()?;
+    (fabric.path_records() == Some(PathRecords::Congested)).then(|| {
+        format!(
+            "Its packets take many paths, so no cut could be aimed at the last of a message. Losing that \
+             costs at least `nic.rto`, which is {}.",
+            fabric.settings.nic.rto
+        )
+    })
 }
 
 /// If only its losses have ruled out some trial, says how to allow for them.

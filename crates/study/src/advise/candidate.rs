@@ -3,10 +3,12 @@
 use std::cmp::Ordering;
 
 use fabric_config::rounding::{Rounding, Roundings};
-use fabric_model::Census;
 use fabric_model::hardware::{Availability, Hardware};
+use fabric_model::settings::Engine;
+use fabric_model::{Census, Fabric};
 use fabric_scenario::Scenario;
 
+use crate::certain_miss::can_stop;
 use crate::changes::{Catalogue, Change, Class, Cost, Difference};
 use crate::{Error, Overrides, Planner};
 
@@ -31,6 +33,9 @@ pub(crate) struct Candidate {
     pub hardware: Hardware,
     /// What one run is expected to cost the simulator, in link transmissions.
     pub work: f64,
+    pub engine: Engine,
+    /// Whether its runs can be stopped at a certain miss.
+    pub can_stop: bool,
 }
 
 /// How much trouble a candidate is. Candidates are compared field by field, in this order.
@@ -69,6 +74,7 @@ impl Candidate {
         let experiment = scenario.build(label, scenario.seed())?;
         catalogue.check_ecn(&experiment.fabric, &changes)?;
         let hardware = experiment.fabric.hardware();
+        let engine = experiment.fabric.settings.engine;
         let census = Census::of(&experiment);
         let work = census.link_transmissions + TRANSMISSIONS_PER_MESSAGE * census.messages;
 
@@ -94,6 +100,8 @@ impl Candidate {
             pinned_roundings,
             hardware,
             work,
+            engine,
+            can_stop: can_stop(&experiment),
         })
     }
 
@@ -104,6 +112,10 @@ impl Candidate {
     /// Whether its runs take long enough for their cost to matter.
     pub fn is_long(&self) -> bool {
         self.work > MAX_WORK_IF_SHORT
+    }
+
+    pub fn fabric(&self, seed: u64) -> Result<Fabric, Error> {
+        Ok(self.scenario.build(self.label(), seed)?.fabric)
     }
 
     pub fn expense(&self) -> Expense {

@@ -11,6 +11,9 @@ use crate::{Job, MeasuredRun};
 /// The most cuts that one run is repeated with.
 pub(super) const MAX_CUTS: u64 = 1 + MAX_WEAK_POINTS as u64;
 
+/// No run lasts this long, which is an hour.
+const AFTER_THE_END_NS: u64 = 3_600_000_000_000;
+
 /// One link between two switches, which fails and stays down.
 #[derive(Clone, Copy)]
 pub(super) struct Cut {
@@ -21,6 +24,21 @@ pub(super) struct Cut {
 }
 
 impl Cut {
+    /// Returns a `job` that gives the same run, but has weak points. Switches record their packets' paths
+    /// only in a scenario with faults, so this adds one that comes long after the end.
+    pub fn surveying(job: Job, fabric: &Fabric) -> Result<Job, String> {
+        let topology = &fabric.topology;
+        let switches = topology.nodes().filter(|&node| !topology.is_host(node));
+        let mut links =
+            switches.flat_map(|node| topology.ports(node).iter().map(move |it| [node, it.peer]));
+        match links.find(|&[_, peer]| !topology.is_host(peer)) {
+            Some(ends) if fabric.path_records().is_none() => {
+                Self { ends, number: 1, at_ns: AFTER_THE_END_NS }.added_to(job, fabric)
+            }
+            _ => Ok(job),
+        }
+    }
+
     /// The cut that measures life without the busiest link of a `run`, if it used any.
     pub fn from_start(run: &MeasuredRun, fabric: &Fabric) -> Option<Self> {
         run.busiest_link

@@ -224,7 +224,7 @@ impl Driver {
         if !missing.is_empty() && missing.len() as u64 + MIN_SEEDS > self.trials.remaining() {
             return unconfirmed;
         }
-        if missing.contains(&lead) {
+        if !self.trials[id].runs.contains_key(&lead) {
             return self.recheck_passes(search_runs, id).map(|()| None);
         }
         let for_confirming = self.confirmer.seeds_wanted(&self.trials).min(FIRST_SEEDS);
@@ -294,7 +294,8 @@ impl Driver {
     /// `reserve` runs of the budget.
     fn rivals(&mut self, id: TrialId, reserve: u64) -> Vec<TrialId> {
         let mut rivals = simplifications(&mut self.trials, id);
-        let most = self.trials.remaining().saturating_sub(reserve) as usize;
+        let (simpler, most) =
+            (rivals.len(), self.trials.remaining().saturating_sub(reserve) as usize);
         let (expense, spare_runs) = (self.trials[id].expense(), self.spare_runs());
         let room = |rivals: &[TrialId]| spare_runs.saturating_sub(rivals.len() as u64);
         rivals.extend(self.purchases.propose(&mut self.trials, Some(expense), room(&rivals)));
@@ -314,7 +315,10 @@ impl Driver {
             self.cheaper_rounds.extend(cheaper.first().map(|_| expense.tier()));
             rivals.extend(cheaper);
         }
-        rivals.into_iter().unique().take(most).collect()
+        let rivals = Vec::from_iter(rivals.into_iter().unique().take(most));
+        // The simplifications also measure what each change is worth, which takes a full run.
+        self.trials.screen(rivals.get(simpler..).unwrap_or_default());
+        rivals
     }
 
     /// Runs the settings of the trial `id`, which has been refuted, on the next dearer purchases. Its own
@@ -358,7 +362,7 @@ impl Driver {
             let used = self.trials.used();
             let has_runs = (used as f64) < until_share * (used + self.spare_runs()) as f64;
             let spare_runs = self.spare_runs();
-            let round = match scope {
+            let mut round = match scope {
                 _ if !has_runs => Vec::new(),
                 Some(scope) => self.ask_proposers(scope, self.round_size()),
                 None => self.purchases.propose(&mut self.trials, None, spare_runs),
@@ -369,6 +373,15 @@ impl Driver {
             }
             let count = counted(round.len() as u64, "change");
             search_runs.announce(format!("trying {count} of {}", stage.subject()));
+            self.trials.screen(&round);
+            // An estimate may be wrong either way, so the closest gets a full run beside its children.
+            let closest = self.trials.closest_first().first().copied();
+            let is_estimate =
+                |id: &TrialId| self.trials[*id].estimated_seed == Some(self.trials.lead_seed());
+            round.splice(
+                ..0,
+                closest.filter(is_estimate).filter(|_| (round.len() as u64) < spare_runs),
+            );
             self.run_round(search_runs, &round)?;
             return Ok(None);
         }
@@ -401,7 +414,9 @@ impl Driver {
     }
 
     fn round_size(&self) -> u64 {
-        (self.trials.budget / MIN_ROUNDS).clamp(2, MAX_ROUND).min(self.spare_runs())
+        // The cuts of a few passes fill a batch.
+        let most = if self.trials.survives_cuts { MAX_ROUND / 2 } else { MAX_ROUND };
+        (self.trials.budget / MIN_ROUNDS).clamp(2, most).min(self.spare_runs())
     }
 
     fn ask_proposers(&mut self, scope: Scope, size: u64) -> Vec<TrialId> {

@@ -11,6 +11,7 @@
 //! | `proposer`, `causes`, `combine`, `refine` | Choose new candidates |
 //! | `purchases` | Searches the settings on each combination of the listed hardware, from the cheapest up |
 //! | `evolution` | Draws values for the numeric axes, near the best so far |
+//! | `screening` | Gives a new candidate a first run that is cheaper than a full one |
 //! | `simplify` | Lists the cheaper versions of a candidate |
 //! | `confirm` | Runs a candidate on seeds that have had no part in the search |
 //! | `stress`, `cuts` | Run the answer with failed links and with more load |
@@ -35,6 +36,7 @@ mod proposer;
 mod purchases;
 mod refine;
 mod scenario_file;
+mod screening;
 mod simplify;
 mod stages;
 mod stress;
@@ -43,6 +45,7 @@ mod trials;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use fabric_model::settings::Engine;
 use fabric_verdict::advice::Advice;
 
 use crate::changes::{self, Catalogue, Choices};
@@ -123,6 +126,11 @@ impl Advising {
         if self.fresh_seeds.is_some_and(|count| count < confirm::MIN_SEEDS) {
             return refuse("confirming an answer takes at least 2 fresh seeds");
         }
+        // No pass rests on the fluid model alone, so that engine only screens the candidates.
+        let given = planner.load(None, &[])?;
+        let is_fluid =
+            given.build(&given.labels()[0], given.seed())?.fabric.settings.engine == Engine::Fluid;
+        let planner = if is_fluid { planner.with("engine", "sampled") } else { planner };
         let choices = Choices {
             vary: self.vary.clone(),
             pins: self.pins.clone(),

@@ -4,13 +4,14 @@
 use itertools::Itertools;
 
 use super::proposer::Scope;
-use super::trials::{TrialId, Trials};
+use super::trials::{Trial, TrialId, Trials};
 use crate::changes::{Change, Class};
 
 /// A trial with more changes than this first loses several at a time, and only then one by one.
 const MAX_CHANGES_IF_REMOVED_SINGLY: usize = 5;
 
-/// Returns the versions of the trial `id` that have fewer changes and have not been run.
+/// Returns the versions of the trial `id` that have fewer changes and have not been run. One that
+/// lacks a single change is also returned if it has only an estimate.
 pub(super) fn simplifications(trials: &mut Trials, id: TrialId) -> Vec<TrialId> {
     let candidate = &trials[id].candidate;
     let without_one = (0..candidate.changes.len()).map(|it| candidate.without(it));
@@ -28,7 +29,12 @@ pub(super) fn simplifications(trials: &mut Trials, id: TrialId) -> Vec<TrialId> 
         let mut ids = Vec::from_iter(
             versions.into_iter().filter_map(|it| trials.prepare(scheme, it).ok()).unique(),
         );
-        ids.retain(|&simpler| trials[simpler].is_waiting());
+        let lacks_worth = |it: &Trial| {
+            it.estimated_seed.is_some()
+                && it.runs.len() == 1
+                && it.candidate.changes.len() + 1 == count
+        };
+        ids.retain(|&simpler| trials[simpler].is_waiting() || lacks_worth(&trials[simpler]));
         ids
     };
     if count <= MAX_CHANGES_IF_REMOVED_SINGLY || untried(versions.clone()).is_empty() {

@@ -4,7 +4,6 @@
 //! All tests take seeds on which the answer has passed, so whatever fails is due to the condition.
 
 use fabric_config::export::{Fate, accounts};
-use fabric_model::Fabric;
 use fabric_verdict::advice::{Stress, StressTest};
 use itertools::Itertools;
 use toml::Value;
@@ -51,7 +50,29 @@ pub(super) fn run(
     if !omitted.is_empty() {
         plans.push(as_exported(trials, id, few, &omitted));
     }
-    plans.extend(worst_cut(trials, id, cut_seeds)?);
+    search_runs.announce("trying the answer without a link and with more load".to_owned());
+    let surveys = match trials.survives_cuts || plans[0].jobs.is_err() {
+        true => Vec::new(),
+        false => cut_seeds.iter().filter_map(|&seed| trials.surveying_job(id, seed).ok()).collect(),
+    };
+    let (mut tests, mut surveyed) = run_plans(trials, search_runs, id, plans, surveys)?;
+    if trials.survives_cuts {
+        surveyed.extend(cut_seeds.iter().map(|&seed| trials.uncut_run(id, seed).clone()));
+    }
+    let plans = Vec::from_iter(worst_cut(trials, id, &surveyed)?);
+    search_runs.announce("cutting links at the answer's weak points".to_owned());
+    tests.extend(run_plans(trials, search_runs, id, plans, Vec::new())?.0);
+    Ok(tests)
+}
+
+/// Does those of the `plans` that the budget allows, and then as many of the `others`, all in one batch.
+fn run_plans(
+    trials: &mut Trials,
+    search_runs: &mut SearchRuns<'_>,
+    id: TrialId,
+    mut plans: Vec<Plan>,
+    others: Vec<Job>,
+) -> Result<(Vec<StressTest>, Vec<MeasuredRun>), Error> {
     let (mut jobs, mut room) = (Vec::new(), trials.remaining_runs());
     for plan in &mut plans {
         let Ok(own) = &plan.jobs else { continue };
@@ -64,10 +85,12 @@ pub(super) fn run(
         let overrides = trials[id].candidate.overrides_and("stress", plan.condition.clone());
         jobs.extend(own.iter().map(|job| (overrides.clone(), job.clone())));
     }
-    search_runs.announce("trying the answer with failed links and with more load".to_owned());
+    let overrides = &trials[id].candidate.overrides;
+    jobs.extend(others.into_iter().take(room as usize).map(|job| (overrides.clone(), job)));
     let results = trials.run_jobs(search_runs, jobs)?;
     let mut results = &results[..];
-    Ok(plans.into_iter().map(|plan| plan.judge(trials, id, &mut results)).collect())
+    let tests = plans.into_iter().map(|plan| plan.judge(trials, id, &mut results)).collect();
+    Ok((tests, results.to_vec()))
 }
 
 impl Plan {
@@ -100,14 +123,9 @@ impl Plan {
     }
 }
 
-fn fabric_of(trials: &Trials, id: TrialId, seed: u64) -> Result<Fabric, Error> {
-    let candidate = &trials[id].candidate;
-    Ok(candidate.scenario.build(candidate.label(), seed)?.fabric)
-}
-
 /// On each seed, this takes away the link between switches that the answer used most on that seed.
 fn failed_link(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Plan, Error> {
-    let (kind, fabric) = (Stress::FailedLink, &fabric_of(trials, id, seeds[0])?);
+    let (kind, fabric) = (Stress::FailedLink, &trials[id].candidate.fabric(seeds[0])?);
     let cut = |&seed: &u64| Some((seed, Cut::from_start(trials.uncut_run(id, seed), fabric)?));
     let cuts = Vec::from_iter(seeds.iter().filter_map(cut));
     let mut condition = "its busiest link between switches down from the start".to_owned();
@@ -123,13 +141,17 @@ fn failed_link(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Plan, Erro
     Ok(Plan::new(kind, condition, jobs.collect()))
 }
 
-/// On each seed, this cuts a link at each weak point of the answer's run in turn.
-fn worst_cut(trials: &Trials, id: TrialId, seeds: &[u64]) -> Result<Option<Plan>, Error> {
-    let fabric = &fabric_of(trials, id, seeds[0])?;
-    let on_seed = |&seed: &u64| {
-        Cut::during(trials.uncut_run(id, seed), fabric).into_iter().map(move |cut| (seed, cut))
-    };
-    let cuts = Vec::from_iter(seeds.iter().flat_map(on_seed));
+/// This cuts a link at each weak point of the answer's `surveyed` runs in turn.
+fn worst_cut(
+    trials: &Trials,
+    id: TrialId,
+    surveyed: &[MeasuredRun],
+) -> Result<Option<Plan>, Error> {
+    let fabric = &trials[id].candidate.fabric(trials.first_seed)?;
+    let cuts = surveyed
+        .iter()
+        .flat_map(|run| Cut::during(run, fabric).into_iter().map(|cut| (run.summary.seed, cut)));
+    let cuts = Vec::from_iter(cuts);
     let condition = match cuts.len() {
         0 => return Ok(None),
         1 => "a link that fails during the run".to_owned(),

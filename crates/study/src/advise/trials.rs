@@ -12,6 +12,7 @@ use fabric_verdict::{LOSSES, WatchdogActions, note_on_domains};
 use super::candidate::{Candidate, Expense};
 use super::cuts::{Cut, MAX_CUTS};
 use super::goal::{Goal, shortfall};
+use super::screening::Screen;
 use crate::changes::{Catalogue, Change};
 use crate::search_runs::Candidate as JobGroup;
 use crate::{Error, Job, Key, MeasuredRun, Overrides, Planner, SearchRuns};
@@ -37,6 +38,12 @@ pub(crate) struct Trial {
     pub result: Option<Evaluation>,
     /// The number of runs that the search had used when it first ran this.
     pub after_runs: u64,
+    /// How its first run is made cheaper, if it is.
+    screen: Option<Screen>,
+    /// The seed of that one of the `runs` which is only an estimate.
+    pub estimated_seed: Option<u64>,
+    /// The key of the job without cuts behind each of the `runs`.
+    keys: BTreeMap<u64, Key>,
     /// Whether its load could not be drawn on some seed, which rules it out.
     is_unsound: bool,
 }
@@ -158,9 +165,19 @@ impl Trials {
     fn add(&mut self, scheme: usize, changes: Vec<Change>) -> Result<TrialId, Error> {
         let candidate = Candidate::new(&self.planner, (scheme, &self.catalogues[scheme]), changes)?;
         let key = self.job_of(&candidate, 1).key();
-        let (runs, losses) = Default::default();
-        let trial =
-            Trial { candidate, key, runs, losses, result: None, after_runs: 0, is_unsound: false };
+        let (runs, losses, keys) = Default::default();
+        let trial = Trial {
+            candidate,
+            key,
+            runs,
+            losses,
+            result: None,
+            after_runs: 0,
+            screen: None,
+            estimated_seed: None,
+            keys,
+            is_unsound: false,
+        };
         self.trials.push(trial);
         Ok(TrialId(self.trials.len() - 1))
     }
@@ -209,20 +226,28 @@ impl Trials {
         self.best_of(|id| self.missing_seeds(id).is_empty()).or_else(|| self.best_of(|_| true))
     }
 
-    /// The search's seeds on which the trial `id` has not been run.
+    /// The search's seeds on which the trial `id` has had no full run.
     pub fn missing_seeds(&self, id: TrialId) -> Vec<u64> {
         let seeds = self.search_seeds.iter().copied();
-        seeds.filter(|seed| !self[id].runs.contains_key(seed)).collect()
+        seeds
+            .filter(|seed| {
+                !self[id].runs.contains_key(seed) || self[id].estimated_seed == Some(*seed)
+            })
+            .collect()
     }
 
     /// Of the trials that `counts` accepts, the one with the best [score](Goal::score), and of equal ones
-    /// the fewest changes. One that has not met the first of the search's seeds comes last.
+    /// the fewest changes. One that has not met the first of the search's seeds comes last, and
+    /// one with an estimate is left out.
     pub fn best_of(&self, counts: impl Fn(TrialId) -> bool) -> Option<TrialId> {
-        let scored = self.tried().filter(|&(id, _)| counts(id)).map(|(id, trial)| {
-            let score = self.goal.score(&Vec::from_iter(trial.runs.values()));
-            let is_lucky = !trial.runs.contains_key(&self.lead_seed());
-            ((is_lucky, score, trial.candidate.changes.len()), id)
-        });
+        let scored = self
+            .tried()
+            .filter(|&(id, it)| counts(id) && it.estimated_seed.is_none())
+            .map(|(id, trial)| {
+                let score = self.goal.score(&Vec::from_iter(trial.runs.values()));
+                let is_lucky = !trial.runs.contains_key(&self.lead_seed());
+                ((is_lucky, score, trial.candidate.changes.len()), id)
+            });
         scored.min_by(|a, b| a.0.partial_cmp(&b.0).expect("no score is NaN")).map(|(_, id)| id)
     }
 
@@ -330,15 +355,27 @@ impl Trials {
 
     /// The run of the trial `id` on a `seed` that it has had, without any cut.
     pub fn uncut_run(&self, id: TrialId, seed: u64) -> &MeasuredRun {
-        &self.results[&self.job(id, seed).key()]
+        &self.results[&self[id].keys[&seed]]
     }
 
     pub fn job(&self, id: TrialId, seed: u64) -> Job {
         self.job_of(&self[id].candidate, seed)
     }
 
+    /// The job of the trial `id` that finds the weak points of its run on a `seed`.
+    pub fn surveying_job(&self, id: TrialId, seed: u64) -> Result<Job, Error> {
+        Cut::surveying(self.job(id, seed), &self[id].candidate.fabric(seed)?).map_err(cannot_cut)
+    }
+
     fn job_of(&self, candidate: &Candidate, seed: u64) -> Job {
         self.planner.jobs(&candidate.scenario, candidate.label(), seed..seed + 1).remove(0)
+    }
+
+    /// Lets the first run of each of these trials be an estimate, where that is cheaper.
+    pub fn screen(&mut self, ids: &[TrialId]) {
+        for &id in ids {
+            self.trials[id.0].screen = Screen::of(&self[id].candidate, &self.goal);
+        }
     }
 
     /// Runs each trial on its seed, as one batch. The caller has checked that the budget allows it.
@@ -358,15 +395,12 @@ impl Trials {
             }
         }
         let after_runs = self.used();
-        let jobs = sound
-            .iter()
-            .map(|&(id, seed)| (self[id].candidate.overrides.clone(), self.job(id, seed)));
-        let mut results = self.run_jobs(search_runs, jobs.collect())?;
+        let mut results = self.run_uncut(search_runs, &sound)?;
         if self.survives_cuts {
             self.cut_links(search_runs, &sound, &mut results)?;
         }
         for (&(id, seed), run) in sound.iter().zip(results) {
-            let losses = self.losses(&run);
+            let losses = self.losses(&run).filter(|_| self[id].estimated_seed != Some(seed));
             let trial = &mut self.trials[id.0];
             if trial.runs.is_empty() {
                 trial.after_runs = after_runs;
@@ -384,6 +418,36 @@ impl Trials {
         Ok(())
     }
 
+    /// Does the job of each of the `requests`, or that of its screen, and notes which results are estimates.
+    fn run_uncut(
+        &mut self,
+        search_runs: &mut SearchRuns<'_>,
+        requests: &[(TrialId, u64)],
+    ) -> Result<Vec<MeasuredRun>, Error> {
+        let (mut screens, mut jobs) = (Vec::new(), Vec::new());
+        for &(id, seed) in requests {
+            let full =
+                if self.survives_cuts { self.surveying_job(id, seed)? } else { self.job(id, seed) };
+            let screen = self.trials[id.0].screen.take();
+            let (screen, job) = screen
+                .and_then(|it| Some((Some(it), it.job(full.clone())?)))
+                .unwrap_or((None, full));
+            self.trials[id.0].keys.insert(seed, job.key());
+            screens.push(screen);
+            jobs.push((self[id].candidate.overrides.clone(), job));
+        }
+        let mut results = self.run_jobs(search_runs, jobs)?;
+        for ((&(id, seed), screen), run) in requests.iter().zip(screens).zip(&mut results) {
+            let estimated_seed = &mut self.trials[id.0].estimated_seed;
+            estimated_seed.take_if(|it| *it == seed);
+            if let Some(estimate) = screen.and_then(|it| it.estimate(run)) {
+                *estimated_seed = Some(seed);
+                *run = estimate;
+            }
+        }
+        Ok(results)
+    }
+
     /// Repeats those of the `results` of the `requests` that pass with each of their cuts, and puts the
     /// worst result in the place of each.
     fn cut_links(
@@ -394,15 +458,13 @@ impl Trials {
     ) -> Result<(), Error> {
         let (mut positions, mut jobs) = (Vec::new(), Vec::new());
         for (position, (&(id, seed), run)) in requests.iter().zip(&*results).enumerate() {
-            if !self.goal.evaluate([run]).passes {
+            if !self.goal.evaluate([run]).passes || self[id].estimated_seed == Some(seed) {
                 continue;
             }
             let candidate = &self[id].candidate;
-            let fabric = &candidate.scenario.build(candidate.label(), seed)?.fabric;
+            let fabric = &candidate.fabric(seed)?;
             for cut in Cut::from_start(run, fabric).into_iter().chain(Cut::during(run, fabric)) {
-                let job = cut.added_to(self.job(id, seed), fabric);
-                let job = job
-                    .map_err(|why| Error::Refused(format!("no link can be cut, because {why}")))?;
+                let job = cut.added_to(self.job(id, seed), fabric).map_err(cannot_cut)?;
                 positions.push(position);
                 jobs.push((candidate.overrides_and("stress", cut.in_words(fabric)), job));
             }
@@ -436,6 +498,10 @@ impl Trials {
         self.results.extend(new_keys.into_iter().zip(results));
         Ok(keys.iter().map(|key| self.results[key].clone()).collect())
     }
+}
+
+fn cannot_cut(why: String) -> Error {
+    Error::Refused(format!("no link can be cut, because {why}"))
 }
 
 impl Index<TrialId> for Trials {

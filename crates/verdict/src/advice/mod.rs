@@ -217,6 +217,9 @@ pub struct Trial {
     pub changes: Vec<String>,
     /// The number of runs that the search had used before it.
     pub after_runs: u64,
+    /// Whether the figures of one seed are a forecast from a run that was stopped, or a fluid estimate.
+    #[serde(default)]
+    pub has_estimate: bool,
     /// Its scheme, and how it did on every seed that it was run on.
     #[serde(flatten)]
     pub result: Evaluation,

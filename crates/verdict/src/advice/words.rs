@@ -50,7 +50,7 @@ impl Configuration {
     /// Describes it in one sentence, as the best that a search has found so far.
     pub fn interim_sentence(&self) -> String {
         let changes = listed(self.changes.iter().map(|it| &it.title));
-        let form = changes.map_or_else(|| self.unchanged_form(), |it| format!("with {it}"));
+        let form = format!("with {}", changes.as_deref().unwrap_or("no change"));
         let missed = listed(self.result.shortfalls().map(|it| it.requirement.key().title()));
         let faults =
             self.result.defects.iter().cloned().chain(missed.map(|it| format!("misses {it}")));
@@ -168,7 +168,7 @@ impl Worth {
                 }
             },
             Self::Required { reason } => format!("The other changes need it: {reason}."),
-            Self::Unmeasured => "The budget left no run to measure what it is worth.".into(),
+            Self::Unmeasured => "No run has measured what it is worth.".into(),
         }
     }
 }

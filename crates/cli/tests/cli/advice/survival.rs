@@ -1,0 +1,84 @@
+//! The stress test that looks for the worst failure of one link, and `--survive link`.
+
+use serde_json::Value;
+
+use super::{advise, read_json, seeds, sets};
+use crate::harness::TestDir;
+
+/// A read of 343 µs whose packets queue at the last hop. Three of the four spines would do.
+const READ_OVER_SPINES: &str = r#"
+schemes = ["dcqcn"]
+topology = { kind = "clos", leaves = 3, hosts_per_leaf = 4, spines = 4 }
+reads = [{ servers = "0-7", clients = "8", bytes = "512KiB" }]
+requirements = { read_p99 = "under 3ms" }
+"#;
+
+/// A ring that crosses the spines twice.
+const RING: &str = r#"
+schemes = ["dcqcn"]
+topology = { kind = "clos", leaves = 2, hosts_per_leaf = 4, spines = 4 }
+training = [{ ranks = 8, placement = "packed", bytes = "16MiB" }]
+requirements = { bus_bandwidth = "over 4GB/s" }
+"#;
+
+fn worst_cut(advice: &Value) -> &Value {
+    let tests = advice["best"]["stress_tests"].as_array().unwrap();
+    tests.iter().find(|it| it["kind"] == "worst_cut").unwrap()
+}
+
+/// Whether the advised scenario passes on this `seed` with this item as its `faults`.
+fn passes_with(test_dir: &TestDir, fault: &str, seed: u64) -> bool {
+    let advised = std::fs::read_to_string(test_dir.path("out/advised.toml")).unwrap();
+    test_dir.write("cut.toml", format!("faults = [{fault}]\n{advised}"));
+    _ = std::fs::remove_dir_all(test_dir.path("cut"));
+    test_dir.call(&format!("run cut.toml --seed {seed} --threads 1 --out cut")).exits(0);
+    read_json(test_dir, "cut/verdict.json")["standings"][0]["grade"] == "passes"
+}
+
+#[test]
+fn a_cut_that_takes_the_last_packet_is_found_although_life_without_the_link_is_fine() {
+    for scenario in [READ_OVER_SPINES, RING] {
+        let test_dir = TestDir::with_scenario(scenario);
+        let (advice, ended) = advise(&test_dir, "--fresh-seeds 3");
+        assert_eq!(advice["outcome"], "meets");
+        assert_eq!(advice["best"]["stress_tests"][0]["result"]["passes"], true);
+        let test = worst_cut(&advice);
+        assert_eq!(test["result"]["passes"], false, "{}", ended.stdout);
+        assert!(!passes_with(
+            &test_dir,
+            test["fault"].as_str().unwrap(),
+            seeds(&test["result"])[0]
+        ));
+    }
+}
+
+#[test]
+fn advice_that_must_survive_a_link_also_survives_cuts_that_it_never_tried() {
+    for scenario in [READ_OVER_SPINES, RING] {
+        let test_dir = TestDir::with_scenario(scenario);
+        let (advice, ended) = advise(&test_dir, "--survive link --fresh-seeds 3");
+        assert_eq!(advice["outcome"], "meets", "{}", ended.stdout);
+        assert!(sets(&advice).iter().any(|it| it.contains(".rto=")), "{}", ended.stdout);
+        let result = &worst_cut(&advice)["result"];
+        assert_eq!(result["passes"], true);
+        assert_eq!(seeds(result), seeds(&advice["best"]["confirmation"]));
+        for number in 0..12 {
+            let (spine, at) = (number % 4, 10 + 25 * number);
+            let fault = format!(
+                "{{ kind = 'link_down', a = 'leaf-1', b = 'spine-{spine}', at = '{at}us' }}"
+            );
+            assert!(passes_with(&test_dir, &fault, 5000 + number), "{fault}");
+        }
+    }
+}
+
+#[test]
+fn the_cuts_never_take_a_search_beyond_its_budget() {
+    let test_dir = TestDir::with_scenario(READ_OVER_SPINES);
+    for budget in [0, 1, 6, 13, 30] {
+        let (advice, _) = advise(&test_dir, &format!("--survive link --budget {budget}"));
+        assert!(
+            advice["runs"].as_u64().unwrap() + advice["reused_runs"].as_u64().unwrap() <= budget
+        );
+    }
+}

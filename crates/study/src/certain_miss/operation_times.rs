@@ -1,0 +1,206 @@
+//! How long the reads, writes and iterations of a run will take, judged while it is under way.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use fabric_measure::{Metric, MetricKey, Samples};
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use fabric_model::settings::QpCount;
+use fabric_records::{Load, LoadKind, Summary};
+
+/// A host may have sent for this long without its records showing it, because ACKs are on their way.
+const MAX_ACK_DELAY_NS: f64 = 100_000.0;
+
+/// What is assumed of the rest of a run.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Outlook {
+    /// Every host sends at line rate from now on.
+    BestCase,
+    /// The host that is furthest behind goes on at its pace so far.
+    SamePace,
+}
+
+/// The progress of every read, write and iteration of `[[training]]`.
+#[derive(Clone)]
+pub(super) struct OperationTimes {
+    /// In order of their first ids.
+    loads: Vec<LoadProgress>,
+}
+
+#[derive(Clone)]
+struct LoadProgress {
+    load: Load,
+    /// For a collective, the hosts that send on the network, in order of id.
+    senders: Vec<Sender>,
+    /// The operations up to the last that has begun.
+    operations: Vec<Operation>,
+}
+
+/// One host's part in each iteration of a collective.
+#[derive(Clone)]
+struct Sender {
+    host: u32,
+    bytes: f64,
+    /// The most that it can have sent of messages that are not complete.
+    partial_bytes: f64,
+    bytes_per_ns: f64,
+}
+
+#[derive(Clone, Default)]
+struct Operation {
+    start_ns: Option<u64>,
+    last_delivery_ns: u64,
+    /// The bytes of the complete messages of each sender.
+    sent_bytes: Vec<u64>,
+}
+
+impl OperationTimes {
+    /// The state before the run of this `fabric`, whose `summary` lists its loads.
+    pub fn new(summary: &Summary, fabric: &Fabric) -> Self {
+        let progress = |load: &Load| {
+            let senders = match load.kind {
+                LoadKind::Reads | LoadKind::Writes => Vec::new(),
+                // A job's metrics are taken at only one of its sizes.
+                LoadKind::Collective { .. }
+                    if summary.loads.iter().filter(|it| it.job == load.job).count() == 1 =>
+                {
+                    senders(fabric, load.job?)?
+                }
+                _ => return None,
+            };
+            Some(LoadProgress { load: load.clone(), senders, operations: Vec::new() })
+        };
+        let mut loads = Vec::from_iter(
+            summary.loads.iter().filter(|it| it.operations > 0).filter_map(progress),
+        );
+        loads.sort_by_key(|it| it.load.first_id);
+        Self { loads }
+    }
+
+    /// Notes that the message with this `id` was posted at a time.
+    pub fn add_start(&mut self, id: u64, at_ns: u64) {
+        if let Some((operation, _)) = self.operation_of(id) {
+            operation.start_ns = Some(operation.start_ns.map_or(at_ns, |it| it.min(at_ns)));
+        }
+    }
+
+    /// Notes that it was delivered at a time, or later.
+    pub fn add_delivery(&mut self, id: u64, at_ns: u64) {
+        if let Some((operation, _)) = self.operation_of(id) {
+            operation.last_delivery_ns = operation.last_delivery_ns.max(at_ns);
+        }
+    }
+
+    /// Notes that a `host` has sent all its `bytes`.
+    pub fn add_bytes(&mut self, id: u64, host: u32, bytes: u64) {
+        if let Some((operation, senders)) = self.operation_of(id)
+            && let Ok(position) = senders.binary_search_by_key(&host, |it| it.host)
+        {
+            operation.sent_bytes.resize(senders.len(), 0);
+            operation.sent_bytes[position] = operation.sent_bytes[position].saturating_add(bytes);
+        }
+    }
+
+    fn operation_of(&mut self, id: u64) -> Option<(&mut Operation, &[Sender])> {
+        let position = self.loads.partition_point(|it| it.load.first_id <= id).checked_sub(1)?;
+        let LoadProgress { load, senders, operations } = &mut self.loads[position];
+        let number = load.operation_of(id)? as usize;
+        if number >= operations.len() {
+            operations.resize(number + 1, Operation::default());
+        }
+        Some((&mut operations[number], senders))
+    }
+
+    /// The figure that the run will have, seen at `now_ns`. It is `None` if no operation has this metric.
+    pub fn figure(&self, key: &MetricKey, now_ns: u64, outlook: Outlook) -> Option<f64> {
+        let covered =
+            self.loads.iter().filter(|it| key.load.as_ref().is_none_or(|tag| *tag == it.load.tag));
+        let figures = covered.filter_map(|it| it.figure(key.metric, now_ns, outlook));
+        figures.min_by(|&a, &b| key.metric.better().lead(a, b).total_cmp(&0.0))
+    }
+}
+
+impl LoadProgress {
+    fn figure(&self, metric: Metric, now_ns: u64, outlook: Outlook) -> Option<f64> {
+        use Metric::*;
+        let begun = self.operations.iter().filter(|it| it.start_ns.is_some());
+        // Operations that have not begun are taken to be ideal, or else to be like the others.
+        let others = match outlook {
+            Outlook::BestCase => self.load.operations as usize - begun.clone().count(),
+            Outlook::SamePace => 0,
+        };
+        let ideal_ns = self.time_ns(&Operation::default(), now_ns, Outlook::BestCase);
+        let times = begun.map(|it| self.time_ns(it, now_ns, outlook));
+        let times = times
+            .chain(std::iter::repeat_n(ideal_ns, others.max(self.operations.is_empty().into())));
+        match (metric, &self.load.kind) {
+            (ReadP50, LoadKind::Reads) | (WriteP50, LoadKind::Writes) => {
+                Samples::from_iter(times).percentile(50.0)
+            }
+            (ReadP99, LoadKind::Reads) | (WriteP99, LoadKind::Writes) => {
+                Samples::from_iter(times).percentile(99.0)
+            }
+            (ReadMax, LoadKind::Reads) | (WriteMax, LoadKind::Writes) => times.reduce(f64::max),
+            (CollectiveTime, LoadKind::Collective { .. }) => Samples::from_iter(times).mean(),
+            (BusBandwidth | BusBandwidthMin, &LoadKind::Collective { bytes, bus_factor, .. }) => {
+                let bandwidths =
+                    Samples::from_iter(times.map(|it| bytes as f64 * bus_factor / it.max(1.0)));
+                if metric == BusBandwidth { bandwidths.mean() } else { bandwidths.min() }
+            }
+            _ => None,
+        }
+    }
+
+    fn time_ns(&self, operation: &Operation, now_ns: u64, outlook: Outlook) -> f64 {
+        let start_ns = operation.start_ns.unwrap_or(now_ns);
+        let elapsed_ns = now_ns.saturating_sub(start_ns) as f64;
+        let of_sender = |(position, sender): (usize, &Sender)| {
+            let sent = operation.sent_bytes.get(position).copied().unwrap_or(0) as f64;
+            let left_ns = (sender.bytes - sent - sender.partial_bytes) / sender.bytes_per_ns
+                - MAX_ACK_DELAY_NS;
+            match outlook {
+                _ if left_ns <= 0.0 => 0.0,
+                Outlook::SamePace if sent > sender.partial_bytes => {
+                    elapsed_ns * sender.bytes / sent
+                }
+                _ => elapsed_ns + left_ns,
+            }
+        };
+        let so_far_ns = operation.last_delivery_ns.saturating_sub(start_ns) as f64;
+        self.senders.iter().enumerate().map(of_sender).fold(so_far_ns, f64::max)
+    }
+}
+
+/// The hosts that send on the network in an iteration of the `job` at this position among the loads.
+fn senders(fabric: &Fabric, job: u32) -> Option<Vec<Sender>> {
+    #[derive(Default)]
+    struct Planned {
+        bytes: u64,
+        largest: u64,
+        peers: BTreeSet<NodeId>,
+    }
+    let (topology, settings) = (&fabric.topology, &fabric.settings);
+    let (mut by_host, mut channels) = (BTreeMap::<NodeId, Planned>::new(), 1);
+    for launch in fabric.loads.get(job as usize)?.launches(0) {
+        channels = launch.plan.channels().max(channels);
+        launch.for_each_message(|src, message| {
+            if !topology.share_domain(src, message.dst) {
+                let planned = by_host.entry(src).or_default();
+                planned.bytes += message.bytes.0;
+                planned.largest = planned.largest.max(message.bytes.0);
+                planned.peers.insert(message.dst);
+            }
+        });
+    }
+    // A QP sends its messages in order, so only one of them is incomplete at a time.
+    let QpCount::PerPair(qps) = settings.nic.qps else { return Some(Vec::new()) };
+    let qps = f64::from(channels)
+        * f64::from(settings.nccl.ib_qps_per_connection.map_or(qps, u16::from).max(qps));
+    let sender = |(host, Planned { bytes, largest, peers }): (NodeId, Planned)| Sender {
+        host: host.0,
+        bytes: bytes as f64,
+        partial_bytes: peers.len() as f64 * qps * largest as f64,
+        bytes_per_ns: topology.capacity(host).as_bps() / 8e9,
+    };
+    Some(by_host.into_iter().map(sender).collect())
+}
