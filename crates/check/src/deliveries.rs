@@ -5,6 +5,7 @@
 
 use std::collections::hash_map::Entry;
 use std::hash::BuildHasher;
+use std::hint::black_box;
 
 use fabric_records::{
     Condensed, DeliveryRow, Error, MessageRow, NodeNames, Outcome, Records, Status, Summary,
@@ -145,8 +146,10 @@ fn are_sound_in_shards(records: &Records, names: &NodeNames, gaps: Gaps<'_>) -> 
     );
     let ids_if_sound = (messages, deliveries).into_par_iter().map(|(messages, deliveries)| {
         let mut matcher = Matcher::new(names, gaps);
-        let mut deliveries = deliveries.into_iter().flatten().peekable();
-        for message in messages.into_iter().flatten() {
+        let mut deliveries = prefetched(deliveries, |it| it.at_ns ^ it.sequence).peekable();
+        for message in
+            prefetched(messages, |it| it.id ^ it.acked_ns.xor(it.connection).unwrap_or(0))
+        {
             while let Some(it) = deliveries.next_if(|it| Some(it.at_ns) <= message.acked_ns) {
                 matcher.add_delivery(it);
             }
@@ -157,6 +160,14 @@ fn are_sound_in_shards(records: &Records, names: &NodeNames, gaps: Gaps<'_>) -> 
         (finding.violations.is_empty() && unjudged == 0).then_some(ids)
     });
     ids_if_sound.try_reduce(Ids::default, Ids::union_if_disjoint).is_some()
+}
+
+/// Iterates over rows that lie far apart. It first reads `fields` from each row of a piece, because a loop that
+/// does nothing else waits for many at once.
+fn prefetched<R>(pieces: Vec<Vec<&R>>, fields: impl Fn(&R) -> u64) -> impl Iterator<Item = &R> {
+    let read =
+        move |piece: &Vec<&R>| _ = black_box(piece.iter().fold(0, |all, it| all ^ fields(it)));
+    pieces.into_iter().inspect(read).flatten()
 }
 
 /// Adds what a run found itself, as it replaced the rows of its slices with totals.

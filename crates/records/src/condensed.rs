@@ -35,6 +35,11 @@ pub struct Occurrences {
 }
 
 impl Summary {
+    /// About how many rows the `messages` table has.
+    pub fn message_rows(&self) -> u64 {
+        self.messages.total.saturating_sub(self.condensed.as_ref().map_or(0, |it| it.slices))
+    }
+
     /// Whether the table of this name would have more rows if the run were not condensed.
     pub fn lacks_rows_of(&self, table: &str) -> bool {
         self.condensed.as_ref().is_some_and(|condensed| {

@@ -5,6 +5,7 @@ use std::borrow::Cow;
 use rayon::prelude::*;
 
 use crate::loaded::ReadTable;
+use crate::table::ROWS_PER_GROUP;
 use crate::{Error, ExternalSorter, Load, LoadKind, MessageRow, Row, Run, Table};
 
 /// A sorter may take one part in so many of what a table may, for a table that is held and one that
@@ -12,8 +13,8 @@ use crate::{Error, ExternalSorter, Load, LoadKind, MessageRow, Row, Run, Table};
 const SORTER_MEMORY_DIVISOR_HELD: usize = 4;
 const SORTER_MEMORY_DIVISOR_STREAMED: usize = 32;
 
-/// Each group takes several megabytes while it is read.
-const STREAMED_GROUPS_AT_ONCE: usize = 8;
+/// The groups that one pass reads at a time may take one part in so many of what a table may.
+const WAVE_MEMORY_DIVISOR: usize = 4;
 
 /// A table that is held in memory if it is short, and otherwise read again for each pass.
 #[derive(Debug)]
@@ -78,7 +79,7 @@ impl<R: Row> ReadTable for LongTable<R> {
         let rows = run.rows::<R>()?;
         let (row_count, group_count) = (rows.row_count(), rows.group_count());
         // Once the messages must be streamed, holding the other tables would save little time.
-        let is_short = run.summary.messages.total <= (max_bytes / size_of::<MessageRow>()) as u64;
+        let is_short = run.summary.message_rows() <= (max_bytes / size_of::<MessageRow>()) as u64;
         let fits = row_count <= max_bytes / size_of::<R>();
         let held = (is_short && fits).then(|| run.table()).transpose()?;
         Ok(Self { run: run.clone(), held, row_count, group_count, max_bytes, without_slices: None })
@@ -137,8 +138,12 @@ impl<R: Row> LongTable<R> {
 
     /// Goes through the rows in the order they were written.
     pub fn for_each(&self, mut visit: impl FnMut(&R)) -> Result<(), Error> {
-        for at in 0..self.group_count {
-            self.group(at)?.iter().for_each(&mut visit);
+        match &self.held {
+            Some(table) => table.iter().for_each(visit),
+            None => {
+                let read = |index| self.group(index);
+                self.in_waves(0..self.group_count, read, |rows| rows.iter().for_each(&mut visit))?;
+            }
         }
         Ok(())
     }
@@ -147,16 +152,42 @@ impl<R: Row> LongTable<R> {
     pub fn summarise<T: Send>(
         &self,
         summary_of: impl Fn(&[R]) -> T + Sync,
+        take: impl FnMut(T),
+    ) -> Result<(), Error> {
+        self.in_waves(0..self.group_count, |index| Ok(summary_of(&self.group(index)?)), take)
+    }
+
+    /// Does as [`Self::summarise`], from the last group to the first.
+    pub fn summarise_backwards<T: Send>(
+        &self,
+        summary_of: impl Fn(&[R]) -> T + Sync,
+        take: impl FnMut(T),
+    ) -> Result<(), Error> {
+        self.in_waves(
+            (0..self.group_count).rev(),
+            |index| Ok(summary_of(&self.group(index)?)),
+            take,
+        )
+    }
+
+    /// Does some `work` for several of the `groups` at a time, and gives the results to `take` in order.
+    fn in_waves<T: Send>(
+        &self,
+        groups: impl Iterator<Item = usize>,
+        work: impl Fn(usize) -> Result<T, Error> + Sync,
         mut take: impl FnMut(T),
     ) -> Result<(), Error> {
         let at_once = match self.held {
             Some(_) => 4 * rayon::current_num_threads(),
-            None => STREAMED_GROUPS_AT_ONCE,
+            None => {
+                let group_bytes = ROWS_PER_GROUP * size_of::<R>();
+                (self.max_bytes / WAVE_MEMORY_DIVISOR / group_bytes)
+                    .clamp(1, rayon::current_num_threads())
+            }
         };
-        for first in (0..self.group_count).step_by(at_once) {
-            let groups = (first..self.group_count.min(first + at_once)).into_par_iter();
-            let summaries = groups.map(|index| Ok(summary_of(&self.group(index)?)));
-            summaries.collect::<Result<Vec<_>, Error>>()?.into_iter().for_each(&mut take);
+        for wave in Vec::from_iter(groups).chunks(at_once) {
+            let results = wave.par_iter().map(|&index| work(index));
+            results.collect::<Result<Vec<_>, _>>()?.into_iter().for_each(&mut take);
         }
         Ok(())
     }

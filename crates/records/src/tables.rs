@@ -2,7 +2,10 @@
 //!
 //! Times are whole nanoseconds of simulated time. Ports are numbered from 1.
 
+use std::hash::Hash;
 use std::sync::Arc;
+
+use rustc_hash::FxHashSet;
 
 use crate::cell::{Real, words};
 use crate::table::tables;
@@ -667,6 +670,23 @@ impl TransferRow {
 }
 
 impl Records {
+    /// Does as [`Self::for_each_message_or_transfer`] with what `pick` finds in each, which it seeks side by side.
+    /// Of equal finds that lie close together, only the first is given.
+    pub fn pick_from_messages_or_transfers<T: Clone + Eq + Hash + Send>(
+        &self,
+        pick: impl Fn(&MessageRow) -> Option<T> + Sync,
+        mut visit: impl FnMut(T),
+    ) -> Result<(), crate::Error> {
+        let distinct = |finds: &mut dyn Iterator<Item = T>| {
+            let mut seen = FxHashSet::default();
+            Vec::from_iter(finds.filter(|it| seen.insert(it.clone())))
+        };
+        let mut take = |finds: Vec<T>| finds.into_iter().for_each(&mut visit);
+        self.messages.summarise(|rows| distinct(&mut rows.iter().filter_map(&pick)), &mut take)?;
+        let of_transfer = |it: &TransferRow| pick(&it.as_message());
+        self.transfers.summarise(|rows| distinct(&mut rows.iter().filter_map(of_transfer)), take)
+    }
+
     /// Goes through the messages, and then through the transfers [as messages](TransferRow::as_message).
     pub fn for_each_message_or_transfer(
         &self,

@@ -18,8 +18,8 @@ use crate::Verdict;
 use crate::judge::{given_fabrics, judge};
 
 /// Runs are read side by side while they have no more messages than this between them, which keeps
-/// their tables to about a gigabyte.
-const MESSAGES_AT_ONCE: u64 = 4_000_000;
+/// their tables to a few gigabytes.
+const MESSAGES_AT_ONCE: u64 = 16_000_000;
 
 /// Finds a run's setup.
 pub type SetupOf<'a> = dyn Fn(&Run) -> Result<Setup, fabric_scenario::Error> + Sync + 'a;
@@ -134,7 +134,11 @@ impl Comparison {
             requirements_differ.fetch_or(setup.requirements != *requirements, Ordering::Relaxed);
             Ok(Setup { requirements: requirements.to_vec(), ..setup })
         };
-        let largest = runs.iter().map(|run| run.summary.messages.total).max().unwrap_or(0);
+        // The other tables of a condensed run take up to about as much as the rows that it does without.
+        let rows = |Run { summary, .. }: &Run| {
+            summary.messages.total.min(summary.message_rows().saturating_add(MESSAGES_AT_ONCE / 4))
+        };
+        let largest = runs.iter().map(rows).max().unwrap_or(0);
         let at_once = (MESSAGES_AT_ONCE / largest.max(1)).max(1) as usize;
         let mut variants: Vec<Variant> = Vec::new();
         let featured = timeline::runs_to_plot(runs);

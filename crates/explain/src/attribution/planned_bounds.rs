@@ -48,6 +48,11 @@ pub(super) fn iteration_demand(
     load: &Load,
     iteration: u32,
 ) -> Option<IterationDemand> {
+    // Even the list of a large job's collectives takes gigabytes.
+    if matches!(&load.kind, LoadKind::Job(job) if job.messages() / u64::from(job.iterations.max(1)) > 16 * MAX_MESSAGES)
+    {
+        return None;
+    }
     let launches = load.launches(iteration);
     let messages: f64 = launches.iter().map(|launch| launch.plan.volume().messages).sum();
     if messages > MAX_MESSAGES as f64 {

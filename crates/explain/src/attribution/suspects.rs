@@ -35,11 +35,12 @@ pub(super) fn of(
     };
     let other_loads = tag.and_then(|tag| other_loads(cx, metric, tag, job));
     let mut pairs = FxHashSet::default();
-    cx.run_index.records.for_each_message_or_transfer(|message| {
-        if message.uses_network() && cx.is_under(&message.tag, tag) {
-            pairs.insert((message.src, message.dst));
-        }
-    })?;
+    let own_pair = |it: &fabric_records::MessageRow| {
+        (it.uses_network() && cx.is_under(&it.tag, tag)).then_some((it.src, it.dst))
+    };
+    cx.run_index
+        .records
+        .pick_from_messages_or_transfers(own_pair, |pair| _ = pairs.insert(pair))?;
 
     let goes_back = settings.nic.recovery == Recovery::GoBackN;
     let mut suspects = Vec::new();

@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use itertools::Itertools;
 use serde::Serialize;
 
 use super::steps::{Operation, Packed, StepSample, decode, job_rank_and_end};
@@ -83,24 +82,35 @@ struct PathWalk<'a> {
     computations: StepSample,
 }
 
-/// Returns the critical path of each job, and draws it on the job's timeline.
-pub(super) fn follow(
-    survey: &Survey,
-    operations: impl Iterator<Item = Packed>,
-    kinds: &[Kind],
-    timelines: &mut [Option<IterationTimeline>],
-) -> Vec<CriticalPath> {
-    let jobs = survey.jobs.iter().zip(timelines);
-    let mut walks = Vec::from_iter(jobs.map(|(job, timeline)| PathWalk::new(job, kinds, timeline)));
-    let instants = operations.chunk_by(job_rank_and_end);
-    for ((job, rank, _), instant) in &instants {
-        let walk = &mut walks[job];
-        if walk.wanted.is_some_and(|wanted| wanted.rank == rank) {
-            let keyed = instant.map(decode).map(|it| ((it.iteration, it.index), it));
-            walk.visit(rank, keyed.collect());
+/// Finds the critical path of each job, and draws it on the job's timeline.
+pub(super) struct PathWalks<'a>(Vec<PathWalk<'a>>);
+
+impl<'a> PathWalks<'a> {
+    pub fn new(
+        survey: &'a Survey,
+        kinds: &'a [Kind],
+        timelines: &'a mut [Option<IterationTimeline>],
+    ) -> Self {
+        let jobs = survey.jobs.iter().zip(timelines);
+        Self(jobs.map(|(job, timeline)| PathWalk::new(job, kinds, timeline)).collect())
+    }
+
+    /// Follows the paths through the next of the sorted `operations`.
+    pub fn follow(&mut self, operations: &[Packed]) {
+        for instant in operations.chunk_by(|a, b| job_rank_and_end(a) == job_rank_and_end(b)) {
+            let (job, rank, _) = job_rank_and_end(&instant[0]);
+            let walk = &mut self.0[job];
+            if walk.wanted.is_some_and(|wanted| wanted.rank == rank) {
+                let keyed =
+                    instant.iter().copied().map(decode).map(|it| ((it.iteration, it.index), it));
+                walk.visit(rank, keyed.collect());
+            }
         }
     }
-    walks.into_iter().map(PathWalk::finish).collect()
+
+    pub fn finish(self) -> Vec<CriticalPath> {
+        self.0.into_iter().map(PathWalk::finish).collect()
+    }
 }
 
 impl<'a> PathWalk<'a> {

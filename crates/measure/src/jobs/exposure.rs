@@ -114,20 +114,39 @@ impl Coverage {
     }
 }
 
+/// What [`Exposures`] needs to know of an operation.
+#[derive(Clone, Copy)]
+pub(super) struct Work {
+    pub rank: u32,
+    host: u32,
+    iteration: u32,
+    kind: OperationKind,
+    /// When it was at work.
+    pub span: Interval,
+}
+
+impl Work {
+    pub fn of(
+        &OperationRow { rank, host, iteration, kind, .. }: &OperationRow,
+        span: Interval,
+    ) -> Self {
+        Self { rank, host, iteration, kind, span }
+    }
+}
+
 impl Exposures {
-    /// Adds an operation that was at work during `span`.
-    pub fn add(&mut self, row: &OperationRow, span: Interval) {
-        let rank = self.0.entry(row.rank).or_default();
-        rank.host = row.host;
+    pub fn add(&mut self, work: Work) {
+        let rank = self.0.entry(work.rank).or_default();
+        rank.host = work.host;
         // The iterations of one rank do not overlap, so only the latest needs to be kept.
-        if row.iteration > rank.iteration {
-            rank.iteration = row.iteration;
+        if work.iteration > rank.iteration {
+            rank.iteration = work.iteration;
             rank.computing.open.clear();
             rank.busy.open.clear();
         }
-        rank.busy.add(span);
-        if row.kind == OperationKind::Compute {
-            rank.computing.add(span);
+        rank.busy.add(work.span);
+        if work.kind == OperationKind::Compute {
+            rank.computing.add(work.span);
         }
     }
 

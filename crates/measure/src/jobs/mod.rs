@@ -1,11 +1,12 @@
 //! The iterations of jobs whose ranks run programs, from the `operations` table. `docs/metrics.md`
 //! defines the figures.
 //!
-//! The table can have tens of millions of rows, so it is streamed, twice:
+//! The table can have hundreds of millions of rows, so it is streamed, three times:
 //!
 //! 1. `survey` finds when each job ended, and which rank was the last to begin each collective.
-//! 2. `exposure` divides each rank's time into computation, communication and waiting. At the same
-//!    time the operations are sorted on disk, and `critical_path` then follows them back from the end.
+//! 2. `exposure` divides each rank's time into computation, communication and waiting.
+//! 3. `critical_path` follows the operations back from the end. Rows are in the order of their ends, so
+//!    this pass reads them backwards.
 
 mod critical_path;
 mod exposure;
@@ -18,15 +19,17 @@ use std::sync::Arc;
 
 use fabric_records::{Error, Load, LoadKind, LongTable, OperationKind, OperationRow, Summary};
 use itertools::{Itertools, izip};
+use rustc_hash::FxHashMap;
 use serde::Serialize;
 
 use super::worst::WorstLoads;
 use crate::{Figure, Metric, Provenance};
+use critical_path::PathWalks;
 pub use critical_path::{CriticalPath, PathPart};
 pub use exposure::RankTimes;
-use exposure::{ExposedSteps, Exposures};
+use exposure::{ExposedSteps, Exposures, Work};
 pub use steps::{Step, StepSample};
-use survey::{JobSurvey, Survey};
+use survey::{Activity, JobSurvey, Survey};
 pub use timeline::{BINS, IterationTimeline, Lane};
 
 /// Only the first so many jobs of a run get a timeline.
@@ -78,26 +81,46 @@ pub struct MeanIteration {
 type Kind = (Arc<str>, Arc<str>);
 
 /// Numbers the kinds of communication, so that the sorted operations need no text.
-#[derive(Default)]
+#[derive(Clone, Default)]
 struct Kinds {
     numbers: BTreeMap<Kind, u32>,
     kinds: Vec<Kind>,
 }
 
 impl Kinds {
-    /// Returns the number of the kind of `row`, unless it is a computation.
-    fn number_of(&mut self, row: &OperationRow, send: &Arc<str>) -> Option<u32> {
-        let operation = match row.kind {
-            OperationKind::Compute => return None,
-            OperationKind::Send | OperationKind::Receive => send.clone(),
-            kind => row.collective.clone().unwrap_or_else(|| kind.name().into()),
-        };
-        let kind = (row.tag.clone().unwrap_or_default(), operation);
-        Some(*self.numbers.entry(kind).or_insert_with_key(|kind| {
+    fn number_of(&mut self, kind: Kind) -> u32 {
+        *self.numbers.entry(kind).or_insert_with_key(|kind| {
             self.kinds.push(kind.clone());
             self.kinds.len() as u32 - 1
-        }))
+        })
     }
+
+    /// Iterates over those `rows` that have an activity, each with that and with the number of its kind. A
+    /// computation has none.
+    fn of_rows<'a>(
+        &mut self,
+        rows: &'a [OperationRow],
+        survey: &Survey,
+    ) -> impl Iterator<Item = (&'a OperationRow, Activity, Option<u32>)> {
+        // Neighbouring rows share their texts, and addresses are quicker to compare.
+        let mut known = FxHashMap::default();
+        rows.iter().filter_map(move |row| {
+            let activity = survey.activity(row)?;
+            let number = (row.kind != OperationKind::Compute).then(|| {
+                let texts = [&row.tag, &row.collective].map(|it| it.as_deref().map(str::as_ptr));
+                *known.entry((row.kind, texts)).or_insert_with(|| self.number_of(kind_of(row)))
+            });
+            Some((row, activity, number))
+        })
+    }
+}
+
+fn kind_of(row: &OperationRow) -> Kind {
+    let operation = match row.kind {
+        OperationKind::Send | OperationKind::Receive => "send".into(),
+        kind => row.collective.clone().unwrap_or_else(|| kind.name().into()),
+    };
+    (row.tag.clone().unwrap_or_default(), operation)
 }
 
 impl JobIterations {
@@ -169,25 +192,30 @@ impl JobIterations {
     }
 }
 
-/// Makes the second pass over the table. Returns the mean iteration of each job that has finished.
+/// Makes the second and third passes over the table. Returns the mean iteration of each job that has finished.
 fn mean_iterations(
     survey: &Survey,
     table: &LongTable<OperationRow>,
 ) -> Result<Vec<Option<MeanIteration>>, Error> {
-    let (mut kinds, send) = (Kinds::default(), Arc::from("send"));
+    let mut kinds = Kinds::default();
     let mut exposures = Vec::from_iter(survey.jobs.iter().map(|_| Exposures::default()));
     let timeline = |(place, job): (usize, &JobSurvey)| {
         (place < MAX_TIMELINES).then(|| IterationTimeline::of_slowest(job))
     };
     let mut timelines = Vec::from_iter(survey.jobs.iter().enumerate().map(timeline));
-    let mut sorter = table.sorter();
-    table.for_each(|row| {
-        let Some(activity) = survey.activity(row) else { return };
-        let kind = kinds.number_of(row, &send);
-        exposures[activity.job].add(row, activity.span);
-        sorter.push(steps::encode(row, &activity, kind));
-        if let Some(timeline) = &mut timelines[activity.job] {
-            timeline.add_to_rank(row.rank, kind, activity.span);
+    let of_rows = |rows: &[OperationRow]| {
+        let mut own = Kinds::default();
+        let all =
+            own.of_rows(rows, survey).map(|(row, it, kind)| (it.job, Work::of(row, it.span), kind));
+        (Vec::from_iter(all), own.kinds)
+    };
+    table.summarise(of_rows, |(all, own)| {
+        let numbers = Vec::from_iter(own.into_iter().map(|kind| kinds.number_of(kind)));
+        for (job, work, kind) in all {
+            exposures[job].add(work);
+            if let Some(timeline) = &mut timelines[job] {
+                timeline.add_to_rank(work.rank, kind.map(|it| numbers[it as usize]), work.span);
+            }
         }
     })?;
     let most_exposed = |(job, exposures): (&JobSurvey, Exposures)| {
@@ -195,14 +223,17 @@ fn mean_iterations(
     };
     let ranks = Vec::from_iter(survey.jobs.iter().zip(exposures).map(most_exposed));
     let mut exposed = Vec::from_iter(survey.jobs.iter().map(|_| ExposedSteps::default()));
-    let sorted = sorter.sort();
-    let operations = sorted.iter().inspect(|packed| {
-        let (job, rank, _) = steps::job_rank_and_end(packed);
-        if ranks[job].is_some_and(|times| times.rank == rank) {
-            exposed[job].add(steps::decode(*packed), survey.jobs[job].iterations);
+    let mut walks = PathWalks::new(survey, &kinds.kinds, &mut timelines);
+    latest_first(survey, table, &kinds, |operations| {
+        for packed in operations {
+            let (job, rank, _) = steps::job_rank_and_end(packed);
+            if ranks[job].is_some_and(|times| times.rank == rank) {
+                exposed[job].add(steps::decode(*packed), survey.jobs[job].iterations);
+            }
         }
-    });
-    let paths = critical_path::follow(survey, operations, &kinds.kinds, &mut timelines);
+        walks.follow(operations);
+    })?;
+    let paths = walks.finish();
     let parts = izip!(&survey.jobs, ranks, exposed, paths, timelines);
     let means = parts.map(|(job, most_exposed_rank, exposed, critical_path, timeline)| {
         Some(MeanIteration {
@@ -214,4 +245,37 @@ fn mean_iterations(
         })
     });
     Ok(means.collect())
+}
+
+/// Gives the operations to `visit` in their sorted order, some at a time. Those of one instant come together.
+fn latest_first(
+    survey: &Survey,
+    table: &LongTable<OperationRow>,
+    kinds: &Kinds,
+    mut visit: impl FnMut(&[steps::Packed]),
+) -> Result<(), Error> {
+    let of_rows = |rows: &[OperationRow]| {
+        let mut kinds = kinds.clone();
+        let all = kinds.of_rows(rows, survey).map(|(row, it, kind)| steps::encode(row, &it, kind));
+        Vec::from_iter(all.sorted_unstable())
+    };
+    let end_of = |packed: &steps::Packed| steps::job_rank_and_end(packed).2;
+    // The earliest instant of a group may go on in the next.
+    let mut instant = Vec::new();
+    table.summarise_backwards(of_rows, |sorted| {
+        let is_in = |other: Option<&_>, it: &_| other.map(end_of) == Some(end_of(it));
+        let (more, rest) = sorted.split_at(sorted.partition_point(|it| is_in(instant.first(), it)));
+        instant.extend_from_slice(more);
+        if !rest.is_empty() {
+            instant.sort();
+            visit(&instant);
+            let (whole, earliest) =
+                rest.split_at(rest.partition_point(|it| !is_in(rest.last(), it)));
+            visit(whole);
+            instant = earliest.to_vec();
+        }
+    })?;
+    instant.sort();
+    visit(&instant);
+    Ok(())
 }

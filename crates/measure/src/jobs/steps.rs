@@ -1,4 +1,4 @@
-//! The form in which operations are sorted on disk, and the samples of them that causes are found with.
+//! The form in which operations are sorted, and the samples of them that causes are found with.
 
 use std::ops::Range;
 
@@ -39,7 +39,7 @@ impl StepSample {
     }
 }
 
-/// An operation, packed for sorting. It sorts by job, then latest end first, and then by rank.
+/// An operation, packed for sorting. It sorts latest end first, then by job, and then by rank.
 pub(super) type Packed = [u64; 8];
 
 /// An operation that has been unpacked.
@@ -57,8 +57,8 @@ pub(super) fn encode(row: &OperationRow, activity: &Activity, kind: Option<u32>)
     let pair = |high: u32, low: u32| u64::from(high) << 32 | u64::from(low);
     let Activity { job, span: (from_ns, until_ns), predecessor, is_bound_to_follow } = *activity;
     [
-        job as u64,
         !until_ns,
+        job as u64,
         pair(row.rank, row.host),
         pair(row.iteration, row.index),
         from_ns,
@@ -70,7 +70,7 @@ pub(super) fn encode(row: &OperationRow, activity: &Activity, kind: Option<u32>)
 }
 
 pub(super) fn decode(
-    [_, end, place, id, from_ns, predecessor, kind, first_id]: Packed,
+    [end, _, place, id, from_ns, predecessor, kind, first_id]: Packed,
 ) -> Operation {
     let split = |pair: u64| ((pair >> 32) as u32, pair as u32);
     let present = |number: u32| (number != ABSENT).then_some(number);
@@ -88,6 +88,6 @@ pub(super) fn decode(
 }
 
 /// Returns the place of a packed operation's job, its rank, and a key that is the same for equal ends.
-pub(super) fn job_rank_and_end(&[job, end, place, ..]: &Packed) -> (usize, u32, u64) {
+pub(super) fn job_rank_and_end(&[end, job, place, ..]: &Packed) -> (usize, u32, u64) {
     (job as usize, (place >> 32) as u32, end)
 }

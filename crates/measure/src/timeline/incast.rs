@@ -127,13 +127,18 @@ fn edges(summary: &Summary, records: &Records) -> Result<Vec<u64>, Error> {
 
 fn busy(host: u32, edges: &[u64], summary: &Summary, records: &Records) -> Result<Busy, Error> {
     let (mut busy, mut spans) = (Busy::new(), records.messages.sorter());
-    records.for_each_message_or_transfer(|message| {
-        if message.dst == host && message.uses_network() {
-            busy.entry(message.src).or_default();
-            let until_ns =
-                message.delivered_ns.or(message.failed_ns).unwrap_or(summary.simulated_time_ns);
-            spans.extend(message.start_ns.map(|from_ns| [message.src.into(), from_ns, until_ns]));
-        }
+    let to_host = |message: &fabric_records::MessageRow| {
+        let until_ns =
+            message.delivered_ns.or(message.failed_ns).unwrap_or(summary.simulated_time_ns);
+        (message.dst == host && message.uses_network()).then_some((
+            message.src,
+            message.start_ns,
+            until_ns,
+        ))
+    };
+    records.pick_from_messages_or_transfers(to_host, |(src, start_ns, until_ns)| {
+        busy.entry(src).or_default();
+        spans.extend(start_ns.map(|from_ns| [src.into(), from_ns, until_ns]));
     })?;
     let join = |earlier @ [src, from_ns, until_ns]: [u64; 3], later: [u64; 3]| match later {
         [same, next_from_ns, next_until_ns] if same == src && next_from_ns <= until_ns => {

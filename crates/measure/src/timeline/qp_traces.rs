@@ -69,11 +69,12 @@ pub fn of(
     })?;
     let mut first_messages = vec![None; shown.len()];
     if !shown.is_empty() {
-        records.for_each_message_or_transfer(|message| {
-            if let Some(position) = shown.iter().position(|it| Some(it.3) == message.connection) {
-                first_messages[position]
-                    .get_or_insert_with(|| (message.tag.clone(), message.priority));
-            }
+        let of_shown = |message: &fabric_records::MessageRow| {
+            let position = shown.iter().position(|it| Some(it.3) == message.connection)?;
+            Some((position, (message.tag.clone(), message.priority)))
+        };
+        records.pick_from_messages_or_transfers(of_shown, |(position, first)| {
+            first_messages[position].get_or_insert(first);
         })?;
     }
     let mut pauses = vec![Vec::new(); shown.len()];
