@@ -22,16 +22,28 @@ impl Scheduler<'_> {
     #[inline(always)]
     pub(super) fn prefetch_hosts(&self, coming: &[usize]) {
         if self.slots.len() > FEW_NODES {
-            for step in 0..Node::PREFETCH_STEPS {
-                if let Some(&index) = coming.get(Node::PREFETCH_STEPS - 1 - step) {
-                    self.slots[index].node.prefetch(step);
-                }
+            if let Some(&index) = coming.get(Node::PREFETCH_STEPS + 1) {
+                prefetch(&self.slots[index]);
+                prefetch(&self.inboxes[index]);
             }
+            // The steps are written out, because the compiler does not unroll a loop over them.
+            const { assert!(Node::PREFETCH_STEPS == 4) };
+            self.prefetch_host(coming.get(3), 0);
+            self.prefetch_host(coming.get(2), 1);
+            self.prefetch_host(coming.get(1), 2);
+            self.prefetch_host(coming.first(), 3);
             prefetch(self.first_arrivals(coming.get(3)));
             self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
             if let Some(index) = coming.first() {
                 self.slots[*index].node.prefetch_for_arrivals(self.first_arrivals(Some(index)));
             }
+        }
+    }
+
+    #[inline(always)]
+    fn prefetch_host(&self, index: Option<&usize>, step: usize) {
+        if let Some(&index) = index {
+            self.slots[index].node.prefetch(step);
         }
     }
 

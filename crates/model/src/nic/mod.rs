@@ -184,7 +184,7 @@ impl Nic {
     #[inline(always)]
     pub fn prefetch_for_packet(&self, packet: &Packet) {
         if packet.kind == Kind::Data {
-            self.receiver.prefetch((packet.src, packet.qp));
+            self.receiver.prefetch(packet);
         } else {
             self.sender.prefetch_qp(packet.qp, QueuePair::ACK_LINES);
             packet.prefetch_echoed_int();
@@ -275,19 +275,24 @@ impl Nic {
     pub fn schedule_tx(&mut self, cx: &mut Context<'_>) {
         match &*self.tx_ports {
             [only] if !only.needs_scheduling() => {}
+            [_] => self.serve_only_port(cx),
             _ => self.serve_ports(cx),
         }
     }
 
+    /// Most NICs have one port, and knowing that lets the compiler leave out all indexing of ports.
+    #[inline(never)]
+    fn serve_only_port(&mut self, cx: &mut Context<'_>) {
+        assert_eq!(self.tx_ports.len(), 1);
+        self.serve(0, cx);
+    }
+
     #[inline(never)]
     fn serve_ports(&mut self, cx: &mut Context<'_>) {
-        loop {
+        // A QP that sprays may queue itself at a port that has had its turn.
+        while self.tx_ports.iter().any(TxPort::needs_scheduling) {
             for port in 0..self.tx_ports.len() {
                 self.serve(port, cx);
-            }
-            // A QP that sprays may have queued itself at a port that has had its turn.
-            if self.tx_ports.len() == 1 || !self.tx_ports.iter().any(TxPort::needs_scheduling) {
-                return;
             }
         }
     }

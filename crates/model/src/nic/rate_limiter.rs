@@ -142,6 +142,24 @@ impl RateLimiter {
         }
     }
 
+    /// Returns whether, until the next event or tick, every `frame` of this size will be paced like the
+    /// last one, and nothing else will limit them.
+    #[inline(always)]
+    pub fn is_steady(&self, frame: Bytes) -> bool {
+        let SendLimits { window, up_to, .. } = self.send_limits;
+        let is_only_paced = window == f64::INFINITY && up_to == Bytes(u64::MAX);
+        is_only_paced
+            && self.ignores_sent
+            && self.is_delay_current
+            && self.last_frame == frame.0 as u32
+    }
+
+    /// Does as [`Self::on_sent`], while [`Self::is_steady`].
+    #[inline(always)]
+    pub fn on_sent_steadily(&mut self, now: Time) {
+        self.last_sent_at = now;
+    }
+
     #[inline(never)]
     fn signal_sent(&mut self, now: Time, span: Bytes, fabric: &Fabric) {
         self.update_limits(now, CcEvent::Sent(span), fabric);

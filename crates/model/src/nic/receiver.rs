@@ -263,10 +263,14 @@ impl Receiver {
         Some((at, Box::new(reply(Kind::Cnp, packet, Bytes::ZERO, cx))))
     }
 
-    /// Prefetches the state of `qp` into the CPU's cache.
+    /// Prefetches what the handling of a `data` packet needs into the CPU's cache.
     #[inline(always)]
-    pub fn prefetch(&self, qp: RemoteQp) {
-        self.qps.prefetch(qp);
+    pub fn prefetch(&self, data: &Packet) {
+        self.qps.prefetch((data.src, data.qp));
+        if let Some(ext) = &data.ext {
+            crate::prefetch(&**ext);
+            crate::prefetch(&self.cold.known_failed);
+        }
     }
 
     /// Returns the next offset expected from `qp`. Everything before it has arrived or was

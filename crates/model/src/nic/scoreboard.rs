@@ -33,6 +33,8 @@ pub(super) struct Scoreboard {
     /// Whether the receiver is holding back its ACK, so that silence is no sign of loss.
     is_ack_deferred: bool,
     detector: LossDetector,
+    /// The bytes of the stream that a full packet takes.
+    full_span: Bytes,
 }
 
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
@@ -61,6 +63,7 @@ impl Scoreboard {
             is_probing: false,
             is_ack_deferred: false,
             detector: LossDetector::new(priority, paths, fabric),
+            full_span: fabric.full_span(),
         }
     }
 
@@ -300,7 +303,12 @@ impl Scoreboard {
     }
 
     fn index_of(&self, offset: Bytes) -> Option<usize> {
-        self.packets.binary_search_by_key(&offset, |packet| packet.offset).ok()
+        // Only the last packet of a message is not full, so the index is nearly known.
+        let distance = offset.0.checked_sub(self.packets.front()?.offset.0)?;
+        let guess = distance.div_ceil(self.full_span.0) as usize;
+        let is_at = |&index: &usize| self.packets.get(index).is_some_and(|it| it.offset == offset);
+        let search = || self.packets.binary_search_by_key(&offset, |packet| packet.offset).ok();
+        (guess..guess + 2).find(is_at).or_else(search)
     }
 }
 

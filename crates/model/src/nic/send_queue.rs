@@ -199,6 +199,21 @@ impl SendQueue {
         segment
     }
 
+    /// Returns the offset before which packets are ordinary: new, full, not the last of their message,
+    /// and with nothing for the receiver to skip.
+    #[inline(always)]
+    pub fn end_of_ordinary_packets(&self, fabric: &Fabric) -> Bytes {
+        let is_ordinary = self.snd_nxt == self.snd_max && self.skip_to() == Bytes::ZERO;
+        if is_ordinary { self.cursor_end.saturating_sub(fabric.full_span()) } else { Bytes::ZERO }
+    }
+
+    /// Does as [`Self::take_segment`] for an ordinary packet, and returns its offset.
+    #[inline(always)]
+    pub fn take_ordinary_packet(&mut self, fabric: &Fabric) -> Bytes {
+        self.snd_max += fabric.full_span();
+        std::mem::replace(&mut self.snd_nxt, self.snd_max)
+    }
+
     fn move_cursor(&mut self, index: usize) {
         self.cursor = index;
         self.cursor_end = self.wqes.get(index).map_or(self.tail_offset, |wqe| wqe.end_offset);

@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::ids::{Priority, PrioritySet, QpId};
 use crate::packet::{Kind, Packet};
 use crate::port::Port;
-use crate::prefetch;
+use crate::prefetch::{prefetch, prefetch_start};
 use crate::units::Time;
 
 /// One port of a NIC, with its transmit queues.
@@ -70,8 +70,11 @@ impl TxPort {
                 prefetch(&self.link);
                 prefetch(queue);
             }
-            2 => _ = queue.qps.front().map(prefetch),
-            _ => {}
+            2 => {
+                prefetch_start(queue.qps.as_slices().0);
+                prefetch_start(queue.replies.as_slices().0);
+            }
+            _ => _ = queue.replies.front().map(|reply| prefetch(&**reply)),
         }
     }
 
@@ -167,7 +170,19 @@ impl TxPort {
 
     #[inline(always)]
     pub fn has_work(&self) -> bool {
-        self.link.has_work() || self.has_unpausable_ack() || self.has_urgent_qp()
+        self.link.has_work() || self.has_bypassing_work()
+    }
+
+    /// Returns whether something may be sent that goes before all priorities.
+    #[inline(always)]
+    fn has_bypassing_work(&self) -> bool {
+        // If this were inlined, the compiler would load the queues before testing the flag.
+        #[cold]
+        #[inline(never)]
+        fn look(port: &TxPort) -> bool {
+            port.has_unpausable_ack() || port.has_urgent_qp()
+        }
+        self.link.has_used_bypass && look(self)
     }
 
     /// Returns whether the port has something to send, and no timer is set to send it.
@@ -178,12 +193,12 @@ impl TxPort {
 
     #[inline(always)]
     fn has_unpausable_ack(&self) -> bool {
-        self.link.has_used_bypass && !self.unpausable_acks.is_empty() && !self.link.is_frozen()
+        !self.unpausable_acks.is_empty() && !self.link.is_frozen()
     }
 
     #[inline(always)]
     fn has_urgent_qp(&self) -> bool {
-        self.link.has_used_bypass && !self.urgent_qps.is_empty() && self.link.can_send_urgent()
+        !self.urgent_qps.is_empty() && self.link.can_send_urgent()
     }
 
     /// Empties all the port's queues, and returns the replies that were in them.
@@ -202,11 +217,11 @@ impl TxPort {
     /// paused.
     #[inline(always)]
     pub fn dequeue(&mut self, cx: &Context<'_>) -> Option<NextToSend> {
-        if self.has_urgent_qp() {
-            return self.urgent_qps.pop_front().map(NextToSend::QueuePair);
-        }
-        if self.has_unpausable_ack() {
-            return self.unpausable_acks.pop_front().map(NextToSend::Reply);
+        if self.has_bypassing_work() {
+            return match self.has_urgent_qp() {
+                true => self.urgent_qps.pop_front().map(NextToSend::QueuePair),
+                false => self.unpausable_acks.pop_front().map(NextToSend::Reply),
+            };
         }
         let priority = self.link.choose(cx)?;
         let queue = &mut self.queues[priority.index()];

@@ -169,3 +169,30 @@ impl Port {
         all
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::ids::{NodeId, PortId};
+    use crate::node_tests::harness::NodeHarness;
+
+    #[test]
+    fn narrow_counters_carry() {
+        let fabric = NodeHarness::host(&[(0, 10)], |_| {}).fabric;
+        let mut port = Port::new(PortId(0), &fabric.topology.ports(NodeId(0))[0], &fabric);
+        let (packets, size) = (200_000, Bytes(33_000));
+        for number in 0..packets {
+            let priority = if number % 3 == 0 { Priority::ROCE } else { Priority::CNP };
+            port.count_sent(priority, size);
+            port.count_received(priority, size);
+        }
+        let traffic = |packets| PortTraffic {
+            sent_packets: packets,
+            sent_bytes: size * packets,
+            received_packets: packets,
+            received_bytes: size * packets,
+        };
+        assert_eq!(port.traffic(), traffic(packets));
+        assert_eq!(port.traffic_of(Priority::CNP), traffic(133_333));
+    }
+}

@@ -76,6 +76,8 @@ pub(crate) struct Switch {
     trimmer: Option<Box<Trimmer>>,
     /// Whether link credits have ever been in use here. Until then a departure need not look for them.
     has_used_credits: bool,
+    /// Whether packets collect telemetry, so that `ecn_and_int` is worth prefetching.
+    has_telemetry: bool,
     transmissions: u64,
     /// The priority of the last packet that was queued. The next is likely to have the same one, so
     /// its tables are the ones to prefetch.
@@ -112,6 +114,7 @@ impl Switch {
             probe_cache: watchdog::ProbeCache::default(),
             trimmer: Trimmer::new(fabric, id).map(Box::new),
             has_used_credits: false,
+            has_telemetry: fabric.needs.telemetry,
             transmissions: 0,
             recent_priority: Priority::ROCE,
         }
@@ -130,6 +133,9 @@ impl Switch {
         crate::prefetch(self);
         self.queues.prefetch(self.recent_priority);
         crate::prefetch(&self.ports[..]);
+        if self.has_telemetry {
+            crate::prefetch(&self.ecn_and_int[..]);
+        }
         self.router.prefetch_for(arrivals);
         self.wakes.iter().for_each(|port| self.queues.prefetch_head((port, self.recent_priority)));
         if arrivals > self.ports.len() {

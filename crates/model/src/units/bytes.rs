@@ -36,8 +36,9 @@ impl Bytes {
 
     /// Rounded down to whole `unit`s.
     pub(crate) fn rounded_down(self, unit: Self) -> Self {
-        // Dividing is slow, and the unit is usually one.
-        if unit.0 <= 1 { self } else { Self(self.0 - self.0 % unit.0) }
+        // Dividing is slow, and the unit is usually a power of two.
+        let mask = unit.0.saturating_sub(1);
+        Self(if unit.0 & mask == 0 { self.0 & !mask } else { self.0 - self.0 % unit.0 })
     }
 }
 

@@ -68,6 +68,7 @@ impl QueuePair {
         }
         let must_stop = self.rate_limiter.is_window_full(self.in_flight::<OPTIONS>())
             || if OPTIONS { self.lacks_credit() } else { self.is_beyond_granted_offset() };
+        let is_overdue = cx.now >= self.ack_overdue_at(cx.fabric);
         let requests = &mut self.ack_requests;
 
         let end = offset + span;
@@ -79,10 +80,6 @@ impl QueuePair {
             least < interval && unrequested >= least && unrequested.as_f64() >= share_of_window
         };
 
-        // A slowly paced QP must still notice a dead path.
-        let silence = cx.now - requests.requested_at.max(self.snd_una_moved_at);
-        let is_overdue = silence >= cx.fabric.max_ack_silence;
-
         // The first packet asks so that the scheme has a sample of the round trip early.
         let is_first = offset == Bytes::ZERO;
         let asks = is_first || is_urgent || must_stop || must_slide_window || is_overdue;
@@ -91,6 +88,13 @@ impl QueuePair {
             requests.requested_at = cx.now;
         }
         asks
+    }
+
+    /// Returns when a packet must ask for an ACK in any case, so that a slowly paced QP still notices a
+    /// dead path.
+    #[inline(always)]
+    pub(super) fn ack_overdue_at(&self, fabric: &Fabric) -> Time {
+        self.ack_requests.requested_at.max(self.snd_una_moved_at) + fabric.max_ack_silence
     }
 
     /// Returns the bytes that are not known to have arrived, or under selective repeat to be lost.

@@ -6,9 +6,11 @@
 //! `credit`, and that of trimmed packets is in `trim`. The choice of a port for each packet is in
 //! `spraying`. A work request that only waits is kept from failing by `keepalive`.
 //! `scheduling` gives a QP its turn at a port, and `path_change` moves it to another path.
+//! Packets at line rate in the middle of a message are planned together, as a `burst`.
 //! The receiving end of a QP is in `nic/receiver.rs`.
 
 mod ack_request;
+mod burst;
 mod congestion_wait;
 mod credit;
 mod hand_over;
@@ -48,6 +50,7 @@ use crate::units::{Bytes, Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::{CompletionStatus, ReadyMessage};
 use ack_request::AckRequests;
+use burst::Burst;
 use path_search::PathSearch;
 use plane_check::PlaneCheck;
 use trim::TrimRecovery;
@@ -124,6 +127,7 @@ pub(super) struct QueuePair {
     pub pacing_timer_at: Time,
     /// Unused unless receivers coalesce ACKs.
     ack_requests: AckRequests,
+    burst: Burst,
     /// When the retransmission timer was last restarted.
     rto_started_at: Time,
     /// The last time that an ACK advanced, or that the QP was waiting for a harmless reason such as
@@ -196,6 +200,7 @@ impl QueuePair {
                 .filter(|_| !attrs.is_urgent)
                 .map(Box::new),
             ack_requests: AckRequests::default(),
+            burst: Burst::default(),
             sprayer,
             plane_check: PlaneCheck::new(attrs, cx).map(Box::new),
             rto_started_at: cx.now,
@@ -301,14 +306,7 @@ impl QueuePair {
         counters: &mut SendCounters,
         cx: &mut Context<'_>,
     ) -> Box<Packet> {
-        if !self.send_queue.awaits_ack()
-            || self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric)
-        {
-            self.rto_started_at = cx.now;
-            self.last_progress_at = cx.now;
-        } else if self.send_queue.in_flight() == Bytes::ZERO {
-            self.rto_started_at = cx.now;
-        }
+        self.restart_timers_if_unowed::<OPTIONS>(cx);
         let segment =
             if OPTIONS { self.take_segment(cx) } else { self.send_queue.take_segment(cx.fabric) };
         if segment.is_resent {
@@ -340,6 +338,19 @@ impl QueuePair {
             self.add_optional_contents(&mut packet, cx.fabric);
         }
         packet
+    }
+
+    /// Restarts the QP's timers before it sends, unless they are already timing an ACK that it is owed.
+    #[inline(always)]
+    fn restart_timers_if_unowed<const OPTIONS: bool>(&mut self, cx: &Context<'_>) {
+        if !self.send_queue.awaits_ack()
+            || self.is_ack_deferred(self.in_flight::<OPTIONS>(), cx.fabric)
+        {
+            self.rto_started_at = cx.now;
+            self.last_progress_at = cx.now;
+        } else if self.send_queue.in_flight() == Bytes::ZERO {
+            self.rto_started_at = cx.now;
+        }
     }
 
     /// Gives a data packet its extension, with a trailer if it `is_last` in its message.

@@ -1,5 +1,6 @@
 //! A QP's turns at its port: sending one packet, and then waiting in the port's queue or for a timer.
 
+use super::burst::Burst;
 use super::{QpAttrs, QueuePair, SendCounters};
 use crate::context::Context;
 use crate::ids::QpId;
@@ -17,7 +18,9 @@ impl QueuePair {
         pacing_timers: &mut IdTimers<QpId>,
         cx: &mut Context<'_>,
     ) {
-        if self.has_options {
+        if self.is_in_burst(cx.now) {
+            self.continue_burst(&mut tx_ports[self.attrs.port.index()], counters, cx);
+        } else if self.has_options {
             out_of_line(|| self.take_turn_with::<true>(tx_ports, counters, pacing_timers, cx));
         } else {
             self.take_turn_with::<false>(tx_ports, counters, pacing_timers, cx);
@@ -26,6 +29,8 @@ impl QueuePair {
 
     /// Queues the QP at its port, if it may send as soon as that port is free. Otherwise, sets its
     /// pacing timer for the next time at which that could change.
+    ///
+    /// This must follow every change to the QP other than its own turns, and so it also ends a burst.
     #[inline(always)]
     pub fn schedule(
         &mut self,
@@ -33,6 +38,7 @@ impl QueuePair {
         pacing_timers: &mut IdTimers<QpId>,
         cx: &mut Context<'_>,
     ) {
+        self.burst = Burst::default();
         if self.is_queued {
             return;
         }
@@ -52,13 +58,18 @@ impl QueuePair {
         cx: &mut Context<'_>,
     ) {
         let (ready_at, _) = self.next_send_time::<OPTIONS>(cx);
-        if ready_at <= cx.now {
+        let may_send = ready_at <= cx.now;
+        if may_send {
             let tx_port = &mut tx_ports[self.attrs.port.index()];
             let packet = self.send::<OPTIONS>(tx_port, counters, cx);
             self.send_rtt_probe_if_asked(tx_port, cx);
             tx_port.link.transmit(packet, cx);
         }
         self.schedule_with::<OPTIONS>(tx_ports, pacing_timers, cx);
+        self.burst = Burst::default();
+        if !OPTIONS && may_send && self.is_queued {
+            self.plan_burst(cx.fabric);
+        }
     }
 
     /// Does as [`Self::schedule`], for a QP that is in no port's queue.
