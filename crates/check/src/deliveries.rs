@@ -8,7 +8,8 @@ use std::hash::BuildHasher;
 use std::hint::black_box;
 
 use fabric_records::{
-    Condensed, DeliveryRow, Error, MessageRow, NodeNames, Outcome, Records, Status, Summary,
+    Condensed, DeliveryRow, Error, MessageCounts, MessageRow, NodeNames, Outcome, Records, Status,
+    Summary,
 };
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -81,6 +82,9 @@ pub(crate) fn check(
         true => (Finding::new(Promise::ExactlyOnce), 0),
         false => judge(records, names, gaps)?,
     };
+    for &failed in summary.condensed.iter().flat_map(|it| it.unlisted_failures.values()) {
+        totals.add_counts(MessageCounts { total: failed, failed, ..MessageCounts::default() });
+    }
     let counts = totals.messages;
     finding.evidence = format!(
         "{} messages delivered, {} failed, {} unfinished",

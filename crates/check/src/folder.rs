@@ -38,7 +38,7 @@ impl Totals {
         let counts = &mut self.messages;
         counts.total = counts.total.saturating_add(more.total);
         counts.delivered = counts.delivered.saturating_add(more.delivered);
-        counts.failed += more.failed;
+        counts.failed = counts.failed.saturating_add(more.failed);
         counts.delivered_bytes = counts.delivered_bytes.saturating_add(more.delivered_bytes);
     }
 

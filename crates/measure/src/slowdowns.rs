@@ -85,7 +85,8 @@ impl Slowdowns {
         )?;
         let counted = add_slices_without_rows(&mut groups, records, loads)?;
         let mut groups = groups.all;
-        for (tag, &unlisted) in &summary.unlisted_messages {
+        let failures = summary.condensed.iter().flat_map(|it| &it.unlisted_failures);
+        for (tag, &unlisted) in summary.unlisted_messages.iter().chain(failures) {
             // Only their tag is known, so they count with those of its messages that fared worst.
             let of_tag = groups.iter_mut().filter(|(group, _)| *group.part.tag == **tag);
             if let Some((_, counts)) = of_tag.max_by_key(|(_, counts)| counts.undelivered) {

@@ -19,6 +19,9 @@ pub struct Condensed {
     pub slowdowns_are_rounded: bool,
     /// The tables that have less detail after some time, each with that time.
     pub thinned_from_ns: BTreeMap<String, u64>,
+    /// For each tag, the slices that failed without being sent, and are counted but have no rows.
+    #[serde(default)]
+    pub unlisted_failures: BTreeMap<String, u64>,
     /// The drops that are counted but have no rows.
     pub unlisted_drops: DropCounts,
     /// The trimmed packets that are counted but have no rows.

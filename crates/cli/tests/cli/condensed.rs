@@ -146,6 +146,32 @@ fn a_condensed_run_that_is_resumed_has_the_same_tables() {
     }
 }
 
+#[test]
+fn failed_slices_drops_and_trims_beyond_the_budget_are_counted_without_rows() {
+    let crash = MIXED.replace(
+        r#""link_down", a = "leaf-0", b = "spine-0", at = "4ms", for = "3ms""#,
+        r#""crash", a = "leaf-0", at = "2ms""#,
+    );
+    let lossy = "--set priorities.lossless=[] --set switch.queue_limit=100kB --set nic.recovery=selective-repeat";
+    let trimming = format!("{lossy} --set switch.trimming.enabled=true");
+    for (scenario, flags, field) in [
+        (&*crash, "--set nccl.rto=1ms", "/unlisted_failures/job-data"),
+        (MIXED, lossy, "/unlisted_drops/lossy"),
+        (MIXED, &trimming, "/unlisted_trims"),
+    ] {
+        let test_dir = TestDir::with_scenario(scenario);
+        let [whole, run] = [("whole", ""), ("o", CONDENSE)].map(|(out, size)| {
+            test_dir
+                .call(&format!("run scenario.toml --threads 1 --out {out} {flags} {size}"))
+                .exits(0);
+            test_dir.run_folder(out, "pfc-only", 1)
+        });
+        assert_same_results(&open(&whole), &open(&run));
+        let unlisted = run.summary()["condensed"].pointer(field).and_then(|it| it.as_u64());
+        assert!(unlisted > Some(0), "{field}");
+    }
+}
+
 /// `CONDENSED_SEEDS=100..200` tries other seeds.
 #[test]
 fn random_scenarios_with_faults_have_the_same_results_when_condensed() {

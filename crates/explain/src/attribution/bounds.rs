@@ -23,8 +23,7 @@ pub(super) fn iteration(
                 demand.add(&cx.cuts, Transfer::of_row(message));
             }
         })?;
-    } else if let Some(given) = cx.owner(load.first_id)
-        && let iteration = cx.job_of(load.first_id).map_or(0, |(.., iteration)| iteration)
+    } else if let Some((given, _, iteration)) = cx.job_of(load.first_id)
         && let Some(planned) = iteration_demand(&cx.cuts, given, iteration)
     {
         demand = planned;

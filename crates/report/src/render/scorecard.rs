@@ -134,6 +134,12 @@ fn outcomes(section: &mut Section) {
         section.rows.push(Row { label: "Engine of this table".to_owned(), cells });
     }
     section.total("Messages delivered", |run| run.messages.delivered);
+    section.total_if_any("Slices kept as totals", |run| {
+        run.condensed.as_ref().map_or(0, |it| it.slices)
+    });
+    section.total_if_any("Tables thinned", |run| {
+        run.condensed.as_ref().map_or(0, |it| it.thinned_from_ns.len() as u64)
+    });
     section.total_if_any("Messages failed", |run| run.messages.failed);
     section.total_if_any("Messages unfinished", |run| run.messages.unfinished());
 }

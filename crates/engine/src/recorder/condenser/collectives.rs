@@ -20,6 +20,8 @@ pub(super) struct Collective {
     pub ids: Range<u64>,
     /// The first id of its load or, if that is training at several sizes, of the iterations at its size.
     pub load: u64,
+    /// The first id of its iteration.
+    pub iteration: u64,
     pub tag: TagId,
     /// Equal for the collectives that use the same connections for the same kind of traffic.
     pub series: u64,
@@ -39,10 +41,10 @@ impl Collective {
         let first_id = launch.first_id.0;
         let is_local = launch.communicator.is_in_one_domain()
             && fabric.topology.share_domain(*hosts.first()?, *hosts.last()?);
+        let (_, ids_per_iteration) = load.operations()?;
+        let iteration = first_id - (first_id - load.first_id.0).checked_rem(ids_per_iteration)?;
         let key = match &load.kind {
-            LoadKind::Job(job) if is_local => {
-                (first_id - (first_id - load.first_id.0) % job.ids_per_iteration(), tag.0)
-            }
+            LoadKind::Job(_) if is_local => (iteration, tag.0),
             _ => (first_id, u32::MAX),
         };
         let members = (hosts.first(), hosts.get(1), hosts.last(), hosts.len());
@@ -50,6 +52,7 @@ impl Collective {
         Some(Self {
             ids: first_id..first_id.saturating_add(plan.ids()),
             load: first_id_at_size(load, first_id),
+            iteration,
             tag,
             series: FxBuildHasher.hash_one((members, shape)),
             key,

@@ -3,12 +3,13 @@
 //!
 //! Each sender belongs to one `shard`, which pairs its messages with their deliveries and checks their
 //! `order`. It adds each acknowledged slice to the totals of its collective (`collectives`), to a transfer
-//! of its connection (`transfers`) and to the `slowdowns`. `paths` and `thinning` limit the other tables.
+//! of its connection (`transfers`) and to the `slowdowns`. `failures`, `paths` and `thinning` limit the other tables.
 //!
 //! Where a batch ends depends on when checkpoints are taken, so nothing here may depend on it. Whatever is
 //! decided for all shards together is decided at the end of a [`PERIOD`] of simulated time.
 
 mod collectives;
+mod failures;
 mod order;
 mod paths;
 mod shard;
@@ -20,6 +21,7 @@ use std::borrow::Cow;
 use std::collections::BTreeMap;
 
 use fabric_model::Fabric;
+use fabric_model::ids::TagId;
 use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
 use fabric_records::{Error, RunWriter, Summary};
@@ -194,7 +196,14 @@ impl Condenser {
         for shard in &self.shards {
             shard.report_order(&lookups.experiment.fabric, condensed);
         }
-        condensed.slowdowns_are_rounded = lookups.lend(|it| self.slowdowns.write(it, writer))?;
+        condensed.slowdowns_are_rounded = self.slowdowns.write(lookups, writer)?;
+        for (tag, &count) in self.shards.iter().flat_map(|shard| &shard.failures.unlisted) {
+            let tag = lookups.lend(|it| it.tag(TagId(*tag))).to_string();
+            let of_tag = condensed.unlisted_failures.entry(tag).or_default();
+            for total in [of_tag, &mut summary.messages.total, &mut summary.messages.failed] {
+                *total = total.saturating_add(count);
+            }
+        }
         self.thinning.complete(summary, &lookups.experiment.fabric);
         Ok(())
     }

@@ -1,6 +1,7 @@
 //! Condenses the records of some senders' connections.
 
 use std::borrow::Cow;
+use std::hint::black_box;
 
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, NodeId, QpId};
@@ -12,6 +13,7 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::collectives::{Collective, CollectiveCache, CollectiveTotals};
+use super::failures::Failures;
 use super::order::{Delivery, OrderCheck};
 use super::paths::UsedPorts;
 use super::slowdowns::{Group, NewSlowdowns};
@@ -26,6 +28,7 @@ pub(super) struct Shard {
     pub collectives: FxHashMap<(u64, u32), CollectiveTotals>,
     /// How often each kind of violation of order was found, and the first message that had it.
     violations: FxHashMap<String, (u64, MessageId)>,
+    pub failures: Failures,
     #[serde(skip)]
     known_collectives: CollectiveCache,
     #[serde(skip)]
@@ -88,11 +91,15 @@ impl Shard {
         positions: impl Iterator<Item = usize>,
         lookups: &Lookups<'_>,
     ) -> ShardOutput<'r> {
-        let Self { connections, collectives, violations, known_collectives: known, .. } = self;
+        let positions = Vec::from_iter(positions);
+        self.prefetch(positions.iter().map(|&position| batch.records[position]));
+        let Self {
+            connections, collectives, violations, failures, known_collectives: known, ..
+        } = self;
         let (fabric, lookup) = (&lookups.experiment.fabric, lookups.with(&mut self.lookups));
         let output = ShardOutput::default();
         let mut pass = Pass { batch, position: 0, lookup, collectives, violations, output };
-        positions.for_each(|position| {
+        positions.into_iter().for_each(|position| {
             pass.position = position;
             let Record { at, node, ref event } = *batch.records[position];
             match *event {
@@ -106,6 +113,11 @@ impl Shard {
                 Event::Ended { message, posting: Some(posting), ending } => {
                     let connection = connections.entry((node, posting.qp)).or_default();
                     pass.end(connection, known.find(message.id, fabric), message, posting, ending);
+                }
+                Event::Ended { message, posting: None, ending: Ending::Failed } => {
+                    if known.find(message.id, fabric).is_none_or(|it| failures.keeps(it, fabric)) {
+                        pass.keep();
+                    }
                 }
                 Event::SlicesEnded(ref slices) => {
                     let Some(collective) = known.find(slices.first.id, fabric) else { return };
@@ -129,6 +141,19 @@ impl Shard {
             }
         });
         pass.output
+    }
+
+    /// Reads the state that `records` will need. The simulation has pushed it out of the cache since the last
+    /// batch, and a loop that does nothing else waits for many lines at once.
+    fn prefetch<'r>(&self, records: impl Iterator<Item = &'r Record>) {
+        let keys = Vec::from_iter(records.filter_map(|record| match record.event {
+            Event::Ended { posting, .. } => Some((record.node, posting?.qp)),
+            _ => None,
+        }));
+        let connections = Vec::from_iter(keys.iter().filter_map(|key| self.connections.get(key)));
+        let read =
+            |it: &Connection| it.transfers.first().map_or(0, |it| it.series ^ it.slices.count);
+        black_box(connections.into_iter().fold(0, |all, it| all ^ it.order.ended ^ read(it)));
     }
 
     /// Takes the open transfers, and the records of paths that were held back, in order of connection.

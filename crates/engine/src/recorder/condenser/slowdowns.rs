@@ -4,6 +4,7 @@
 //! So slowdowns are exact while a run has few enough distinct ones, and otherwise all are rounded up.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use fabric_model::ids::TagId;
 use fabric_records::{Error, Real, RunWriter, SlowdownRow};
@@ -11,7 +12,8 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
-use crate::recorder::lookups::Lookup;
+use crate::recorder::RECORDS_PER_TASK;
+use crate::recorder::lookups::Lookups;
 
 const MAX_EXACT: usize = 1 << 22;
 /// The bits that rounding clears. It leaves 14 after the point, so it adds less than 0.007%.
@@ -87,17 +89,23 @@ impl Slowdowns {
     }
 
     /// Writes the table, and returns whether its slowdowns are rounded.
-    pub fn write(mut self, lookup: &mut Lookup<'_>, writer: &RunWriter) -> Result<bool, Error> {
+    pub fn write(mut self, lookups: &Lookups<'_>, writer: &RunWriter) -> Result<bool, Error> {
         self.compact();
         for (group, counts) in self.counts {
-            let tag = lookup.tag(TagId(group.tag));
-            writer.extend(counts.into_iter().map(|(bits, slices)| SlowdownRow {
-                first_id: group.load,
-                tag: tag.clone(),
-                max_bytes: 10u64.saturating_pow(group.decade),
-                slowdown: Real(f64::from_bits(bits)),
-                slices,
-            }))?;
+            let rows = |counts: &[Count]| {
+                let tag: Arc<str> = lookups.lend(|it| Arc::from(&*it.tag(TagId(group.tag))));
+                let row = |&(bits, slices): &Count| SlowdownRow {
+                    first_id: group.load,
+                    tag: tag.clone(),
+                    max_bytes: 10u64.saturating_pow(group.decade),
+                    slowdown: Real(f64::from_bits(bits)),
+                    slices,
+                };
+                counts.iter().map(row).collect()
+            };
+            for some in counts.chunks(MIN_UNMERGED) {
+                writer.append(some.par_chunks(RECORDS_PER_TASK).map(rows).collect())?;
+            }
         }
         Ok(self.are_rounded)
     }
