@@ -53,8 +53,10 @@ pub(crate) struct QueueCell {
     pub wait_ahead: Real,
     /// Serve: how long the link needs for all bytes of the queue.
     pub drain_time: Real,
-    /// Serve: whether the link's peer has paused the class.
+    /// Serve: whether the class is paused, and stays so in the next step.
     pub is_paused: Flag,
+    /// Serve: whether the class has been paused since the link became congested.
+    pub was_paused: Flag,
     /// Serve: whether the class is lossless, and the switch holds enough to pause any of its peers.
     pub may_pause: Flag,
     /// Serve: what `head_step`, `head_share` and `passing` are expected to be in the next step.
@@ -64,6 +66,7 @@ pub(crate) struct QueueCell {
 
     /// Serve: the first step that has bytes beyond `switch.queue_limit`, or `u64::MAX`.
     pub over_limit_step: Count,
+
     /// Serve: how many bytes can join in this step without passing that limit.
     pub room: Count,
 
@@ -122,6 +125,12 @@ impl Board {
     #[inline]
     pub fn congested(&self, link: LinkId, class: u8) -> Option<&QueueCell> {
         self.is_congested[link as usize].get().then(|| self.queue(link, class))
+    }
+
+    /// Returns whether pauses make [`Self::wait_along`] these `links` a guess.
+    #[inline]
+    pub fn has_pauses(&self, links: &[LinkId], class: u8) -> bool {
+        links.iter().any(|&link| self.congested(link, class).is_some_and(|it| it.was_paused.get()))
     }
 
     /// Returns how long a small packet would wait on its way over these `links`.

@@ -31,7 +31,8 @@ struct Way {
 }
 
 impl ClearToSends {
-    /// Sends a clear-to-send whose connection has this `key`, or gives it back if it has no route.
+    /// Sends a clear-to-send whose connection has this `key`. It is given back if it needs a QP,
+    /// which is so if it has no route or will meet pauses.
     #[inline]
     pub fn send(
         &mut self,
@@ -45,10 +46,11 @@ impl ClearToSends {
         if way.epoch != cx.net.epoch {
             *way = Way::new(src, &ready, opener, cx);
         }
-        if way.links.is_empty() {
+        let wait = cx.board.wait_along(&way.links, way.class);
+        if way.links.is_empty() || (wait > 0 && cx.board.has_pauses(&way.links, way.class)) {
             return Some(ready);
         }
-        let at = now + way.latency + cx.board.wait_along(&way.links, way.class);
+        let at = now + way.latency + wait;
         cx.deliveries.push(Delivery { at, src, qp: NO_QP, sequence: self.sent, ready });
         self.sent += 1;
         None

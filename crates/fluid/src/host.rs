@@ -14,9 +14,10 @@ use fabric_model::{Fabric, WorkloadRunner, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{NEVER, Picos, picos, time};
+use crate::completions::Completion;
 use crate::context::{Context, Delivery};
 use crate::nic::Nic;
-use crate::qp::{Completion, Posted};
+use crate::qp::Posted;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
@@ -55,6 +56,7 @@ impl Host {
             for delivery in self.deliveries.iter().take(2) {
                 prefetch(delivery);
             }
+            self.runner.prefetch(1);
             return self.nic.completions.prefetch();
         }
         for qp in self.nic.completions.before(until).map(|it| &self.nic.qps[it.qp as usize]) {

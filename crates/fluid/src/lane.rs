@@ -10,8 +10,9 @@ use serde::{Deserialize, Serialize};
 use crate::arbiter::Sender;
 use crate::board::LinkId;
 use crate::clock::{NEVER, Picos};
+use crate::completions::Completions;
 use crate::context::Context;
-use crate::qp::{Completions, Qp, Turns, Wait};
+use crate::qp::{Qp, Turns, Wait};
 
 /// How QPs take turns in a lane that meets no queue, and in one that does. `stride` is the most that it may
 /// be, and more QPs send at once if that takes. Larger bursts are faster and less exact; see journal/211.
@@ -41,6 +42,8 @@ pub(crate) struct Lane {
     looked_at: u32,
     /// How many entries watch a queue.
     watching: u32,
+    /// How many of those have nothing to send.
+    draining: u32,
     /// For how many more steps the lane counts as congested.
     congested_for: u8,
     entries: Vec<Entry>,
@@ -63,6 +66,7 @@ impl Lane {
             turn: 0,
             looked_at: 0,
             watching: 0,
+            draining: 0,
             congested_for: 0,
             entries: Vec::new(),
         }
@@ -78,7 +82,8 @@ impl Lane {
         };
         Turns {
             senders,
-            stride: (self.entries.len() >> senders.ilog2()).clamp(1, stride.into()) as u8,
+            stride: ((self.entries.len() - self.draining as usize) >> senders.ilog2())
+                .clamp(1, stride.into()) as u8,
         }
     }
 
@@ -131,7 +136,8 @@ impl Lane {
     pub fn wake(&mut self, qp: &mut Qp, cx: &Context<'_>) {
         if std::mem::replace(&mut qp.is_active, true) {
             let entry = self.entries.iter_mut().find(|it| it.qp == qp.slot);
-            entry.expect("an active QP is in its lane").wait.sends_at = 0;
+            let wait = &mut entry.expect("an active QP is in its lane").wait;
+            self.draining -= u32::from(std::mem::take(&mut wait.sends_at) == NEVER);
             return;
         }
         // Packet by packet, a message would end when every other QP had sent as much. It waits about that long
@@ -190,7 +196,10 @@ impl Lane {
                 let sender = Sender::new(qp, allowance, cx);
                 wanted -= sender.sure_bytes(cx.step);
                 senders.push(sender);
-                if (senders.len() - earlier) * usize::from(turns.stride) >= count && wanted < 1.0 {
+                if (senders.len() - earlier) * usize::from(turns.stride)
+                    >= count - self.draining as usize
+                    && wanted < 1.0
+                {
                     break;
                 }
             }
@@ -232,6 +241,7 @@ impl Lane {
             }
             let qp = &mut qps[entry.qp as usize];
             self.watching -= u32::from(entry.wait.watch.is_set());
+            self.draining -= u32::from(entry.wait.sends_at == NEVER);
             entry.wait = qp.settle(completions, cx);
 
             if qp.meets_congestion {
@@ -244,6 +254,7 @@ impl Lane {
                 self.entries.remove(index);
             } else {
                 self.watching += u32::from(entry.wait.watch.is_set());
+                self.draining += u32::from(entry.wait.sends_at == NEVER);
                 is_busy |= entry.wait.sends_at == 0;
             }
         }

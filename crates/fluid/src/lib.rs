@@ -25,6 +25,7 @@ mod board;
 mod classes;
 mod clear_to_send;
 mod clock;
+mod completions;
 mod context;
 mod domain;
 mod groups;

@@ -12,9 +12,10 @@ use crate::arbiter::{self, Sender};
 
 use crate::clear_to_send::ClearToSends;
 use crate::clock::{NEVER, Picos};
+use crate::completions::Completions;
 use crate::context::Context;
 use crate::lane::Lane;
-use crate::qp::{Completions, Qp};
+use crate::qp::Qp;
 use crate::routing::Address;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -104,7 +105,6 @@ impl Nic {
             | (message.priority.index() as u64) << 8
             | u64::from(ready.channel);
         if message.id.is_clear_to_send() && !cx.net.fabric.receivers_learn_at_ack() {
-            // One that has no route needs the timers of a QP.
             let Some(unsent) =
                 self.clear_to_sends.send((self.host, key), ready, now, &mut self.opener, cx)
             else {
@@ -222,6 +222,9 @@ impl Nic {
                 &mut moved,
                 cx,
             ));
+        }
+        if self.completions.settle(cx) {
+            self.wakes_at = 0;
         }
         for id in moved {
             self.wake(id, cx);

@@ -39,6 +39,8 @@ struct Queue {
     /// An estimate of the current step's batch, which the QPs have yet to report.
     joining: u64,
     paused_since: Option<Picos>,
+    /// Whether an XON is on its way, which takes a step.
+    is_resuming: bool,
     /// The greatest depth of a port since the last sample, and whether that sample was above the floor.
     peak: u64,
     was_sampled: bool,
@@ -119,8 +121,12 @@ impl BusyLink {
         let is_congested = cx.board.is_congested[self.id as usize].get();
         if !is_congested {
             cx.board.link(self.id).is_listed.set(false);
-            for (class, queue) in self.queues.iter_mut().enumerate().filter(|it| it.1.was_sampled) {
-                queue.sample(0, Place::of(self.id, class, cx), cx);
+            for (class, queue) in self.queues.iter_mut().enumerate() {
+                let place = Place::of(self.id, class, cx);
+                place.cell.was_paused.set(false);
+                if queue.was_sampled {
+                    queue.sample(0, place, cx);
+                }
             }
         }
         is_congested
@@ -166,20 +172,24 @@ impl Queue {
         let margin = self.paused_since.map_or(0.0, |_| settings.switch.xon_offset.as_f64());
         let must_pause = place.cell.forced_step.get() == cx.step.number
             || (charged > 0 && cx.net.above_xoff(place.link, charged, cx.board) + margin > 0.0);
-        let length = cx.step.until - self.paused_since.unwrap_or(cx.step.from);
-        // A pause that would outlast the watchdog's bound is lifted for a step, so no cycle of pauses locks.
-        if must_pause && length <= settings.watchdog.bound.as_picos().max(cx.net.step) {
-            self.paused_since.get_or_insert(cx.step.from);
-            cx.signals.longest_pause = cx.signals.longest_pause.max(Duration::from_picos(length));
-            place.cell.is_paused.set(true);
-        } else {
+        if self.is_resuming {
             self.resume(place, cx);
+        } else if must_pause || self.paused_since.is_some() {
+            let length = cx.step.until - *self.paused_since.get_or_insert(cx.step.from);
+            cx.signals.longest_pause = cx.signals.longest_pause.max(Duration::from_picos(length));
+
+            // A pause that would outlast the watchdog's bound is lifted for a step, so no cycle of pauses locks.
+            self.is_resuming =
+                !must_pause || length + cx.net.step > settings.watchdog.bound.as_picos();
+            place.cell.is_paused.set(!self.is_resuming);
+            place.cell.was_paused.set(true);
         }
         self.paused_since.is_some()
     }
 
     fn resume(&mut self, place: Place<'_>, cx: &mut Context<'_>) {
         let Some(since) = self.paused_since.take() else { return };
+        self.is_resuming = false;
         place.cell.is_paused.set(false);
         place.cell.totals.paused.add(cx.step.from - since);
         place.cell.totals.pauses.add(1);
@@ -228,6 +238,7 @@ impl Queue {
         cell.wait.set((ahead + steps_waited * step.length as f32).max(paused));
 
         // The forecast assumes that the link will send as much again, and be offered as much again.
+        let sent = if self.is_resuming { place.link.capacity as u64 } else { sent };
         let mut room = (2 * sent).saturating_sub(self.ahead) + self.head_sent;
         let mut batches = self.batches.iter().copied().chain([(step.number, self.joining)]);
         let next_head =

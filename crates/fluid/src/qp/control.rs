@@ -288,7 +288,8 @@ impl Control {
         if draw < 1.0 - f64::from(marking) * packets as f64 {
             return;
         }
-        for at in (1..=packets).map(|packet| from + gap * packet) {
+        let first = from + (gap as f64 * random.unit()) as u64;
+        for at in (0..packets).map(|packet| first + gap * packet) {
             if at + memory >= self.next_cnp {
                 chance *= unmarked;
                 if chance <= draw {

@@ -24,6 +24,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::board::LinkId;
 use crate::clock::{NEVER, Picos};
+use crate::completions::{Completion, Completions};
 use crate::context::{Context, Delivery};
 use crate::routing::{Address, Route};
 use crate::tally::Tally;
@@ -111,51 +112,6 @@ pub(crate) struct Posted {
     /// When its last byte left and, once that is known, when it arrives.
     pub last_byte_at: Picos,
     pub ready: ReadyMessage,
-}
-
-/// The end of a QP's oldest message, of which its sender learns at a known time.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Completion {
-    pub at: Picos,
-    /// The slot of the QP.
-    pub qp: u32,
-    pub is_acked: bool,
-}
-
-/// The completions that a host has yet to learn of, in order of time.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(crate) struct Completions(VecDeque<Completion>);
-
-impl Completions {
-    #[inline]
-    fn add(&mut self, new: Completion) {
-        match self.0.iter().rev().take_while(|it| it.at > new.at).count() {
-            0 => self.0.push_back(new),
-            later => self.0.insert(self.0.len() - later, new),
-        }
-    }
-
-    #[inline]
-    pub fn prefetch(&self) {
-        if let Some(first) = self.0.front() {
-            prefetch(first);
-        }
-    }
-
-    #[inline]
-    pub fn before(&self, until: Picos) -> impl Iterator<Item = &Completion> {
-        self.0.iter().take_while(move |it| it.at < until)
-    }
-
-    #[inline]
-    pub fn next_time(&self) -> Picos {
-        self.0.front().map_or(NEVER, |it| it.at)
-    }
-
-    #[inline]
-    pub fn take_due(&mut self, now: Picos) -> Option<Completion> {
-        self.0.pop_front_if(|it| it.at <= now)
-    }
 }
 
 /// What a QP waits for between two visits.
@@ -277,7 +233,7 @@ impl Qp {
     /// Starts loading what the QP's fields point to, before it sends.
     #[inline]
     pub fn prefetch_route(&self, cx: &Context<'_>) {
-        if let Some(message) = self.messages.get(self.sending as usize) {
+        for message in self.messages.iter().skip(self.sending as usize).take(2) {
             prefetch(message);
         }
         for &link in &self.route.data {
@@ -292,7 +248,7 @@ impl Qp {
     #[inline]
     pub fn prefetch_arrival(&self, cx: &Context<'_>) {
         if let Some(message) = self.messages.get(self.arriving as usize) {
-            prefetch(&message.end);
+            prefetch(message);
         }
         if self.arriving < self.sending {
             prefetch(&self.last_ack);
@@ -353,6 +309,7 @@ impl Qp {
             return None;
         }
         self.control.catch_up(step, &mut self.random, net);
+
         if self.recovery.is_some() {
             self.recover(cx);
         }
@@ -517,9 +474,7 @@ impl Qp {
         if passage.marking > 0.0 {
             let packets = (self.arrived + bytes) / net.packet - self.arrived / net.packet;
             if packets > 0 {
-                // The packets of a turn stand for packets that are spread over all steps until the next turn.
-                let spread = (u64::from(self.stride) - 1) * net.step;
-                let times = (from - ahead - (spread / 2).min(unloaded), until - ahead + spread / 2);
+                let times = (from - ahead, until - ahead);
                 self.control.expect_cnps(times, (packets, passage.marking), &mut self.random, net);
             }
         }
@@ -549,6 +504,20 @@ impl Qp {
                 switches: switches as u8,
             });
         }
+        self.deliver(passage, ack_wait, completions, cx);
+    }
+
+    /// Delivers the messages that have arrived whole. Their ACKs will spend about `ack_wait` in queues.
+    #[inline]
+    fn deliver(
+        &mut self,
+        passage: &Passage,
+        ack_wait: Picos,
+        completions: &mut Completions,
+        cx: &mut Context<'_>,
+    ) {
+        let (net, step) = (cx.net, cx.step);
+        let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
         let first_sequence = self.posted - self.messages.len() as u64;
         while let Some(message) =
             self.messages.get_mut(self.arriving as usize).filter(|it| it.end <= self.arrived)
@@ -560,6 +529,10 @@ impl Qp {
             let last_packet = (message.ready.message.bytes.0 + net.overhead).min(net.packet);
             let at = self.last_delivery.max(left_at + ahead + self.route.there(last_packet));
             (self.last_delivery, message.last_byte_at) = (at, at);
+            let paused_class = self
+                .ack_class
+                .filter(|&class| ack_wait > 0 && cx.board.has_pauses(&self.route.acks, class));
+            let ack_wait = if paused_class.is_some() { 0 } else { ack_wait };
             // The receiver may take the message as late as the end of this step, and the ACK must follow that.
             self.last_ack =
                 self.last_ack.max(at + self.route.back + ack_wait).max(step.until + 1000);
@@ -571,7 +544,13 @@ impl Qp {
                 sequence,
                 ready: message.ready.clone(),
             });
-            completions.add(Completion { at: self.last_ack, qp: self.slot, is_acked: true });
+            let completion = Completion { at: self.last_ack, qp: self.slot, is_acked: true };
+            match paused_class {
+                Some(class) => {
+                    completions.add_behind_queues(completion, &self.route.acks, class, cx)
+                }
+                None => completions.add(completion),
+            }
             self.arriving += 1;
         }
     }

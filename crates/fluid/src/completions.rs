@@ -1,0 +1,116 @@
+//! The ends of messages that a sender has yet to learn of.
+//!
+//! A message's last ACK waits in the queues of its way back. That wait is known in advance unless a queue is
+//! being paused. Such an ACK is followed from queue to queue instead.
+
+use std::collections::VecDeque;
+
+use fabric_model::prefetch;
+use serde::{Deserialize, Serialize};
+
+use crate::clock::{NEVER, Picos};
+use crate::context::Context;
+use crate::routing::Hops;
+
+/// The end of a QP's oldest message, of which its sender learns at a known time.
+#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Completion {
+    pub at: Picos,
+    /// The slot of the QP.
+    pub qp: u32,
+    pub is_acked: bool,
+}
+
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Completions {
+    /// In order of time.
+    timed: VecDeque<Completion>,
+    queued: Vec<QueuedAck>,
+}
+
+#[derive(Debug, Clone, Serialize, Deserialize)]
+struct QueuedAck {
+    /// The completion as it will be if the ACK waits no longer.
+    completion: Completion,
+    /// The links that the ACK has yet to cross, the next one last.
+    links: Hops,
+    class: u8,
+    /// The step in which it joined the queue of the next link.
+    joined: u64,
+}
+
+impl Completions {
+    #[inline]
+    pub fn add(&mut self, new: Completion) {
+        match self.timed.iter().rev().take_while(|it| it.at > new.at).count() {
+            0 => self.timed.push_back(new),
+            later => self.timed.insert(self.timed.len() - later, new),
+        }
+    }
+
+    /// Adds a `completion` that is delayed by as long as its ACK waits at these `links`.
+    pub fn add_behind_queues(
+        &mut self,
+        completion: Completion,
+        links: &Hops,
+        class: u8,
+        cx: &Context<'_>,
+    ) {
+        let links = links.iter().rev().copied().collect();
+        self.queued.push(QueuedAck { completion, links, class, joined: cx.step.number });
+    }
+
+    /// Moves the queued ACKs on at the end of a step, and returns whether any still wait.
+    #[inline]
+    pub fn settle(&mut self, cx: &Context<'_>) -> bool {
+        if !self.queued.is_empty() {
+            let mut queued = std::mem::take(&mut self.queued);
+            for ack in queued.extract_if(.., |ack| ack.advance(cx)) {
+                self.add(ack.completion);
+            }
+            self.queued = queued;
+        }
+        !self.queued.is_empty()
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if let Some(first) = self.timed.front() {
+            prefetch(first);
+        }
+    }
+
+    #[inline]
+    pub fn before(&self, until: Picos) -> impl Iterator<Item = &Completion> {
+        self.timed.iter().take_while(move |it| it.at < until)
+    }
+
+    #[inline]
+    pub fn next_time(&self) -> Picos {
+        self.timed.front().map_or(NEVER, |it| it.at)
+    }
+
+    #[inline]
+    pub fn take_due(&mut self, now: Picos) -> Option<Completion> {
+        self.timed.pop_front_if(|it| it.at <= now)
+    }
+}
+
+impl QueuedAck {
+    /// Crosses the links that let the ACK pass in this step, and returns whether those are all.
+    fn advance(&mut self, cx: &Context<'_>) -> bool {
+        while let Some(&link) = self.links.last() {
+            if let Some(queue) = cx.board.congested(link, self.class) {
+                let is_behind = queue.passing.get() < 0.5 && queue.head_step.get() <= self.joined;
+                if is_behind || queue.is_paused.get() {
+                    self.completion.at += cx.net.step;
+                    return false;
+                }
+                self.completion.at += queue.wait_ahead.get() as u64;
+            }
+            self.links.pop();
+            self.joined = cx.step.number;
+        }
+        true
+    }
+}
