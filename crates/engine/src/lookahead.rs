@@ -10,6 +10,7 @@
 //! a topology does link a tier to itself, that LP is simply one of its own inputs.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
@@ -22,6 +23,9 @@ use crate::partitioning::Partitioning;
 /// this order. In a Clos every link joins one of the first two tiers to one of the last two, so one
 /// end of every link runs, and then the other.
 pub(crate) const LP_TIERS: [Tier; 4] = [Tier::Host, Tier::Spine, Tier::Leaf, Tier::Core];
+
+/// The LPs that threads run in their even steps, and in their odd ones.
+pub(crate) const TURNS: [Range<usize>; 2] = [0..2, 2..4];
 
 /// The index in [`LP_TIERS`] of the LP that holds a partition's hosts.
 pub(crate) const HOST_LP: usize = 0;
@@ -44,7 +48,7 @@ pub(crate) struct InputChannel {
     /// says.
     silent_until: Time,
     /// The minimum time from sending to arrival on this channel.
-    pub lookahead: Duration,
+    lookahead: Duration,
 }
 
 impl InputChannel {

@@ -48,16 +48,21 @@ impl Inboxes {
         }
     }
 
+    /// Returns the inboxes from the number `first` on.
+    pub fn starting_at(&mut self, first: usize) -> impl Iterator<Item = &mut Vec<Arrival>> {
+        self.inboxes[first..].iter_mut().map(|inbox| &mut inbox.arrivals)
+    }
+
     /// Calls `visit` for each inbox that has had an arrival since the last call. It is given the
-    /// inbox's number, all its contents, and the time of the earliest of the new arrivals.
+    /// inbox's number, and the time of the earliest of the new arrivals.
     #[inline]
-    pub fn visit_updated(&mut self, mut visit: impl FnMut(usize, &mut Vec<Arrival>, Time)) {
+    pub fn visit_updated(&mut self, mut visit: impl FnMut(usize, Time)) {
         for (word, bits) in self.is_updated.iter_mut().enumerate() {
             while *bits != 0 {
                 let number = word * 64 + bits.trailing_zeros() as usize;
                 *bits &= *bits - 1;
-                let Inbox { arrivals, earliest_new } = &mut self.inboxes[number];
-                visit(number, arrivals, std::mem::replace(earliest_new, Time::NEVER));
+                let earliest_new = &mut self.inboxes[number].earliest_new;
+                visit(number, std::mem::replace(earliest_new, Time::NEVER));
             }
         }
     }

@@ -177,53 +177,52 @@ impl<'a> Scheduler<'a> {
     #[inline]
     fn schedule_new_arrivals(&mut self) {
         if std::mem::take(&mut self.has_new_arrivals) {
-            self.dispatch_arrivals(&mut |_, _| panic!("an accepted arrival is for a local node"));
+            self.dispatch_arrivals();
         }
     }
 
-    /// Enters the new arrivals for local nodes in `next_events`, and passes those for each other
-    /// partition to `export`.
+    /// Enters the new arrivals for local nodes in `next_events`.
     #[inline]
-    fn dispatch_arrivals(&mut self, export: &mut impl FnMut(usize, &mut Vec<Arrival>)) {
-        let indices = self.lps[LP_TIERS.len() - 1].indices.end;
+    fn dispatch_arrivals(&mut self) {
+        let nodes = self.node_progress.len();
         // A node that panicked has left what it sent in the outbox.
         self.inboxes.put_all(&mut self.outbox.arrivals);
-        self.inboxes.visit_updated(|inbox, arrivals, due| match inbox.checked_sub(indices) {
-            None => self.next_events.schedule(inbox, due),
-            Some(partition) => export(partition, arrivals),
+        self.inboxes.visit_updated(|inbox, due| {
+            if inbox < nodes {
+                self.next_events.schedule(inbox, due);
+            }
         });
+    }
+
+    /// Returns each partition that has been sent arrivals, with those arrivals for the caller to take.
+    pub fn exports(&mut self) -> impl Iterator<Item = (usize, &mut Vec<Arrival>)> {
+        let lists = self.inboxes.starting_at(self.node_progress.len());
+        lists.enumerate().filter(|(_, arrivals)| !arrivals.is_empty())
     }
 
     /// Runs all the LPs until `until`, skipping idle time, and passes each arrival for another
     /// partition to `export`. Every arrival from other partitions that is due before `until` must
     /// already have been accepted.
     pub fn run(&mut self, until: Time, mut export: impl FnMut(usize, Arrival)) {
-        let mut export = |partition, arrivals: &mut Vec<_>| {
-            arrivals.drain(..).for_each(|arrival| export(partition, arrival))
-        };
         loop {
-            self.skip_idle_time(until);
-            if self.has_reached(until) {
-                return;
+            let idle_until = self.next_event().min(until);
+            self.skip_to(idle_until);
+            if idle_until == until {
+                break;
             }
             for lp in 0..LP_TIERS.len() {
-                self.advance(lp, self.safe_time(lp).min(until), &mut export);
+                self.advance(lp, self.safe_time(lp).min(until));
             }
         }
-    }
-
-    /// Advances every LP's clock to the time of the next local event, but no further than `limit`.
-    /// The caller guarantees that nothing more will arrive from other partitions before `limit`.
-    pub fn skip_idle_time(&mut self, limit: Time) {
-        if !self.has_reached(limit) {
-            let floor = self.next_event().min(limit);
-            self.lps.iter_mut().for_each(|lp| lp.clock = lp.clock.max(floor));
+        for (partition, arrivals) in self.exports() {
+            arrivals.drain(..).for_each(|arrival| export(partition, arrival));
         }
     }
 
-    /// Returns whether every node has processed all its events before `time`.
-    pub fn has_reached(&self, time: Time) -> bool {
-        self.lps.iter().all(|lp| lp.clock >= time)
+    /// Advances every LP's clock to `time`. The caller guarantees that no event is pending before
+    /// then, and that none will arrive.
+    pub fn skip_to(&mut self, time: Time) {
+        self.lps.iter_mut().for_each(|lp| lp.clock = lp.clock.max(time));
     }
 
     /// Returns the clock of `lp`. Its nodes will send nothing more before that time.
@@ -243,21 +242,13 @@ impl<'a> Scheduler<'a> {
         inputs.map(|input| input.safe_time(self.clock(input.lp))).fold(Time::NEVER, Time::min)
     }
 
-    /// Runs one window of `lp`, from its clock until `end`, and returns whether any node had an
-    /// event.
-    ///
-    /// `export` is called with a partition's number and the arrivals for it, and must take them
-    /// all.
-    pub fn advance(
-        &mut self,
-        lp: usize,
-        end: Time,
-        export: &mut impl FnMut(usize, &mut Vec<Arrival>),
-    ) -> bool {
+    /// Runs one window of `lp`, from its clock until `end`. What it sends to other partitions is
+    /// added to [`Self::exports`].
+    pub fn advance(&mut self, lp: usize, end: Time) {
         self.schedule_new_arrivals();
         let LogicalProcess { indices, clock, .. } = &mut self.lps[lp];
         if end <= *clock {
-            return false;
+            return;
         }
         let window = (std::mem::replace(clock, end), end);
         let mut due = std::mem::take(&mut self.due_indices);
@@ -275,10 +266,9 @@ impl<'a> Scheduler<'a> {
             Ok(())
         });
         if !due.is_empty() {
-            self.dispatch_arrivals(export);
+            self.dispatch_arrivals();
         }
         self.due_indices = due;
-        !self.due_indices.is_empty()
     }
 
     /// Runs the node at `index` through one window, from `start` until just before `end`.

@@ -1,114 +1,183 @@
-//! The shared memory through which threads communicate within an epoch: a ring of arrivals from
-//! each thread to each other thread, and the published clock of every logical process (LP).
+//! The shared memory through which threads exchange arrivals and clocks after each step.
+//!
+//! Everything exists twice, for even and for odd steps. A thread cannot be more than one step ahead
+//! of another, so it never writes what another is reading, and no lock is ever contended.
 
-use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use crossbeam_utils::CachePadded;
 use crossbeam_utils::atomic::AtomicCell;
 use fabric_model::packet::Arrival;
 use fabric_model::prefetch;
-use fabric_model::topology::Topology;
 use fabric_model::units::Time;
 
-use super::ring::{Reader, Writer, rings};
 use crate::lookahead::LP_TIERS;
-use crate::partitioning::Partitioning;
 
-/// A ring has this many slots for each link between its two partitions, which is enough for most
-/// windows. Larger rings would only evict other data from the cache.
-const CAPACITY_PER_LINK: usize = 16;
-const MIN_CAPACITY: usize = 64;
+/// Only this many arrivals of a mailbox are prefetched. The hardware picks up a longer sequence.
+const PREFETCHED_ARRIVALS: usize = 32;
 
-/// The published clocks of one partition's LPs, each in a cache line of its own.
-type Clocks = [CachePadded<AtomicCell<Time>>; LP_TIERS.len()];
+/// How far one thread, or the slowest of several, has come.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct Position {
+    /// The clock of each tier's logical process.
+    pub clocks: [Time; LP_TIERS.len()],
+    /// The earliest event that is pending, or on its way to another thread.
+    pub next_event: Time,
+}
 
-/// One thread's ends of the rings to and from all threads, and its view of all their clocks.
+/// What a thread publishes at the end of a step. It fills one cache line.
+#[derive(Default)]
+struct Status {
+    /// The number of the step. Storing it releases the other fields and the mailboxes.
+    step: AtomicU64,
+    clocks: [AtomicCell<Time>; LP_TIERS.len()],
+    next_event: AtomicCell<Time>,
+    /// The [`bit`] of each thread that has been sent something.
+    recipients: AtomicU64,
+}
+
+/// What one thread writes in a step.
+struct Outgoing {
+    status: CachePadded<Status>,
+    /// The arrivals for each thread.
+    mailboxes: Vec<CachePadded<Mutex<Vec<Arrival>>>>,
+}
+
+/// One thread's view of the shared memory.
 pub(super) struct Channels {
     partition: usize,
-    /// The published clocks, indexed by partition.
-    clocks: Arc<[Clocks]>,
-    outgoing: Vec<Writer>,
-    incoming: Vec<Reader>,
-    /// The arrivals that did not fit in their ring, with the partition that they are for.
-    unsent: Vec<(usize, Vec<Arrival>)>,
+    /// By sending partition, and then by the parity of the step.
+    shared: Arc<[[Outgoing; 2]]>,
+    step: u64,
+    recipients: u64,
+    /// The threads that have sent something in this step. It is kept to reuse its allocation.
+    senders: Vec<usize>,
+}
+
+/// Threads that share a bit sometimes look into an empty mailbox, which is harmless.
+fn bit(partition: usize) -> u64 {
+    1 << (partition % 64)
 }
 
 impl Channels {
-    /// Creates the rings between all partitions, and returns the ends for each partition in order.
-    pub fn between(topology: &Topology, partitioning: &Partitioning) -> Vec<Self> {
-        let partitions = partitioning.partitions();
-        let mut links = vec![vec![0; partitions]; partitions];
-        for node in topology.nodes() {
-            let peers =
-                topology.ports(node).iter().map(|port| partitioning.partition_of(port.peer));
-            peers.for_each(|peer| links[partitioning.partition_of(node)][peer] += 1);
-        }
-        let clocks: Arc<[Clocks]> = (0..partitions).map(|_| Clocks::default()).collect();
-        let new_endpoint = |partition| Self {
-            partition,
-            clocks: clocks.clone(),
-            outgoing: Vec::new(),
-            incoming: Vec::new(),
-            unsent: Vec::new(),
+    /// Creates the channels of so many `partitions`, in order.
+    pub fn between(partitions: usize) -> Vec<Self> {
+        let outgoing = || Outgoing {
+            status: CachePadded::default(),
+            mailboxes: (0..partitions).map(|_| CachePadded::default()).collect(),
         };
-        let mut all_channels: Vec<_> = (0..partitions).map(new_endpoint).collect();
-        for (to, links) in links.iter().enumerate() {
-            let capacity =
-                |from| if from == to { 1 } else { MIN_CAPACITY + links[from] * CAPACITY_PER_LINK };
-            let rings = rings(&Vec::from_iter((0..partitions).map(capacity)));
-            for (from, (writer, reader)) in rings.into_iter().enumerate() {
-                all_channels[from].outgoing.push(writer);
-                all_channels[to].incoming.push(reader);
-            }
-        }
-        all_channels
+        let shared: Arc<[_]> = (0..partitions).map(|_| [outgoing(), outgoing()]).collect();
+        let end = |partition| Self {
+            partition,
+            shared: shared.clone(),
+            step: 1,
+            recipients: 0,
+            senders: Vec::new(),
+        };
+        (0..partitions).map(end).collect()
     }
 
     pub fn partitions(&self) -> usize {
-        self.clocks.len()
+        self.shared.len()
     }
 
-    /// Moves `arrivals` into the ring to `partition`. Those that do not fit are kept until
-    /// [`Self::flush`].
-    #[inline]
+    fn outgoing(&self, from: usize) -> &Outgoing {
+        &self.shared[from][self.step as usize % 2]
+    }
+
+    fn mailbox(&self, from: usize, to: usize) -> MutexGuard<'_, Vec<Arrival>> {
+        self.outgoing(from).mailboxes[to].lock().expect("no thread of this run has panicked")
+    }
+
+    /// Starts loading the mailbox to `partition`, so that the cache misses of several sends overlap.
+    pub fn prepare_to_send(&self, partition: usize) {
+        prefetch(&*self.outgoing(self.partition).mailboxes[partition]);
+    }
+
+    /// Takes all the `arrivals` of this step for `partition`.
     pub fn send(&mut self, partition: usize, arrivals: &mut Vec<Arrival>) {
-        self.outgoing[partition].write(arrivals);
-        if !arrivals.is_empty() {
-            self.unsent.push((partition, arrivals.split_off(0)));
+        self.mailbox(self.partition, partition).append(arrivals);
+        self.recipients |= bit(partition);
+    }
+
+    /// Ends this thread's step, at `position`.
+    pub fn publish(&mut self, position: Position) {
+        let recipients = std::mem::take(&mut self.recipients);
+        let status = &self.outgoing(self.partition).status;
+        status.clocks.iter().zip(position.clocks).for_each(|(cell, clock)| cell.store(clock));
+        status.next_event.store(position.next_event);
+        status.recipients.store(recipients, Ordering::Relaxed);
+        status.step.store(self.step, Ordering::Release);
+    }
+
+    /// Calls `wait` until every thread has ended this step, and returns the least of their positions.
+    pub fn meet(&mut self, mut wait: impl FnMut()) -> Position {
+        let statuses = self.shared.iter().map(|it| &it[self.step as usize % 2].status);
+        let is_late = |status: &Status| status.step.load(Ordering::Acquire) < self.step;
+        // Reading them all before branching on any lets their cache misses overlap.
+        std::hint::black_box(statuses.clone().filter(|it| is_late(it)).count());
+        let mut least = Position { clocks: LP_TIERS.map(|_| Time::NEVER), next_event: Time::NEVER };
+        self.senders.clear();
+        for (sender, status) in statuses.enumerate() {
+            while is_late(status) {
+                wait();
+            }
+            for (clock, cell) in least.clocks.iter_mut().zip(&status.clocks) {
+                *clock = cell.load().min(*clock);
+            }
+            least.next_event = least.next_event.min(status.next_event.load());
+            if status.recipients.load(Ordering::Relaxed) & bit(self.partition) != 0 {
+                self.senders.push(sender);
+                prefetch(&*self.outgoing(sender).mailboxes[self.partition]);
+            }
         }
+        least
     }
 
-    /// Retries the arrivals that did not fit in their rings, and returns whether all have now been
-    /// sent.
-    pub fn flush(&mut self) -> bool {
-        for (partition, mut arrivals) in std::mem::take(&mut self.unsent) {
-            self.send(partition, &mut arrivals);
+    /// Passes `accept` all that this thread was sent in the step at which all have just met, and
+    /// begins the next step.
+    pub fn collect(&mut self, mut accept: impl FnMut(Arrival)) {
+        for &sender in &self.senders {
+            let mailbox = self.mailbox(sender, self.partition);
+            prefetch(&mailbox[..mailbox.len().min(PREFETCHED_ARRIVALS)]);
         }
-        self.unsent.is_empty()
+        for &sender in &self.senders {
+            self.mailbox(sender, self.partition).drain(..).for_each(&mut accept);
+        }
+        self.step += 1;
     }
+}
 
-    /// Promises the other threads that everything which this partition's `lp` sends before `clock`
-    /// is already in their rings.
-    pub fn publish_clock(&self, lp: usize, clock: Time) {
-        prefetch(&*self.clocks[self.partition][lp]);
-        self.clocks[self.partition][lp].store(clock);
-    }
+#[cfg(test)]
+mod tests {
+    use fabric_model::ids::{NodeId, PortId};
+    use fabric_model::units::Duration;
 
-    /// Returns the clock that `lp` of `partition` last published. Read the clock first and collect
-    /// the arrivals afterwards, or arrivals that the clock covers could be missed.
-    pub fn clock(&self, partition: usize, lp: usize) -> Time {
-        self.clocks[partition][lp].load()
-    }
+    use super::*;
 
-    /// Starts loading the arrivals from `partition` into the cache.
-    #[inline]
-    pub fn prefetch(&self, partition: usize) {
-        self.incoming[partition].prefetch();
-    }
+    #[test]
+    fn every_thread_gets_the_arrivals_of_each_step_once_and_sees_the_slowest_position() {
+        // More than 64, so that some threads share a bit.
+        const THREADS: usize = 67;
+        let at = |step: usize, thread| Time::ZERO + Duration::from_nanos((step * 100 + thread) as u64);
+        let position = |at| Position { clocks: [at; 4], next_event: at };
+        let run = &|thread: usize, mut channels: Channels| {
+            for step in 0..20 {
+                let arrival = Arrival::empty_pfc(at(step, thread), NodeId(0), PortId(0));
+                channels.send((thread + step) % THREADS, &mut vec![arrival]);
+                channels.publish(position(at(step, thread)));
+                let (least, mut got) = (channels.meet(std::thread::yield_now), Vec::new());
+                channels.collect(|arrival| got.push(arrival.at));
 
-    /// Passes `accept` all the arrivals that are in the ring from `partition`.
-    #[inline]
-    pub fn collect(&mut self, partition: usize, accept: impl FnMut(Arrival)) {
-        self.incoming[partition].read(accept);
+                assert_eq!(least, position(at(step, 0)));
+                assert_eq!(got, [at(step, (thread + THREADS - step) % THREADS)]);
+            }
+        };
+        std::thread::scope(|scope| {
+            for (thread, channels) in Channels::between(THREADS).into_iter().enumerate() {
+                scope.spawn(move || run(thread, channels));
+            }
+        });
     }
 }

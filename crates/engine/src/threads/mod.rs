@@ -1,17 +1,12 @@
 //! The executor that runs one partition on each of several threads.
 //!
 //! The caller's thread runs partition 0, and sends commands to the other threads. Within an epoch
-//! each thread's `worker` synchronises conservatively with the others, without any barrier.
-//! Arrivals and clocks pass through the `channels`, and `input_clocks` turns the clocks into a safe
-//! time for each logical process. At a barrier, the `tuner` may ask for more or fewer threads, and
-//! the nodes are then repartitioned.
+//! the threads' `worker`s go in step, and pass arrivals and clocks through the `channels`. At a
+//! barrier, the `tuner` may ask for more or fewer threads, and the nodes are then repartitioned.
 
 mod channels;
 mod core_claim;
-mod input_clocks;
-mod ring;
 mod spin_wait;
-mod stopwatch;
 mod tuner;
 mod worker;
 
@@ -265,7 +260,7 @@ impl ThreadExecutor<'_> {
 
     /// Gives each partition of `partitioning` to one thread. The `states` are in order of node id.
     fn distribute(&mut self, partitioning: Partitioning, states: Vec<InitialState>) {
-        let all_channels = Channels::between(&self.own.fabric.topology, &partitioning);
+        let all_channels = Channels::between(partitioning.partitions());
         let mut assignments = partitioning.split(states).into_iter().zip(all_channels);
         self.active = partitioning.partitions();
         let partitioning = Arc::new(partitioning);

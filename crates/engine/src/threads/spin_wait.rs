@@ -18,7 +18,7 @@ pub(super) struct SpinWait {
 
 impl SpinWait {
     /// Spins or yields once. Returns `true` when the wait has lasted long enough that the caller
-    /// should do its housekeeping, such as emptying its rings.
+    /// should do its housekeeping, such as seeing that it has a core of its own.
     pub fn wait(&mut self) -> bool {
         self.iterations = self.iterations.saturating_add(1);
         if self.iterations < SPINS {
