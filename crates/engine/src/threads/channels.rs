@@ -160,7 +160,8 @@ mod tests {
     fn every_thread_gets_the_arrivals_of_each_step_once_and_sees_the_slowest_position() {
         // More than 64, so that some threads share a bit.
         const THREADS: usize = 67;
-        let at = |step: usize, thread| Time::ZERO + Duration::from_nanos((step * 100 + thread) as u64);
+        let at =
+            |step: usize, thread| Time::ZERO + Duration::from_nanos((step * 100 + thread) as u64);
         let position = |at| Position { clocks: [at; 4], next_event: at };
         let run = &|thread: usize, mut channels: Channels| {
             for step in 0..20 {

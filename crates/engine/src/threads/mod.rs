@@ -26,12 +26,17 @@ use crate::barrier_report::BarrierReport;
 use crate::error::Error;
 use crate::executor::{Executor, count_with_noun};
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
-use crate::partitioning::{Partitioning, rack_count};
+use crate::partitioning::Partitioning;
 use crate::spare_cores::SpareCores;
 use channels::Channels;
 use spin_wait::receive;
 use tuner::{CpuUsage, Sample, ThreadTuner};
 use worker::PartitionWorker;
+
+/// The partitions follow the traffic: they are made again whenever the nodes have run for this many
+/// times as long as that took, or as [`LEAST_RESIZE_TIME`].
+const RUNS_PER_RESIZE: u32 = 100;
+const LEAST_RESIZE_TIME: Duration = Duration::from_millis(1);
 
 /// A command to one thread. `Advance`, `Save` and `Finish` correspond to the methods of
 /// [`Executor`].
@@ -89,6 +94,8 @@ struct ThreadExecutor<'a> {
     next_active: Option<usize>,
     /// The wall time that the last repartitioning took.
     resize_time: Duration,
+    /// The wall time for which the nodes have run since then.
+    time_since_resize: Duration,
     /// The total number of transmissions at the last barrier.
     transmissions: Option<u64>,
 }
@@ -128,13 +135,13 @@ pub(crate) fn with_executor<T, E: From<Error>>(
     states: Vec<InitialState>,
     coordinate: impl FnOnce(&mut dyn Executor) -> Result<T, E>,
 ) -> Result<T, E> {
-    let partitioning = Partitioning::by_rack(&fabric.topology, threads);
+    let partitioning = Partitioning::for_threads(&fabric.topology, threads, &vec![0; states.len()]);
     let active = partitioning.partitions();
     let has_peer_panicked = &AtomicBool::new(false);
     let thread = || ThreadState { fabric, worker: None, has_peer_panicked };
     let borrowed = match growth {
         Some(Growth { max_threads, spare }) if max_threads > active => {
-            let max_threads = max_threads.min(cores()).min(rack_count(&fabric.topology));
+            let max_threads = max_threads.min(cores()).min(fabric.topology.hosts().count());
             BorrowedCores {
                 spare: spare.clone(),
                 taken: 0,
@@ -166,6 +173,7 @@ pub(crate) fn with_executor<T, E: From<Error>>(
             script: script.iter().cycle(),
             next_active: None,
             resize_time: Duration::ZERO,
+            time_since_resize: Duration::ZERO,
             transmissions: None,
         };
         executor.distribute(partitioning, states);
@@ -279,10 +287,10 @@ impl ThreadExecutor<'_> {
         let (states, events): (_, Vec<_>) =
             nodes.into_iter().map(|node| (node.state, node.events)).unzip();
         self.distribute(
-            Partitioning::by_events(&self.own.fabric.topology, active, &events),
+            Partitioning::for_threads(&self.own.fabric.topology, active, &events),
             states,
         );
-        self.resize_time = began.elapsed();
+        (self.resize_time, self.time_since_resize) = (began.elapsed(), Duration::ZERO);
     }
 }
 
@@ -294,6 +302,10 @@ impl Executor for ThreadExecutor<'_> {
             && active != self.active
         {
             self.resize(active);
+        } else if self.active > 1
+            && self.time_since_resize > self.resize_time.max(LEAST_RESIZE_TIME) * RUNS_PER_RESIZE
+        {
+            self.resize(self.active);
         }
         let began = Instant::now();
         let Reply { report, usage, .. } = self.broadcast(|| Command::Advance { from, until });
@@ -301,6 +313,7 @@ impl Executor for ThreadExecutor<'_> {
         if let Some(before) = self.transmissions.replace(sent) {
             let transmissions = sent.saturating_sub(before);
             let wall = began.elapsed();
+            self.time_since_resize += wall;
             let epoch = Sample { epochs: 1, transmissions, wall, usage };
             self.next_active = self.tuner.observe(epoch, self.resize_time);
         }

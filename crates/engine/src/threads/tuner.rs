@@ -29,10 +29,10 @@ const MIN_GAIN_FOR_FEWER_THREADS: f64 = 1.15;
 const STARVED_BELOW: f64 = 0.7;
 /// If the threads simulate, rather than wait, for more than this fraction of the time, fewer
 /// threads are unlikely to be faster.
-const BUSY_ABOVE: f64 = 0.45;
-/// A speed, in transmissions per second of wall time, that a single thread might reach. A run that
-/// is slower than this tries one thread first, and half its threads next.
-const SINGLE_THREAD_SPEED: f64 = 2e7;
+const BUSY_ABOVE: f64 = 0.35;
+/// If fewer than this many threads simulate at a time, a single thread might be faster, because it
+/// has everything in its cache. Such a run tries one thread first, and half its threads next.
+const SLOW_BELOW: f64 = 2.5;
 
 /// The work that the threads did in one or more epochs, and the time that it took.
 #[derive(Debug, Clone, Copy, Default)]
@@ -233,7 +233,7 @@ impl ThreadTuner {
             let step = (self.threads as f64 * change.max(1.0)) as usize;
             return self.threads + (step.min(self.max_threads - self.threads) >> attempt).max(1);
         }
-        let is_slow = self.sample.speed() < SINGLE_THREAD_SPEED;
+        let is_slow = busy_time < self.sample.wall.mul_f64(SLOW_BELOW);
         match attempt {
             0 if is_starved => (cores as usize).clamp(1, self.threads - 1),
             0 if is_slow => 1,

@@ -4,8 +4,9 @@
 //! partitioning therefore cuts long links and keeps short ones inside a partition, while giving
 //! every partition about the same work. It affects only the speed of a run.
 
+mod stripes;
+
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
 use std::ops::Range;
 
 use fabric_model::Fabric;
@@ -15,19 +16,16 @@ use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
 /// With fewer ports than this for each thread, the threads spend more time synchronising than
-/// simulating.
-const PORTS_PER_THREAD: usize = 96;
+/// simulating. A port that is faster than 100 Gb/s counts as several.
+const PORTS_PER_THREAD: u64 = 96;
 
 /// An event at a NIC takes about this many times as long to simulate as one at a switch.
 const HOST_EVENT_COST: u64 = 2;
 
-/// Partitioning by measured events replaces partitioning by ports only if the latter's heaviest
-/// partition has this many times the load of the former's.
-const MAX_IMBALANCE: f64 = 1.5;
-
 /// Returns the largest number of threads that is likely to make a run on `topology` faster.
 pub fn useful_threads(topology: &Topology) -> usize {
-    (topology.cables().count() / PORTS_PER_THREAD).max(1)
+    let ports = topology.cables().map(|cable| (cable.rate.as_bps() / 100e9).max(1.0) as u64);
+    (ports.sum::<u64>() / PORTS_PER_THREAD).max(1) as usize
 }
 
 /// Returns the lookahead between `count` processes or machines: the simulated time for which they
@@ -49,34 +47,8 @@ impl Partitioning {
     /// leaf with its hosts. The links inside a rack are the busiest and the shortest, so cutting
     /// them would cost the most synchronisation.
     pub fn by_rack(topology: &Topology, partitions: usize) -> Self {
-        Self::by_weight(topology, partitions, weigh(topology, &vec![0; topology.node_count()]))
-    }
-
-    /// Makes at most `partitions` partitions of whole racks, given the number of `events` that each
-    /// node has had recently.
-    ///
-    /// The tiers run in turn, so each partition should have its share of every tier, which
-    /// balancing by ports achieves. That partitioning is therefore kept, unless it is less even
-    /// than one by events by more than [`MAX_IMBALANCE`].
-    pub fn by_events(topology: &Topology, partitions: usize, events: &[u64]) -> Self {
-        let weight = weigh(topology, events);
-        let heaviest = |partitioning: &Self| {
-            let mut loads = vec![0; partitioning.partitions];
-            for node in topology.nodes() {
-                loads[partitioning.partition_of(node)] += weight(node);
-            }
-            loads.into_iter().max().unwrap_or(0) as f64
-        };
-        let by_ports = Self::by_rack(topology, partitions);
-        let by_events = Self::by_weight(topology, partitions, &weight);
-        if heaviest(&by_ports) > heaviest(&by_events) * MAX_IMBALANCE {
-            by_events
-        } else {
-            by_ports
-        }
-    }
-
-    fn by_weight(topology: &Topology, partitions: usize, weight: impl Fn(NodeId) -> u64) -> Self {
+        let no_events = vec![0; topology.node_count()];
+        let weight = weigh(topology, &no_events);
         let mut racks = vec![Group::default(); topology.node_count()];
         for node in topology.nodes() {
             let rack = &mut racks[rack_of(node, topology).index()];
@@ -194,11 +166,6 @@ impl Partitioning {
     }
 }
 
-/// Returns the largest number of partitions that [`Partitioning::by_rack`] can make.
-pub(crate) fn rack_count(topology: &Topology) -> usize {
-    BTreeSet::from_iter(topology.nodes().map(|node| rack_of(node, topology))).len()
-}
-
 /// Returns the node that identifies the rack of `node`. For a host that is the peer on its
 /// preferred link, usually its leaf. Each switch identifies a rack of its own.
 fn rack_of(node: NodeId, topology: &Topology) -> NodeId {
@@ -263,29 +230,4 @@ fn pods(topology: &Topology) -> Vec<Option<NodeId>> {
         }
     }
     pods
-}
-
-#[cfg(test)]
-mod tests {
-    use fabric_scenario::{Request, Scenario};
-
-    use super::*;
-
-    /// Returns how many of eight partitions share Kestrel's first pod, if that pod's hosts have
-    /// `times_busier` times as many events as other nodes.
-    fn partitions_with_the_first_pod(times_busier: f64) -> usize {
-        let request = Request { scenario: Some("kestrel-pinned".into()), ..Request::default() };
-        let topology = Scenario::load(&request).unwrap().build("hpcc", 1).unwrap().fabric.topology;
-        let events = |node: NodeId| (1e3 * if node.0 < 512 { times_busier } else { 1.0 }) as u64;
-        let partitioning =
-            Partitioning::by_events(&topology, 8, &Vec::from_iter(topology.nodes().map(events)));
-        let partitions = (0..512).map(|host| partitioning.partition_of(NodeId(host)));
-        partitions.collect::<std::collections::BTreeSet<_>>().len()
-    }
-
-    #[test]
-    fn a_pod_keeps_to_its_share_of_the_partitions_unless_it_has_most_of_the_work() {
-        assert_eq!(partitions_with_the_first_pod(1.5), 2);
-        assert_eq!(partitions_with_the_first_pod(100.0), 8);
-    }
 }
