@@ -56,7 +56,7 @@ impl InitialState {
     /// Builds the node, and returns it with its pending arrivals in no particular order.
     pub fn into_node(self, fabric: &Fabric, id: NodeId) -> (Node, Vec<Arrival>) {
         match self {
-            Self::Load(workload) => (Node::new(fabric, id, *workload), Vec::new()),
+            Self::Load(workload) => (Node::lazy(fabric, id, *workload), Vec::new()),
             Self::Moved(node, arrivals) => (node, arrivals),
             Self::Snapshot(snapshot) => snapshot.decode(),
         }

@@ -1,6 +1,7 @@
 //! The interface through which an engine drives a switch or a NIC.
 
 mod hand_over;
+mod idle;
 
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,8 @@ pub struct Node {
 enum AnyDevice {
     Host(Box<Host>),
     Switch(Box<Switch>),
+    /// A [lazy](Node::lazy) node that nothing has reached yet.
+    Idle,
 }
 
 impl Node {
@@ -104,6 +107,7 @@ impl Node {
         under_way: Vec<ReadyMessage>,
         out: &mut Outbox,
     ) {
+        self.build(fabric);
         let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
         assert_eq!(runner.host(), self.id, "a workload stays on its host");
         host.take_over(runner, under_way, &mut Context { fabric, node: self.id, now, out });
@@ -144,6 +148,7 @@ impl Node {
         match &self.device {
             AnyDevice::Host(host) => host.next_timer(),
             AnyDevice::Switch(switch) => switch.next_timer(),
+            AnyDevice::Idle => Time::NEVER,
         }
     }
 
@@ -188,11 +193,15 @@ impl Node {
         until: Time,
         out: &mut Outbox,
     ) {
+        if arrivals.size_hint().1 != Some(0) {
+            self.build(fabric);
+        }
         let cx = &mut Context { fabric, node: self.id, now: Time::ZERO, out };
         let filter = self.filter.as_deref_mut();
         match &mut self.device {
             AnyDevice::Host(host) => advance(host.as_mut(), filter, arrivals, until, cx),
             AnyDevice::Switch(switch) => advance(switch.as_mut(), filter, arrivals, until, cx),
+            AnyDevice::Idle => {}
         }
     }
 
@@ -209,6 +218,7 @@ impl Node {
         while remaining.next_time() < now {
             remaining.take_due(now);
         }
+        self.build(fabric);
         self.edit_faults(|changes| *changes = remaining);
     }
 
@@ -216,6 +226,7 @@ impl Node {
         match &mut self.device {
             AnyDevice::Host(host) => host.edit_faults(edit),
             AnyDevice::Switch(switch) => switch.edit_faults(edit),
+            AnyDevice::Idle => panic!("a lazy node takes no single faults"),
         }
     }
 
@@ -233,6 +244,7 @@ impl Node {
         match &self.device {
             AnyDevice::Host(host) => host.progress(fabric),
             AnyDevice::Switch(switch) => switch.progress(fabric),
+            AnyDevice::Idle => ProgressCounters::default(),
         }
     }
 
@@ -241,13 +253,14 @@ impl Node {
         match &self.device {
             AnyDevice::Host(host) => host.nic.links().flat_map(Port::pauses_under_way).collect(),
             AnyDevice::Switch(switch) => switch.links().flat_map(Port::pauses_under_way).collect(),
+            AnyDevice::Idle => Vec::new(),
         }
     }
 
     /// Returns this node's edges of the wait-for graph of paused queues. A host has none.
     pub fn blockages(&self) -> Vec<Blockage> {
         match &self.device {
-            AnyDevice::Host(_) => Vec::new(),
+            AnyDevice::Host(_) | AnyDevice::Idle => Vec::new(),
             AnyDevice::Switch(switch) => switch.blockages(),
         }
     }
@@ -259,6 +272,7 @@ impl Node {
         match &mut self.device {
             AnyDevice::Host(host) => host.check_invariants(fabric, self.id, depth),
             AnyDevice::Switch(switch) => switch.check_invariants(fabric, self.id, depth),
+            AnyDevice::Idle => Ok(()),
         }
     }
 
@@ -268,6 +282,7 @@ impl Node {
         match self.device {
             AnyDevice::Host(host) => host.finish(cx),
             AnyDevice::Switch(switch) => switch.finish(cx),
+            AnyDevice::Idle => idle::finish(cx),
         }
     }
 }

@@ -393,3 +393,23 @@ fn a_crash_fails_coarse_units_and_leaves_nothing_waiting() {
         assert!(!ids(&records, Ending::Failed).is_empty(), "{setup:?}");
     }
 }
+
+#[test]
+fn a_lazy_node_that_nothing_reaches_is_not_built_and_records_what_a_built_one_does() {
+    let experiment = servers()
+        .flows([flow(0, 2, 9000)])
+        .set("nic.slow_receivers", "[{ hosts = [3], rate = '50Gbps' }]")
+        .experiment();
+    let (fabric, end) = (&experiment.fabric, Time::ZERO + LATENCY);
+    for id in [1, 3, 4].map(NodeId) {
+        let [(lazy_bytes, of_lazy), (bytes, of_built)] = [Node::lazy, Node::new].map(|make| {
+            let (mut node, mut out) = (make(fabric, id, Workload::default()), Outbox::default());
+            node.advance(fabric, std::iter::empty(), end, &mut out);
+            let bytes = postcard::to_stdvec(&node).unwrap().len();
+            node.finish(fabric, end, &mut out);
+            (bytes, out.records)
+        });
+        assert_eq!(of_lazy, of_built);
+        assert!(lazy_bytes * 10 < bytes, "{lazy_bytes} of {bytes}");
+    }
+}

@@ -5,7 +5,9 @@ use crate::context::{Context, Outbox};
 use crate::fabric::Fabric;
 use crate::hand_over::HostState;
 use crate::host::Host;
-use crate::units::Time;
+use crate::runner::WorkloadRunner;
+use crate::units::{Bytes, Time};
+use crate::workload::Workload;
 
 impl Node {
     /// Gives a host the `state` in which another engine has left it at `now`. The node must have been
@@ -17,6 +19,7 @@ impl Node {
     /// # Panics
     /// If this node is a switch, or if `state` is another host's.
     pub fn adopt(&mut self, fabric: &Fabric, now: Time, state: HostState, out: &mut Outbox) {
+        self.build(fabric);
         let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
         let HostState { mut runner, qps, clear_to_sends } = state;
         let (mut delivered, clear_to_sends): (Vec<_>, Vec<_>) =
@@ -35,9 +38,19 @@ impl Node {
     /// Returns this host's state, or `None` if this is a switch. `all` are the fabric's nodes, in order of
     /// id. The caller must give the runner the out-of-band events that are on their way to it.
     pub fn host_state(&self, fabric: &Fabric, all: &[Self]) -> Option<HostState> {
-        let host = self.as_host()?;
+        let Some(host) = self.as_host() else {
+            return fabric.topology.is_host(self.id).then(|| HostState {
+                runner: WorkloadRunner::new(
+                    fabric,
+                    self.id,
+                    Workload::empty(self.id, &fabric.topology),
+                ),
+                qps: Vec::new(),
+                clear_to_sends: Vec::new(),
+            });
+        };
         let arrived = |dst: crate::ids::NodeId, qp| {
-            all[dst.index()].as_host().expect("a QP leads to a host").nic.arrived_from(self.id, qp)
+            all[dst.index()].as_host().map_or(Bytes::ZERO, |it| it.nic.arrived_from(self.id, qp))
         };
         let qps = host.nic.qp_states(arrived, fabric);
         Some(HostState { runner: host.runner.clone(), qps, clear_to_sends: Vec::new() })
@@ -49,14 +62,14 @@ impl Node {
             AnyDevice::Host(host) => {
                 host.nic.finish(&mut Context { fabric, node: self.id, now, out });
             }
-            AnyDevice::Switch(_) => self.finish(fabric, now, out),
+            AnyDevice::Switch(_) | AnyDevice::Idle => self.finish(fabric, now, out),
         }
     }
 
     fn as_host(&self) -> Option<&Host> {
         match &self.device {
             AnyDevice::Host(host) => Some(host),
-            AnyDevice::Switch(_) => None,
+            AnyDevice::Switch(_) | AnyDevice::Idle => None,
         }
     }
 }

@@ -61,8 +61,7 @@ impl<'a> WorkloadBuilder<'a> {
     pub fn workload(&self, node: NodeId) -> Workload {
         let mut workload = Workload {
             schedule: Some(self.schedule(node)).filter(|it| !it.is_done()).map(Box::new),
-            can_forward: self.topology.domain_of(node).is_some(),
-            ..Workload::default()
+            ..Workload::empty(node, self.topology)
         };
         let downtime = Downtime::of(node, self.faults);
         for &(load, position) in &self.memberships[node.index()] {

@@ -57,6 +57,7 @@ use crate::ids::NodeId;
 use crate::message::Waiting;
 use crate::random::Random;
 use crate::record::OperationRecord;
+use crate::topology::Topology;
 use crate::units::{Bytes, Rate, Time};
 use background::BackgroundSource;
 use collective::{Completion, CompletionKind, Rank};
@@ -125,6 +126,11 @@ impl LoadMember {
 }
 
 impl Workload {
+    /// Returns the workload of a `host` that is in no load. It may still forward for other GPUs.
+    pub(crate) fn empty(host: NodeId, topology: &Topology) -> Self {
+        Self { can_forward: topology.domain_of(host).is_some(), ..Self::default() }
+    }
+
     /// Adds this host to `load`, which has the index `number`, as the host at `position`.
     /// `capacity` is the total rate of the host's links, without one to a separate storage network.
     fn join(

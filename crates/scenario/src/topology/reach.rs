@@ -93,6 +93,18 @@ fn unreachable(topology: &Topology, src: NodeId, dst: NodeId) -> Error {
 
 /// Checks every pair among `hosts`, which are all different.
 pub(crate) fn check_all(topology: &Topology, hosts: &[NodeId]) -> Result<(), Error> {
+    // Usually one network joins them all, and then no pairs need be tried.
+    let first_leaf = hosts.first().and_then(|&host| topology.nic_ports(host).next());
+    let is_joined = |&host: &NodeId| {
+        first_leaf.is_some_and(|first| {
+            topology.nic_ports(host).any(|it| topology.in_one_network(it.peer, first.peer))
+        })
+    };
+    if hosts.iter().all(is_joined)
+        && !first_leaf.is_some_and(|it| topology.is_in_storage_network(it.peer))
+    {
+        return Ok(());
+    }
     let classes = alike(topology, hosts);
     for (position, class) in classes.iter().enumerate() {
         for earlier in &classes[..position] {

@@ -48,8 +48,7 @@ pub(super) fn check(
     if dry_run.run(in_step.ranks.iter().flatten().copied()).is_none() {
         return Ok(());
     }
-    let ranks = 0..programs.ranks.len() as u32;
-    let operations: u64 = ranks.clone().map(|rank| programs.of(rank).ops.len() as u64).sum();
+    let operations = programs.operations();
     if operations > MAX_OPERATIONS {
         return Err(ProgramError {
             place: None,
@@ -62,7 +61,7 @@ pub(super) fn check(
     }
     let members_of = &|rank, series| &matches[&SharedSeries::of(series, rank, programs)][..];
     let mut dry_run = DryRun { programs, graphs, members_of, missing: Vec::new() };
-    let Some(stuck) = dry_run.run(ranks) else { return Ok(()) };
+    let Some(stuck) = dry_run.run(0..programs.ranks.len() as u32) else { return Ok(()) };
     let cycle = dry_run.cycle_behind(stuck);
     let others = cycle.iter().skip(1).map(|&(rank, index)| programs.describe(rank, index));
     let mut steps = Vec::from_iter(others.take(MAX_SHOWN));

@@ -19,6 +19,10 @@ use crate::workload::participants::{Owner, Participants};
 use crate::workload::{CompletionStatus, Load, ReadyMessage, SortedQueue};
 use exchanges::Communication;
 
+/// If a job has more operations than this in an iteration, a run that ends early lists only those that were
+/// ready. Records of all the others at once would exhaust the memory.
+const MAX_OPERATIONS_LISTED: u64 = 1 << 22;
+
 /// What an [`Executor`] is given for each event, and where it puts its results.
 pub(in crate::workload) struct JobContext<'a> {
     pub now: Time,
@@ -140,6 +144,9 @@ impl Executor {
             .chain(self.queued_collectives.values())
             .chain(self.communications.values().map(|it| &it.task));
         records.extend(tasks.map(|task| self.record(task, ending)));
+        if job.operations_per_iteration > MAX_OPERATIONS_LISTED {
+            return;
+        }
         let is_waiting = |&index: &u32| {
             self.was_ready.get(index as usize / 8).is_some_and(|bits| bits >> (index % 8) & 1 == 0)
         };

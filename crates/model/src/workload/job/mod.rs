@@ -42,6 +42,7 @@ pub struct Job {
     exchanges: Arc<Exchanges>,
     /// About how many messages one iteration has.
     messages_per_iteration: u64,
+    operations_per_iteration: u64,
     storage: Storage,
     /// The tag of each of the programs' kinds of traffic. The load's own tag stands in for any that
     /// are missing.
@@ -86,6 +87,7 @@ impl Job {
         let planner = Planner { programs: &programs, hosts, storage: &storage, topology, settings };
         let exchanges = Arc::new(Exchanges::new(&matches, planner)?);
         let job = Self {
+            operations_per_iteration: programs.operations(),
             programs,
             graphs,
             exchanges,

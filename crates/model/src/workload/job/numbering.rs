@@ -27,6 +27,8 @@ pub(super) struct Exchanges {
     pub plans: Vec<(u32, Plan)>,
     /// All series, in the order of their names, which is also that of their message ids.
     series: Vec<NumberedSeries>,
+    /// The offset of each series again. A search through these alone has far fewer cache misses.
+    offsets: Vec<u64>,
     layouts: Vec<Layout>,
     /// How many message ids they have. Some may be unused.
     pub ids: u64,
@@ -109,6 +111,7 @@ impl Exchanges {
             let ids = kinds.map(|&index| all.plan((member.rank, index), has_peers, planner));
             let layout = template.layout(ids.collect::<Result<_, _>>()?, &mut all.layouts);
             all.series.push(NumberedSeries { name, offset: all.ids, layout, first_plan });
+            all.offsets.push(all.ids);
             let last = all.layouts[layout as usize].exchanges.last();
             all.ids = all.ids.saturating_add(last.map_or(0, |&(_, end)| end));
         }
@@ -155,7 +158,7 @@ impl Exchanges {
 
     /// Returns the exchange that has the id `base + offset`, in an iteration whose ids begin at `base`.
     pub fn at(&self, offset: u64, base: u64) -> Exchange {
-        let series = &self.series[self.series.partition_point(|it| it.offset <= offset) - 1];
+        let series = &self.series[self.offsets.partition_point(|&it| it <= offset) - 1];
         let exchanges = &self.layouts[series.layout as usize].exchanges;
         let position = exchanges.partition_point(|&(_, end)| end <= offset - series.offset);
         self.exchange(series, position, base)

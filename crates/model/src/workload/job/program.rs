@@ -143,6 +143,11 @@ impl Programs {
         }) as u32
     }
 
+    /// Returns how many operations all ranks together have.
+    pub fn operations(&self) -> u64 {
+        (0..self.ranks.len() as u32).map(|rank| self.of(rank).ops.len() as u64).sum()
+    }
+
     /// Returns the program of `rank`.
     pub fn of(&self, rank: u32) -> &Program {
         &self.programs[self.ranks[rank as usize].program as usize]
