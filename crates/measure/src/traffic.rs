@@ -1,5 +1,7 @@
 //! How the load fared, from the `messages` table.
 
+mod of_jobs;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::Arc;
@@ -38,7 +40,7 @@ pub struct Traffic {
 pub struct Series {
     /// Such as `all-reduce`.
     pub name: String,
-    /// Such as `ring`.
+    /// Such as `ring`. For a collective inside a job, it is the tag of its traffic.
     pub algorithm: String,
     /// How many hosts each job has.
     pub ranks: u32,
@@ -72,6 +74,15 @@ pub struct Collective {
     pub bus_factor: f64,
     /// What NCCL chose, such as `ring, Simple, 16 channels`. Jobs on different hosts may differ in this.
     pub choices: BTreeSet<String>,
+}
+
+impl Collective {
+    fn add(&mut self, bytes: u64, times: impl Iterator<Item = Nanos> + Clone) {
+        let bus_bytes = bytes as f64 * self.bus_factor;
+        let bandwidth = |time: Nanos| GigabytesPerSecond(bus_bytes / time.0.max(1.0));
+        self.bus_bandwidth.add(times.clone().map(bandwidth));
+        self.time.add(times);
+    }
 }
 
 /// Messages of like size. Each is in the first class that fits it.
@@ -114,14 +125,22 @@ impl SizeClass {
 }
 
 impl Traffic {
-    /// Measures one run. Its `fabric` is `None` if its scenario could not be read.
+    /// Measures one run, with the collectives inside its jobs. Its `fabric` is `None` if its scenario could not be read.
     pub fn of(
         summary: &Summary,
         records: &Records,
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
         let operations = Operations::by_load(summary, records, fabric)?;
-        Ok(Self::of_messages(summary, records)?.with_operations(&operations, summary.status))
+        let mut all = Self::of_messages(summary, records)?.with_operations(&operations, summary.status);
+        for one in of_jobs::JobCollective::all(records)? {
+            let (name, algorithm) = (one.operation.to_string(), one.tag.to_string());
+            let sizes = all.collectives.entry(Series { name, algorithm, ranks: one.ranks }).or_default();
+            let collective = sizes.entry(one.bytes).or_default();
+            collective.bus_factor = one.operation.bus_factor(one.ranks as usize);
+            collective.add(one.bytes, [one.time()].into_iter());
+        }
+        Ok(all)
     }
 
     /// The figures that do not depend on whole reads or collectives.
@@ -192,8 +211,6 @@ impl Traffic {
             }
             LoadKind::Writes => self.write_time.add(times),
             LoadKind::Collective { algorithm, bytes, bus_factor, nccl, .. } => {
-                let bus_bytes = *bytes as f64 * bus_factor;
-                let bandwidth = |time: Nanos| GigabytesPerSecond(bus_bytes / time.0.max(1.0));
                 let Some(series) = Series::of(kind) else { return };
                 let sizes = self.collectives.entry(series).or_default();
                 let collective = sizes.entry(*bytes).or_default();
@@ -205,8 +222,7 @@ impl Traffic {
                         counted(it.channels.into(), "channel")
                     )
                 }));
-                collective.bus_bandwidth.add(times.clone().map(bandwidth));
-                collective.time.add(times);
+                collective.add(*bytes, times);
             }
             LoadKind::Job { .. } | LoadKind::Background | LoadKind::Flows => {}
         }

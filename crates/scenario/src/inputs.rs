@@ -282,20 +282,18 @@ fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
 }
 
 fn decode(path: &Path, contents: &[u8], most_bytes: u64) -> Result<Arc<Source>, Error> {
-    // Prose after the records may be in any encoding.
-    let source = |bytes| {
-        let mut text = String::from_utf8(bytes)
-            .unwrap_or_else(|not_text| String::from_utf8_lossy(not_text.as_bytes()).into_owned());
-        text.drain(..text.len() - text.trim_start_matches(BYTE_ORDER_MARK).len());
-        Source::file(path, text)
+    // Prose after the records may be in any encoding. A byte order mark can choose UTF-16.
+    let source = |bytes: &[u8]| {
+        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
+        Source::file(path, text.trim_start_matches(BYTE_ORDER_MARK).to_owned())
     };
     if !is_packed(contents) {
-        return Ok(source(contents.to_vec()));
+        return Ok(source(contents));
     }
     let mut unpacked = Vec::new();
     match gunzip(contents, most_bytes, &mut unpacked) {
-        Ok(()) => Ok(source(unpacked)),
-        Err(error) => Err(error.at(&source(unpacked).last_line())),
+        Ok(()) => Ok(source(&unpacked)),
+        Err(error) => Err(error.at(&source(&unpacked).last_line())),
     }
 }
 

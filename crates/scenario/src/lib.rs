@@ -12,6 +12,7 @@
 
 mod advise;
 mod aliases;
+mod csv_table;
 mod document;
 mod earlier_versions;
 mod ecn;

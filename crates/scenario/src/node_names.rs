@@ -89,7 +89,7 @@ pub(crate) fn read_field(text: &str, what: &str, topology: &Topology) -> Result<
     if is_name_in(topology, text) {
         Ok(topology.find_node(text)?)
     } else {
-        crate::source::whole(text, what).map(NodeId)
+        crate::source::whole_in_any_form(text, what).map(NodeId)
     }
 }
 

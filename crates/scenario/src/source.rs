@@ -224,6 +224,22 @@ pub(crate) fn whole<T: FromStr>(text: &str, what: &str) -> Result<T, Error> {
     })
 }
 
+/// Reads a whole number that may be written as a float, such as `1.0` or `1e+06`. `1.000` is refused,
+/// because it is a thousand in much of the world.
+pub(crate) fn whole_in_any_form<T: FromStr>(text: &str, what: &str) -> Result<T, Error> {
+    const MAX_EXACT: f64 = (1u64 << f64::MANTISSA_DIGITS) as f64;
+    if let Ok(number) = text.parse() {
+        return Ok(number);
+    }
+    match text.parse::<f64>() {
+        Ok(1.0..1000.0) if text.ends_with(".000") => {
+            Err(Error::not_a(text, what, "write it without the `.`, which may mark thousands"))
+        }
+        Ok(number @ 0.0..MAX_EXACT) if number.fract() == 0.0 => whole(&number.to_string(), what),
+        _ => whole(text, what),
+    }
+}
+
 /// Returns a warning about the well-formed `records` that follow those which their file counts, if there
 /// are any. Some files keep spare records there on purpose, and others have a wrong count.
 pub(crate) fn warning_of_uncounted<'a>(

@@ -115,7 +115,11 @@ fn in_other_tables(name: &str) -> Option<String> {
     // The keys below `by_rate` repeat those of `switch.ecn`, and need a speed in their path.
     let is_match =
         |key: &&String| key.rsplit('.').next() == Some(name) && !key.contains("by_rate.");
-    let keys: Vec<_> = KEYS.iter().filter(is_match).map(|key| format!("`{key}`")).collect();
+    let place = |key: &String| match key == name {
+        true => format!("the `{key}` at the top of the scenario, outside any table"),
+        false => format!("`{key}`"),
+    };
+    let keys: Vec<_> = KEYS.iter().filter(is_match).map(place).collect();
     (1..=MAX_TABLES_SUGGESTED)
         .contains(&keys.len())
         .then(|| format!("did you mean {}?", keys.join(" or ")))

@@ -14,6 +14,7 @@ use fabric_model::{Experiment, Fabric};
 
 use crate::document::TomlNode;
 use crate::error::Error;
+use crate::file::ScenarioFile;
 use crate::inputs::FileCache;
 use crate::keys::{keys_of, read_part};
 use crate::layers::LayerStack;
@@ -85,7 +86,7 @@ impl Variant {
         for table in labels_in_order.iter().filter_map(|label| root.get(&format!("scheme.{label}")))
         {
             if let Some(set) = table.entries()?.get("set") {
-                set.allow_only(&keys_of::<Settings>())?;
+                check_own_settings(set)?;
             }
             parameters.merge(&table.only(|key| key != "base" && key != "set"))?;
         }
@@ -199,6 +200,16 @@ fn check_label(label: &str) -> Result<(), Error> {
     }
     let remedy = "use up to 64 letters, digits, `-` and `_`, starting with a letter or digit";
     Err(Error::not_a(label, "a label that can name a folder", remedy))
+}
+
+/// Checks the keys of a variant's `set` table.
+fn check_own_settings(set: &TomlNode) -> Result<(), Error> {
+    if let Some(key) = keys_of::<ScenarioFile>().iter().find(|key| set.get(key).is_some()) {
+        let problem = format!("a variant cannot change `{key}`, which all schemes of a scenario share");
+        let remedy = "give it a scenario of its own, or vary it with `sweep`";
+        return Err(Error::new(problem, remedy).at(set.location_of(key)));
+    }
+    set.allow_only(&keys_of::<Settings>())
 }
 
 /// The scheme that `label` stands for, with its default parameters.

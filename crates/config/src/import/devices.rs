@@ -438,12 +438,14 @@ fn add_hosts(
         let switch = switches.names().next().map_or("leaf-0", String::as_str);
         free = vec![End::new(switch, None); STAND_IN_HOSTS];
     } else {
+        let (switches, hosts): (Vec<_>, Vec<_>) = roles.keys().partition(|&it| roles[it].is_switch());
+        let only = hosts.first().map(|it| format!("{it} is the only host and ")).unwrap_or_default();
         return Err(Error::of_all(
             format!(
-                "the cables join fewer than two hosts, since these are switches: {}",
-                some_of(roles.keys())
+                "the cables join fewer than two hosts, since {only}these are switches: {}",
+                some_of(switches)
             ),
-            "add the hosts' cables, or give each host in the graph the attribute function=\"host\"",
+            "add the cables of more hosts, or give a host among those the attribute function=\"host\"",
         ));
     }
     let names = (0..).map(|number| format!("host-{number}")).filter(|it| !roles.contains_key(it));

@@ -6,7 +6,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use super::notes::{Notes, some_of};
-use super::{dot, lists, nccl, nic, sonic};
+use super::{dot, env_lists, lists, nccl, nic, sonic};
 
 /// No configuration file is larger than this.
 const MAX_BYTES: u64 = 64 << 20;
@@ -237,7 +237,8 @@ fn calls_nvue(line: &str) -> bool {
 
 fn kind_of(text: &str) -> Option<Kind> {
     type Test = fn(&str) -> bool;
-    let tests: [(Kind, Test); 6] = [
+    let tests: [(Kind, Test); 7] = [
+        (Kind::Host, |text| !env_lists::variables(text).is_empty()),
         (Kind::Sonic, sonic::recognises),
         (Kind::Dot, dot::recognises),
         (Kind::List, lists::recognises),

@@ -14,6 +14,7 @@ mod cabling;
 mod devices;
 mod dot;
 mod draft;
+mod env_lists;
 mod hardware;
 mod input;
 mod links;

@@ -1,4 +1,4 @@
-//! Reads NCCL's variables from an environment file, `nccl.conf` or a job's script.
+//! Reads NCCL's variables from an environment file, `nccl.conf` or a job's script, and from `env_lists`.
 
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
@@ -8,6 +8,7 @@ use fabric_model::settings::{Algorithms, NcclAlgorithm, NcclSettings, Protocols}
 use fabric_model::units::{Bytes, Duration, ParseError};
 
 use super::draft::Draft;
+use super::env_lists;
 use super::input::{Error, Source};
 use super::notes::{Notes, first_of};
 use super::shell::{self, Changes, Word, unquoted};
@@ -127,9 +128,28 @@ pub(super) fn recognises(text: &str) -> bool {
     words.any(|word| mentions(word.text).any(|(_, value)| value.is_some()))
 }
 
+/// Returns the environment in which any script of `source` starts. Each value is certain to apply.
+fn listed_variables<'a>(source: &'a Source, notes: &mut Notes) -> BTreeMap<&'a str, (Word<'a>, bool)> {
+    let (mut listed, mut others) = (BTreeMap::new(), BTreeMap::new());
+    for (name, value) in env_lists::variables(&source.text) {
+        let (first, _) = *listed.entry(name).or_insert((value, true));
+        if first.text != value.text {
+            others.entry(name).or_insert((first, value));
+        }
+    }
+    for (name, (first, other)) in others {
+        notes.check(format!(
+            "NCCL_{name:.40} is {:.40} at {}:{}, which is used, but {:.40} on line {}.",
+            first.text, source.path.display(), first.line, other.text, other.line
+        ));
+    }
+    listed
+}
+
 /// Returns the variables that `source` leaves set, and notes any that it names in some other way.
 fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
-    let (mut set, mut unread, mut exported) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+    let listed = listed_variables(source, notes);
+    let (mut set, mut unread, mut exported) = (listed.clone(), BTreeMap::new(), BTreeMap::new());
     let mut changes = Changes::new(source);
     for command in shell::commands(&source.text) {
         let unsets = shell::arguments(&command, &["unset"]).is_some();
@@ -172,6 +192,7 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
         }
     }
     changes.report(notes);
+    unread.retain(|name, _| !listed.contains_key(name));
     unread.extend(exported.into_iter().filter(|(name, _)| !set.contains_key(name)));
     // A message that shows a variable's own value has no setting.
     let is_setting = |word: &&Word| {

@@ -3,36 +3,29 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use csv::StringRecord;
 use fabric_model::ids::{MessageId, NodeId, Priority, TagId};
 use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::workload::{Dependency, DependencyList, Flow, Message};
 use rayon::prelude::*;
 
-use super::{FlowCollector, FlowFile, priority, start};
+use super::{FlowCollector, FlowFile, priority_of, start};
+use crate::csv_table::{CsvTable, find_header};
 use crate::error::Error;
+use crate::inputs::is_csv;
 use crate::loads::Tags;
 use crate::node_names;
-use crate::source::{Location, Source, whole};
+use crate::source::{Source, whole_in_any_form};
 use crate::topology::reach;
 
 const COLUMNS: [&str; 8] = ["id", "src", "dst", "bytes", "start_ns", "priority", "after", "tag"];
 const REQUIRED: [&str; 4] = ["src", "dst", "bytes", "start_ns"];
 
-/// Where each of [`COLUMNS`] is in a row.
-type Layout = [Option<usize>; COLUMNS.len()];
+type Table<'a> = CsvTable<'a, { COLUMNS.len() }>;
 
 /// Rows are parsed in parallel, in chunks of about this many bytes.
 const CHUNK_BYTES: usize = 1 << 16;
 const SHORTEST_ROW: &str = "0,1,0,0";
-
-/// The rows in part of a file, but for the blank ones.
-struct Rows<'a> {
-    source: &'a Arc<Source>,
-    span: Range<usize>,
-    reader: csv::Reader<&'a [u8]>,
-}
 
 /// One chunk of rows, and the slots that the collector has set aside for its flows. Flows are parsed
 /// straight into their slots, because one thread would take longer to copy them there than all
@@ -47,8 +40,15 @@ struct ChunkSlots<'a> {
 #[derive(Default)]
 struct ParsedChunk {
     count: usize,
+    has_ids: bool,
     tags: Tags,
     error: Option<Error>,
+}
+
+pub(super) fn recognises(source: &Arc<Source>) -> bool {
+    // HPCC's files begin with a count, and may end with a line that names their fields.
+    let has_count = source.lines().next().is_some_and(|line| line.text.parse::<u64>().is_ok());
+    is_csv(source) || (!has_count && find_header(source, &COLUMNS).is_some())
 }
 
 pub(super) fn read(
@@ -56,22 +56,20 @@ pub(super) fn read(
     file: &FlowFile,
     collector: &mut FlowCollector,
 ) -> Result<(), Error> {
-    let (mut rows, mut header) = (Rows::of(source, 0..source.text().len()), StringRecord::new());
-    let Some(offset) = rows.read(&mut header)? else { return Ok(()) };
-    let layout @ [id_column, ..] = layout(&header, &source.line_at(offset), collector)?;
-    let spans = split(source.text(), rows.offset());
+    let table = Table::open(source, COLUMNS, &REQUIRED, collector.warnings)?;
+    let spans = split(source.text(), table.body.start);
     let sizes: Vec<_> = spans.par_iter().map(|it| max_rows(&source.text()[it.clone()])).collect();
     let (first, topology) = (collector.flows.len(), collector.topology);
     let parse = |slots: ChunkSlots<'_>| {
-        let (mut parsed, rows) = (ParsedChunk::default(), Rows::of(source, slots.span.clone()));
-        parsed.error = parsed.fill(slots, rows, header.len(), &layout, file, topology).err();
+        let mut parsed = ParsedChunk::default();
+        parsed.error = parsed.fill(slots, &table, file, topology).err();
         parsed
     };
     let parsed_chunks: Vec<_> =
         split_into_chunks(spans, &sizes, collector).into_par_iter().map(parse).collect();
 
     let (mut chunk_start, mut end) = (first, first);
-    for (ParsedChunk { count, tags, error }, size) in parsed_chunks.into_iter().zip(sizes) {
+    for (ParsedChunk { count, has_ids, tags, error }, size) in parsed_chunks.into_iter().zip(sizes) {
         let tags: Vec<_> = Vec::from(tags).iter().map(|tag| collector.tags.id(tag)).collect();
         for position in chunk_start..chunk_start + count {
             if position != end {
@@ -80,7 +78,7 @@ pub(super) fn read(
             }
             let message = &mut collector.flows[end].message;
             message.tag = tags[message.tag.0 as usize];
-            if id_column.is_none() {
+            if !has_ids {
                 message.id = collector.next_id;
             }
             let message = *message;
@@ -140,124 +138,50 @@ fn split(text: &str, mut start: usize) -> Vec<Range<usize>> {
     spans
 }
 
-impl<'a> Rows<'a> {
-    fn of(source: &'a Arc<Source>, span: Range<usize>) -> Self {
-        let bytes = &source.text().as_bytes()[span.clone()];
-        let reader = csv::ReaderBuilder::new().has_headers(false).flexible(true).from_reader(bytes);
-        Self { source, span, reader }
-    }
-
-    /// Where the next row starts in the file.
-    fn offset(&self) -> usize {
-        // The reader stands before any blank lines, and in the middle of a CR LF.
-        let position = self.span.start + self.reader.position().byte() as usize;
-        let rest = &self.source.text()[position..self.span.end];
-        self.span.end - rest.trim_start_matches(['\r', '\n']).len()
-    }
-
-    /// Reads the next row, if there is one, and returns its offset.
-    fn read(&mut self, row: &mut StringRecord) -> Result<Option<usize>, Error> {
-        loop {
-            let offset = self.offset();
-            let has_row = self.reader.read_record(row).map_err(|error| {
-                Error::new(error.to_string(), "mend the CSV").at(&self.source.line_at(offset))
-            })?;
-            if !has_row || row.len() != 1 || !row[0].trim().is_empty() {
-                return Ok(has_row.then_some(offset));
-            }
-        }
-    }
-}
-
 impl ParsedChunk {
     fn fill(
         &mut self,
         slots: ChunkSlots<'_>,
-        mut rows: Rows<'_>,
-        length: usize,
-        layout: &Layout,
+        table: &Table<'_>,
         file: &FlowFile,
         topology: &Topology,
     ) -> Result<(), Error> {
-        let mut row = StringRecord::new();
-        while let Some(offset) = rows.read(&mut row)? {
-            let here = |error: Error| error.at(&rows.source.line_at(offset));
-            if row.len() != length {
-                let problem =
-                    format!("this row has {} fields, but the header has {length}", row.len());
-                let remedy = "if the file was truncated, copy it again; otherwise mend the row";
-                return Err(here(Error::new(problem, remedy)));
-            }
-            let flow = flow(&row, layout, file, topology, &mut self.tags).map_err(here)?;
-            reach::check_pair(topology, flow.src, flow.message.dst).map_err(here)?;
+        table.for_each_row(slots.span, |fields @ [id, ..], offset| {
+            let flow = flow(fields, table, file, topology, &mut self.tags)?;
+            reach::check_pair(topology, flow.src, flow.message.dst)?;
             (slots.flows[self.count], slots.offsets[self.count]) = (flow, offset);
+            self.has_ids = id.is_some();
             self.count += 1;
-        }
-        Ok(())
+            Ok(())
+        })
     }
-}
-
-fn layout(
-    header: &StringRecord,
-    location: &Location,
-    collector: &mut FlowCollector,
-) -> Result<Layout, Error> {
-    let names: Vec<_> = header.iter().map(str::trim).collect();
-    let refuse = |problem| {
-        Error::new(problem, format!("start the file with the header {}", COLUMNS.join(",")))
-            .at(location)
-    };
-    for column in COLUMNS {
-        match names.iter().filter(|&&name| name == column).count() {
-            0 if REQUIRED.contains(&column) => {
-                return Err(refuse(format!("there is no `{column}` column")));
-            }
-            0 | 1 => {}
-            _ => return Err(refuse(format!("there are two `{column}` columns"))),
-        }
-    }
-    let describe = |(number, name): (usize, &&str)| match (number, *name) {
-        (1, "") => "column 1, which has no name (pandas writes its index there)".to_owned(),
-        (_, "") => format!("column {number}, which has no name"),
-        _ => (*name).to_owned(),
-    };
-    let others = (1..).zip(names.iter()).filter(|(_, name)| !COLUMNS.contains(name));
-    let others = Vec::from_iter(others.map(describe));
-    if !others.is_empty() {
-        collector
-            .warnings
-            .push(format!("{location}: ignoring unknown columns: {}", others.join(", ")));
-    }
-    Ok(COLUMNS.map(|column| names.iter().position(|&name| name == column)))
 }
 
 /// Without an `id` column, its id is left at 0.
 fn flow(
-    row: &StringRecord,
-    layout: &Layout,
+    [id, fields @ ..]: [Option<&str>; COLUMNS.len()],
+    table: &Table<'_>,
     file: &FlowFile,
     topology: &Topology,
     tags: &mut Tags,
 ) -> Result<Flow, Error> {
-    let [id, src, dst, bytes, start_ns, class, after, tag] =
-        layout.map(|position| position.map(|position| row[position].trim()));
-    let [src, dst, bytes, start_ns, class, after, tag] =
-        [src, dst, bytes, start_ns, class, after, tag].map(Option::unwrap_or_default);
-    let message_id = |text| whole(text, "a message's id").map(MessageId);
+    let [src, dst, bytes, start_ns, class, after, tag] = fields.map(Option::unwrap_or_default);
+    // A comma in `after` may be meant to separate ids, so it is never taken for part of one.
+    let message_id = |text| whole_in_any_form(text, "a message's id").map(MessageId);
     let host = |text| node_names::read_field(text, "a host's id", topology);
 
     let mut flow = Flow {
         src: host(src)?,
         message: Message {
-            id: message_id(id.unwrap_or("0"))?,
+            id: MessageId(table.whole(id.unwrap_or("0"), "a message's id")?),
             dst: host(dst)?,
-            bytes: Bytes(whole(bytes, "a number of bytes")?),
-            priority: if class.is_empty() { file.priority } else { priority(class)? },
+            bytes: Bytes(table.whole(bytes, "a number of bytes")?),
+            priority: if class.is_empty() { file.priority } else { priority_of(table.whole(class, "a priority")?)? },
             tag: tags.id(if tag.is_empty() { &file.tag } else { tag }),
         },
         delay: match start_ns {
             "" if !after.is_empty() => Duration::ZERO,
-            _ => start(start_ns, "ns")?,
+            _ => start(&table.number(start_ns)?, "ns")?,
         },
         after: after
             .split_ascii_whitespace()

@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::document::TomlNode;
 use crate::error::Error;
-use crate::inputs::{Inputs, is_csv};
+use crate::inputs::Inputs;
 use crate::loads::{LoadScale, Tags};
 use crate::profiles::uet_htsim;
 use crate::source::{Location, Source, whole};
@@ -62,6 +62,10 @@ pub(crate) struct FlowFile {
     iterations: Option<NonZeroU32>,
     /// For Chakra traces, the path of ASTRA-sim's JSON file of communicator groups.
     groups: Option<String>,
+    /// For Chakra traces, the 10¹² operations that a GPU really does in a second. It gives a time to the
+    /// nodes that have `num_ops` and no duration.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    tflops: Option<f64>,
 }
 
 fn default_tag() -> String {
@@ -169,6 +173,7 @@ fn open(file: &mut FlowFile, table: &TomlNode, inputs: &mut Inputs) -> Result<Co
         return Ok(Contents::Job(JobFormat::Chakra { traces, groups: groups.transpose()? }));
     }
     refuse_key(file.groups.is_some(), "groups", "Chakra traces", table)?;
+    refuse_key(file.tflops.is_some(), "tflops", "Chakra traces", table)?;
     let source = inputs.import(&mut file.file, location)?;
     if simai::recognises(&source) {
         return Ok(Contents::Job(JobFormat::SimAi(source)));
@@ -210,7 +215,7 @@ fn read(
     }
     let formats = "connection matrices, GOAL schedules, SimAI workloads and Chakra traces";
     refuse_key(file.hosts.is_some(), "hosts", formats, table)?;
-    if is_csv(source) {
+    if csv::recognises(source) {
         csv::read(source, file, collector)
     } else {
         hpcc::read(source, file, inputs.are_of_stored_run(), collector)
@@ -258,7 +263,11 @@ impl FlowCollector<'_> {
 }
 
 fn priority(text: &str) -> Result<Priority, Error> {
-    Priority::try_from(whole::<u8>(text, "a priority")?).map_err(serde::de::Error::custom)
+    priority_of(whole(text, "a priority")?)
+}
+
+fn priority_of(number: u8) -> Result<Priority, Error> {
+    Priority::try_from(number).map_err(serde::de::Error::custom)
 }
 
 /// Reads a number of `unit`s, such as "ns", exactly.

@@ -12,7 +12,7 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use crate::document::TomlNode;
 use crate::error::Error;
 use crate::inputs::Inputs;
-use crate::source::{Location, MAX_TOKENS, Token};
+use crate::source::{Location, MAX_TOKENS, Token, whole_in_any_form};
 
 const FORMS: &str = "the path of a file, or points such as [[\"1kB\", 0], [\"1MB\", 100]]";
 
@@ -36,6 +36,12 @@ impl Distribution {
         };
         let source = inputs.import(file, location)?;
         self.points = source.lines().map(point).collect::<Result<_, _>>()?;
+        // A column that ends at exactly 1 is in fractions. Rounding makes 0.07 the same as 7%.
+        if self.points.last().is_some_and(|&(_, last)| last == 1.0) {
+            for (_, share) in &mut self.points {
+                *share = (*share * 1e14).round() / 1e12;
+            }
+        }
         let line = |at| source.lines().nth(at).expect("each point has a line").location();
         check(&self.points, line, &source.last_line())
     }
@@ -52,7 +58,7 @@ fn point(line: Token) -> Result<Point, Error> {
             Error::not_a(line.text, "a point of a distribution", remedy).at(&line.location())
         );
     };
-    let size = Bytes(size.whole("a number of bytes")?);
+    let size = Bytes(size.read(|text| whole_in_any_form(text, "a number of bytes"))?);
     let percent = percent.read(|text| {
         text.parse().map_err(|_| Error::not_a(text, "a percentage", "write 0 to 100"))
     })?;
@@ -81,7 +87,7 @@ fn check(
     if before.1 == 100.0 {
         return Ok(());
     }
-    let remedy = "if it was truncated, copy it again; the second column is in percent";
+    let remedy = "if it was truncated, copy it again; the second column is in percent, or in a file may end at 1";
     Err(Error::new(format!("the distribution ends at {}%, not 100%", before.1), remedy).at(end))
 }
 

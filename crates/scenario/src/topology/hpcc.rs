@@ -1,9 +1,11 @@
 //! The topology files of HPCC's ns-3: three counts, the switches' ids, then the links.
+//! ns3-datacenter also counts its leaves, and may add two rates to the first line.
 
 use std::sync::Arc;
 
 use fabric_model::ids::NodeId;
 use fabric_model::topology::{Link, LinkProperties, Topology};
+use fabric_model::units::{Duration, Rate};
 
 use super::cables::checked_cable;
 use super::{check_size, check_tables};
@@ -21,7 +23,15 @@ pub(super) fn read(
     let first = words.next("counts")?;
     let nodes: u64 = first.whole("a number of nodes")?;
     let switches = words.next("counts")?.whole("a number of switches")?;
+    let extra_fields = extra_fields(source, switches);
+    if extra_fields > 0 {
+        words.next("counts")?.whole::<u64>("a number of leaves")?;
+    }
     let link_count = words.next("counts")?.whole("a number of links")?;
+    // Each link has its own rate, so those on the first line add nothing.
+    for _ in 1..extra_fields {
+        words.next("counts")?;
+    }
     first.read(|_| Ok(check_size(nodes, switches, link_count, &[])?))?;
 
     let mut is_switch = vec![false; nodes as usize];
@@ -33,6 +43,29 @@ pub(super) fn read(
     change(&mut links)?;
     let topology = Topology::new(&is_switch, &links);
     first.read(|_| check_routes(&topology)).map(|()| topology)
+}
+
+/// Returns how many more fields than HPCC's three the first line has, if it is ns3-datacenter's.
+///
+/// HPCC's files may break their lines anywhere, so the first may go on with switches. They are told apart
+/// by the place of the first link's delay, which is the first word that ends in a unit of time.
+fn extra_fields(source: &Arc<Source>, switches: u64) -> usize {
+    let fields = source.lines().next().map_or(0, |line| line.words().take(7).count());
+    let delay_at = (switches as usize).saturating_add(fields + 3);
+    let is_delay = |word: Token| word.text.ends_with('s') && word.text.parse::<Duration>().is_ok();
+    match fields {
+        4 | 6 if source.all().words().position(is_delay) == Some(delay_at) => fields - 3,
+        _ => 0,
+    }
+}
+
+/// Reads a rate as ns-3 does, for which a bare number is in bits a second.
+fn rate_of(text: &str) -> Result<Rate, Error> {
+    Ok(match text.parse::<f64>() {
+        // Anything slower is more likely to have lost its unit.
+        Ok(bits @ 1e6..) => format!("{}Mbps", bits / 1e6).parse()?,
+        _ => text.parse()?,
+    })
 }
 
 /// The words of a file in HPCC's format or in SimAI's, which differ only in their first lines.
@@ -139,7 +172,7 @@ fn link([a, b, rate, delay, loss]: [Token; 5], nodes: u64) -> Result<Link, Error
         _ => Err(Error::not_a(text, "a probability of loss", "write a number from 0 to 1")),
     })?;
     let cable = rate.read(|text| {
-        Ok(checked_cable(LinkProperties { loss, ..LinkProperties::new(text.parse()?, delay) })?)
+        Ok(checked_cable(LinkProperties { loss, ..LinkProperties::new(rate_of(text)?, delay) })?)
     })?;
     Ok(Link { a: ends.0, b: ends.1, cable })
 }

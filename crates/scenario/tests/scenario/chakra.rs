@@ -246,3 +246,20 @@ fn archives_that_were_joined_give_the_ranks_of_all() {
         assert_refused(load(&folder, "job.tar", &[]), "s.toml:5", "truncated");
     }
 }
+
+#[test]
+fn operations_take_time_at_the_given_speed_and_storage_nodes_run_on_the_cpu() {
+    let folder = with_traces(&[trace(&[
+        node(1, COMPUTE, &[], &[attribute("num_ops", 800_000_000)]),
+        node(2, COMPUTE, &[], &[attribute("num_ops", 800_000_000), number(7, 5)]),
+        node(3, 9, &[], &[number(7, 3)]),
+        collective(4, 0, &[1], &[]),
+    ])]);
+    assert_eq!(
+        outline_of(&folder, &["flows.ranks=2", "flows.tflops=400"], 0)[..3],
+        ["2000 ns on 0 after []", "5000 ns on 0 after []", "3000 ns on 1 after []"]
+    );
+    let warnings = load(&folder, "t", &["flows.ranks=2"]).unwrap().warnings().join("\n");
+    assert!(warnings.contains("`flows.tflops`") && warnings.contains("storage nodes"), "{warnings}");
+    assert!(load(&folder, "t", &["flows.ranks=2", "flows.tflops=0"]).is_err());
+}

@@ -2,6 +2,7 @@
 
 mod absurd;
 mod aliases;
+mod as_saved;
 mod cabled;
 mod cables;
 mod chakra;

@@ -11,6 +11,7 @@ mod proto;
 
 use std::sync::Arc;
 
+use fabric_model::invalid::require_positive;
 use fabric_model::workload::job::{OpKind, Programs, RankProgram};
 
 use super::jobs::{ImportedJob, JobReader, MAX_OPS, too_many_ops};
@@ -43,6 +44,8 @@ pub(super) fn read(
         let problem = format!("`ranks` is {rank_count}, but there are {} traces", files.len());
         return Err(Error::new(problem, "remove it").at(reader.table.location_of("ranks")));
     }
+    let tflops = reader.file.tflops;
+    require_positive(tflops.unwrap_or(1.0), "tflops").map_err(|it| reader.table.locate_error(it))?;
     let mut groups = Groups::new(rank_count);
     if let Some(source) = groups_file {
         groups.read_file(source)?;
@@ -52,8 +55,8 @@ pub(super) fn read(
     let (mut ops, mut oddities) = (0, Oddities::default());
     for (rank, file) in (0..).zip(&files) {
         let (nodes, trace) =
-            read_rank(file, rank, is_replicated, &mut groups, &mut programs.traffic)?;
-        oddities.note(file, &nodes);
+            read_rank(file, rank, is_replicated, tflops, &mut groups, &mut programs.traffic)?;
+        oddities.note(file, &nodes, tflops.is_some());
         if is_replicated {
             check_symmetry(file, &nodes, &trace, &groups, rank_count)?;
         }
@@ -75,7 +78,7 @@ pub(super) fn read(
     let locate = move |rank: u32, op: u32| {
         let rank = if is_replicated { 0 } else { rank };
         let file = &files[rank as usize];
-        match read_rank(file, rank, is_replicated, &mut groups.clone(), &mut Vec::new()) {
+        match read_rank(file, rank, is_replicated, tflops, &mut groups.clone(), &mut Vec::new()) {
             Ok((nodes, trace)) => nodes[trace.origins[op as usize]].location(&file.path),
             Err(_) => Location::in_binary(&file.path, "byte 0"),
         }
@@ -100,6 +103,7 @@ fn read_rank(
     TraceFile { path, contents }: &TraceFile,
     rank: u32,
     is_replicated: bool,
+    tflops: Option<f64>,
     groups: &mut Groups,
     traffic: &mut Vec<String>,
 ) -> Result<(Vec<Node>, RankTrace), Error> {
@@ -108,7 +112,7 @@ fn read_rank(
         let read = groups.read_metadata(&node.metadata, is_replicated);
         read.map_err(|error| error.at(&node.location(path)))?;
     }
-    let trace = program::convert(path, &nodes, rank, groups, traffic)?;
+    let trace = program::convert(path, &nodes, rank, tflops, groups, traffic)?;
     Ok((nodes, trace))
 }
 
@@ -135,19 +139,24 @@ fn check_symmetry(
     Err(error.at(&nodes[trace.origins[op]].location(&file.path)))
 }
 
-/// The nodes that take no time here, although they may stand for some work. For each kind, it keeps
-/// the place of the first and how many there are.
+/// The nodes of which not all the work is simulated. For each kind, it keeps the place of the first and
+/// how many there are.
 #[derive(Default)]
-struct Oddities([Option<(Location, u64)>; 2]);
+struct Oddities([Option<(Location, u64)>; 3]);
 
 impl Oddities {
-    const DESCRIPTIONS: [&str; 2] = ["has no type", "has `num_ops` but no `duration_micros`"];
+    const DESCRIPTIONS: [&str; 3] = [
+        "takes no time, because it has no type",
+        "takes no time, because it has `num_ops` but no `duration_micros`, and `flows.tflops` is not set",
+        "only takes its duration on the CPU, because storage nodes send nothing over the fabric",
+    ];
 
-    fn note(&mut self, file: &TraceFile, nodes: &[Node]) {
+    fn note(&mut self, file: &TraceFile, nodes: &[Node], has_speed: bool) {
         for node in nodes {
             let kind = match node.node_type {
                 node_type::INVALID => 0,
-                node_type::COMP if node.has_num_ops && node.duration_micros == 0 => 1,
+                node_type::COMP if node.num_ops > 0.0 && node.duration_micros == 0 && !has_speed => 1,
+                node_type::STORAGE | node_type::DATA => 2,
                 _ => continue,
             };
             self.0[kind].get_or_insert_with(|| (node.location(&file.path), 0)).1 += 1;
@@ -158,8 +167,7 @@ impl Oddities {
         for (found, description) in self.0.into_iter().zip(Self::DESCRIPTIONS) {
             if let Some((first, count)) = found {
                 warnings.push(format!(
-                    "{first}: this node takes no time, because it {description}; the traces have \
-                     {count} such nodes"
+                    "{first}: this node {description}; the traces have {count} such nodes"
                 ));
             }
         }

@@ -31,8 +31,8 @@ pub(super) struct Node {
     /// For a metadata node, the values of its inputs.
     pub metadata: Bytes,
     pub is_cpu_op: bool,
-    /// Whether it gives a number of operations, from which ASTRA-sim can estimate a duration.
-    pub has_num_ops: bool,
+    /// Its number of operations, from which a duration can be estimated.
+    pub num_ops: f64,
     /// Whether it is confined to some dimensions of ASTRA-sim's network.
     pub omits_dimension: bool,
     pub comm_type: Option<u64>,
@@ -122,7 +122,7 @@ fn read_fields(encoded: proto::Node, node: &mut Node) -> Result<(), Error> {
         };
         match (&name[..], &value) {
             (b"is_cpu_op", _) => node.is_cpu_op = whole()? != 0,
-            (b"num_ops", _) => node.has_num_ops = !matches!(whole(), Ok(0)),
+            (b"num_ops", _) => node.num_ops = value.as_ref().and_then(Value::number).unwrap_or(0.0),
             (b"comm_type", _) => node.comm_type = Some(whole()?),
             (b"comm_size", _) => node.comm_size = Some(whole()?),
             (b"comm_src", _) => node.comm_src = Some(whole()?),

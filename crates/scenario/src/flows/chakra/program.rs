@@ -32,6 +32,7 @@ pub(super) struct RankTrace {
 }
 
 struct Converter<'a> {
+    tflops: Option<f64>,
     rank: u32,
     groups: &'a mut Groups,
     trace: RankTrace,
@@ -41,10 +42,11 @@ pub(super) fn convert(
     path: &Path,
     nodes: &[Node],
     rank: u32,
+    tflops: Option<f64>,
     groups: &mut Groups,
     traffic: &mut Vec<String>,
 ) -> Result<RankTrace, Error> {
-    let mut converter = Converter { rank, groups, trace: RankTrace::default() };
+    let mut converter = Converter { rank, tflops, groups, trace: RankTrace::default() };
     let mut op_of_node = vec![0; nodes.len()];
     for position in in_dependency_order(path, nodes)? {
         let node = &nodes[position];
@@ -89,8 +91,9 @@ impl Converter<'_> {
         use node_type::*;
         match node.node_type {
             INVALID | METADATA => Ok(JOIN),
-            COMP => compute(node),
-            COMM_SEND | COMM_RECV | COMM_COLL if is_wrapper(node) => compute(node),
+            COMP => compute(node, self.tflops),
+            STORAGE | DATA => compute(node, None),
+            COMM_SEND | COMM_RECV | COMM_COLL if is_wrapper(node) => compute(node, None),
             COMM_SEND => self
                 .transfer(node, ("comm_src", node.comm_src), ("comm_dst", node.comm_dst))
                 .map(OpKind::Send),
@@ -104,7 +107,7 @@ impl Converter<'_> {
             )),
             other => Err(Error::new(
                 format!("{other} is not a type of node"),
-                "use a trace of Chakra's schema 0.0.4 or later, whose types are 1 to 7",
+                "use a trace of Chakra's schema 0.0.4 or later, whose types are 1 to 9",
             )),
         }
     }
@@ -177,12 +180,21 @@ impl Converter<'_> {
     }
 }
 
-fn compute(node: &Node) -> Result<OpKind, Error> {
+/// A node without a duration takes as long as its operations do at `tflops`, if that is given.
+fn compute(node: &Node, tflops: Option<f64>) -> Result<OpKind, Error> {
     if node.duration_micros as f64 > Duration::MAX_INPUT.ratio(Duration::from_micros(1)) {
         return Err(Error::new("it lasts over 11 days", "give `duration_micros` in microseconds"));
     }
-    let stream = if node.is_cpu_op { CPU_STREAM } else { GPU_STREAM };
-    Ok(OpKind::Compute { duration: Duration::from_micros(node.duration_micros), stream })
+    let duration = match (node.duration_micros, tflops) {
+        // A TFLOP/s is one operation a picosecond.
+        (0, Some(tflops)) => Duration::from_picos((node.num_ops / tflops) as u64),
+        (micros, _) => Duration::from_micros(micros),
+    };
+    if duration > Duration::MAX_INPUT {
+        return Err(Error::new("its `num_ops` take over 11 days", "raise `flows.tflops`"));
+    }
+    let is_on_cpu = node.is_cpu_op || matches!(node.node_type, node_type::STORAGE | node_type::DATA);
+    Ok(OpKind::Compute { duration, stream: if is_on_cpu { CPU_STREAM } else { GPU_STREAM } })
 }
 
 fn operation(comm_type: u64) -> Result<Operation, Error> {

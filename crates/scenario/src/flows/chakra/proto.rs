@@ -14,6 +14,9 @@ pub(super) mod node_type {
     pub const COMM_SEND: i32 = 5;
     pub const COMM_RECV: i32 = 6;
     pub const COMM_COLL: i32 = 7;
+    pub const STORAGE: i32 = 8;
+    /// A data loader, a checkpoint or a transfer of a KV cache.
+    pub const DATA: i32 = 9;
 }
 
 /// The first message of a file. It is decoded only to check that it is not a node.
@@ -52,12 +55,16 @@ pub(super) struct IoInfo {
 pub(super) struct Attribute {
     #[prost(bytes = "bytes", tag = "1")]
     pub name: Bytes,
-    #[prost(oneof = "Value", tags = "7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 28, 29")]
+    #[prost(oneof = "Value", tags = "3, 5, 7, 9, 11, 13, 15, 17, 19, 21, 23, 25, 27, 28, 29")]
     pub value: Option<Value>,
 }
 
 #[derive(Oneof)]
 pub(super) enum Value {
+    #[prost(double, tag = "3")]
+    Double(f64),
+    #[prost(float, tag = "5")]
+    Float(f32),
     #[prost(int32, tag = "7")]
     Int32(i32),
     #[prost(int64, tag = "9")]
@@ -93,6 +100,15 @@ pub(super) struct BoolList {
 }
 
 impl Value {
+    /// Returns the value if it is a number of any type.
+    pub fn number(&self) -> Option<f64> {
+        match *self {
+            Self::Double(it) => Some(it),
+            Self::Float(it) => Some(it.into()),
+            _ => self.integer().map(|it| it as f64),
+        }
+    }
+
     /// Returns the value if it is a whole number. Writers differ in which integer type they use.
     pub fn integer(&self) -> Option<i128> {
         Some(match *self {
@@ -101,7 +117,7 @@ impl Value {
             Self::Uint32(it) | Self::Fixed32(it) => it.into(),
             Self::Uint64(it) | Self::Fixed64(it) => it.into(),
             Self::Bool(it) => it.into(),
-            Self::BoolList(_) | Self::String(_) => return None,
+            Self::Double(_) | Self::Float(_) | Self::BoolList(_) | Self::String(_) => return None,
         })
     }
 }

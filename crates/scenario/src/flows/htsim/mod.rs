@@ -34,6 +34,8 @@ pub(crate) enum StartUnit {
 struct Connection<'a> {
     line: Token<'a>,
     ends: (Token<'a>, Token<'a>),
+    /// Whether it has the word `msg`. Its `id` is then that of a connection, which other lines share.
+    is_message: bool,
     /// The values of [`ATTRIBUTES`].
     values: [Option<Token<'a>>; ATTRIBUTES.len()],
 }
@@ -91,8 +93,14 @@ impl<'a> Matrix<'a> {
         let words: Vec<_> = line.words().take(MAX_TOKENS).collect();
         let Some((first, rest)) = words.split_first() else { return Ok(()) };
         if let Some(ends) = first.split_once("->") {
-            let values = fields::read(rest, ATTRIBUTES)?;
-            self.connections.push(Connection { line, ends, values });
+            let mut rest = rest.to_vec();
+            let mark = rest.iter().position(|word| word.text == "msg");
+            if let Some(at) = mark {
+                let has_number = rest.get(at + 1).is_some_and(|it| it.text.parse::<u64>().is_ok());
+                rest.drain(at..=at + usize::from(has_number));
+            }
+            let values = fields::read(&rest, ATTRIBUTES)?;
+            self.connections.push(Connection { line, ends, is_message: mark.is_some(), values });
         } else if first.text == "trigger" {
             self.triggers.declare(line, rest)?;
         } else if first.text == "failure" {
@@ -143,6 +151,7 @@ impl Connection<'_> {
         collector: &mut FlowCollector,
     ) -> Result<Flow, Error> {
         let [id, size, start, trigger, ..] = self.values;
+        let id = id.filter(|_| !self.is_message);
         let (_, src) = ranks.read(self.ends.0, nodes)?;
         let (_, dst) = ranks.read(self.ends.1, nodes)?;
         let size = size.ok_or_else(|| truncated("this flow has no `size`"))?;

@@ -17,7 +17,7 @@ const SUPPORTED_POLICIES: [&str; 3] =
 /// Every policy that SimAI knows begins with one of these.
 const POLICY_PREFIXES: [&str; 5] = ["HYBRID_", MICRO, "DATA", "MODEL", "DISTRIBUTED_INFERENCE"];
 
-const KEYS: [&str; 9] = [
+const KEYS: [&str; 10] = [
     "model_parallel_NPU_group",
     "ep",
     "pp",
@@ -27,6 +27,7 @@ const KEYS: [&str; 9] = [
     "checkpoints",
     "checkpoint_initiates",
     "pp_comm",
+    "mode",
 ];
 
 const OPERATIONS: [(&str, Operation); 5] = [
@@ -149,6 +150,8 @@ fn header(line: Token) -> Result<Header, Error> {
             "vpp" => header.virtual_stages = positive(value()?)?,
             "ga" => header.micro_batches = positive(value()?)?,
             "all_gpus" => header.gpus = Some(positive(value()?)?),
+            // AICB marks inference with this. The records of such a file have no backward work.
+            "mode" => _ = value()?.whole::<u32>("a mode")?,
             "pp_comm" => header.pipeline_bytes = bytes(value()?)?,
             _ => {
                 let count: usize = value()?.whole("a number of layers")?;
