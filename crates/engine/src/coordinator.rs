@@ -7,6 +7,7 @@
 use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
 
+use fabric_model::units::Duration;
 use fabric_model::{Census, Experiment, ProgressCounters};
 use fabric_records::Summary;
 
@@ -42,15 +43,18 @@ impl Coordinator<'_> {
         let quiet_periods = QuietPeriods::of(&experiment.fabric);
         let bound_check = PauseBoundCheck::new(experiment);
         let interval = barrier_interval(&experiment.fabric);
+        let stop_time = experiment.fabric.settings.stop_time();
         let mut began = None;
         let (mut end, progress, now) = loop {
-            let now = barrier.next(interval);
-            let report = executor.advance(barrier.from, now)?;
+            let now = barrier.next(interval).min(stop_time);
+            // The next event may come after the stop time, but no window may be empty.
+            let report = executor.advance(barrier.from.min(now - Duration::from_picos(1)), now)?;
             report.ensure_no_violation(&experiment.fabric, now)?;
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
             let refused = bound_check.check(&report.records);
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
+            let end = end.or((now == stop_time).then(|| EndReason::at_stop_time(progress)));
             let end = end.or_else(|| {
                 stop_rule.as_mut()?(now, share_done(progress), &report.records)
                     .map(EndReason::Stopped)

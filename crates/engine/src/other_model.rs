@@ -14,6 +14,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::barrier::{BarrierState, EndReason};
 use crate::batcher::RecordBatcher;
 use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::control::stop_rule::count_unsent;
 use crate::control::{RunControl, RunOutput};
 use crate::deadlock;
 use crate::error::Error;
@@ -134,12 +135,17 @@ impl ModelRun<'_> {
             let (progress, now, mut records) = (model.progress(), model.now(), Vec::new());
             batcher.checkpointer = None;
             model.finish(&mut records);
+            let is_stopped = now >= self.experiment.fabric.settings.stop_time();
+            if is_stopped {
+                count_unsent(&mut records);
+            }
             batcher.add(vec![records])?;
             batcher.flush()?;
             let cycles = batcher.recorder.take_cycles();
             batcher.recorder.write_cycles(&deadlock::leave_untested(cycles))?;
             let end = match progress.busy_hosts {
                 0 => EndReason::Drained,
+                _ if is_stopped => EndReason::at_stop_time(progress),
                 _ if progress.buffered > Bytes::ZERO => EndReason::Deadlock,
                 _ => EndReason::Stalled,
             };
@@ -164,7 +170,7 @@ impl ModelRun<'_> {
             });
             advanced.map_err(Error::InvariantViolated)?;
             batcher.add(vec![records])?;
-            if !has_more {
+            if !has_more || model.now() >= self.experiment.fabric.settings.stop_time() {
                 return Ok(true);
             }
             if next_report <= Instant::now() {

@@ -132,10 +132,12 @@ impl Traffic {
         fabric: Option<&Fabric>,
     ) -> Result<Self, Error> {
         let operations = Operations::by_load(summary, records, fabric)?;
-        let mut all = Self::of_messages(summary, records)?.with_operations(&operations, summary.status);
+        let mut all =
+            Self::of_messages(summary, records)?.with_operations(&operations, summary.status);
         for one in of_jobs::JobCollective::all(records)? {
             let (name, algorithm) = (one.operation.to_string(), one.tag.to_string());
-            let sizes = all.collectives.entry(Series { name, algorithm, ranks: one.ranks }).or_default();
+            let sizes =
+                all.collectives.entry(Series { name, algorithm, ranks: one.ranks }).or_default();
             let collective = sizes.entry(one.bytes).or_default();
             collective.bus_factor = one.operation.bus_factor(one.ranks as usize);
             collective.add(one.bytes, [one.time()].into_iter());

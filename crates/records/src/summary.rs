@@ -181,6 +181,8 @@ impl Summary {
     pub const INVARIANT_VIOLATED: &str = "invariant_violated";
     /// The `reason` of a run that was refused, because its load needs a longer `watchdog.bound`.
     pub const BOUND_TOO_TIGHT: &str = "bound_too_tight";
+    /// The `reason` of a run that reached the simulated time in its setting `until`.
+    pub const TIME_LIMIT: &str = "time_limit";
 
     /// The engine that the run's figures rest on.
     pub fn basis(&self) -> Engine {

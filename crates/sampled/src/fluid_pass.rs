@@ -58,10 +58,11 @@ impl NetworkModel for FluidPass<'_> {
         if fluid.is_idle() {
             return false;
         }
-        let from = fluid.next_event().max(fluid.now());
+        let stop_time = self.experiment.fabric.settings.stop_time();
+        let from = fluid.next_event().min(stop_time - Duration::from_picos(1)).max(fluid.now());
         let slot = if from.elapsed() < SHORT_SLOTS_UNTIL { SHORT_SLOT } else { LONG_SLOT };
         let threads = self.cores.count().min(self.max_threads);
-        let signals = fluid.advance(from.next_multiple(slot), threads, records);
+        let signals = fluid.advance(from.next_multiple(slot).min(stop_time), threads, records);
         if let Some(Notes { loads, survey, restart_points }) = &mut self.notes {
             survey.step = fluid.step();
             survey.add_slot(Span { from, until: fluid.now() }, signals);

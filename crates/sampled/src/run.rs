@@ -6,7 +6,7 @@ use fabric_engine::{Checkpoints, ModelRun, Placement, RunControl, RunOutput};
 use fabric_fluid::Fluid;
 use fabric_measure::{Loads, MetricKey, Metrics, Requirement};
 use fabric_model::settings::{Coverage, Engine};
-use fabric_model::{Census, Experiment};
+use fabric_model::{Census, Experiment, Fabric};
 use fabric_records::{Records, Run, Sampling, Summary};
 
 use crate::choice::Chooser;
@@ -70,15 +70,24 @@ impl Budget {
     fn of(experiment: &Experiment) -> Option<Self> {
         let settings = &experiment.fabric.settings;
         let census = (settings.engine == Engine::Sampled).then(|| Census::of(experiment))?;
-        let work = census.link_transmissions + WORK_OF_MESSAGE * census.messages;
+        let share = share_before_stop(&experiment.fabric, &census);
+        let work = share * (census.link_transmissions + WORK_OF_MESSAGE * census.messages);
         let default = (DEFAULT_SHARE * work).clamp(MIN_DEFAULT_WORK, MAX_DEFAULT_WORK) / work;
         let asked = match settings.coverage {
             Coverage::Auto => Some(default).filter(|&share| share < 1.0)?,
             Coverage::Percent(percent) => percent / 100.0,
         };
-        let transmissions = census.link_transmissions - census.ack_transmissions;
+        let transmissions = share * (census.link_transmissions - census.ack_transmissions);
         Some(Self { asked, default, transmissions })
     }
+}
+
+/// Returns the most of a load that the links could carry in full packets before the time in `until`.
+fn share_before_stop(fabric: &Fabric, census: &Census) -> f64 {
+    let Some(until) = fabric.settings.until else { return 1.0 };
+    let bytes: f64 = fabric.topology.cables().map(|cable| cable.rate.bytes_in(until)).sum();
+    let packets = bytes / fabric.largest_frame().as_f64();
+    (packets / (census.link_transmissions - census.ack_transmissions)).min(1.0)
 }
 
 /// Refuses an `experiment` that its engine cannot simulate, or not in this `placement`.

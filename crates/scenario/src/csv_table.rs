@@ -38,7 +38,8 @@ struct Rows<'a> {
 pub(crate) fn find_header(source: &Arc<Source>, columns: &[&str]) -> Option<(usize, u8)> {
     source.lines().take(MAX_HEADER_LINE).find_map(|line| {
         let separator = SEPARATORS.into_iter().find(|&separator| {
-            let names = line.text.split(char::from(separator)).map(|it| it.trim().trim_matches('"'));
+            let names =
+                line.text.split(char::from(separator)).map(|it| it.trim().trim_matches('"'));
             names.filter(|name| columns.iter().any(|it| is_named(name, it))).nth(1).is_some()
         })?;
         // The line may begin with a tab, if its first column has no name.
@@ -99,7 +100,8 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         span: Range<usize>,
         mut read: impl FnMut([Option<&str>; N], usize) -> Result<(), Error>,
     ) -> Result<(), Error> {
-        let (mut rows, mut row) = (Rows::of(self.source, self.separator, span), StringRecord::new());
+        let (mut rows, mut row) =
+            (Rows::of(self.source, self.separator, span), StringRecord::new());
         let Range { start: least, end: width } = self.widths;
         while let Some(offset) = rows.read(&mut row)? {
             let here = |error: Error| error.at(&self.source.line_at(offset));

@@ -205,7 +205,8 @@ fn check_label(label: &str) -> Result<(), Error> {
 /// Checks the keys of a variant's `set` table.
 fn check_own_settings(set: &TomlNode) -> Result<(), Error> {
     if let Some(key) = keys_of::<ScenarioFile>().iter().find(|key| set.get(key).is_some()) {
-        let problem = format!("a variant cannot change `{key}`, which all schemes of a scenario share");
+        let problem =
+            format!("a variant cannot change `{key}`, which all schemes of a scenario share");
         let remedy = "give it a scenario of its own, or vary it with `sweep`";
         return Err(Error::new(problem, remedy).at(set.location_of(key)));
     }

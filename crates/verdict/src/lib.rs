@@ -251,6 +251,14 @@ impl Verdict {
         on_sale::ranked(self).next()
     }
 
+    /// The schemes that meet every requirement and have a result for every seed, best first.
+    pub fn passing(&self) -> impl Iterator<Item = &SchemeResult> {
+        self.schemes.iter().filter(|result| {
+            result.grade == Grade::Passes
+                && self.scope.missing.iter().all(|run| run.scheme != result.scheme)
+        })
+    }
+
     /// Each requirement that a scheme was measured to fail, with the reason. They come in the order
     /// of the requirements.
     pub fn failures(&self) -> impl Iterator<Item = (&SchemeResult, &Assessment, &Diagnosis)> {

@@ -50,6 +50,7 @@ mod scale_up;
 mod send_and_recv;
 mod site;
 mod sweep;
+mod until_and_require;
 
 /// The profile of every scenario that names none itself.
 const PROFILE: Option<&str> = Some("ideal");

@@ -2,6 +2,7 @@
 
 mod advice;
 mod advice_page;
+mod as_saved;
 mod auto_seeds;
 mod backoffs;
 mod bad_input;
@@ -83,6 +84,7 @@ mod stored;
 mod sweep;
 mod trimming;
 mod uet_htsim;
+mod until_and_require;
 mod validate;
 mod verdict_properties;
 mod verdicts;

@@ -438,8 +438,10 @@ fn add_hosts(
         let switch = switches.names().next().map_or("leaf-0", String::as_str);
         free = vec![End::new(switch, None); STAND_IN_HOSTS];
     } else {
-        let (switches, hosts): (Vec<_>, Vec<_>) = roles.keys().partition(|&it| roles[it].is_switch());
-        let only = hosts.first().map(|it| format!("{it} is the only host and ")).unwrap_or_default();
+        let (switches, hosts): (Vec<_>, Vec<_>) =
+            roles.keys().partition(|&it| roles[it].is_switch());
+        let only =
+            hosts.first().map(|it| format!("{it} is the only host and ")).unwrap_or_default();
         return Err(Error::of_all(
             format!(
                 "the cables join fewer than two hosts, since {only}these are switches: {}",

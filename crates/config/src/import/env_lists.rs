@@ -16,7 +16,8 @@ pub(super) fn variables(text: &str) -> Vec<Variable<'_>> {
         return Vec::new();
     }
     let logged = (1..).zip(text.lines()).filter_map(|(line, text)| {
-        let (name, value) = text.split_once("NCCL INFO NCCL_")?.1.split_once(" set by environment to ")?;
+        let (name, value) =
+            text.split_once("NCCL INFO NCCL_")?.1.split_once(" set by environment to ")?;
         Some((name, Word { text: value.trim().trim_end_matches('.'), line }))
     });
     // The parser returns copies, but a word is a part of its file.
@@ -62,7 +63,8 @@ fn in_yaml(text: &str) -> Vec<(String, Scalar)> {
 
 /// Kubernetes gives each variable a mapping with a `name` and a `value`. Others map names to values.
 fn in_mapping(items: &[Option<Scalar>]) -> Vec<(String, Scalar)> {
-    let entries = || items.as_chunks().0.iter().filter_map(|[key, value]| key.as_ref().zip(value.as_ref()));
+    let entries =
+        || items.as_chunks().0.iter().filter_map(|[key, value]| key.as_ref().zip(value.as_ref()));
     let get = |wanted| entries().find(|(key, _)| key.text == wanted).map(|(_, value)| value);
     let variable = |(name, value): (&Scalar, &Scalar)| {
         let name = name.text.strip_prefix("NCCL_")?;

@@ -129,7 +129,10 @@ pub(super) fn recognises(text: &str) -> bool {
 }
 
 /// Returns the environment in which any script of `source` starts. Each value is certain to apply.
-fn listed_variables<'a>(source: &'a Source, notes: &mut Notes) -> BTreeMap<&'a str, (Word<'a>, bool)> {
+fn listed_variables<'a>(
+    source: &'a Source,
+    notes: &mut Notes,
+) -> BTreeMap<&'a str, (Word<'a>, bool)> {
     let (mut listed, mut others) = (BTreeMap::new(), BTreeMap::new());
     for (name, value) in env_lists::variables(&source.text) {
         let (first, _) = *listed.entry(name).or_insert((value, true));
@@ -140,7 +143,11 @@ fn listed_variables<'a>(source: &'a Source, notes: &mut Notes) -> BTreeMap<&'a s
     for (name, (first, other)) in others {
         notes.check(format!(
             "NCCL_{name:.40} is {:.40} at {}:{}, which is used, but {:.40} on line {}.",
-            first.text, source.path.display(), first.line, other.text, other.line
+            first.text,
+            source.path.display(),
+            first.line,
+            other.text,
+            other.line
         ));
     }
     listed

@@ -50,7 +50,7 @@ pub use watchdog::{WatchdogAction, WatchdogSettings};
 use crate::ids::Priority;
 use crate::invalid::{Invalid, require, require_positive};
 use crate::topology::DirectedLink;
-use crate::units::{Bytes, Duration};
+use crate::units::{Bytes, Duration, Time};
 
 /// Everything that configures a fabric, apart from its topology, its workload and the parameters of
 /// its congestion-control scheme.
@@ -66,6 +66,11 @@ pub struct Settings {
     /// The share of the traffic that gets packets under the sampled engine. With "auto", the share
     /// falls as the run grows.
     pub coverage: Coverage,
+    /// The simulated time at which a run stops, if its load has not ended by then. Such a run is
+    /// incomplete, so no verdict ranks it.
+    // Off by default, because a verdict needs whole runs. Set it to look at the start of a load that is
+    // too long to simulate. See journal/256-until-and-require.md.
+    pub until: Option<Duration>,
     /// The sizes of frames and of their headers.
     pub packet: PacketSettings,
     /// Which priorities are lossless, and how they share a link.
@@ -178,6 +183,11 @@ impl Settings {
         settings
     }
 
+    /// Returns the time at which a run stops at the latest.
+    pub fn stop_time(&self) -> Time {
+        self.until.map_or(Time::NEVER, |until| Time::ZERO + until)
+    }
+
     /// Returns the time from when a packet's last bit comes off `link` until the node acts on it.
     pub fn receive_pipeline(&self, link: DirectedLink) -> Duration {
         if link.to_host { self.nic.receive_latency } else { self.switch.latency }
@@ -232,6 +242,9 @@ impl Settings {
         self.nic.validate()?;
         self.nccl.validate()?;
         self.watchdog.validate()?;
+        if let Some(until) = self.until {
+            require_positive(until, "until")?;
+        }
         if let Some(delay) = self.dependencies.out_of_band_delay {
             require_positive(delay, "dependencies.out_of_band_delay")?;
         }

@@ -6,6 +6,8 @@ use std::collections::BTreeSet;
 use fabric_check::Promise;
 use fabric_measure::phrases::{breach, counted, listed_briefly};
 use fabric_measure::text::{MAX_NAME_WIDTH, shortened};
+use fabric_measure::units::Nanos;
+use fabric_records::Summary;
 use fabric_verdict::Comparison;
 use itertools::Itertools;
 
@@ -26,8 +28,10 @@ pub fn alerts(comparison: &Comparison) -> Vec<Alert> {
     let scope = &comparison.verdict.scope;
     let begun = BTreeSet::from_iter(comparison.summaries().map(|run| (&run.scheme, run.seed)));
     let absent = scope.missing.iter().filter(|run| !begun.contains(&(&run.scheme, run.seed)));
-    let stopped =
-        comparison.summaries().filter_map(|run| Some((&run.scheme, why_incomplete(run)?)));
+    let is_at_limit = |run: &&Summary| why_incomplete(run) == Some(Summary::TIME_LIMIT);
+    let (at_limit, others): (Vec<_>, Vec<_>) = comparison.summaries().partition(is_at_limit);
+    alerts.extend(stopped_at_limit(&at_limit));
+    let stopped = others.into_iter().filter_map(|run| Some((&run.scheme, why_incomplete(run)?)));
     let incomplete = Vec::from_iter(stopped.chain(absent.map(|run| (&run.scheme, "no result"))));
     if let Some(schemes) = names(incomplete.iter().map(|&(scheme, _)| scheme)) {
         let reasons = incomplete.iter().map(|(_, reason)| reason).unique().join(", ");
@@ -50,6 +54,16 @@ pub fn alerts(comparison: &Comparison) -> Vec<Alert> {
         alerts.push(Alert { label: "Undelivered", text });
     }
     alerts
+}
+
+/// Says what the `runs` that the setting `until` stopped had left to do.
+fn stopped_at_limit(runs: &[&Summary]) -> Option<Alert> {
+    let schemes = names(runs.iter().map(|run| &run.scheme))?;
+    let all: u64 = runs.iter().map(|run| run.messages.total).sum();
+    let left: u64 = runs.iter().map(|run| run.messages.unfinished()).sum();
+    let (time, all) = (Nanos::from(runs[0].simulated_time_ns), counted(all, "message"));
+    let text = format!("at {time}, {left} of {all} had not been delivered, under {schemes}.");
+    Some(Alert { label: "Unfinished", text })
 }
 
 fn names<'a>(schemes: impl Iterator<Item = &'a String>) -> Option<String> {

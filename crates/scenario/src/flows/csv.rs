@@ -69,7 +69,8 @@ pub(super) fn read(
         split_into_chunks(spans, &sizes, collector).into_par_iter().map(parse).collect();
 
     let (mut chunk_start, mut end) = (first, first);
-    for (ParsedChunk { count, has_ids, tags, error }, size) in parsed_chunks.into_iter().zip(sizes) {
+    for (ParsedChunk { count, has_ids, tags, error }, size) in parsed_chunks.into_iter().zip(sizes)
+    {
         let tags: Vec<_> = Vec::from(tags).iter().map(|tag| collector.tags.id(tag)).collect();
         for position in chunk_start..chunk_start + count {
             if position != end {
@@ -176,7 +177,11 @@ fn flow(
             id: MessageId(table.whole(id.unwrap_or("0"), "a message's id")?),
             dst: host(dst)?,
             bytes: Bytes(table.whole(bytes, "a number of bytes")?),
-            priority: if class.is_empty() { file.priority } else { priority_of(table.whole(class, "a priority")?)? },
+            priority: if class.is_empty() {
+                file.priority
+            } else {
+                priority_of(table.whole(class, "a priority")?)?
+            },
             tag: tags.id(if tag.is_empty() { &file.tag } else { tag }),
         },
         delay: match start_ns {

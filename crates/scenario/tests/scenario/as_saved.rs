@@ -11,7 +11,12 @@ fn with(role: &str, contents: impl AsRef<[u8]>) -> Result<Scenario, Error> {
     let file = |wanted| (role == wanted).then(|| folder.write("f", &contents));
     let [flows, faults, topology] = ["flows", "faults", "topology"].map(file);
     let sets: &[&str] = if role == "topology" { &["reads.servers=1"] } else { &[] };
-    Scenario::load(&Request { flows, faults, topology, ..request(folder.write("s.toml", SMALL), sets) })
+    Scenario::load(&Request {
+        flows,
+        faults,
+        topology,
+        ..request(folder.write("s.toml", SMALL), sets)
+    })
 }
 
 fn flows_of(contents: impl AsRef<[u8]>) -> Vec<String> {
@@ -53,7 +58,8 @@ fn a_number_with_two_meanings_is_refused() {
 #[test]
 fn the_columns_of_faults_are_found_by_name() {
     let clean = first_run(with("faults", "at_ns,kind,a,b,for_ns\n2000,link_down,0,8,9000\n"));
-    let saved = with("faults", "Kind;A;B;At_ns;For_ns;Remark\nLINK_DOWN;0;8.0;2000;9000;\"a; b\"\n;;;;;\n");
+    let saved =
+        with("faults", "Kind;A;B;At_ns;For_ns;Remark\nLINK_DOWN;0;8.0;2000;9000;\"a; b\"\n;;;;;\n");
     let warnings = saved.as_ref().unwrap().warnings().join("\n");
     assert!(warnings.contains("ignoring unknown columns: Remark"), "{warnings}");
     assert!(!clean.fabric.faults.is_empty());

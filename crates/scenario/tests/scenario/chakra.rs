@@ -260,6 +260,9 @@ fn operations_take_time_at_the_given_speed_and_storage_nodes_run_on_the_cpu() {
         ["2000 ns on 0 after []", "5000 ns on 0 after []", "3000 ns on 1 after []"]
     );
     let warnings = load(&folder, "t", &["flows.ranks=2"]).unwrap().warnings().join("\n");
-    assert!(warnings.contains("`flows.tflops`") && warnings.contains("storage nodes"), "{warnings}");
+    assert!(
+        warnings.contains("`flows.tflops`") && warnings.contains("storage nodes"),
+        "{warnings}"
+    );
     assert!(load(&folder, "t", &["flows.ranks=2", "flows.tflops=0"]).is_err());
 }

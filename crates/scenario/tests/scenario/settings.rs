@@ -97,7 +97,7 @@ fn a_mistake_in_the_file_gets_its_line_and_a_remedy() {
         ("[scheme.mine]\nbase = 'tcp'", 9, "pfc-only"),
         ("[scheme.hpcc]\nbase = 'dcqcn'", 9, "another label"),
         ("[scheme.'../up']\nbase = 'hpcc'", 8, "folder"),
-        ("[scheme.hpcc.set]\nseed = 2", 9, "unknown key `seed`"),
+        ("[scheme.hpcc.set]\nseed = 2", 9, "a variant cannot change `seed`"),
         ("[scheme.hpcc.set]\nswitch.cell = '0B'", 9, "1B to 4KiB"),
         ("[[flows]]\nfile = 'absent.csv'", 9, "cannot read"),
     ] {

@@ -29,7 +29,7 @@ const HARDWARE: KeyClass = KeyClass::Choice(Class::Hardware);
 const CLASSES: &[(KeyClass, &str, &str)] = &[
     (KeyClass::Bookkeeping, "", "name seed seeds stop_at_miss advise records engine coverage"),
     (KeyClass::Requirement, "", "requirements"),
-    (KeyClass::Load, "", "faults fault_file load_scale random_faults"),
+    (KeyClass::Load, "", "faults fault_file load_scale random_faults until"),
     (KeyClass::Assumption, "", "profile dependencies telemetry"),
     (SETTING, "", "schemes"),
     (KeyClass::Assumption, "scheme", "sends_cnps queues_repeatedly hyper_under_low_rtt"),

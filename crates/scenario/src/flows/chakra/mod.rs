@@ -45,7 +45,8 @@ pub(super) fn read(
         return Err(Error::new(problem, "remove it").at(reader.table.location_of("ranks")));
     }
     let tflops = reader.file.tflops;
-    require_positive(tflops.unwrap_or(1.0), "tflops").map_err(|it| reader.table.locate_error(it))?;
+    require_positive(tflops.unwrap_or(1.0), "tflops")
+        .map_err(|it| reader.table.locate_error(it))?;
     let mut groups = Groups::new(rank_count);
     if let Some(source) = groups_file {
         groups.read_file(source)?;
@@ -155,7 +156,11 @@ impl Oddities {
         for node in nodes {
             let kind = match node.node_type {
                 node_type::INVALID => 0,
-                node_type::COMP if node.num_ops > 0.0 && node.duration_micros == 0 && !has_speed => 1,
+                node_type::COMP
+                    if node.num_ops > 0.0 && node.duration_micros == 0 && !has_speed =>
+                {
+                    1
+                }
                 node_type::STORAGE | node_type::DATA => 2,
                 _ => continue,
             };

@@ -193,7 +193,8 @@ fn compute(node: &Node, tflops: Option<f64>) -> Result<OpKind, Error> {
     if duration > Duration::MAX_INPUT {
         return Err(Error::new("its `num_ops` take over 11 days", "raise `flows.tflops`"));
     }
-    let is_on_cpu = node.is_cpu_op || matches!(node.node_type, node_type::STORAGE | node_type::DATA);
+    let is_on_cpu =
+        node.is_cpu_op || matches!(node.node_type, node_type::STORAGE | node_type::DATA);
     Ok(OpKind::Compute { duration, stream: if is_on_cpu { CPU_STREAM } else { GPU_STREAM } })
 }
 

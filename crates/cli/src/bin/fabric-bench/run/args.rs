@@ -37,6 +37,9 @@ pub struct Args {
     // docs/benchmarks.md has those figures. See journal/016-store.md and journal/018-dispatch.md.
     #[arg(long, value_name = "CLUSTER.toml", conflicts_with = "resume")]
     pub cluster: Option<PathBuf>,
+    /// Exit with 1 unless some scheme meets every requirement, as a gate for CI
+    #[arg(long)]
+    pub require: bool,
     /// Print every figure, assumption and explanation, and not only one screen
     #[arg(long, short)]
     pub verbose: bool,

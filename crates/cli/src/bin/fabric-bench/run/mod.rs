@@ -1,6 +1,7 @@
 //! `fabric-bench run`: every scheme on every seed, then the comparison.
 
 mod args;
+mod gate;
 mod long_run;
 mod next;
 mod output;
@@ -10,13 +11,13 @@ use std::mem::ManuallyDrop;
 use std::path::Path;
 
 use fabric_bench::verdict::AutoSeeds;
-use fabric_bench::{ComparisonPlan, Options, Scenario, SeedCount, Status};
+use fabric_bench::{ComparisonPlan, Options, Scenario, SeedCount};
 
 pub use args::Args;
 use next::NextStep;
 
 use crate::cluster::choice;
-use crate::exit::{Exit, Failure, Outcome, eprint_line};
+use crate::exit::{Failure, Outcome, eprint_line};
 use crate::folders::{folder_name, fresh_folder, latest_folder};
 use crate::progress::ProgressDisplay;
 use crate::signals::Interrupts;
@@ -67,8 +68,11 @@ pub fn run(args: &Args) -> Outcome {
         (results, NextStep::after(args, scenario.as_ref(), simulated.runs(), results, can_resume))
     };
     output.print(results.as_ref().map(with_next), simulated.missing(), &warnings)?;
-    let all_finished = simulated.runs().iter().all(|run| run.summary.status == Status::Finished);
-    Ok(if all_finished && simulated.is_complete() { Exit::Done } else { Exit::Incomplete })
+    if args.require && results.as_ref().is_some_and(|it| it.verdict().scope.requirements.is_empty())
+    {
+        return Err(gate::nothing_required());
+    }
+    Ok(gate::Ending::of(&simulated, results.as_ref()).exit(args.require))
 }
 
 fn options(args: &Args, cluster: Option<&Path>) -> Result<Options, Failure> {
@@ -90,6 +94,9 @@ fn plan(
 ) -> Result<ComparisonPlan, Failure> {
     let scenario = &*loaded.insert(args.what.builder().load()?);
     warnings.extend_from_slice(scenario.warnings());
+    if args.require && scenario.requirements().is_empty() {
+        return Err(gate::nothing_required());
+    }
     // Seeds that are too large must be refused before a folder is made for them.
     let count = match args.seeds.unwrap_or(scenario.as_ref().seed_count()) {
         SeedCount::Fixed(count) => count,

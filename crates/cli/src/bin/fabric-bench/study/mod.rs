@@ -40,6 +40,9 @@ pub struct ScenarioArgs {
     /// Use the sampled engine, with packets for this share of the traffic, up to 100% (default: auto)
     #[arg(long, value_name = "SHARE")]
     pub coverage: Option<fabric_model::settings::Coverage>,
+    /// Stop each run at this simulated time, such as 2ms, and say what was unfinished
+    #[arg(long, value_name = "TIME")]
+    pub until: Option<fabric_model::units::Duration>,
     /// Change one setting, as in switch.buffer=16MB
     #[arg(long = "set", value_name = "KEY=VALUE")]
     pub sets: Vec<String>,
@@ -82,7 +85,8 @@ impl ScenarioArgs {
         let implied = self.coverage.map(|_| "sampled");
         let engine = self.engine.as_deref().or(implied).map(|engine| format!("engine={engine}"));
         let coverage = self.coverage.iter().map(|coverage| format!("coverage={coverage}"));
-        self.sets.iter().cloned().chain(engine).chain(coverage).collect()
+        let until = self.until.iter().map(|until| format!("until={until}"));
+        self.sets.iter().cloned().chain(engine).chain(coverage).chain(until).collect()
     }
 
     /// Loads the scenario, and prints its warnings.

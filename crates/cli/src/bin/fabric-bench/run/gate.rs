@@ -1,0 +1,48 @@
+//! The exit code of `run`, which `--require` makes a gate for CI.
+
+use fabric_bench::{Results, Simulated, Status, Summary};
+
+use crate::exit::{Exit, Failure};
+
+/// What the exit code depends on.
+#[derive(Clone, Copy)]
+pub struct Ending {
+    /// Whether every run has a result, which a deadlock is too.
+    pub is_complete: bool,
+    /// Whether every run finished, or reached the time at which it was asked to stop.
+    pub went_as_asked: bool,
+    /// Whether a scheme that this command ran meets every requirement.
+    pub passes: bool,
+}
+
+impl Ending {
+    pub fn of(simulated: &Simulated, results: Option<&Results>) -> Self {
+        let runs = || simulated.runs().iter().map(|run| &run.summary);
+        let mut passing = results.iter().flat_map(|results| results.verdict().passing());
+        Self {
+            is_complete: simulated.is_complete(),
+            went_as_asked: runs().all(|run| {
+                run.status == Status::Finished || run.reason.as_deref() == Some(Summary::TIME_LIMIT)
+            }),
+            // The verdict also covers the runs that earlier commands left in the folder.
+            passes: passing.any(|it| runs().any(|run| run.scheme == it.scheme)),
+        }
+    }
+
+    pub fn exit(self, is_gate: bool) -> Exit {
+        match self {
+            Self { is_complete: false, .. } => Exit::Incomplete,
+            Self { passes: false, .. } if is_gate => Exit::Failed,
+            Self { went_as_asked: false, .. } if !is_gate => Exit::Incomplete,
+            _ => Exit::Done,
+        }
+    }
+}
+
+/// A gate without requirements would let everything through.
+pub fn nothing_required() -> Failure {
+    Failure::bad_input(
+        "--require has nothing to check; add a [requirements] table, or give one as in --set \
+         requirements.overflow=none",
+    )
+}

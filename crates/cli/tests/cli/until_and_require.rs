@@ -1,0 +1,72 @@
+//! `run --until`, which stops at a simulated time, and `run --require`, which is a gate for CI.
+
+use crate::harness::{INCAST, TestDir};
+
+/// One short flow, two that would take minutes, and one that starts after a second.
+fn endless() -> TestDir {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 4 }\nflows = [{ file = 'f.csv' }]\n",
+    );
+    test_dir.write(
+        "f.csv",
+        "src,dst,bytes,start_ns\n3,0,1000,0\n0,2,1e12,0\n1,2,1e12,0\n3,1,1000,1e9\n",
+    );
+    test_dir
+}
+
+#[test]
+fn every_engine_stops_at_the_time_and_says_what_was_unfinished() {
+    let test_dir = endless();
+    for (out, flags) in
+        [("p", ""), ("f", "--engine fluid"), ("s", "--engine sampled"), ("w", "--coverage 30%")]
+    {
+        let ended = test_dir.call(&format!("run scenario.toml --until 2ms {flags} --out {out}"));
+        ended.exits(0).prints("UNFINISHED: at 2 ms, 3 of 4 messages had not been delivered");
+        let summary = test_dir.run_folder(out, "dcqcn", 1).summary();
+        assert_eq!([&summary["status"], &summary["reason"]], ["incomplete", "time_limit"]);
+        let stopped_ns = summary["fabric_time_ns"].as_u64().unwrap();
+        assert!((2_000_000..2_010_000).contains(&stopped_ns), "{flags}: {stopped_ns}");
+    }
+}
+
+#[test]
+fn a_stop_between_barriers_or_in_a_silence_is_exact_in_every_placement() {
+    let test_dir = endless();
+    test_dir.write("late.csv", "src,dst,bytes,start_ns\n3,0,1000,0\n3,1,1000,1e9\n");
+    for flows in ["f", "late"] {
+        let placements = [("a", "--threads 1"), ("b", "--threads 2"), ("c", "--processes 2")];
+        let [a, b, c] = placements.map(|(out, placement)| {
+            let (flags, out) =
+                (format!("--flows {flows}.csv {placement}"), format!("{flows}-{out}"));
+            test_dir.call(&format!("run scenario.toml --until 333us {flags} --out {out}")).exits(0);
+            let run = test_dir.run_folder(&out, "dcqcn", 1);
+            assert_eq!(run.summary()["fabric_time_ns"], 333_000);
+            run.digest()
+        });
+        assert!(a == b && b == c);
+    }
+    test_dir.call("run scenario.toml --until 0ms").exits(2).complains("until");
+}
+
+#[test]
+fn a_time_that_is_never_reached_changes_nothing() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("run scenario.toml --scheme hpcc --out a").exits(0);
+    test_dir.call("run scenario.toml --scheme hpcc --until 10s --out b").exits(0);
+    assert_eq!(
+        test_dir.run_folder("a", "hpcc", 1).digest(),
+        test_dir.run_folder("b", "hpcc", 1).digest()
+    );
+}
+
+#[test]
+fn the_gate_opens_only_for_a_whole_run_that_meets_every_requirement() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let run = |flags: &str| test_dir.call(&format!("run scenario.toml --scheme hpcc {flags}"));
+    run("--require --set requirements.read_p99=1s").exits(0);
+    run("--require --set requirements.read_p99=1us").exits(1).prints("FAIL");
+    run("--set requirements.read_p99=1us").exits(0);
+    run("--require --set requirements.overflow=none --until 5us").exits(1);
+    run("--require --out none").exits(2).complains("nothing to check");
+    assert!(!test_dir.path("none").exists());
+}
