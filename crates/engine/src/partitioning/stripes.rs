@@ -102,7 +102,7 @@ mod tests {
     #[test]
     fn a_rack_stays_on_one_thread_unless_it_has_most_of_the_work() {
         let topology = topology("kestrel-pinned");
-        let threads_with_first_rack = |times_busier| {
+        let threads_with_first_rack = |times_busier: u64| {
             let events = |node: NodeId| if node.0 < 64 { 1000 * times_busier } else { 1000 };
             let events = Vec::from_iter(topology.nodes().map(events));
             threads_with(&Partitioning::for_threads(&topology, 8, &events), 0..64)
