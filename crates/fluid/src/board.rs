@@ -7,6 +7,11 @@ use crate::shared::{Count, Flag, Meter, Real};
 /// The index of a link: one port, or all the ports over which packets are sprayed.
 pub(crate) type LinkId = u32;
 
+/// A position in a queue: the number of a step times [`PLACES`], plus a place among the bytes that joined in it.
+pub(crate) type Position = u64;
+
+pub(crate) const PLACES: u64 = 1 << 16;
+
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Board {
     pub links: Vec<LinkCell>,
@@ -37,10 +42,12 @@ pub(crate) struct LinkCell {
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 #[repr(C, align(64))]
 pub(crate) struct QueueCell {
-    /// Serve: all bytes that joined before this step have left, and so has `head_share` of its own.
-    /// It is 0 while the queue stands still.
-    pub head_step: Count,
-    pub head_share: Real,
+    /// Serve: all bytes before this position have left. It is 0 while the queue stands still.
+    pub head: Count,
+    /// Serve: what `head` is expected to be in the next step.
+    pub next_head: Count,
+    /// Serve: the bytes that the link can send in a step.
+    pub capacity: Count,
     /// Serve: the share of this step's arrivals that leaves at once.
     pub passing: Real,
     /// Serve: the share of the other arrivals that is dropped or trimmed.
@@ -59,9 +66,7 @@ pub(crate) struct QueueCell {
     pub was_paused: Flag,
     /// Serve: whether the class is lossless, and the switch holds enough to pause any of its peers.
     pub may_pause: Flag,
-    /// Serve: what `head_step`, `head_share` and `passing` are expected to be in the next step.
-    pub next_head_step: Count,
-    pub next_head_share: Real,
+    /// Serve: what `passing` is expected to be in the next step.
     pub next_passing: Real,
 
     /// Serve: the first step that has bytes beyond `switch.queue_limit`, or `u64::MAX`.

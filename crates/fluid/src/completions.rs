@@ -8,6 +8,7 @@ use std::collections::VecDeque;
 use fabric_model::prefetch;
 use serde::{Deserialize, Serialize};
 
+use crate::board::PLACES;
 use crate::clock::{NEVER, Picos};
 use crate::context::Context;
 use crate::routing::Hops;
@@ -101,7 +102,8 @@ impl QueuedAck {
     fn advance(&mut self, cx: &Context<'_>) -> bool {
         while let Some(&link) = self.links.last() {
             if let Some(queue) = cx.board.congested(link, self.class) {
-                let is_behind = queue.passing.get() < 0.5 && queue.head_step.get() <= self.joined;
+                let is_behind = queue.passing.get() < 0.5
+                    && queue.head.get() < self.joined * PLACES + PLACES / 2;
                 if is_behind || queue.is_paused.get() {
                     self.completion.at += cx.net.step;
                     return false;

@@ -36,6 +36,8 @@ pub(crate) struct Lane {
     pub class: u8,
     /// The bytes that ACKs took of the link in the last step.
     pub acks: f32,
+    /// When the lane last sent a byte.
+    pub sent_until: Picos,
     /// The index of the entry that is next in turn.
     turn: u32,
     /// How many entries before `turn` the current step, or else the last, has offered a turn.
@@ -63,6 +65,7 @@ impl Lane {
             link,
             class,
             acks: 0.0,
+            sent_until: 0,
             turn: 0,
             looked_at: 0,
             watching: 0,
@@ -80,6 +83,7 @@ impl Lane {
             0 => CLEAR,
             _ => CONGESTED,
         };
+        let stride = stride.min(cx.net.max_stride);
         Turns {
             senders,
             stride: ((self.entries.len() - self.draining as usize) >> senders.ilog2())
@@ -97,6 +101,15 @@ impl Lane {
 
     #[inline]
     pub fn prefetch_for_sending(&self, stage: usize, qps: &[Qp], cx: &Context<'_>) {
+        if self.watching > 0 && stage == 1 {
+            return prefetch(&self.entries[..]);
+        }
+        for entry in self.entries.iter().take(if self.watching > 0 { usize::MAX } else { 0 }) {
+            if entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get()) {
+                let qp = &qps[entry.qp as usize];
+                if stage == 2 { qp.prefetch_for_settling() } else { qp.prefetch_backlog() }
+            }
+        }
         let (earlier, later) = self.entries.split_at(self.turn as usize);
         for entry in
             later.iter().chain(earlier).take(self.looked_at.clamp(1, MAX_PREFETCHED) as usize)
@@ -134,6 +147,8 @@ impl Lane {
     /// Gives a QP a turn soon, after adding it if it is not in the lane.
     #[inline]
     pub fn wake(&mut self, qp: &mut Qp, cx: &Context<'_>) {
+        qp.date_back(self.sent_until, cx);
+
         if std::mem::replace(&mut qp.is_active, true) {
             let entry = self.entries.iter_mut().find(|it| it.qp == qp.slot);
             let wait = &mut entry.expect("an active QP is in its lane").wait;
@@ -213,7 +228,7 @@ impl Lane {
         for index in self.candidates() {
             let entry = &mut self.entries[index];
             entry.is_visited = entry.is_visited
-                || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head_step.get());
+                || entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get());
             if entry.is_visited {
                 qps[entry.qp as usize].offer(cx);
             }
@@ -230,12 +245,12 @@ impl Lane {
         moved: &mut Vec<u32>,
         cx: &mut Context<'_>,
     ) -> Picos {
-        let mut is_busy = false;
+        let (mut is_busy, mut keeper) = (false, None);
         self.congested_for = self.congested_for.saturating_sub(1);
         for index in self.candidates() {
             let entry = &mut self.entries[index];
             if !std::mem::take(&mut entry.is_visited)
-                && !entry.wait.watch.is_reached(self.class, cx, |queue| queue.head_step.get())
+                && !entry.wait.watch.is_reached(self.class, cx, |queue| queue.head.get())
             {
                 continue;
             }
@@ -244,6 +259,7 @@ impl Lane {
             self.draining -= u32::from(entry.wait.sends_at == NEVER);
             entry.wait = qp.settle(completions, cx);
 
+            self.sent_until = self.sent_until.max(qp.sent_until);
             if qp.meets_congestion {
                 self.congested_for = CONGESTED_STEPS;
             }
@@ -256,7 +272,13 @@ impl Lane {
                 self.watching += u32::from(entry.wait.watch.is_set());
                 self.draining += u32::from(entry.wait.sends_at == NEVER);
                 is_busy |= entry.wait.sends_at == 0;
+                if entry.wait.sends_at == 0 && qp.is_nearly_sent(cx) {
+                    keeper = Some(qp.slot);
+                }
             }
+        }
+        if let Some(slot) = keeper.filter(|_| self.turns(cx).senders == 1) {
+            self.turn = self.entries.iter().take_while(|it| it.qp != slot).count() as u32;
         }
         if cx.net.ack_share > MIN_ACK_SHARE {
             self.acks = cx.acks_on(self.link) as f32;

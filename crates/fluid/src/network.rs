@@ -17,12 +17,22 @@ use crate::routing::Routing;
 /// How many steps a [`SLOT`] may have.
 const STEPS_IN_A_SLOT: [u64; 6] = [20, 25, 32, 40, 50, 100];
 
+/// A run that plans more messages than this takes steps of [`LONG_STEP`]. That about halves its time, and makes
+/// collectives that wait for latency up to 6% slower; see journal/212.
+const MANY_MESSAGES: u64 = 20_000_000;
+const LONG_STEP: Picos = SLOT / 10;
+
+/// The longest time between two turns of a QP at its NIC.
+const MAX_ROUND: Picos = 80_000_000;
+
 /// Bytes are whole numbers, so a link must send this many in a step for its rate to be right to 1%.
 const MIN_CAPACITY: f64 = 50.0;
 
 pub(crate) struct Network<'a> {
     pub fabric: &'a Fabric,
     pub step: Picos,
+    /// The steps in [`MAX_ROUND`].
+    pub max_stride: u8,
     /// Whether the slices of all collectives are recorded only as totals, as those of NCCL always are.
     is_condensed: bool,
     pub classes: Vec<Class>,
@@ -45,7 +55,7 @@ impl<'a> Network<'a> {
     pub fn new(experiment: &'a Experiment) -> Result<Self, Invalid> {
         let fabric = &experiment.fabric;
         refuse_what_is_not_modelled(fabric)?;
-        let (step, sizes) = (step_of(fabric), &fabric.settings.packet);
+        let (step, sizes) = (step_of(experiment), &fabric.settings.packet);
         let times = fabric.faults.iter().flat_map(|fault| [fault.from, fault.until]).map(picos);
         let mut changes =
             Vec::from_iter(times.filter(|&at| at != NEVER).map(|at| at.next_multiple_of(step)));
@@ -63,6 +73,7 @@ impl<'a> Network<'a> {
         Ok(Self {
             fabric,
             step,
+            max_stride: (MAX_ROUND / step) as u8,
             is_condensed: experiment.is_condensed(),
             classes: classes::of(experiment),
             links,
@@ -141,12 +152,19 @@ impl<'a> Network<'a> {
 
 /// Returns the longest step that is no longer than the shortest round trip, which is that between two
 /// hosts of one switch. Feedback about a step then never arrives within that step.
-fn step_of(fabric: &Fabric) -> Picos {
+///
+/// A very large run takes longer steps.
+fn step_of(experiment: &Experiment) -> Picos {
+    let fabric = &experiment.fabric;
+
     let (topology, latency) = (&fabric.topology, fabric.latency());
     let of_hosts = topology.directed_links().filter(|link| link.from_host);
     let across = |link| latency.hop(link, fabric.largest_frame()) + latency.fixed(link.reversed());
     let round_trip = of_hosts.map(across).min().unwrap_or_default().as_picos() * 2;
     let steps = STEPS_IN_A_SLOT.map(|count| SLOT / count);
+    if experiment.planned_messages() > MANY_MESSAGES && round_trip * 5 >= LONG_STEP * 2 {
+        return LONG_STEP;
+    }
     steps.into_iter().find(|&step| step <= round_trip).unwrap_or(steps[steps.len() - 1])
 }
 

@@ -12,7 +12,7 @@ use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
 
-use crate::board::{LinkId, QueueCell};
+use crate::board::{LinkId, PLACES, QueueCell};
 use crate::classes::{self, ByClass, Class};
 use crate::clock::{Picos, time};
 use crate::context::Context;
@@ -223,8 +223,10 @@ impl Queue {
 
         let ratio = |part: u64, whole: u64| (part as f32 / whole.max(1) as f32).min(1.0);
         let (head_step, head_bytes) = self.batches.front().copied().unwrap_or((step.number, 1));
-        cell.head_step.set(if sent == 0 && self.waiting > 0 { 0 } else { head_step });
-        cell.head_share.set(ratio(self.head_sent, head_bytes));
+        let position = |step, share: f32| step * PLACES + (share * PLACES as f32) as u64;
+        let head = position(head_step, ratio(self.head_sent, head_bytes));
+        cell.head.set(if sent == 0 && self.waiting > 0 { 0 } else { head });
+        cell.capacity.set(place.link.capacity as u64);
         let is_open = self.waiting + self.joining == 0 && self.paused_since.is_none();
         cell.passing.set(if is_open { 1.0 } else { ratio(leaving, offered) });
 
@@ -244,8 +246,11 @@ impl Queue {
         let next_head =
             batches.find(|&(_, bytes)| room.checked_sub(bytes).map(|rest| room = rest).is_none());
         let (next_head_step, bytes) = next_head.unwrap_or((step.number + 1, offered));
-        cell.next_head_step.set(if sent == 0 { 0 } else { next_head_step });
-        cell.next_head_share.set(ratio(room, bytes));
+        cell.next_head.set(if sent == 0 {
+            0
+        } else {
+            position(next_head_step, ratio(room, bytes))
+        });
         cell.next_passing.set(match next_head {
             _ if is_open => 1.0,
             Some(_) => 0.0,

@@ -5,13 +5,16 @@
 //! but all links are served at once. So a QP first offers each link what it expects to get that far, and
 //! then moves the bytes that the links have really passed on.
 
-use std::collections::VecDeque;
-
-use fabric_model::random::Random;
+use fabric_model::prefetch;
+use fabric_model::random::{Random, mix};
 use serde::{Deserialize, Serialize};
 
-use crate::board::{LinkId, QueueCell};
+use super::backlog::Backlog;
+use crate::board::{LinkId, PLACES, Position, QueueCell};
 use crate::context::Context;
+
+/// The bytes of one step stay together if a link sends at least this many times as much in a step.
+const MIN_WHOLE_BATCHES_IN_A_STEP: u64 = 3;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Transit {
@@ -21,34 +24,27 @@ pub(super) struct Transit {
     is_uneven: bool,
     /// Whether the QP has to see in the next step if its bytes call for a pause.
     may_pause: bool,
+    /// What makes the places of this QP's batches differ from those of others.
+    salt: u32,
     /// One entry for each link after the NIC's, from when the QP first needs them.
-    hops: Vec<Hop>,
+    hops: Vec<Backlog>,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Hop {
-    held: u64,
-    offered: u64,
-    /// The number and the bytes of each step whose arrivals wait, and how many of the first have left.
-    batches: VecDeque<(u64, u64)>,
-    head_sent: u64,
-}
-
-/// Says when a QP's bytes next move: when the queue of a link reaches those that joined in a step.
+/// Says when a QP's bytes next move: when the head of a link's queue reaches a position.
 #[derive(Debug, Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Watch {
     links: [LinkId; 2],
-    steps: [u64; 2],
+    heads: [Position; 2],
 }
 
 impl Watch {
     /// The watch of a QP that has no bytes in any queue.
-    pub const NOTHING: Self = Self { links: [0; 2], steps: [u64::MAX; 2] };
-    const EVERY_STEP: Self = Self { links: [0; 2], steps: [0; 2] };
+    pub const NOTHING: Self = Self { links: [0; 2], heads: [u64::MAX; 2] };
+    const EVERY_STEP: Self = Self { links: [0; 2], heads: [0; 2] };
 
     #[inline]
     pub fn is_set(&self) -> bool {
-        self.steps[0] != u64::MAX
+        self.heads[0] != u64::MAX
     }
 
     /// Returns whether the `head` of a watched queue has reached the QP's bytes.
@@ -59,9 +55,10 @@ impl Watch {
         cx: &Context<'_>,
         head: impl Fn(&QueueCell) -> u64,
     ) -> bool {
-        let mut watched = self.links.iter().zip(&self.steps).take_while(|it| *it.1 != u64::MAX);
-        watched
-            .any(|(&link, &step)| cx.board.congested(link, class).is_none_or(|it| head(it) >= step))
+        let mut watched = self.links.iter().zip(&self.heads).take_while(|it| *it.1 != u64::MAX);
+        watched.any(|(&link, &position)| {
+            cx.board.congested(link, class).is_none_or(|it| head(it) >= position)
+        })
     }
 }
 
@@ -114,7 +111,7 @@ impl Transit {
         mut bytes: u64,
         cx: &mut Context<'_>,
     ) {
-        self.hops.resize_with(route.len() - 1, Hop::default);
+        self.hops.resize_with(route.len() - 1, Backlog::default);
         for (hop, &[before, link]) in self.hops.iter_mut().zip(route.array_windows()) {
             hop.offered = bytes;
             if bytes > 0 && cx.load(link, class, bytes) {
@@ -124,8 +121,7 @@ impl Transit {
                 bytes += hop.held;
                 continue;
             };
-            bytes = hop.due(queue.next_head_step.get(), queue.next_head_share.get())
-                + part(bytes, queue.next_passing.get());
+            bytes = hop.due(queue.next_head.get()) + part(bytes, queue.next_passing.get());
             if hop.held > 0 && queue.may_pause.get() {
                 self.may_pause |= hop.ask_for_pause(before, class, queue, cx);
             }
@@ -164,7 +160,11 @@ impl Transit {
         random: &mut Random,
         cx: &Context<'_>,
     ) {
-        self.hops.resize_with(route.len() - 1, Hop::default);
+        self.hops.resize_with(route.len() - 1, Backlog::default);
+        if self.salt == 0 {
+            self.salt = random.bits() as u32;
+        }
+        let salt = u64::from(self.salt) << 32;
         let (sent, is_lossless) = (passage.arrived, cx.net.classes[usize::from(class)].is_lossless);
         for (index, hop) in self.hops.iter_mut().enumerate() {
             let (held, arriving) = (hop.held, passage.arrived);
@@ -173,12 +173,21 @@ impl Transit {
                 continue;
             }
             if let Some(queue) = cx.board.congested(route[index + 1], class) {
-                let passing = match queue.passing.get() {
-                    1.0.. => arriving,
-                    share => part(offered, share).min(arriving),
+                let is_small = arriving * MIN_WHOLE_BATCHES_IN_A_STEP <= queue.capacity.get();
+                let place = (is_small && arriving > 0)
+                    .then(|| mix(cx.step.number << 8 ^ index as u64 ^ salt) % PLACES);
+                let passing = match (queue.passing.get(), place) {
+                    (1.0.., _) => arriving,
+                    (share, Some(place)) => {
+                        if place < part(PLACES, share) {
+                            arriving
+                        } else {
+                            0
+                        }
+                    }
+                    (share, None) => part(offered, share).min(arriving),
                 };
-                passage.arrived =
-                    hop.release(queue.head_step.get(), queue.head_share.get()) + passing;
+                passage.arrived = hop.release(queue.head.get()) + passing;
                 let mut staying = arriving - passing;
                 if !is_lossless && staying > 0 && queue.losing.get() > 0.0 {
                     let lost = draw_loss(staying, queue.losing.get(), cx.net.packet, random);
@@ -191,17 +200,23 @@ impl Transit {
                 }
                 if staying > 0 {
                     queue.joined.add(staying);
-                    hop.batches.push_back((cx.step.number, staying));
-                    hop.held += staying;
+                    hop.join(cx.step.number, place, staying);
                     self.may_pause |= queue.may_pause.get();
                 }
             } else if held > 0 {
-                passage.arrived += hop.release(u64::MAX, 0.0);
+                passage.arrived += hop.release(Position::MAX);
             }
             if hop.held != held {
                 self.held = self.held + hop.held - held;
                 account(&route[index..], class, held, hop.held, cx);
             }
+        }
+    }
+
+    #[inline]
+    pub fn prefetch(&self) {
+        if self.held > 0 {
+            prefetch(&self.hops[..]);
         }
     }
 
@@ -222,13 +237,13 @@ impl Transit {
             .hops
             .iter()
             .zip(&route[1..])
-            .filter_map(|(hop, &link)| Some((link, hop.batches.front()?.0)));
-        for (index, (link, step)) in oldest.enumerate() {
+            .filter_map(|(hop, &link)| Some((link, hop.position()? + 1)));
+        for (index, (link, head)) in oldest.enumerate() {
             if self.may_pause || index == watch.links.len() {
                 return Watch::EVERY_STEP;
             }
             watch.links[index] = link;
-            watch.steps[index] = step;
+            watch.heads[index] = head;
         }
         watch
     }
@@ -265,60 +280,4 @@ fn draw_loss(bytes: u64, share: f32, packet: u64, random: &mut Random) -> u64 {
     let packets = bytes.div_ceil(packet);
     let lost = (packets as f64 * f64::from(share) + random.unit()) as u64;
     bytes * lost.min(packets) / packets
-}
-
-impl Hop {
-    /// Returns the bytes that [`Self::release`] would.
-    fn due(&self, head_step: u64, share: f32) -> u64 {
-        let batches = self.batches.iter().take_while(|it| it.0 <= head_step);
-        let each = batches
-            .map(|&(step, bytes)| if step == head_step { part(bytes, share) } else { bytes });
-        each.sum::<u64>().saturating_sub(self.head_sent)
-    }
-
-    /// Removes and returns the bytes that joined before `head_step`, and this `share` of that step's.
-    fn release(&mut self, head_step: u64, share: f32) -> u64 {
-        let mut released = 0;
-        while let Some(&(step, bytes)) = self.batches.front().filter(|it| it.0 <= head_step) {
-            if step == head_step {
-                let sent = part(bytes, share).max(self.head_sent);
-                released += sent - std::mem::replace(&mut self.head_sent, sent);
-                break;
-            }
-            released += bytes - std::mem::take(&mut self.head_sent);
-            self.batches.pop_front();
-        }
-        self.held -= released;
-        released
-    }
-
-    /// Returns whether the newest bytes are beyond the limit of their `queue`, at the start of a step.
-    fn is_over_limit(&self, queue: &QueueCell, cx: &Context<'_>) -> bool {
-        self.batches.back().is_some_and(|&(step, _)| {
-            step >= queue.over_limit_step.get()
-                || (step + 1 == cx.step.number && queue.joined.get() > queue.room.get())
-        })
-    }
-
-    /// Has the link `before` this hop's `queue` served, if the bytes that crossed it call for a pause.
-    /// Returns whether any are beyond the queue's limit.
-    fn ask_for_pause(
-        &self,
-        before: LinkId,
-        class: u8,
-        queue: &QueueCell,
-        cx: &mut Context<'_>,
-    ) -> bool {
-        let (ingress, is_over_limit) =
-            (cx.board.queue(before, class), self.is_over_limit(queue, cx));
-        if is_over_limit {
-            ingress.forced_step.set(cx.step.number);
-        }
-        if is_over_limit
-            || cx.net.above_xoff(cx.net.link(before), ingress.charged.get(), cx.board) > 0.0
-        {
-            cx.list(before);
-        }
-        is_over_limit
-    }
 }

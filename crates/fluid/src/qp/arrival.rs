@@ -1,0 +1,161 @@
+//! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
+
+use super::control::{Acks, HopLoad};
+use super::transit::Passage;
+use super::{Qp, Wait};
+use crate::clock::{NEVER, Picos};
+use crate::completions::{Completion, Completions};
+use crate::context::{Context, Delivery};
+
+impl Qp {
+    /// Ends a step: moves the QP's bytes, delivers its messages and sends feedback on its way.
+    /// Returns what the QP then waits for.
+    #[inline]
+    pub fn settle(&mut self, completions: &mut Completions, cx: &mut Context<'_>) -> Wait {
+        let Some(&last_link) = self.route.data.last() else {
+            let untimed = if self.sent < self.end { 0 } else { NEVER };
+            return Wait {
+                sends_at: self.outage.as_ref().map_or(untimed, |it| it.retry_at),
+                ..Wait::NONE
+            };
+        };
+        if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
+            let asked_at = self.messages.get(self.sending as usize).map_or(0, |it| it.posted_at);
+            credit.grant(
+                last_link,
+                asked_at.max(cx.step.from) + self.route.fixed + self.route.back,
+                config,
+                cx,
+            );
+        }
+        let was_held = self.transit.held > 0;
+        if was_held || self.sent_in_step > 0 {
+            let (route, sent) = (&self.route.data, self.sent_in_step);
+            let passage = self.transit.advance(route, self.class, sent, &mut self.random, cx);
+            self.meets_congestion = passage.marking > 0.0 || self.transit.held > 0;
+            let is_intact = passage.loss.is_none() && self.recovery.is_none();
+            let accepted = if is_intact { passage.arrived } else { self.accept(&passage, cx) };
+            if accepted > 0 {
+                let times = if was_held {
+                    (cx.step.from, cx.step.until)
+                } else {
+                    (self.sent_from, self.sent_until)
+                };
+                self.receive(accepted, times, &passage, completions, cx);
+            }
+            if std::mem::take(&mut self.starts_flowlet) && self.arrived == self.sent {
+                self.start_flowlet(cx);
+            }
+        }
+        self.sent_in_step = 0;
+        let mut sends_at = self.recovery.as_ref().map_or(NEVER, |it| it.next_event());
+        if self.sent < self.end {
+            // A QP that uses credit asks for it in every step.
+            let is_free = self.pacer.held_until <= cx.step.until || self.credit.is_some();
+            sends_at = if is_free {
+                0
+            } else {
+                sends_at.min(self.pacer.held_until).min(self.control.next_change())
+            };
+        }
+        Wait { sends_at, watch: self.transit.watch(&self.route.data) }
+    }
+
+    /// Handles `bytes` that the receiver accepts, which left their last queue or the NIC at these `times`.
+    #[inline]
+    fn receive(
+        &mut self,
+        bytes: u64,
+        times: (Picos, Picos),
+        passage: &Passage,
+        completions: &mut Completions,
+        cx: &mut Context<'_>,
+    ) {
+        let (net, step) = (cx.net, cx.step);
+        let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
+        let unloaded = self.route.there(net.packet) + self.route.back;
+        let (from, until) = (times.0 + ahead + unloaded, times.1 + ahead + unloaded);
+        if passage.marking > 0.0 {
+            let packets = (self.arrived + bytes) / net.packet - self.arrived / net.packet;
+            if packets > 0 {
+                let times = (from - ahead, until - ahead);
+                self.control.expect_cnps(times, (packets, passage.marking), &mut self.random, net);
+            }
+        }
+        self.arrived += bytes;
+        let ack_wait =
+            self.ack_class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));
+        self.queueing = passage.wait + ack_wait as i64 as f32;
+        if self.reads_acks {
+            let switches = self.route.acks.len() - 1;
+            let mut busiest = HopLoad::default();
+            if net.fabric.needs.telemetry {
+                let (links, rtt) =
+                    (&self.route.data[1..], self.control.path.base_rtt.as_picos() as f32);
+                let links = &links[..switches.min(links.len())];
+                busiest = self.probe.read(links, self.class, rtt, &mut self.random, cx);
+            }
+            // The bursts of turns make short queues that single packets would not.
+            let of_bursts = f32::from(self.stride - 1) * step.length as f32 / 2.0;
+            busiest.drain_time = (busiest.drain_time - of_bursts).max(0.0);
+            self.control.expect_acks(Acks {
+                from: from + ack_wait,
+                until: until + ack_wait,
+                bytes,
+                rtt: unloaded + wait + ack_wait,
+                marking: passage.marking,
+                busiest,
+                switches: switches as u8,
+            });
+        }
+        self.deliver(passage, ack_wait, completions, cx);
+    }
+
+    /// Delivers the messages that have arrived whole. Their ACKs will spend about `ack_wait` in queues.
+    #[inline]
+    fn deliver(
+        &mut self,
+        passage: &Passage,
+        ack_wait: Picos,
+        completions: &mut Completions,
+        cx: &mut Context<'_>,
+    ) {
+        let (net, step) = (cx.net, cx.step);
+        let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
+        let first_sequence = self.posted - self.messages.len() as u64;
+        while let Some(message) =
+            self.messages.get_mut(self.arriving as usize).filter(|it| it.end <= self.arrived)
+        {
+            let mut left_at = (message.last_byte_at + wait - ahead.min(wait)).min(step.until);
+            if message.last_byte_at + u64::from(message.lateness) + net.step / 2 < step.from {
+                left_at = left_at.max(step.from);
+            }
+            let last_packet = (message.ready.message.bytes.0 + net.overhead).min(net.packet);
+            let at = self.last_delivery.max(left_at + ahead + self.route.there(last_packet));
+            (self.last_delivery, message.last_byte_at) = (at, at);
+            let paused_class = self
+                .ack_class
+                .filter(|&class| ack_wait > 0 && cx.board.has_pauses(&self.route.acks, class));
+            let ack_wait = if paused_class.is_some() { 0 } else { ack_wait };
+            // The receiver may take the message as late as the end of this step, and the ACK must follow that.
+            self.last_ack =
+                self.last_ack.max(at + self.route.back + ack_wait).max(step.until + 1000);
+            let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
+            cx.deliveries.push(Delivery {
+                at,
+                src,
+                qp: self.id,
+                sequence,
+                ready: message.ready.clone(),
+            });
+            let completion = Completion { at: self.last_ack, qp: self.slot, is_acked: true };
+            match paused_class {
+                Some(class) => {
+                    completions.add_behind_queues(completion, &self.route.acks, class, cx)
+                }
+                None => completions.add(completion),
+            }
+            self.arriving += 1;
+        }
+    }
+}

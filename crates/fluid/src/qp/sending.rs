@@ -1,0 +1,164 @@
+//! What a QP does in the first phase of a step: it learns what it may send, sends, and tells the links.
+
+use fabric_model::ids::QpId;
+use fabric_model::record::Event;
+
+use super::{Allowance, Posted, Qp, Turns};
+use crate::clock::{NEVER, Picos};
+use crate::completions::Completions;
+use crate::context::Context;
+
+/// Converts bits per second to bytes per picosecond.
+const BYTES_PER_PICO: f64 = 1.0 / 8e12;
+
+impl Qp {
+    /// Dates the next message back, as if it had begun when it was posted or when its link was `free`.
+    #[inline]
+    pub fn date_back(&mut self, free: Picos, cx: &Context<'_>) {
+        if let Some(message) = self.messages.get_mut(self.sending as usize) {
+            message.lateness =
+                cx.step.from.saturating_sub(message.posted_at.max(free)).min(cx.net.step) as u32;
+        }
+    }
+
+    /// Returns whether so little of the next message is left that the QP should keep its turn.
+    ///
+    /// If every such rest waited for the next round, the messages of a ring's channels would end together, and the
+    /// link would idle until their successors came. With packets, channels drift apart; see journal/211.
+    #[inline]
+    pub fn is_nearly_sent(&self, cx: &Context<'_>) -> bool {
+        self.next_to_send().is_some_and(|(_, left)| left * 3 <= cx.board.link(self.link).capacity)
+    }
+
+    pub fn pauses_nic(&self, cx: &Context<'_>) -> bool {
+        self.transit.pauses_nic(&self.route.data, self.class, cx)
+    }
+
+    /// Returns when the message that is next to be sent was posted, and how much of it is left.
+    #[inline]
+    pub fn next_to_send(&self) -> Option<(Picos, u64)> {
+        self.messages.get(self.sending as usize).map(|it| (it.posted_at, it.end - self.sent))
+    }
+
+    /// Notes that the rest of the message that was being sent has left `at` that time.
+    #[inline]
+    pub fn send_rest(&mut self, at: Picos) {
+        let message = &mut self.messages[self.sending as usize];
+        message.last_byte_at = at - u64::from(message.lateness);
+        self.sent_in_step += message.end - std::mem::replace(&mut self.sent, message.end);
+        self.sending += 1;
+    }
+
+    /// Takes in the feedback that is due, and returns what the QP may send in this step, if anything.
+    #[inline]
+    pub fn prepare(
+        &mut self,
+        turns: Turns,
+        completions: &mut Completions,
+        cx: &Context<'_>,
+    ) -> Option<Allowance> {
+        let (net, step) = (cx.net, cx.step);
+        self.pacer.held_until = 0;
+        self.stride = turns.stride;
+        if self.route.data.is_empty() {
+            if self.sent < self.end && self.retry(cx) {
+                self.give_up(completions, step.until);
+            }
+            return None;
+        }
+        self.control.catch_up(step, &mut self.random, net);
+
+        if self.recovery.is_some() {
+            self.recover(cx);
+        }
+        let message = self.messages.get(self.sending as usize)?;
+        let round_trip =
+            || (self.route.fixed + self.route.back) as i64 as f64 + f64::from(self.queueing);
+        let (mut bytes, horizon) = (f64::INFINITY, u64::from(turns.stride) * net.step);
+        if self.control.limits.window < f64::INFINITY {
+            bytes = self.control.room(step.from + horizon, net)
+                * (horizon as i64 as f64 / round_trip()).max(1.0);
+        }
+        if let Some(credit) = &mut self.credit {
+            credit.catch_up(&mut self.control, cx);
+            bytes = bytes.min(credit.balance as f64);
+        }
+        if bytes < 1.0 {
+            self.pacer.held_until = NEVER;
+            return None;
+        }
+        let mut rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
+        if let Some(window) = message.ready.window() {
+            rate = rate.min(window.as_f64() / round_trip());
+        }
+        let mut allowance = self.pacer.allow(
+            rate,
+            self.control.path.line_rate.as_bps() * BYTES_PER_PICO,
+            turns,
+            cx,
+        )?;
+        if allowance.bytes == f64::INFINITY
+            && (self.control.in_flight > 0 || (self.end - self.sent) as i64 as f64 > bytes)
+        {
+            // The window opens as ACKs arrive, which they do throughout the step.
+            allowance.rate = allowance.rate.min(bytes / step.length);
+        }
+        Some(Allowance { bytes: allowance.bytes.min(bytes), ..allowance })
+    }
+
+    /// Notes that the NIC has sent from `from` to `until`, and has `left` so much of its last message.
+    #[inline]
+    pub fn end_sending(&mut self, (from, until): (Picos, Picos), left: u64, cx: &mut Context<'_>) {
+        if let Some((_, unsent)) = self.next_to_send() {
+            let bytes = unsent.saturating_sub(left.max(1));
+            self.sent += bytes;
+            self.sent_in_step += bytes;
+        }
+        if self.sent_in_step == 0 {
+            return;
+        }
+        if !self.has_backed_off && self.control.is_backed_off() {
+            self.record_backoff(cx);
+        }
+        let routing = &cx.net.fabric.settings.routing;
+        if routing.balance.has_flowlets() {
+            self.starts_flowlet =
+                self.sent_until == 0 || from >= self.sent_until + routing.flowlet_gap.as_picos();
+        }
+        (self.sent_from, self.sent_until) = (from, until);
+
+        let rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
+        self.pacer.on_sent(self.sent_in_step, rate);
+        self.control.on_sent(cx.step.middle(), self.sent_in_step, cx.net);
+        self.control.probe_if_asked(|| {
+            let waits =
+                [&self.route.data, &self.route.acks].map(|it| cx.board.wait_along(it, self.class));
+            self.route.there(cx.net.packet) + self.route.back + waits[0] + waits[1]
+        });
+        if let Some(credit) = &mut self.credit {
+            credit.balance = credit.balance.saturating_sub(self.sent_in_step);
+        }
+        cx.signals.bytes.0 += self.sent_in_step;
+        cx.link_bytes += self.sent_in_step * self.route.data.len() as u64;
+    }
+
+    #[cold]
+    fn record_backoff(&mut self, cx: &mut Context<'_>) {
+        self.has_backed_off = true;
+        let Posted { posted_at, ref ready, .. } = self.messages[0];
+        if !ready.message.id.is_clear_to_send() {
+            let event = Event::BackedOff { id: ready.message.id, qp: QpId(self.id) };
+            cx.record(posted_at.max(cx.step.from), self.address.src, event);
+        }
+    }
+
+    /// Tells the links of the route what to expect in this step.
+    #[inline]
+    pub fn offer(&mut self, cx: &mut Context<'_>) {
+        let Some(&last_link) = self.route.data.last() else { return };
+        self.transit.offer(&self.route.data, self.class, self.sent_in_step, cx);
+        if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
+            credit.ask(last_link, self.end - self.sent, config, &self.control, cx);
+        }
+    }
+}
