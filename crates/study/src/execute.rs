@@ -4,14 +4,14 @@ use std::io;
 use std::path::Path;
 
 use fabric_check::check_records;
-use fabric_engine::{CheckpointFolder, Checkpoints, Placement, RunControl, RunOutput};
+use fabric_engine::{CheckpointFolder, Checkpoints, MemoryNeeds, Placement, RunControl, RunOutput};
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
     Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
     note_queues_at_limit, stated_requirements, unless_read_failed,
 };
-use fabric_model::Experiment;
 use fabric_model::hardware::Hardware;
+use fabric_model::{Census, Experiment};
 use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, read_plain};
 use fabric_sampled::{Simulation, WindowExecutor};
 use fabric_scenario::Scenario;
@@ -121,6 +121,8 @@ impl<'a> PreparedRun<'a> {
     ) -> Result<Run, Error> {
         let Self { scenario, label, seed, experiment, recovery, asked_unix_micros, executor } =
             self;
+        let needs = MemoryNeeds::of(&experiment, &Census::of(&experiment));
+        let _memory = needs.reserve().map_err(Error::Refused)?;
         fabric_sampled::check_engine(&experiment, placement)?;
         let summary = Summary {
             build: Some(BUILD.to_owned()),

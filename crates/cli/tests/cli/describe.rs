@@ -92,3 +92,26 @@ fn the_estimated_counts_are_close_to_those_of_a_run_for_every_kind_of_load() {
         }
     }
 }
+
+#[test]
+fn a_run_that_cannot_fit_in_memory_is_refused_before_it_starts() {
+    let test_dir = TestDir::new();
+    let run = |memory: &str| {
+        let wrapper = format!("env FABRIC_BENCH_MEMORY={memory}");
+        test_dir.start_under(&wrapper, "run starter --scheme dcqcn --out out --threads 1").wait()
+    };
+    run("50MB").exits(2).complains("GB of memory, but only").complains("FABRIC_BENCH_MEMORY");
+    run("plenty").exits(2).complains("FABRIC_BENCH_MEMORY");
+    assert!(!test_dir.path("out/dcqcn/seed-1").exists());
+    run("1GB").exits(0);
+}
+
+#[test]
+fn a_quarter_of_a_million_gpus_in_two_planes_with_a_trillion_messages_are_described() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nservers = { count = 32768, gpus = 8 }\nswitch.preset = 'tomahawk-5'\n\
+         topology = { kind = 'multi-plane', planes = 2, rate = '400Gbps', servers_per_leaf = 64, pods = 64 }\n\
+         [[training]]\nranks = 262144\nplacement = 'packed'\nbytes = '1GiB'\nalgorithm = 'tree'\niterations = 800",
+    );
+    test_dir.call("describe scenario.toml").exits(0).prints("dcqcn       966 billion");
+}

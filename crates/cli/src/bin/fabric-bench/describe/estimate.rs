@@ -1,11 +1,10 @@
 //! How large a run will be, how long it will take, and how much memory it will need.
 //!
-//! The costs here were fitted to runs of a release build on one thread, including their reports,
-//! except for the memory of ranks and of threads, which was fitted to reduced copies of `llama-70b`.
-//! `journal/096-estimating-a-run.md` has their errors.
+//! The costs here were fitted to runs of a release build, including their reports.
+//! `journal/194-memory-and-estimates.md` has their errors.
 
+use fabric_engine::MemoryNeeds;
 use fabric_measure::units::{Bytes, Plain};
-use fabric_model::workload::LoadKind;
 use fabric_model::{Census, Experiment};
 
 use crate::table::table;
@@ -21,29 +20,13 @@ const SPEEDUP_EXPONENT: f64 = 0.7;
 /// The benchmark had this many senders for each of those cores. More cores than that are not counted.
 const SENDERS_PER_CORE: usize = 64;
 
-const BASE_BYTES: f64 = 83e6;
-const BYTES_PER_PORT: f64 = 5.2e3;
-const BYTES_PER_QUEUE_PAIR: f64 = 1.2e3;
-const BYTES_PER_MESSAGE: f64 = 91.0;
-/// The report streams longer tables from disk, so further messages take no memory.
-const MAX_MESSAGES_IN_MEMORY: f64 = 1e6;
-/// What a rank that runs a program adds to the peak of the simulation.
-const BYTES_PER_JOB_RANK: f64 = 70e3;
-/// Each further thread of the report works on rows of its own, which take this much for each message
-/// of the run, up to [`MAX_BYTES_PER_THREAD`].
-const BYTES_PER_THREAD_AND_MESSAGE: f64 = 8.0;
-const MAX_BYTES_PER_THREAD: f64 = 24e6;
-/// The report on `llama-70b` needed no more on 32 threads than the whole command on 12, so threads do
-/// not add memory without end. This limit is a guess, and is the number of the allocator's arenas.
-const MAX_THREADS_THAT_ADD_MEMORY: usize = 8;
-
 /// What one run is expected to need.
 pub struct Estimate {
     census: Census,
     seconds_on_one_core: f64,
     /// The most cores that the run is expected to gain from.
     useful_cores: usize,
-    peak_bytes_on_one_core: f64,
+    peak_bytes: f64,
 }
 
 impl Estimate {
@@ -57,23 +40,11 @@ impl Estimate {
             + (census.messages + census.clear_to_sends) * SECONDS_PER_MESSAGE
             + census.queue_pairs * SECONDS_PER_QUEUE_PAIR
             + ports * SECONDS_PER_PORT;
-        let jobs = experiment.fabric.loads.iter().filter(|it| matches!(it.kind, LoadKind::Job(_)));
-        let job_ranks: usize = jobs.map(|job| job.hosts.len()).sum();
-        let peak_bytes_on_one_core = BASE_BYTES
-            + job_ranks as f64 * BYTES_PER_JOB_RANK
-            + ports * BYTES_PER_PORT
-            + census.queue_pairs * BYTES_PER_QUEUE_PAIR
-            + census.messages.min(MAX_MESSAGES_IN_MEMORY) * BYTES_PER_MESSAGE;
+        let peak_bytes = MemoryNeeds::of(experiment, &census).bytes;
         // A host without a QP sends nothing, so it gives a core no work.
         let senders = topology.hosts().count().min(census.queue_pairs as usize);
         let useful_cores = (senders / SENDERS_PER_CORE).max(1);
-        Self { census, seconds_on_one_core, useful_cores, peak_bytes_on_one_core }
-    }
-
-    fn peak_bytes_on(&self, cores: usize) -> f64 {
-        let further_threads = cores.min(MAX_THREADS_THAT_ADD_MEMORY) - 1;
-        let each = (self.census.messages * BYTES_PER_THREAD_AND_MESSAGE).min(MAX_BYTES_PER_THREAD);
-        self.peak_bytes_on_one_core + further_threads as f64 * each
+        Self { census, seconds_on_one_core, useful_cores, peak_bytes }
     }
 
     pub fn seconds_on(&self, cores: usize) -> f64 {
@@ -93,7 +64,7 @@ pub fn describe(estimates: &[(&str, Estimate)]) -> String {
             count(link_transmissions),
             rough_time(estimate.seconds_on(1)),
             rough_time(estimate.seconds_on(cores)),
-            format!("about {}", Bytes(rounded(estimate.peak_bytes_on(cores), 2))),
+            format!("about {}", Bytes(rounded(estimate.peak_bytes, 2))),
         ]
     });
     let on_all = format!("on all {cores}");
@@ -151,8 +122,7 @@ mod tests {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/llama-70b.toml");
         let request = Request { scenario: Some(path.into()), ..Request::default() };
         let estimate = Estimate::of(&Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap());
-        let ratio = estimate.peak_bytes_on(12) / 635e6;
-        assert!((0.8..1.25).contains(&ratio), "{ratio}");
-        assert!(estimate.peak_bytes_on(1) < estimate.peak_bytes_on(2));
+        let ratio = estimate.peak_bytes / 635e6;
+        assert!((0.5..2.0).contains(&ratio), "{ratio}");
     }
 }

@@ -1,0 +1,169 @@
+//! How much memory a run needs, and how much it may have.
+//!
+//! The costs here were fitted to the peaks of whole commands. `journal/194-memory-and-estimates.md` has their
+//! errors.
+
+use std::sync::{Condvar, LazyLock, Mutex, PoisonError};
+
+use fabric_model::settings::Engine;
+use fabric_model::units::Bytes;
+use fabric_model::{Census, Experiment};
+use rustix::process::{Resource, getrlimit};
+
+/// The environment variable that replaces the memory which the system reports.
+const LIMIT_VARIABLE: &str = "FABRIC_BENCH_MEMORY";
+
+const BASE_BYTES: f64 = 100e6;
+/// What the topology, the totals and the report take for any port.
+const BYTES_PER_PORT: f64 = 0.9e3;
+/// What a port adds to that if packets reach its node.
+const BYTES_PER_BUILT_PORT: f64 = 4e3;
+const BYTES_PER_QUEUE_PAIR: f64 = 1e3;
+/// What a rank of a collective takes with its packets in flight, and in the fluid engine.
+const BYTES_PER_RANK: f64 = 60e3;
+const BYTES_PER_FLUID_RANK: f64 = 30e3;
+/// What the report takes for a row of `messages`. It streams longer tables than these from disk.
+const BYTES_PER_ROW: f64 = 300.0;
+const MAX_ROWS_IN_MEMORY: f64 = 8e6;
+/// How many switches a path has in a fabric of three tiers.
+const SWITCHES_PER_PATH: f64 = 5.0;
+
+/// The bytes that all [`Reservation`]s of this process hold.
+static RESERVED: Mutex<u64> = Mutex::new(0);
+static RELEASED: Condvar = Condvar::new();
+
+/// The least of the machine's memory with its swap, the limit of this process's cgroup, and that of its
+/// address space.
+static SYSTEM_LIMIT: LazyLock<u64> = LazyLock::new(|| {
+    let mut limits = [getrlimit(Resource::As).current, None, None];
+    if let Ok(mut system) = sysinfo::System::new() {
+        system.refresh_memory();
+        limits[1] = Some(system.total_memory() + system.total_swap());
+        limits[2] = system.cgroup_limits().map(|it| it.total_memory + it.free_swap);
+    }
+    limits.into_iter().flatten().filter(|&bytes| bytes > 0).min().unwrap_or(u64::MAX)
+});
+
+/// The peak memory that one run is expected to need, with its report.
+#[derive(Debug, Clone, Copy)]
+pub struct MemoryNeeds {
+    /// The bytes of the whole run. A sampled run is counted with one window at a time.
+    pub bytes: f64,
+    /// The bytes of each further window.
+    window_bytes: f64,
+}
+
+/// Memory that is set aside for one run, until this is dropped.
+#[derive(Debug)]
+pub struct Reservation(u64);
+
+impl MemoryNeeds {
+    /// Estimates the needs of `experiment`, which has this `census`, under the engine that it names.
+    pub fn of(experiment: &Experiment, census: &Census) -> Self {
+        let (fabric, topology) = (&experiment.fabric, &experiment.fabric.topology);
+        let [mut hosts, mut switches] = [(0.0, 0.0); 2];
+        for node in topology.nodes() {
+            let (nodes, ports) = if topology.is_host(node) { &mut hosts } else { &mut switches };
+            *nodes += 1.0;
+            *ports += topology.ports(node).len() as f64;
+        }
+        let paths = census.queue_pairs
+            * if fabric.settings.has_one_path_per_qp() { 1.0 } else { switches.0 };
+        let built =
+            |(nodes, ports): (f64, f64), visits: f64| ports * (visits / nodes.max(1.0)).min(1.0);
+        let built_ports =
+            built(hosts, 2.0 * census.queue_pairs) + built(switches, SWITCHES_PER_PATH * paths);
+
+        let collectives = || fabric.loads.iter().filter(|load| load.is_of_collectives());
+        let ranks: f64 = collectives().map(|load| load.hosts.len() as f64).sum();
+        let slices: f64 = collectives().map(|load| load.messages() as f64).sum();
+        let is_condensed = experiment.is_condensed() || fabric.settings.engine == Engine::Fluid;
+        let rows = census.messages - if is_condensed { slices } else { 0.0 };
+
+        let (all_ports, queue_pairs) =
+            ((hosts.1 + switches.1) * BYTES_PER_PORT, census.queue_pairs * BYTES_PER_QUEUE_PAIR);
+        let common = BASE_BYTES + all_ports + rows.clamp(0.0, MAX_ROWS_IN_MEMORY) * BYTES_PER_ROW;
+        let packets = built_ports * BYTES_PER_BUILT_PORT + queue_pairs + ranks * BYTES_PER_RANK;
+        let fluid = queue_pairs + ranks * BYTES_PER_FLUID_RANK;
+        let window_bytes = packets + fluid;
+        let own = match fabric.settings.engine {
+            Engine::Packet => packets,
+            Engine::Fluid => fluid,
+            Engine::Sampled => fluid + window_bytes,
+        };
+        Self { bytes: common + own, window_bytes }
+    }
+
+    /// Sets the run's memory aside, and first waits until the other runs of this process leave enough.
+    /// Fails, with a message for the user, if the run would not fit even alone.
+    pub fn reserve(self) -> Result<Reservation, String> {
+        let (bytes, limit) = (self.bytes as u64, limit()?);
+        if bytes > limit {
+            return Err(format!(
+                "this run needs about {:.1} GB of memory, but only {:.1} GB can be had; use a smaller fabric \
+                 or load, or a larger machine, or set {LIMIT_VARIABLE} to a larger size to try all the same",
+                self.bytes / 1e9,
+                limit as f64 / 1e9
+            ));
+        }
+        Ok(Reservation::within(bytes, limit))
+    }
+
+    /// Returns how many of the machine's cores each window of a sampled run must take, so that no more run at
+    /// once than fit into the memory that is not reserved.
+    pub fn cores_per_window(self) -> usize {
+        let reserved = *RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
+        let free = limit().unwrap_or(*SYSTEM_LIMIT).saturating_sub(reserved);
+        let windows = 1 + (free as f64 / self.window_bytes).min(1e6) as usize;
+        std::thread::available_parallelism().map_or(1, usize::from).div_ceil(windows)
+    }
+}
+
+impl Reservation {
+    fn within(bytes: u64, limit: u64) -> Self {
+        let reserved = RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
+        let waited = RELEASED.wait_while(reserved, |reserved| *reserved > limit - bytes);
+        *waited.unwrap_or_else(PoisonError::into_inner) += bytes;
+        Self(bytes)
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        *RESERVED.lock().unwrap_or_else(PoisonError::into_inner) -= self.0;
+        RELEASED.notify_all();
+    }
+}
+
+fn limit() -> Result<u64, String> {
+    let Some(text) = std::env::var_os(LIMIT_VARIABLE).filter(|it| !it.is_empty()) else {
+        return Ok(*SYSTEM_LIMIT);
+    };
+    let size = text.to_string_lossy().parse::<Bytes>();
+    size.map(|it| it.0).map_err(|error| format!("{LIMIT_VARIABLE}: {error}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicU32, Ordering};
+
+    use super::*;
+
+    #[test]
+    fn runs_that_do_not_fit_together_take_turns() {
+        let running = AtomicU32::new(0);
+        let run = || {
+            for _ in 0..200 {
+                let _memory = Reservation::within(40, 100);
+                assert!(running.fetch_add(1, Ordering::SeqCst) < 2);
+                std::thread::yield_now();
+                running.fetch_sub(1, Ordering::SeqCst);
+            }
+        };
+        std::thread::scope(|scope| {
+            for _ in 0..6 {
+                scope.spawn(run);
+            }
+        });
+    }
+}
