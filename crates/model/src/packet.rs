@@ -65,6 +65,9 @@ pub(crate) struct Packet {
     pub ack_request: bool,
     /// In an ACK, how many packets it covers besides the one that caused it.
     pub coalesced: u16,
+    /// Whether the packet is known not to be [`Urgent`], so that a switch need not read its extension.
+    /// A reply inherits this.
+    pub is_routine: bool,
     /// In-band telemetry (INT), if the scheme needs it. Switches write it into the data packet, and
     /// the ACK echoes it.
     pub telemetry: Option<Box<Telemetry>>,
@@ -339,7 +342,7 @@ impl Packet {
     /// Returns whether this packet is [`Urgent`].
     #[inline(always)]
     pub(crate) fn is_urgent(&self) -> bool {
-        self.ext.as_ref().is_some_and(|ext| ext.urgent.is_some())
+        !self.is_routine && self.ext.as_ref().is_some_and(|ext| ext.urgent.is_some())
     }
 
     /// Returns whether this is a keepalive, or the answer to one, that is following a pause.

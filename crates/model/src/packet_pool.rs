@@ -15,7 +15,11 @@ pub(crate) struct PacketPool(Vec<Box<Packet>>);
 
 impl PacketPool {
     #[inline(always)]
-    pub fn recycle(&mut self, packet: Box<Packet>) {
+    pub fn recycle(&mut self, mut packet: Box<Packet>) {
+        if packet.ext.is_some() {
+            std::hint::cold_path();
+            packet.ext = None;
+        }
         if self.0.len() < MAX_FREE_PACKETS {
             self.0.push(packet);
         }
@@ -25,14 +29,24 @@ impl PacketPool {
     /// given an empty INT header.
     #[inline(always)]
     pub fn allocate(&mut self, packet: Packet, carries_telemetry: bool) -> Box<Packet> {
-        let Some(mut spare) = self.0.pop() else {
-            return Box::new(Packet { telemetry: carries_telemetry.then(Box::default), ..packet });
+        let fits = |spare: &mut Box<Packet>| spare.telemetry.is_some() == carries_telemetry;
+        let Some(mut spare) = self.0.pop_if(fits) else {
+            return self.allocate_anew(Box::new(packet), carries_telemetry);
         };
-        let telemetry = spare.telemetry.take().filter(|_| carries_telemetry);
-        *spare = Packet { telemetry, ..packet };
-        if carries_telemetry {
-            spare.telemetry.get_or_insert_default().clear();
+        let mut telemetry = spare.telemetry.take();
+        if let Some(telemetry) = &mut telemetry {
+            telemetry.clear();
         }
+        // The spare owns nothing more, and forgetting it saves checking that.
+        std::mem::forget(std::mem::replace(&mut *spare, Packet { telemetry, ..packet }));
         spare
+    }
+
+    #[cold]
+    fn allocate_anew(&mut self, mut packet: Box<Packet>, carries_telemetry: bool) -> Box<Packet> {
+        // A spare that does not fit would otherwise hide all the others.
+        self.0.pop();
+        packet.telemetry = carries_telemetry.then(Box::default);
+        packet
     }
 }

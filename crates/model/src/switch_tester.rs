@@ -65,6 +65,7 @@ impl<'a> SwitchTester<'a> {
             is_marked: false,
             ack_request: true,
             coalesced: 0,
+            is_routine: false,
             telemetry: None,
             ext: None,
         };

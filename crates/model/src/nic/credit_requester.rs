@@ -236,6 +236,7 @@ pub(super) fn control_packet(
         is_marked: false,
         ack_request: false,
         coalesced: 0,
+        is_routine: false,
         telemetry: None,
         ext: None,
     }

@@ -273,8 +273,9 @@ impl Nic {
     /// has more to send.
     #[inline(always)]
     pub fn schedule_tx(&mut self, cx: &mut Context<'_>) {
-        match &*self.tx_ports {
+        match &mut *self.tx_ports {
             [only] if !only.needs_scheduling() => {}
+            [only] if !only.link.is_idle(cx.now) => _ = only.link.set_wake(),
             [_] => self.serve_only_port(cx),
             _ => self.serve_ports(cx),
         }
@@ -392,10 +393,15 @@ impl Nic {
             }
         };
         match &mut *self.tx_ports {
-            [only] => wake_if_due(only),
-            all => all.iter_mut().for_each(wake_if_due),
+            [only] => {
+                wake_if_due(only);
+                self.serve(0, cx);
+            }
+            all => {
+                all.iter_mut().for_each(wake_if_due);
+                self.serve_ports(cx);
+            }
         }
-        self.schedule_tx(cx);
     }
 
     pub fn edit_faults(&mut self, edit: impl FnOnce(&mut TimerQueue<FaultEvent>)) {

@@ -236,6 +236,7 @@ pub fn packet(kind: Kind, (src, dst): (u32, u32), number: u64) -> Packet {
         is_marked: false,
         ack_request: true,
         coalesced: 0,
+        is_routine: false,
         telemetry: None,
         ext: None,
     }

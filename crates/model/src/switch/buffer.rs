@@ -163,7 +163,7 @@ impl SharedBuffer {
         let free = &mut self.slices[usize::from(pg.slice)].free;
         let in_pool = pg.in_pool(settings);
         let wanted = (pg.shared_bytes + size).saturating_sub(settings.reserve);
-        let fits = wanted <= pg.threshold(*free, settings) && wanted - in_pool <= *free;
+        let fits = pg.is_within_threshold(wanted, *free, settings) && wanted - in_pool <= *free;
         if fits && ingress.1 != Priority::ESCAPE {
             pg.shared_bytes += size;
             *free -= wanted - in_pool;
@@ -234,6 +234,7 @@ impl SharedBuffer {
 
     /// Charges a lossy packet to the shared pool of its `egress` port's slice, and returns false if
     /// its egress queue, which already holds `queued`, is at its dynamic threshold.
+    #[inline]
     pub fn admit_lossy(
         &mut self,
         egress: PortId,
@@ -252,6 +253,7 @@ impl SharedBuffer {
     }
 
     /// Frees the memory of a lossy packet that was queued at `egress`.
+    #[inline]
     pub fn release_lossy(&mut self, egress: PortId, size: Bytes, settings: &SwitchSettings) {
         let slice = &mut self.slices[settings.slice_of(egress)];
         slice.free += size;
@@ -313,7 +315,8 @@ impl SharedBuffer {
         let pg = &self.pgs[ingress];
         let in_pool = pg.in_pool(settings);
         pg.uses_headroom()
-            || (in_pool > Bytes::ZERO && in_pool >= pg.threshold(self.free_for(pg), settings))
+            || (in_pool > Bytes::ZERO
+                && !pg.is_within_threshold(in_pool + Bytes(1), self.free_for(pg), settings))
     }
 
     /// Whether a PG has drained to its XON threshold. Its headroom must be empty too, because the
@@ -329,6 +332,7 @@ impl SharedBuffer {
         self.slices[usize::from(pg.slice)].free
     }
 
+    #[inline]
     fn hold(&mut self, size: Bytes) {
         self.held += size;
         self.peak = self.peak.max(self.held);
@@ -341,26 +345,29 @@ impl IngressPg {
         self.shared_bytes.saturating_sub(settings.reserve)
     }
 
-    /// The XOFF threshold: the static one if there is one, and otherwise alpha times the `free`
-    /// pool.
-    fn threshold(&self, free: Bytes, settings: &SwitchSettings) -> Bytes {
-        settings.xoff.unwrap_or_else(|| free.scaled(self.alpha))
+    /// Whether `bytes` are at most the XOFF threshold. That is the static one if there is one, and
+    /// otherwise alpha times the `free` pool.
+    #[inline(always)]
+    fn is_within_threshold(&self, bytes: Bytes, free: Bytes, settings: &SwitchSettings) -> bool {
+        match settings.xoff {
+            Some(xoff) => bytes <= xoff,
+            None => bytes.as_f64() <= free.as_f64() * self.alpha,
+        }
     }
 
     /// Whether this PG is at its XON threshold when so much of the pool is `free`.
     #[inline(always)]
     fn may_resume(&self, free: Bytes, settings: &SwitchSettings) -> bool {
         let in_pool = self.in_pool(settings);
-        let threshold = || {
+        let has_drained = || {
             let free = match settings.xon_offset_counts {
                 XonOffsetCounts::Gap => free,
                 // The threshold is taken as it would be if the PG held `xon_offset` more.
                 XonOffsetCounts::Drained => free.saturating_sub(settings.xon_offset),
             };
-            self.threshold(free, settings)
+            self.is_within_threshold(in_pool + settings.xon_offset, free, settings)
         };
-        !self.uses_headroom()
-            && (in_pool == Bytes::ZERO || in_pool + settings.xon_offset <= threshold())
+        !self.uses_headroom() && (in_pool == Bytes::ZERO || has_drained())
     }
 
     #[inline(always)]

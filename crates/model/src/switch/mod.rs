@@ -29,6 +29,7 @@ mod urgent;
 mod watchdog;
 
 use std::collections::BTreeSet;
+use std::hint::cold_path;
 
 use serde::{Deserialize, Serialize};
 
@@ -127,10 +128,10 @@ impl Switch {
     /// Prefetches the routes and the state of all ports, if so many `arrivals` are likely to touch
     /// most of them.
     pub fn prefetch_for(&self, arrivals: usize) {
-        if arrivals * 3 < self.ports.len() {
+        crate::prefetch(self);
+        if arrivals * 4 < self.ports.len() {
             return;
         }
-        crate::prefetch(self);
         self.queues.prefetch(self.recent_priority);
         crate::prefetch(&self.ports[..]);
         if self.has_telemetry {
@@ -197,6 +198,7 @@ impl Switch {
             && (self.buffer.must_pause(pg, settings)
                 || (!is_admitted && self.buffer.must_pause_after_drop(pg)))
         {
+            cold_path();
             self.ports[ingress.index()].set_pausing(priority, true);
             self.serve(ingress, cx);
         }
@@ -210,9 +212,9 @@ impl Switch {
         is_over_limit: bool,
         cx: &Context<'_>,
     ) {
-        self.queues.push(queue, queued, is_over_limit);
+        let depth = self.queues.push(queue, queued, is_over_limit);
         self.recent_priority = queue.1;
-        self.queue_monitor.observe(queue, self.queues.bytes(queue), cx);
+        self.queue_monitor.observe(queue, depth, cx);
         self.ports[queue.0.index()].backlog.insert(queue.1);
     }
 
@@ -220,6 +222,7 @@ impl Switch {
     fn pop(&mut self, queue: QueueId, cx: &Context<'_>) -> QueuedPacket {
         let queued = self.queues.pop(queue);
         if queued.is_expedited {
+            cold_path();
             let on_wire = queued.packet.frame() + cx.fabric.settings.packet.gap;
             self.unexpedite(queue, (queued.ingress, queued.charged_to), queued.size, on_wire);
         }
@@ -227,7 +230,14 @@ impl Switch {
     }
 
     /// Starts the port's next frame if the port is idle, and sets a timer for the one after that.
+    #[inline(never)]
     fn serve(&mut self, port: PortId, cx: &mut Context<'_>) {
+        self.serve_inline(port, cx);
+    }
+
+    /// Does as [`Self::serve`], for the one caller that every queued packet passes.
+    #[inline(always)]
+    fn serve_inline(&mut self, port: PortId, cx: &mut Context<'_>) {
         let link = &mut self.ports[port.index()];
         if link.is_idle(cx.now)
             && !link.send_control_frame(&mut self.pfc_timers, cx)
@@ -377,6 +387,7 @@ impl Device for Switch {
         let mut egress = self.load_balancer.pick(&packet, candidates, state, cx);
         let is_refused = !self.ports[egress.index()].accepts(packet.priority);
         if is_refused || packet.priority == Priority::ESCAPE || packet.ttl == 0 {
+            cold_path();
             match self.route_slow_path(&packet, cx) {
                 Ok(port) => egress = port,
                 Err((port, cause)) => {
@@ -391,6 +402,7 @@ impl Device for Switch {
         }
 
         if packet.is_urgent() {
+            cold_path();
             self.forward_urgent(ingress, egress, packet, cx);
             return Timers::MayHaveChanged;
         }
@@ -418,8 +430,10 @@ impl Device for Switch {
     #[inline(always)]
     fn on_timer(&mut self, cx: &mut Context<'_>) {
         if self.changes.next_time() <= cx.now {
+            cold_path();
             self.apply_changes(cx);
         } else if let Some(timer) = self.pfc_timers.take_due(cx.now) {
+            cold_path();
             let link = &mut self.ports[timer.port.index()];
             if let Some(request) = link.on_pfc_timer(timer, &mut self.pfc_timers, cx) {
                 self.on_watchdog_request(request, (timer.port, timer.priority), cx);
@@ -435,7 +449,7 @@ impl Device for Switch {
             self.serve(timer.port, cx);
         } else if let Some(port) = self.wakes.take_due(cx.now) {
             self.ports[port.index()].wake();
-            self.serve(port, cx);
+            self.serve_inline(port, cx);
         } else if self.router.install_at() <= cx.now {
             self.router.install(cx);
         } else {

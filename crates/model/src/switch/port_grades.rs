@@ -40,6 +40,12 @@ pub(super) struct PortGrades {
     read_at: Time,
     /// The end of the sampling period in which the reading was taken.
     expires: Time,
+    /// The candidates of the last draw on this reading. Most draws of a leaf have the same ones.
+    #[serde(skip)]
+    candidates: Vec<PortId>,
+    /// Those of `candidates` that are in the best band.
+    #[serde(skip)]
+    best: Vec<PortId>,
 }
 
 impl PortGrades {
@@ -76,16 +82,20 @@ impl PortGrades {
             let quantised = ((congestion * f64::from(bands)) as u8).min(bands - 1);
             *band = if link.is_usable() { quantised } else { UNUSABLE };
         }
+        self.candidates.clear();
         self.read_at = cx.now;
         self.expires = cx.now.next_multiple(routing.sampling_period());
     }
 
     /// Draws one of the `candidates` that are in the best band. There must be at least one.
-    pub fn draw_best(&self, candidates: &[PortId], random: &mut Random) -> PortId {
-        let band = |port: &PortId| self.bands[port.index()];
-        let best_band = candidates.iter().map(band).min();
-        let mut best = candidates.iter().filter(|port| Some(band(port)) == best_band);
-        let drawn = random.below(best.clone().count());
-        *best.nth(drawn).expect("the draw is below their number")
+    pub fn draw_best(&mut self, candidates: &[PortId], random: &mut Random) -> PortId {
+        if self.candidates != candidates {
+            let band = |port: &PortId| self.bands[port.index()];
+            let best_band = candidates.iter().map(band).min();
+            self.best.clear();
+            self.best.extend(candidates.iter().filter(|port| Some(band(port)) == best_band));
+            candidates.clone_into(&mut self.candidates);
+        }
+        self.best[random.below(self.best.len())]
     }
 }

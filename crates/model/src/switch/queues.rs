@@ -70,10 +70,11 @@ impl Queues {
         self.queues[egress].bytes
     }
 
-    /// Adds a packet at the tail of a queue. If a packet is over the queue's limit, every packet
+    /// Adds a packet at the tail of a queue, and returns the new depth.
+    /// If a packet is over the queue's limit, every packet
     /// behind it must be too.
     #[inline(always)]
-    pub fn push(&mut self, egress: QueueId, queued: QueuedPacket, is_over_limit: bool) {
+    pub fn push(&mut self, egress: QueueId, queued: QueuedPacket, is_over_limit: bool) -> Bytes {
         let size = queued.size;
         let slot = self.fill_slot(queued, NONE);
         let queue = &mut self.queues[egress];
@@ -89,6 +90,7 @@ impl Queues {
                 queue.first_over_limit = slot;
             }
         }
+        queue.bytes
     }
 
     /// Adds a packet at the front, behind those that are expedited already.
@@ -164,7 +166,9 @@ impl Queues {
             self.slots.push(filled);
             self.slots.len() as u32 - 1
         } else {
-            let emptied = std::mem::replace(&mut self.slots[self.first_free as usize], filled);
+            // A free slot owns nothing, and not dropping it saves checking that.
+            let slot = &mut self.slots[self.first_free as usize];
+            let emptied = std::mem::ManuallyDrop::new(std::mem::replace(slot, filled));
             // While queues grow, the next free slot is one that has long been unused.
             self.prefetch_slot(emptied.next);
             std::mem::replace(&mut self.first_free, emptied.next)

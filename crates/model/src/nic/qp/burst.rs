@@ -56,8 +56,11 @@ impl QueuePair {
         self.rate_limiter.on_sent_steadily(cx.now);
         counters.new_payload += fabric.settings.packet.payload;
         debug_assert!(!self.should_request_ack::<true>(offset, fabric.full_span(), false, cx));
-        let packet =
-            Packet { ack_request: false, ..self.data_packet(offset, full_frame(fabric), cx) };
+        let packet = Packet {
+            ack_request: false,
+            is_routine: true,
+            ..self.data_packet(offset, full_frame(fabric), cx)
+        };
         let packet = cx.out.packet_pool.allocate(packet, fabric.needs.telemetry);
         tx_port.link.transmit(packet, cx);
         tx_port.enqueue_qp(self.attrs);

@@ -326,7 +326,9 @@ impl QueuePair {
         let is_urgent = segment.is_last || segment.is_resent;
         let ack_request =
             self.should_request_ack::<OPTIONS>(segment.offset, segment.span, is_urgent, cx);
-        let packet = Packet { ack_request, ..self.data_packet(segment.offset, frame, cx) };
+        let is_routine = !self.attrs.is_urgent;
+        let packet =
+            Packet { ack_request, is_routine, ..self.data_packet(segment.offset, frame, cx) };
         let mut packet = cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry);
         if segment.is_last || demand.is_some() || self.send_queue.skip_to() > Bytes::ZERO {
             self.add_extension(&mut packet, segment.is_last, demand.unwrap_or_default());
@@ -380,6 +382,7 @@ impl QueuePair {
             is_marked: false,
             ack_request: true,
             coalesced: 0,
+            is_routine: false,
             telemetry: None,
             ext: None,
         }

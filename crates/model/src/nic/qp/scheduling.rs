@@ -23,7 +23,7 @@ impl QueuePair {
         } else if self.has_options {
             out_of_line(|| self.take_turn_with::<true>(tx_ports, counters, pacing_timers, cx));
         } else {
-            self.take_turn_with::<false>(tx_ports, counters, pacing_timers, cx);
+            out_of_line(|| self.take_turn_with::<false>(tx_ports, counters, pacing_timers, cx));
         }
     }
 
