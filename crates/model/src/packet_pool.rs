@@ -7,7 +7,10 @@ use crate::packet::Packet;
 
 /// CNPs and grants are allocated by one host and freed by another, so without a limit they would
 /// accumulate here.
-const MAX_FREE_PACKETS: usize = 4096;
+const MAX_FREE_PACKETS: usize = 16_384;
+/// While hosts send more than they receive, the list shrinks into packets that have left the cache. So
+/// the packet this far from the top is prefetched.
+const PREFETCH_DEPTH: usize = 4;
 
 #[derive(Debug, Default)]
 #[expect(clippy::vec_box, reason = "the boxes are what is being kept")]
@@ -33,6 +36,9 @@ impl PacketPool {
         let Some(mut spare) = self.0.pop_if(fits) else {
             return self.allocate_anew(Box::new(packet), carries_telemetry);
         };
+        if let Some(coming) = self.0.get(self.0.len().wrapping_sub(PREFETCH_DEPTH)) {
+            crate::prefetch(&**coming);
+        }
         let mut telemetry = spare.telemetry.take();
         if let Some(telemetry) = &mut telemetry {
             telemetry.clear();

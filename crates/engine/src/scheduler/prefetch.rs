@@ -11,7 +11,7 @@ use super::Scheduler;
 const FEW_NODES: usize = 200;
 
 /// At most this many arrivals of a node are prefetched. A NIC rarely has more in one window.
-const USUAL_ARRIVALS: usize = 12;
+const USUAL_ARRIVALS: usize = 20;
 
 impl Scheduler<'_> {
     /// Prefetches for the `coming` hosts, which are in the order in which they will run.
@@ -53,6 +53,9 @@ impl Scheduler<'_> {
     pub(super) fn prefetch_switches(&self, coming: &[usize]) {
         if self.slots.len() > FEW_NODES {
             self.slots[coming[0]].node.prefetch_for(self.inboxes[coming[0]].len());
+            if let Some(&next) = coming.get(1) {
+                self.slots[next].node.prefetch_for(0);
+            }
             prefetch(self.first_arrivals(coming.get(2)));
             self.first_arrivals(coming.get(1)).iter().for_each(Arrival::prefetch);
         }

@@ -57,15 +57,11 @@ impl Sorter {
     }
 
     /// Moves the `count` arrivals that are due before `end` into the first slots. They keep the
-    /// order that they have in `waiting`, which is usually already sorted.
+    /// order that they have in `waiting`, which is usually already sorted, and so do the others.
     #[inline(always)]
     fn pick(&mut self, waiting: &mut Vec<Arrival>, end: Time, count: usize) -> usize {
-        let mut index = waiting.len();
-        for slot in self.slots[..count].iter_mut().rev() {
-            let due = waiting[..index].iter().rposition(|arrival| arrival.at < end);
-            index = due.expect("the due arrivals were counted");
-            fill(slot, waiting.swap_remove(index));
-        }
+        let due = waiting.extract_if(.., |arrival| arrival.at < end);
+        self.slots[..count].iter_mut().zip(due).for_each(|(slot, arrival)| fill(slot, arrival));
         count
     }
 

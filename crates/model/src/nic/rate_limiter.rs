@@ -41,6 +41,10 @@ pub(super) struct RateLimiter {
 }
 
 impl RateLimiter {
+    /// The size of the fields that sending a packet usually needs.
+    #[cfg(test)]
+    pub const PER_PACKET_BYTES: usize = std::mem::offset_of!(Self, tracer);
+
     pub fn new(line_rate: Rate, base_rtt: Duration, priority: Priority, fabric: &Fabric) -> Self {
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let is_trimmed = fabric.settings.trims(priority);

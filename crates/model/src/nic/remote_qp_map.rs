@@ -14,6 +14,9 @@ pub(crate) type RemoteQp = (NodeId, QpId);
 const FREE: u64 = u64::MAX;
 /// 2⁶⁴ divided by the golden ratio. Multiplying by it spreads consecutive keys evenly.
 const FIBONACCI: u64 = 0x9E37_79B9_7F4A_7C15;
+/// A table with fewer slots than this grows until no keys collide. Most hosts have few QPs, and a
+/// collision would cost each packet of its QP a cache miss and a mispredicted branch.
+const MIN_SLOTS_FOR_COLLISIONS: usize = 64;
 
 #[derive(Debug, Clone, Default)]
 pub(super) struct RemoteQpMap<V> {
@@ -92,21 +95,33 @@ impl<V: Default> RemoteQpMap<V> {
     fn insert(&mut self, key: u64) -> usize {
         self.len += 1;
         if self.len * 2 > self.slots.len() {
-            let free = |_| Slot { key: FREE, value: V::default() };
-            let larger = (0..(self.len * 2).next_power_of_two()).map(free).collect();
-            for slot in std::mem::replace(&mut self.slots, larger) {
-                if slot.key != FREE {
-                    self.place(slot);
-                }
-            }
+            self.grow();
         }
-        self.place(Slot { key, value: V::default() })
+        self.place(Slot { key, value: V::default() });
+        while self.slots.len() < MIN_SLOTS_FOR_COLLISIONS && self.has_collision() {
+            self.grow();
+        }
+        self.find(key).expect("the key has been placed")
     }
 
-    fn place(&mut self, slot: Slot<V>) -> usize {
+    fn has_collision(&self) -> bool {
+        let mut slots = self.slots.iter().enumerate();
+        slots.any(|(index, slot)| slot.key != FREE && self.home_of(slot.key) != index)
+    }
+
+    fn grow(&mut self) {
+        let free = |_| Slot { key: FREE, value: V::default() };
+        let larger = (0..self.slots.len().max(1) * 2).map(free).collect();
+        for slot in std::mem::replace(&mut self.slots, larger) {
+            if slot.key != FREE {
+                self.place(slot);
+            }
+        }
+    }
+
+    fn place(&mut self, slot: Slot<V>) {
         let (Ok(index) | Err(index)) = self.find(slot.key);
         self.slots[index] = slot;
-        index
     }
 }
 

@@ -92,6 +92,10 @@ impl Wqe {
 }
 
 impl SendQueue {
+    /// The size of the fields that a packet in the middle of a message does not need.
+    #[cfg(test)]
+    pub const PER_MESSAGE_BYTES: usize = std::mem::offset_of!(Self, snd_una);
+
     pub fn post(
         &mut self,
         ready: ReadyMessage,
@@ -230,6 +234,14 @@ impl SendQueue {
     /// acknowledged.
     pub fn resend_segment(&self, offset: Bytes, fabric: &Fabric) -> Segment {
         self.segment_at(offset, self.locate(offset).0.end_offset, fabric)
+    }
+
+    /// Returns the trailer of the message that ends at `end_offset`.
+    pub fn trailer_at(&self, end_offset: Bytes) -> MessageTrailer {
+        // It is the message just before the cursor, unless its last packet is resent selectively.
+        let latest = self.wqes.get(self.cursor.wrapping_sub(1));
+        let wqe = latest.filter(|wqe| wqe.end_offset == end_offset);
+        wqe.unwrap_or_else(|| self.locate(end_offset - Bytes(1)).0).trailer()
     }
 
     /// Returns the offset at which the oldest unfinished message begins.

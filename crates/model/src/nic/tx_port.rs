@@ -74,7 +74,11 @@ impl TxPort {
                 prefetch_start(queue.qps.as_slices().0);
                 prefetch_start(queue.replies.as_slices().0);
             }
-            _ => _ = queue.replies.front().map(|reply| prefetch(&**reply)),
+            _ => {
+                if let Some(reply) = queue.replies.front() {
+                    prefetch(&**reply);
+                }
+            }
         }
     }
 

@@ -79,6 +79,8 @@ pub(crate) struct Switch {
     has_used_credits: bool,
     /// Whether packets collect telemetry, so that `ecn_and_int` is worth prefetching.
     has_telemetry: bool,
+    /// Whether queues have a limit, so that the times of bursts are worth prefetching.
+    has_queue_limit: bool,
     transmissions: u64,
     /// The priority of the last packet that was queued. The next is likely to have the same one, so
     /// its tables are the ones to prefetch.
@@ -116,6 +118,7 @@ impl Switch {
             trimmer: Trimmer::new(fabric, id).map(Box::new),
             has_used_credits: false,
             has_telemetry: fabric.needs.telemetry,
+            has_queue_limit: fabric.settings.switch.queue_limit.is_some(),
             transmissions: 0,
             recent_priority: Priority::ROCE,
         }
@@ -132,12 +135,15 @@ impl Switch {
         if arrivals * 4 < self.ports.len() {
             return;
         }
+        self.router.prefetch_for(arrivals);
         self.queues.prefetch(self.recent_priority);
         crate::prefetch(&self.ports[..]);
         if self.has_telemetry {
             crate::prefetch(&self.ecn_and_int[..]);
         }
-        self.router.prefetch_for(arrivals);
+        if self.has_queue_limit {
+            self.queue_monitor.prefetch_bursts();
+        }
         self.wakes.iter().for_each(|port| self.queues.prefetch_head((port, self.recent_priority)));
         if arrivals > self.ports.len() {
             self.buffer.prefetch(self.recent_priority);

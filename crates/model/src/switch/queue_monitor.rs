@@ -46,6 +46,10 @@ impl QueueMonitor {
         self.peaks.prefetch(priority);
     }
 
+    pub fn prefetch_bursts(&self) {
+        crate::prefetch(&self.busy_since[..]);
+    }
+
     pub fn next_sample(&self) -> Time {
         self.next_sample
     }

@@ -331,7 +331,8 @@ impl QueuePair {
             Packet { ack_request, is_routine, ..self.data_packet(segment.offset, frame, cx) };
         let mut packet = cx.out.packet_pool.allocate(packet, cx.fabric.needs.telemetry);
         if segment.is_last || demand.is_some() || self.send_queue.skip_to() > Bytes::ZERO {
-            self.add_extension(&mut packet, segment.is_last, demand.unwrap_or_default());
+            let message_end = segment.is_last.then(|| segment.offset + segment.span);
+            self.add_extension(&mut packet, message_end, demand.unwrap_or_default());
         }
         if OPTIONS {
             if let Some(sprayer) = &mut self.sprayer {
@@ -355,11 +356,11 @@ impl QueuePair {
         }
     }
 
-    /// Gives a data packet its extension, with a trailer if it `is_last` in its message.
+    /// Gives a data packet its extension, with a trailer if it reaches a `message_end`.
     #[cold]
-    fn add_extension(&self, packet: &mut Packet, is_last: bool, demand: CreditDemand) {
+    fn add_extension(&self, packet: &mut Packet, message_end: Option<Bytes>, demand: CreditDemand) {
         let ext = packet.ext.insert(Box::default());
-        ext.trailer = is_last.then(|| self.send_queue.locate(packet.offset).0.trailer());
+        ext.trailer = message_end.map(|end| self.send_queue.trailer_at(end));
         ext.skip_to = self.send_queue.skip_to();
         ext.demand = demand;
     }
@@ -631,4 +632,19 @@ impl QueuePair {
 fn record_ending(attrs: QpAttrs, wqe: &Wqe, ending: Ending, cx: &mut Context<'_>) {
     let posting = Posting { start: wqe.posted_at, qp: attrs.id, sequence: wqe.sequence };
     cx.record(Event::Ended { message: wqe.message, posting: Some(posting), ending });
+}
+
+#[cfg(test)]
+mod tests {
+    use std::mem::offset_of;
+
+    use super::*;
+    use crate::prefetch::CACHE_LINE;
+
+    #[test]
+    fn what_sending_needs_is_in_the_lines_that_are_prefetched() {
+        let start = offset_of!(QueuePair, send_queue) + SendQueue::PER_MESSAGE_BYTES;
+        let end = offset_of!(QueuePair, rate_limiter) + RateLimiter::PER_PACKET_BYTES;
+        assert_eq!(start / CACHE_LINE..end.div_ceil(CACHE_LINE), QueuePair::SENDING_LINES);
+    }
 }
