@@ -46,7 +46,7 @@ impl Backend {
             Self::Local(scheduler) => {
                 Box::new(LocalRunner::open(&dir.join(SweepFolder::RUNS), scheduler, retention)?)
             }
-            Self::Cluster(cluster) => cluster.into_runner(),
+            Self::Cluster(cluster) => cluster.into_runner(retention),
         })
     }
 

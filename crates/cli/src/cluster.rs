@@ -6,7 +6,7 @@ use std::path::Path;
 use fabric_cluster::api::{Follow, JobOptions, MAX_FOLLOWERS, Sweep};
 use fabric_cluster::{Hash, Kind, Remote};
 use fabric_records::Run;
-use fabric_study::{Batch, BatchControl, JobFactory, Key, Outcome, PlannedRun, Runner};
+use fabric_study::{Batch, BatchControl, JobFactory, Key, Outcome, PlannedRun, Retention, Runner};
 
 use crate::{Error, MissingRun, Options, Processes, Result};
 
@@ -24,11 +24,17 @@ impl Cluster {
         let followers = cluster_followers(options.processes)?;
         let mut cluster = Self::open(file)?;
         let checkpoint_every = options.checkpoint_interval();
-        cluster.0.client.job_options = JobOptions { followers, checkpoint_every };
+        let client = &mut cluster.0.client;
+        client.job_options = JobOptions { followers, checkpoint_every, is_metrics_only: false };
+        client.is_interactive = true;
+        client.cores = options.cores();
         Ok(cluster)
     }
 
-    pub fn into_runner(self) -> Box<dyn Runner> {
+    /// The runner for a sweep or a search, which pre-empts nothing.
+    pub fn into_runner(mut self, retention: Retention) -> Box<dyn Runner> {
+        self.0.client.job_options.is_metrics_only = retention == Retention::Metrics;
+        self.0.client.is_interactive = false;
         self.0
     }
 

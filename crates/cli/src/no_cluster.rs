@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use fabric_records::Run;
-use fabric_study::{BatchControl, Error, Key, PlannedRun, Runner};
+use fabric_study::{BatchControl, Error, Key, PlannedRun, Retention, Runner};
 
 use crate::{MissingRun, Options, Result};
 
@@ -22,7 +22,7 @@ impl Cluster {
         Ok(Self::open(file)?)
     }
 
-    pub fn into_runner(self) -> Box<dyn Runner> {
+    pub fn into_runner(self, _: Retention) -> Box<dyn Runner> {
         match self {}
     }
 

@@ -6,11 +6,22 @@ use std::io::{self, BufReader, BufWriter, Write};
 use std::path::{Path, PathBuf};
 
 use fabric_records::{Run, open_plain};
+use fabric_study::{Job, MEASURING};
 
 use crate::Hash;
+use crate::api::SharedScenario;
 use crate::error::{At, Kind, Result};
 
 const SUMMARY: &str = "summary.json";
+pub(crate) const SCENARIO: &str = "scenario.toml";
+/// Takes the place of a scenario that is mostly in another stored file.
+const SHARED_SCENARIO: &str = "scenario.shared.json";
+
+/// The name of the input that has a job measure this bundle again, in place of simulating. It gives
+/// such a job a key of its own for each version of the measuring.
+pub(crate) fn to_measure_again() -> String {
+    format!("measured-again-by-{MEASURING}")
+}
 
 /// Whether a name that came from elsewhere stays inside the folder that it is joined to.
 pub(crate) fn is_plain_name(name: &str) -> bool {
@@ -35,7 +46,12 @@ pub(crate) fn left_out(dir: &Path) -> io::Result<BTreeSet<PathBuf>> {
 
 /// Packs a run's files, but for those that are `stored_apart`. Equal runs give equal bundles,
 /// whether they have been saved before or not. It fails if a file was damaged by the time it was packed.
-pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) -> Result<Hash> {
+pub(crate) fn pack(
+    run: &Run,
+    stored_apart: impl Fn(&str) -> bool,
+    shared: Option<&SharedScenario>,
+    to: &Path,
+) -> Result<Hash> {
     let pack = || -> io::Result<Hash> {
         let mut tar = tar::Builder::new(BufWriter::new(File::create(to)?));
         let mut add = |name: &str, size, contents: &mut dyn io::Read| {
@@ -54,7 +70,10 @@ pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) ->
         entries.sort_by_key(fs::DirEntry::file_name);
         for entry in entries {
             let name = entry.file_name().to_string_lossy().into_owned();
-            if can_hold(&entry)? && name != SUMMARY && !stored_apart(&name) {
+            if let Some(shared) = shared.filter(|_| name == SCENARIO) {
+                let json = serde_json::to_vec(shared)?;
+                add(SHARED_SCENARIO, json.len() as u64, &mut &json[..])?;
+            } else if can_hold(&entry)? && name != SUMMARY && !stored_apart(&name) {
                 let mut file = open_plain(&entry.path())?;
                 add(&name, file.metadata()?.len(), &mut file)?;
             }
@@ -69,7 +88,32 @@ pub(crate) fn pack(run: &Run, stored_apart: impl Fn(&str) -> bool, to: &Path) ->
 
 /// Unpacks plain files only, whatever the bundle holds.
 pub(crate) fn unpack(bundle: &Path, dir: &Path) -> Result<()> {
-    let mut tar = tar::Archive::new(BufReader::new(File::open(bundle).at(bundle)?));
+    unpack_from(BufReader::new(File::open(bundle).at(bundle)?), bundle, dir)
+}
+
+/// Makes a `job`'s run folder at `dir` from its `bundle`. It returns `None` if that has no tables.
+pub(crate) fn open(bundle: &[u8], job: &Job, dir: &Path) -> Option<Run> {
+    fs::create_dir(dir).ok()?;
+    unpack_from(bundle, dir, dir).and_then(|()| take_shared_scenario(dir)).ok()?;
+    let inputs = job.files.iter().map(|(name, file)| (name.as_str(), file.contents()));
+    for (name, contents) in inputs.chain([(SCENARIO, job.scenario.as_bytes())]) {
+        fs::write(dir.join(name), contents).ok()?;
+    }
+    Run::open(dir).ok().filter(|run| run.verify().is_ok())
+}
+
+/// Removes from an unpacked bundle what stands for its scenario, if anything does.
+pub(crate) fn take_shared_scenario(dir: &Path) -> Result<Option<SharedScenario>> {
+    let path = dir.join(SHARED_SCENARIO);
+    if dir.join(SCENARIO).exists() || !path.exists() {
+        return Ok(None);
+    }
+    let shared = serde_json::from_slice(&fs::read(&path).at(&path)?).at(&path)?;
+    fs::remove_file(&path).at(&path).map(|()| Some(shared))
+}
+
+fn unpack_from(contents: impl io::Read, bundle: &Path, dir: &Path) -> Result<()> {
+    let mut tar = tar::Archive::new(contents);
     for entry in tar.entries().at(bundle)? {
         let mut entry = entry.at(bundle)?;
         let name = String::from_utf8_lossy(&entry.path_bytes()).into_owned();

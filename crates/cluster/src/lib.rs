@@ -16,7 +16,7 @@
 //! | `store`, `bundle` | a server's files and records, and a run folder packed as one |
 //! | `earlier` | the readers of earlier versions' stores and ledgers |
 //! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
-//! | `gang` | the workers that share one split run |
+//! | `gang` | the workers that share one split run, or the windows of a sampled one |
 
 pub mod api;
 mod batcher;

@@ -64,13 +64,14 @@ impl Cluster {
         let entry = |record: &RunRecord| {
             let attempts = workers.iter().flat_map(|worker| &worker.progress);
             let own = attempts.filter(|(attempt, _)| attempt.run == record.key);
+            let askers = std::iter::once(&record.owner).chain(&record.also_asked_by);
             RunEntry {
                 id: record.key.to_string(),
                 name: record.name.clone(),
-                varied: record.varied.clone(),
+                varied: format!("{} {}", record.settings, record.varied).trim().to_owned(),
                 scheme: record.scheme.clone(),
                 seed: record.seed,
-                origin: record.owner.clone(),
+                origin: Vec::from_iter(askers.map(String::as_str)).join(", "),
                 when: record.submitted,
                 state: record.state,
                 reason: record.reason.clone(),
@@ -94,6 +95,12 @@ impl Cluster {
         let scratch = tempfile::tempdir().map_err(Error::unavailable)?;
         let place = |(number, run)| (run, scratch.path().join(format!("{number}")));
         report(wait(self.client.fetch_all(&Vec::from_iter(runs.enumerate().map(place))))?)
+    }
+
+    /// Whether any of these results would have to be simulated again, which a server never does.
+    fn lack_tables(&self, runs: &[Hash]) -> Result<bool> {
+        let records = wait(self.client.read(runs))?;
+        Ok(records.iter().flatten().any(|it| it.result.is_some() && !has_tables(it)))
     }
 
     fn known(&self) -> MutexGuard<'_, Known> {
@@ -178,7 +185,7 @@ impl Source for Cluster {
         }
         Ok(RunDetails {
             entry: self.entries(std::slice::from_ref(&record))?.remove(0),
-            has_report: record.result.is_some(),
+            has_report: has_tables(&record),
             result: record.result.map(|it| it.measured),
             attempts: record.attempts,
             warning,
@@ -187,6 +194,13 @@ impl Source for Cluster {
 
     fn runs_report(&self, ids: &[String]) -> Result<String> {
         let runs = ids.iter().map(|id| parse(id, "run")).collect::<Result<Vec<_>>>()?;
+        if self.lack_tables(&runs)? {
+            return Err(Error::Refused(
+                "A report needs tables, and some of these runs were stored without them. \
+                 `fabric-bench runs fetch` makes them again."
+                    .into(),
+            ));
+        }
         self.with_runs(runs.into_iter(), report_on)
     }
 
@@ -263,7 +277,11 @@ impl Source for Cluster {
         let (outline, outcomes) = self.outcomes(id)?;
         let done = outline.jobs.iter().zip(&outcomes).filter(|it| it.1.measured().is_some());
         let done = Vec::from_iter(done.map(|(job, _)| job.key.into()));
-        if outline.varied.is_empty() && !done.is_empty() && outcomes.len() <= MAX_RUNS_IN_A_REPORT {
+        if outline.varied.is_empty()
+            && !done.is_empty()
+            && outcomes.len() <= MAX_RUNS_IN_A_REPORT
+            && !self.lack_tables(&done)?
+        {
             return self.with_runs(done.into_iter(), |runs| {
                 let mut comparison = Comparison::of(&runs).map_err(Error::unavailable)?;
                 comparison.verdict.scope.expect(planned(&outline));
@@ -272,6 +290,10 @@ impl Source for Cluster {
         }
         Ok(Table { manifest: &outline, outcomes: &outcomes }.page().html())
     }
+}
+
+fn has_tables(record: &RunRecord) -> bool {
+    record.result.as_ref().is_some_and(|result| !result.is_metrics_only)
 }
 
 fn parse(id: &str, what: &'static str) -> Result<Hash> {

@@ -62,7 +62,7 @@ impl Submission {
 
     /// Cancels the batch on its cluster.
     pub fn cancel(&self) -> Result<(), Error> {
-        self.cluster()?.into_runner().cancel(self.batch)
+        self.cluster()?.into_runner(fabric_study::Retention::Records).cancel(self.batch)
     }
 
     /// Cancels the batch, unless its cluster has finished it, and so should go on listing it as ended.

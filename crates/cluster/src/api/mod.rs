@@ -18,7 +18,7 @@ pub use workers::*;
 
 /// The version of the requests, answers and records. Raise it when one side would misread the other.
 /// Commit 578639dc and earlier ones give none.
-pub const PROTOCOL: u32 = 3;
+pub const PROTOCOL: u32 = 4;
 
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -28,6 +28,8 @@ pub const MAX_FILE_BYTES: u64 = 32 << 30;
 pub(crate) const MAX_INLINE_BYTES: u64 = 256 << 10;
 /// The largest summary, or text of a scenario in a request. See [`JobSpec::shared`] for longer ones.
 pub const MAX_TEXT_BYTES: usize = 512 << 10;
+/// The longest [`Sweep::settings`].
+pub const MAX_SETTINGS_BYTES: usize = 1000;
 /// The most runs that one request may name.
 pub const MAX_RUNS: usize = 500;
 /// The most files that one scenario may name.
@@ -121,6 +123,7 @@ calls! {
     "workers/interrupt" Interrupt => (), SHORT_DEADLINE;
     "workers/leave" Leave => (), SHORT_DEADLINE;
     "musters/invite" Invite => usize, Duration::from_millis(2500);
+    "musters/offer" OfferWindows => (), Duration::from_millis(2500);
     "musters/close" CloseRendezvous => (), Duration::from_secs(1);
     "checkpoints/put" PutBlob => (), Duration::from_secs(120);
     "checkpoints/get" GetBlob => Blob, Duration::from_secs(120);

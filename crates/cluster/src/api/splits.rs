@@ -21,6 +21,9 @@ pub struct JobOptions {
     pub followers: usize,
     /// The wall time between checkpoints, whatever they cost.
     pub checkpoint_every: Option<Duration>,
+    /// Whether to store only what it takes to make the run's tables again, and its figures.
+    #[serde(default)]
+    pub is_metrics_only: bool,
 }
 
 /// What a worker is to a run.
@@ -33,9 +36,22 @@ pub enum Role {
     /// The worker simulates some of the nodes of a split run that another worker leads.
     #[serde(rename = "Guest")]
     Follower(Invitation),
+    /// The worker simulates some of the windows of a sampled run that another worker leads.
+    Helper(Invitation),
 }
 
-/// How followers reach the worker that leads a split run.
+/// Say how many of a sampled run's windows wait for a core. It replaces the attempt's last offer.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct OfferWindows {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// Where to get them.
+    pub invitation: Invitation,
+    /// How many there are.
+    pub windows: usize,
+}
+
+/// How other workers reach the one that leads a split run or a sampled run.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Invitation {
     /// Where the leader listens.

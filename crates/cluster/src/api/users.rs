@@ -55,6 +55,9 @@ pub struct ServerStatus {
     pub room_bytes: u64,
     /// Whether it is refusing files.
     pub is_full: bool,
+    /// Whether its store has little room left.
+    #[serde(default)]
+    pub is_nearly_full: bool,
     /// Copies that it has made again since it started.
     pub repaired: u64,
     /// Files that it lacked when it last looked, and has not copied since. `None` if it has not
@@ -84,6 +87,12 @@ pub struct Sweep {
     pub outline: Hash,
     /// Whether it was cancelled, and has not been submitted again.
     pub is_cancelled: bool,
+    /// Whether it is a few runs that somebody is waiting for. They then pre-empt other sweeps' runs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_interactive: bool,
+    /// What was given with `--set`, as in `switch.buffer=8MB nic.qps=2`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub settings: String,
 }
 
 /// Make a sweep, or submit it again. Its outline has been uploaded, and its parts submitted. It is
@@ -232,7 +241,9 @@ pub struct ListRuns {
     pub sweep: Option<Hash>,
     /// Only those in this state.
     pub state: Option<State>,
-    /// Only those that have each of these words in their name, varied values, scheme or owner.
+    /// Only those that have each of these words in their name, settings, varied values, scheme or
+    /// owner, or in those of any sweep that has asked for them. A word may also be `seed=N`, or the
+    /// first six or more digits of a run's key.
     pub search: String,
 }
 
@@ -294,6 +305,14 @@ pub struct DeleteRuns {
     /// server finds when it takes up the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub submitted: Option<Vec<Timestamp>>,
+}
+
+/// Whether a run's `text` matches one `word` of a search. `seed=1` does not match `seed=12`.
+pub fn has_word(text: &str, word: &str) -> bool {
+    match word.starts_with("seed=") {
+        true => text.split(' ').any(|it| it == word),
+        false => text.contains(word),
+    }
 }
 
 impl DeleteRuns {

@@ -3,7 +3,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, JobSpec, Role};
-use crate::{AttemptId, Cause, RunResult, WorkerId};
+use crate::{AttemptId, Cause, Hash, RunResult, WorkerId};
 
 /// What a worker says of itself.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -16,6 +16,9 @@ pub struct WorkerStatus {
     pub pid: u32,
     /// How many cores it uses.
     pub threads: usize,
+    /// How much memory its runs may use.
+    #[serde(default)]
+    pub memory_bytes: u64,
     /// The attempts that have come some way, and how far in tenths.
     pub progress: Vec<(AttemptId, u8)>,
     /// Why it takes no runs.
@@ -53,6 +56,21 @@ pub struct Claim {
     pub worker: WorkerId,
     /// Counts its claims.
     pub claim: u64,
+    /// What it can take.
+    #[serde(default)]
+    pub room: Room,
+}
+
+/// What a worker can take. The default is a free core for any run.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Room {
+    /// The runs that it has a part in already.
+    pub held: Vec<Hash>,
+    /// The sweeps whose runs have needed more memory than it has free.
+    pub too_large: Vec<Hash>,
+    /// If it has no free core, the runs that it could suspend for an interactive one.
+    pub suspendable: Vec<Hash>,
 }
 
 /// A run to do.
@@ -66,6 +84,12 @@ pub struct Assignment {
     pub role: Role,
     /// The run's share of the cluster's cores.
     pub threads: usize,
+    /// The sweep whose turn it is.
+    pub sweep: Hash,
+    /// Whether somebody is waiting at a terminal for it.
+    pub is_interactive: bool,
+    /// The runs to suspend for it, as far as it needs their cores.
+    pub suspends: Vec<Hash>,
 }
 
 /// Make an attempt's result the run's. Its bundle has been uploaded.

@@ -5,6 +5,7 @@
 
 mod changes;
 mod record;
+mod search;
 mod subjects;
 #[cfg(test)]
 mod tests;
@@ -19,9 +20,10 @@ use jiff::{SignedDuration, Timestamp};
 pub(crate) use record::{
     Body, Listing, Name, Origin, Part, PlannedRun, Record, Sealed, Submission,
 };
+pub(crate) use search::Search;
 use subjects::Subjects;
 
-use crate::api::RequestId;
+use crate::api::{RequestId, Sweep};
 use crate::{Hash, RunRecord, State, SweepRequest};
 
 #[derive(Default)]
@@ -174,6 +176,7 @@ impl Catalog {
         let planned = &place.part.part()?.runs[place.index];
         let later = SignedDuration::from_micros(place.position as i64);
         Some(RunRecord {
+            settings: sweep.settings.clone(),
             varied: planned.varied.clone(),
             inputs: planned.inputs.clone(),
             submitted: at.checked_add(later).unwrap_or(*at),
@@ -202,7 +205,12 @@ impl Catalog {
     }
 
     pub fn is_in_sweep(&self, run: Hash, sweep: Hash) -> bool {
-        self.places.get(&run).is_some_and(|places| places.iter().any(|it| it.sweep == sweep))
+        self.sweeps_of(run).any(|it| it == sweep)
+    }
+
+    /// The sweeps that name a run, oldest first.
+    pub fn sweeps_of(&self, run: Hash) -> impl Iterator<Item = Hash> {
+        self.places.get(&run).into_iter().flatten().map(|place| place.sweep)
     }
 
     pub fn has_parts(&self, parts: &[Hash]) -> bool {
@@ -351,9 +359,15 @@ impl Catalog {
         let mut wanted_by = Vec::new();
         if !listing.state.has_result() {
             for &Place { sweep, position, .. } in self.unanswered(run) {
-                let asking = &self.sweep(sweep)?.sweep;
-                if !asking.is_cancelled {
-                    wanted_by.push(SweepRequest { sweep, owner: asking.owner.clone(), position });
+                let Sweep { ref owner, is_cancelled, is_interactive, .. } =
+                    self.sweep(sweep)?.sweep;
+                if !is_cancelled {
+                    wanted_by.push(SweepRequest {
+                        sweep,
+                        owner: owner.clone(),
+                        position,
+                        is_interactive,
+                    });
                 }
             }
             let is_unanswered = self.unanswered(run).next().is_some();

@@ -44,7 +44,7 @@ pub(crate) enum Body {
 /// What a server keeps in memory of a run.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Listing {
-    /// The name, the varied values, the scheme and the owner, in lower case, for searches.
+    /// The name, the settings, the scheme, the owner and the seed, in lower case, for searches.
     pub words: String,
     pub submitted: Timestamp,
     /// In a record, `queued` means that the result has no sound copy, and is to be made again.
@@ -188,10 +188,11 @@ pub(super) fn given_up(boot: RequestId) -> RequestId {
 
 impl Listing {
     pub fn of(run: &RunRecord) -> Self {
-        let RunRecord { name, varied, scheme, owner, .. } = run;
+        let RunRecord { name, settings, varied, scheme, seed, owner, .. } = run;
         let endings = run.attempts.iter().filter_map(|attempt| attempt.ending.as_ref());
         Self {
-            words: format!("{name} {varied} {scheme} {owner}").to_lowercase(),
+            words: format!("{name} {settings} {varied} {scheme} {owner} seed={seed}")
+                .to_lowercase(),
             submitted: run.submitted,
             state: run.state,
             files: run.files(),

@@ -1,5 +1,4 @@
 use super::*;
-use crate::api::Sweep;
 use crate::error::Kind;
 
 /// One history of a cluster: its catalog, and every record that it has made.
@@ -21,7 +20,17 @@ fn part(run: &str) -> Sealed {
 
 fn sweep(name: &str, runs: usize) -> Sweep {
     let (id, owner, submitted) = (hash(name), "ann".into(), Timestamp::now());
-    Sweep { id, name: name.into(), owner, submitted, runs, outline: id, is_cancelled: false }
+    Sweep {
+        id,
+        name: name.into(),
+        owner,
+        submitted,
+        runs,
+        outline: id,
+        is_cancelled: false,
+        is_interactive: false,
+        settings: String::new(),
+    }
 }
 
 fn run(name: &str, state: State) -> RunRecord {

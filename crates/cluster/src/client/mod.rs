@@ -29,6 +29,10 @@ pub struct Client {
     retry_timeout: Duration,
     /// How the jobs that it submits are to be run.
     pub job_options: JobOptions,
+    /// Whether somebody is waiting for the batches that it submits, if they are small.
+    pub is_interactive: bool,
+    /// How many of this machine's cores may make the tables that a result was stored without.
+    pub cores: usize,
 }
 
 impl Client {
@@ -41,6 +45,8 @@ impl Client {
             current,
             retry_timeout: RETRY_TIMEOUT,
             job_options: JobOptions::default(),
+            is_interactive: false,
+            cores: fabric_study::usable_cores(None),
         })
     }
 

@@ -1,6 +1,6 @@
 //! A cluster as somewhere to run batches, for callers that are not async.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::path::Path;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -72,7 +72,65 @@ impl Remote {
         let outline = self.wait_unless_stopped(self.client.outline(sweep), watch);
         let outline = outline.ok_or(Kind::Local.because("it was stopped; the sweep goes on"))??;
         let outcomes = self.wait(self.client.follow(sweep.id, &outline, 0, watch))?;
+        let results = outcomes.iter().filter_map(Outcome::measured);
+        if HashSet::<_>::from_iter(results.map(|measured| &measured.measuring)).len() > 1 {
+            return Err(Kind::Unavailable.because(
+                "the cluster was upgraded during the sweep, so its runs were not all measured alike; \
+                 repeat the sweep's command to have them measured again",
+            ));
+        }
         Ok((outline, outcomes))
+    }
+
+    async fn submit_and_follow(
+        &self,
+        submission: &Submission<'_>,
+        watch: &BatchControl<'_>,
+    ) -> Result<Vec<Outcome>> {
+        let Submission { id, outline, .. } = submission;
+        let once = || async {
+            let reused = tokio::select! {
+                reused = self.client.submit(submission, &self.owner) => reused?,
+                () = stopped(watch) => return Ok(vec![Outcome::Pending; outline.jobs.len()]),
+            };
+            self.client.follow(*id, outline, reused, watch).await
+        };
+        // A cluster lacks a sweep that it has confirmed only if most of its disks are lost.
+        for _ in 0..MAX_RESUBMISSIONS {
+            match once().await {
+                Err(error) if error.kind == Kind::NotFound => {
+                    tracing::warn!("the cluster lacks part of the sweep, so it is submitted again");
+                }
+                outcomes => return outcomes,
+            }
+        }
+        once().await
+    }
+
+    /// Replaces the figures that other code has measured. A stored result never changes, so the new
+    /// figures are results of their own.
+    async fn measure_again(
+        &self,
+        submission: &Submission<'_>,
+        outcomes: &mut [Outcome],
+        watch: &BatchControl<'_>,
+    ) -> Result<()> {
+        let keys = submission.outline.jobs.iter().map(|job| Hash::from(job.key));
+        let is_stale = |outcome: &Outcome| outcome.measured().is_some_and(|it| !it.is_current());
+        let (runs, stale): (Vec<_>, Vec<_>) =
+            keys.zip(outcomes).filter(|it| is_stale(it.1)).unzip();
+        if runs.is_empty() {
+            return Ok(());
+        }
+        let records = self.client.read_records(&runs, true).await?.into_iter().flatten();
+        let bundles =
+            BTreeMap::from_iter(records.filter_map(|it| Some((it.key, it.result?.bundle))));
+        let fresh = self.submit_and_follow(&submission.to_measure_again(&bundles)?, watch).await?;
+        let fresh = BTreeMap::from_iter(bundles.into_keys().zip(fresh));
+        for (run, stale) in runs.iter().zip(stale) {
+            *stale = fresh.get(run).cloned().unwrap_or_else(|| outcome(State::Deleted, None));
+        }
+        Ok(())
     }
 }
 
@@ -83,24 +141,9 @@ impl Runner for Remote {
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
         let submission = Submission::of(batch, self.client.job_options);
-        let outline = &submission.outline;
-        let submit_and_follow = || async {
-            let reused = tokio::select! {
-                reused = self.client.submit(&submission, &self.owner) => reused?,
-                () = stopped(watch) => return Ok(vec![Outcome::Pending; outline.jobs.len()]),
-            };
-            self.client.follow(submission.id, outline, reused, watch).await
-        };
-        // A cluster lacks a sweep that it has confirmed only if most of its disks are lost.
-        for _ in 0..MAX_RESUBMISSIONS {
-            match self.wait(submit_and_follow()) {
-                Err(error) if error.kind == Kind::NotFound => {
-                    tracing::warn!("the cluster lacks part of the sweep, so it is submitted again");
-                }
-                outcomes => return Ok(outcomes?),
-            }
-        }
-        Ok(self.wait(submit_and_follow())?)
+        let mut outcomes = self.wait(self.submit_and_follow(&submission, watch))?;
+        self.wait(self.measure_again(&submission, &mut outcomes, watch))?;
+        Ok(outcomes)
     }
 
     fn cancel(&self, batch: Key) -> Result<(), fabric_study::Error> {

@@ -1,15 +1,18 @@
 //! Moving run folders to and from a cluster.
 
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::{fs, io};
 
 use fabric_durable::STAGING_PREFIX;
-use fabric_records::{Run, ensure_plain_folder};
-use fabric_study::{MeasuredRun, Reruns};
+use fabric_engine::RunControl;
+use fabric_records::{Run, Summary, ensure_plain_folder};
+use fabric_study::{BUILD, MeasuredRun, Reruns, remake};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Client;
-use crate::api::{ListRuns, RequestId, RunPage, SaveRun, VerifyRun};
+use crate::api::{ListRuns, RequestId, RunPage, SaveRun, SharedScenario, VerifyRun};
 use crate::bundle::{self, is_plain_name};
 use crate::error::{At, Error, Kind, Result};
 use crate::process::{local, run_blocking};
@@ -17,29 +20,60 @@ use crate::{Hash, RunRecord, RunResult};
 
 const FETCHES_AT_ONCE: usize = 8;
 
+/// Ends a simulation whose fetch has been given up.
+#[derive(Default)]
+struct StopOnDrop(Arc<AtomicBool>);
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.store(true, Relaxed);
+    }
+}
+
 impl Client {
     /// Puts a run's folder at `dir`, which must not exist, durably and whole or not at all. Its summary says on
     /// how many machines the result has just been found intact.
+    ///
+    /// Tables that were not stored are made again on this machine, and checked against the digest.
     pub async fn fetch(&self, run: Hash, dir: &Path) -> Result<Run> {
+        self.fetch_with(run, dir, self.cores).await
+    }
+
+    async fn fetch_with(&self, run: Hash, dir: &Path, threads: usize) -> Result<Run> {
         if dir.symlink_metadata().is_ok() {
             return Err(Kind::Invalid.because(fabric_records::Error::Exists(dir.to_owned())));
         }
         let record = self.call(&VerifyRun { run }).await?;
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
+        let Summary { build, version, .. } = &result.measured.summary;
+        if let Some(build) = build.as_ref().filter(|&it| result.is_metrics_only && it != BUILD) {
+            return Err(Kind::OtherBuild.because(format!(
+                "run {} was stored without its tables, and only build {build} of version {version} \
+                 can make them again; `runs show` gives its figures",
+                run.short()
+            )));
+        }
         let parent = fabric_durable::folder_of(dir);
         fabric_durable::create_dir_all(parent).at(parent)?;
         let staging =
             tempfile::Builder::new().prefix(STAGING_PREFIX).tempdir_in(parent).at(parent)?;
         let (packed, folder) = (staging.path().join("bundle"), staging.path().join("run"));
         fs::create_dir(&folder).at(&folder)?;
-        self.download(result.bundle, &packed).await?;
+        self.download_bundle(result.bundle, &packed, &folder).await?;
         for (name, &file) in record.inputs.iter().filter(|(name, _)| is_plain_name(name)) {
             self.download(file, &folder.join(name)).await?;
         }
         let (summary, dir) = (result.measured.summary, dir.to_owned());
+        let stop = StopOnDrop::default();
+        let should_stop = stop.0.clone();
         run_blocking(move || {
-            bundle::unpack(&packed, &folder)?;
             let mut run = Run::with_summary(&folder, summary)?;
+            if result.is_metrics_only {
+                let control = RunControl { on_progress: &|_| {}, should_stop: &should_stop };
+                let remade = remake(&run, &staging.path().join("remade"), threads, &control);
+                let remade = remade.map_err(|error| Kind::Local.because(error))?;
+                run = Run::with_summary(&remade.dir, run.summary)?;
+            }
             run.write_summary()?;
             sync_files_in(&run.dir)
                 .and_then(|()| fabric_durable::rename(&run.dir, &dir))
@@ -51,9 +85,24 @@ impl Client {
         .await
     }
 
+    /// Unpacks a bundle into `folder`, with its whole scenario. It overwrites the file `scratch`.
+    async fn download_bundle(&self, bundle: Hash, scratch: &Path, folder: &Path) -> Result<()> {
+        self.download(bundle, scratch).await?;
+        let (packed, dir) = (scratch.to_owned(), folder.to_owned());
+        let unpack =
+            move || bundle::unpack(&packed, &dir).and_then(|()| bundle::take_shared_scenario(&dir));
+        let Some(SharedScenario { base, delta }) = run_blocking(unpack).await? else {
+            return Ok(());
+        };
+        self.download(base, scratch).await?;
+        let path = folder.join(bundle::SCENARIO);
+        fs::write(&path, delta.apply(&fs::read(scratch).at(scratch)?)?).at(&path)
+    }
+
     /// Fetches each run to its folder, a few at a time.
     pub async fn fetch_all(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Run>> {
-        let fetches = stream::iter(runs).map(|(run, dir)| self.fetch(*run, dir));
+        let threads = (self.cores / runs.len().clamp(1, FETCHES_AT_ONCE)).max(1);
+        let fetches = stream::iter(runs).map(|(run, dir)| self.fetch_with(*run, dir, threads));
         fetches.buffered(FETCHES_AT_ONCE).try_collect().await
     }
 
@@ -87,14 +136,14 @@ impl Client {
         }
         let packed = tempfile::NamedTempFile::new().map_err(local)?.into_temp_path();
         // Reruns can be done again, and would make the same run look like another result.
-        let bundle = bundle::pack(run, |name| Reruns::are_in(&run.dir.join(name)), &packed)?;
+        let bundle = bundle::pack(run, |name| Reruns::are_in(&run.dir.join(name)), None, &packed)?;
         for path in bundle::left_out(&run.dir).at(&run.dir)? {
             tracing::warn!(
                 "warning: {} is not saved, since a result holds no folders, hidden files or names with a backslash",
                 path.display()
             );
         }
-        let (result, figures) = RunResult::for_ledger(bundle, measured);
+        let (result, figures) = RunResult::new(bundle, measured).for_ledger();
         let mut save = SaveRun { owner: owner.to_owned(), result, request: RequestId::default() };
         let record = loop {
             let (call, packed, figures) = (&save, &packed, figures.as_deref());

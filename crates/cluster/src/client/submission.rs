@@ -2,19 +2,22 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 
-use fabric_study::{BUILD, Batch, BatchManifest};
+use fabric_study::{BUILD, Batch, BatchManifest, JobEntry};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{Client, upload_again};
-use crate::Hash;
 use crate::api::{
-    JobOptions, JobSpec, MAX_REQUEST_BYTES, OpenSweep, RequestId, SharedScenario, Submit, Sweep,
+    JobOptions, JobSpec, MAX_REQUEST_BYTES, MAX_SETTINGS_BYTES, OpenSweep, RequestId,
+    SharedScenario, Submit, Sweep,
 };
 use crate::delta::Base;
 use crate::error::{Kind, Result};
+use crate::{Hash, bundle};
 
 const JOBS_IN_A_REQUEST: usize = 200;
 const REQUESTS_AT_ONCE: usize = 4;
+/// A comparison with more runs than this takes its turns as a sweep does.
+const MAX_INTERACTIVE_RUNS: usize = 64;
 /// A job holds at most this much of its scenario. The rest is in a file that jobs share.
 const MAX_OWN_TEXT_BYTES: usize = 32 << 10;
 /// A scenario is compared with this many of the latest shared texts, before it becomes one itself.
@@ -23,6 +26,7 @@ const BASES_TRIED: usize = 8;
 /// A batch as a cluster takes it.
 pub(super) struct Submission<'a> {
     pub id: Hash,
+    pub settings: &'a str,
     pub outline: BatchManifest,
     /// One for each different key, in order.
     pub jobs: Vec<(Hash, JobSpec)>,
@@ -47,7 +51,32 @@ impl<'a> Submission<'a> {
             files.extend(job.files.values().map(|it| (Hash::from(it.hash()), it.contents())));
             jobs.push((entry.key.into(), spec));
         }
-        Self { id: batch.id().into(), outline, jobs, files }
+        Self { id: batch.id().into(), settings: "", outline, jobs, files }
+    }
+
+    /// A batch that has the workers measure these of its runs again, given the bundle of each. Its
+    /// jobs are in the same order.
+    pub fn to_measure_again(&self, bundles: &BTreeMap<Hash, Hash>) -> Result<Self> {
+        let (specs, mut jobs) =
+            (BTreeMap::from_iter(self.jobs.iter().map(|it| (it.0, &it.1))), Vec::new());
+        for (run, &bundle) in bundles {
+            let mut job = specs[run].clone();
+            job.inputs.insert(bundle::to_measure_again(), bundle);
+            job.job_options = JobOptions { is_metrics_only: true, ..JobOptions::default() };
+            let whole =
+                job.shared.as_ref().map(|it| it.delta.apply(self.files[&it.base])).transpose()?;
+            jobs.push((job.key_with(whole.as_ref().unwrap_or(&job.scenario)), job));
+        }
+        let entries = jobs.iter().map(|(key, JobSpec { label, seed, .. })| JobEntry {
+            key: (*key).into(),
+            label: label.clone(),
+            seed: *seed,
+            values: Vec::new(),
+        });
+        let (name, varied) = ("measuring again".to_owned(), Vec::new());
+        let outline = BatchManifest { name, varied, jobs: entries.collect() };
+        let id = Hash::of(&json(&outline));
+        Ok(Self { id, settings: self.settings, outline, jobs, files: self.files.clone() })
     }
 }
 
@@ -71,7 +100,7 @@ fn json(value: &impl serde::Serialize) -> Vec<u8> {
 impl Client {
     /// Returns how many of the runs had a result already.
     pub(super) async fn submit(&self, submission: &Submission<'_>, owner: &str) -> Result<usize> {
-        let Submission { id, outline, jobs, files } = submission;
+        let Submission { id, settings, outline, jobs, files } = submission;
         let (name, outline) = (outline.name.clone(), &json(outline));
         let sweep = Sweep {
             id: *id,
@@ -81,6 +110,10 @@ impl Client {
             runs: jobs.len(),
             outline: Hash::of(outline),
             is_cancelled: false,
+            is_interactive: self.is_interactive
+                && self.job_options.followers == 0
+                && jobs.len() <= MAX_INTERACTIVE_RUNS,
+            settings: settings[..settings.floor_char_boundary(MAX_SETTINGS_BYTES)].to_owned(),
         };
         let lengths = jobs.iter().map(|(_, job)| job.scenario.len() + json(&job.shared).len());
         let longest = lengths.max().unwrap_or(1);

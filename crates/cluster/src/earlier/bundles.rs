@@ -106,7 +106,7 @@ fn record_of(store: &Store, bundle: Hash, dir: &Path, others: &OtherFiles) -> Re
     if !measured.is_result() || !is_plain_name(&record.scheme) {
         return Err(Kind::Invalid.because("it is not a result"));
     }
-    let (result, figures) = RunResult::for_ledger(bundle, measured);
+    let (result, figures) = RunResult::new(bundle, measured).for_ledger();
     if let Some(figures) = figures {
         let path = store.path(Hash::of(&figures));
         fabric_durable::write(&path, &figures).at(&path)?;

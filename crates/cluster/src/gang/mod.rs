@@ -6,6 +6,7 @@
 //! limited time and starts with whoever has arrived. The rendezvous therefore cannot deadlock.
 
 mod endpoint;
+pub(crate) mod windows;
 
 use std::collections::BTreeMap;
 use std::io;

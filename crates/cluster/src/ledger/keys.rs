@@ -14,6 +14,12 @@ pub const RENEWED: &str = "live/renewed";
 pub const SERVERS: &str = "live/server/";
 /// The `Rendezvous` of the split run that is gathering workers, if one is.
 pub const RENDEZVOUS: &str = "live/muster";
+/// An `OfferWindows` for each sampled run that has windows waiting.
+pub const OFFERS: &str = "live/offer/";
+
+pub fn offer(run: Hash) -> String {
+    format!("{OFFERS}{run}")
+}
 
 pub fn run(run: Hash) -> String {
     format!("{RUNS}{run}")

@@ -7,7 +7,7 @@ mod rendezvous;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::api::{RequestId, WorkerStatus};
+use crate::api::{OfferWindows, RequestId, WorkerStatus};
 use crate::batcher::{Batcher, Load};
 use crate::catalog::Sealed;
 use crate::error::{Error, Kind, Result};
@@ -88,8 +88,15 @@ impl Ledger {
 
     /// Does nothing if the slot has changed.
     pub async fn clear(&self, slot: &Slot) -> Result<()> {
-        let ops = [keys::run(slot.key), keys::ending(slot.key)].map(Op::delete);
+        let ops = [keys::run, keys::ending, keys::offer].map(|key| Op::delete(key(slot.key)));
         self.etcd.transact_in_batch(vec![slot.guard()], ops.into()).await.map(drop)
+    }
+
+    /// Does nothing if the run has left the ledger.
+    pub async fn put_offer(&self, offer: &OfferWindows) -> Result<()> {
+        let (run, key) = (offer.attempt.run, keys::offer(offer.attempt.run));
+        let op = if offer.windows == 0 { Op::delete(key) } else { Op::put(key, offer) };
+        self.etcd.transact_in_batch(vec![Guard::Present(keys::run(run))], vec![op]).await.map(drop)
     }
 
     pub async fn ending(&self, run: Hash) -> Result<Option<Sealed>> {

@@ -15,7 +15,7 @@ const MAX_CRASHES: usize = 3;
 /// Or after this many crashes and lost workers. Most workers are lost through no fault of the run.
 /// A worker with a fault of its own counts as lost once, however often it takes the run.
 const MAX_CRASHES_AND_LOSSES: usize = 6;
-/// A run that is too large for the disks of a few workers must not be tried for ever.
+/// A run that is too large for the disks or the memory of a few workers must not be tried for ever.
 const MAX_WORKER_FAULTS: usize = 50;
 /// A result with more than this keeps its figures in the store. It leaves room for the bundle's name.
 const MAX_FIGURES_BYTES: usize = crate::api::MAX_TEXT_BYTES - 1024;
@@ -26,6 +26,9 @@ pub struct RunRecord {
     pub key: Hash,
     /// The name of the scenario or sweep that first asked for it.
     pub name: String,
+    /// What that sweep was given with `--set`.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub settings: String,
     /// What that sweep varied, as in `switch.buffer=8MB nic.qps=2`.
     #[serde(default)]
     pub varied: String,
@@ -35,7 +38,10 @@ pub struct RunRecord {
     pub seed: u64,
     /// Who first asked for it.
     pub owner: String,
-    /// When.
+    /// The owners of the other sweeps that have it. A server adds them when it answers.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub also_asked_by: BTreeSet<String>,
+    /// When it was first asked for.
     pub submitted: Timestamp,
     /// How far it has come.
     pub state: State,
@@ -83,6 +89,9 @@ pub struct SweepRequest {
     pub owner: String,
     /// The run's position in it.
     pub position: usize,
+    /// See [`crate::api::Sweep::is_interactive`].
+    #[serde(default)]
+    pub is_interactive: bool,
 }
 
 /// A committed result.
@@ -90,6 +99,9 @@ pub struct SweepRequest {
 pub struct RunResult {
     /// The run folder without its inputs, as a tar file in the store.
     pub bundle: Hash,
+    /// Whether the bundle lacks the tables, which a fetch then makes again.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_metrics_only: bool,
     /// A file in the store with the whole of `measured` as JSON, if that is too long for a record.
     /// The record then has it without its figures, and a server adds them when it answers.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -156,6 +168,10 @@ pub enum Cause {
     /// Its worker's own disk or system failed it. The run may also be too large for that disk.
     #[serde(rename = "unfit")]
     WorkerFault,
+    /// Its worker ran out of memory, and had other runs too.
+    Crowded,
+    /// It needs more memory than its worker has.
+    OutOfMemory,
     /// It was stopped for a reason that says nothing against the run.
     Released,
 }
@@ -183,10 +199,12 @@ impl RunRecord {
         Self {
             key,
             name: name.to_owned(),
+            settings: String::new(),
             varied: String::new(),
             scheme: scheme.to_owned(),
             seed,
             owner: owner.to_owned(),
+            also_asked_by: BTreeSet::new(),
             submitted: Timestamp::now(),
             state: State::Queued,
             reason: None,
@@ -198,9 +216,10 @@ impl RunRecord {
         }
     }
 
-    /// Its name, and what sets it apart from the rest of its sweep.
+    /// Its name, its settings, and what sets it apart from the rest of its sweep.
     pub fn title(&self) -> String {
-        format!("{} {}", self.name, self.varied).trim().to_owned()
+        let parts = [&self.name, &self.settings, &self.varied].map(String::as_str);
+        Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty())).join(" ")
     }
 
     /// The stored files that it needs.
@@ -220,8 +239,13 @@ impl RunRecord {
 
     /// The workers of the crashes that count against it.
     pub(crate) fn crashed_on(&self) -> Vec<WorkerId> {
+        self.workers_of(Cause::Crashed)
+    }
+
+    /// The workers of the attempts that count against it, and that this `cause` has ended.
+    pub(crate) fn workers_of(&self, cause: Cause) -> Vec<WorkerId> {
         let counted = self.attempts[self.attempts_forgiven..].iter();
-        counted.filter(|it| it.cause() == Some(Cause::Crashed)).map(|it| it.id.worker).collect()
+        counted.filter(|it| it.cause() == Some(cause)).map(|it| it.id.worker).collect()
     }
 
     /// Queues a run that has no result. One that failed or was cancelled starts afresh.
@@ -265,13 +289,21 @@ impl RunRecord {
         }
     }
 
+    /// Fails a run that is queued, because no worker could do it.
+    pub(crate) fn give_up(&mut self, reason: String) {
+        if self.state == State::Queued {
+            self.settle(State::Failed, Some(reason), "");
+        }
+    }
+
     /// Returns the number of failed attempts that count against the run, if a limit has been
     /// reached.
     fn failures_if_over_limit(&self) -> Option<usize> {
         let counted = &self.attempts[self.attempts_forgiven..];
         let count = |cause| counted.iter().filter(|it| it.cause() == Some(cause)).count();
-        let [crashes, losses, worker_faults] =
-            [Cause::Crashed, Cause::Lost, Cause::WorkerFault].map(count);
+        let [crashes, losses] = [Cause::Crashed, Cause::Lost].map(count);
+        let worker_faults: usize =
+            [Cause::WorkerFault, Cause::Crowded, Cause::OutOfMemory].map(count).iter().sum();
         let faulted_attempts = counted.iter().filter(|it| it.cause() == Some(Cause::WorkerFault));
         let faulty_workers = BTreeSet::from_iter(faulted_attempts.map(|it| it.id.worker)).len();
         let is_over_limit = crashes >= MAX_CRASHES
@@ -321,16 +353,22 @@ impl RunRecord {
 }
 
 impl RunResult {
+    /// A result whose `bundle` has its tables.
+    pub fn new(bundle: Hash, measured: MeasuredRun) -> Self {
+        Self { bundle, is_metrics_only: false, figures: None, measured }
+    }
+
     /// Makes a result that fits in a record. If its figures do not, it also returns the contents
     /// of the file that [`Self::figures`] names, which must be uploaded with the bundle.
-    pub(crate) fn for_ledger(bundle: Hash, mut measured: MeasuredRun) -> (Self, Option<Vec<u8>>) {
+    pub(crate) fn for_ledger(mut self) -> (Self, Option<Vec<u8>>) {
+        let measured = &mut self.measured;
         let json = serde_json::to_vec(&measured).expect("it is plain data");
         let apart = (json.len() > MAX_FIGURES_BYTES).then_some(json);
         if apart.is_some() {
             (measured.metrics, measured.sources, measured.diagnoses) = Default::default();
             (measured.requirements, measured.summary.loads) = Default::default();
         }
-        (Self { bundle, figures: apart.as_deref().map(Hash::of), measured }, apart)
+        (Self { figures: apart.as_deref().map(Hash::of), ..self }, apart)
     }
 
     /// The stored files that hold it.

@@ -34,7 +34,7 @@ fn result(bundle: &str) -> RunResult {
         lossless_queues_at_limit: 0,
         measuring: None,
     };
-    RunResult { bundle: Hash::of(bundle.as_bytes()), figures: None, measured }
+    RunResult::new(Hash::of(bundle.as_bytes()), measured)
 }
 
 #[test]

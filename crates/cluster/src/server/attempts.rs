@@ -97,6 +97,18 @@ impl Server {
         .await
     }
 
+    /// Does as [`Self::end_attempt`], and fails the run unless another attempt is under way.
+    pub(super) async fn end_run(&self, id: AttemptId, cause: Cause, why: &str) -> Result<()> {
+        self.change(id.run, &[], |run| {
+            if let Some(run) = run.as_mut().filter(|run| run.open_attempts().contains(&id)) {
+                run.interrupt(id, cause, why);
+                run.give_up(why.to_owned());
+            }
+            Ok(())
+        })
+        .await
+    }
+
     pub(super) async fn commit_result(
         &self,
         id: AttemptId,

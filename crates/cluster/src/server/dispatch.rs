@@ -1,31 +1,20 @@
-//! Handing runs to workers, and taking them back.
+//! Workers' leases and reports, and taking their runs back.
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures_util::future::join_all;
 use futures_util::{StreamExt, stream};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::sleep;
 
 use super::Server;
 use super::limits::{check_limit, check_name, check_result};
 use super::mirror::Mirror;
-use crate::api::{
-    Assignment, Blob, Claim, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, Role,
-    WorkerStatus,
-};
+use crate::api::{Blob, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, WorkerStatus};
 use crate::error::{Kind, Result};
-use crate::{AttemptId, Cause, Hash, WorkerId};
+use crate::{AttemptId, Cause, WorkerId};
 
-const LONG_POLL: Duration = Duration::from_secs(5);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// An idle worker may start a backup attempt (speculative execution) at a run that is under way
-/// elsewhere, but only once the run has taken this long.
-const BACKUP_ATTEMPT_AFTER: Duration = Duration::from_secs(3);
-/// The first attempt at a run, and at most two backup attempts.
-const MAX_OPEN_ATTEMPTS: usize = 3;
-/// Machines differ threefold, so nobody can overtake a run that is this many tenths done.
-const TOO_FAR_TO_OVERTAKE: u8 = 7;
 /// Backup attempts are pre-empted once new runs have waited this long for a worker.
 const PREEMPT_BACKUPS_AFTER: Duration = Duration::from_secs(1);
 const MAX_REASON_CHARS: usize = 2_000;
@@ -42,63 +31,12 @@ impl Server {
         self.ledger()?.register_worker(&join.status).await
     }
 
-    pub(super) async fn claim(self: Arc<Self>, claim: Claim) -> Result<Option<Assignment>> {
-        let Claim { worker, claim, .. } = claim;
-        let deadline = Instant::now() + LONG_POLL;
-        let status = self.worker_status(worker).await?;
-        while let Ok(slot) = timeout_at(deadline, self.wait_for_rendezvous_slot(worker)).await {
-            if let Some((attempt, invitation)) = slot
-                && let Ok(job) = self.job(attempt.run).await?
-            {
-                let role = Role::Follower(invitation);
-                return Ok(Some(Assignment { attempt, job, role, threads: 1 }));
-            }
-            let Ok(work) = timeout_at(deadline, self.wait_for_work(&status)).await else { break };
-            let Some((run, open_attempt_count, _turn)) = work else { continue };
-            let (attempt, _counted) =
-                (AttemptId { worker, claim, run }, self.admission.load.count());
-            let begun = self.begin(attempt, &status.name, open_attempt_count).await;
-            if let Some((job, role)) = begun.inspect_err(|_| self.mirror().queue.release(run))? {
-                let threads = self.mirror().cores_for_each_run();
-                return Ok(Some(Assignment { attempt, job, role, threads }));
-            }
-        }
-        Ok(None)
-    }
-
     /// It fails if the worker's lease has run out.
-    async fn worker_status(&self, worker: WorkerId) -> Result<WorkerStatus> {
+    pub(super) async fn worker_status(&self, worker: WorkerId) -> Result<WorkerStatus> {
         let known = self.mirror().workers.get(&worker).cloned();
         match known {
             Some(status) => Ok(status),
             None => self.ledger()?.worker(worker).await,
-        }
-    }
-
-    /// A run, now reserved, and how many attempts it has open; or `None` once a rendezvous opens.
-    async fn wait_for_work(
-        &self,
-        worker: &WorkerStatus,
-    ) -> Option<(Hash, usize, tokio::sync::SemaphorePermit<'_>)> {
-        let _first_in_line = self.idle_workers.lock().await;
-        let turn = self.admission.claims.acquire().await.expect("it is never closed");
-        loop {
-            {
-                let mut mirror = self.mirror();
-                if mirror.rendezvous_slots.are_open() {
-                    return None;
-                }
-                let is_eligible = |run| mirror.is_eligible(run, worker);
-                let fresh =
-                    mirror.queue.next(self.file.index(), self.server_clients.len(), is_eligible);
-                let work =
-                    fresh.map(|run| (run, 0)).or_else(|| mirror.run_for_backup_attempt(worker));
-                if let Some((run, open_attempt_count)) = work {
-                    mirror.queue.reserve(run);
-                    return Some((run, open_attempt_count, turn));
-                }
-            }
-            _ = timeout(POLL_INTERVAL, self.mirror_changed.notified()).await;
         }
     }
 
@@ -151,7 +89,13 @@ impl Server {
         }
         let reason: String = interrupt.reason.chars().take(MAX_REASON_CHARS).collect();
         self.ledger()?.close_rendezvous(interrupt.attempt).await?;
-        self.end_attempt(interrupt.attempt, interrupt.cause, &reason).await
+        let Interrupt { attempt, cause, .. } = interrupt;
+        if cause == Cause::OutOfMemory && !self.mirror().has_larger_worker_than(attempt.worker) {
+            return self
+                .end_run(attempt, cause, &format!("{reason}, and no worker has more"))
+                .await;
+        }
+        self.end_attempt(attempt, cause, &reason).await
     }
 
     pub(super) async fn leave(self: Arc<Self>, Leave { worker }: Leave) -> Result<()> {
@@ -205,45 +149,6 @@ fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<(
 }
 
 impl Mirror {
-    fn cores_for_each_run(&self) -> usize {
-        let (queued, running) = self.queue.counts();
-        let cores: usize = self.workers.values().map(|worker| worker.threads).sum();
-        (cores / (queued + running).max(1)).max(1)
-    }
-
-    /// A broken machine is always free, and would use up a sound run's tries in an instant. So a run
-    /// goes back to a machine on which it crashed only when no other takes runs.
-    fn is_eligible(&self, run: Hash, worker: &WorkerStatus) -> bool {
-        let crashes = || self.queue.crashed_on(run).iter().filter_map(|id| self.workers.get(id));
-        let is_suspect = |it: &WorkerStatus| crashes().any(|crash| crash.machine == it.machine);
-        let mut taking_runs = self.workers.values().filter(|it| it.trouble.is_none());
-        !is_suspect(worker) || taking_runs.all(is_suspect)
-    }
-
-    /// Of the runs on other machines with the fewest attempts, the one with the longest to go.
-    fn run_for_backup_attempt(&self, idle: &WorkerStatus) -> Option<(Hash, usize)> {
-        let candidates = self.queue.under_way().filter_map(|(open, taken)| {
-            if taken < BACKUP_ATTEMPT_AFTER
-                || open.len() >= MAX_OPEN_ATTEMPTS
-                || !self.is_eligible(open[0].run, idle)
-            {
-                return None;
-            }
-            let mut tenths = 0;
-            for id in open {
-                let worker =
-                    self.workers.get(&id.worker).filter(|it| it.machine != idle.machine)?;
-                let reported = worker.progress.iter().find(|(attempt, _)| attempt == id);
-                tenths = tenths.max(reported.map_or(0, |&(_, tenths)| tenths));
-            }
-            let done = (f64::from(tenths) + 0.5) / 10.0;
-            let left = || taken.mul_f64((1.0 - done) / done);
-            (tenths < TOO_FAR_TO_OVERTAKE)
-                .then(|| (open.len(), std::cmp::Reverse(left()), open[0].run))
-        });
-        candidates.min().map(|(open_attempt_count, _, run)| (run, open_attempt_count))
-    }
-
     /// Sets what a worker holds against what the ledger gives it. Gives the attempts to end, with
     /// the reason, and those that it holds and that may have ended.
     fn compare(

@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use super::leases::Leases;
+use super::matching::Offer;
 use super::queue::{PendingRun, Queue};
 use super::rendezvous::RendezvousSlots;
 use super::{Server, lock};
@@ -19,7 +20,7 @@ use crate::error::{Kind, Result};
 use crate::etcd::{Entry, Op, Range};
 use crate::ledger::{LEASE, Ledger, keys};
 use crate::replica::Boot;
-use crate::{Hash, RunRecord, WorkerId};
+use crate::{Cause, Hash, RunRecord, WorkerId};
 
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(1);
 /// A server writes a heartbeat to etcd, and sees it again through its own watch. If it has seen
@@ -35,6 +36,8 @@ pub(super) struct Mirror {
     pub rendezvous_slots: RendezvousSlots,
     pub workers: HashMap<WorkerId, WorkerStatus>,
     pub leases: Leases,
+    /// By run.
+    pub offers: BTreeMap<Hash, Offer>,
     /// By index.
     pub servers: BTreeMap<usize, ServerStatus>,
     /// The catalog's time when the watch began.
@@ -79,7 +82,8 @@ impl Mirror {
                 let run: RunRecord = entry.parse()?;
                 let (open, crashed_on) = (run.open_attempts(), run.crashed_on());
                 let is_ending = !run.state.is_pending();
-                let run = PendingRun { wanted_by: Vec::new(), open, crashed_on, is_ending };
+                let (wanted_by, too_large_for) = (Vec::new(), run.workers_of(Cause::OutOfMemory));
+                let run = PendingRun { wanted_by, open, crashed_on, too_large_for, is_ending };
                 self.attempted.insert(key, (run, Instant::now()));
             }
         } else if is_in(keys::WORKERS) && is_gone {
@@ -98,6 +102,12 @@ impl Mirror {
             self.servers.remove(&entry.key_part(2)?);
         } else if is_in(keys::SERVERS) {
             self.servers.insert(entry.key_part(2)?, entry.parse()?);
+        } else if is_in(keys::OFFERS) {
+            let run = entry.key_part(2)?;
+            let since = self.offers.remove(&run).map_or_else(Instant::now, |earlier| earlier.since);
+            if !is_gone {
+                self.offers.insert(run, Offer { left: entry.parse()?, since });
+            }
         } else if is_in(keys::RENDEZVOUS) {
             self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
         }
@@ -186,6 +196,7 @@ impl Server {
             is_leader,
             room_bytes: self.store.room_bytes().unwrap_or(0),
             is_full: self.store.is_full(),
+            is_nearly_full: self.store.is_nearly_full(),
             repaired: self.repaired.load(Relaxed),
             lacking: self.lacking().count,
             unobtainable: self.unobtainable.load(Relaxed),

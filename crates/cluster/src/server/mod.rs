@@ -4,6 +4,7 @@ mod admission;
 mod attempts;
 mod carry_over;
 mod checkpoints;
+mod claims;
 mod copies;
 mod dispatch;
 mod etcd_process;
@@ -13,6 +14,7 @@ mod founding;
 mod jobs;
 mod leases;
 mod limits;
+mod matching;
 mod member;
 mod mirror;
 mod queue;
@@ -82,8 +84,7 @@ pub(crate) struct Server {
     pending_dir: PathBuf,
     mirror: Mutex<Mirror>,
     mirror_changed: Notify,
-    /// Idle workers wait here in turn, so that new work wakes one of them and not a thousand.
-    idle_workers: tokio::sync::Mutex<()>,
+    lines: claims::Lines,
     admission: admission::Admission,
     /// Locked while files are removed.
     pins: Arc<tokio::sync::Mutex<Vec<copies::Pin>>>,
@@ -201,7 +202,7 @@ impl Server {
             pending_dir,
             mirror: Mutex::default(),
             mirror_changed: Notify::new(),
-            idle_workers: tokio::sync::Mutex::default(),
+            lines: claims::Lines::default(),
             admission: admission::Admission::default(),
             pins: Arc::default(),
             repaired: AtomicU64::new(0),

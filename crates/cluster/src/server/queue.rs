@@ -31,6 +31,8 @@ pub(super) struct PendingRun {
     /// Oldest first. Any but the first is a backup attempt.
     pub open: Vec<AttemptId>,
     pub crashed_on: Vec<WorkerId>,
+    /// The workers that have too little memory for it.
+    pub too_large_for: Vec<WorkerId>,
     /// It has ended in the ledger, and its record is on its way to the stores.
     pub is_ending: bool,
 }
@@ -50,10 +52,23 @@ struct Entry {
 #[derive(Default)]
 struct SweepQueue {
     owner: String,
+    is_interactive: bool,
+    /// Since when one of its runs has always been waiting.
+    waiting_since: Option<Instant>,
     /// By position.
     waiting: BTreeSet<(usize, Hash)>,
     running: usize,
     last_turn: u64,
+}
+
+/// A run that a worker could be given, and the sweep whose turn that would be.
+#[derive(Clone, Copy)]
+pub(super) struct Turn<'a> {
+    pub run: Hash,
+    pub sweep: Hash,
+    pub owner: &'a str,
+    pub is_interactive: bool,
+    pub waited: Duration,
 }
 
 impl Queue {
@@ -71,33 +86,74 @@ impl Queue {
         );
     }
 
-    /// The next run that `is_eligible`, for server `index` of `count`. The owner with the fewest
-    /// runs under way goes first, and then likewise among that owner's sweeps. Ties go to whoever
-    /// has waited longest.
+    /// The next run that `is_eligible`, for server `index` of `count`. A sweep is passed over unless
+    /// `takes_sweep` accepts its first run.
+    ///
+    /// The owner with the fewest runs under way goes first, and then likewise among that owner's
+    /// sweeps. Ties go to an interactive sweep, and then to whoever has waited longest.
     pub fn next(
         &self,
-        index: usize,
-        count: usize,
+        (index, count): (usize, usize),
+        takes_sweep: impl Fn(&Turn<'_>) -> bool,
         is_eligible: impl Fn(Hash) -> bool,
-    ) -> Option<Hash> {
-        let mut owners = BTreeMap::<&str, (usize, u64)>::new();
-        for sweep_queue in self.sweep_queues.values() {
-            let (running, last_turn) = owners.entry(&sweep_queue.owner).or_default();
-            (*running, *last_turn) =
-                (*running + sweep_queue.running, sweep_queue.last_turn.max(*last_turn));
-        }
-        let sweep_queues = self
-            .sweep_queues
-            .values()
-            .filter(|sweep_queue| sweep_queue.waiting.iter().any(|&(_, run)| is_eligible(run)));
-        let sweep_queue = sweep_queues.min_by_key(|sweep_queue| {
-            (owners[&*sweep_queue.owner], sweep_queue.running, sweep_queue.last_turn)
+    ) -> Option<Turn<'_>> {
+        let turns = self.sweep_queues.iter().filter_map(|(&sweep, queue)| {
+            let SweepQueue { ref owner, is_interactive, waiting_since, ref waiting, .. } = *queue;
+            let (run, waited) = (waiting.first()?.1, waiting_since?.elapsed());
+            let turn = Turn { run, sweep, owner, is_interactive, waited };
+            let is_open = takes_sweep(&turn) && waiting.iter().any(|&(_, run)| is_eligible(run));
+            is_open.then_some((turn, queue))
+        });
+        let owners = self.owners();
+        let (turn, queue) = turns.min_by_key(|(turn, queue)| {
+            let (running, last_turn) = owners[turn.owner];
+            (running, !turn.is_interactive, last_turn, queue.running, queue.last_turn)
         })?;
-        let first =
-            || sweep_queue.waiting.iter().filter(|&&(_, run)| is_eligible(run)).take(LOOK_AHEAD);
+        let first = || queue.waiting.iter().filter(|&&(_, run)| is_eligible(run)).take(LOOK_AHEAD);
         let own = first().find(|(at, _)| at % count == index);
         // From the far end, where the server whose runs those are is not looking.
-        own.or_else(|| first().last()).map(|&(_, run)| run)
+        own.or_else(|| first().last()).map(|&(_, run)| Turn { run, ..turn })
+    }
+
+    /// The turn on which a run that is under way gets more cores, after it has `waited` for them.
+    pub fn turn_of(&self, run: Hash, waited: Duration) -> Option<Turn<'_>> {
+        let requests = self.pending(run)?.wanted_by.iter();
+        let SweepRequest { sweep, ref owner, is_interactive, .. } =
+            *requests.min_by_key(|request| !request.is_interactive)?;
+        Some(Turn { run, sweep, owner, is_interactive, waited })
+    }
+
+    /// Those of `runs` that an interactive run of `owner` may suspend. Another owner's run is among
+    /// them only if that owner has more under way, and nobody with fewer is waiting.
+    pub fn victims(&self, owner: &str, runs: &[Hash]) -> Vec<Hash> {
+        let owners = self.owners();
+        let running = |owner: &str| owners.get(owner).map_or(0, |&(running, _)| running);
+        let mut waiting = self.sweep_queues.values().filter(|queue| !queue.waiting.is_empty());
+        let is_next = waiting.all(|queue| running(&queue.owner) >= running(owner));
+        let gives_way = |it: &SweepRequest| {
+            !it.is_interactive
+                && (it.owner == owner || is_next && running(&it.owner) > running(owner))
+        };
+        let is_victim =
+            |&run: &Hash| self.pending(run).is_some_and(|it| it.wanted_by.iter().all(gives_way));
+        runs.iter().copied().filter(is_victim).collect()
+    }
+
+    /// How many runs each owner has under way, and their last turn.
+    pub fn owners(&self) -> BTreeMap<&str, (usize, u64)> {
+        let mut owners = BTreeMap::<&str, (usize, u64)>::new();
+        for queue in self.sweep_queues.values() {
+            let (running, last_turn) = owners.entry(&queue.owner).or_default();
+            *running += queue.running;
+            *last_turn = queue.last_turn.max(*last_turn);
+        }
+        owners
+    }
+
+    /// For how long a sweep has had runs waiting and none under way.
+    pub fn stalled_for(&self, sweep: Hash) -> Option<Duration> {
+        let queue = self.sweep_queues.get(&sweep).filter(|queue| queue.running == 0)?;
+        Some(queue.waiting_since?.elapsed())
     }
 
     /// Keeps a run from this server's other callers until the ledger says who has it.
@@ -128,8 +184,8 @@ impl Queue {
         self.entries.contains_key(&run)
     }
 
-    pub fn crashed_on(&self, run: Hash) -> &[WorkerId] {
-        self.entries.get(&run).map_or(&[], |entry| &entry.pending_run.crashed_on)
+    pub fn pending(&self, run: Hash) -> Option<&PendingRun> {
+        self.entries.get(&run).map(|entry| &entry.pending_run)
     }
 
     pub fn attempts(&self) -> impl Iterator<Item = AttemptId> {
@@ -200,10 +256,14 @@ impl Queue {
             for request in &entry.pending_run.wanted_by {
                 let sweep_queue = self.sweep_queues.entry(request.sweep).or_default();
                 sweep_queue.owner.clone_from(&request.owner);
+                sweep_queue.is_interactive = request.is_interactive;
                 if entry.is_taken {
                     (sweep_queue.running, sweep_queue.last_turn) =
                         (sweep_queue.running + 1, self.turns);
                 } else {
+                    if sweep_queue.waiting.is_empty() {
+                        sweep_queue.waiting_since = Some(Instant::now());
+                    }
                     sweep_queue.waiting.insert((request.position, run));
                 }
             }
@@ -227,8 +287,12 @@ mod tests {
     /// Queues a sweep, and gives its runs.
     fn submit(queue: &mut Queue, owner: &str, name: &str, runs: usize) -> Vec<Hash> {
         let add = |position| {
-            let request =
-                SweepRequest { sweep: Hash::of(name.as_bytes()), owner: owner.into(), position };
+            let request = SweepRequest {
+                sweep: Hash::of(name.as_bytes()),
+                owner: owner.into(),
+                position,
+                is_interactive: name.starts_with("run"),
+            };
             let run = Hash::of(format!("{name} {position}").as_bytes());
             queue.set(run, Some(PendingRun { wanted_by: vec![request], ..PendingRun::default() }));
             run
@@ -236,8 +300,12 @@ mod tests {
         (0..runs).map(add).collect()
     }
 
+    fn next(queue: &Queue, index: usize, count: usize) -> Option<Hash> {
+        queue.next((index, count), |_| true, |_| true).map(|turn| turn.run)
+    }
+
     fn take(queue: &mut Queue) -> Hash {
-        let run = queue.next(0, 1, |_| true).unwrap();
+        let run = next(queue, 0, 1).unwrap();
         queue.reserve(run);
         run
     }
@@ -266,11 +334,28 @@ mod tests {
     }
 
     #[test]
+    fn an_interactive_run_suspends_only_sweeps_of_its_owner_or_of_one_who_has_more() {
+        let mut queue = Queue::default();
+        let [anns, bobs, own] = [("ann", "a", 2), ("bob", "b", 1), ("cy", "run", 1)].map(|it| {
+            let runs = submit(&mut queue, it.0, it.1, it.2);
+            runs.iter().for_each(|&run| queue.reserve(run));
+            runs[0]
+        });
+        assert_eq!(queue.victims("cy", &[anns, bobs, own]), [anns]);
+        assert_eq!(queue.victims("bob", &[anns, bobs, own]), [anns, bobs]);
+
+        // An owner who has nothing under way comes first.
+        submit(&mut queue, "dee", "d", 1);
+        assert_eq!(queue.victims("bob", &[anns, bobs, own]), [bobs]);
+        assert_eq!(queue.victims("eve", &[anns, bobs, own]), [anns, bobs]);
+    }
+
+    #[test]
     fn servers_that_choose_at_once_choose_different_runs() {
         let mut queue = Queue::default();
         submit(&mut queue, "ann", "sweep", 10);
 
-        assert_eq!(BTreeSet::from([0, 1, 2].map(|index| queue.next(index, 3, |_| true))).len(), 3);
+        assert_eq!(BTreeSet::from([0, 1, 2].map(|index| next(&queue, index, 3))).len(), 3);
     }
 
     #[test]
@@ -278,9 +363,9 @@ mod tests {
         let mut queue = Queue::default();
         submit(&mut queue, "ann", "sweep", 1);
         let run = take(&mut queue);
-        assert_eq!(queue.next(0, 1, |_| true), None);
+        assert_eq!(next(&queue, 0, 1), None);
 
         queue.release(run);
-        assert_eq!(queue.next(0, 1, |_| true), Some(run));
+        assert_eq!(next(&queue, 0, 1), Some(run));
     }
 }

@@ -18,7 +18,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A worker that is sent may never arrive, and the leader turns away any that it does not need.
 const OVERBOOKING: usize = 2;
 /// An invitation holds a certificate and a key, and must fit in this many bytes.
-const MAX_INVITATION_BYTES: usize = 16 << 10;
+pub(super) const MAX_INVITATION_BYTES: usize = 16 << 10;
 
 /// The open rendezvous, and the workers that this server has sent to it.
 #[derive(Default)]

@@ -52,6 +52,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::interrupt)
         .answer(Server::leave)
         .answer(Server::invite)
+        .answer(Server::offer_windows)
         .answer(Server::close_rendezvous)
         .answer(Server::put_blob)
         .answer(Server::get_blob)

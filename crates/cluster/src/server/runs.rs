@@ -10,7 +10,7 @@ use super::limits::{check_limit, check_name, check_result};
 use crate::api::{
     DeleteRuns, FindRun, ListRuns, MAX_RUNS, ReadRuns, RequestId, RunPage, SaveRun, VerifyRun,
 };
-use crate::catalog::{AsOf, Catalog, Name};
+use crate::catalog::{AsOf, Catalog, Name, Search};
 use crate::error::{Error, Kind, Result};
 use crate::ledger::keys;
 use crate::process::run_blocking;
@@ -237,6 +237,12 @@ impl Server {
                 run.attempts_forgiven = entry.attempts_forgiven;
             }
         }
+        let catalog = &self.replica().catalog;
+        for run in runs.iter_mut().flatten() {
+            let sweeps = catalog.sweeps_of(run.key).filter_map(|sweep| catalog.sweep(sweep));
+            let owners = sweeps.map(|it| &it.sweep.owner).filter(|&owner| *owner != run.owner);
+            run.also_asked_by = owners.cloned().collect();
+        }
         Ok((runs, reading))
     }
 
@@ -284,13 +290,12 @@ fn page(
     query: &ListRuns,
     running: &BTreeSet<Hash>,
 ) -> Result<(Vec<Hash>, Option<String>)> {
-    let words = Vec::from_iter(query.search.split_whitespace().map(str::to_lowercase));
+    let search = Search::new(catalog, &query.search);
     let is_match = |&run: &Hash| {
         catalog.run(run).is_some_and(|entry| {
             let is_running = entry.listing.state.is_pending() && running.contains(&run);
             let state = if is_running { State::Running } else { entry.listing.state };
-            query.state.is_none_or(|wanted| wanted == state)
-                && words.iter().all(|word| entry.listing.words.contains(word))
+            query.state.is_none_or(|wanted| wanted == state) && search.matches(run, &entry.listing)
         })
     };
     let limit = query.limit.clamp(1, MAX_RUNS);

@@ -8,12 +8,15 @@ use futures_util::future::join_all;
 use tokio::time::timeout;
 
 use super::Server;
+use crate::Hash;
 use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus};
 use crate::config::server_name;
 use crate::error::Result;
 use crate::server_client::ServerClient;
 
 const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
+/// A sweep that has had no run under way for this long is told why.
+const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
 
 impl Server {
     /// A lease outlasts its server by seconds, and a new leader starts it afresh. Operators wait for
@@ -51,6 +54,21 @@ impl Server {
         Ok(ClusterStatus { build, servers, workers, queued, running, warnings, slurm: Vec::new() })
     }
 
+    /// Says what a sweep is waiting for, if none of its runs is under way although there are workers.
+    pub(super) fn reason_for_waiting(&self, sweep: Hash) -> Option<String> {
+        let mirror = self.mirror();
+        mirror.queue.stalled_for(sweep).filter(|&waited| waited >= EXPLAIN_WAIT_AFTER)?;
+        if mirror.rendezvous_slots.are_open() {
+            return Some("waiting until a split run has gathered its workers".into());
+        }
+        let busy = mirror.queue.owners().into_iter().filter(|&(_, (running, _))| running > 0);
+        let owners = Vec::from_iter(busy.map(|(owner, _)| owner)).join(", ");
+        let cores: usize = mirror.workers.values().map(|worker| worker.threads).sum();
+        (!owners.is_empty()).then(|| {
+            format!("waiting for a worker: runs of {owners} hold the cores ({cores} in all) or the memory")
+        })
+    }
+
     /// Says why a listing may not have every result.
     pub(super) fn warnings_of_doubt(&self) -> Vec<String> {
         let unheard = self.replica().never_heard();
@@ -76,6 +94,11 @@ impl Server {
             };
             if server.is_full {
                 warnings.push(format!("the disk is full on {name}; a result waits for two copies"));
+            }
+            if server.is_nearly_full && !server.is_full {
+                warnings.push(format!(
+                    "the disk is nearly full on {name}; delete runs, or add a server"
+                ));
             }
             if server.unobtainable > 0 {
                 warnings.push(format!("{name} lacks files that it cannot get; see its log"));

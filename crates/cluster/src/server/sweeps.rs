@@ -8,11 +8,11 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use super::Server;
-use super::limits::check_name;
+use super::limits::{check_limit, check_name};
 use super::runs::only;
 use crate::api::{
-    CancelSweep, FindSweep, Follow, ForgetSweep, ListSweeps, OpenSweep, RequestId, Submitted,
-    Sweep, SweepStatus, SweepUpdate,
+    CancelSweep, FindSweep, Follow, ForgetSweep, ListSweeps, MAX_SETTINGS_BYTES, OpenSweep,
+    RequestId, Submitted, Sweep, SweepStatus, SweepUpdate,
 };
 use crate::catalog::{AsOf, Body, Origin, Submission};
 use crate::error::{Kind, Result};
@@ -25,6 +25,7 @@ impl Server {
         as_of: AsOf,
     ) -> Result<Submitted> {
         check_name(&sweep.name).and(check_name(&sweep.owner))?;
+        check_limit("bytes in a sweep's settings", sweep.settings.len(), MAX_SETTINGS_BYTES)?;
         self.read().await?;
         let runs = Vec::from_iter(self.replica().catalog.runs_in(&parts));
         if !self.replica().catalog.knows(sweep.id, request) {
@@ -67,7 +68,9 @@ impl Server {
         };
         self.refresh_queue();
         let (status, leased) = (self.sweep_status(sweep), self.mirror().servers.clone());
-        Ok(SweepUpdate { revision, changed, status, warnings: self.warnings(&leased) })
+        let mut warnings = self.warnings(&leased);
+        warnings.extend(self.reason_for_waiting(id));
+        Ok(SweepUpdate { revision, changed, status, warnings })
     }
 
     pub(super) async fn list_sweeps(self: Arc<Self>, list: ListSweeps) -> Result<Vec<SweepStatus>> {

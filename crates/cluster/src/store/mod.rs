@@ -20,6 +20,8 @@ pub(crate) use records::{Contents, Records};
 
 /// What is left for etcd, unless the disk is small or the operator says otherwise.
 const KEEP_FREE_BYTES: u64 = 1 << 30;
+/// A store with less room than this is nearly full, unless that is over a tenth of its disk.
+const LITTLE_ROOM_BYTES: u64 = 4 << 30;
 const COUNT_AS_FULL_FOR: Duration = Duration::from_secs(5);
 
 /// Every method may wait for the disk.
@@ -71,6 +73,11 @@ impl Store {
         let refused = *self.last_refusal.lock().expect("nothing panics while it is locked");
         self.room_bytes().is_ok_and(|room| room == 0)
             || refused.is_some_and(|at| at.elapsed() < COUNT_AS_FULL_FOR)
+    }
+
+    pub fn is_nearly_full(&self) -> bool {
+        let size = rustix::fs::statvfs(&self.dir).map_or(0, |disk| disk.f_blocks * disk.f_frsize);
+        self.room_bytes().is_ok_and(|room| room < LITTLE_ROOM_BYTES.min(size / 10))
     }
 
     /// Checks and fsyncs a file, and only then gives it its name, in place of any damaged copy.

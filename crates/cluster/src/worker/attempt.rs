@@ -4,49 +4,36 @@ use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
-use std::process::Stdio;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
 
 use tempfile::TempDir;
-use tokio::io::{AsyncBufReadExt, BufReader};
-use tokio::sync::OwnedSemaphorePermit as Cores;
 
 use super::Worker;
-use super::task::{BUNDLE, Report, TASK, Task};
+use super::supervision::{AttemptState, Cores};
+use super::task::{AttemptFailure, BUNDLE, TASK, Task};
 use crate::api::{Assignment, Blob, Commit, Deliver, Interrupt, JobSpec, MAX_INLINE_BYTES, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};
-use crate::process::own_command;
 use crate::{AttemptId, Cause, RunResult};
-
-/// Why an attempt has no result.
-struct AttemptFailure(Cause, String);
-
-impl From<Error> for AttemptFailure {
-    fn from(error: Error) -> Self {
-        let cause = match error.kind {
-            Kind::Unauthorized | Kind::OtherBuild => Cause::Released,
-            kind if kind.is_client_error() => Cause::InvalidScenario,
-            Kind::DiskFull | Kind::Local => Cause::WorkerFault,
-            _ => Cause::Crashed,
-        };
-        Self(cause, error.message)
-    }
-}
 
 impl Worker {
     pub(super) async fn make_attempt(
         &self,
         assignment: Assignment,
         cores: Cores,
-        tenths: &AtomicU8,
+        state: &AttemptState,
     ) {
         let attempt = assignment.attempt;
-        if let Role::Follower(_) = assignment.role {
-            // The attempt is the leader's, and so is saying how it ended.
-            return drop(self.run_task(assignment, cores, tenths).await);
+        if matches!(assignment.role, Role::Helper(_))
+            && self.get_inputs(&assignment.job).await.is_err()
+        {
+            return;
         }
-        match self.run_and_commit(assignment, cores, tenths).await {
+        if let Role::Follower(_) | Role::Helper(_) = assignment.role {
+            // The attempt is the leader's, and so is saying how it ended.
+            return drop(self.run_task(assignment, cores, state).await);
+        }
+        match self.run_and_commit(assignment, cores, state).await {
             Ok(()) => self.crashes_in_a_row.store(0, Relaxed),
             Err(AttemptFailure(cause, reason)) => {
                 tracing::warn!("run {}: {reason}", attempt.run.short());
@@ -61,13 +48,13 @@ impl Worker {
         &self,
         assignment: Assignment,
         cores: Cores,
-        tenths: &AtomicU8,
+        state: &AttemptState,
     ) -> Result<(), AttemptFailure> {
         let attempt = assignment.attempt;
         // The disk may have filled while the worker waited for this run.
         self.check_disk().map_err(|error| AttemptFailure(Cause::Released, error.message))?;
         self.get_inputs(&assignment.job).await?;
-        let (result, dir) = self.run_task(assignment, cores, tenths).await?;
+        let (result, dir) = self.run_task(assignment, cores, state).await?;
         match self.commit(attempt, result, &dir.path().join(BUNDLE)).await {
             Err(error) if error.kind == Kind::Gone => Ok(()),
             committed => Ok(committed?),
@@ -78,21 +65,23 @@ impl Worker {
         &self,
         Assignment { attempt, job, role, .. }: Assignment,
         cores: Cores,
-        tenths: &AtomicU8,
+        state: &AttemptState,
     ) -> Result<(RunResult, TempDir), AttemptFailure> {
         let dir = tempfile::tempdir_in(&self.scratch).at(&self.scratch)?;
         let (worker, inputs) = (self.status.name.clone(), self.inputs_dir());
         let cluster = self.cluster.clone();
         let task =
-            Task { cluster, attempt, role, worker, job, inputs, threads: cores.num_permits() };
+            Task { cluster, attempt, role, worker, job, inputs, threads: cores.count().max(1) };
         let json = serde_json::to_vec(&task).expect("a task is plain data");
         let private = fs::File::options().write(true).create_new(true).mode(0o600).clone();
         private.open(dir.path().join(TASK)).and_then(|mut it| it.write_all(&json)).at(dir.path())?;
-        Ok((watch_process(dir.path(), cores, tenths).await?, dir))
+        let result = self.supervise(dir.path(), cores, state).await;
+        state.is_running.store(false, Relaxed);
+        Ok((result?, dir))
     }
 
     async fn commit(&self, attempt: AttemptId, result: RunResult, bundle: &Path) -> Result<()> {
-        let (result, figures) = RunResult::for_ledger(result.bundle, result.measured);
+        let (result, figures) = result.for_ledger();
         let is_small = figures.is_none() && bundle.metadata().at(bundle)?.len() <= MAX_INLINE_BYTES;
         let contents = Blob(if is_small { fs::read(bundle).at(bundle)? } else { Vec::new() });
         let deliver = &Deliver { commit: Commit { attempt, result }, bundle: contents };
@@ -138,40 +127,6 @@ impl Worker {
     fn inputs_dir(&self) -> PathBuf {
         self.scratch.join("inputs")
     }
-}
-
-async fn watch_process(
-    dir: &Path,
-    mut cores: Cores,
-    tenths: &AtomicU8,
-) -> Result<RunResult, AttemptFailure> {
-    let log = dir.join("stderr");
-    let mut command = tokio::process::Command::from(own_command("attempt"));
-    command.arg(dir).stdin(Stdio::piped()).stdout(Stdio::piped()).kill_on_drop(true);
-    let mut process = command.stderr(fs::File::create(&log).at(&log)?).spawn().at(dir)?;
-    // It ends when this closes, even if the worker is killed.
-    let _keep_alive = process.stdin.take();
-    let mut lines = BufReader::new(process.stdout.take().expect("it is piped")).lines();
-    let mut outcome = None;
-    while let Ok(Some(line)) = lines.next_line().await {
-        match serde_json::from_str(&line) {
-            Ok(Report::Threads(used)) => {
-                drop(cores.split(cores.num_permits().saturating_sub(used)))
-            }
-            Ok(Report::MostlyWaiting) => drop(cores.split(cores.num_permits())),
-            Ok(Report::Tenths(done)) => tenths.store(done, Relaxed),
-            Ok(Report::Done(result)) => outcome = Some(Ok(*result)),
-            Ok(Report::Failed(cause, reason)) => outcome = Some(Err(AttemptFailure(cause, reason))),
-            Err(_) => break,
-        }
-    }
-    drop(lines);
-    let ended = process.wait().await.at(dir)?;
-    outcome.unwrap_or_else(|| {
-        let said = fs::read_to_string(&log).unwrap_or_default();
-        let reason = format!("its process ended with {ended} {}", said.trim());
-        Err(AttemptFailure(Cause::Crashed, reason.trim().to_owned()))
-    })
 }
 
 #[cfg(test)]

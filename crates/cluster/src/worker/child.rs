@@ -2,8 +2,9 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
-use std::{fs, io};
+use std::sync::LazyLock;
+use std::sync::atomic::{AtomicBool, AtomicU8, AtomicUsize, Ordering::Relaxed};
+use std::{fs, io, thread};
 
 use fabric_engine::{Mesh, Placement, RunControl, serve_as_follower};
 use fabric_records::Run;
@@ -11,8 +12,9 @@ use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
 
 use super::checkpoints::ServerCheckpoints;
 use super::task::{BUNDLE, Report, TASK, Task};
-use crate::api::{JobSpec, Role, SharedScenario};
+use crate::api::{Invitation, JobSpec, Role, SharedScenario};
 use crate::error::{At, Kind, Result};
+use crate::gang::windows::{Simulate, WindowLeader};
 use crate::gang::{Gang, room_for};
 use crate::process::local;
 use crate::{Cause, Hash, RunResult, bundle};
@@ -23,6 +25,9 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     crate::process::set_process_name();
     // If memory runs out, it is the run that should go, and not its worker or etcd.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
+    // A process that is suspended cannot see that its worker has gone.
+    #[cfg(target_os = "linux")]
+    let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
     fabric_durable::treat_files_as_scratch();
     let watcher = std::thread::Builder::new().spawn(|| {
         _ = io::copy(&mut io::stdin(), &mut io::sink());
@@ -44,6 +49,9 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
         let mesh = gang.join(invitation).map_err(local)?;
         report(&Report::MostlyWaiting);
         return serve_as_follower(&mesh).map_err(local);
+    }
+    if let Role::Helper(invitation) = &task.role {
+        return task.help(&gang, invitation);
     }
     // This comes first, because the cluster hands out no run while a leader gathers its followers.
     let mesh = match (followers > 0).then(|| gang.lead(followers, &task.role)).transpose() {
@@ -75,9 +83,12 @@ fn cause_of(error: &fabric_study::Error) -> Cause {
 impl Task {
     /// An error is one of the worker's own disk.
     fn execute(&self, mesh: Option<Mesh>, dir: &Path) -> Result<Report> {
-        let job = self.load()?;
+        let mut job = self.load()?;
+        let earlier = job.files.remove(&bundle::to_measure_again());
+        let earlier =
+            earlier.and_then(|it| bundle::open(it.contents(), &job, &dir.join("earlier")));
         let failed = |error| Report::Failed(cause_of(&error), error.to_string());
-        let run = match self.run(&job, mesh, dir) {
+        let run = match earlier.map_or_else(|| self.run(&job, mesh, dir), Ok) {
             Ok(run) => run,
             Err(error) => return Ok(failed(error)),
         };
@@ -89,8 +100,28 @@ impl Task {
                 return Ok(failed(error));
             }
         };
-        let bundle = bundle::pack(&run, |name| job.files.contains_key(name), &dir.join(BUNDLE))?;
-        Ok(Report::Done(RunResult { bundle, figures: None, measured }.into()))
+        // Tables are made again only if a digest can show that they are the same.
+        let is_metrics_only = self.job.job_options.is_metrics_only && run.summary.digest.is_some();
+        let is_left_out = |name: &str| {
+            job.files.contains_key(name) || is_metrics_only && name != bundle::SCENARIO
+        };
+        let bundle = bundle::pack(&run, is_left_out, self.job.shared.as_ref(), &dir.join(BUNDLE))?;
+        Ok(Report::Done(RunResult { is_metrics_only, ..RunResult::new(bundle, measured) }.into()))
+    }
+
+    /// Does another worker's windows on each of its cores, and gives each back when none is left for it.
+    fn help(&self, gang: &Gang<'_>, invitation: &Invitation) -> Result<()> {
+        let (job, busy) = (self.load()?, AtomicUsize::new(self.threads));
+        let simulate = window_simulator(&job);
+        let help = || {
+            _ = gang.help(invitation, &*simulate);
+            report(&Report::Threads(busy.fetch_sub(1, Relaxed) - 1));
+        };
+        thread::scope(|scope| {
+            (1..self.threads).for_each(|_| _ = thread::Builder::new().spawn_scoped(scope, help));
+            help();
+        });
+        Ok(())
     }
 
     fn run(&self, job: &Job, mesh: Option<Mesh>, dir: &Path) -> Result<Run, fabric_study::Error> {
@@ -112,7 +143,15 @@ impl Task {
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
         report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
         let placement = mesh.map_or(Placement::Threads(threads), Placement::Machines);
-        prepared.run(&dir.join("run"), &placement, &control)
+        let simulate = window_simulator(job);
+        let windows = WindowLeader::new(&self.cluster, self.attempt, threads, &*simulate);
+        let mut run =
+            prepared.with_windows_on(&windows).run(&dir.join("run"), &placement, &control)?;
+        if let helped @ 1.. = windows.helped() {
+            run.summary.placement += &format!(", with {helped} of its windows on other workers");
+            run.write_summary()?;
+        }
+        Ok(run)
     }
 
     /// Reads the job's inputs into memory, and checks that what it has read is the run that was asked
@@ -138,6 +177,16 @@ impl Task {
         }
         Ok(job)
     }
+}
+
+/// Builds the `job`'s fabric when it is given its first window.
+fn window_simulator(job: &Job) -> Box<Simulate<'_>> {
+    let build = || Ok::<_, fabric_study::Error>(job.load()?.build(&job.label, job.seed)?);
+    let experiment = LazyLock::new(move || build().map_err(|error| error.to_string()));
+    Box::new(move |task, should_stop| match &*experiment {
+        Ok(experiment) => task.run(experiment, 1, should_stop),
+        Err(why) => Err(fabric_sampled::Error::Refused(why.clone())),
+    })
 }
 
 fn report(report: &Report) {

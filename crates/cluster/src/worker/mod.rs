@@ -1,36 +1,38 @@
-//! A worker: takes a lease, pulls runs while it has cores free, and keeps nothing that matters.
+//! A worker: takes a lease, pulls runs while it has cores and memory free, and keeps nothing that matters.
 //!
 //! It has one thread. Each run is a process of its own, so a run that crashes is seen to.
 
 mod attempt;
 mod checkpoints;
 mod child;
+mod memory;
+mod pulling;
+mod supervision;
 mod task;
 
 use std::collections::BTreeMap;
 use std::fs::{DirBuilder, Permissions};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU8, AtomicU32, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 pub use child::run_attempt;
 use fabric_study::BUILD;
-use tokio::sync::Semaphore;
+use memory::Memory;
+use supervision::AttemptState;
+use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{Claim, Heartbeat, Join, Leave, WorkerStatus};
+use crate::api::{Heartbeat, Join, Leave, WorkerStatus};
 use crate::error::{At, Kind, Result};
-use crate::process::{set_process_name, shutdown_signal, single_threaded_runtime};
-use crate::{AttemptId, Client, ClusterFile, WorkerId, machine};
+use crate::process::{local, set_process_name, shutdown_signal, single_threaded_runtime};
+use crate::{AttemptId, Client, ClusterFile, Hash, WorkerId, machine};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(2);
 const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
-/// A worker whose runs keep crashing may be at fault, and must not work through the whole queue.
-const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
-const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 /// Enough to begin a run. What one will need in all is not known.
 const MIN_ROOM_BYTES: u64 = 16 << 20;
 const CHECK_DISK_EVERY: Duration = Duration::from_millis(500);
@@ -48,6 +50,8 @@ pub struct Options {
     pub machine: Option<String>,
     /// How many cores to use.
     pub threads: usize,
+    /// How much memory its runs may use (default: all that the machine or its control group has).
+    pub memory_bytes: Option<u64>,
     /// Runs are written in a new folder below this.
     pub scratch: PathBuf,
 }
@@ -61,19 +65,22 @@ struct Worker {
     /// Results wait for the cluster without a core, but not without limit.
     attempt_slots: Arc<Semaphore>,
     attempts: Mutex<BTreeMap<AttemptId, RunningAttempt>>,
-    next_claim: AtomicU64,
+    attempt_begun: Notify,
+    memory: Mutex<Memory>,
+    claims: Mutex<pulling::Claims>,
     crashes_in_a_row: AtomicU32,
 }
 
 struct RunningAttempt {
     task: AbortHandle,
-    tenths: Arc<AtomicU8>,
+    state: Arc<AttemptState>,
 }
 
 /// Works until SIGTERM or SIGINT, or until the cluster refuses it. It outwaits any other trouble.
 pub fn work(options: Options) -> Result<()> {
     set_process_name();
-    let Options { cluster, name, machine, threads, scratch } = options;
+    let Options { cluster, name, machine, threads, memory_bytes, scratch } = options;
+    let memory = Memory::new(memory_bytes).map_err(local)?;
     std::fs::create_dir_all(&scratch).at(&scratch)?;
     let mut private = tempfile::Builder::new();
     private.prefix(SCRATCH_PREFIX).permissions(Permissions::from_mode(SCRATCH_MODE));
@@ -87,13 +94,16 @@ pub fn work(options: Options) -> Result<()> {
             machine: machine.or_else(machine::identity).unwrap_or_else(machine::host_name),
             pid,
             threads,
+            memory_bytes: memory.limit,
             ..WorkerStatus::default()
         },
         scratch: scratch.path().to_owned(),
         cores: Arc::new(Semaphore::new(threads)),
         attempt_slots: Arc::new(Semaphore::new(2 * threads)),
         attempts: Mutex::default(),
-        next_claim: AtomicU64::new(0),
+        attempt_begun: Notify::new(),
+        memory: Mutex::new(memory),
+        claims: Mutex::default(),
         crashes_in_a_row: AtomicU32::new(0),
     });
     single_threaded_runtime()?.block_on(async {
@@ -126,7 +136,11 @@ impl Worker {
         loop {
             let id = *lease.insert(self.client.call(&join).await?);
             tracing::info!("joined, with {} threads", self.status.threads);
-            let ended = tokio::try_join!(self.keep_lease(id), self.pull_runs(id));
+            let ended = tokio::try_join!(
+                self.keep_lease(id),
+                self.pull_runs(id),
+                self.pull_interactive_runs(id)
+            );
             self.drop_attempts(|_| true);
             match ended {
                 Err(error) if error.kind == Kind::Gone => tracing::warn!("joining again: {error}"),
@@ -139,55 +153,15 @@ impl Worker {
         loop {
             sleep(HEARTBEAT_EVERY).await;
             let to_drop = self.client.on_any_server(|server_client| async move {
-                let report = |(&id, held): (_, &RunningAttempt)| (id, held.tenths.load(Relaxed));
+                let report =
+                    |(&id, held): (_, &RunningAttempt)| (id, held.state.tenths.load(Relaxed));
                 let attempts = self.attempts().iter().map(report).collect();
-                let next_claim = self.next_claim.load(Relaxed);
+                let next_claim = self.claims().first_unanswered();
                 let trouble = self.check_disk().err().map(|error| error.message);
                 server_client.call(&Heartbeat { worker, attempts, next_claim, trouble }).await
             });
             let to_drop = to_drop.await?;
             self.drop_attempts(|id| to_drop.contains(id));
-        }
-    }
-
-    async fn pull_runs(self: &Arc<Self>, worker: WorkerId) -> Result<()> {
-        loop {
-            let attempt_slots =
-                self.attempt_slots.clone().acquire_owned().await.expect("it is never closed");
-            let mut cores = self.cores.clone().acquire_owned().await.expect("it is never closed");
-            if let Some(doublings) = self.crashes_in_a_row.load(Relaxed).checked_sub(1) {
-                sleep(INITIAL_BACKOFF * (1 << doublings.min(MAX_BACKOFF_DOUBLINGS))).await;
-            }
-            self.wait_for_disk().await;
-            let assignment = self.client.on_any_server(|server_client| async move {
-                let claim = self.next_claim.load(Relaxed);
-                let answer =
-                    server_client.call(&Claim { build: BUILD.into(), worker, claim }).await;
-                // Nothing waits between here and holding the attempt, so no heartbeat disowns it.
-                self.next_claim.store(claim + 1, Relaxed);
-                answer
-            });
-            let Some(assignment) = assignment.await? else {
-                self.clear_inputs_if_idle();
-                continue;
-            };
-            // Two servers can each send it to be the same leader's follower.
-            if self.attempts().contains_key(&assignment.attempt) {
-                continue;
-            }
-            // A partition of an earlier attempt would hold its memory until the next heartbeat.
-            self.drop_attempts(|id| id.run == assignment.attempt.run);
-            let more = assignment.threads.saturating_sub(1).min(self.cores.available_permits());
-            let more = self.cores.clone().try_acquire_many_owned(more as u32);
-            cores.merge(more.expect("only this thread takes cores"));
-            let (id, tenths, this) = (assignment.attempt, Arc::<AtomicU8>::default(), self.clone());
-            let progress = tenths.clone();
-            let task = tokio::spawn(async move {
-                this.make_attempt(assignment, cores, &progress).await;
-                this.attempts().remove(&id);
-                drop(attempt_slots);
-            });
-            self.attempts().insert(id, RunningAttempt { task: task.abort_handle(), tenths });
         }
     }
 
@@ -216,6 +190,21 @@ impl Worker {
 
     fn drop_attempts(&self, is_over: impl Fn(&AttemptId) -> bool) {
         self.attempts().extract_if(.., |id, _| is_over(id)).for_each(|(_, held)| held.task.abort());
+    }
+
+    /// The attempts whose processes have yet to end, with their runs.
+    fn running(&self) -> Vec<(Hash, Arc<AttemptState>)> {
+        let attempts = self.attempts();
+        let running = attempts.iter().filter(|(_, it)| it.state.is_running.load(Relaxed));
+        running.map(|(id, it)| (id.run, it.state.clone())).collect()
+    }
+
+    fn memory(&self) -> MutexGuard<'_, Memory> {
+        self.memory.lock().expect("nothing panics while it is locked")
+    }
+
+    fn claims(&self) -> MutexGuard<'_, pulling::Claims> {
+        self.claims.lock().expect("nothing panics while it is locked")
     }
 
     fn attempts(&self) -> MutexGuard<'_, BTreeMap<AttemptId, RunningAttempt>> {

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use serde::{Deserialize, Serialize};
 
 use crate::api::{JobSpec, Role};
+use crate::error::{Error, Kind};
 use crate::{AttemptId, Cause, ClusterFile, RunResult};
 
 pub(super) const TASK: &str = "task.json";
@@ -36,4 +37,19 @@ pub(super) enum Report {
     Tenths(u8),
     Done(Box<RunResult>),
     Failed(Cause, String),
+}
+
+/// Why an attempt has no result.
+pub(super) struct AttemptFailure(pub Cause, pub String);
+
+impl From<Error> for AttemptFailure {
+    fn from(error: Error) -> Self {
+        let cause = match error.kind {
+            Kind::Unauthorized | Kind::OtherBuild => Cause::Released,
+            kind if kind.is_client_error() => Cause::InvalidScenario,
+            Kind::DiskFull | Kind::Local => Cause::WorkerFault,
+            _ => Cause::Crashed,
+        };
+        Self(cause, error.message)
+    }
 }

@@ -11,13 +11,16 @@ mod load;
 mod network;
 mod pages;
 mod results;
+mod scheduling;
 mod searches;
 mod security;
 mod servers;
 mod slurm;
 mod splits;
+mod storage;
 mod stores;
 mod upgrades;
+mod windows;
 mod workers;
 
 use std::path::PathBuf;

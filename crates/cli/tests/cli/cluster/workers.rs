@@ -28,13 +28,18 @@ impl Cluster {
 
     fn take_a_run(&self) -> Assignment {
         let (worker, mut claims) = (self.join(BUILD).unwrap(), 0..);
-        let mut claim = || Claim { build: BUILD.into(), worker, claim: claims.next().unwrap() };
+        let mut claim = || Claim {
+            build: BUILD.into(),
+            worker,
+            claim: claims.next().unwrap(),
+            room: Default::default(),
+        };
         wait_for("a run", || self.remote.call(&claim()).unwrap())
     }
 }
 
 /// The process in which a worker is doing a run.
-fn child_of(worker: u32) -> Option<u32> {
+pub(super) fn child_of(worker: u32) -> Option<u32> {
     let is_child = |pid: &u32| {
         let status = std::fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         status.contains(&format!("\nPPid:\t{worker}\n")) && !status.contains("zombie")
@@ -81,8 +86,7 @@ fn a_worker_that_wakes_after_its_lease_has_run_out_can_commit_nothing() {
     let other = Run::open(&cluster.test_dir.path("other/dcqcn/seed-1")).unwrap();
     let stored =
         cluster.remote.call(&fabric_cluster::api::FindSweep { id: sweep.short() }).unwrap().outline;
-    let result =
-        RunResult { bundle: stored, figures: None, measured: MeasuredRun::of(&other).unwrap() };
+    let result = RunResult::new(stored, MeasuredRun::of(&other).unwrap());
     let wake =
         || cluster.remote.call(&Commit { attempt, result: result.clone() }).unwrap_err().kind;
 

@@ -166,6 +166,8 @@ fn record_of(catalog: &Catalog, subject: usize, change: u64, date: i64) -> Resul
                 runs: 2,
                 outline: key,
                 is_cancelled: false,
+                is_interactive: false,
+                settings: String::new(),
             };
             catalog
                 .submit(id, sweep, parts(subject, change).map(|it| it.name.0).into(), as_of)

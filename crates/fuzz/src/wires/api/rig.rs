@@ -68,7 +68,7 @@ impl TestServer {
             inputs: [("input".into(), Hash::of(b"input"))].into(),
             ..JobSpec::from(&job)
         };
-        let result = json!(RunResult { bundle: Hash::of(&bundle), figures: None, measured });
+        let result = json!(RunResult::new(Hash::of(&bundle), measured));
 
         let team_etcd = Some(TeamEtcd {
             endpoints: vec![format!("http://{client}")],

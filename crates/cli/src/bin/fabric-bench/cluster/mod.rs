@@ -8,7 +8,7 @@ pub mod sweeps;
 
 use std::ffi::OsString;
 use std::io::IsTerminal;
-use std::num::NonZeroUsize;
+use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
@@ -116,6 +116,9 @@ pub struct WorkerArgs {
     /// How many cores to use (default: all)
     #[arg(long, value_name = "N")]
     threads: Option<NonZeroUsize>,
+    /// How much memory its runs may use (default: all that the machine or its control group has)
+    #[arg(long, value_name = "MB")]
+    memory_mb: Option<NonZeroU32>,
     /// Where to write runs until they are saved (default: the temporary folder)
     #[arg(long, value_name = "DIR")]
     scratch: Option<PathBuf>,
@@ -178,6 +181,7 @@ pub fn cluster(command: Command) -> Outcome {
                 name: args.name,
                 machine: args.machine,
                 threads: usable_cores(args.threads),
+                memory_bytes: args.memory_mb.map(|it| u64::from(it.get()) * 1_000_000),
                 scratch: args.scratch.unwrap_or_else(std::env::temp_dir),
             })
         }

@@ -50,9 +50,15 @@ fn text(status: &ClusterStatus) -> String {
     });
     let mut parts = vec![table(["server", "pid", "address", "state", "room", "repaired"], rows)];
     if (1..=MAX_WORKERS_SHOWN).contains(&workers.len()) {
-        let rows =
-            workers.iter().map(|it| [it.name.clone(), it.pid.to_string(), it.threads.to_string()]);
-        parts.push(table(["worker", "pid", "threads"], rows));
+        let rows = workers.iter().map(|it| {
+            [
+                it.name.clone(),
+                it.pid.to_string(),
+                it.threads.to_string(),
+                DecimalBytes(it.memory_bytes).to_string(),
+            ]
+        });
+        parts.push(table(["worker", "pid", "threads", "memory"], rows));
     }
     let count = counted(workers.len() as u64, "worker");
     let cores = counted(workers.iter().map(|it| it.threads as u64).sum(), "core");

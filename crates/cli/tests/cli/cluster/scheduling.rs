@@ -1,0 +1,92 @@
+//! Runs that wait for memory or for a core, and runs that do not wait.
+
+use fabric_cluster::{Cause, RunRecord, State};
+
+use super::servers::kill;
+use super::upgrades::WORKER;
+use super::workers::child_of;
+use super::{Cluster, ENDLESS, reasons};
+use crate::harness::wait_for;
+
+/// It needs some hundreds of megabytes, and hardly simulates.
+const LARGE: &str = r#"schemes = ["dcqcn"]
+topology = { kind = "clos", hosts_per_leaf = 64, leaves = 128, spines = 128, core = 64, pods = 8 }
+switch = { buffer = "256MB" }
+background = [{ hosts = "all", bytes = "16KiB", load = 0.1, duration = "10us" }]
+"#;
+
+fn causes(run: &RunRecord) -> Vec<Cause> {
+    run.attempts.iter().filter_map(|attempt| Some(attempt.ending.as_ref()?.cause)).collect()
+}
+
+/// The letter by which Linux gives a process's state, such as `T` for stopped.
+fn state_of(pid: u32) -> Option<char> {
+    let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
+    status.split_once("State:\t")?.1.chars().next()
+}
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_run_suspends_a_sweeps_run_which_loses_nothing_and_another_sweep_is_told_why_it_waits() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let worker = cluster.start(WORKER);
+    let _sweep = cluster.start(&format!("sweep scenario.toml --scheme hpcc {ENDLESS} --out long"));
+    let process = wait_for("its process", || child_of(worker.child.id()));
+    let other = cluster.start("sweep scenario.toml --scheme dcqcn --seed 5 --out other");
+    wait_for("a reason", || {
+        other.complained().contains("waiting for a worker: runs of").then_some(())
+    });
+
+    cluster.call("run scenario.toml --out small").exits(0);
+    wait_for("the sweep to go on", || state_of(process).filter(|&state| state != 'T'));
+    let running = cluster.run_where("the sweep's run", |run| run.state == State::Running);
+    assert_eq!(reasons(&running), [""]);
+    assert!(cluster.run_where("the other sweep's run", |run| run.seed == 5).attempts.is_empty());
+
+    // A process that is stopped cannot see that its worker has gone.
+    let _run = cluster.start(&format!("run scenario.toml --scheme dcqcn {ENDLESS} --out endless"));
+    wait_for("it to be suspended", || state_of(process).filter(|&state| state == 'T'));
+    kill(worker);
+    wait_for("it to end", || state_of(process).is_none_or(|state| state == 'Z').then_some(()));
+}
+
+#[test]
+fn a_run_that_fits_no_worker_says_so_and_moves_to_a_larger_one_if_there_is_one() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("large.toml", LARGE);
+    let _small = cluster.start(&format!("{WORKER} --memory-mb 10 --name small"));
+    let too_large = "it needs more memory than its worker's 10 MB, and no worker has more";
+    cluster.call("run large.toml --out o").exits(3).complains(too_large);
+
+    let _large = cluster.start(&format!("{WORKER} --name large"));
+    wait_for("both workers", || {
+        let status = cluster.remote.call(&fabric_cluster::api::GetStatus {}).ok()?;
+        (status.workers.len() == 2).then_some(())
+    });
+    cluster.call("sweep large.toml --seeds 3 --metrics-only --out sweep").exits(0);
+    let (runs, moved) = (cluster.runs(), [Cause::OutOfMemory, Cause::Committed]);
+    assert!(runs.iter().all(|run| run.attempts.last().unwrap().worker == "large"));
+    assert!(runs.iter().filter(|run| run.seed > 1).all(|run| moved.ends_with(&causes(run))));
+}
+
+#[test]
+fn a_worker_does_one_run_after_another_if_its_memory_is_too_small_for_all_of_them() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("large.toml", LARGE);
+    let start = |mb: u32| {
+        cluster.start(&format!("cluster worker --threads 8 --scratch c --memory-mb {mb}"))
+    };
+    let enough = (5..20).map(|doublings| 1 << doublings).find(|&mb| {
+        let worker = start(mb);
+        let sweep = cluster.call("sweep large.toml --seed 9 --metrics-only --out alone");
+        super::signal(worker.child.id(), rustix::process::Signal::TERM);
+        worker.wait();
+        sweep.code == Some(0)
+    });
+    let _worker = start(enough.unwrap() * 3 / 2);
+
+    let sweep = cluster.call("sweep large.toml --seeds 8 --metrics-only --out together");
+    let runs = cluster.runs();
+    assert!(runs.iter().any(|run| causes(run).contains(&Cause::Crowded)), "{runs:?}");
+    sweep.exits(0);
+}

@@ -1,0 +1,140 @@
+//! Workers that wait for work.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::SemaphorePermit;
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use super::Server;
+use super::limits::{check_limit, json_bytes};
+use super::matching::{Match, Work};
+use super::rendezvous::MAX_INVITATION_BYTES;
+use crate::AttemptId;
+use crate::api::{Assignment, Claim, OfferWindows, Role, Room, WorkerStatus};
+use crate::error::Result;
+
+const LONG_POLL: Duration = Duration::from_secs(5);
+/// Some work suits a worker only after a while, and nothing announces that.
+const POLL_INTERVAL: Duration = Duration::from_millis(50);
+/// A worker that none of the waiting work suits lets the others go first for this long.
+const STAND_ASIDE_FOR: Duration = Duration::from_millis(125);
+
+/// Workers wait here in turn, so that new work wakes one of them and not a thousand.
+#[derive(Default)]
+pub(super) struct Lines {
+    idle: tokio::sync::Mutex<()>,
+    /// For those that would have to suspend a run.
+    busy: tokio::sync::Mutex<()>,
+}
+
+enum Wait<'a> {
+    Matched(Match, SemaphorePermit<'a>),
+    RendezvousOpened,
+    NothingSuits,
+}
+
+impl Server {
+    pub(super) async fn claim(self: Arc<Self>, claim: Claim) -> Result<Option<Assignment>> {
+        let (Claim { worker, room, .. }, deadline) = (&claim, Instant::now() + LONG_POLL);
+        let status = self.worker_status(*worker).await?;
+        while let Ok(wait) = timeout_at(deadline, self.wait_for_work(&status, room)).await {
+            let assignment = match wait {
+                Wait::Matched(found, _turn) => self.assign(&claim, &status, found).await?,
+                Wait::RendezvousOpened => timeout_at(deadline, self.send_to_rendezvous(&claim))
+                    .await
+                    .unwrap_or(Ok(None))?,
+                Wait::NothingSuits => {
+                    sleep(STAND_ASIDE_FOR).await;
+                    // The worker may have more room by now, and must say so.
+                    let has_ended = |run| !self.mirror().queue.has(run);
+                    if !room.too_large.is_empty() || room.held.iter().copied().any(has_ended) {
+                        break;
+                    }
+                    None
+                }
+            };
+            if assignment.is_some() || Instant::now() >= deadline {
+                return Ok(assignment);
+            }
+        }
+        Ok(None)
+    }
+
+    pub(super) async fn offer_windows(self: Arc<Self>, offer: OfferWindows) -> Result<()> {
+        check_limit("bytes in an invitation", json_bytes(&offer), MAX_INVITATION_BYTES)?;
+        let is_first = self.mirror().is_first_attempt(offer.attempt);
+        if is_first { self.ledger()?.put_offer(&offer).await } else { Ok(()) }
+    }
+
+    async fn wait_for_work(&self, worker: &WorkerStatus, room: &Room) -> Wait<'_> {
+        let is_idle = room.suspendable.is_empty();
+        let _first_in_line = if is_idle { &self.lines.idle } else { &self.lines.busy }.lock().await;
+        let turn = self.admission.claims.acquire().await.expect("it is never closed");
+        loop {
+            {
+                let mut mirror = self.mirror();
+                if is_idle && mirror.rendezvous_slots.are_open() {
+                    return Wait::RendezvousOpened;
+                }
+                let place = (self.file.index(), self.server_clients.len());
+                if let Some(found) = mirror.find_work(place, worker, room) {
+                    return Wait::Matched(found, turn);
+                }
+                if mirror.has_work(!is_idle) {
+                    return Wait::NothingSuits;
+                }
+            }
+            match is_idle {
+                true => _ = timeout(POLL_INTERVAL, self.mirror_changed.notified()).await,
+                false => sleep(POLL_INTERVAL).await,
+            }
+        }
+    }
+
+    /// Returns `None` if another server has handed the run out meanwhile.
+    async fn assign(
+        &self,
+        &Claim { worker, claim, .. }: &Claim,
+        status: &WorkerStatus,
+        Match { work, sweep, is_interactive, threads, suspends }: Match,
+    ) -> Result<Option<Assignment>> {
+        let (attempt, begun) = match work {
+            Work::Attempt { run, open_attempt_count } => {
+                let (attempt, _counted) =
+                    (AttemptId { worker, claim, run }, self.admission.load.count());
+                let begun = self.begin(attempt, &status.name, open_attempt_count).await;
+                (attempt, begun.inspect_err(|_| self.mirror().queue.release(run))?)
+            }
+            Work::Windows(attempt, invitation) => {
+                let job = self.job(attempt.run).await?.ok();
+                (attempt, job.map(|job| (job, Role::Helper(invitation))))
+            }
+        };
+        Ok(begun.map(|(job, role)| Assignment {
+            attempt,
+            job,
+            role,
+            threads,
+            sweep,
+            is_interactive,
+            suspends,
+        }))
+    }
+
+    async fn send_to_rendezvous(&self, claim: &Claim) -> Result<Option<Assignment>> {
+        let Some((attempt, invitation)) = self.wait_for_rendezvous_slot(claim.worker).await else {
+            return Ok(None);
+        };
+        Ok(self.job(attempt.run).await?.ok().map(|job| Assignment {
+            attempt,
+            job,
+            role: Role::Follower(invitation),
+            threads: 1,
+            // A partition says nothing of the memory that a sweep's other runs need.
+            sweep: attempt.run,
+            is_interactive: false,
+            suspends: Vec::new(),
+        }))
+    }
+}

@@ -1,0 +1,157 @@
+//! Asking for work: for any run while a core is free, and for an interactive one while none is.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use fabric_study::BUILD;
+use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::sleep;
+
+use super::supervision::{AttemptState, Cores};
+use super::{RunningAttempt, Worker};
+use crate::WorkerId;
+use crate::api::{Assignment, Claim, Room};
+use crate::error::Result;
+
+/// A worker whose runs keep crashing may be at fault, and must not work through the whole queue.
+const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
+const MAX_BACKOFF_DOUBLINGS: u32 = 8;
+/// A run that is younger than this is not worth a request to suspend it, since many end as soon.
+const SUSPEND_AFTER: Duration = Duration::from_millis(400);
+
+/// The numbers of a worker's claims.
+#[derive(Default)]
+pub(super) struct Claims {
+    next: u64,
+    unanswered: BTreeSet<u64>,
+}
+
+/// A claim whose answer is awaited, until this is dropped.
+struct OpenClaim<'a>(&'a Worker, u64);
+
+impl Claims {
+    pub fn first_unanswered(&self) -> u64 {
+        self.unanswered.first().copied().unwrap_or(self.next)
+    }
+}
+
+impl<'a> OpenClaim<'a> {
+    fn new(worker: &'a Worker) -> Self {
+        let claims = &mut *worker.claims();
+        claims.unanswered.insert(claims.next);
+        claims.next += 1;
+        Self(worker, claims.next - 1)
+    }
+}
+
+impl Drop for OpenClaim<'_> {
+    fn drop(&mut self) {
+        self.0.claims().unanswered.remove(&self.1);
+    }
+}
+
+impl Worker {
+    pub(super) async fn pull_runs(self: &Arc<Self>, worker: WorkerId) -> Result<()> {
+        loop {
+            let slot =
+                self.attempt_slots.clone().acquire_owned().await.expect("it is never closed");
+            let mut own = self.cores.clone().acquire_owned().await.expect("it is never closed");
+            let Some(assignment) = self.claim(worker, || Some(self.room())).await? else {
+                self.clear_inputs_if_idle();
+                continue;
+            };
+            let more = assignment.threads.saturating_sub(1).min(self.cores.available_permits());
+            let more = self.cores.clone().try_acquire_many_owned(more as u32);
+            own.merge(more.expect("only this task takes cores"));
+            self.begin(assignment, Cores { own: Some(own), borrowed: Vec::new() }, Some(slot));
+        }
+    }
+
+    pub(super) async fn pull_interactive_runs(self: &Arc<Self>, worker: WorkerId) -> Result<()> {
+        loop {
+            if self.running().is_empty() {
+                self.attempt_begun.notified().await;
+            }
+            if self.room_by_suspending().is_none() {
+                sleep(SUSPEND_AFTER / 4).await;
+                continue;
+            }
+            let Some(assignment) = self.claim(worker, || self.room_by_suspending()).await? else {
+                continue;
+            };
+            let mut cores = Cores { own: None, borrowed: Vec::new() };
+            for (run, state) in self.running() {
+                let is_needed =
+                    assignment.suspends.contains(&run) && cores.count() < assignment.threads;
+                if is_needed && state.can_be_suspended() {
+                    cores.borrowed.push(state.suspend());
+                }
+            }
+            self.begin(assignment, cores, None);
+        }
+    }
+
+    fn room(&self) -> Room {
+        let running = self.running();
+        let bytes = running.iter().map(|(_, state)| state.bytes.load(Relaxed)).sum();
+        let (held, sweeps): (_, Vec<_>) =
+            running.iter().map(|(run, state)| (*run, state.sweep)).unzip();
+        Room { held, too_large: self.memory().too_large(&sweeps, bytes), suspendable: Vec::new() }
+    }
+
+    /// Returns `None` if a core is free, or if no run can be suspended.
+    fn room_by_suspending(&self) -> Option<Room> {
+        let mut running = self.running();
+        let busy: usize = running.iter().map(|(_, state)| state.threads.load(Relaxed)).sum();
+        running.retain(|(_, state)| {
+            state.can_be_suspended() && state.began.elapsed() >= SUSPEND_AFTER
+        });
+        let suspendable = Vec::from_iter(running.into_iter().map(|(run, _)| run));
+        (busy >= self.status.threads && !suspendable.is_empty())
+            .then(|| Room { suspendable, ..self.room() })
+    }
+
+    /// Nothing may wait between this and [`Self::begin`], or a heartbeat could disown the attempt.
+    async fn claim(
+        &self,
+        worker: WorkerId,
+        room: impl Fn() -> Option<Room>,
+    ) -> Result<Option<Assignment>> {
+        if let Some(doublings) = self.crashes_in_a_row.load(Relaxed).checked_sub(1) {
+            sleep(INITIAL_BACKOFF * (1 << doublings.min(MAX_BACKOFF_DOUBLINGS))).await;
+        }
+        self.wait_for_disk().await;
+        let room = &room;
+        let claim = self.client.on_any_server(|server_client| async move {
+            let (Some(room), open) = (room(), OpenClaim::new(self)) else { return Ok(None) };
+            server_client.call(&Claim { build: BUILD.into(), worker, claim: open.1, room }).await
+        });
+        claim.await
+    }
+
+    fn begin(
+        self: &Arc<Self>,
+        assignment: Assignment,
+        cores: Cores,
+        slot: Option<OwnedSemaphorePermit>,
+    ) {
+        let id = assignment.attempt;
+        // Two servers can each send it to the same leader.
+        if self.attempts().contains_key(&id) {
+            return;
+        }
+        // A part of an earlier attempt would hold its memory until the next heartbeat.
+        self.drop_attempts(|other| other.run == id.run);
+        let (state, this) = (Arc::new(AttemptState::of(&assignment, &cores)), self.clone());
+        let shared = state.clone();
+        let task = tokio::spawn(async move {
+            this.make_attempt(assignment, cores, &shared).await;
+            this.attempts().remove(&id);
+            drop(slot);
+        });
+        self.attempts().insert(id, RunningAttempt { task: task.abort_handle(), state });
+        self.attempt_begun.notify_one();
+    }
+}
