@@ -12,8 +12,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{Kind, Result};
+use crate::members::{Addresses, DEFAULT_COPIES, Members};
 
 const MIN_TOKEN_LENGTH: usize = 16;
+/// The highest number of a server. Each that is added takes a new one.
+pub(crate) const MAX_NUMBER: usize = 1000;
 
 /// `cluster.toml`: how to reach a cluster. It holds the token, so it is a secret.
 #[derive(Clone, Serialize, Deserialize)]
@@ -41,10 +44,21 @@ pub struct ServerFile {
     pub machine: Option<String>,
     /// Files are refused once less than this is free, so that etcd can still write.
     pub keep_free_mb: Option<u64>,
+    /// How many servers hold each file. Earlier versions wrote none, and then it is all of them.
+    pub copies: Option<usize>,
+    /// Set for a server that is added to a running cluster. Its own URLs are then the last of each list.
+    pub(crate) joins: Option<Joining>,
     /// How to reach all the servers.
     pub cluster: ClusterFile,
     pub(crate) tls: Option<KeyPair>,
     pub(crate) etcd: EtcdSettings,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct Joining {
+    /// The certificate that has signed this server's, which the others must come to trust.
+    pub authority: Option<String>,
 }
 
 /// A certificate and its key, as PEM.
@@ -97,6 +111,15 @@ impl ClusterFile {
         read(&path, Self::check)
     }
 
+    /// The same cluster, once it has these `members`.
+    pub(crate) fn with(&self, members: &Members) -> Self {
+        Self {
+            servers: members.servers.values().map(|addresses| addresses.api.clone()).collect(),
+            token: self.token.clone(),
+            authority: self.authority.as_ref().and(members.authorities.clone()),
+        }
+    }
+
     fn check(&self) -> Result<(), String> {
         if self.servers.is_empty() {
             return Err("`servers` is empty".into());
@@ -117,8 +140,12 @@ impl ServerFile {
     pub(crate) fn check(&self) -> Result<(), String> {
         self.cluster.check()?;
         let (etcd, servers) = (&self.etcd, &self.cluster.servers);
-        if !(1..=servers.len()).contains(&self.number) {
-            return Err(format!("`number` must be from 1 to {}", servers.len()));
+        let most = if self.joins.is_some() { MAX_NUMBER } else { servers.len() };
+        if !(1..=most).contains(&self.number) {
+            return Err(format!("`number` must be from 1 to {most}"));
+        }
+        if self.copies.is_some_and(|copies| copies < 2) {
+            return Err("`copies` must be at least 2".into());
         }
         let is_paired = [&etcd.peers, &etcd.endpoints].iter().all(|it| it.len() == servers.len());
         if etcd.endpoints.is_empty() || self.runs_etcd() && !is_paired {
@@ -138,12 +165,60 @@ impl ServerFile {
         self.number - 1
     }
 
+    pub(crate) fn own_addresses(&self) -> Addresses {
+        self.addresses(if self.joins.is_some() {
+            self.cluster.servers.len() - 1
+        } else {
+            self.index()
+        })
+    }
+
+    fn addresses(&self, position: usize) -> Addresses {
+        let EtcdSettings { endpoints, peers, .. } = &self.etcd;
+        let etcd = peers.get(position).map(|peer| (endpoints[position].clone(), peer.clone()));
+        Addresses { api: self.cluster.servers[position].clone(), etcd }
+    }
+
+    /// The servers that the cluster was set up with, if this is one of them.
+    pub(crate) fn founders(&self) -> Option<Members> {
+        let count = self.cluster.servers.len();
+        self.joins.is_none().then(|| Members {
+            version: 0,
+            servers: (0..count).map(|index| (index, self.addresses(index))).collect(),
+            removed: Default::default(),
+            newcomer: None,
+            copies: self.copies.unwrap_or(count.max(DEFAULT_COPIES)),
+            authorities: self.clone().authorities().take(),
+        })
+    }
+
+    /// Where it has the certificates that sign the servers'.
+    pub(crate) fn authorities(&mut self) -> &mut Option<String> {
+        match self.tls.is_none() && self.runs_etcd() {
+            true => &mut self.etcd.authority,
+            false => &mut self.cluster.authority,
+        }
+    }
+
+    /// Fails unless this server could start as one of these `members`.
+    pub(crate) fn check_members(&self, members: &Members) -> Result<()> {
+        http(members.authorities.as_deref(), None)?;
+        let has_keys = self.clone().authorities().is_some();
+        let check = |(&index, Addresses { api, etcd }): (&usize, &Addresses)| {
+            if index >= MAX_NUMBER || etcd.is_some() != self.runs_etcd() {
+                return Err(format!("{api} is not set up as this cluster's servers are"));
+            }
+            check_url(api, self.tls.is_some())?;
+            etcd.iter()
+                .flat_map(|(client, peer)| [client, peer])
+                .try_for_each(|it| check_url(it, has_keys))
+        };
+        members.servers.iter().try_for_each(check).map_err(|why| Kind::Invalid.because(why))
+    }
+
     /// Its own member's client URL, or all those of a team's etcd.
     pub(crate) fn own_etcd_endpoints(&self) -> Vec<String> {
-        match self.runs_etcd() {
-            true => vec![self.etcd.endpoints[self.index()].clone()],
-            false => self.etcd.endpoints.clone(),
-        }
+        self.own_addresses().etcd.map_or_else(|| self.etcd.endpoints.clone(), |(url, _)| vec![url])
     }
 
     pub(crate) fn http_for_etcd(&self) -> Result<reqwest::Client> {
@@ -162,7 +237,7 @@ impl ServerFile {
 }
 
 pub(crate) fn server_name(index: usize) -> String {
-    format!("server-{}", index + 1)
+    format!("server-{}", index.saturating_add(1))
 }
 
 fn read<T: DeserializeOwned>(path: &Path, check: fn(&T) -> Result<(), String>) -> Result<T> {

@@ -9,6 +9,7 @@
 //! | Part | Holds |
 //! |---|---|
 //! | [`setup`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
+//! | `members`, [`resize`] | the list of servers and the placement of files, and changing that list |
 //! | `run` | the rules of a run's attempts, without I/O |
 //! | `catalog` | the records, and what their union says, without I/O |
 //! | `replica` | how servers exchange records and catch up, without I/O |
@@ -36,8 +37,10 @@ mod ledger;
 pub mod listener;
 pub mod local;
 mod machine;
+mod members;
 pub mod process;
 mod replica;
+pub mod resize;
 mod run;
 pub mod server;
 mod server_client;

@@ -18,7 +18,7 @@ use crate::config::server_name;
 use crate::error::{At, Kind, Result};
 use crate::process::{own_command, single_threaded_runtime};
 use crate::server_client::ServerClient;
-use crate::setup::{DEFAULT_PORT, Setup, cluster_file, server_file};
+use crate::setup::{DEFAULT_COPIES, DEFAULT_PORT, Setup, cluster_file, server_file, servers_in};
 use crate::slurm::{Array, Task};
 use crate::{Client, ClusterFile, ServerFile};
 
@@ -64,13 +64,14 @@ impl Folder {
     pub fn up(&self, options: &UpOptions) -> Result<ClusterStatus> {
         crate::server::etcd_version()?;
         let first = self.set_up(options)?;
-        let servers = (0..first.cluster.servers.len()).map(|index| {
+        let cluster = ClusterFile::read(&self.cluster_file())?;
+        let servers = servers_in(&self.0)?.into_iter().map(|index| {
             let (name, mut command) = (server_name(index), own_command("server"));
             command.arg(server_file(&self.0, index)).arg("--dir").arg(self.0.join(&name));
             (name, command)
         });
         let (runtime, server_clients) =
-            (single_threaded_runtime()?, ServerClient::to_each(&first.cluster)?);
+            (single_threaded_runtime()?, ServerClient::to_each(&cluster)?);
         self.start_all(servers, || {
             server_clients.iter().try_for_each(|it| runtime.block_on(it.probe()))
         })?;
@@ -85,7 +86,7 @@ impl Folder {
             command.args(first.machine.iter().flat_map(|_| ["--machine", name]));
             (name.clone(), command)
         });
-        let client = Client::new(&first.cluster)?;
+        let client = Client::new(&cluster)?;
         self.start_all(workers, || {
             let status = runtime.block_on(client.call(&GetStatus {}))?;
             let has_joined = |pid| status.workers.iter().any(|worker| worker.pid == pid);
@@ -107,7 +108,7 @@ impl Folder {
         Array::check_folder(&self.0)?;
         let are_machines = if is_local || !self.has_servers_elsewhere() {
             self.up(&UpOptions { workers: 0, ..*options })?;
-            ServerFile::read(&server_file(&self.0, 0))?.machine.is_some()
+            self.set_up(options)?.machine.is_some()
         } else {
             false
         };
@@ -183,13 +184,15 @@ impl Folder {
                 hosts: hosts.collect(),
                 port: DEFAULT_PORT,
                 has_tls: false,
+                copies: DEFAULT_COPIES,
                 as_separate_machines: options.as_separate_machines,
                 team_etcd: None,
             };
             setup.write(&self.0)?;
         }
-        let first = ServerFile::read(&server_file(&self.0, 0))?;
-        if options.servers.is_some_and(|count| count != first.cluster.servers.len())
+        let servers = servers_in(&self.0)?;
+        let first = ServerFile::read(&server_file(&self.0, servers[0]))?;
+        if options.servers.is_some_and(|count| count != servers.len())
             || options.as_separate_machines && first.machine.is_none()
         {
             let problem = format!("{} has a cluster of another shape", self.0.display());

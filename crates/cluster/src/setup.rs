@@ -3,6 +3,7 @@
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
+use fabric_durable::AtomicFile;
 use rcgen::{
     BasicConstraints, CertificateParams, CertifiedIssuer, DnType, ExtendedKeyUsagePurpose, IsCa,
 };
@@ -10,8 +11,10 @@ use serde::Serialize;
 use uuid::Uuid;
 
 pub use crate::config::KeyPair;
-use crate::config::{ClusterFile, EtcdSettings, ServerFile, server_name};
+use crate::config::{ClusterFile, EtcdSettings, MAX_NUMBER, ServerFile, server_name};
 use crate::error::{At, Kind, Result};
+pub use crate::members::DEFAULT_COPIES;
+use crate::members::MAX_SERVERS;
 
 /// The API's port, unless another is chosen. etcd takes the next two.
 pub const DEFAULT_PORT: u16 = 7470;
@@ -24,6 +27,8 @@ pub struct Setup {
     pub port: u16,
     /// For the API. Only loopback may do without. etcd knows no token, so it always has TLS.
     pub has_tls: bool,
+    /// How many servers hold each file.
+    pub copies: usize,
     /// Count each server as a machine, whatever the kernel says.
     pub as_separate_machines: bool,
     /// If given, the servers run no etcd themselves.
@@ -47,6 +52,16 @@ pub fn cluster_file(dir: &Path) -> PathBuf {
 
 pub(crate) fn server_file(dir: &Path, index: usize) -> PathBuf {
     dir.join(server_name(index)).with_extension("toml")
+}
+
+/// The indices of the servers whose files are in `dir`, in order. It fails if there is none.
+pub(crate) fn servers_in(dir: &Path) -> Result<Vec<usize>> {
+    let indices = Vec::from_iter((0..MAX_NUMBER).filter(|&index| server_file(dir, index).exists()));
+    if indices.is_empty() {
+        let problem = format!("{} has no server's file, such as server-1.toml", dir.display());
+        return Err(Kind::Invalid.because(problem));
+    }
+    Ok(indices)
 }
 
 impl Setup {
@@ -73,8 +88,9 @@ impl Setup {
 
     fn server_files(&self) -> Result<Vec<ServerFile>> {
         let count = self.hosts.len();
-        if count == 0 || self.team_etcd.is_none() && ![1, 3, 5].contains(&count) {
-            return Err(Kind::Invalid.because("a cluster has 3 or 5 servers, or 1 to try it out"));
+        if !(1..=MAX_SERVERS).contains(&count) || self.team_etcd.is_none() && count == 2 {
+            let problem = format!("a cluster has 3 to {MAX_SERVERS} servers, or 1 to try it out");
+            return Err(Kind::Invalid.because(problem));
         }
         if (1..count).any(|index| self.hosts[..index].contains(&self.hosts[index])) {
             return Err(Kind::Invalid.because("each server needs an address of its own"));
@@ -107,6 +123,8 @@ impl Setup {
                 number: index + 1,
                 machine: self.as_separate_machines.then(|| server_name(index)),
                 keep_free_mb: None,
+                copies: Some(self.copies),
+                joins: None,
                 cluster: cluster.clone(),
                 tls: self.has_tls.then(|| pairs[index].clone()),
                 etcd: etcd(index),
@@ -146,15 +164,18 @@ impl KeyPair {
 }
 
 fn write_toml(path: &Path, file: &impl Serialize) -> Result<()> {
+    staged_toml(path, file)?.commit_new().at(path)
+}
+
+pub(crate) fn staged_toml(path: &Path, file: &impl Serialize) -> Result<AtomicFile> {
     let text = toml::to_string(file).expect("the settings are plain");
     let text = format!("# Holds secrets. See docs/cluster.md.\n{text}");
-    let file = fabric_durable::AtomicFile::private(path).at(path)?;
-    file.with(text.as_bytes()).and_then(|file| file.commit_new()).at(path)
+    AtomicFile::private(path).and_then(|file| file.with(text.as_bytes())).at(path)
 }
 
 /// An authority's certificate, and one for each host. The authority's key is thrown away, so nobody
-/// can ever make another.
-fn certify(hosts: &[String]) -> Result<(String, Vec<KeyPair>), rcgen::Error> {
+/// can ever make another. A server that is added later has an authority of its own.
+pub(crate) fn certify(hosts: &[String]) -> Result<(String, Vec<KeyPair>), rcgen::Error> {
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];

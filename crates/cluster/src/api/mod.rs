@@ -18,7 +18,7 @@ pub use workers::*;
 
 /// The version of the requests, answers and records. Raise it when one side would misread the other.
 /// Commit 578639dc and earlier ones give none.
-pub const PROTOCOL: u32 = 4;
+pub const PROTOCOL: u32 = 5;
 
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -133,5 +133,8 @@ calls! {
     "peer/find" FindFiles => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/earlier" FindEarlierResults => Vec<Option<Fingerprint>>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
+    "peer/unsound" ListUnsound => std::collections::BTreeSet<crate::Hash>, SHORT_DEADLINE;
+    "peer/members" ShareMembers => crate::members::Members, Duration::from_secs(2);
+    "servers/change" ChangeMembers => crate::members::Members, SHORT_DEADLINE;
     "peer/status" GetPeerStatus => PeerStatus, Duration::from_secs(1);
 }

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{Blob, RequestId};
 use crate::Hash;
+use crate::members::{Change, Members};
 
 /// Asks a server to hold an intact, fsynced copy of each of these files.
 #[derive(Serialize, Deserialize)]
@@ -47,6 +48,20 @@ pub(crate) struct CollectGarbage {
     pub files: BTreeSet<Hash>,
 }
 
+/// Asks which files a server should hold, and can get no sound copy of.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListUnsound {}
+
+/// Tells a server the latest list of servers that the caller knows, and asks for its own.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShareMembers {
+    pub known: Option<Members>,
+}
+
+/// Adds or removes a server. The answer is the list after that.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ChangeMembers(pub Change);
+
 /// A server answers this even before it has caught up.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct GetPeerStatus {}
@@ -61,6 +76,9 @@ pub(crate) struct PeerStatus {
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
     pub member: MemberState,
+    /// The version of the list of servers that it is working with.
+    #[serde(default)]
+    pub members_version: u32,
 }
 
 /// What a server says of its etcd member.

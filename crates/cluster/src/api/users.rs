@@ -53,6 +53,9 @@ pub struct ServerStatus {
     pub is_leader: bool,
     /// How much more its store may take.
     pub room_bytes: u64,
+    /// How many changes of the list of servers it has taken up.
+    #[serde(default)]
+    pub members_version: u32,
     /// Whether it is refusing files.
     pub is_full: bool,
     /// Whether its store has little room left.

@@ -11,6 +11,8 @@ use std::time::{Duration, Instant};
 pub use remote::Remote;
 pub(crate) use results::upload_again;
 
+use tokio::sync::watch;
+
 use crate::ClusterFile;
 use crate::api::{Call, JobOptions};
 use crate::error::{Error, Kind, Result};
@@ -24,7 +26,7 @@ const WARN_AFTER: Duration = Duration::from_secs(5);
 /// A cluster's client. Clones share their connections, and their choice of server.
 #[derive(Clone)]
 pub struct Client {
-    server_clients: Arc<[ServerClient]>,
+    server_clients: watch::Sender<Arc<[ServerClient]>>,
     current: Arc<AtomicUsize>,
     retry_timeout: Duration,
     /// How the jobs that it submits are to be run.
@@ -41,7 +43,7 @@ impl Client {
         let server_clients: Arc<[_]> = ServerClient::to_each(cluster)?.into();
         let current = Arc::new(fastrand::usize(..server_clients.len()).into());
         Ok(Self {
-            server_clients,
+            server_clients: watch::Sender::new(server_clients),
             current,
             retry_timeout: RETRY_TIMEOUT,
             job_options: JobOptions::default(),
@@ -53,6 +55,13 @@ impl Client {
     /// Returns a client that retries for this long. It always tries every server at least once.
     pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self.clone() }
+    }
+
+    /// Has this client and its clones go on with the servers of `cluster`, from one chosen at random.
+    pub(crate) fn move_to(&self, cluster: &ClusterFile) -> Result<()> {
+        self.server_clients.send_replace(ServerClient::to_each(cluster)?.into());
+        self.current.store(fastrand::usize(..cluster.servers.len()), Relaxed);
+        Ok(())
     }
 
     /// Makes a call.
@@ -69,22 +78,20 @@ impl Client {
     ) -> Result<T> {
         let (started, mut has_warned) = (Instant::now(), false);
         loop {
-            let mut errors = Vec::new();
+            let (mut errors, servers) = (Vec::new(), self.server_clients.borrow().clone());
             let first = self.current.load(Relaxed);
-            for index in (first..first + self.server_clients.len())
-                .map(|index| index % self.server_clients.len())
-            {
-                match steps(self.server_clients[index].clone()).await {
+            for index in (first..first + servers.len()).map(|index| index % servers.len()) {
+                match steps(servers[index].clone()).await {
                     Err(error) if error.kind.is_transient() || error.kind == Kind::OtherBuild => {
                         errors.push(error)
                     }
                     answer => return answer,
                 }
-                let next = (index + 1) % self.server_clients.len();
+                let next = (index + 1) % servers.len();
                 _ = self.current.compare_exchange(index, next, Relaxed, Relaxed);
             }
             let mut refusals = errors.iter().filter(|error| error.kind == Kind::OtherBuild);
-            if let Some(refusal) = refusals.nth(self.server_clients.len() / 2) {
+            if let Some(refusal) = refusals.nth(servers.len() / 2) {
                 return Err(refusal.clone());
             }
             let last_error = combine_errors(&errors);

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Boot, Disk, Peer, Replica, majority};
+use super::{Boot, Disk, Peer, Replica};
 use crate::api::RequestId;
 use crate::catalog::{Record, Sealed};
 
@@ -50,7 +50,7 @@ impl Replica {
             let boots = others.iter().chain([&self.own.boot]);
             let witnesses =
                 boots.filter(|it| deletion.has_witness_against(record, RequestId(it.0)));
-            witnesses.count() >= majority(self.peers.len())
+            witnesses.count() >= self.majority()
         })
     }
 }

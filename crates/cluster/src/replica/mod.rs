@@ -24,6 +24,7 @@ use crate::catalog::{Catalog, Name, Record, Sealed};
 use crate::config::server_name;
 use crate::error::{Kind, Result};
 use crate::machine;
+use crate::members::share_majorities;
 
 /// A server that has not answered for this long counts as away.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -34,7 +35,7 @@ const BOOTS_TOLD: usize = 4;
 pub(crate) struct Replica {
     index: usize,
     own: Standing,
-    /// By index. This server's own place is unused.
+    /// By index. The places of this server and of those that were removed are unused.
     peers: Vec<Peer>,
     feed: Vec<Name>,
     /// The records in the store, with their positions in the feed.
@@ -102,17 +103,17 @@ pub(crate) struct Reading {
 }
 
 impl Replica {
-    /// Server `index` of so many `servers`, whose store has `records`.
+    /// Server `index` of these `servers`, whose store has `records`.
     pub fn open(
         index: usize,
-        servers: usize,
+        servers: BTreeSet<usize>,
         own: Standing,
         records: impl IntoIterator<Item = (Name, Arc<Record>)>,
     ) -> Self {
         let mut replica = Self {
             index,
-            own,
-            peers: (0..servers).map(|_| Peer::default()).collect(),
+            peers: (0..=*servers.last().unwrap_or(&index)).map(|_| Peer::default()).collect(),
+            own: Standing { servers, ..own },
             feed: Vec::new(),
             held: HashMap::new(),
             unsettled: BTreeMap::new(),
@@ -136,7 +137,7 @@ impl Replica {
         let Standing { build, machine, memory, has_unrecorded_results, .. } = self.own.clone();
         let own = Standing::new(boot, &build, &machine, Disk::Unverified, memory);
         let own = Standing { has_unrecorded_results, high_water_mark, ..own };
-        *self = Self::open(self.index, self.peers.len(), own, records);
+        *self = Self::open(self.index, self.own.servers.clone(), own, records);
     }
 
     /// The record that says that the servers go on without some disks.
@@ -249,6 +250,10 @@ impl Replica {
     /// [`Self::complete`]. It returns `None` while this server may not catch up.
     pub fn receive(&mut self, peer: usize, answer: &Answer, now: Duration) -> Option<Vec<Name>> {
         let standing = &answer.standing;
+        // One of the two has a list of servers that is too old for its majorities to mean anything.
+        if !share_majorities(&standing.servers, &self.own.servers) {
+            return None;
+        }
         self.learn_boots(peer, standing);
         self.own.memory.machines.insert(peer, standing.machine.clone());
         if standing.is_caught_up {
@@ -256,7 +261,7 @@ impl Replica {
         }
         self.peers[peer].standing = Some((standing.clone(), now));
         let caught_up = self.answering(now).filter(|(_, it)| it.is_caught_up).count();
-        if self.is_alone() && 1 + caught_up >= majority(self.peers.len()) {
+        if self.is_alone() && 1 + caught_up >= self.majority() {
             self.own.disk = Disk::Unverified;
         }
         let lacking = answer.names.iter().copied().filter(|&name| !self.holds(name));
@@ -324,7 +329,7 @@ impl Replica {
         if !self.own.is_caught_up {
             return Err(self.obstacle(now).unwrap_or("it is copying the others' records".into()));
         }
-        if 1 + self.partners(now).count() >= majority(self.peers.len()) || self.is_alone() {
+        if 1 + self.partners(now).count() >= self.majority() || self.is_alone() {
             return Ok(());
         }
         let mut others = self.answering(now).map(|(_, standing)| &standing.build);
@@ -361,12 +366,17 @@ impl Replica {
 
     /// Whether every server is known to be on one machine. Two stores there then have to do.
     pub fn is_one_machine(&self) -> bool {
-        let machines = self.own.memory.machines.range(..self.peers.len());
-        machines.clone().count() == self.peers.len() && machine::count(machines.map(|it| it.1)) == 1
+        let machines = self.own.memory.machines.iter().filter(|it| self.own.servers.contains(it.0));
+        machines.clone().count() == self.own.servers.len()
+            && machine::count(machines.map(|it| it.1)) == 1
     }
 
     fn others(&self) -> impl Iterator<Item = usize> {
-        (0..self.peers.len()).filter(|&peer| peer != self.index)
+        self.own.servers.iter().copied().filter(|&peer| peer != self.index)
+    }
+
+    fn majority(&self) -> usize {
+        majority(self.own.servers.len())
     }
 
     /// A last survivor reads its own store until most servers have caught up from it. It writes nothing.
@@ -375,7 +385,9 @@ impl Replica {
     }
 
     fn counts(&self, standing: &Standing) -> bool {
-        standing.is_caught_up && standing.build == self.own.build
+        standing.is_caught_up
+            && standing.build == self.own.build
+            && share_majorities(&standing.servers, &self.own.servers)
     }
 
     fn answering(&self, now: Duration) -> impl Iterator<Item = (usize, &Standing)> {
@@ -394,12 +406,12 @@ impl Replica {
 
     fn has_heard_most_since(&self, round: u64) -> bool {
         let heard = self.heard_since(round).filter(|(_, standing)| self.counts(standing));
-        1 + heard.count() >= majority(self.peers.len()) || self.is_alone()
+        1 + heard.count() >= self.majority() || self.is_alone()
     }
 
     fn obstacle(&self, now: Duration) -> Option<String> {
         let heard = self.answering(now).chain([(self.index, &self.own)]).collect();
-        standing::obstacle(&heard, self.peers.len())
+        standing::obstacle(&heard, &self.own.servers)
     }
 
     fn try_to_catch_up(&mut self) {
@@ -408,7 +420,7 @@ impl Replica {
         }
         let copied = self.others().filter_map(|it| Some((it, &self.peers[it].heard.as_ref()?.1)));
         let copied = copied.chain([(self.index, &self.own)]).collect();
-        self.own.is_caught_up = standing::obstacle(&copied, self.peers.len()).is_none();
+        self.own.is_caught_up = standing::obstacle(&copied, &self.own.servers).is_none();
     }
 
     /// A server that has yet to catch up keeps the boots on its disk, for an operator's next try.
@@ -449,8 +461,7 @@ impl Replica {
 
     fn is_enough(&self, holders: &BTreeSet<usize>) -> bool {
         let machines = holders.iter().filter_map(|it| self.own.memory.machines.get(it));
-        holders.len() >= majority(self.peers.len())
-            && (machine::count(machines) >= 2 || self.is_one_machine())
+        holders.len() >= self.majority() && (machine::count(machines) >= 2 || self.is_one_machine())
     }
 
     /// A sweep's parts were settled before its record was made, but may reach this server after it.

@@ -31,6 +31,9 @@ pub(crate) struct Standing {
     pub boot: Boot,
     pub build: String,
     pub machine: String,
+    /// The indices of the servers of which it counts majorities.
+    #[serde(default)]
+    pub servers: BTreeSet<usize>,
     pub disk: Disk,
     pub is_caught_up: bool,
     /// Its store may have results of an earlier version, which no record names yet.
@@ -59,6 +62,7 @@ impl Standing {
             boot,
             build: build.to_owned(),
             machine: machine.to_owned(),
+            servers: BTreeSet::new(),
             disk,
             is_caught_up: false,
             has_unrecorded_results: true,
@@ -77,7 +81,11 @@ pub(crate) fn majority(servers: usize) -> usize {
 ///
 /// Each confirmed record is in most stores. So it is in one of any majority whose disks are known
 /// to be whole. Failing that, it is in one of all the stores, unless most of them have lost it.
-pub(super) fn obstacle(heard: &BTreeMap<usize, &Standing>, servers: usize) -> Option<String> {
+pub(super) fn obstacle(
+    heard: &BTreeMap<usize, &Standing>,
+    indices: &BTreeSet<usize>,
+) -> Option<String> {
+    let servers = indices.len();
     let is_old = |index: &usize| {
         let mut seen = heard.values().filter_map(|it| it.memory.high_water_marks.get(index));
         !heard[index].is_caught_up && seen.any(|&mark| mark > heard[index].high_water_mark)
@@ -90,7 +98,7 @@ pub(super) fn obstacle(heard: &BTreeMap<usize, &Standing>, servers: usize) -> Op
     {
         return None;
     }
-    let silent = Vec::from_iter((0..servers).filter(|index| !heard.contains_key(index)));
+    let silent = Vec::from_iter(indices.iter().copied().filter(|index| !heard.contains_key(index)));
     let old = Vec::from_iter(heard.keys().copied().filter(is_old));
     if !silent.is_empty() {
         let remedy = match old[..] {

@@ -77,7 +77,10 @@ impl Server {
                 if is_idle && mirror.rendezvous_slots.are_open() {
                     return Wait::RendezvousOpened;
                 }
-                let place = (self.file.index(), self.server_clients.len());
+                let place = (
+                    self.server_clients.range(..self.file.index()).count(),
+                    self.server_clients.len(),
+                );
                 if let Some(found) = mirror.find_work(place, worker, room) {
                     return Wait::Matched(found, turn);
                 }

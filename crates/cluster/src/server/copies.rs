@@ -1,9 +1,9 @@
 //! Making copies, counting them, and removing them.
 //!
-//! Every server is meant to hold every file, so there is no placement to keep track of: a server
-//! repairs itself by getting whatever the records use and it lacks.
+//! A file's name says which servers are meant to hold it, so there is no placement to keep track of:
+//! a server repairs itself by getting whatever of its share the records use and it lacks.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -13,7 +13,9 @@ use futures_util::stream::FuturesUnordered;
 
 use super::Server;
 use super::limits::check_limit;
-use crate::api::{Blob, CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies};
+use crate::api::{
+    Blob, CollectGarbage, CopyLocation, FindFiles, ListUnsound, MAX_RUNS, RequestId, StoreCopies,
+};
 use crate::error::{Kind, Result};
 use crate::process::run_blocking;
 use crate::server_client::ServerClient;
@@ -24,6 +26,9 @@ const WAIT_FOR_MORE: Duration = Duration::from_millis(200);
 
 /// Longer than servers take to find each other again after an election.
 const WAIT_FOR_ANOTHER_COPY: Duration = Duration::from_secs(10);
+
+/// No machine restarts in less than this.
+const MIN_TIME_TO_REBOOT: Duration = Duration::from_secs(2);
 
 /// A file may be about to be used for this long after it was written or confirmed.
 pub(super) const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
@@ -40,15 +45,20 @@ pub(super) struct Pin {
 
 /// The servers that have just checked and fsynced some files.
 pub(super) struct Copies {
-    /// Each one's machine. The server that counts is among them, and was alive while the others
-    /// answered, so one with another boot id is not this machine after a reboot.
-    holders: Vec<String>,
+    /// For each file, the machines of its holders.
+    holders: BTreeMap<Hash, Vec<String>>,
     last_error: Option<crate::Error>,
 }
 
 impl Copies {
+    fn add(&mut self, done: &StoreCopies, machine: &str) {
+        for &file in &done.files {
+            self.holders.entry(file).or_default().push(machine.to_owned());
+        }
+    }
+
     fn machines(&self) -> usize {
-        machine::count(&self.holders)
+        self.holders.values().map(machine::count).min().unwrap_or(0)
     }
 
     pub fn record_in(&self, result: &mut RunResult) {
@@ -70,7 +80,7 @@ impl Server {
         user: Promise,
         contents: Option<Blob>,
     ) -> Result<Copies> {
-        let copies = self.copy_to_all_servers(files, user, contents).await?;
+        let copies = self.make_copies(files, user, contents).await?;
         if self.is_enough(&copies) {
             return Ok(copies);
         }
@@ -104,7 +114,7 @@ impl Server {
     pub(super) async fn recount(&self, files: BTreeSet<Hash>) -> Result<Copies> {
         let began = Instant::now();
         loop {
-            let copies = self.copy_to_all_servers(files.clone(), None, None).await?;
+            let copies = self.make_copies(files.clone(), None, None).await?;
             if self.is_enough(&copies) || began.elapsed() >= WAIT_FOR_ANOTHER_COPY {
                 return Ok(copies);
             }
@@ -112,36 +122,116 @@ impl Server {
         }
     }
 
-    /// Has every server that is up hold the files.
-    async fn copy_to_all_servers(
+    /// Has each file held by the first servers for it that are up, or failing that by all that are.
+    async fn make_copies(
         &self,
         files: BTreeSet<Hash>,
         user: Promise,
         contents: Option<Blob>,
     ) -> Result<Copies> {
-        let request = Arc::new(StoreCopies { files, source: self.file.index(), user, contents });
-        self.ensure_durable(&request).await?;
-        let mut copies = Copies { holders: vec![self.machine.clone()], last_error: None };
+        let (source, began) = (self.file.index(), Instant::now());
+        let all = Arc::new(StoreCopies { files, source, user, contents });
+        if self.members.copies < self.members.servers.len() {
+            let mut shares = BTreeMap::<usize, BTreeSet<Hash>>::new();
+            for &file in &all.files {
+                for index in self.up_and_ranked_for(file).into_iter().take(self.members.copies) {
+                    shares.entry(index).or_default().insert(file);
+                }
+            }
+            let at_hand = all.contents.as_ref().map(|Blob(it)| (Hash::of(it), it));
+            let share = |files: BTreeSet<Hash>| {
+                let contents =
+                    at_hand.filter(|it| files.contains(&it.0)).map(|it| Blob(it.1.clone()));
+                Arc::new(StoreCopies { files, source, user, contents })
+            };
+            let requests = shares.into_iter().map(|(index, files)| (index, share(files))).collect();
+            // Two boot ids may be one machine before and after a reboot, unless one is this server's.
+            let is_sure = |copies: &Copies| {
+                let mut holders = copies.holders.values();
+                began.elapsed() < MIN_TIME_TO_REBOOT
+                    || holders.all(|it| it.contains(&self.machine) || machine::count(it) > 2)
+            };
+            if let Ok(copies) = self.ask_for_copies(requests).await
+                && self.is_enough(&copies)
+                && is_sure(&copies)
+            {
+                return Ok(copies);
+            }
+        }
+        let up = Vec::from_iter(self.replica().partners(self.uptime()).chain([source]));
+        self.ask_for_copies(up.into_iter().map(|index| (index, all.clone())).collect()).await
+    }
+
+    /// Makes each request of its server. It fails if one of this server fails, which comes first.
+    async fn ask_for_copies(
+        &self,
+        mut requests: BTreeMap<usize, Arc<StoreCopies>>,
+    ) -> Result<Copies> {
+        let files = requests.values().flat_map(|request| &request.files);
+        let mut copies =
+            Copies { holders: files.map(|&it| (it, Vec::new())).collect(), last_error: None };
+        if let Some(own) = requests.remove(&self.file.index()) {
+            self.ensure_durable(&own).await?;
+            copies.add(&own, &self.machine);
+        }
         // These are tasks, so that a slow server still gets its copy.
-        let ask = |server_client: ServerClient| {
-            let request = request.clone();
-            tokio::spawn(async move { server_client.call(&*request).await })
+        let ask = |(index, request): (usize, Arc<StoreCopies>)| {
+            let server_client = self.server_clients[&index].clone();
+            tokio::spawn(async move { (server_client.call(&*request).await, request) })
         };
-        let mut answers: FuturesUnordered<_> = self.peers().into_iter().map(ask).collect();
+        let mut answers: FuturesUnordered<_> = requests.into_iter().map(ask).collect();
         loop {
             let is_enough = self.is_enough(&copies);
             let timeout_duration = if is_enough { WAIT_FOR_MORE } else { Duration::MAX };
             match tokio::time::timeout(timeout_duration, answers.next()).await {
-                Ok(Some(Ok(Ok(holder)))) => copies.holders.push(holder.machine),
-                Ok(Some(Ok(Err(error)))) => copies.last_error = Some(error),
+                Ok(Some(Ok((Ok(holder), request)))) => copies.add(&request, &holder.machine),
+                Ok(Some(Ok((Err(error), _)))) => copies.last_error = Some(error),
                 _ => return Ok(copies),
             }
         }
     }
 
+    /// Removes this server's copy of a file that others should hold, once each has checked and
+    /// fsynced its own.
+    pub(super) async fn hand_over(&self, file: Hash) -> Result<()> {
+        let request = StoreCopies {
+            files: [file].into(),
+            source: self.file.index(),
+            user: None,
+            contents: None,
+        };
+        let mut copies = Copies { holders: BTreeMap::new(), last_error: None };
+        for index in self.members.holders_of(file) {
+            copies.add(&request, &self.server_clients[&index].call(&request).await?.machine);
+        }
+        if self.is_enough(&copies) {
+            self.store.remove(file);
+        }
+        Ok(())
+    }
+
+    /// This server and those in touch with it, those that should hold `file` first.
+    pub(super) fn up_and_ranked_for(&self, file: Hash) -> Vec<usize> {
+        let up = Vec::from_iter(self.replica().partners(self.uptime()).chain([self.file.index()]));
+        self.members.ranked_for(file).into_iter().filter(|index| up.contains(index)).collect()
+    }
+
+    /// The files of which some server that should hold them can get no sound copy.
+    pub(super) async fn unsound_anywhere(&self) -> BTreeSet<Hash> {
+        let (mut unsound, servers) = (self.unsound().clone(), self.mirror().servers.clone());
+        for index in
+            self.other_indices().filter(|it| servers.get(it).is_some_and(|it| it.unobtainable > 0))
+        {
+            unsound.extend(
+                self.server_clients[&index].call(&ListUnsound {}).await.unwrap_or_default(),
+            );
+        }
+        unsound
+    }
+
     fn is_enough(&self, copies: &Copies) -> bool {
         if self.replica().is_one_machine() {
-            copies.holders.len() >= self.server_clients.len().min(2)
+            copies.holders.values().all(|it| it.len() >= self.server_clients.len().min(2))
         } else {
             copies.machines() >= 2
         }
@@ -150,7 +240,7 @@ impl Server {
     /// The other servers that are in touch.
     fn peers(&self) -> Vec<ServerClient> {
         let replica = self.replica();
-        replica.partners(self.uptime()).map(|index| self.server_clients[index].clone()).collect()
+        replica.partners(self.uptime()).map(|index| self.server_clients[&index].clone()).collect()
     }
 
     pub(super) async fn store_copies(
@@ -200,11 +290,12 @@ impl Server {
         if run_blocking(move || Ok(store.is_intact(file))).await? {
             return Ok(false);
         }
-        let likeliest =
-            self.server_clients.get(source).filter(|_| source != self.file.index()).cloned();
+        let others = [source].into_iter().chain(self.up_and_ranked_for(file));
+        let others = others.filter(|&index| index != self.file.index());
+        let others = Vec::from_iter(others.filter_map(|index| self.server_clients.get(&index)));
         let mut last_error = Kind::MissingFile
             .because(format!("no server that is up has a sound copy of file {}", file.short()));
-        for server_client in likeliest.into_iter().chain(self.peers()) {
+        for server_client in others {
             match server_client.copy_to(&self.store, file).await {
                 Ok(()) => return Ok(true),
                 Err(error) if error.kind == Kind::DiskFull => return Err(error),

@@ -11,11 +11,12 @@ use tokio::time::{sleep, timeout};
 
 use super::founding::{Founding, Step};
 use super::{Server, etcd_process, lock};
-use crate::api::{GetPeerStatus, MemberState};
+use crate::api::{GetPeerStatus, MemberState, PeerStatus};
 use crate::config::server_name;
 use crate::error::{At, Result};
 use crate::etcd::{Etcd, Op, Range};
 use crate::ledger::{Ledger, keys};
+use crate::members::Members;
 
 const QUORUM_DEADLINE: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -41,8 +42,10 @@ impl Server {
             return self.keep_to_teams_etcd().await;
         }
         let (http, prefix) = (self.file.http_for_etcd()?, &self.file.etcd.prefix);
-        let client = |url: &String| Etcd::new(http.clone(), vec![url.clone()], prefix);
-        let members = Vec::from_iter(self.file.etcd.endpoints.iter().map(client));
+        let members =
+            BTreeMap::from_iter(self.members.servers.iter().filter_map(|(&index, it)| {
+                Some((index, Etcd::new(http.clone(), vec![it.etcd.clone()?.0], prefix)))
+            }));
         let (mut founding, mut etcd, mut failures) = (Founding::default(), None::<Child>, 0);
         loop {
             if let Some(Ok(Some(ended))) = etcd.as_mut().map(Child::try_wait) {
@@ -65,7 +68,7 @@ impl Server {
                     }
                     Step::Join { generation, server } => {
                         self.stop_member(&mut etcd).await;
-                        self.join_ledger(generation, &members[server]).await
+                        self.join_ledger(generation, &members[&server]).await
                     }
                     Step::Found { after } => {
                         self.stop_member(&mut etcd).await;
@@ -100,31 +103,36 @@ impl Server {
     async fn ask_partners(&self) -> Option<BTreeMap<usize, Option<MemberState>>> {
         self.replica().check(self.uptime()).ok()?;
         let partners = Vec::from_iter(self.replica().fellows(self.uptime()));
-        let ask = |index: usize| async move { (index, self.member_state_of(index).await) };
-        Some(join_all(partners.into_iter().map(ask)).await.into_iter().collect())
+        let ask = |index: usize| async move { (index, self.status_of(index).await) };
+        let answers = join_all(partners.into_iter().map(ask)).await;
+        // The others' members trust a new server only once they have been started with the new list.
+        let mut statuses = answers.iter().filter_map(|(_, status)| status.as_ref());
+        let is_early = self.members.newcomer == Some(self.file.index())
+            && statuses.any(|status| status.members_version < self.members.version);
+        let states = answers.into_iter().map(|(index, status)| (index, status.map(|it| it.member)));
+        (!is_early).then(|| states.collect())
     }
 
-    async fn member_state_of(&self, index: usize) -> Option<MemberState> {
-        let status = self.server_clients[index].call_although_unhealthy(&GetPeerStatus {}).await;
-        status.ok().map(|status| status.member)
+    async fn status_of(&self, index: usize) -> Option<PeerStatus> {
+        self.server_clients[&index].call_although_unhealthy(&GetPeerStatus {}).await.ok()
     }
 
     /// Finds out how this server's member is, and has it promoted if it is a learner that has caught
     /// up. Returns false if it should be replaced, because it has a damaged value.
     async fn examine_member(
         &self,
-        members: &[Etcd],
+        members: &BTreeMap<usize, Etcd>,
         partners: Option<&BTreeMap<usize, Option<MemberState>>>,
     ) -> bool {
         let Ok(ledger) = self.ledger() else { return true };
-        let (own, generation) = (&members[self.file.index()], lock(&self.member).state.generation);
+        let (own, generation) = (&members[&self.file.index()], lock(&self.member).state.generation);
         let examine = async {
             let status = own.status().await?;
             let is_voter = |it: &MemberState| it.has_quorum && it.generation == generation;
             let mut voters =
                 partners.into_iter().flatten().filter(|it| it.1.as_ref().is_some_and(is_voter));
             if let Some((&voter, _)) = voters.next().filter(|_| status.is_learner) {
-                members[voter].promote(status.id()).await?;
+                members[&voter].promote(status.id()).await?;
             }
             own.get(keys::RENDEZVOUS.into()).await.map(|_| status.is_leader())
         };
@@ -152,31 +160,32 @@ impl Server {
         // Its lower half is random, so that two servers never found the same generation.
         let generation = ((after >> 32) + 1) << 32 | u64::from(fastrand::u32(..));
         tracing::info!("founding a new ledger");
-        let own = &self.file.etcd.peers[self.file.index()];
+        let own = peer_urls(&self.members)[&self.file.index()];
         self.start_member(generation, |url| url == own, "new").await
     }
 
     /// Takes the place of this server's former member, as a learner. It has no vote until it has
     /// caught up.
     async fn join_ledger(&self, generation: u64, etcd: &Etcd) -> Result<Child> {
-        let (peers, own) = (&self.file.etcd.peers, self.file.index());
+        let (peers, own) = (peer_urls(&self.members), self.file.index());
         lock(&self.member).state.generation = Some(generation);
         for member in etcd.members().await? {
-            let server = peers.iter().position(|url| member.peer_urls.contains(url));
+            let server = peers.iter().find(|it| member.peer_urls.contains(it.1)).map(|it| *it.0);
             let is_former = match server {
                 Some(server) if server == own => true,
                 // etcd allows one learner, so one that died half-way must go too.
                 Some(server) if member.is_learner => {
-                    let state = self.member_state_of(server).await;
+                    let state = self.status_of(server).await.map(|status| status.member);
                     state.is_none_or(|state| state.generation != Some(generation))
                 }
-                _ => false,
+                Some(_) => false,
+                None => true,
             };
             if is_former {
                 etcd.remove_member(&member.id).await?;
             }
         }
-        let members = etcd.add_learner(&peers[own]).await?;
+        let members = etcd.add_learner(peers[&own]).await?;
         tracing::info!("rejoining etcd as a new member");
         let is_member = |url: &String| members.iter().any(|member| member.peer_urls.contains(url));
         self.start_member(generation, is_member, "existing").await
@@ -193,7 +202,7 @@ impl Server {
             tokio::fs::remove_dir_all(&data).await.at(&data)?;
         }
         crate::earlier::note_ledger_version(&self.dir)?;
-        let peers = self.file.etcd.peers.iter().enumerate().filter(|(_, url)| is_member(url));
+        let peers = peer_urls(&self.members).into_iter().filter(|(_, url)| is_member(url));
         let peers = Vec::from_iter(peers.map(|(at, url)| format!("{}={url}", server_name(at))));
         let flags = [
             format!("--initial-cluster={}", peers.join(",")),
@@ -224,4 +233,19 @@ impl Server {
             tracing::warn!("{trouble}");
         }
     }
+}
+
+/// Removes from etcd the members of servers that are no longer among `members`.
+pub(super) async fn remove_strangers(etcd: &Etcd, members: &Members) -> Result<()> {
+    for member in etcd.members().await? {
+        if !peer_urls(members).values().any(|url| member.peer_urls.contains(url)) {
+            etcd.remove_member(&member.id).await?;
+        }
+    }
+    Ok(())
+}
+
+/// By server.
+fn peer_urls(members: &Members) -> BTreeMap<usize, &String> {
+    members.servers.iter().filter_map(|(&index, it)| Some((index, &it.etcd.as_ref()?.1))).collect()
 }

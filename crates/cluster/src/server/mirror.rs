@@ -195,6 +195,7 @@ impl Server {
             etcd_pid,
             is_leader,
             room_bytes: self.store.room_bytes().unwrap_or(0),
+            members_version: self.members.version,
             is_full: self.store.is_full(),
             is_nearly_full: self.store.is_nearly_full(),
             repaired: self.repaired.load(Relaxed),

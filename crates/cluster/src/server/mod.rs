@@ -16,6 +16,7 @@ mod leases;
 mod limits;
 mod matching;
 mod member;
+mod membership;
 mod mirror;
 mod queue;
 mod rendezvous;
@@ -31,6 +32,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
+use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -46,6 +48,7 @@ use crate::earlier::Version;
 use crate::error::{At, Kind, Result};
 use crate::ledger::Ledger;
 use crate::listener::HttpListener;
+use crate::members::Members;
 use crate::process::{raise_open_file_limit, set_process_name, shutdown_signal, start_runtime};
 pub use crate::replica::Disk;
 use crate::replica::Standing;
@@ -65,8 +68,11 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Server {
     file: ServerFile,
     machine: String,
-    /// To every server, this one included.
-    server_clients: Vec<ServerClient>,
+    /// The servers that it works with, until it starts again.
+    members: Members,
+    latest_members: tokio::sync::Mutex<Members>,
+    /// To every server by its index, this one included.
+    server_clients: BTreeMap<usize, ServerClient>,
     dir: PathBuf,
     started: Instant,
     store: Store,
@@ -119,7 +125,22 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     once_free("folder", || Ok(lock.try_lock()?)).map_err(|_| Kind::Invalid.because(in_use))?;
     folder::claim(&dir, &options.file, options.disk)?;
 
-    let server = Arc::new(Server::new(options.file, &dir, options.disk)?);
+    let mut disk = options.disk;
+    while let Some(members) = membership::starting_members(&options.file, &dir)? {
+        let server = Arc::new(Server::new(options.file.clone(), members, &dir, disk)?);
+        if run(&server, disk, options.pages.clone())?.is_break() {
+            break;
+        }
+        // The operator's word holds until the server has caught up once.
+        if server.replica().standing().is_caught_up {
+            disk = Disk::Unverified;
+        }
+    }
+    Ok(())
+}
+
+/// Serves until it is told to stop, or should go on with another list of servers.
+fn run(server: &Arc<Server>, disk: Disk, pages: Router) -> Result<ControlFlow<()>> {
     let runtime =
         start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS))?;
     // The member must not start while another server has this one's address.
@@ -128,8 +149,8 @@ pub fn serve(options: Options<'_>) -> Result<()> {
         if server.file.runs_etcd() {
             etcd_version()?;
         }
-        server.upgrade(options.disk).await?;
-        if options.disk == Disk::LastSurvivor {
+        server.upgrade(disk).await?;
+        if disk == Disk::LastSurvivor {
             server.go_on_as_last_survivor().await?;
         }
         let background = tokio::spawn(server.clone().run_background_tasks());
@@ -140,12 +161,14 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     };
     let served = runtime.block_on(async {
         tokio::select! {
-            failed = listen(&server, listener, options.pages) => failed,
-            failed = run => failed,
-            stopped = shutdown_signal() => stopped,
+            failed = listen(server, listener, pages) => failed.map(ControlFlow::Break),
+            failed = run => failed.map(ControlFlow::Break),
+            changed = server.wait_for_new_members() => changed.map(ControlFlow::Continue),
+            stopped = shutdown_signal() => stopped.map(ControlFlow::Break),
         }
     });
-    runtime.shutdown_background();
+    let goes_on = matches!(served, Ok(ControlFlow::Continue(())));
+    runtime.shutdown_timeout(if goes_on { TIME_TO_LET_GO } else { Duration::ZERO });
     served
 }
 
@@ -180,7 +203,14 @@ async fn listen(server: &Arc<Server>, listener: TcpListener, pages: Router) -> R
 }
 
 impl Server {
-    pub(crate) fn new(file: ServerFile, dir: &Path, disk: Disk) -> Result<Self> {
+    pub(crate) fn new(
+        mut file: ServerFile,
+        members: Members,
+        dir: &Path,
+        disk: Disk,
+    ) -> Result<Self> {
+        *file.authorities() = members.authorities.clone();
+        let server_clients = ServerClient::to_each(&file.cluster.with(&members))?;
         let machine = file.machine.clone().or_else(machine::identity);
         let machine = machine.unwrap_or_else(|| machine::UNKNOWN.into());
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));
@@ -188,8 +218,10 @@ impl Server {
         let store = Store::open(dir.join("store"), pending_dir.clone(), keep_free_bytes)?;
         file.http_for_etcd()?;
         Ok(Self {
-            server_clients: ServerClient::to_each(&file.cluster)?,
-            replication: Replication::open(&file, &store, &machine, disk)?,
+            server_clients: members.indices().into_iter().zip(server_clients).collect(),
+            replication: Replication::open(file.index(), &members, &store, &machine, disk)?,
+            latest_members: members.clone().into(),
+            members,
             machine,
             dir: dir.to_owned(),
             started: Instant::now(),
@@ -227,16 +259,16 @@ impl Server {
     }
 
     fn url(&self) -> &str {
-        &self.file.cluster.servers[self.file.index()]
+        &self.members.servers[&self.file.index()].api
     }
 
     /// Every server but this one, whether it is up or not.
     fn other_servers(&self) -> impl Iterator<Item = &ServerClient> {
-        self.other_indices().map(|index| &self.server_clients[index])
+        self.other_indices().map(|index| &self.server_clients[&index])
     }
 
     fn other_indices(&self) -> impl Iterator<Item = usize> {
-        (0..self.server_clients.len()).filter(|&index| index != self.file.index())
+        self.server_clients.keys().copied().filter(|&index| index != self.file.index())
     }
 
     fn uptime(&self) -> Duration {
@@ -257,6 +289,7 @@ impl Server {
             earlier_ledger,
             etcd_pid: member.pid,
             member: member.state,
+            members_version: self.members.version,
         }
     }
 

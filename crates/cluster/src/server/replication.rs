@@ -13,12 +13,12 @@ use tokio::time::{sleep, timeout};
 
 use super::limits::{check_limit, identity};
 use super::{Server, lock};
-use crate::ServerFile;
 use crate::api::{Call, GetPeerStatus, MAX_REQUEST_BYTES, RequestId};
 use crate::batcher::{Batcher, pause};
 use crate::catalog::{Name, Sealed};
 use crate::config::server_name;
 use crate::error::{At, Kind, Result};
+use crate::members::Members;
 use crate::process::run_blocking;
 use crate::replica::{
     Answer, Boot, Disk, Memory, Question, Reading, Replica, Standing, majority, names,
@@ -82,7 +82,13 @@ impl Call for ReadRecords {
 }
 
 impl Replication {
-    pub fn open(file: &ServerFile, store: &Store, machine: &str, disk: Disk) -> Result<Self> {
+    pub fn open(
+        index: usize,
+        members: &Members,
+        store: &Store,
+        machine: &str,
+        disk: Disk,
+    ) -> Result<Self> {
         let memory = std::fs::read(store.dir.join(MEMORY)).unwrap_or_default();
         let memory = serde_json::from_slice(&memory).unwrap_or_default();
         // A last survivor first makes sure that it is the last.
@@ -90,7 +96,7 @@ impl Replication {
         let Contents { records, unreadable } = store.records.read_all()?;
         let own = Standing::new(new_boot(), &identity(), machine, disk, memory);
         let own = Standing { high_water_mark: latest(&unreadable), ..own };
-        let replica = Replica::open(file.index(), file.cluster.servers.len(), own, records);
+        let replica = Replica::open(index, members.indices(), own, records);
         Ok(Self {
             replica: Arc::new(Mutex::new(replica)),
             changed: watch::Sender::new(()),
@@ -334,7 +340,7 @@ impl Server {
             // The peer copies any record that is too long to offer when it next asks.
             offers.extend((bytes < MAX_REQUEST_BYTES / 4).then_some(text));
         }
-        let (exchange, client) = (Exchange { question, offers }, &self.server_clients[peer]);
+        let (exchange, client) = (Exchange { question, offers }, &self.server_clients[&peer]);
         let answer = client.call_although_unhealthy(&exchange).await?;
         let Some(lacking) = self.replica().receive(peer, &answer, self.uptime()) else {
             return Ok(false);

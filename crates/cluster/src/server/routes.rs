@@ -16,8 +16,8 @@ use super::Server;
 use super::limits::{check_build, check_measuring, check_protocol};
 use crate::Hash;
 use crate::api::{
-    AS_OF, Call, Deliver, FILES, GetPeerStatus, GetRevision, HEALTH, MAX_REQUEST_BYTES,
-    MEASURING_HEADER, OWN_FILES, PROTOCOL_HEADER,
+    AS_OF, Call, Deliver, FILES, GetPeerStatus, GetRevision, HEALTH, ListUnsound,
+    MAX_REQUEST_BYTES, MEASURING_HEADER, OWN_FILES, PROTOCOL_HEADER,
 };
 use crate::catalog::AsOf;
 use crate::error::{Error, Kind, Result};
@@ -59,6 +59,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::publish_checkpoints)
         .answer(Server::list_checkpoints)
         .answer(Server::collect_garbage)
+        .answer(Server::change_members)
         .route_layer(from_fn_with_state(server.clone(), require_quorum))
         // A server that is only slow must not cost its workers their leases.
         .answer(Server::heartbeat)
@@ -69,6 +70,8 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::exchange)
         .answer(Server::read_records)
         .answer(Server::find_files)
+        .answer(Server::share_members)
+        .answer(|server, _: ListUnsound| async move { Ok(server.unsound().clone()) })
         .answer(Server::find_earlier_results)
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
         .route_layer(from_fn(keep_from_browsers))

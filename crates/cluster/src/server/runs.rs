@@ -128,7 +128,7 @@ impl Server {
     /// Lets those of `runs` be simulated again whose result no server has a sound copy of. Each keeps
     /// its record, since a disk that has one may yet come back.
     pub(super) async fn give_up_lost_results(&self, runs: &[Hash]) -> Result<()> {
-        let unsound = self.unsound().clone();
+        let unsound = self.unsound_anywhere().await;
         let is_suspect = |run: &&Hash| {
             let replica = self.replica();
             let listing = replica.catalog.run(**run).map(|entry| &entry.listing);
@@ -166,7 +166,9 @@ impl Server {
     pub(super) async fn restore_results_found_again(&self) -> Result<()> {
         let lost = self.replica().catalog.lost_results();
         for mut run in self.stored_runs(lost).await? {
-            let (store, files) = (self.store.clone(), run.files());
+            let (store, mut files) = (self.store.clone(), run.files());
+            files.retain(|&file| self.members.holders_of(file).contains(&self.file.index()));
+            files.extend(run.result.as_ref().map(|result| result.bundle));
             let is_sound = run_blocking(move || Ok(files.iter().all(|&it| store.is_intact(it))));
             if let (true, Some(result)) = (is_sound.await?, run.result.clone()) {
                 let id = RequestId::default();

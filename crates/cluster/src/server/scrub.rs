@@ -1,4 +1,4 @@
-//! Finds copies that are lost, damaged or unused, without waiting for anyone to ask for them.
+//! Finds copies that are lost, damaged, surplus or unused, without waiting for anyone to ask for them.
 //!
 //! A file that no record uses may be a result's last copy, if that record is on an absent disk. So
 //! it is removed only if a record has released it.
@@ -9,7 +9,7 @@ use std::sync::{Arc, MutexGuard};
 use std::time::{Duration, Instant};
 
 use futures_util::{StreamExt, stream};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use super::Server;
 use super::copies::KEEP_UNUSED_FOR;
@@ -25,6 +25,9 @@ const PAUSE_PER_FILE: Duration = Duration::from_micros(200);
 /// always busy.
 const PAUSE_FACTOR: u32 = 20;
 const COPIES_AT_ONCE: usize = 8;
+/// A server that has passed on another's file keeps it this long, since it may be asked for again.
+const KEEP_SURPLUS_FOR: Duration = Duration::from_secs(10);
+const MAX_TIME_TO_HAND_OVER: Duration = Duration::from_secs(60);
 
 /// How many files a store lacks.
 #[derive(Default)]
@@ -89,12 +92,16 @@ impl Server {
         };
         let pause = PAUSE_PER_FILE * (in_use.len() + deleted.len()) as u32;
         self.unsound().retain(|file| in_use.contains(file));
-        let (mut missing, unused) = run_blocking(move || {
+        let (members, own) = (self.members.clone(), self.file.index());
+        let (mut missing, surplus, unused) = run_blocking(move || {
             store.make_folders()?;
             let here = BTreeSet::from_iter(store.list());
-            let mut unused = &here - &in_use;
+            let (share, others): (BTreeSet<_>, _) =
+                in_use.iter().partition(|&&file| members.holders_of(file).contains(&own));
+            let (mut unused, mut surplus) = (&here - &in_use, &here & &others);
             unused.retain(|&file| store.age(file).is_some_and(|age| age > KEEP_UNUSED_FOR));
-            Ok((&in_use - &here, unused))
+            surplus.retain(|&file| store.age(file).is_some_and(|age| age > KEEP_SURPLUS_FOR));
+            Ok((&share - &here, surplus, unused))
         })
         .await?;
         missing.extend(self.unsound().iter());
@@ -112,6 +119,13 @@ impl Server {
             repairs.buffer_unordered(COPIES_AT_ONCE).filter(|&done| async move { !done });
         self.unobtainable.store(failures.count().await as u64, Relaxed);
         self.clone().collect_garbage(CollectGarbage { files: &unused & &deleted }).await?;
+        let has_holders_up =
+            |&file: &Hash| self.up_and_ranked_for(file).starts_with(&self.members.holders_of(file));
+        let surplus = Vec::from_iter(surplus.into_iter().filter(has_holders_up));
+        let hand_over = |file| async move { _ = self.hand_over(file).await };
+        // A server that has just been added may take hours to fill, and repairs must not wait for that.
+        let handed_over = stream::iter(surplus).for_each_concurrent(COPIES_AT_ONCE, hand_over);
+        _ = timeout(MAX_TIME_TO_HAND_OVER, handed_over).await;
         self.restore_results_found_again().await?;
         Ok(pause)
     }

@@ -27,12 +27,13 @@ impl Server {
         };
         let questions = self
             .server_clients
-            .iter()
+            .values()
             .map(|server_client| timeout(TIME_TO_ANSWER, ask(server_client.clone())));
         let answers = join_all(questions.collect::<Vec<_>>()).await;
+        let answers = BTreeMap::from_iter(self.server_clients.keys().zip(answers));
         let mut servers = self.mirror().servers.clone();
         // The mirror may still have what a server said before it was restarted.
-        servers.retain(|&index, said| {
+        servers.retain(|index, said| {
             matches!(answers.get(index), Some(Ok(Ok(((), now)))) if now.etcd_pid == said.etcd_pid)
         });
 
@@ -82,8 +83,7 @@ impl Server {
 
     pub(super) fn warnings(&self, up: &BTreeMap<usize, ServerStatus>) -> Vec<String> {
         let mut warnings = Vec::new();
-        for (index, name) in (0..self.server_clients.len()).map(|index| (index, server_name(index)))
-        {
+        for (index, name) in self.server_clients.keys().map(|&index| (index, server_name(index))) {
             if let Some(refusal) = self.replica().refusal_of(index, self.uptime()) {
                 warnings.push(refusal);
                 continue;
@@ -92,6 +92,9 @@ impl Server {
                 warnings.push(format!("{name} is down, or catching up"));
                 continue;
             };
+            if up.values().any(|other| other.members_version > server.members_version) {
+                warnings.push(format!("{name} has yet to take up the last change of servers"));
+            }
             if server.is_full {
                 warnings.push(format!("the disk is full on {name}; a result waits for two copies"));
             }

@@ -69,7 +69,7 @@ impl Worker {
     ) -> Result<(RunResult, TempDir), AttemptFailure> {
         let dir = tempfile::tempdir_in(&self.scratch).at(&self.scratch)?;
         let (worker, inputs) = (self.status.name.clone(), self.inputs_dir());
-        let cluster = self.cluster.clone();
+        let cluster = self.cluster().clone();
         let task =
             Task { cluster, attempt, role, worker, job, inputs, threads: cores.count().max(1) };
         let json = serde_json::to_vec(&task).expect("a task is plain data");

@@ -26,12 +26,13 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{Heartbeat, Join, Leave, WorkerStatus};
+use crate::api::{Heartbeat, Join, Leave, ShareMembers, WorkerStatus};
 use crate::error::{At, Kind, Result};
 use crate::process::{local, set_process_name, shutdown_signal, single_threaded_runtime};
 use crate::{AttemptId, Client, ClusterFile, Hash, WorkerId, machine};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(2);
+const ASK_FOR_SERVERS_EVERY: Duration = Duration::from_secs(15);
 const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// Enough to begin a run. What one will need in all is not known.
 const MIN_ROOM_BYTES: u64 = 16 << 20;
@@ -58,7 +59,7 @@ pub struct Options {
 
 struct Worker {
     client: Client,
-    cluster: ClusterFile,
+    cluster: Mutex<ClusterFile>,
     status: WorkerStatus,
     scratch: PathBuf,
     cores: Arc<Semaphore>,
@@ -88,7 +89,7 @@ pub fn work(options: Options) -> Result<()> {
     let pid = std::process::id();
     let worker = Arc::new(Worker {
         client: Client::new(&cluster)?.with_retry_timeout(Duration::MAX),
-        cluster,
+        cluster: Mutex::new(cluster),
         status: WorkerStatus {
             name: name.unwrap_or_else(|| format!("{}-{pid}", machine::host_name())),
             machine: machine.or_else(machine::identity).unwrap_or_else(machine::host_name),
@@ -110,6 +111,7 @@ pub fn work(options: Options) -> Result<()> {
         let mut lease = None;
         tokio::select! {
             refused = worker.serve(&mut lease) => return refused,
+            () = worker.follow_servers() => {}
             stopped = shutdown_signal() => stopped?,
         }
         worker.drop_attempts(|_| true);
@@ -146,6 +148,29 @@ impl Worker {
                 Err(error) if error.kind == Kind::Gone => tracing::warn!("joining again: {error}"),
                 ended => return ended.map(drop),
             }
+        }
+    }
+
+    /// Spreads the workers over the servers that are added, and keeps them from being left with none.
+    async fn follow_servers(&self) {
+        let mut version = 0;
+        loop {
+            let members = self
+                .client
+                .on_any_server(|server| async move {
+                    server.call_although_unhealthy(&ShareMembers { known: None }).await
+                })
+                .await;
+            if let Some(members) =
+                members.ok().filter(|it| it.version > version && !it.servers.is_empty())
+            {
+                let cluster = self.cluster().with(&members);
+                if self.client.move_to(&cluster).is_ok() {
+                    *self.cluster() = cluster;
+                    version = members.version;
+                }
+            }
+            sleep(ASK_FOR_SERVERS_EVERY).await;
         }
     }
 
@@ -197,6 +222,10 @@ impl Worker {
         let attempts = self.attempts();
         let running = attempts.iter().filter(|(_, it)| it.state.is_running.load(Relaxed));
         running.map(|(id, it)| (id.run, it.state.clone())).collect()
+    }
+
+    fn cluster(&self) -> MutexGuard<'_, ClusterFile> {
+        self.cluster.lock().expect("nothing panics while it is locked")
     }
 
     fn memory(&self) -> MutexGuard<'_, Memory> {

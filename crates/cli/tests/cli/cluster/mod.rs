@@ -10,6 +10,7 @@ mod library;
 mod load;
 mod network;
 mod pages;
+mod resizing;
 mod results;
 mod scheduling;
 mod searches;

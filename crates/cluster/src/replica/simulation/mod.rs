@@ -6,6 +6,7 @@
 //! linearizable, and that no sweep is ever half there.
 
 mod histories;
+mod resizing;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -29,6 +30,8 @@ const SUBJECTS: usize = 6;
 struct Folder {
     records: BTreeMap<Name, Sealed>,
     memory: Memory,
+    /// The list of servers that it has stored, if that has ever changed.
+    servers: Option<BTreeSet<usize>>,
 }
 
 #[derive(Default)]
@@ -117,6 +120,8 @@ struct World {
     rng: Rng,
     step: usize,
     is_calm: bool,
+    /// How many of the first machines the cluster began with.
+    founders: usize,
     machines: Vec<Machine>,
     clients: [Client; SUBJECTS],
     tasks: Vec<Task>,
@@ -198,6 +203,7 @@ impl World {
             rng: Rng::with_seed(seed),
             step: 0,
             is_calm: false,
+            founders: servers,
             machines: (0..servers).map(|_| Machine::default()).collect(),
             clients: Default::default(),
             tasks: Vec::new(),
@@ -209,15 +215,16 @@ impl World {
     }
 
     fn start(&mut self, server: usize) {
-        let (servers, boot) = (self.machines.len(), Boot(self.rng.u64(..)));
+        let (founders, boot) = (0..self.founders, Boot(self.rng.u64(..)));
         let Machine { folder, replica: replica @ None, .. } = &mut self.machines[server] else {
             return;
         };
         let (machine, memory) = (server.to_string(), folder.memory.clone());
         let own = Standing::new(boot, "build", &machine, Disk::Unverified, memory);
         let records = folder.records.values().map(|it| (it.name, it.record.clone()));
-        *replica = Some(Replica::open(server, servers, own, records));
-        for peer in (0..servers).filter(|&peer| peer != server) {
+        let servers = folder.servers.clone().unwrap_or(founders.collect());
+        *replica = Some(Replica::open(server, servers.clone(), own, records));
+        for peer in servers.into_iter().filter(|&peer| peer != server) {
             self.tasks.push(Task { server, boot, asleep_until: 0, work: Work::Ask { peer } });
         }
     }

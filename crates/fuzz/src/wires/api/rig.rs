@@ -76,7 +76,7 @@ impl TestServer {
             client: None,
         });
         let (hosts, port) = (vec!["127.0.0.1".into()], address.port());
-        Setup { hosts, port, has_tls: false, as_separate_machines: false, team_etcd }
+        Setup { hosts, port, has_tls: false, copies: 2, as_separate_machines: false, team_etcd }
             .write(&dir)
             .unwrap();
         let file = ServerFile::read(&dir.join("server-1.toml")).unwrap();

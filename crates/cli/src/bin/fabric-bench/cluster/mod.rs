@@ -39,6 +39,22 @@ pub enum Command {
     },
     /// Make the token, certificates and settings for a cluster of several machines
     Setup(setup::Args),
+    /// Make the settings of one more server, which joins the running cluster when it starts
+    AddServer {
+        /// The name or address of its machine
+        host: String,
+        /// The folder that `cluster setup` wrote
+        #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
+        dir: PathBuf,
+    },
+    /// Take a server out of the running cluster, and wait until the others hold its files
+    RemoveServer {
+        /// Its name, such as server-2
+        name: String,
+        /// The folder that `cluster setup` wrote
+        #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
+        dir: PathBuf,
+    },
     /// Be a server, until told to stop
     Server(ServerArgs),
     /// Be a worker, until told to stop
@@ -65,7 +81,7 @@ pub struct UpArgs {
     /// Pass a flag to sbatch, as in --sbatch=--partition=short
     #[arg(long, value_name = "FLAG", requires = "slurm", allow_hyphen_values = true)]
     sbatch: Vec<String>,
-    /// How many servers: 3 or 5 (default: as before, or 3)
+    /// How many servers: 3 to 9 (default: as before, or 3)
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
     /// How many workers
@@ -157,6 +173,8 @@ pub fn cluster(command: Command) -> Outcome {
         Command::Up(args) => return up(&args),
         Command::Status(args) => return status::status(&args),
         Command::Setup(args) => return setup::setup(args),
+        Command::AddServer { host, dir } => return setup::add_server(&dir, &host),
+        Command::RemoveServer { name, dir } => return setup::remove_server(&dir, &name),
         Command::Down { dir } => {
             return print_line(format_args!("Ended {} processes.", Folder::new(&dir)?.down()?));
         }

@@ -1,15 +1,15 @@
-//! `fabric-bench cluster setup`.
+//! `fabric-bench cluster setup`, `add-server` and `remove-server`.
 
 use std::path::{Path, PathBuf};
 
-use fabric_cluster::setup::{DEFAULT_PORT, KeyPair, Setup, TeamEtcd, cluster_file};
+use fabric_cluster::setup::{DEFAULT_COPIES, DEFAULT_PORT, KeyPair, Setup, TeamEtcd, cluster_file};
 
 use super::USUAL_DIR;
 use crate::exit::{Failure, Outcome, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The names or addresses of the servers' machines: 3 or 5
+    /// The names or addresses of the servers' machines: 3 to 9
     #[arg(long, value_name = "A,B,C", value_delimiter = ',', required = true)]
     servers: Vec<String>,
     /// Where to write the files
@@ -18,6 +18,9 @@ pub struct Args {
     /// The API's port. etcd takes the next two
     #[arg(long, default_value_t = DEFAULT_PORT)]
     port: u16,
+    /// How many servers hold each result
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_COPIES)]
+    copies: usize,
     /// The client URLs of an etcd that you have, instead of a member on each server
     // Off by default, so that the servers run etcd and look after its disks themselves. Use it if
     // the team already runs an etcd and will do that. No gain was measured. See docs/cluster.md,
@@ -50,6 +53,7 @@ pub fn setup(args: Args) -> Outcome {
         hosts: args.servers,
         port: args.port,
         has_tls: true,
+        copies: args.copies,
         as_separate_machines: args.as_separate_machines,
         team_etcd: Some(team_etcd).filter(|etcd| !etcd.endpoints.is_empty()),
     };
@@ -65,6 +69,25 @@ pub fn setup(args: Args) -> Outcome {
     print_line("On each worker:\n    fabric-bench cluster worker --cluster cluster.toml")?;
     let file = cluster_file(&args.dir);
     print_line(format_args!("Then:\n    fabric-bench cluster status --cluster {}", file.display()))
+}
+
+pub fn add_server(dir: &Path, host: &str) -> Outcome {
+    let file = fabric_cluster::resize::add_server(dir, host)?;
+    print_line(format_args!(
+        "{} is a secret. Copy it to {host}, where the server joins the cluster when it starts:\n    \
+         fabric-bench cluster server {} --dir DATA\nThen give users the new {}.",
+        file.display(),
+        file.file_name().unwrap_or_default().display(),
+        cluster_file(dir).display()
+    ))
+}
+
+pub fn remove_server(dir: &Path, name: &str) -> Outcome {
+    super::print_client_warnings();
+    fabric_cluster::resize::remove_server(dir, name)?;
+    print_line(format_args!(
+        "{name} is removed. The other servers hold its files, so its folder may go."
+    ))
 }
 
 fn read(path: &Path) -> Result<String, Failure> {

@@ -1,0 +1,123 @@
+//! Adding servers to a running cluster, and removing them.
+
+use std::fs;
+
+use fabric_cluster::api::GetStatus;
+use fabric_cluster::{Remote, RunRecord};
+
+use super::load::under_load;
+use super::{Cluster, THERE, bundle, own_addresses};
+use crate::harness::{INCAST, TestDir, wait_for};
+
+impl Cluster {
+    /// Waits until each of the `runs` is on exactly three of the `servers`, and returns how many each has.
+    fn wait_for_three_copies(&self, runs: &[RunRecord], servers: &[usize]) -> Vec<usize> {
+        let holds = |number: usize, run| self.holds(&format!("server-{number}"), bundle(run));
+        for run in runs {
+            let copies = || servers.iter().filter(|&&number| holds(number, run)).count();
+            wait_for("three copies", || (copies() == 3).then_some(()));
+        }
+        servers.iter().map(|&number| runs.iter().filter(|run| holds(number, run)).count()).collect()
+    }
+
+    fn wait_for_servers(&self, count: usize) {
+        wait_for("every server", || {
+            let status = self.status();
+            let up = status.servers.iter().filter(|server| server.lacking == Some(0)).count();
+            let is_changing =
+                status.warnings.iter().any(|it| it.contains("take up") || it.contains("is down"));
+            (up == count && !is_changing).then_some(())
+        });
+    }
+}
+
+#[test]
+fn sweeps_go_on_while_three_servers_are_added_and_the_first_three_are_removed() {
+    let cluster = Cluster::with_workers(2);
+    under_load(&cluster.test_dir, "", |load| {
+        let mut runs = cluster.runs();
+        runs.retain(|run| run.result.is_some());
+        for host in own_addresses() {
+            cluster.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0);
+        }
+        cluster.up(2);
+        cluster.wait_for_servers(6);
+        let held = cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5, 6]);
+        assert!(held[3..].iter().sum::<usize>() > 0, "{held:?}");
+
+        // The first is lost for good, and the next two are running.
+        cluster.kill_server("server-1");
+        wait_for("its removal", || fs::remove_dir_all(cluster.test_dir.path("c/server-1")).ok());
+        for number in 1..=3 {
+            cluster
+                .test_dir
+                .call(&format!("cluster remove-server server-{number} --dir c"))
+                .exits(0);
+            load.goes_on();
+        }
+        for server in ["server-4", "server-5", "server-6"] {
+            assert!(runs.iter().all(|run| cluster.holds(server, bundle(run))));
+        }
+        cluster
+            .test_dir
+            .call("cluster remove-server server-4 --dir c")
+            .exits(2)
+            .complains("add one first");
+        let again = cluster.test_dir.call("cluster server c/server-2.removed --dir c/server-2");
+        again.exits(2).complains("server-2 has been removed");
+
+        cluster.kill_server("server-5");
+        load.goes_on();
+        wait_for("its removal", || fs::remove_dir_all(cluster.test_dir.path("c/server-5")).ok());
+        cluster.up(2);
+        cluster.wait_for_three_copies(&runs, &[4, 5, 6]);
+    });
+}
+
+#[test]
+fn a_server_that_is_lost_as_it_joins_stops_nothing_and_can_be_removed() {
+    let cluster = Cluster::with_workers(1);
+    let [host, ..] = own_addresses();
+    cluster.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0);
+    // It is accepted, and then cannot listen.
+    let port = std::net::TcpListener::bind((&*host, fabric_cluster::setup::DEFAULT_PORT)).unwrap();
+    cluster.start_server("server-4").wait().exits(3).complains("cannot listen");
+    drop(port);
+    cluster.kill_server("server-1");
+    let _first = cluster.start_server("server-1");
+    cluster.finish_run(7);
+
+    cluster.test_dir.call("cluster remove-server server-4 --dir c").exits(0);
+    cluster.kill_server("server-2");
+    cluster.finish_run(8);
+}
+
+#[test]
+fn a_server_is_added_over_tls_and_an_earlier_cluster_file_still_works() {
+    let (test_dir, [fourth, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+    let hosts = own_addresses().join(",");
+    test_dir
+        .call(&format!("cluster setup --servers {hosts} --as-separate-machines --dir c"))
+        .exits(0);
+    fs::copy(test_dir.path("c/cluster.toml"), test_dir.path("earlier.toml")).unwrap();
+    let start =
+        |number| test_dir.start(&format!("cluster server c/server-{number}.toml --dir d{number}"));
+    let _servers = [1, 2, 3].map(start);
+    let _worker = test_dir.start("cluster worker --threads 1 --scratch c --cluster earlier.toml");
+    let earlier = Remote::open(&test_dir.path("earlier.toml")).unwrap();
+    let wait_for_servers = |count| {
+        wait_for("every server", || {
+            earlier.call(&GetStatus {}).ok().filter(|it| it.servers.len() == count)
+        });
+    };
+    wait_for_servers(3);
+
+    test_dir.call(&format!("cluster add-server {fourth} --dir c")).exits(0).prints("server-4.toml");
+    test_dir.call(&format!("cluster add-server {fourth} --dir c")).exits(2).complains("already");
+    test_dir.call("cluster add-server a/b --dir c").exits(2).complains("not a machine's name");
+    let _fourth = start(4);
+    wait_for_servers(4);
+    test_dir.call("run scenario.toml --out o --cluster earlier.toml").exits(0);
+    test_dir.call(&format!("run scenario.toml --seed 2 --out p {THERE}")).exits(0);
+    assert_eq!(test_dir.run_folder("p", "hpcc", 2).summary()["saved"], true);
+}
