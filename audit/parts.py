@@ -16,6 +16,7 @@ PARTS = {
     "live": ("live", "live.faults:audit"),
     "scenarios": ("runs", "runs.campaign:audit"),
     "five": ("cluster", "cluster.five:audit"),
+    "placed": ("cluster", "cluster.five:audit_with_three_copies"),
     "limits": ("live", "live.limits:audit"),
     "layouts": ("live", "live.layouts:audit"),
     "own_etcd": ("cluster", "cluster.own_etcd:audit"),

@@ -19,5 +19,5 @@ def drill(team, faults, options, with_visitors=True, prepare=lambda stage: None)
         if not team.heal(after=fault.__name__):
             break
     clients.finish()
-    stage.take_census("in the end", needs=len(team.servers), patience=60)
+    stage.take_census("in the end", needs=team.copies, patience=60)
     team.note_secrets()

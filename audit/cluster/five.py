@@ -42,4 +42,8 @@ FAULTS = [
 
 
 def audit(recorder, options):
+    drill(Team(recorder, servers=5, copies=5), FAULTS, options)
+
+
+def audit_with_three_copies(recorder, options):
     drill(Team(recorder, servers=5), FAULTS, options)

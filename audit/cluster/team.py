@@ -11,14 +11,15 @@ from .users import ID_LENGTH
 
 
 class Team:
-    def __init__(self, recorder, servers=3, setup_flags=()):
+    def __init__(self, recorder, servers=3, copies=3, setup_flags=()):
+        self.copies = copies
         self.recorder = recorder
         self.servers = [Machine(f"server-{number}", number) for number in range(1, servers + 1)]
         self.workers = [Machine(f"worker-{number}", 10 + number) for number in (1, 2, 3, 4)]
         self._settings = recorder.folder / "settings"
         addresses = ",".join(server.address for server in self.servers)
         # They share a kernel, so only this flag makes them count as three.
-        flags = ["--as-separate-machines", *setup_flags]
+        flags = ["--as-separate-machines", "--copies", copies, *setup_flags]
         Command("cluster", "setup", "--servers", addresses, "--dir", self._settings, *flags).must_succeed()
         self.file = self._settings / "cluster.toml"
         self.api = dict(zip(self.servers, servers_in(self.file)))

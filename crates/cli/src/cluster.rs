@@ -27,6 +27,7 @@ impl Cluster {
         let client = &mut cluster.0.client;
         client.job_options = JobOptions { followers, checkpoint_every, is_metrics_only: false };
         client.is_interactive = true;
+        client.settings.clone_from(&options.settings);
         client.cores = options.cores();
         Ok(cluster)
     }

@@ -34,6 +34,8 @@ pub struct Options {
     pub(crate) threads: Option<usize>,
     pub(crate) out: Option<PathBuf>,
     pub(crate) cluster: Option<PathBuf>,
+    /// What the scenario was given with `--set`, for a cluster's listings.
+    pub(crate) settings: String,
     pub(crate) processes: Option<Processes>,
     pub(crate) node_program: Option<PathBuf>,
     checkpointing: Checkpointing,

@@ -216,6 +216,16 @@ impl ScenarioBuilder {
         self.loader.files().into_iter().map(|(path, _)| path).collect()
     }
 
+    /// Returns `options` for the runs of this scenario.
+    pub(crate) fn with_settings_in(&self, options: &crate::Options) -> crate::Options {
+        let Request { sets, varied, .. } = &self.request;
+        let sets =
+            Vec::from_iter(sets.iter().filter(|it| !varied.contains(it)).map(String::as_str));
+        let mut options = options.clone();
+        options.settings = sets.join(" ");
+        options
+    }
+
     pub(crate) fn planner(&self) -> Planner {
         Planner::new(self.request.clone(), self.loader.clone())
     }

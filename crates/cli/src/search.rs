@@ -56,7 +56,7 @@ impl Search<Advised> {
         Ok(Self {
             name: format!("{} (advise)", scenario.name()),
             question: question(SearchKind::Advise, scenario, advising, options, Some(budget)),
-            options: options.clone(),
+            options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| adviser.run(runs)),
             write_answer: Advised::write,
         })
@@ -100,7 +100,7 @@ impl Search<Tuned> {
         Ok(Self {
             name: format!("{} (tune)", scenario.name()),
             question: question(SearchKind::Tune, scenario, tuning, options, Some(budget)),
-            options: options.clone(),
+            options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| tuner.run(runs)),
             write_answer: Tuned::write,
         })
@@ -117,7 +117,7 @@ impl Search<BufferSizes> {
         Ok(Self {
             name: format!("{} (buffer)", scenario.name()),
             question: question(SearchKind::Buffer, scenario, sizing, options, None),
-            options: options.clone(),
+            options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| sizer.run(runs)),
             write_answer: BufferSizes::write,
         })

@@ -1,4 +1,5 @@
 // Keeps the parts of a page that are marked `data-live` up to date, by asking for the page again.
+// It also keeps the ticked runs from one page or search to the next.
 "use strict";
 
 const PERIOD_MS = 1500;
@@ -17,6 +18,42 @@ function showLocalTimes(root) {
   }
 }
 
+const ticked = () => new Set(JSON.parse(sessionStorage.getItem("ticked")));
+
+function setTicked(runs) {
+  sessionStorage.setItem("ticked", JSON.stringify([...runs]));
+  showTicks();
+}
+
+function showTicks() {
+  const runs = ticked();
+  for (const box of document.querySelectorAll(".pick input")) box.checked = runs.has(box.value);
+  document.getElementById("ticks").textContent = runs.size ? ` (${runs.size})` : "";
+  document.getElementById("untick").hidden = !runs.size;
+}
+
+function keepTicks(form) {
+  document.addEventListener("change", ({ target }) => {
+    if (!target.matches(".pick input")) return;
+    const runs = ticked();
+    if (target.checked) runs.add(target.value);
+    else runs.delete(target.value);
+    setTicked(runs);
+  });
+  document.getElementById("untick").addEventListener("click", () => setTicked([]));
+  form.addEventListener("formdata", ({ formData }) => {
+    formData.delete("run");
+    for (const run of ticked()) formData.append("run", run);
+    setTicked([]);
+  });
+  // The Back button may bring a page back as it was left.
+  window.addEventListener("pageshow", showTicks);
+  showTicks();
+}
+
+const picked = document.getElementById("picked");
+if (picked) keepTicks(picked);
+
 async function renew() {
   const response = await fetch(address, { signal: AbortSignal.timeout(TIMEOUT_MS) });
   const fresh = new DOMParser().parseFromString(await response.text(), "text/html");
@@ -26,10 +63,9 @@ async function renew() {
     const replacement = fresh.getElementById(part.id);
     // Replacing it for nothing would lose the reader's selection and focus.
     if (part.isEqualNode(replacement)) continue;
-    const ticked = new Set([...part.querySelectorAll("input:checked")].map((box) => box.value));
-    for (const box of replacement.querySelectorAll("input")) box.checked = ticked.has(box.value);
     part.replaceWith(replacement);
   }
+  if (picked) showTicks();
 }
 
 async function keepRenewing() {

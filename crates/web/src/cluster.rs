@@ -64,14 +64,13 @@ impl Cluster {
         let entry = |record: &RunRecord| {
             let attempts = workers.iter().flat_map(|worker| &worker.progress);
             let own = attempts.filter(|(attempt, _)| attempt.run == record.key);
-            let askers = std::iter::once(&record.owner).chain(&record.also_asked_by);
             RunEntry {
                 id: record.key.to_string(),
                 name: record.name.clone(),
                 varied: format!("{} {}", record.settings, record.varied).trim().to_owned(),
                 scheme: record.scheme.clone(),
                 seed: record.seed,
-                origin: Vec::from_iter(askers.map(String::as_str)).join(", "),
+                origin: record.askers(),
                 when: record.submitted,
                 state: record.state,
                 reason: record.reason.clone(),
@@ -137,11 +136,17 @@ fn headline_of(outline: &BatchManifest, outcomes: &[Outcome]) -> Option<Headline
             let results = Vec::from_iter(measured.iter().map(|run| run.result()));
             let mut verdict = Verdict::of(&results, &first.requirements);
             verdict.scope.expect(planned(outline));
-            Some(Headline { text: verdict.headline(), requirements: verdict.scope.requirements })
+            Some(Headline {
+                text: verdict.headline(),
+                requirements: verdict.scope.requirements,
+                best_run: None,
+            })
         }
         _ => {
             let page = Table { manifest: outline, outcomes }.page();
-            page.summary().map(|it| it.headline).or_else(|| page.shortfall()).map(Headline::from)
+            let text = page.summary().map(|it| it.headline).or_else(|| page.shortfall());
+            let best_run = page.best_run().map(|index| outline.jobs[index].key.to_string());
+            text.map(|text| Headline { best_run, ..text.into() })
         }
     }
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Display;
 
-use fabric_cluster::api::ClusterStatus;
+use fabric_cluster::api::{ClusterStatus, has_word};
 use fabric_cluster::{Attempt, State};
 use fabric_measure::{Requirement, comparable_groups};
 use fabric_records::{Run, Summary};
@@ -59,11 +59,13 @@ pub struct Headline {
     pub text: String,
     /// What it held all the runs to. It is empty for a sweep, whose points have their own.
     pub requirements: Vec<Requirement>,
+    /// The id of the first run of a sweep's best row.
+    pub best_run: Option<String>,
 }
 
 impl From<String> for Headline {
     fn from(text: String) -> Self {
-        Self { text, requirements: Vec::new() }
+        Self { text, requirements: Vec::new(), best_run: None }
     }
 }
 
@@ -125,7 +127,7 @@ impl Query {
     /// A test of whether lower-case text has all the words searched for.
     pub fn searcher(&self) -> impl Fn(&str) -> bool {
         let words: Vec<_> = self.search.split_whitespace().map(str::to_lowercase).collect();
-        move |text| words.iter().all(|word| text.contains(word))
+        move |text| words.iter().all(|word| has_word(text, word))
     }
 }
 
@@ -141,7 +143,7 @@ pub struct Page<T> {
 pub struct RunEntry {
     pub id: String,
     pub name: String,
-    /// What its sweep varied, as in `switch.buffer=16MB`.
+    /// What its sweep varied or was given with `--set`, as in `switch.buffer=16MB`.
     pub varied: String,
     pub scheme: String,
     pub seed: u64,

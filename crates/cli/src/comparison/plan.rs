@@ -80,7 +80,7 @@ impl ComparisonPlan {
             warnings.extend(short_lookahead_warning(first, processes)?);
         }
         let latest_asked = present.iter().filter_map(|run| run.summary.asked_unix_micros).max();
-        let options = options.clone();
+        let options = scenario.to_builder().with_settings_in(options);
         let mut plan =
             Self { runs, reserve: None, ended_before: None, latest_asked, out, options, warnings };
         if seed_count == SeedCount::Auto {

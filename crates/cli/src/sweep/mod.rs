@@ -124,7 +124,11 @@ impl Sweep {
             skips_invalid: self.skips_invalid,
         };
         let jobs = points.plan(&self.scenario.planner(), options.cores())?;
-        Ok(SweepPlan { sweep: self.clone(), jobs, options: options.clone() })
+        Ok(SweepPlan {
+            sweep: self.clone(),
+            jobs,
+            options: self.scenario.with_settings_in(options),
+        })
     }
 
     /// Checks every point, and does all the runs.

@@ -86,7 +86,7 @@ impl SweepResults {
 
     /// The report, as a web page that needs no other file.
     pub fn html(&self) -> String {
-        self.table().page().html()
+        self.table().html()
     }
 
     pub(super) fn write_files(&self) -> Result<()> {

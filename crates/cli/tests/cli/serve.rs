@@ -75,6 +75,18 @@ fn lists_show_verdicts_and_figures_and_ticked_runs_are_compared() {
 }
 
 #[test]
+fn a_sweeps_best_row_links_to_its_run() {
+    let test_dir = test_dir();
+    let flags = "--scheme hpcc --set requirements.read_p99=9ms --vary reads.0.bytes=9kB,1kB,5kB";
+    test_dir.call(&format!("sweep scenario.toml {flags} --out results/s")).exits(0);
+    let site = Site::serve(&test_dir, "");
+    let browser = site.open_in_browser();
+    follow(&browser, "#sweeps a");
+    follow(&browser, "#best");
+    assert!(browser.text("#run").contains("reads.0.bytes=1kB"));
+}
+
+#[test]
 fn a_search_under_way_gives_its_budget_and_no_total() {
     let test_dir = test_dir();
     fs::create_dir(test_dir.path("results")).unwrap();

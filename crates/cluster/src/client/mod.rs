@@ -33,6 +33,8 @@ pub struct Client {
     pub job_options: JobOptions,
     /// Whether somebody is waiting for the batches that it submits, if they are small.
     pub is_interactive: bool,
+    /// The [`crate::api::Sweep::settings`] of those batches.
+    pub settings: String,
     /// How many of this machine's cores may make the tables that a result was stored without.
     pub cores: usize,
 }
@@ -48,6 +50,7 @@ impl Client {
             retry_timeout: RETRY_TIMEOUT,
             job_options: JobOptions::default(),
             is_interactive: false,
+            settings: String::new(),
             cores: fabric_study::usable_cores(None),
         })
     }

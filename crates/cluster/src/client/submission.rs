@@ -26,7 +26,6 @@ const BASES_TRIED: usize = 8;
 /// A batch as a cluster takes it.
 pub(super) struct Submission<'a> {
     pub id: Hash,
-    pub settings: &'a str,
     pub outline: BatchManifest,
     /// One for each different key, in order.
     pub jobs: Vec<(Hash, JobSpec)>,
@@ -51,7 +50,7 @@ impl<'a> Submission<'a> {
             files.extend(job.files.values().map(|it| (Hash::from(it.hash()), it.contents())));
             jobs.push((entry.key.into(), spec));
         }
-        Self { id: batch.id().into(), settings: "", outline, jobs, files }
+        Self { id: batch.id().into(), outline, jobs, files }
     }
 
     /// A batch that has the workers measure these of its runs again, given the bundle of each. Its
@@ -76,7 +75,7 @@ impl<'a> Submission<'a> {
         let (name, varied) = ("measuring again".to_owned(), Vec::new());
         let outline = BatchManifest { name, varied, jobs: entries.collect() };
         let id = Hash::of(&json(&outline));
-        Ok(Self { id, settings: self.settings, outline, jobs, files: self.files.clone() })
+        Ok(Self { id, outline, jobs, files: self.files.clone() })
     }
 }
 
@@ -100,7 +99,7 @@ fn json(value: &impl serde::Serialize) -> Vec<u8> {
 impl Client {
     /// Returns how many of the runs had a result already.
     pub(super) async fn submit(&self, submission: &Submission<'_>, owner: &str) -> Result<usize> {
-        let Submission { id, settings, outline, jobs, files } = submission;
+        let Submission { id, outline, jobs, files } = submission;
         let (name, outline) = (outline.name.clone(), &json(outline));
         let sweep = Sweep {
             id: *id,
@@ -113,7 +112,8 @@ impl Client {
             is_interactive: self.is_interactive
                 && self.job_options.followers == 0
                 && jobs.len() <= MAX_INTERACTIVE_RUNS,
-            settings: settings[..settings.floor_char_boundary(MAX_SETTINGS_BYTES)].to_owned(),
+            settings: self.settings[..self.settings.floor_char_boundary(MAX_SETTINGS_BYTES)]
+                .to_owned(),
         };
         let lengths = jobs.iter().map(|(_, job)| job.scenario.len() + json(&job.shared).len());
         let longest = lengths.max().unwrap_or(1);

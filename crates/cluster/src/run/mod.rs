@@ -222,6 +222,12 @@ impl RunRecord {
         Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty())).join(" ")
     }
 
+    /// Everyone who has asked for it, its owner first.
+    pub fn askers(&self) -> String {
+        Vec::from_iter([&self.owner].into_iter().chain(&self.also_asked_by).map(String::as_str))
+            .join(", ")
+    }
+
     /// The stored files that it needs.
     pub(crate) fn files(&self) -> BTreeSet<Hash> {
         self.inputs.values().copied().chain(self.result.iter().flat_map(RunResult::files)).collect()

@@ -177,6 +177,12 @@ impl Task {
 /// What one of Slurm's commands printed.
 fn call(command: &mut Command) -> Result<String> {
     let name = command.get_program().to_string_lossy().into_owned();
+    // These would hide some of the cluster's tasks, or keep them from being cancelled.
+    for (variable, _) in std::env::vars_os() {
+        if ["SQUEUE_", "SCANCEL_"].iter().any(|it| variable.to_string_lossy().starts_with(it)) {
+            command.env_remove(variable);
+        }
+    }
     let output = command.output().map_err(|error| match error.kind() {
         ErrorKind::NotFound => Kind::Invalid
             .because(format!("there is no {name}; use a machine that can submit to Slurm")),

@@ -21,6 +21,8 @@ trap - USR1 TERM
 case $status in
   2 | 126 | 127) echo "The worker was refused or cannot run here, so it is not requeued." ;;
   *)
+    # A filter in the user's profile would hide this task.
+    for variable in $(env | grep -o '^SQUEUE_[A-Z0-9_]*'); do unset "$variable"; done
     # A task that was cancelled is no longer running, and requeueing would bring it back.
     if [ "$(squeue --noheader --jobs "$task" --format %T)" = RUNNING ]; then
       echo "The worker ended with status $status. Requeueing."

@@ -25,4 +25,4 @@ pub use advice::advice_html;
 pub use document::{headline_of_page, prepare};
 pub use report::html;
 pub use sweep::{Sweep, SweepRun};
-pub use sweep_points::SweepSummary;
+pub use sweep_points::{SweepSummary, best_run_of_page};

@@ -13,6 +13,13 @@ use super::{Sweep, SweepRun};
 /// The most points that the summary names.
 const MAX_POINTS_LISTED: usize = 5;
 
+const BEST_RUN: &str = r#"<meta name="best-run" content=""#;
+
+/// The key of a sweep's best run, given the start of its page.
+pub fn best_run_of_page(start: &str) -> Option<&str> {
+    Some(start.split_once(BEST_RUN)?.1.split_once('"')?.0)
+}
+
 /// One scheme with one choice of settings, on all its seeds.
 pub(super) struct Point<'a> {
     /// The indices of its runs in the sweep.
@@ -66,6 +73,20 @@ impl Sweep {
     /// Which points meet the requirements, or `None` if no run states any.
     pub fn summary(&self) -> Option<SweepSummary> {
         self.summary_of(&self.points())
+    }
+
+    /// The index of the first run of the point that the summary calls the best, or the nearest miss.
+    pub fn best_run(&self) -> Option<usize> {
+        let points = self.points();
+        let best =
+            points.first().filter(|best| !best.has_trouble && !best.assessments.is_empty())?;
+        best.runs.first().copied()
+    }
+
+    /// The page, which also gives the key of its [`Self::best_run`] for [`best_run_of_page`].
+    pub fn html_naming_best_run(&self, key_of: impl Fn(usize) -> String) -> String {
+        let Some(best) = self.best_run() else { return self.html() };
+        self.html().replacen("<title>", &format!("{BEST_RUN}{}\"><title>", key_of(best)), 1)
     }
 
     /// Every point, best first, by the key that ranks schemes in a verdict. Those with trouble come last,

@@ -210,7 +210,7 @@ impl Table<'_> {
         let files = [
             (reports::TABLE_AS_CSV, csv(&columns, self.outcomes.len()).at(dir)?),
             (reports::TABLE_AS_PARQUET, parquet::encode(&columns).at(dir)?),
-            (page, self.page().html().into_bytes()),
+            (page, self.html().into_bytes()),
         ];
         Ok(reports::in_folder(dir).write(&files)?)
     }
@@ -277,6 +277,11 @@ impl Table<'_> {
             has_jobs.then(|| ("critical_collective", text(&|row| row.critical_collective())));
         let last = names.into_iter().chain(of_jobs).map(owned);
         varied.chain(run).map(owned).chain(figures).chain(last).collect()
+    }
+
+    /// Its page.
+    pub fn html(&self) -> String {
+        self.page().html_naming_best_run(|index| self.manifest.jobs[index].key.to_string())
     }
 
     /// What its page shows.

@@ -163,7 +163,9 @@ impl IndexedRun {
         let id = id_of(home, root)?;
         let sweep = home.ancestors().nth(2).and_then(|dir| id_of(dir, root));
         let varied = LocalRunner::varied(home).unwrap_or_default();
-        let text = format!("{} {varied} {} {id}", summary.scenario, summary.scheme).to_lowercase();
+        let text =
+            format!("{} {varied} {} {id} seed={}", summary.scenario, summary.scheme, summary.seed)
+                .to_lowercase();
         let entry = RunEntry {
             durability: Durability::of(&summary),
             highlights: None,
@@ -190,6 +192,12 @@ impl IndexedRun {
             sweep,
             text,
         })
+    }
+
+    /// Whether a sweep has stored figures of it that other code took.
+    fn is_measured_otherwise(&self) -> bool {
+        let stored = run_folder(&self.file).unwrap_or(&self.file).with_extension("json");
+        MeasuredRun::read_stored(&stored).is_ok_and(|measured| !measured.is_current())
     }
 
     fn identity(&self) -> RunIdentity<'_> {
@@ -240,7 +248,8 @@ fn sweeps(
         let verdict = changed(&dir.join(VERDICT))
             .filter(|&written| changed(&dir.join("state.json")).is_none_or(|it| it <= written))
             .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &identities));
-        let is_of_other_build = runs.first().is_some_and(|run| run.is_of_other_build);
+        let is_of_other_build =
+            runs.first().is_some_and(|run| run.is_of_other_build || run.is_measured_otherwise());
         (
             id.clone(),
             IndexedSweep { entry: sweep(id, &dir, &runs), dir, verdict, is_of_other_build },

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use fabric_cluster::api::ClusterStatus;
 use fabric_records::{Run, ensure_plain_folder};
-use fabric_report::headline_of_page;
+use fabric_report::{best_run_of_page, headline_of_page};
 use fabric_study::MeasuredRun;
 use maud::{PreEscaped, html};
 
@@ -175,15 +175,27 @@ impl Source for Folder {
         let report = File::open(self.report_path(&index, &sweep.id)?).ok()?;
         let mut start = Vec::new();
         report.take(REPORT_START_BYTES).read_to_end(&mut start).ok()?;
-        let text = headline_of_page(&String::from_utf8_lossy(&start))?;
+        let start = String::from_utf8_lossy(&start);
+        let text = headline_of_page(&start)?;
         let Some(verdict) = verdict_of(&index, &sweep.id) else {
             let is_foreign = index.sweeps.get(&sweep.id)?.is_of_other_build;
-            return Some(if is_foreign { format!("{text} {OTHER_BUILD}") } else { text }.into());
+            let text = if is_foreign { format!("{text} {OTHER_BUILD}") } else { text };
+            let mut own = index.runs.iter().filter(|run| run.sweep.as_ref() == Some(&sweep.id));
+            let best =
+                best_run_of_page(&start).and_then(|key| own.find(|run| run.entry.id.contains(key)));
+            return Some(Headline {
+                best_run: best.map(|run| run.entry.id.clone()),
+                ..text.into()
+            });
         };
         Some(match verdict.caveat() {
             Some(caveat) if verdict.is_out_of_date() => caveat.into(),
             Some(caveat) => format!("{text} {caveat}").into(),
-            None => Headline { text, requirements: verdict.current_scope()?.requirements.clone() },
+            None => Headline {
+                text,
+                requirements: verdict.current_scope()?.requirements.clone(),
+                best_run: None,
+            },
         })
     }
 

@@ -58,7 +58,10 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
     html! {
         div.tools {
             (search(query, states))
-            form #picked action="/compare" { button { "Compare the ticked runs" } }
+            form #picked action="/compare" {
+                button { "Compare the ticked runs" span #ticks {} } " "
+                button #untick type="button" hidden { "Untick all" }
+            }
         }
         div #runs data-live {
             @for warning in &page.warnings { aside { (warning) } }

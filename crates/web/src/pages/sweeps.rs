@@ -4,7 +4,8 @@ use fabric_cluster::State;
 use maud::{Markup, html};
 
 use super::{
-    Content, STATES, address, count, limits, pager, runs, search, sweep_address, table, time,
+    Content, STATES, address, count, limits, pager, run_address, runs, search, sweep_address,
+    table, time,
 };
 use crate::source::{Headline, Page, Query, RunEntry, StateCounts, SweepEntry, SweepState};
 
@@ -50,6 +51,9 @@ pub fn sweep(
                 dt { "State" } dd { (state(sweep)) }
                 @if let Some(headline) = headline {
                     dt { "Verdict" } dd.headline { (headline.text) }
+                    @if let Some(run) = &headline.best_run {
+                        dt { "Best row" } dd { a #best href=(run_address("/run", run)) { "Its first run" } }
+                    }
                     @if !headline.requirements.is_empty() {
                         dt { "Requirements" } dd #requirements { (limits(&headline.requirements)) }
                     }

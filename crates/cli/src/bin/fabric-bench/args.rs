@@ -7,11 +7,13 @@ use clap::{Parser, Subcommand};
 
 pub const NAME: &str = "fabric-bench";
 
-/// The build is what a cluster's machines must share, and what results are reused by.
+/// Results are reused by the build. A cluster's machines must share the protocol and the measuring too.
 static VERSION: LazyLock<String> = LazyLock::new(|| {
     let commit = option_env!("FABRIC_COMMIT").map(|commit| format!("commit {commit}, "));
     let (version, build) = (env!("CARGO_PKG_VERSION"), fabric_study::BUILD);
-    format!("{version} ({}build {build})", commit.unwrap_or_default())
+    let (measuring, protocol) = (fabric_study::MEASURING, fabric_cluster::api::PROTOCOL);
+    let commit = commit.unwrap_or_default();
+    format!("{version} ({commit}protocol {protocol}, measuring {measuring}, build {build})")
 });
 
 /// Compare congestion-control schemes on a simulated lossless fabric, packet by packet.

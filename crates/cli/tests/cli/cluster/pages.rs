@@ -109,3 +109,42 @@ fn a_program_may_give_the_api_its_token_by_basic_authentication() {
     assert_status(&wait_for("a quorum", || Some(list(&file.token)).filter(is_healthy)), 200);
     assert_status(&list("guess"), 401);
 }
+
+#[test]
+fn runs_are_found_by_their_settings_seeds_ids_and_askers_and_compared_across_searches() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let ask = |user: &str, args: &str| {
+        let flags =
+            format!("--scheme hpcc --set requirements.read_p99=9ms --out {user} {}", super::THERE);
+        let wrapper = format!("env FABRIC_BENCH_USER={user}");
+        cluster
+            .test_dir
+            .start_under(&wrapper, &format!("{args} scenario.toml {flags}"))
+            .wait()
+            .exits(0);
+    };
+    ask("ann", "sweep --seeds 12 --vary reads.0.bytes=9kB,1kB");
+    ask("bob", "run --seed 12 --set reads.0.bytes=9kB");
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[0], &file.token);
+    let browser = site.open_in_browser();
+    follow(&browser, "#sweeps tr:last-child a");
+    follow(&browser, "#best");
+    assert!(browser.text("#run").contains("requirements.read_p99=9ms reads.0.bytes=1kB"));
+
+    follow(&browser, "nav a[href='/runs']");
+    let seeds_found_by = |words: &str| {
+        browser.eval(&format!("document.querySelector('[name=search]').value = '{words}'"));
+        follow(&browser, "form:has([name=search]) button");
+        browser.texts("td.seed")
+    };
+    let third = cluster.run_where("its record", |run| run.seed == 3);
+    assert_eq!(seeds_found_by("read_p99=9ms seed=1"), ["1", "1"]);
+    for (words, seed) in [(&*third.key.short(), "3"), ("BOB", "12")] {
+        assert_eq!(seeds_found_by(words), [seed]);
+        browser.eval("document.querySelector('.pick input').click()");
+    }
+    follow(&browser, "#picked button");
+    assert_eq!(browser.texts("#comparison thead a"), ["hpcc, seed 3", "hpcc, seed 12"]);
+    assert!(browser.text("#comparison thead").contains("ann, bob"));
+}

@@ -20,7 +20,7 @@ impl Cluster {
         servers.iter().map(|&number| runs.iter().filter(|run| holds(number, run)).count()).collect()
     }
 
-    fn wait_for_servers(&self, count: usize) {
+    fn wait_until_settled_with(&self, count: usize) {
         wait_for("every server", || {
             let status = self.status();
             let up = status.servers.iter().filter(|server| server.lacking == Some(0)).count();
@@ -41,7 +41,7 @@ fn sweeps_go_on_while_three_servers_are_added_and_the_first_three_are_removed() 
             cluster.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0);
         }
         cluster.up(2);
-        cluster.wait_for_servers(6);
+        cluster.wait_until_settled_with(6);
         let held = cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5, 6]);
         assert!(held[3..].iter().sum::<usize>() > 0, "{held:?}");
 

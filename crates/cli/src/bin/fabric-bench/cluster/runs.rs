@@ -51,7 +51,7 @@ enum Command {
 
 #[derive(clap::Args)]
 struct ListArgs {
-    /// Only runs with each of these words in their name, varied values, scheme or owner
+    /// Only runs with each of these words in their name, settings, scheme or askers. A word may be seed=N, or the start of an id
     words: Vec<String>,
     /// Only those that are queued, running, finished, incomplete, failed or cancelled
     #[arg(long, value_parser = |text: &str| State::deserialize(serde_json::Value::from(text)))]
@@ -177,8 +177,16 @@ fn list(remote: &Remote, args: &ListArgs) -> Outcome {
     let rows = page.runs.iter().map(|run| {
         let saved = summary(run).map_or("", |summary| if summary.saved { "yes" } else { "no" });
         let (id, submitted) = (run.key.short(), local_time(run.submitted));
-        let cells: [&dyn ToString; 8] =
-            [&id, &run.title(), &run.scheme, &run.seed, &run.state, &saved, &run.owner, &submitted];
+        let cells: [&dyn ToString; 8] = [
+            &id,
+            &run.title(),
+            &run.scheme,
+            &run.seed,
+            &run.state,
+            &saved,
+            &run.askers(),
+            &submitted,
+        ];
         cells.map(ToString::to_string)
     });
     print_line(table(
@@ -230,7 +238,8 @@ fn copies(record: &RunRecord) -> String {
 }
 
 fn describe(run: &RunRecord) -> String {
-    let RunRecord { key, scheme, seed, owner, state, .. } = run;
+    let RunRecord { key, scheme, seed, state, .. } = run;
+    let owner = run.askers();
     let reason = run.reason.as_ref().map(|reason| format!(" ({reason})")).unwrap_or_default();
     let (title, submitted, copies) = (run.title(), local_time(run.submitted), copies(run));
     let mut parts = vec![format!(
