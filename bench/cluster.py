@@ -3,6 +3,8 @@
 
 bench/cluster.py throughput --workers 1000 --runs 10000
 bench/cluster.py overload --workers 60 --server-cores 0
+bench/cluster.py waits --workers 2 --scenario scenarios/kestrel.toml
+bench/cluster.py windows --workers 16 --scenario scenarios/llama-70b.toml
 bench/cluster.py listing --runs 100000
 bench/cluster.py faults
 """
@@ -133,6 +135,31 @@ def overload():
     call("sweep --cancel sweep")
 
 
+def waits():
+    """Times small runs while a sweep of `--scenario` holds every worker."""
+    up()
+    call(f"sweep {options.scenario} --seeds 20 --metrics-only --out sweep --detach {THERE}")
+    while status()["running"] < options.workers:
+        time.sleep(0.5)
+    os.environ["FABRIC_BENCH_USER"] = "another"
+    times = sorted(timed(f"run scenario.toml --seed {seed} --out small-{seed} {THERE}") for seed in range(1, 101))
+    print(f"of 100 whole commands, the median took {times[50]:.2f} s and the slowest {times[-1]:.2f} s")
+    call("sweep --cancel sweep")
+
+
+def windows():
+    """Times a sampled run of `--scenario` on as many threads as there are workers, and then on the workers."""
+
+    def report(out, flags):
+        took = timed(f"run {options.scenario} --engine sampled {options.flags} --out {out} {flags}")
+        summaries = [json.loads(it.read_text()) for it in sorted(pathlib.Path(out).glob("*/*/summary.json"))]
+        print(f"{out}: {took:.1f} s,", *(f"{it['digest'][:8]} on {it['placement']}" for it in summaries), flush=True)
+
+    report("threads", f"--threads {options.workers}")
+    up()
+    report("workers", THERE)
+
+
 def listing():
     """This script stands in for the workers, and commits one real run's result for every run."""
     options.workers = 1
@@ -233,7 +260,8 @@ parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.R
 parser.add_argument("what", choices=TRIALS)
 parser.add_argument("--servers", type=int, default=3)
 parser.add_argument("--server-cores", type=int, nargs="*", default=[], help="give these to the servers, in turn")
-parser.add_argument("--flags", default="", help="for the sweep, as in --flags=--metrics-only")
+parser.add_argument("--scenario", type=os.path.abspath)
+parser.add_argument("--flags", default="", help="for the sweep or the run, as in --flags=--metrics-only")
 parser.add_argument("--workers", type=int, default=4)
 parser.add_argument("--runs", type=int, default=50000)
 parser.add_argument("--binary", type=os.path.abspath, default="target/release/fabric-bench")

@@ -37,7 +37,7 @@ pub(crate) fn etcd_version() -> Result<(u32, u32)> {
 pub(super) fn start(file: &ServerFile, dir: &Path, data: &Path, more: &[String]) -> Result<Child> {
     let version = etcd_version()?;
     let (index, (authority, pair)) = (file.index(), file.keys_for_etcd());
-    let (client, peer) = (&file.etcd.endpoints[index], &file.etcd.peers[index]);
+    let (client, peer) = &file.own_addresses().etcd.expect("the server runs etcd");
     let scheme = if authority.is_some() && pair.is_some() { "https" } else { "http" };
     let mut command = tied_to_this_thread("etcd");
     command.args(FLAGS).args(flags_of(version)).args([

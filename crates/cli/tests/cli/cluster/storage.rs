@@ -54,7 +54,7 @@ fn tables_that_were_not_stored_are_made_again_but_only_by_their_own_build() {
 fn a_scenario_that_is_longer_than_a_request_allows_is_stored_once_for_its_sweep() {
     let cluster = Cluster::new("--servers 1 --workers 1");
     let mut scenario =
-        "reads = [{ servers = 2, clients = 1, bytes = 9 }]\n[topology]\nkind = 'cables'\n"
+        "reads = [{ servers = 2, clients = 1, bytes = '9B' }]\n[topology]\nkind = 'cables'\n"
             .to_owned();
     let mut add = |role: &str, name: &str, parent: Option<&str>| {
         scenario += &format!("[[topology.devices]]\nrole = '{role}'\nnames = ['{name}']\n");
