@@ -36,6 +36,8 @@ pub struct Folder(PathBuf);
 pub struct UpOptions {
     /// How many servers (default: as before, or 3).
     pub servers: Option<usize>,
+    /// How many of them hold each file, if the cluster is new.
+    pub copies: Option<usize>,
     /// How many workers.
     pub workers: usize,
     /// How many cores each of them uses.
@@ -184,7 +186,7 @@ impl Folder {
                 hosts: hosts.collect(),
                 port: DEFAULT_PORT,
                 has_tls: false,
-                copies: DEFAULT_COPIES,
+                copies: options.copies.unwrap_or(DEFAULT_COPIES),
                 as_separate_machines: options.as_separate_machines,
                 team_etcd: None,
             };
@@ -193,6 +195,7 @@ impl Folder {
         let servers = servers_in(&self.0)?;
         let first = ServerFile::read(&server_file(&self.0, servers[0]))?;
         if options.servers.is_some_and(|count| count != servers.len())
+            || options.copies.is_some_and(|copies| Some(copies) != first.copies)
             || options.as_separate_machines && first.machine.is_none()
         {
             let problem = format!("{} has a cluster of another shape", self.0.display());

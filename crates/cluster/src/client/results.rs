@@ -69,6 +69,10 @@ impl Client {
         run_blocking(move || {
             let mut run = Run::with_summary(&folder, summary)?;
             if result.is_metrics_only {
+                tracing::warn!(
+                    "making the tables of {} again here, since they were not stored",
+                    dir.display()
+                );
                 let control = RunControl { on_progress: &|_| {}, should_stop: &should_stop };
                 let remade = remake(&run, &staging.path().join("remade"), threads, &control);
                 let remade = remade.map_err(|error| Kind::Local.because(error))?;

@@ -376,7 +376,7 @@ fn a_server_that_is_unwell_but_has_a_lease_does_not_hold_up_a_new_sweep() {
 
 #[test]
 fn five_servers_outlive_the_loss_of_two_disks() {
-    let cluster = Cluster::new("--servers 5 --workers 2 --as-separate-machines");
+    let cluster = Cluster::new("--servers 5 --copies 5 --workers 2 --as-separate-machines");
     under_load(&cluster.test_dir, "", |load| {
         cluster.wait_until_all_hold_everything();
         let lost = ["server-4", "server-5"];

@@ -474,7 +474,7 @@ fn disks_that_were_given_up_and_put_back_remove_no_result_that_was_saved_in_betw
 
 #[test]
 fn two_of_five_servers_delete_nothing_since_the_other_three_may_be_saving_it_again() {
-    let cluster = Cluster::new("--servers 5 --workers 0 --as-separate-machines");
+    let cluster = Cluster::new("--servers 5 --copies 5 --workers 0 --as-separate-machines");
     cluster.test_dir.call("run scenario.toml --scheme hpcc --seed 6 --out local").exits(0);
     cluster.call("save local").exits(0);
     let delete = DeleteRuns::of(&cluster.runs());

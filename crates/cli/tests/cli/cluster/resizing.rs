@@ -75,6 +75,23 @@ fn sweeps_go_on_while_three_servers_are_added_and_the_first_three_are_removed() 
 }
 
 #[test]
+fn five_servers_with_three_copies_outlive_the_loss_of_two_disks() {
+    let cluster = Cluster::new("--servers 5 --workers 2 --as-separate-machines");
+    under_load(&cluster.test_dir, "", |load| {
+        let mut runs = cluster.runs();
+        runs.retain(|run| run.result.is_some());
+        cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5]);
+        let lost = ["server-4", "server-5"];
+        lost.iter().for_each(|server| cluster.kill_server(server));
+        lost.iter().for_each(|server| cluster.wipe(server));
+        load.goes_on();
+        cluster.up(2);
+        load.goes_on();
+        cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5]);
+    });
+}
+
+#[test]
 fn a_server_that_is_lost_as_it_joins_stops_nothing_and_can_be_removed() {
     let cluster = Cluster::with_workers(1);
     let [host, ..] = own_addresses();

@@ -84,6 +84,9 @@ pub struct UpArgs {
     /// How many servers: 3 to 9 (default: as before, or 3)
     #[arg(long, value_name = "N")]
     servers: Option<usize>,
+    /// How many of them hold each result (default: as before, or 3)
+    #[arg(long, value_name = "N")]
+    copies: Option<usize>,
     /// How many workers
     #[arg(long, value_name = "N", default_value_t = 1)]
     workers: usize,
@@ -218,6 +221,7 @@ fn up(args: &UpArgs) -> Outcome {
     let share = if args.slurm { 1 } else { (usable_cores(None) / args.workers.max(1)).max(1) };
     let wanted = UpOptions {
         servers: args.servers,
+        copies: args.copies,
         workers: args.workers,
         threads: args.threads.map_or(share, usize::from),
         as_separate_machines: args.as_separate_machines,
