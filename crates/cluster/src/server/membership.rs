@@ -4,18 +4,24 @@
 //! its process, after which it catches up as after any start. The servers do that one at a time, and
 //! no further change is accepted until all of them have.
 
+use std::future::ready;
+use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use axum::routing::post;
+use axum::{Json, Router};
 use fabric_records::{add_checksum, has_valid_checksum};
 use futures_util::future::join_all;
+use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Server;
-use crate::api::{ChangeMembers, GetPeerStatus, ShareMembers};
-use crate::config::server_name;
+use crate::api::{Call, ChangeMembers, GetPeerStatus, ShareMembers};
+use crate::config::{listening_address, server_name};
 use crate::error::{At, Kind, Result};
+use crate::listener::HttpListener;
 use crate::members::{Change, Members, removal_of, share_majorities};
 use crate::process::{run_blocking, shutdown_signal, single_threaded_runtime};
 use crate::server_client::ServerClient;
@@ -73,9 +79,31 @@ fn join(file: &ServerFile) -> Result<Option<Members>> {
     single_threaded_runtime()?.block_on(async {
         tokio::select! {
             members = client.on_any_server(ask) => members.map(Some),
+            Some(members) = wait_to_be_told(file) => Ok(Some(members)),
             stopped = shutdown_signal() => stopped.map(|()| None),
         }
     })
+}
+
+/// A member that has lost its disk may know only of servers that have been removed since. The others
+/// keep telling it their list, so it listens for that too.
+async fn wait_to_be_told(file: &ServerFile) -> Option<Members> {
+    let ((sender, mut told), own) = (watch::channel(None), file.own_addresses());
+    let note = move |Json(ShareMembers { known })| {
+        sender.send_replace(known);
+        ready(Kind::Unavailable.because("it is joining the cluster"))
+    };
+    let refuse = async || Kind::Unavailable.because("it is joining the cluster");
+    let routes = Router::new().route(ShareMembers::PATH, post(note)).fallback(refuse);
+    let listener = TcpListener::bind(listening_address(&own.api)).ok()?;
+    let http = HttpListener { listener, token: file.cluster.token.clone(), tls: file.tls.clone() };
+    let has_it = |members: &Members| {
+        members.servers.get(&file.index()) == Some(&own) && file.check_members(members).is_ok()
+    };
+    tokio::select! {
+        _ = http.serve(routes) => None,
+        members = told.wait_for(|told| told.as_ref().is_some_and(has_it)) => members.ok()?.clone(),
+    }
 }
 
 fn store(dir: &Path, members: &Members) -> Result<()> {
