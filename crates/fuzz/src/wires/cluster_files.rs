@@ -53,8 +53,14 @@ fn bundle(input: &[u8]) {
 fn sound_settings() -> Vec<Vec<u8>> {
     let files = |has_tls| {
         let (dir, hosts) = (scratch(), vec!["127.0.0.1".into()]);
-        let setup =
-            Setup { hosts, port: 7470, has_tls, as_separate_machines: true, team_etcd: None };
+        let setup = Setup {
+            copies: 3,
+            hosts,
+            port: 7470,
+            has_tls,
+            as_separate_machines: true,
+            team_etcd: None,
+        };
         setup.write(dir.path()).unwrap();
         [cluster_file(dir.path()), dir.path().join("server-1.toml")].map(|it| fs::read(it).unwrap())
     };
