@@ -39,8 +39,9 @@ pub(super) fn combinations(
             best_cures.filter(|it| !it.is_empty()).take(MAX_MISSES).multi_cartesian_product();
         let choices =
             choices.sorted_by_key(|choice| choice.iter().map(|(rank, _)| rank).sum::<usize>());
-        let expected =
-            choices.filter_map(|choice| combined(made, choice.into_iter().map(|(_, it)| it)));
+        let expected = choices.filter_map(|choice| {
+            combined(made, choice.into_iter().map(|(_, it)| it.simplest_form()))
+        });
         let helpful = compatible(helpful.iter().filter(is_allowed));
         // A small gain may be luck, so the best few are also tried without the rest.
         let counts = [helpful.len(), 2, 3].into_iter();

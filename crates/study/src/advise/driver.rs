@@ -239,12 +239,11 @@ impl Driver {
             // If this one is refuted, there must be runs left to confirm the next.
             let has_next = self.trials.tried().any(|(other, it)| other != id && it.passes());
             let for_next = if has_next { for_a_pass + MAX_COUNTEREXAMPLES as u64 } else { 0 };
-            let is_final = rivals.is_empty()
-                || self.trials[id].candidate.changes.len() <= MAX_CHANGES_IF_LIKELY_FINAL;
+            let most_seeds = self.seeds_worth_risking(id, &rivals);
             let available = self.trials.remaining() - planned;
             match self.confirmer.need(&mut self.trials, id, available, stress::MIN_RUNS + for_next)
             {
-                Need::Seeds(count) => fresh = if is_final { count } else { count.min(MIN_SEEDS) },
+                Need::Seeds(count) => fresh = count.min(most_seeds),
                 Need::Comparisons(runs) => round.extend(runs),
                 _ if planned > 0 => {}
                 Need::Nothing(confirmation) => {
@@ -268,6 +267,21 @@ impl Driver {
             self.try_upgrades(search_runs, id)?;
         }
         Ok(None)
+    }
+
+    /// The most fresh seeds that the trial `id` gets beside these `rivals`, any of which may make them needless.
+    fn seeds_worth_risking(&self, id: TrialId, rivals: &[TrialId]) -> u64 {
+        let trial = &self.trials[id];
+        let is_of_lower_tier =
+            |&rival: &TrialId| self.trials[rival].expense().tier() < trial.expense().tier();
+        // Each simplification may be of a lower tier too, but few of those pass.
+        let changes = trial.candidate.changes.len();
+        match rivals {
+            [] => u64::MAX,
+            _ if rivals.iter().filter(|it| is_of_lower_tier(it)).count() > changes => 0,
+            _ if changes > MAX_CHANGES_IF_LIKELY_FINAL => MIN_SEEDS,
+            _ => u64::MAX,
+        }
     }
 
     /// Runs the trial `id`, and the next cheapest passes that lack the lead seed, on that seed. It has

@@ -394,6 +394,8 @@ impl Trials {
                 Err(_) => self.trials[id.0].is_unsound = true,
             }
         }
+        // Runs begin in order, so the longest go first.
+        sound.sort_by(|a, b| self[b.0].candidate.work.total_cmp(&self[a.0].candidate.work));
         let after_runs = self.used();
         let mut results = self.run_uncut(search_runs, &sound)?;
         if self.survives_cuts {

@@ -86,6 +86,11 @@ impl Change {
         if self.parts.is_empty() { std::slice::from_ref(self) } else { &self.parts }
     }
 
+    /// Returns the simplest change with its remedy. A priority of its own is often enough without weights.
+    pub fn simplest_form(&self) -> &Self {
+        if self.remedy.has_independent_parts() { self } else { &self.parts()[0] }
+    }
+
     /// Returns whether the two cannot both be made, because they are alternatives or set the same key.
     pub fn excludes(&self, other: &Self) -> bool {
         self.group == other.group || self.keys().any(|a| other.keys().any(|b| a.overlaps(&b)))
