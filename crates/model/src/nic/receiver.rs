@@ -201,8 +201,7 @@ impl Receiver {
         is_urgent |= !delivered.is_empty();
 
         let mut to_report = SmallVec::new();
-        let src = packet.src;
-        let qp = packet.qp;
+        let Packet { src, qp, .. } = *packet;
         for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered {
             if sequence > state.next_sequence
                 && let Some(skipped) = &mut self.cold.skipped
