@@ -40,6 +40,10 @@ Most of these are smaller than the noise in time, so the table gives the share o
 | The pool holds 16,384 packets, and prefetches | 4.5% Llama | |
 | A host's inbox keeps its order when arrivals are taken | 1.9% Llama | 4 fewer instructions |
 
+One more try was dropped. It prefetched the whole host when an arrival could end a message, and the message when its ACK came. In ten
+pairs of runs it was faster in four and slower in six, by 3 to 21%. It is in
+[`patches/182-prefetch-for-messages.patch`](patches/182-prefetch-for-messages.patch), and should be timed again on idle cores.
+
 ## What was not built, and why
 
 - **No timer for a lone waiting packet.** Its departure frees shared buffer, which moves every other port's threshold and the recorded
