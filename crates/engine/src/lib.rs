@@ -30,7 +30,7 @@
 //!
 //! | [`Placement`] | How partitions synchronise |
 //! |---|---|
-//! | threads | Each LP publishes its clock in shared memory, which serves as a Chandy-Misra null message. |
+//! | threads | The tiers take turns, and after each turn all threads exchange their clocks in shared memory. |
 //! | processes | A spanning tree agrees on each window. While the fabric is busy, neighbours synchronise in pairs instead. |
 //! | machines | After each window, every machine tells every other the time of its next event. |
 //!

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 use std::ops::Range;
 
+use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::topology::Topology;
 
@@ -17,16 +18,25 @@ use crate::lookahead::{LP_TIERS, TURNS};
 /// cores at every hop.
 const COST_OF_STRIPES: f64 = 1.3;
 
+/// Stripes cut the links inside racks. They are not used if those are so short that the threads would
+/// have to meet more than this many times as often.
+const MAX_MORE_STEPS: u64 = 8;
+
 impl Partitioning {
     /// Makes at most `threads` partitions, given the number of `events` that each node has had
     /// recently. They are whole racks if that leaves the threads less to wait for, and otherwise stripes.
-    pub fn for_threads(topology: &Topology, threads: usize, events: &[u64]) -> Self {
+    pub fn for_threads(fabric: &Fabric, threads: usize, events: &[u64]) -> Self {
+        let topology = &fabric.topology;
         let racks = Self::by_rack(topology, threads);
         if threads <= 1 {
             return racks;
         }
         let weight = weigh(topology, events);
         let stripes = Self::in_stripes(topology, threads, &weight);
+        let lookahead = |it: &Self| it.lookahead_between_partitions(fabric);
+        if lookahead(&stripes) * MAX_MORE_STEPS < lookahead(&racks) {
+            return racks;
+        }
         let path = |it: &Self| it.critical_path(topology, &weight) as f64;
         let are_quicker = path(&stripes) * COST_OF_STRIPES < path(&racks);
         // Rails put a server's hosts in different racks, which then keep nothing on one thread.
@@ -90,9 +100,9 @@ mod tests {
 
     use super::*;
 
-    fn topology(name: &str) -> Topology {
+    fn fabric(name: &str) -> Fabric {
         let request = Request { scenario: Some(name.into()), ..Request::default() };
-        Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap().fabric.topology
+        Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap().fabric
     }
 
     fn threads_with(partitioning: &Partitioning, hosts: impl Iterator<Item = u32>) -> usize {
@@ -101,11 +111,11 @@ mod tests {
 
     #[test]
     fn a_rack_stays_on_one_thread_unless_it_has_most_of_the_work() {
-        let topology = topology("kestrel-pinned");
+        let fabric = fabric("kestrel-pinned");
         let threads_with_first_rack = |times_busier: u64| {
             let events = |node: NodeId| if node.0 < 64 { 1000 * times_busier } else { 1000 };
-            let events = Vec::from_iter(topology.nodes().map(events));
-            threads_with(&Partitioning::for_threads(&topology, 8, &events), 0..64)
+            let events = Vec::from_iter(fabric.topology.nodes().map(events));
+            threads_with(&Partitioning::for_threads(&fabric, 8, &events), 0..64)
         };
         assert_eq!(threads_with_first_rack(1), 1);
         assert_eq!(threads_with_first_rack(100), 8);
@@ -113,10 +123,11 @@ mod tests {
 
     #[test]
     fn the_servers_of_one_leaf_are_spread_over_all_threads_and_each_stays_whole() {
-        let topology = topology("llama-70b");
-        let stripes = Partitioning::for_threads(&topology, 32, &vec![0; topology.node_count()]);
+        let fabric = fabric("llama-70b");
+        let stripes =
+            Partitioning::for_threads(&fabric, 32, &vec![0; fabric.topology.node_count()]);
 
         assert_eq!(threads_with(&stripes, 0..256), 32);
-        assert!(!stripes.cuts_a_domain(&topology));
+        assert!(!stripes.cuts_a_domain(&fabric.topology));
     }
 }

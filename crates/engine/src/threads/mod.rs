@@ -135,7 +135,7 @@ pub(crate) fn with_executor<T, E: From<Error>>(
     states: Vec<InitialState>,
     coordinate: impl FnOnce(&mut dyn Executor) -> Result<T, E>,
 ) -> Result<T, E> {
-    let partitioning = Partitioning::for_threads(&fabric.topology, threads, &vec![0; states.len()]);
+    let partitioning = Partitioning::for_threads(fabric, threads, &vec![0; states.len()]);
     let active = partitioning.partitions();
     let has_peer_panicked = &AtomicBool::new(false);
     let thread = || ThreadState { fabric, worker: None, has_peer_panicked };
@@ -287,7 +287,7 @@ impl ThreadExecutor<'_> {
         let (states, events): (_, Vec<_>) =
             nodes.into_iter().map(|node| (node.state, node.events)).unzip();
         self.distribute(
-            Partitioning::for_threads(&self.own.fabric.topology, active, &events),
+            Partitioning::for_threads(self.own.fabric, active.min(self.others.len() + 1), &events),
             states,
         );
         (self.resize_time, self.time_since_resize) = (began.elapsed(), Duration::ZERO);
