@@ -35,15 +35,21 @@ impl Qp {
             self.meets_congestion = passage.marking > 0.0 || self.transit.held > 0;
             let is_intact = passage.loss.is_none() && self.recovery.is_none();
             let accepted = if is_intact { passage.arrived } else { self.accept(&passage, cx) };
+            let times = if was_held {
+                (cx.step.from, cx.step.until)
+            } else {
+                (self.sent_from, self.sent_until)
+            };
+            if passage.marking > 0.0 {
+                self.notify(times, &passage, cx);
+            }
             if accepted > 0 {
-                let times = if was_held {
-                    (cx.step.from, cx.step.until)
-                } else {
-                    (self.sent_from, self.sent_until)
-                };
                 self.receive(accepted, times, &passage, completions, cx);
             }
-            if std::mem::take(&mut self.starts_flowlet) && self.arrived == self.sent {
+            if std::mem::take(&mut self.starts_flowlet)
+                && !was_held
+                && self.recovery.as_ref().is_none_or(|it| it.next_event() == NEVER)
+            {
                 self.start_flowlet(cx);
             }
         }
@@ -61,6 +67,18 @@ impl Qp {
         Wait { sends_at, watch: self.transit.watch(&self.route.data) }
     }
 
+    /// Sends the CNPs for the marks of a `passage`. Packets that the receiver discards cause them too.
+    fn notify(&mut self, times: (Picos, Picos), passage: &Passage, cx: &Context<'_>) {
+        let (net, bytes) = (cx.net, u64::from(self.part_of_packet) + passage.arrived);
+        self.part_of_packet = (bytes % net.packet) as u32;
+        if bytes >= net.packet {
+            let unloaded = self.route.there(net.packet) + self.route.back;
+            let (times, marks) =
+                ((times.0 + unloaded, times.1 + unloaded), (bytes / net.packet, passage.marking));
+            self.control.expect_cnps(times, marks, &mut self.random, net);
+        }
+    }
+
     /// Handles `bytes` that the receiver accepts, which left their last queue or the NIC at these `times`.
     #[inline]
     fn receive(
@@ -75,13 +93,6 @@ impl Qp {
         let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
         let unloaded = self.route.there(net.packet) + self.route.back;
         let (from, until) = (times.0 + ahead + unloaded, times.1 + ahead + unloaded);
-        if passage.marking > 0.0 {
-            let packets = (self.arrived + bytes) / net.packet - self.arrived / net.packet;
-            if packets > 0 {
-                let times = (from - ahead, until - ahead);
-                self.control.expect_cnps(times, (packets, passage.marking), &mut self.random, net);
-            }
-        }
         self.arrived += bytes;
         let ack_wait =
             self.ack_class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));

@@ -96,6 +96,8 @@ pub(crate) struct Qp {
     pub address: Address,
     probe: Probe,
     random: Random,
+    /// The bytes that have arrived through marking queues, and do not yet make a packet.
+    part_of_packet: u32,
     pub tally: Tally,
     pub outage: Option<Box<Outage>>,
     pub priority: Priority,
@@ -176,6 +178,7 @@ impl Qp {
             pacer: Pacer::default(),
             link: 0,
             posted: 0,
+            part_of_packet: 0,
             last_delivery: 0,
             last_ack: 0,
             queueing: 0.0,

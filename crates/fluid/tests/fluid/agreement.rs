@@ -1,6 +1,8 @@
 //! The fluid engine against the packet engine, on loads that are small and not chaotic.
 
-use crate::harness::{Figures, assert_near, experiment, fluid, packets};
+use fabric_model::schemes::AnyScheme;
+
+use crate::harness::{Figures, SPRAYED, TRIMMED, assert_near, experiment, fluid, packets};
 
 /// Asserts that the load with the tag `load` moves the same bytes in both engines, and ends within this
 /// `share` of the time.
@@ -27,4 +29,63 @@ fn collectives_on_an_idle_fabric_take_as_long_as_with_packets() {
         );
         assert_agree(&text, "dcqcn", &[], 0.03);
     }
+}
+
+const CLOS: &str = "topology = { kind = 'clos', leaves = 4, spines = 4, hosts_per_leaf = 8 }\n";
+const INCASTS: &str = "reads = [{ tag = 'load', servers = 12, clients = 1, fan_in = 12, bytes = '1MB', \
+                       count = 3, within = '1ms' }]\n";
+
+#[test]
+fn every_scheme_ends_an_incast_when_it_does_with_packets_and_builds_as_deep_a_queue() {
+    for scheme in AnyScheme::all() {
+        // These have no window, so their slowest QP depends on a few random events.
+        let is_chaotic = ["dcqcn", "dcqcn-paper", "timely"].contains(&scheme.name());
+        let share = if is_chaotic { 0.25 } else { 0.05 };
+        let [fluid, packets] = assert_agree(&format!("{CLOS}{INCASTS}"), scheme.name(), &[], share);
+        // A step's arrivals count in the depth, which matters only if there is hardly a queue.
+        assert_near(fluid.peak_queue as f64 + 1e6, packets.peak_queue as f64 + 1e6, 0.25);
+    }
+}
+
+#[test]
+fn a_switch_trims_as_many_packets_of_an_incast_as_with_packets() {
+    let [fluid, packets] = assert_agree(&format!("{CLOS}{INCASTS}"), "nscc", TRIMMED, 0.03);
+    assert_near(fluid.lost_packets as f64, packets.lost_packets as f64, 0.25);
+}
+
+#[test]
+fn pauses_spread_from_an_incast_and_hold_up_a_ring_as_they_do_with_packets() {
+    let ring = "training = [{ tag = 'load', ranks = 16, placement = 'random', bytes = '4MiB' }]\n";
+    let [_, alone] = assert_agree(&format!("{CLOS}{ring}"), "pfc-only", &[], 0.05);
+    let text = format!("{CLOS}{ring}{}", INCASTS.replace("'load'", "'incast'"));
+    let [fluid, packets] = assert_agree(&text, "pfc-only", &["switch.buffer=6MB"], 0.1);
+    assert!(packets.loads["load"].end > 2.0 * alone.loads["load"].end);
+    assert_near(fluid.paused, packets.paused, 0.2);
+}
+
+#[test]
+fn spraying_avoids_the_collisions_of_ecmp_and_loses_the_capacity_of_a_failed_spine() {
+    let rings = "training = [{ tag = 'load', jobs = 4, ranks = 8, placement = 'random', bytes = '16MiB' }]\n";
+    let text = format!("{CLOS}{rings}");
+    let [hashed, _] = assert_agree(&text, "dctcp", &[], 0.1);
+    let [sprayed, _] = assert_agree(&text, "dctcp", SPRAYED, 0.05);
+    let faults = "faults = [{ kind = 'crash', a = 'spine-0', at = '0us' }, { kind = 'crash', a = 'spine-1', at = '0us' }]";
+    let sets = [SPRAYED, &["routing.reconvergence=1us", "nccl.rto=200us"]].concat();
+    let [degraded, _] = assert_agree(&(text + faults), "dctcp", &sets, 0.1);
+    for slower in [hashed, degraded] {
+        assert!(slower.loads["load"].end > 1.3 * sprayed.loads["load"].end);
+    }
+}
+
+#[test]
+fn priorities_share_a_link_by_their_weights_as_they_do_with_packets() {
+    let read = "clients = '0', fan_in = 2, count = 1, within = '0us'";
+    let text = format!(
+        "topology = {{ kind = 'star', hosts = 5 }}
+         priorities = {{ lossless = [3, 4], weights = [1, 1, 1, 1, 3, 1, 1, 1] }}
+         reads = [{{ tag = 'load', servers = '1-2', bytes = '3MB', priority = 4, {read} }},
+                  {{ tag = 'other', servers = '3-4', bytes = '9MB', {read} }}]"
+    );
+    let [fluid, _] = assert_agree(&text, "pfc-only", &[], 0.02);
+    assert_near(fluid.loads["load"].longest, 8.0 * 81.6, 0.03);
 }
