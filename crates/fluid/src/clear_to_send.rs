@@ -31,29 +31,42 @@ struct Way {
 }
 
 impl ClearToSends {
-    /// Sends a clear-to-send whose connection has this `key`. It is given back if it needs a QP,
+    #[inline]
+    pub fn prefetch(&self, key: u64) {
+        if let Some(way) = self.ways.get(&key) {
+            fabric_model::prefetch(way);
+        }
+    }
+
+    /// Sends a clear-to-send whose connection has this `key`. Returns false if it needs a QP,
     /// which is so if it has no route or will meet pauses.
     #[inline]
     pub fn send(
         &mut self,
         (src, key): (NodeId, u64),
-        ready: ReadyMessage,
+        ready: &ReadyMessage,
         now: Picos,
         opener: &mut QpOpener,
         cx: &mut Context<'_>,
-    ) -> Option<ReadyMessage> {
+    ) -> bool {
         let way = self.ways.entry(key).or_insert_with(|| Way::new(src, &ready, opener, cx));
         if way.epoch != cx.net.epoch {
             *way = Way::new(src, &ready, opener, cx);
         }
         let wait = cx.board.wait_along(&way.links, way.class);
         if way.links.is_empty() || (wait > 0 && cx.board.has_pauses(&way.links, way.class)) {
-            return Some(ready);
+            return false;
         }
         let at = now + way.latency + wait;
-        cx.deliveries.push(Delivery { at, src, qp: NO_QP, sequence: self.sent, ready });
+        cx.deliveries.push(Delivery {
+            at,
+            src,
+            qp: NO_QP,
+            sequence: self.sent,
+            ready: ready.clone(),
+        });
         self.sent += 1;
-        None
+        true
     }
 }
 

@@ -29,6 +29,16 @@ impl Delivery {
     }
 }
 
+/// A message that a workload has made due, and that its NIC has yet to take.
+#[derive(Debug)]
+pub(crate) struct Post {
+    pub ready: ReadyMessage,
+    pub at: Picos,
+    /// The index of the host in its domain, and the slot of the QP once that is chosen.
+    pub host: u32,
+    pub slot: u32,
+}
+
 pub(crate) struct Context<'a> {
     pub net: &'a Network<'a>,
     pub board: &'a Board,
@@ -39,6 +49,7 @@ pub(crate) struct Context<'a> {
     pub link_records: Vec<(LinkId, Record)>,
     /// The records of drops and trims, each with the host whose data it was.
     pub loss_records: Vec<(NodeId, Record)>,
+    pub posts: Vec<Post>,
     pub deliveries: Vec<Delivery>,
     /// The links that this thread has to serve from now on.
     pub listed: Vec<LinkId>,
@@ -56,6 +67,7 @@ impl<'a> Context<'a> {
             out: Outbox::default(),
             link_records: Vec::new(),
             loss_records: Vec::new(),
+            posts: Vec::new(),
             deliveries: Vec::new(),
             listed: Vec::new(),
             signals: Signals::default(),

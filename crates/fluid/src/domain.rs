@@ -95,9 +95,8 @@ impl Domain {
                 return;
             }
             let host = &mut self.hosts[index];
-            host.handle_event(at, earliest, cx);
+            host.handle_event(index as u32, at, earliest, cx);
             self.events[index] = host.next_event();
-            self.wakes[index] = host.nic.wakes_at;
             for arrival in cx.out.arrivals.drain(..) {
                 let place = places[arrival.node.index()];
                 if place.domain == self.number {
@@ -107,6 +106,25 @@ impl Domain {
                 }
             }
         }
+    }
+
+    /// Gives the NICs the messages that the workloads have made due. It takes several short passes, so that
+    /// the cache misses of different messages overlap.
+    pub fn post(&mut self, cx: &mut Context<'_>) {
+        if cx.posts.is_empty() {
+            return;
+        }
+        let mut posts = std::mem::take(&mut cx.posts);
+        for post in &posts {
+            self.hosts[post.host as usize].nic.prefetch_connection(&post.ready);
+        }
+        posts.retain_mut(|post| self.hosts[post.host as usize].nic.assign(post, cx));
+        for post in posts.drain(..) {
+            let (index, nic) = (post.host as usize, &mut self.hosts[post.host as usize].nic);
+            nic.post(post, cx);
+            self.wakes[index] = nic.wakes_at;
+        }
+        cx.posts = posts;
     }
 
     #[inline]

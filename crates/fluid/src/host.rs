@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::clock::{NEVER, Picos, picos, time};
 use crate::completions::Completion;
-use crate::context::{Context, Delivery};
+use crate::context::{Context, Delivery, Post};
 use crate::nic::Nic;
 use crate::qp::Posted;
 
@@ -53,7 +53,7 @@ impl Host {
             return prefetch(self);
         }
         if stage == 1 {
-            for delivery in self.deliveries.iter().take(2) {
+            for delivery in self.deliveries.iter().take(8) {
                 prefetch(delivery);
             }
             self.runner.prefetch(1);
@@ -67,6 +67,15 @@ impl Host {
             } else if let Some(message) = qp.messages.front() {
                 prefetch(message);
             }
+        }
+    }
+
+    #[inline]
+    pub fn prefetch_for_delivery(&self, stage: usize) {
+        if stage == 0 {
+            prefetch(&self.deliveries);
+        } else if let Some(last) = self.deliveries.back() {
+            prefetch(last);
         }
     }
 
@@ -88,9 +97,10 @@ impl Host {
         at
     }
 
-    /// Handles the event that is due `at` that time, but no sooner than `earliest`.
+    /// Handles the event that is due `at` that time, but no sooner than `earliest`. The host has this
+    /// `index` in its domain.
     #[inline]
-    pub fn handle_event(&mut self, at: Picos, earliest: Picos, cx: &mut Context<'_>) {
+    pub fn handle_event(&mut self, index: u32, at: Picos, earliest: Picos, cx: &mut Context<'_>) {
         let fabric = cx.net.fabric;
         self.clock = self.clock.max(at).max(earliest);
         if let Some(delivery) = self.deliveries.pop_front_if(|it| it.at == at) {
@@ -109,9 +119,13 @@ impl Host {
         } else {
             self.runner.on_timer(fabric, time(self.clock), &mut cx.out);
         }
-        for ready in self.runner.take_due() {
-            self.nic.post(ready, self.clock, cx);
-        }
+        let at = self.clock;
+        cx.posts.extend(self.runner.take_due().map(|ready| Post {
+            ready,
+            at,
+            host: index,
+            slot: 0,
+        }));
         self.timer = picos(self.runner.next_timer());
     }
 

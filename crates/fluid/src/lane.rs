@@ -25,7 +25,7 @@ const WITH_TELEMETRY: Turns = Turns { senders: 4, stride: 8 };
 /// For how many steps a lane counts as congested once one of its QPs has met a queue.
 const CONGESTED_STEPS: u8 = 64;
 
-const MAX_PREFETCHED: u32 = 16;
+const MAX_PREFETCHED: u32 = 64;
 
 /// ACKs that take less of a link than this are not worth a look at its other direction.
 const MIN_ACK_SHARE: f64 = 0.001;
@@ -107,7 +107,7 @@ impl Lane {
         for entry in self.entries.iter().take(if self.watching > 0 { usize::MAX } else { 0 }) {
             if entry.wait.watch.is_reached(self.class, cx, |queue| queue.next_head.get()) {
                 let qp = &qps[entry.qp as usize];
-                if stage == 2 { qp.prefetch_for_settling() } else { qp.prefetch_backlog() }
+                if stage == 2 { qp.prefetch_for_settling(cx) } else { qp.prefetch_backlog() }
             }
         }
         let (earlier, later) = self.entries.split_at(self.turn as usize);
@@ -117,7 +117,7 @@ impl Lane {
             match stage {
                 1 => prefetch(entry),
                 _ if entry.wait.sends_at >= cx.step.until => {}
-                2 => qps[entry.qp as usize].prefetch_for_sending(),
+                2 => qps[entry.qp as usize].prefetch_for_sending(cx),
                 _ => qps[entry.qp as usize].prefetch_route(cx),
             }
         }
@@ -129,7 +129,7 @@ impl Lane {
             match stage {
                 1 => prefetch(entry),
                 _ if !entry.is_visited => {}
-                2 => qps[entry.qp as usize].prefetch_for_settling(),
+                2 => qps[entry.qp as usize].prefetch_for_settling(cx),
                 _ => qps[entry.qp as usize].prefetch_arrival(cx),
             }
         }

@@ -13,7 +13,7 @@ use crate::arbiter::{self, Sender};
 use crate::clear_to_send::ClearToSends;
 use crate::clock::{NEVER, Picos};
 use crate::completions::Completions;
-use crate::context::Context;
+use crate::context::{Context, Post};
 use crate::lane::Lane;
 use crate::qp::Qp;
 use crate::routing::Address;
@@ -99,22 +99,38 @@ impl Nic {
     }
 
     #[inline]
-    pub fn post(&mut self, mut ready: ReadyMessage, now: Picos, cx: &mut Context<'_>) {
-        let message = &ready.message;
-        let key = u64::from(message.dst.0) << 16
-            | (message.priority.index() as u64) << 8
-            | u64::from(ready.channel);
-        if message.id.is_clear_to_send() && !cx.net.fabric.receivers_learn_at_ack() {
-            let Some(unsent) =
-                self.clear_to_sends.send((self.host, key), ready, now, &mut self.opener, cx)
-            else {
-                return;
-            };
-            ready = unsent;
+    pub fn prefetch_connection(&self, ready: &ReadyMessage) {
+        if ready.message.id.is_clear_to_send() {
+            self.clear_to_sends.prefetch(key_of(ready));
+        } else if let Some(pool) = self.pools.get(&key_of(ready)) {
+            prefetch(pool);
         }
-        let id = self.qp_for(key, &ready, cx);
+    }
+
+    /// Chooses the QP for a `post`. Returns false if the message has been sent without one.
+    #[inline]
+    pub fn assign(&mut self, post: &mut Post, cx: &mut Context<'_>) -> bool {
+        let key = key_of(&post.ready);
+        if post.ready.message.id.is_clear_to_send()
+            && !cx.net.fabric.receivers_learn_at_ack()
+            && self.clear_to_sends.send(
+                (self.host, key),
+                &post.ready,
+                post.at,
+                &mut self.opener,
+                cx,
+            )
+        {
+            return false;
+        }
+        post.slot = self.qp_for(key, &post.ready, cx);
+        self.qps[post.slot as usize].prefetch_for_posting();
+        true
+    }
+
+    #[inline]
+    pub fn post(&mut self, Post { ready, at: now, slot: id, .. }: Post, cx: &Context<'_>) {
         let qp = &mut self.qps[id as usize];
-        qp.prefetch_for_sending();
         if qp.epoch != cx.net.epoch {
             qp.follow_routes(cx);
         }
@@ -230,4 +246,12 @@ impl Nic {
             self.wake(id, cx);
         }
     }
+}
+
+/// Returns a message's destination, priority and channel as one number.
+#[inline]
+fn key_of(ready: &ReadyMessage) -> u64 {
+    u64::from(ready.message.dst.0) << 16
+        | (ready.message.priority.index() as u64) << 8
+        | u64::from(ready.channel)
 }

@@ -16,6 +16,12 @@ use crate::shared::Flag;
 /// is cheaper on one thread, but a job's hosts are neighbours too and should be on all threads.
 const BLOCKS_PER_THREAD: usize = 16;
 
+/// A thread prefetches if it steps more NICs than this, which is about what its own cache holds.
+const MAX_CACHED_NICS: usize = 96;
+
+/// Prefetching follows pointers, one in each stage.
+const STAGES: usize = 4;
+
 /// What all threads of one call share.
 pub(crate) struct Team<'a> {
     places: &'a [Place],
@@ -73,6 +79,8 @@ pub(crate) struct Worker<'a> {
     due: Vec<usize>,
     /// The domain and the index of each host whose NIC takes part in this step.
     nics: Vec<(usize, usize)>,
+    /// Whether the last step had too many NICs for the cache.
+    is_large: bool,
     senders: Vec<Sender>,
     outgoing: Vec<Arrival>,
     /// The mail for each thread.
@@ -90,6 +98,7 @@ impl<'a> Worker<'a> {
             next_events: Vec::new(),
             due: Vec::new(),
             nics: Vec::new(),
+            is_large: false,
             senders: Vec::new(),
             outgoing: Vec::new(),
             mail: team.inboxes.iter().map(|_| Mail::default()).collect(),
@@ -122,22 +131,34 @@ impl<'a> Worker<'a> {
         let cx = &mut self.cx;
         self.due.clear();
         self.due.extend((0..self.domains.len()).filter(|&it| self.next_events[it] < cx.step.until));
+        self.is_large = self.nics.len() > MAX_CACHED_NICS;
         self.nics.clear();
+        // A NIC sends soon after its workload has run, while it is still in the cache.
+        let mut sent = 0_usize;
         for (position, &index) in self.due.iter().enumerate() {
-            look_ahead(&self.due[position..], 1, |&later, stage| {
-                self.domains[later].prefetch(stage, cx.step.until)
-            });
+            if self.is_large {
+                look_ahead(&self.due[position..], 1, |&later, stage| {
+                    self.domains[later].prefetch(stage, cx.step.until)
+                });
+            }
             let domain = &mut *self.domains[index];
             domain.run_workloads(self.team.places, &mut self.outgoing, cx);
+            domain.post(cx);
             self.nics.extend(domain.senders(cx.step.until).map(|host| (index, host)));
-        }
-        // Each pass begins with the hosts that the one before it has left in the cache.
-        self.nics.reverse();
-        for (position, &(domain, host)) in self.nics.iter().enumerate() {
-            look_ahead(&self.nics[position..], 2, |&(domain, host), stage| {
-                self.domains[domain].hosts[host].nic.prefetch_for_sending(stage, cx)
-            });
-            self.domains[domain].hosts[host].nic.send(&mut self.senders, cx);
+            let is_last = position + 1 == self.due.len();
+            while sent < self.nics.len() + if is_last { STAGES * 2 } else { 0 } {
+                // Each NIC passes through the stages of prefetching, and then sends.
+                let behind = |stage: usize| self.nics.get(sent.wrapping_sub(stage * 2));
+                for stage in 0..if self.is_large { STAGES } else { 0 } {
+                    if let Some(&(domain, host)) = behind(stage) {
+                        self.domains[domain].hosts[host].nic.prefetch_for_sending(stage, cx);
+                    }
+                }
+                if let Some(&(domain, host)) = behind(STAGES) {
+                    self.domains[domain].hosts[host].nic.send(&mut self.senders, cx);
+                }
+                sent += 1;
+            }
         }
         self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
         cx.listed.clear();
@@ -145,11 +166,14 @@ impl<'a> Worker<'a> {
 
     /// Returns when this thread next has something to do, apart from its mail.
     fn settle(&mut self) -> Picos {
+        // The NICs that sent last are the likeliest to be in the cache.
         self.nics.reverse();
         for (position, &(domain, host)) in self.nics.iter().enumerate() {
-            look_ahead(&self.nics[position..], 2, |&(domain, host), stage| {
-                self.domains[domain].hosts[host].nic.prefetch_for_settling(stage, &self.cx)
-            });
+            if self.is_large {
+                look_ahead(&self.nics[position..], 2, |&(domain, host), stage| {
+                    self.domains[domain].hosts[host].nic.prefetch_for_settling(stage, &self.cx)
+                });
+            }
             self.domains[domain].settle(host, &mut self.cx);
         }
         for &index in &self.due {
@@ -205,7 +229,14 @@ impl<'a> Worker<'a> {
             (team.owners[place.domain as usize].1 as usize, place.index)
         };
         for mail in of_others.as_deref_mut().into_iter().chain([&mut self.mail[self.thread]]) {
-            for delivery in mail.deliveries.drain(..) {
+            let mut deliveries = mail.deliveries.drain(..);
+            while let Some(delivery) = deliveries.next() {
+                for stage in 0..if self.is_large { 2 } else { 0 } {
+                    if let Some(later) = deliveries.as_slice().get(15 - stage * 8) {
+                        let (domain, host) = find(later.ready.message.dst.index());
+                        self.domains[domain].hosts[host as usize].prefetch_for_delivery(stage);
+                    }
+                }
                 let (domain, host) = find(delivery.ready.message.dst.index());
                 self.next_events[domain] = self.next_events[domain].min(delivery.at);
                 self.domains[domain].expect(host, delivery);
@@ -219,12 +250,12 @@ impl<'a> Worker<'a> {
     }
 }
 
-/// Has later `items` prefetched while the first is handled. An item passes through four stages, which are so
+/// Has later `items` prefetched while the first is handled. The stages of one item are so
 /// many items `apart`.
 #[inline(always)]
 fn look_ahead<T>(items: &[T], apart: usize, prefetch: impl Fn(&T, usize)) {
-    for stage in 0..4 {
-        if let Some(item) = items.get((4 - stage) * apart) {
+    for stage in 0..STAGES {
+        if let Some(item) = items.get((STAGES - stage) * apart) {
             prefetch(item, stage);
         }
     }

@@ -30,8 +30,8 @@ impl Qp {
         }
         let was_held = self.transit.held > 0;
         if was_held || self.sent_in_step > 0 {
-            let (route, sent) = (&self.route.data, self.sent_in_step);
-            let passage = self.transit.advance(route, self.class, sent, &mut self.random, cx);
+            let mut passage = Passage { arrived: self.sent_in_step, ..Passage::default() };
+            self.transit.advance(&self.route.data, self.class, &mut passage, &mut self.random, cx);
             self.meets_congestion = passage.marking > 0.0 || self.transit.held > 0;
             let is_intact = passage.loss.is_none() && self.recovery.is_none();
             let accepted = if is_intact { passage.arrived } else { self.accept(&passage, cx) };
@@ -119,7 +119,9 @@ impl Qp {
                 switches: switches as u8,
             });
         }
-        self.deliver(passage, ack_wait, completions, cx);
+        if self.arriving < self.sending {
+            self.deliver(passage, ack_wait, completions, cx);
+        }
     }
 
     /// Delivers the messages that have arrived whole. Their ACKs will spend about `ack_wait` in queues.

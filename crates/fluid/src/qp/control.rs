@@ -103,8 +103,14 @@ impl Control {
     }
 
     #[inline]
+    pub(super) fn prefetch_last_acks(&self) {
+        if let Some(acks) = self.acks.back() {
+            prefetch(acks);
+        }
+    }
+
+    #[inline]
     pub(super) fn prefetch_acks(&self) {
-        prefetch(&self.state);
         if let Some(acks) = self.acks.front() {
             prefetch(acks);
         }
@@ -266,6 +272,9 @@ impl Control {
         if let Some(last) = self.acks.back() {
             acks.from = acks.from.max(last.from);
             acks.until = acks.until.max(last.until);
+        } else {
+            // The ring buffer starts again at its first slot.
+            self.acks.clear();
         }
         self.acks.push_back(acks);
     }

@@ -215,6 +215,10 @@ impl Qp {
         }
         self.end += cx.net.on_wire(ready.message.bytes);
         self.posted += 1;
+        // An empty ring buffer starts again at its first slot, which is the likeliest to be in the cache.
+        if self.messages.is_empty() {
+            self.messages.clear();
+        }
         self.messages.push_back(Posted {
             end: self.end,
             posted_at: now,

@@ -6,19 +6,31 @@ use super::Qp;
 use crate::context::Context;
 
 impl Qp {
+    #[inline]
+    pub fn prefetch_for_posting(&self) {
+        prefetch(&self.end);
+        prefetch(&self.sent_in_step);
+        prefetch(&self.posted);
+    }
+
     /// Starts loading the fields that every visit needs.
     #[inline]
-    pub fn prefetch_for_settling(&self) {
+    pub fn prefetch_for_settling(&self, cx: &Context<'_>) {
         prefetch(&self.end);
         prefetch(&self.sent_in_step);
         prefetch(&self.route.data);
         prefetch(&self.transit.held);
+        prefetch(&self.route.fixed);
+        prefetch(&self.pacer.held_until);
+        if cx.net.fabric.needs.depends_on_prompt_acks() {
+            self.control.prefetch();
+        }
     }
 
     #[inline]
-    pub fn prefetch_for_sending(&self) {
-        self.prefetch_for_settling();
-        prefetch(&self.pacer.held_until);
+    pub fn prefetch_for_sending(&self, cx: &Context<'_>) {
+        self.prefetch_for_settling(cx);
+        prefetch(&self.control.state);
         self.control.prefetch();
     }
 
@@ -45,7 +57,13 @@ impl Qp {
     /// Starts loading what the QP's fields point to, before its bytes arrive.
     #[inline]
     pub fn prefetch_arrival(&self, cx: &Context<'_>) {
-        if let Some(message) = self.messages.get(self.arriving as usize) {
+        for message in self
+            .messages
+            .iter()
+            .take(self.sending as usize + 1)
+            .skip(self.arriving as usize)
+            .take(3)
+        {
             prefetch(message);
         }
         self.transit.prefetch();
@@ -53,7 +71,7 @@ impl Qp {
             prefetch(&self.last_ack);
         }
         if self.reads_acks {
-            self.control.prefetch();
+            self.control.prefetch_last_acks();
         }
         if cx.net.fabric.needs.telemetry {
             prefetch(&self.probe);

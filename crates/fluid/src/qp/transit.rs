@@ -128,17 +128,17 @@ impl Transit {
         }
     }
 
-    /// Moves the bytes that the links have passed on in this step, of which the NIC has `sent` so many.
+    /// Moves the bytes that the links have passed on in this step. The `passage` begins with those that
+    /// the NIC has sent.
     #[inline]
     pub fn advance(
         &mut self,
         route: &[LinkId],
         class: u8,
-        sent: u64,
+        passage: &mut Passage,
         random: &mut Random,
         cx: &Context<'_>,
-    ) -> Passage {
-        let mut passage = Passage { arrived: sent, ..Passage::default() };
+    ) {
         let mut is_clear = self.held == 0;
         for queue in route[1..].iter().filter_map(|&link| cx.board.congested(link, class)) {
             is_clear &= queue.passing.get() >= 1.0;
@@ -147,9 +147,8 @@ impl Transit {
             passage.wait_ahead += queue.wait_ahead.get();
         }
         if !is_clear {
-            self.advance_through_queues(route, class, &mut passage, random, cx);
+            self.advance_through_queues(route, class, passage, random, cx);
         }
-        passage
     }
 
     fn advance_through_queues(
