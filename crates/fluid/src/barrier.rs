@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-const SPINS_BEFORE_YIELDING: u32 = 400;
+const SPINS_BEFORE_YIELDING: u32 = 3000;
 
 #[derive(Debug)]
 pub(crate) struct Barrier {
@@ -32,12 +32,13 @@ impl Barrier {
     }
 
     /// Waits for all threads, and returns the least `value` that any has brought.
-    ///
-    /// # Panics
-    /// If another thread has panicked.
+    /// Once a thread has panicked, that is `u64::MAX`. It ends the others, so the caller sees the first panic.
     pub fn least(&self, value: u64) -> u64 {
         if self.threads == 1 {
             return value;
+        }
+        if self.is_broken.load(Relaxed) {
+            return u64::MAX;
         }
         let round = self.departures.count.load(Relaxed);
         if value != u64::MAX {
@@ -53,7 +54,9 @@ impl Barrier {
                 spins += 1;
                 std::hint::spin_loop();
             } else {
-                assert!(!self.is_broken.load(Relaxed), "another thread of the run has panicked");
+                if self.is_broken.load(Relaxed) {
+                    return u64::MAX;
+                }
                 std::thread::yield_now();
             }
         }

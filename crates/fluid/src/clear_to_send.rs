@@ -49,9 +49,9 @@ impl ClearToSends {
         opener: &mut QpOpener,
         cx: &mut Context<'_>,
     ) -> bool {
-        let way = self.ways.entry(key).or_insert_with(|| Way::new(src, &ready, opener, cx));
+        let way = self.ways.entry(key).or_insert_with(|| Way::new(src, ready, opener, cx));
         if way.epoch != cx.net.epoch {
-            *way = Way::new(src, &ready, opener, cx);
+            *way = Way::new(src, ready, opener, cx);
         }
         let wait = cx.board.wait_along(&way.links, way.class);
         if way.links.is_empty() || (wait > 0 && cx.board.has_pauses(&way.links, way.class)) {

@@ -77,12 +77,14 @@ impl Domain {
     }
 
     /// Runs the workloads to the end of the step. Their events for other domains go to `outgoing`.
+    /// Returns how many events they have handled.
     pub fn run_workloads(
         &mut self,
         places: &[Place],
         outgoing: &mut Vec<Arrival>,
         cx: &mut Context<'_>,
-    ) {
+    ) -> u64 {
+        let mut events = 0;
         let earliest = cx.step.from - cx.step.from % SLOT;
         loop {
             let (mut index, mut at) = (0, NEVER);
@@ -92,8 +94,9 @@ impl Domain {
                 }
             }
             if at >= cx.step.until {
-                return;
+                return events;
             }
+            events += 1;
             let host = &mut self.hosts[index];
             host.handle_event(index as u32, at, earliest, cx);
             self.events[index] = host.next_event();

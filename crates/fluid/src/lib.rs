@@ -42,6 +42,7 @@ mod shared;
 mod signals;
 mod snapshot;
 mod tally;
+mod thread_count;
 mod totals;
 
 mod worker;

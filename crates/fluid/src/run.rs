@@ -6,6 +6,7 @@ use fabric_model::invalid::Invalid;
 use fabric_model::record::{Ending, Event, Posting, Record, Waiting};
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::{Experiment, ProgressCounters, WorkloadRunner};
+use rayon::{ThreadPool, ThreadPoolBuilder};
 use serde::{Deserialize, Serialize};
 
 use crate::board::Board;
@@ -16,6 +17,7 @@ use crate::host::Host;
 use crate::network::Network;
 use crate::queue::BusyLink;
 use crate::signals::Signals;
+use crate::thread_count::ThreadCount;
 use crate::worker::{Team, Worker};
 use crate::{snapshot, totals};
 
@@ -24,6 +26,9 @@ pub struct Fluid<'a> {
     net: Network<'a>,
     places: Vec<Place>,
     state: State,
+    /// How many threads the work last called for, and the threads besides the caller's.
+    count: ThreadCount,
+    pool: Option<ThreadPool>,
 }
 
 /// All that changes during a run. With the run's [`Experiment`], it is a checkpoint.
@@ -61,7 +66,7 @@ impl<'a> Fluid<'a> {
             sent_bytes: 0,
             link_bytes: 0,
         };
-        let mut fluid = Self { net, places, state };
+        let mut fluid = Self { net, places, state, count: ThreadCount::ONE, pool: None };
         fluid.publish_capacities();
         Ok(fluid)
     }
@@ -82,7 +87,7 @@ impl<'a> Fluid<'a> {
         if let Some(before) = state.now.checked_sub(net.step) {
             net.move_to(before);
         }
-        Ok(Self { net, places, state })
+        Ok(Self { net, places, state, count: ThreadCount::ONE, pool: None })
     }
 
     /// Returns the run's state.
@@ -93,6 +98,11 @@ impl<'a> Fluid<'a> {
     /// Returns the time up to which the run has been simulated.
     pub fn now(&self) -> Time {
         time(self.state.now)
+    }
+
+    /// Returns how many threads the run has lately had work for.
+    pub fn threads(&self) -> usize {
+        self.count.threads
     }
 
     /// Returns the length of a step.
@@ -114,7 +124,7 @@ impl<'a> Fluid<'a> {
         self.state.next_event == NEVER
     }
 
-    /// Runs on so many `threads` to the first end of a step that is not before `until`, or until the run is
+    /// Runs on up to so many `threads` to the first end of a step that is not before `until`, or until the run is
     /// idle. Neither the threads nor the times at which calls end change any result.
     ///
     /// The new `records` are appended in order of time and node. If `until` is a multiple of 100 µs, the
@@ -129,7 +139,7 @@ impl<'a> Fluid<'a> {
                 self.follow_routes();
             }
             let stop = until.min(self.net.next_change());
-            if self.state.next_event < stop {
+            while self.state.next_event < stop {
                 signals.add(self.run_steps(stop, threads, records));
             }
             if !self.is_idle() {
@@ -160,9 +170,11 @@ impl<'a> Fluid<'a> {
         self.state.next_event = self.state.now;
     }
 
-    fn run_steps(&mut self, until: Picos, threads: usize, records: &mut Vec<Record>) -> Signals {
+    fn run_steps(&mut self, until: Picos, most: usize, records: &mut Vec<Record>) -> Signals {
         let State { now, next_event, domains, board, busy_links, link_bytes, .. } = &mut self.state;
-        let threads = threads.clamp(1, domains.len().max(1));
+        let most = most.clamp(1, domains.len().max(1));
+        self.count.threads = self.count.threads.min(most);
+        let (count, threads) = (self.count, self.count.threads);
         let team = Team::new(&self.places, domains.len(), threads);
         let worker = |thread| Worker::new(&team, thread, Context::new(&self.net, board, *now));
         let mut workers = Vec::from_iter((0..threads).map(worker));
@@ -173,13 +185,24 @@ impl<'a> Fluid<'a> {
             workers[index % threads].links.push(link);
         }
         let first = *next_event;
-        *next_event = std::thread::scope(|scope| {
-            let (own, others) = workers.split_first_mut().expect("there is a thread");
-            for worker in others {
-                scope.spawn(move || worker.run(first, until));
-            }
-            own.run(first, until)
-        });
+        let (own, others) = workers.split_first_mut().expect("there is a thread");
+        (*next_event, self.count) = if others.is_empty() {
+            own.run(first, until, count, most)
+        } else {
+            self.pool.take_if(|pool| pool.current_num_threads() < others.len());
+            let start = || {
+                ThreadPoolBuilder::new()
+                    .num_threads(most - 1)
+                    .build()
+                    .expect("threads can be started")
+            };
+            self.pool.get_or_insert_with(start).in_place_scope(|scope| {
+                for worker in others {
+                    scope.spawn(move |_| _ = worker.run(first, until, count, most));
+                }
+                own.run(first, until, count, most)
+            })
+        };
         *now = workers[0].cx.step.until;
         let (mut signals, mut contexts) = (Signals::default(), Vec::new());
         for mut worker in workers {

@@ -10,7 +10,8 @@ use crate::clock::{NEVER, Picos, SLOT, Step, picos};
 use crate::context::{Context, Delivery};
 use crate::domain::{Domain, Place};
 use crate::queue::BusyLink;
-use crate::shared::Flag;
+use crate::shared::{Count, Flag};
+use crate::thread_count::{Gauge, ThreadCount};
 
 /// Each thread gets about this many runs of consecutive domains. Neighbours often send to each other, which
 /// is cheaper on one thread, but a job's hosts are neighbours too and should be on all threads.
@@ -29,6 +30,8 @@ pub(crate) struct Team<'a> {
     owners: Vec<(u32, u32)>,
     inboxes: Vec<Inbox>,
     barrier: Barrier,
+    /// The work that all threads have done.
+    work: Count,
 }
 
 #[derive(Default)]
@@ -58,6 +61,7 @@ impl<'a> Team<'a> {
             places,
             owners: (0..domains).map(owner).collect(),
             inboxes,
+            work: Count::default(),
             barrier: Barrier::new(threads),
         }
     }
@@ -81,6 +85,7 @@ pub(crate) struct Worker<'a> {
     nics: Vec<(usize, usize)>,
     /// Whether the last step had too many NICs for the cache.
     is_large: bool,
+    gauge: Gauge,
     senders: Vec<Sender>,
     outgoing: Vec<Arrival>,
     /// The mail for each thread.
@@ -99,19 +104,26 @@ impl<'a> Worker<'a> {
             due: Vec::new(),
             nics: Vec::new(),
             is_large: false,
+            gauge: Gauge::default(),
             senders: Vec::new(),
             outgoing: Vec::new(),
             mail: team.inboxes.iter().map(|_| Mail::default()).collect(),
         }
     }
 
-    /// Takes every step in which something happens, from that of `next` up to `until`. Returns when
-    /// something happens next.
-    pub fn run(&mut self, mut next: Picos, until: Picos) -> Picos {
+    /// Takes every step in which something happens, from that of `next` up to `until`, or until another number
+    /// of threads, up to the `most`, would be faster. Returns when something happens next, and that number.
+    pub fn run(
+        &mut self,
+        mut next: Picos,
+        until: Picos,
+        mut count: ThreadCount,
+        most: usize,
+    ) -> (Picos, ThreadCount) {
         let barrier = &self.team.barrier;
         let _guard = barrier.guard();
         self.next_events = self.domains.iter().map(|domain| domain.next_event()).collect();
-        while next < until {
+        while next < until && count.threads == self.team.inboxes.len() {
             self.cx.step = Step::around(next, self.cx.net.step);
             self.send();
             if barrier.least(if self.links.is_empty() { u64::MAX } else { 0 }) == 0 {
@@ -123,8 +135,14 @@ impl<'a> Worker<'a> {
             let own = self.settle().min(self.post_mail());
             next = barrier.least(own).max(self.cx.step.until);
             self.collect_mail();
+            if self.gauge.ends_slot(self.cx.step.from, next, &self.team.work) {
+                barrier.least(u64::MAX);
+                count.adapt(self.gauge.work_in_a_step(&self.team.work), most);
+            }
         }
-        next
+        // The caller then only has to merge the threads' records.
+        self.cx.out.records.sort_by_key(|record| (record.at, record.node));
+        (next, count)
     }
 
     fn send(&mut self) {
@@ -142,7 +160,7 @@ impl<'a> Worker<'a> {
                 });
             }
             let domain = &mut *self.domains[index];
-            domain.run_workloads(self.team.places, &mut self.outgoing, cx);
+            self.gauge.own_work += domain.run_workloads(self.team.places, &mut self.outgoing, cx);
             domain.post(cx);
             self.nics.extend(domain.senders(cx.step.until).map(|host| (index, host)));
             let is_last = position + 1 == self.due.len();
@@ -160,6 +178,7 @@ impl<'a> Worker<'a> {
                 sent += 1;
             }
         }
+        self.gauge.own_work += (self.nics.len() + self.links.len() / 4) as u64;
         self.links.extend(cx.listed.iter().map(|&link| BusyLink::new(link, cx)));
         cx.listed.clear();
     }

@@ -23,11 +23,14 @@ const MIXED: &str = "
 /// Runs in calls of this many `micros`, and goes through a checkpoint after each.
 fn in_pieces(experiment: &Experiment, threads: usize, micros: u64) -> Vec<Record> {
     let (mut run, mut records) = (Fluid::new(experiment).unwrap(), Vec::new());
+    let mut most_threads = 1;
     while !run.is_idle() {
         run.advance(run.now() + Duration::from_micros(micros), threads, &mut records);
+        most_threads = most_threads.max(run.threads());
         let saved = postcard::to_stdvec(run.state()).unwrap();
         run = Fluid::from_state(experiment, postcard::from_bytes(&saved).unwrap()).unwrap();
     }
+    assert!(most_threads > 1);
     run.finish(&mut records);
     records
 }

@@ -1,0 +1,59 @@
+//! How many threads a run uses. A step with little work is quicker on few threads, because every thread must
+//! pass its barriers. This affects only speed.
+
+use crate::clock::{Picos, SLOT};
+use crate::shared::Count;
+
+/// A thread should have this many events of workloads and steps of NICs in each step.
+const WORK_PER_THREAD: u64 = 12;
+
+/// Threads are given up only after they have had too little work in this many slots in a row.
+const PATIENCE: u32 = 8;
+
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct ThreadCount {
+    pub threads: usize,
+    /// In how many slots in a row they have had too little work.
+    light_slots: u32,
+}
+
+impl ThreadCount {
+    pub const ONE: Self = Self { threads: 1, light_slots: 0 };
+
+    /// Adapts the count, up to the `most`, to a slot that had so much `work` in each step.
+    pub fn adapt(&mut self, work: u64, most: usize) {
+        let wanted = ((work / WORK_PER_THREAD) as usize).next_power_of_two().min(most);
+        self.light_slots = if wanted < self.threads { self.light_slots + 1 } else { 0 };
+        if wanted > self.threads || self.light_slots >= PATIENCE {
+            *self = Self { threads: wanted, light_slots: 0 };
+        }
+    }
+}
+
+/// One thread's view of the work in the current slot. All threads come to the same decisions.
+#[derive(Debug, Default)]
+pub(crate) struct Gauge {
+    pub own_work: u64,
+    steps: u64,
+    /// The work of all threads before this slot.
+    earlier: u64,
+}
+
+impl Gauge {
+    /// Counts a step that began at `from`. If the `next` is in another slot, adds this thread's work to the
+    /// `total` and returns true.
+    pub fn ends_slot(&mut self, from: Picos, next: Picos, total: &Count) -> bool {
+        self.steps += 1;
+        let ends = next / SLOT > from / SLOT;
+        if ends {
+            total.add(std::mem::take(&mut self.own_work));
+        }
+        ends
+    }
+
+    /// Returns the work in a mean step of the slot that has ended, once all threads have added theirs to `total`.
+    pub fn work_in_a_step(&mut self, total: &Count) -> u64 {
+        (total.get() - std::mem::replace(&mut self.earlier, total.get()))
+            / std::mem::take(&mut self.steps)
+    }
+}
