@@ -66,7 +66,8 @@ pub(crate) struct Packet {
     /// In an ACK, how many packets it covers besides the one that caused it.
     pub coalesced: u16,
     /// Whether the packet is known not to be [`Urgent`], so that a switch need not read its extension.
-    /// A reply inherits this.
+    /// A reply inherits this. It is only a hint, so it is not serialised.
+    #[serde(skip)]
     pub is_routine: bool,
     /// In-band telemetry (INT), if the scheme needs it. Switches write it into the data packet, and
     /// the ACK echoes it.
