@@ -155,6 +155,18 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Pauses or other traffic, and reordering or collisions](143-pauses-or-other-traffic.md)
 - [Reviewing one truth](170-reviewing-one-truth.md)
 - [Checking one truth from outside](171-checking-one-truth-from-outside.md)
+- [Threads in lock step, on stripes of the fabric](172-threads-in-lock-step.md)
+- [180: The cache lines of a transmission](180-cache-lines-of-a-transmission.md)
+- [181: Planning a QP's ordinary packets at once](181-bursts.md)
+- [182: Switches, and how far the packet loop is from its roofline](182-switches-and-the-roofline.md)
+- [Fluid queues](210-fluid-queues.md)
+- [Turns at a NIC in the fluid engine](211-turns-at-a-nic.md)
+- [How many seeds a verdict takes](230-seeds-auto.md)
+- [A deletion's witnesses](240-a-deletions-witnesses.md)
+- [](250-a-runtime-for-plug-ins.md)
+- [](251-the-python-package.md)
+- [Files as people save them](255-files-as-people-save-them.md)
+- [Stopping at a time, and a gate for CI](256-until-and-require.md)
 
 ## Bugs
 
