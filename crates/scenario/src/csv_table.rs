@@ -43,7 +43,7 @@ pub(crate) fn find_header(source: &Arc<Source>, columns: &[&str]) -> Option<(usi
             names.filter(|name| columns.iter().any(|it| is_named(name, it))).nth(1).is_some()
         })?;
         // The line may begin with a tab, if its first column has no name.
-        let start = source.text()[..line.offset()].rfind('\n').map_or(0, |end| end + 1);
+        let start = source.text()[..line.offset()].rfind(['\r', '\n']).map_or(0, |end| end + 1);
         Some((start, separator))
     })
 }
@@ -125,18 +125,19 @@ impl<'a, const N: usize> CsvTable<'a, N> {
             return Ok(text.into());
         };
         let (first, rest) = text.split_once(mark).expect("the mark is in the text");
+        let groups = rest.split(if mark == '.' { ',' } else { '.' }).next().unwrap_or(rest);
         let is_group = |it: &str| it.len() == 3 && it.bytes().all(|byte| byte.is_ascii_digit());
         let is_grouped = (",.'’".contains(mark) || mark.is_whitespace())
             && (1..=3).contains(&first.len())
             && !first.starts_with('0')
-            && rest.split(mark).all(is_group);
+            && groups.split(mark).all(is_group);
         match (self.separator, mark, is_grouped, rest.contains(mark)) {
             (b';', '.', true, false) | (b';' | b'\t' | b'|', ',', true, false) => Err(Error::new(
                 format!("the `{mark}` in `{text}` may mark thousands or decimals"),
                 "save the numbers without marks between thousands, and not with three decimals",
             )),
             (_, '.', true, false) => Ok(text.into()),
-            (_, _, true, _) => Ok(text.replace(mark, "").into()),
+            (_, _, true, _) => Ok(text.replace(mark, "").replace(',', ".").into()),
             (b';' | b'\t' | b'|', ',', false, false) => Ok(text.replace(',', ".").into()),
             _ => Ok(text.into()),
         }

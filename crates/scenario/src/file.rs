@@ -8,6 +8,7 @@ use serde::Serialize;
 use serde_json::Value as Json;
 
 use crate::advise::AdviseTable;
+use crate::bill::Prices;
 use crate::document::{TomlNode, UNSET};
 use crate::error::Error;
 use crate::faults::Faults;
@@ -71,6 +72,10 @@ pub(crate) struct ScenarioFile {
     /// What `fabric-bench advise` may and may not change. The table has no effect on a run.
     #[serde(default, skip_serializing)]
     pub advise: AdviseTable,
+    /// Your price for one of each part, by which [designs](designs.md) are compared. A part that has none
+    /// is left out of the cost. The table has no effect on a run.
+    #[serde(default, skip_serializing)]
+    pub prices: Prices,
 }
 
 /// A scenario with the tables that can differ between its variants.
@@ -117,6 +122,7 @@ impl ScenarioFile {
             requirements: requirements.unwrap_or_default(),
             stop_at_miss: root.read("stop_at_miss")?.unwrap_or_default(),
             advise: AdviseTable::read(root)?,
+            prices: Prices::read(root)?,
         };
         if !request.allows_no_load && LOAD_KEYS.iter().all(|key| root.items(key).is_empty()) {
             let tables = LOAD_KEYS.map(|key| format!("[[{key}]]")).join(", ");

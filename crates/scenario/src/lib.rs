@@ -12,6 +12,7 @@
 
 mod advise;
 mod aliases;
+mod bill;
 mod csv_table;
 mod document;
 mod earlier_versions;
@@ -43,6 +44,7 @@ mod warnings;
 
 pub use advise::{AdviseTable, NamedOption, VariedKey};
 pub use aliases::{FIXED_PARAMETERS, FixedParameter, canonical_key, canonical_table};
+pub use bill::{Bill, BillItem, BillTotals, Part};
 pub use document::nesting::{TOO_DEEP, too_deep_at};
 pub use earlier_versions::is_resolved_by_earlier_version;
 pub use error::Error;

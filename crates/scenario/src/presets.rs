@@ -29,6 +29,11 @@ const PRESETS: [(&str, &str); 7] = [
 /// presets had no other keys, so their results repeat under the `ideal` profile.
 const SIZE_KEYS: [&str; 3] = ["capacity", "buffer", "cell"];
 
+/// Returns the names of all presets.
+pub(crate) fn names() -> impl Iterator<Item = &'static str> {
+    PRESETS.into_iter().map(|(name, _)| name)
+}
+
 /// The settings of the preset that `layer` names, if it names one.
 pub(crate) fn named_in(layer: &TomlNode) -> Result<Option<TomlNode>, Error> {
     let Some(name) = layer.read::<&str>(KEY)?.filter(|&name| name != UNSET) else {

@@ -12,6 +12,7 @@ use fabric_model::topology::Topology;
 use fabric_model::workload::Traffic;
 
 use crate::advise::AdviseTable;
+use crate::bill::{Bill, Prices};
 use crate::document::TomlNode;
 use crate::error::Error;
 use crate::file::ScenarioFile;
@@ -152,6 +153,23 @@ impl Scenario {
     /// What a search for advice may and may not change.
     pub fn advise(&self) -> &AdviseTable {
         &self.file.advise
+    }
+
+    /// What its prices are counted in, if it says.
+    pub fn currency(&self) -> Option<&String> {
+        self.file.advise.currency.as_ref().or(self.file.prices.currency.as_ref())
+    }
+
+    /// Whether it has a `[prices]` table.
+    pub fn has_prices(&self) -> bool {
+        self.file.prices != Prices::default()
+    }
+
+    /// Counts the parts of the fabric with the switches of one of its labels, and prices them as the
+    /// scenario `priced_by` does, which may be this one.
+    pub fn bill(&self, label: &str, priced_by: &Self) -> Result<Bill, Error> {
+        let switch = &self.variant(label)?.settings.switch;
+        priced_by.file.prices.bill(&self.static_inputs.topology, switch, &priced_by.root)
     }
 
     /// What was odd about the inputs, but not wrong. Each starts with its file and line.

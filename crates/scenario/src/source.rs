@@ -85,7 +85,12 @@ impl Source {
 
     /// The lines that are not blank.
     pub fn lines(self: &Arc<Self>) -> impl Iterator<Item = Token<'_>> {
-        let lines = self.text.lines().map(str::trim).filter(|line| !line.is_empty());
+        let lines = self
+            .text
+            .lines()
+            .flat_map(|line| line.split('\r'))
+            .map(str::trim)
+            .filter(|line| !line.is_empty());
         lines.map(|text| Token { source: self, text })
     }
 }

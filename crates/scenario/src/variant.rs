@@ -207,7 +207,7 @@ fn check_own_settings(set: &TomlNode) -> Result<(), Error> {
     if let Some(key) = keys_of::<ScenarioFile>().iter().find(|key| set.get(key).is_some()) {
         let problem =
             format!("a variant cannot change `{key}`, which all schemes of a scenario share");
-        let remedy = "give it a scenario of its own, or vary it with `sweep`";
+        let remedy = "vary it with `sweep`, or compare two fabrics with `run a.toml b.toml`";
         return Err(Error::new(problem, remedy).at(set.location_of(key)));
     }
     set.allow_only(&keys_of::<Settings>())

@@ -19,6 +19,7 @@ mod busiest_link;
 mod certain_miss;
 pub mod changes;
 mod cores;
+mod designs;
 mod error;
 mod execute;
 mod files;
@@ -44,6 +45,7 @@ mod weak_points;
 
 pub use busiest_link::BusiestLink;
 pub use cores::usable_cores;
+pub use designs::DesignPlan;
 pub use error::Error;
 pub use execute::{MeasuredRun, PreparedRun};
 pub use fabric_explain::Reruns;

@@ -17,6 +17,8 @@ use serde::Deserialize;
 pub const PAGE: &str = "report.html";
 /// The verdict of a comparison.
 pub const VERDICT: &str = "verdict.json";
+/// The verdict on several designs, each of which has a comparison in a folder beside it.
+pub const DESIGNS: &str = "designs.json";
 /// The page of a search's runs, if the search has another for its answer.
 pub(crate) const PAGE_OF_RUNS: &str = "runs.html";
 pub(crate) const TABLE_AS_CSV: &str = "sweep.csv";

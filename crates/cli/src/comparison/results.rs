@@ -76,6 +76,12 @@ impl Results {
         if dir.join("sweep.csv").exists() {
             return Err(of_sweep());
         }
+        if dir.join(reports::DESIGNS).exists() {
+            return Err(Error::invalid_input(
+                "this folder's report.html compares designs; name one design's folder, or repeat the `run` \
+                 command with --resume to judge them all again",
+            ));
+        }
         let selection = Selection::of(dir, &lead)?;
         // A sweep that is under way, or was killed, has no table yet.
         let runs = dir.join(SweepFolder::RUNS);

@@ -17,6 +17,7 @@ mod check;
 mod cluster;
 mod condensed;
 mod counters;
+mod designs;
 mod dilution;
 mod ecn;
 mod engines;

@@ -22,6 +22,7 @@ mod config_import;
 mod counters;
 mod damaged_runs;
 mod describe;
+mod designs;
 mod digests;
 mod dilution;
 mod documents;

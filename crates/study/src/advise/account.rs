@@ -66,7 +66,7 @@ pub(super) fn advice(driver: &mut Driver, conclusion: Conclusion, reused_runs: u
         budget: trials.budget,
         scenario: trials[written].candidate.scenario.name().to_owned(),
         premises: premises(trials, written),
-        currency: trials[written].candidate.scenario.advise().currency.clone(),
+        currency: trials[written].candidate.scenario.currency().cloned(),
         requirements: trials.goal.requirements.clone(),
         search_seeds,
         first_unused_seed: confirmer.next_seed,

@@ -159,6 +159,7 @@ impl Catalogue {
             }
             changes.extend(own);
         }
+        self.price_by_parts(&mut changes)?;
         listed::settle_unbounded_prices(&mut changes);
         let mut errors = Vec::new();
         for change in changes {
@@ -181,6 +182,26 @@ impl Catalogue {
             }
         }
         Ok(listed_keys)
+    }
+
+    /// Gives hardware that has no price of its own what it adds to the cost of the parts in `[prices]`.
+    /// A change that leaves that cost as it is buys something that the table does not price.
+    fn price_by_parts(&self, changes: &mut [Change]) -> Result<(), Error> {
+        let is_unpriced = |it: &Change| it.class == Class::Hardware && it.price.is_none();
+        if !changes.iter().any(is_unpriced) {
+            return Ok(());
+        }
+        let cost = |it: &Scenario| it.bill(self.label(), it).map(|bill| bill.totals.cost);
+        let Some(before) = cost(&self.load(&[])?)? else { return Ok(()) };
+        for change in changes.iter_mut().filter(|it| is_unpriced(it)) {
+            // A change that cannot be run alone is dealt with later.
+            if let Ok(changed) = self.load(change.parts()) {
+                let after = cost(&changed)?.filter(|&after| after != before);
+                change.price =
+                    after.map(|after| ((after - before).max(0.0) * 100.0).round() / 100.0);
+            }
+        }
+        Ok(())
     }
 
     /// Returns whether two changes give the same scenario, however they spell their values.

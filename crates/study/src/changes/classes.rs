@@ -27,7 +27,11 @@ const HARDWARE: KeyClass = KeyClass::Choice(Class::Hardware);
 /// A `*` stands for every key. Tables that mix classes list each of their keys, so that a new key has
 /// no class until someone has chosen one.
 const CLASSES: &[(KeyClass, &str, &str)] = &[
-    (KeyClass::Bookkeeping, "", "name seed seeds stop_at_miss advise records engine coverage"),
+    (
+        KeyClass::Bookkeeping,
+        "",
+        "name seed seeds stop_at_miss advise prices records engine coverage",
+    ),
     (KeyClass::Requirement, "", "requirements"),
     (KeyClass::Load, "", "faults fault_file load_scale random_faults until"),
     (KeyClass::Assumption, "", "profile dependencies telemetry"),

@@ -9,6 +9,7 @@ use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeMap;
 
 use fabric_measure::phrases::counted;
+use fabric_measure::text::printable;
 use fabric_measure::units::{Bytes, Nanos, Plain};
 use fabric_measure::{HeadroomTable, buffer_division, buffer_sentences, collective_choices};
 use fabric_model::Fabric;
@@ -17,6 +18,7 @@ use fabric_model::pause_bound::SafeBound;
 use fabric_model::settings::{CnpScope, PathSelection};
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::Rate;
+use fabric_scenario::{Bill, BillTotals};
 
 use crate::exit::{Exit, Outcome, print_line};
 use crate::study::ScenarioArgs;
@@ -54,6 +56,7 @@ pub fn describe(args: &ScenarioArgs) -> Outcome {
         print_line(format_args!("\n{}", about_hosts.join("\n")))?;
     }
     print_line(format_args!("\n{}", delays::cables(&fabric.topology)))?;
+    print_line(parts(&scenario.bill(label, scenario)?))?;
     print_line(format_args!(
         "\nEach switch has {} of buffer. Under {label}, the longest unloaded round trip is {}.\n\
          The load is about {} of payload, and there {} {}.",
@@ -89,6 +92,16 @@ pub fn describe(args: &ScenarioArgs) -> Outcome {
         )),
         None => Ok(Exit::Done),
     }
+}
+
+fn parts(Bill { totals, currency, .. }: &Bill) -> String {
+    let BillTotals { switches, optics, cables, nics, .. } = totals;
+    let currency = currency.as_ref().map(|it| printable(format!(" {it}"))).unwrap_or_default();
+    let cost = totals
+        .cost
+        .map(|it| format!(" At your prices they cost {it:.0}{currency}."))
+        .unwrap_or_default();
+    format!("Parts: switches {switches}, optics {optics}, cables {cables}, NICs {nics}.{cost}")
 }
 
 /// Prints the algorithm, protocol and channels that NCCL chooses, once if all variants have the same.

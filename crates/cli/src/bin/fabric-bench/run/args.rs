@@ -11,6 +11,9 @@ use super::output::Output;
 pub struct Args {
     #[command(flatten)]
     pub what: crate::study::ScenarioArgs,
+    /// More scenarios with the same load, to find the cheapest design that meets the requirements
+    #[arg(value_name = "OTHER_DESIGNS")]
+    pub designs: Vec<PathBuf>,
     /// How many seeds to run each scheme on. With auto, 5 to 15: as many as settle the verdict
     /// (default: the scenario's, or 1)
     #[arg(long, value_name = "N|auto")]

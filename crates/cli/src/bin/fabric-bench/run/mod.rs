@@ -1,6 +1,7 @@
 //! `fabric-bench run`: every scheme on every seed, then the comparison.
 
 mod args;
+mod designs;
 mod gate;
 mod long_run;
 mod next;
@@ -8,7 +9,7 @@ mod output;
 mod resume;
 
 use std::mem::ManuallyDrop;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use fabric_bench::verdict::AutoSeeds;
 use fabric_bench::{ComparisonPlan, Options, Scenario, SeedCount};
@@ -29,6 +30,9 @@ pub fn run(args: &Args) -> Outcome {
     } else {
         choice::chosen(args.cluster.as_deref())
     };
+    if !args.designs.is_empty() {
+        return designs::run(args, cluster.as_deref());
+    }
     let display =
         if cluster.is_some() { ProgressDisplay::one_bar() } else { ProgressDisplay::bar_per_run() };
     let interrupts = Interrupts::default();
@@ -93,6 +97,12 @@ fn plan(
     warnings: &mut Vec<String>,
 ) -> Result<ComparisonPlan, Failure> {
     let scenario = &*loaded.insert(args.what.builder().load()?);
+    check(args, scenario, warnings)?;
+    Ok(ComparisonPlan::new(scenario, &options.out(folder(args, scenario.name())?))?)
+}
+
+/// Checks the `scenario` against the flags, and adds to the `warnings`.
+fn check(args: &Args, scenario: &Scenario, warnings: &mut Vec<String>) -> Result<(), Failure> {
     warnings.extend_from_slice(scenario.warnings());
     if args.require && scenario.requirements().is_empty() {
         return Err(gate::nothing_required());
@@ -105,11 +115,14 @@ fn plan(
     args.what.seeds(count).of(scenario.as_ref())?;
     // It comes first, because a short screen has room for only a few warnings.
     warnings.splice(..0, long_run::warning(args, scenario, count));
-    let name = folder_name(scenario.name());
-    let out = match &args.out {
-        Some(out) => out.clone(),
-        None if args.recovery.resume => latest_folder(&name)?,
-        None => fresh_folder(&name)?,
-    };
-    Ok(ComparisonPlan::new(scenario, &options.out(out))?)
+    Ok(())
+}
+
+/// Chooses the folder for the results of a scenario with this `name`.
+fn folder(args: &Args, name: &str) -> Result<PathBuf, Failure> {
+    match &args.out {
+        Some(out) => Ok(out.clone()),
+        None if args.recovery.resume => latest_folder(&folder_name(name)),
+        None => fresh_folder(&folder_name(name)),
+    }
 }

@@ -1,0 +1,116 @@
+//! `run a.toml b.toml`: a comparison for each design in a folder of its own, and then one verdict on all.
+
+use std::path::Path;
+
+use fabric_bench::verdict::{Design, DesignVerdict};
+use fabric_bench::{ComparisonPlan, Scenario};
+use fabric_study::{DesignPlan, reports};
+
+use super::Args;
+use super::gate::Ending;
+use super::output::Output;
+use crate::cluster::choice;
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
+use crate::folders::folder_name;
+use crate::progress::ProgressDisplay;
+use crate::signals::Interrupts;
+use crate::study::ScenarioArgs;
+
+const FILES: [&str; 2] = [reports::DESIGNS, reports::PAGE];
+
+pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
+    let (output, mut warnings) = (args.output(), Vec::new());
+    let scenarios = load(args, &mut warnings)?;
+    let named = Vec::from_iter(scenarios.iter().map(|(name, it)| (name.as_str(), it.as_ref())));
+    let DesignPlan { bills, notes } = DesignPlan::of(&named)?;
+    let out = super::folder(args, &format!("{}-designs", scenarios[0].0))?;
+    let outputs = reports::in_folder(&out);
+    if [reports::VERDICT, "sweep.csv"].iter().any(|name| out.join(name).exists()) {
+        let problem = format!("{} has the report of other runs; give another --out", out.display());
+        return Err(Failure::bad_input(problem));
+    }
+
+    let (display, interrupts) = (ProgressDisplay::one_bar(), Interrupts::default());
+    let options = super::options(args, cluster)?;
+    let options = options.on_progress(display.callback()).cancellation(interrupts.token());
+    let mut plans = Vec::new();
+    for (name, scenario) in &scenarios {
+        outputs.check_no_link(Path::new(name))?;
+        let plan =
+            plans.push_mut(ComparisonPlan::new(scenario, &options.clone().out(out.join(name)))?);
+        warnings.extend_from_slice(plan.warnings());
+    }
+    output.warn(&warnings);
+    outputs.remove(&FILES)?;
+    if !args.recovery.resume {
+        choice::announce(args.cluster.as_deref());
+    }
+    interrupts.install()?;
+
+    let (mut designs, mut details, mut went_as_asked) = (Vec::new(), String::new(), true);
+    for ((plan, (name, _)), bills) in plans.into_iter().zip(&scenarios).zip(&bills) {
+        let simulated = plan.simulate()?;
+        crate::memory::release_freed();
+        output.warn(simulated.warnings());
+        if !simulated.is_complete() {
+            drop(display);
+            output.name_missing(simulated.missing());
+            eprint_line("Not every design was run. To go on, repeat the command with --resume.");
+            return Ok(Exit::Incomplete);
+        }
+        let results = simulated.judge()?;
+        went_as_asked &= Ending::of(&simulated, Some(&results)).went_as_asked;
+        designs.extend(Design::new(name, results.verdict(), bills));
+        if output == Output::Verbose {
+            details += &format!("Design {name}\n\n{results}\n\n");
+        }
+    }
+    drop(display);
+
+    let verdict = DesignVerdict::of(designs, notes);
+    publish(&verdict, &out, output, &details)?;
+    let passes = verdict.designs.iter().any(|design| design.passes);
+    Ok(Ending { is_complete: true, went_as_asked, passes }.exit(args.require))
+}
+
+/// Loads each design with the same flags, and names it.
+fn load(args: &Args, warnings: &mut Vec<String>) -> Result<Vec<(String, Scenario)>, Failure> {
+    let paths = Vec::from_iter(args.what.scenario.iter().chain(&args.designs));
+    let stem = |path: &Path| folder_name(&path.file_stem().unwrap_or_default().to_string_lossy());
+    let mut designs = Vec::<(String, Scenario)>::new();
+    for &path in &paths {
+        // Files of one name are told apart by their folders. Some file systems ignore case.
+        let name =
+            match paths.iter().filter(|it| stem(it).eq_ignore_ascii_case(&stem(path))).count() {
+                1 => stem(path),
+                _ => folder_name(&path.with_extension("").to_string_lossy())
+                    .trim_matches('-')
+                    .to_owned(),
+            };
+        if designs.iter().any(|(other, _)| other.eq_ignore_ascii_case(&name)) {
+            let problem = format!("two designs are called {name}; list each once, or rename one");
+            return Err(Failure::bad_input(problem));
+        }
+        let scenario =
+            ScenarioArgs { scenario: Some(path.clone()), ..args.what.clone() }.builder().load()?;
+        super::check(args, &scenario, warnings)?;
+        designs.push((name, scenario));
+    }
+    Ok(designs)
+}
+
+/// Writes the `verdict` into `out`, and prints it after the `details`.
+fn publish(verdict: &DesignVerdict, out: &Path, output: Output, details: &str) -> Outcome {
+    let json = serde_json::to_string_pretty(verdict).expect("a verdict is plain data");
+    let page = fabric_report::designs_html(verdict);
+    reports::in_folder(out)
+        .write(&[(reports::DESIGNS, format!("{json}\n")), (reports::PAGE, page)])?;
+    if output == Output::Json {
+        return print_line(json);
+    }
+    let (text, page) = (verdict.text(), out.join(reports::PAGE));
+    print_line(format_args!(
+        "{details}{text}\n\nReport, with a link to each design's own: {}",
+        page.display()
+    ))
+}

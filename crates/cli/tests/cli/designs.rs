@@ -1,0 +1,139 @@
+//! `run a.toml b.toml`, and the counts and prices of parts. All prices here are made up.
+
+use serde_json::{Value, json};
+
+use crate::harness::TestDir;
+
+const PRICES: &str = "[prices]\ncurrency = 'USD'\nswitch = { leaf = 1000, spine = 2000 }\noptic = { 100Gbps = 50 }\n\
+    fibre = 5\ncopper = 10\nnic = 100\nkwh = 0.5\nyears = 2\nwatts = { switch = 200, optic = 10 }\n";
+
+/// Four hosts send 1 MB each to another leaf. That takes 330 µs on one uplink, and 165 µs on two.
+fn design(spines: u32) -> String {
+    format!(
+        "schemes = ['pfc-only']\nflows = [{{ file = 'f.csv' }}]\nrouting.balance = 'spray'\n\
+         nic.recovery = 'selective-repeat'\nrequirements.last_delivery = 'under 260us'\n\
+         [topology]\nkind = 'clos'\nleaves = 2\nhosts_per_leaf = 4\nspines = {spines}\nleaf_uplinks = {spines}\n\
+         host_leaf.length = '2m'\nleaf_spine.length = '30m'\n"
+    )
+}
+
+fn three_designs(prices: &str) -> TestDir {
+    let test_dir = TestDir::new();
+    test_dir.write("f.csv", "src,dst,bytes,start_ns\n0,4,1e6,0\n1,5,1e6,0\n2,6,1e6,0\n3,7,1e6,0\n");
+    test_dir.write("one.toml", design(1) + prices);
+    test_dir.write("two.toml", design(2));
+    test_dir.write("four.toml", design(4));
+    test_dir
+}
+
+fn verdict(test_dir: &TestDir, args: &str) -> Value {
+    serde_json::from_str(&test_dir.call(&format!("run {args} --json")).exits(0).stdout).unwrap()
+}
+
+fn counts(design: &Value) -> [u64; 4] {
+    ["switches", "optics", "cables", "nics"].map(|part| design["bill"][part].as_u64().unwrap())
+}
+
+#[test]
+fn the_cheapest_design_that_passes_is_named_and_can_be_priced_again_without_a_run() {
+    let test_dir = three_designs(PRICES);
+    let ended = test_dir.call("run four.toml one.toml two.toml --out o --require").exits(0);
+    // Two leaves, two spines, 8 optics, 4 fibres, 8 copper cables and 8 NICs cost 7,300. They draw 880 W,
+    // which costs 7,708.80 in two years.
+    ended.prints("two is the cheapest design that meets every requirement").prints("15,009 USD");
+    let page = std::fs::read_to_string(test_dir.path("o/report.html")).unwrap();
+    assert!(
+        page.contains("href=\"two/report.html\"") && test_dir.path("o/two/report.html").exists()
+    );
+    test_dir.call("check o").exits(0);
+    test_dir.call("report o").exits(2).complains("compares designs");
+
+    let before = test_dir.run_folder("o/two", "pfc-only", 1).summary();
+    test_dir.write("four.toml", design(4) + &PRICES.replace("2000", "1").replace("0.5", "0"));
+    let again = verdict(&test_dir, "one.toml four.toml two.toml --out o --resume");
+    let designs = again["designs"].as_array().unwrap();
+    let order = Value::from_iter(designs.iter().map(|it| json!([it["name"], it["passes"]])));
+    assert_eq!(order, json!([["four", true], ["two", true], ["one", false]]));
+    assert_eq!((&again["cheapest"], counts(&designs[1])), (&json!("four"), [4, 8, 12, 8]));
+    assert_eq!(test_dir.run_folder("o/two", "pfc-only", 1).summary(), before);
+    test_dir.call("run two.toml --out alone").exits(0);
+    assert_eq!(test_dir.run_folder("alone", "pfc-only", 1).digest(), before["digest"]);
+}
+
+#[test]
+fn without_prices_no_design_is_called_the_cheapest_and_the_gate_needs_one_that_passes() {
+    let test_dir = three_designs("");
+    assert_eq!(verdict(&test_dir, "two.toml four.toml")["cheapest"], Value::Null);
+    test_dir.call("run one.toml two.toml").exits(0).prints("Only two meets every requirement");
+    let strict = "run one.toml two.toml --require --set requirements.last_delivery=10us";
+    test_dir.call(strict).exits(1).prints("No design");
+}
+
+#[test]
+fn the_shipped_designs_are_compared_in_every_engine() {
+    for engine in ["packet", "fluid", "sampled"] {
+        let flags = format!(
+            "--engine {engine} --set prices.switch=1 --set requirements.bus_bandwidth=1GB/s"
+        );
+        let flags = flags + " --set requirements.overflow=any";
+        let found = verdict(&TestDir::new(), &format!("design-full design-lean {flags}"));
+        assert_eq!(found["cheapest"], "design-lean", "{engine}: {}", found["notes"]);
+        assert!(found["notes"].to_string().contains("`optic`, `fibre`, `copper` and `nic`"));
+    }
+}
+
+/// A fat tree of k-port switches has 5k²/4 switches and k³/4 hosts, and as many links in each of its three
+/// tiers (Al-Fares and others, SIGCOMM 2008).
+#[test]
+fn the_parts_of_a_fat_tree_follow_its_closed_form() {
+    let test_dir = TestDir::with_scenario(
+        "reads = [{ servers = 2, clients = 1, bytes = '1kB' }]\n[topology]\nkind = 'clos'\npods = 8\nleaves = 32\n\
+         spines = 32\ncore = 16\nhosts_per_leaf = 4\n",
+    );
+    let describe = |flags: &str| test_dir.call(&format!("describe scenario.toml {flags}")).exits(0);
+    describe("").prints("switches 80, optics 768, cables 384, NICs 128.");
+    describe("--set topology.host_leaf.length=3m").prints("optics 512, cables 384");
+    describe("--set topology.host_leaf.delay=10ns").prints("optics 512, cables 384");
+    describe("--set topology.length=3m --set topology.medium=fibre")
+        .prints("optics 768, cables 384");
+}
+
+#[test]
+fn designs_that_cannot_be_compared_are_refused_before_any_run() {
+    let test_dir = three_designs(PRICES);
+    for (other, words) in [
+        (format!("load_scale = 0.5\n{}", design(2)), "one sends 4 MB and the other 2 MB"),
+        (design(2).replace("260us", "1ms"), "only one requires"),
+        (design(2) + &PRICES.replace("USD", "EUR"), "`prices.currency`"),
+        (design(2) + &PRICES.replace("nic = 100\n", ""), "`prices.nic`"),
+        (design(2) + "rate = '400Gbps'\n", "`prices.optic` has no figure for `400Gbps`"),
+        (design(2) + "[prices]\nswitch = { laef = 1 }\n", "did you mean `leaf`"),
+        (design(2) + "[prices]\nnic = -1\n", "out of range"),
+        (design(2) + "[prices]\nnic = '$5'\n", "not a number"),
+        (design(2) + "[prices]\nkwh = 1\n", "`prices.years`"),
+    ] {
+        test_dir.write("other.toml", other);
+        test_dir.call("run one.toml other.toml --out o").exits(2).complains(words);
+    }
+    test_dir
+        .call("run one.toml ./one.toml --out o")
+        .exits(2)
+        .complains("two designs are called one");
+    assert!(!test_dir.path("o").exists());
+    test_dir.write("other.toml", format!("pfc.reaction = '1ns'\n{}", design(2)));
+    assert!(
+        verdict(&test_dir, "one.toml other.toml")["notes"].to_string().contains("`pfc.reaction`")
+    );
+}
+
+#[test]
+fn advice_and_sweeps_price_hardware_by_the_same_count() {
+    let test_dir = three_designs("[prices]\ncurrency = 'USD'\noptic = 50\nfibre = 5\n");
+    let advise = "advise one.toml --vary topology.leaf_uplinks=4,2 --budget 30 --seeds 1 --fresh-seeds 1 --out a";
+    // Each leaf gets one more fibre, with two optics.
+    test_dir.call(advise).exits(0).prints("leaf_uplinks=2").prints("210 USD");
+    test_dir.call("sweep one.toml --vary topology.leaf_uplinks=1,2 --out s").exits(0).prints("420");
+    let table = std::fs::read_to_string(test_dir.path("s/sweep.csv")).unwrap();
+    let ends = [",switches,optics,cables,nics,watts,cost", ",3,4,10,8,,210", ",3,8,12,8,,420"];
+    assert!(table.lines().zip(ends).all(|(line, end)| line.ends_with(end)), "{table}");
+}

@@ -1,0 +1,258 @@
+//! Which of several fabrics to buy for one load. `docs/designs.md` gives the rules.
+
+use std::collections::BTreeSet;
+
+use fabric_measure::phrases::listed;
+use fabric_measure::text::{aligned, paragraph, printable};
+use fabric_measure::{Figure, show};
+use fabric_scenario::{Bill, BillTotals, Part};
+use serde::Serialize;
+use thousands::Separable;
+
+use crate::{Grade, SchemeResult, Verdict};
+
+/// One fabric, and how its schemes fared.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Design {
+    /// Its name, which is also that of its folder.
+    pub name: String,
+    /// Whether some scheme meets every requirement on every seed.
+    pub passes: bool,
+    /// The cheapest scheme that does, or else the best. Among equally cheap ones, those on sale come first.
+    pub scheme: String,
+    /// Whether the hardware for that scheme is on sale.
+    pub is_on_sale: bool,
+    /// Its parts and their cost under that scheme.
+    pub bill: Bill,
+    /// The verdict on its own schemes.
+    pub verdict: Verdict,
+}
+
+/// The verdict on several designs.
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct DesignVerdict {
+    /// The answer in words.
+    pub answer: String,
+    /// The cheapest design that passes. Without prices there is none, unless only one passes.
+    pub cheapest: Option<String>,
+    /// The cheapest that passes with hardware that is on sale.
+    pub cheapest_on_sale: Option<String>,
+    /// What must be read with it.
+    pub notes: Vec<String>,
+    /// Those that pass and then the others, each from the cheapest.
+    pub designs: Vec<Design>,
+}
+
+fn is_on_sale(result: &SchemeResult) -> bool {
+    result.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty())
+}
+
+impl Design {
+    /// Chooses among the schemes that have one of these `bills`. Returns `None` if the `verdict` has none of them.
+    pub fn new(name: &str, verdict: &Verdict, bills: &[(String, Bill)]) -> Option<Self> {
+        let billed = |result: &SchemeResult| {
+            let (scheme, bill) = bills.iter().find(|(scheme, _)| *scheme == result.scheme)?;
+            Some((scheme, bill, is_on_sale(result)))
+        };
+        let key = |(_, bill, is_on_sale): &(_, &Bill, bool)| (bill.totals.cost, !is_on_sale);
+        let passing = verdict.passing().filter_map(billed);
+        let passing =
+            passing.reduce(|best, next| if key(&next) < key(&best) { next } else { best });
+        let (scheme, bill, is_on_sale) =
+            passing.or_else(|| verdict.schemes.iter().find_map(billed))?;
+        Some(Self {
+            name: name.to_owned(),
+            passes: passing.is_some(),
+            scheme: scheme.clone(),
+            is_on_sale,
+            bill: bill.clone(),
+            verdict: verdict.clone(),
+        })
+    }
+
+    fn result(&self) -> &SchemeResult {
+        let found = self.verdict.schemes.iter().find(|it| it.scheme == self.scheme);
+        found.expect("the scheme was chosen from the verdict")
+    }
+
+    fn cost(&self) -> Option<f64> {
+        self.bill.totals.cost
+    }
+
+    fn money(&self, amount: f64) -> String {
+        let decimals = if amount < 1000.0 && amount.fract() != 0.0 { 2 } else { 0 };
+        let currency = self.bill.currency.as_ref().map(|it| format!(" {it}")).unwrap_or_default();
+        format!("{amount:.decimals$}").separate_with_commas() + &printable(currency)
+    }
+
+    /// Returns the reasons not to take its pass or its failure at face value.
+    fn reservations(&self) -> Vec<String> {
+        let (result, statements) = (self.result(), &self.verdict.statements);
+        let mut all = Vec::from_iter(self.verdict.scope.shortfall());
+        if matches!(result.grade, Grade::Unsure | Grade::Unconfirmed) {
+            all.push(format!("It may pass too. {}", statements.answer));
+        }
+        if self.passes {
+            all.extend(
+                [&statements.queue_limit, &statements.basis, &statements.caution]
+                    .into_iter()
+                    .flatten()
+                    .cloned(),
+            );
+            all.extend(
+                listed(&result.broken_promises).map(|it| format!("It failed the check of {it}.")),
+            );
+            all.extend(
+                (result.undelivered > 0).then(|| "It did not deliver every message.".to_owned()),
+            );
+        }
+        all
+    }
+}
+
+impl DesignVerdict {
+    /// Judges the `designs`, which have the same load and requirements, and adds to the `notes`.
+    pub fn of(mut designs: Vec<Design>, mut notes: Vec<String>) -> Self {
+        let cost = |design: &Design| design.cost().unwrap_or(0.0);
+        designs.sort_by(|a, b| b.passes.cmp(&a.passes).then(cost(a).total_cmp(&cost(b))));
+        let cheapest_of = |is_open: fn(&&Design) -> bool| {
+            let mut open = designs.iter().filter(is_open);
+            let first = open.next()?;
+            (first.cost().is_some() || open.next().is_none()).then(|| first.name.clone())
+        };
+        let cheapest = cheapest_of(|it| it.passes);
+        let cheapest_on_sale = cheapest_of(|it| it.passes && it.is_on_sale);
+        let mut answer = answer(&designs);
+        if let Some(first) = designs.first().filter(|it| it.passes && !it.is_on_sale) {
+            answer += &format!(
+                " The hardware that {} needs in {} is not on sale.",
+                first.scheme, first.name
+            );
+            if let Some(name) = &cheapest_on_sale {
+                answer += &format!(" The cheapest that passes with hardware on sale is {name}.");
+            }
+        }
+        notes.extend(common_notes(&designs));
+        notes.extend(reservations(&designs));
+        Self { answer, cheapest, cheapest_on_sale, notes, designs }
+    }
+
+    /// Returns a table with a column for each design. The first row and the first column are headings.
+    pub fn table(&self) -> Vec<Vec<String>> {
+        let mut rows = Vec::new();
+        let mut add = |title: &str, cell: &dyn Fn(&Design, BillTotals) -> Option<String>| {
+            let cells = Vec::from_iter(self.designs.iter().map(|it| cell(it, it.bill.totals)));
+            if cells.iter().any(Option::is_some) {
+                let cells = cells.into_iter().map(|it| it.unwrap_or_else(|| "-".to_owned()));
+                rows.push([printable(title)].into_iter().chain(cells).collect());
+            }
+        };
+        add("", &|it, _| Some(it.name.clone()));
+        add("Scheme", &|it, _| Some(it.scheme.clone()));
+        add("Meets every requirement", &|it, _| {
+            let is_unsure = it.result().grade <= Grade::Unsure;
+            Some(
+                if it.passes {
+                    "yes"
+                } else if is_unsure {
+                    "unsure"
+                } else {
+                    "NO"
+                }
+                .to_owned(),
+            )
+        });
+        for asked in self.designs.first().into_iter().flat_map(|it| &it.result().requirements) {
+            add(&format!("  {}", asked.title()), &|it, _| {
+                let own =
+                    it.result().requirements.iter().find(|own| own.title() == asked.title())?;
+                let Figure(worst) = own.worst?;
+                let figure = own
+                    .objection()
+                    .map_or_else(|| show(own.requirement.metric.unit(), worst), Into::into);
+                Some(format!("{} {figure}", own.status.word()))
+            });
+        }
+        add("Switches", &|_, sum| Some(sum.switches.separate_with_commas()));
+        add("Optics", &|_, sum| Some(sum.optics.separate_with_commas()));
+        add("Cables", &|_, sum| Some(sum.cables.separate_with_commas()));
+        add("NICs", &|_, sum| Some(sum.nics.separate_with_commas()));
+        add("Power", &|_, sum| Some(format!("{:.2} kW", sum.watts? / 1e3)));
+        add("Price of parts", &|it, sum| sum.energy.and(sum.price).map(|price| it.money(price)));
+        add("Price of energy", &|it, sum| Some(it.money(sum.energy?)));
+        add("Cost", &|it, sum| Some(it.money(sum.cost?)));
+        rows
+    }
+
+    /// Returns the answer, the table and the notes for a terminal, with no final newline.
+    pub fn text(&self) -> String {
+        let table = aligned(self.table().iter().map(Vec::as_slice)).join("\n");
+        let notes = Vec::from_iter(self.notes.iter().map(|it| paragraph(&format!("Note: {it}"))));
+        let answer = paragraph(&format!("Verdict: {}", self.answer));
+        [answer, table, notes.join("\n")].join("\n\n").trim_end().to_owned()
+    }
+}
+
+/// The `designs` are in order.
+fn answer(designs: &[Design]) -> String {
+    let passing = Vec::from_iter(designs.iter().filter(|it| it.passes));
+    let Some(first @ Design { name, scheme, .. }) = passing.first() else {
+        return "No design is known to meet every requirement.".to_owned();
+    };
+    let Some(second) = passing.get(1) else {
+        let cost =
+            first.cost().map(|it| format!(" It costs {}.", first.money(it))).unwrap_or_default();
+        return format!("Only {name} meets every requirement, under {scheme}.{cost}");
+    };
+    let Some((cost, next)) = first.cost().zip(second.cost()) else {
+        let names = listed(passing.iter().map(|it| &it.name)).unwrap_or_default();
+        return format!("{names} meet every requirement. Add your [prices] to find the cheapest.");
+    };
+    let lead = match next > cost {
+        true => format!("{} less than", first.money(next - cost)),
+        false => "the same as".to_owned(),
+    };
+    format!(
+        "{name} is the cheapest design that meets every requirement, under {scheme}. It costs {}, which is \
+         {lead} {}.",
+        first.money(cost),
+        second.name
+    )
+}
+
+fn common_notes(designs: &[Design]) -> Vec<String> {
+    let mut notes = Vec::new();
+    if designs.iter().all(|it| it.verdict.scope.requirements.is_empty()) {
+        notes.push(
+            "There are no [requirements], so every design that finishes the load passes."
+                .to_owned(),
+        );
+    }
+    if designs.iter().any(|it| it.passes && it.result().seeds.len() == 1) {
+        notes.push("That is on one seed. Add `--seeds 5` before you rely on it.".to_owned());
+    }
+    let mut unpriced = BTreeSet::new();
+    for Design { bill, .. } in designs.iter().filter(|it| it.cost().is_some()) {
+        // A switch may be priced as a whole or by its ports.
+        let whole = |part| if part == Part::SwitchPort { Part::Switch } else { part };
+        let is_priced =
+            |part| bill.items.iter().any(|it| whole(it.part) == part && it.price.is_some());
+        unpriced.extend(bill.items.iter().map(|it| whole(it.part)).filter(|&it| !is_priced(it)));
+    }
+    let keys = listed(unpriced.iter().map(|it| format!("`{}`", it.key())));
+    notes.extend(
+        keys.map(|keys| format!("The costs leave out what has no price in [prices]: {keys}.")),
+    );
+    notes
+}
+
+/// Returns each reservation once, after the names of the designs that have it.
+fn reservations(designs: &[Design]) -> Vec<String> {
+    let all = itertools::Itertools::unique(designs.iter().flat_map(Design::reservations));
+    let with_names = |text: String| {
+        let names =
+            designs.iter().filter(|it| it.reservations().contains(&text)).map(|it| &it.name);
+        format!("{}: {text}", listed(names).unwrap_or_default())
+    };
+    all.map(with_names).collect()
+}
