@@ -30,6 +30,11 @@ pub(crate) struct ScenarioFile {
     /// A set of settings and parameters to start from: "ideal", "hpcc-ns3", "uet-htsim" or "simai".
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub profile: Option<String>,
+    /// Files whose keys apply unless this file sets them, such as the one that `calibrate` writes. Paths are
+    /// relative to this file, and a later file overrides an earlier one.
+    #[serde(default, skip_serializing)]
+    #[expect(dead_code, reason = "`layers` reads the key, and this field puts it in the schema")]
+    pub include: Vec<String>,
     /// The congestion-control schemes to compare, or the labels of your own variants of them.
     #[schemars(default = "default_schemes")]
     pub schemes: Vec<String>,
@@ -109,6 +114,7 @@ impl ScenarioFile {
         let file = Self {
             name: root.read("name")?.unwrap_or_else(|| request.default_name()),
             profile: root.read("profile")?.flatten(),
+            include: Vec::new(),
             schemes: root.read("schemes")?.unwrap_or_else(default_schemes),
             seed: root.read("seed")?.unwrap_or_else(one),
             seeds: root.read("seeds")?.unwrap_or_default(),

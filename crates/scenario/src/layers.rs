@@ -49,6 +49,7 @@ impl LayerStack {
             let mut file = TomlNode::parse(&source)?;
             layers.legacy_ecn = LegacyThresholds::take_from(&mut file)?;
             layers.implied_profile = earlier_versions::add_implied_keys(&mut file)?;
+            layers.tables = included_by(&file, cache)?;
             layers.tables.push(file);
         }
         if let Some(path) = &request.topology {
@@ -100,6 +101,7 @@ impl LayerStack {
     fn add_assignments(&mut self, request: &Request) -> Result<(), Error> {
         for assignment in &request.sets {
             let layer = assignment_layer(assignment, request)?;
+            refuse_include(&layer)?;
             self.varied.extend(request.varied.contains(assignment).then(|| layer.location.clone()));
             self.tables.push(layer);
         }
@@ -271,4 +273,30 @@ fn assignment_layer(assignment: &str, request: &Request) -> Result<TomlNode, Err
     };
     let value = TomlNode::parse_value(value.trim(), &location)?;
     Ok(key.rsplit('.').map(str::trim).fold(value, TomlNode::under))
+}
+
+/// Returns a layer for each file in the `include` of a scenario `file`.
+fn included_by(file: &TomlNode, cache: &FileCache) -> Result<Vec<TomlNode>, Error> {
+    const MAX_INCLUDED: usize = 64;
+    let (names, location) = (file.read::<Vec<String>>("include")?, file.location_of("include"));
+    if names.as_ref().is_some_and(|it| it.len() > MAX_INCLUDED) {
+        return Err(
+            Error::new(format!("over {MAX_INCLUDED} files are included"), "join some").at(location)
+        );
+    }
+    let layer = |name: String| {
+        let (_, source) =
+            cache.read(&location.locate(Path::new(&name))).map_err(|it| it.at(location))?;
+        let layer = TomlNode::parse(&source)?;
+        refuse_include(&layer)?;
+        // What is missing from the whole is blamed on the lowest layer, which should be the scenario.
+        Ok(TomlNode { location: file.location.clone(), ..layer })
+    };
+    names.into_iter().flatten().map(layer).collect()
+}
+
+fn refuse_include(layer: &TomlNode) -> Result<(), Error> {
+    let Some(key) = layer.get("include") else { return Ok(()) };
+    Err(Error::new("only the scenario file can include others", "list them all there")
+        .at(&key.location))
 }

@@ -30,7 +30,7 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         KeyClass::Bookkeeping,
         "",
-        "name seed seeds stop_at_miss advise prices records engine coverage",
+        "name include seed seeds stop_at_miss advise prices records engine coverage",
     ),
     (KeyClass::Requirement, "", "requirements"),
     (KeyClass::Load, "", "faults fault_file load_scale random_faults until"),

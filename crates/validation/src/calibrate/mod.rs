@@ -1,0 +1,245 @@
+//! Fits a few settings to measurements of the user's own rack. `docs/calibration.md` describes it for users.
+//!
+//! 1. `logs` cuts each file into `section`s, which `nccl_tests` and `perftest` read.
+//! 2. The `rack` simulates one size of one test. Every other size is held out.
+//! 3. Each of the stages gives some tests and `parameter`s to `fit`, which leaves alone those that the tests
+//!    do not determine.
+//! 4. All sizes are simulated before and after, and the `counters` are compared, for the `outcome`.
+
+mod counters;
+mod fit;
+mod logs;
+mod nccl_tests;
+mod outcome;
+mod parameter;
+mod perftest;
+mod rack;
+mod section;
+
+use std::collections::BTreeSet;
+use std::path::PathBuf;
+
+use fabric_measure::phrases::counted;
+use fabric_model::units::Bytes;
+use fabric_scenario::Scenario;
+use rayon::prelude::*;
+
+use crate::Error;
+pub use counters::CounterComparison;
+use logs::Logs;
+pub use outcome::{Calibration, SizeComparison, TestComparison};
+use parameter::Parameter::{self, *};
+use rack::Rack;
+use section::{Test, TestKind};
+
+/// What a test exercises.
+#[derive(Clone, Copy, PartialEq)]
+enum Path {
+    Latency,
+    Bandwidth,
+    InDomain,
+    AcrossNetwork,
+}
+
+/// Each stage builds on the settings of those before it, and does not fit them again.
+const STAGES: [(Path, &[Parameter]); 3] = [
+    (Path::Latency, &[NicLatency]),
+    (Path::InDomain, &[StartLatency, ScaleUpRate, ScaleUpStepLatency]),
+    (Path::AcrossNetwork, &[StartLatency, NetworkStepLatency]),
+];
+
+/// A size is fitted only if it takes no more link transmissions than the first of these, because a fit repeats it
+/// about a hundred times. It is simulated at all only up to the second.
+const MAX_FITTED_WORK: f64 = 1e6;
+const MAX_WORK: f64 = 5e7;
+/// This many of a test's smallest sizes are used whatever they take.
+const MIN_SIZES: usize = 2;
+
+/// A stage's settings are kept only if they lower its mean error by this much, which is one point.
+const MIN_IMPROVEMENT: f64 = 0.01;
+
+/// A larger error than this, in percent, gets a note.
+const MAX_QUIET_ERROR: f64 = 10.0;
+
+/// One size of one test.
+struct Point<'a> {
+    test: &'a Test,
+    path: Path,
+    bytes: u64,
+    measured_ns: f64,
+    is_fitted: bool,
+}
+
+/// Fits the fabric of a `scenario`, under its first scheme, to the logs in `files`. It uses rayon's threads.
+pub fn calibrate(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration, Error> {
+    let (rack, mut logs, mut found) =
+        (Rack::of(scenario)?, Logs::default(), Calibration::default());
+    files.iter().try_for_each(|path| logs.add(path))?;
+    if logs.tests.is_empty() {
+        return Err(Error::Reference(
+            "counters alone determine nothing; add a log of nccl-tests or perftest".into(),
+        ));
+    }
+    match Vec::from_iter(logs.mtus.iter().copied().map(Bytes))[..] {
+        [mtu] if mtu != rack.fabric.settings.packet.payload => {
+            found.settings.push(format!("packet.payload={mtu}"))
+        }
+        [a, b, ..] => {
+            return Err(Error::Reference(format!(
+                "the logs have MTUs of {a} and {b}; give those of one"
+            )));
+        }
+        _ => {}
+    }
+    let mut points = Vec::new();
+    for test in &logs.tests {
+        points.extend(points_of(test, &rack, &mut found.notes)?);
+    }
+    let mut determined = BTreeSet::new();
+    for (path, parameters) in STAGES {
+        let own = Vec::from_iter(points.iter().filter(|it| it.path == path && it.is_fitted));
+        let open = Vec::from_iter(parameters.iter().copied().filter(|it| !determined.contains(it)));
+        if !own.is_empty() {
+            determined.extend(fit_stage(&rack, &own, &open, &mut found)?);
+        }
+    }
+    for parameter in
+        Parameter::ALL.iter().filter(|it| !determined.contains(it) && it.start(&rack).is_some())
+    {
+        found.undetermined.push(format!(
+            "{}: measure {}.",
+            parameter.keys().join(" and "),
+            parameter.needs()
+        ));
+    }
+    found.undetermined.push(
+        "switch.latency, buffers, thresholds and congestion control: they stay as the scenario has them. Take \
+         them from your switches with `config import`."
+            .to_owned(),
+    );
+    for own in points.chunk_by(|a, b| std::ptr::eq(a.test, b.test)) {
+        compare(&rack, own, &mut found)?;
+    }
+    if !logs.counters.is_empty() {
+        if let Some(it) =
+            points.iter().filter(|it| it.path != Path::InDomain).max_by_key(|it| it.bytes)
+        {
+            let run = rack.run(it.test, it.bytes, &found.settings)?;
+            found.counters = counters::compare(&logs, &run)?;
+        }
+        let note = "No counters were compared. That needs `rx_prio*_bytes` above 0, and a test across the network.";
+        found.notes.extend(found.counters.is_empty().then(|| note.to_owned()));
+    }
+    let note = "A log shows variables of NCCL, which were not applied. Give the scenario the same; `config import` \
+                reads them from the log.";
+    found.notes.extend(logs.has_nccl_variables.then(|| note.to_owned()));
+    Ok(found)
+}
+
+fn points_of<'a>(
+    test: &'a Test,
+    rack: &Rack,
+    notes: &mut Vec<String>,
+) -> Result<Vec<Point<'a>>, Error> {
+    let hosts = rack.hosts(test)?;
+    let path = match test.kind {
+        TestKind::Latency { .. } => Path::Latency,
+        TestKind::Bandwidth => Path::Bandwidth,
+        _ if hosts[1..].iter().all(|&it| rack.fabric.topology.share_domain(hosts[0], it)) => {
+            Path::InDomain
+        }
+        _ => Path::AcrossNetwork,
+    };
+    let mut points = Vec::new();
+    for (position, (&bytes, times)) in test.times.iter().enumerate() {
+        let work = if position < MIN_SIZES { 0.0 } else { rack.work(test, bytes)? };
+        if work > MAX_WORK {
+            notes.push(format!(
+                "{}: sizes from {} up were left out, to save time.",
+                test.place,
+                Bytes(bytes)
+            ));
+            break;
+        }
+        let is_fitted = position % 2 == 0 && work <= MAX_FITTED_WORK && path != Path::Bandwidth;
+        let measured_ns = times.iter().sum::<f64>() / times.len() as f64;
+        points.push(Point { test, path, bytes, measured_ns, is_fitted });
+    }
+    Ok(points)
+}
+
+/// Adds to the settings that have been `found`, and returns those of the `parameters` that the `points` determine.
+fn fit_stage(
+    rack: &Rack,
+    points: &[&Point<'_>],
+    parameters: &[Parameter],
+    found: &mut Calibration,
+) -> Result<Vec<Parameter>, Error> {
+    let with_start = parameters.iter().filter_map(|&it| Some((it, it.start(rack)?)));
+    let (parameters, starts): (Vec<Parameter>, Vec<_>) = with_start.unzip();
+    let settings = |values: &[Option<f64>]| {
+        let own =
+            parameters.iter().zip(values).filter_map(|(it, &value)| Some(it.assignments(value?)));
+        Vec::from_iter(found.settings.iter().cloned().chain(own.flatten()))
+    };
+    let residuals = |values: &[Option<f64>]| -> Result<Vec<f64>, Error> {
+        let sets = settings(values);
+        points
+            .par_iter()
+            .map(|it| Ok((rack.time(it.test, it.bytes, &sets)? / it.measured_ns).ln()))
+            .collect()
+    };
+    let values = fit::fit(&starts, &residuals)?;
+    if fit::mean_error(&residuals(&values)?) + MIN_IMPROVEMENT < fit::mean_error(&residuals(&[])?) {
+        found.settings = settings(&values);
+    }
+    Ok(parameters.into_iter().zip(values).filter_map(|(it, value)| value.and(Some(it))).collect())
+}
+
+/// Simulates the `points` of one test before and after.
+fn compare(rack: &Rack, points: &[Point<'_>], found: &mut Calibration) -> Result<(), Error> {
+    let size = |&Point { test, bytes, measured_ns, is_fitted, .. }: &Point<'_>| {
+        let (before_ns, is_changed) = (rack.time(test, bytes, &[])?, !found.settings.is_empty());
+        let after_ns =
+            if is_changed { rack.time(test, bytes, &found.settings)? } else { before_ns };
+        Ok(SizeComparison {
+            bytes,
+            fitted: is_fitted && is_changed,
+            measured_ns,
+            before_ns,
+            after_ns,
+        })
+    };
+    let sizes = points.par_iter().map(size).collect::<Result<Vec<_>, Error>>()?;
+    let Test { place, kind, .. } = points[0].test;
+    let largest = sizes.last().expect("a test has a size");
+    let [_, error] = largest.errors();
+    if error.abs() > MAX_QUIET_ERROR {
+        let suspects = match error > 0.0 {
+            true => "NVLS and SHARP, which are not modelled, also make a rack faster",
+            false => {
+                "PCIe, host memory and a NIC's message rate, which are not modelled, also make a rack slower"
+            }
+        };
+        found.notes.push(format!(
+            "{place}: the time of the largest size is still off by {error:+.0}%, so do not trust the model's \
+             bandwidth here. Check the scenario's rates and NICs. {suspects}."
+        ));
+    }
+    let what = match kind {
+        TestKind::Collective(operation, ranks) => {
+            format!(
+                "{operation} on {} ranks in {}",
+                ranks.iter().sum::<usize>(),
+                counted(ranks.len() as u64, "server")
+            )
+        }
+        TestKind::Latency { is_round_trip: true } => {
+            "round trip between the nearest two servers".to_owned()
+        }
+        TestKind::Latency { .. } => "one-way latency between the nearest two servers".to_owned(),
+        TestKind::Bandwidth => "time for each message of a stream".to_owned(),
+    };
+    found.tests.push(TestComparison { title: format!("{place}: {what}"), sizes });
+    Ok(())
+}

@@ -1,0 +1,79 @@
+//! The settings that a calibration may fit.
+
+use fabric_model::units::{Duration, Rate};
+
+use super::rack::Rack;
+
+/// A fit stays below these, so that the scenario accepts every value that it tries.
+const MAX_GBPS: f64 = 1e5;
+const MAX_NANOS: f64 = 1e6;
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Parameter {
+    NicLatency,
+    StartLatency,
+    ScaleUpRate,
+    ScaleUpStepLatency,
+    NetworkStepLatency,
+}
+
+impl Parameter {
+    pub const ALL: [Self; 5] = [
+        Self::NicLatency,
+        Self::StartLatency,
+        Self::ScaleUpRate,
+        Self::ScaleUpStepLatency,
+        Self::NetworkStepLatency,
+    ];
+
+    pub fn keys(self) -> &'static [&'static str] {
+        match self {
+            Self::NicLatency => &["nic.send_latency", "nic.receive_latency"],
+            Self::StartLatency => &["nccl.start_latency"],
+            Self::ScaleUpRate => &["servers.scale_up_rate"],
+            Self::ScaleUpStepLatency => &["nccl.scale_up_step_latency"],
+            Self::NetworkStepLatency => &["nccl.network_step_latency"],
+        }
+    }
+
+    /// Returns the measurement that would determine it.
+    pub fn needs(self) -> &'static str {
+        match self {
+            Self::NicLatency => "ib_write_lat between two hosts on one switch",
+            Self::StartLatency => "nccl-tests from 8 bytes up",
+            Self::ScaleUpRate => "nccl-tests inside one server, up to 1 GiB",
+            Self::ScaleUpStepLatency => "nccl-tests inside one server, on 2 GPUs and on all",
+            Self::NetworkStepLatency => {
+                "nccl-tests from 8 bytes up, on two different numbers of servers"
+            }
+        }
+    }
+
+    /// Returns the value from which a fit starts, in nanoseconds or in Gb/s, if the `rack` has such a setting.
+    /// NCCL's latencies start from its own figures for the LL protocol.
+    pub fn start(self, rack: &Rack) -> Option<f64> {
+        let (nic, nccl) = (&rack.fabric.settings.nic, &rack.fabric.settings.nccl);
+        let nanos = |given: Option<Duration>, usual| {
+            given.map_or(usual, |it| it.as_nanos().max(100) as f64)
+        };
+        let scale_up = rack.fabric.topology.scale_up();
+        match self {
+            Self::NicLatency => Some(nanos(Some(nic.send_latency), 0.0)),
+            Self::StartLatency => Some(nanos(nccl.start_latency, 6600.0)),
+            Self::ScaleUpRate => {
+                scale_up.filter(|_| rack.has_servers).map(|it| it.rate.as_bps() / 1e9)
+            }
+            Self::ScaleUpStepLatency => scale_up.map(|_| nanos(nccl.scale_up_step_latency, 1000.0)),
+            Self::NetworkStepLatency => Some(nanos(nccl.network_step_latency, 5000.0)),
+        }
+    }
+
+    /// Returns the assignments that give it a `value`, as `--set` takes them.
+    pub fn assignments(self, value: f64) -> impl Iterator<Item = String> {
+        let value = match self {
+            Self::ScaleUpRate => Rate::from_bps(value.ceil().min(MAX_GBPS) * 1e9).to_string(),
+            _ => Duration::from_nanos(value.round().min(MAX_NANOS) as u64).to_string(),
+        };
+        self.keys().iter().map(move |key| format!("{key}={value}"))
+    }
+}

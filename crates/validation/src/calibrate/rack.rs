@@ -1,0 +1,153 @@
+//! Repeats a measured test on the fabric of the user's scenario.
+
+use std::path::PathBuf;
+
+use fabric_measure::Traffic;
+use fabric_model::ids::NodeId;
+use fabric_model::{Census, Fabric};
+use fabric_records::{MessageRow, Records, Status};
+use fabric_scenario::{Loader, Request, Resolved, Scenario};
+use toml::Table;
+
+use super::section::{Test, TestKind};
+use crate::Error;
+use crate::scratch::ScratchRun;
+
+/// The keys of a scenario that describe its own load or how that is run, and not the rack.
+const NOT_OF_THE_RACK: &str = "training jobs reads writes background flows load_scale faults fault_file \
+                               random_faults requirements stop_at_miss until engine coverage records";
+const FLOW_FILE: &str = "perftest.csv";
+
+/// A test of bandwidth is simulated with this many messages.
+const BURST: usize = 17;
+
+/// A message takes the simulator about as long as this many link transmissions.
+const WORK_OF_MESSAGE: f64 = 100.0;
+
+/// The user's fabric under its first scheme, without any load or fault.
+pub(super) struct Rack {
+    /// As the user's scenario has it.
+    pub fabric: Fabric,
+    pub has_servers: bool,
+    label: String,
+    seed: u64,
+    resolved: Resolved,
+}
+
+impl Rack {
+    pub fn of(scenario: &Scenario) -> Result<Self, Error> {
+        let (label, seed) = (scenario.labels()[0].clone(), scenario.seed());
+        let mut resolved = scenario.resolved(&label, seed);
+        let mut table: Table = resolved.toml.parse().expect("a resolved scenario is TOML");
+        table.retain(|key, _| !NOT_OF_THE_RACK.split(' ').any(|it| it == key));
+        resolved.toml = table.to_string();
+        let fabric = scenario.build(&label, seed)?.fabric;
+        Ok(Self { fabric, has_servers: table.contains_key("servers"), label, seed, resolved })
+    }
+
+    /// Returns the hosts that stand for those of a `test`.
+    pub fn hosts(&self, test: &Test) -> Result<Vec<NodeId>, Error> {
+        let topology = &self.fabric.topology;
+        let refuse = |problem: &str| Error::Reference(format!("{}: {problem}", test.place));
+        let TestKind::Collective(_, ranks) = &test.kind else {
+            return self
+                .nearest_pair()
+                .ok_or_else(|| refuse("the scenario's network joins no two servers"));
+        };
+        let mut servers =
+            Vec::from_iter(topology.servers().map(|it| topology.hosts_of(it).to_vec()));
+        if servers.is_empty() {
+            servers.extend(topology.hosts().map(|host| vec![host]));
+        }
+        let hosts = servers.iter().zip(ranks).flat_map(|(hosts, &count)| hosts.iter().take(count));
+        let (hosts, wanted) = (Vec::from_iter(hosts.copied()), ranks.iter().sum::<usize>());
+        if hosts.len() < wanted {
+            return Err(refuse(&format!(
+                "this test has {wanted} ranks, with {} on its first server, and they do not fit the scenario; \
+                 describe the rack's servers in [servers]",
+                ranks[0]
+            )));
+        }
+        Ok(hosts)
+    }
+
+    /// Returns two hosts of different domains, which are on one switch if any are.
+    fn nearest_pair(&self) -> Option<Vec<NodeId>> {
+        let topology = &self.fabric.topology;
+        let switch = |host| topology.nic_ports(host).next().map(|port| port.peer);
+        let first = topology.hosts().find(|&host| topology.has_nic(host))?;
+        let is_remote = |&it: &NodeId| {
+            it != first && !topology.share_domain(first, it) && topology.connects(first, it)
+        };
+        let second =
+            topology.hosts().filter(is_remote).min_by_key(|&it| switch(it) != switch(first))?;
+        Some(vec![first, second])
+    }
+
+    fn load(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<Scenario, Error> {
+        let hosts = Vec::from_iter(self.hosts(test)?.iter().map(NodeId::to_string)).join(",");
+        let files = self.resolved.files.iter().map(|(name, it)| (PathBuf::from(name), it.clone()));
+        let mut files = Vec::from_iter(files);
+        let text = Some(self.resolved.toml.clone());
+        let mut request = Request { text, sets: sets.to_vec(), ..Request::default() };
+        let priority = self.fabric.loads.first().map(|load| load.priority).unwrap_or_default();
+        if let TestKind::Collective(operation, _) = test.kind {
+            request.sets.push(format!(
+                "training=[{{ ranks = '{hosts}', collective = '{operation}', bytes = '{bytes}B', priority = {priority} }}]"
+            ));
+        } else {
+            let count = if test.kind == TestKind::Bandwidth { BURST } else { 1 };
+            let rows = format!("{hosts},{bytes},0,{priority}\n").repeat(count);
+            files.push((
+                FLOW_FILE.into(),
+                format!("src,dst,bytes,start_ns,priority\n{rows}").into(),
+            ));
+            request.flows = Some(FLOW_FILE.into());
+            // On several QPs the messages would arrive together, and not one after another.
+            request.sets.push("nic.qps=1".to_owned());
+        }
+        Ok(Loader::sealed(files).load(&request)?)
+    }
+
+    /// Returns what it takes to simulate one size of a `test`, in link transmissions.
+    pub fn work(&self, test: &Test, bytes: u64) -> Result<f64, Error> {
+        let census = Census::of(&self.load(test, bytes, &[])?.build(&self.label, self.seed)?);
+        Ok(census.link_transmissions + WORK_OF_MESSAGE * census.messages)
+    }
+
+    /// Simulates one size of a `test` with these assignments.
+    pub fn run(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<ScratchRun, Error> {
+        let run = ScratchRun::new(&self.load(test, bytes, sets)?, &self.label, self.seed)?;
+        if run.summary.status != Status::Finished || run.summary.messages.failed > 0 {
+            let problem =
+                format!("at {bytes} bytes, this test does not finish on the scenario's fabric");
+            return Err(Error::Reference(format!("{}: {problem}", test.place)));
+        }
+        Ok(run)
+    }
+
+    /// Returns the nanoseconds that the `test` would report for one operation.
+    pub fn time(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<f64, Error> {
+        let run = self.run(test, bytes, sets)?;
+        let ends = |end: fn(&MessageRow) -> Option<u64>| {
+            let ends = Vec::from_iter(run.read::<MessageRow>()?.iter().filter_map(end));
+            Ok::<_, Error>(
+                [ends.iter().min(), ends.iter().max()].map(|it| it.map_or(0.0, |&ns| ns as f64)),
+            )
+        };
+        let time = match test.kind {
+            TestKind::Collective(..) => {
+                let traffic = Traffic::of(&run.summary, &Records::read(&run)?, None)?;
+                let mut all = traffic.collectives.values().flat_map(|sizes| sizes.values());
+                all.find_map(|it| it.time.mean()).expect("the run finished its collective").0
+            }
+            TestKind::Latency { is_round_trip: true } => ends(|it| it.acked_ns)?[0],
+            TestKind::Latency { is_round_trip: false } => ends(|it| it.delivered_ns)?[0],
+            TestKind::Bandwidth => {
+                let [first, last] = ends(|it| it.delivered_ns)?;
+                (last - first).max(1.0) / (BURST - 1) as f64
+            }
+        };
+        Ok(time)
+    }
+}
