@@ -8,8 +8,8 @@ mod render;
 use fabric_verdict::Comparison;
 
 pub use page::{
-    Sweep, SweepRun, SweepSummary, advice_html, best_run_of_page, headline_of_page, html, prepare,
-    theme,
+    Sweep, SweepRun, SweepSummary, advice_html, best_run_of_page, designs_html, headline_of_page,
+    html, prepare, theme,
 };
 pub use render::answers::where_kept;
 pub use render::{answers_text as answers, collectives, explanations, nccl_tests, table};

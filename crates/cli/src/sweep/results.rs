@@ -90,7 +90,7 @@ impl SweepResults {
     }
 
     pub(super) fn write_files(&self) -> Result<()> {
-        self.table().write(self.dir())?;
+        self.plan.jobs.write_table(&self.table(), self.dir())?;
         if self.plan.sweep.reports_verdicts {
             self.judge().write(self.dir())?;
         } else {
@@ -125,7 +125,13 @@ impl SweepResults {
 impl fmt::Display for SweepResults {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let table = self.table();
-        write!(f, "{}{}\n\n", table.text(&self.plan.sweep.shown_metrics), table.ecn_text())?;
+        write!(
+            f,
+            "{}{}{}\n\n",
+            table.text(&self.plan.sweep.shown_metrics),
+            self.plan.jobs.parts_text(),
+            table.ecn_text()
+        )?;
         if self.plan.sweep.reports_verdicts {
             f.write_str(&self.judge().text())?;
         }

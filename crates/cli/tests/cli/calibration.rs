@@ -9,15 +9,23 @@ const RACK: &str = "schemes = ['dcqcn']\nnccl.schedule = 'nccl'\nservers = { cou
 
 /// The µs of an all-reduce on eight MI300X, from 8 B to 8 GiB. They are the example output of `all_reduce_perf` in
 /// AMD's guide to benchmarking an MI300X system (rccl-tests ae3e635).
-const MI300X: [f64; 31] = [34.13, 38.73, 39.48, 39.18, 39.36, 41.24, 44.23, 45.84, 44.6, 45.01, 43.72, 55.7, 44.39, 44.35, 47.47, 59.18, 57.96, 58.47, 59.86, 90.74, 110.8, 169.7, 257.6, 428.1, 801.8, 1546.5, 3038.1, 6003.9, 11938.0, 23849.0, 47488.0];
+const MI300X: [f64; 31] = [
+    34.13, 38.73, 39.48, 39.18, 39.36, 41.24, 44.23, 45.84, 44.6, 45.01, 43.72, 55.7, 44.39, 44.35,
+    47.47, 59.18, 57.96, 58.47, 59.86, 90.74, 110.8, 169.7, 257.6, 428.1, 801.8, 1546.5, 3038.1,
+    6003.9, 11938.0, 23849.0, 47488.0,
+];
 
 /// The log of an all-reduce on one server of eight GPUs, from 8 bytes up.
 fn nccl_log(micros: &[f64]) -> String {
-    let ranks = (0..8).map(|rank| format!("#  Rank  {rank} Group  0 Pid  17 on gpu1 device  {rank}\n"));
+    let ranks =
+        (0..8).map(|rank| format!("#  Rank  {rank} Group  0 Pid  17 on gpu1 device  {rank}\n"));
     let rows = (0..).zip(micros).map(|(power, time)| {
         let bytes = 8u64 << power;
         let (count, algbw) = (bytes / 4, bytes as f64 / time / 1e3);
-        format!("{bytes:12} {count:12}  float  sum  -1  {time}  {algbw:.2}  {:.2}  0\n", algbw * 1.75)
+        format!(
+            "{bytes:12} {count:12}  float  sum  -1  {time}  {algbw:.2}  {:.2}  0\n",
+            algbw * 1.75
+        )
     });
     let header = "#  size  count  type  redop  root  time  algbw  busbw #wrong\n";
     String::from_iter(ranks) + header + &String::from_iter(rows)
@@ -31,7 +39,9 @@ fn calibrated(test_dir: &TestDir, files: &str) -> Value {
 /// The relative errors of the sizes of a `test` that were held out.
 fn errors(test: &Value, column: &str) -> Vec<f64> {
     let held_out = test["sizes"].as_array().unwrap().iter().filter(|it| it["fitted"] == false);
-    held_out.map(|it| (it[column].as_f64().unwrap() / it["measured_ns"].as_f64().unwrap() - 1.0).abs()).collect()
+    held_out
+        .map(|it| (it[column].as_f64().unwrap() / it["measured_ns"].as_f64().unwrap() - 1.0).abs())
+        .collect()
 }
 
 #[test]
@@ -39,20 +49,34 @@ fn a_public_log_is_predicted_at_other_sizes_and_the_settings_carry_over_to_a_run
     let test_dir = TestDir::with_scenario(RACK);
     test_dir.write("out.log", nccl_log(&MI300X));
     let found = calibrated(&test_dir, "out.log");
-    let [before, after] = ["before_ns", "after_ns"].map(|column| errors(&found["tests"][0], column));
+    let [before, after] =
+        ["before_ns", "after_ns"].map(|column| errors(&found["tests"][0], column));
     let mean = |errors: &[f64]| errors.iter().sum::<f64>() / errors.len() as f64;
-    assert!(after.len() == 15 && mean(&before) > 0.25 && mean(&after) < 0.12 && after[14] < 0.03, "{found}");
+    assert!(
+        after.len() == 15 && mean(&before) > 0.25 && mean(&after) < 0.12 && after[14] < 0.03,
+        "{found}"
+    );
     let undetermined = found["undetermined"].to_string();
-    assert!(undetermined.contains("nic.send_latency") && undetermined.contains("network_step_latency"));
+    assert!(
+        undetermined.contains("nic.send_latency") && undetermined.contains("network_step_latency")
+    );
 
     let load = "training = [{ ranks = '0-7', bytes = '4GiB' }]\n";
-    test_dir.write("jobs/job.toml", format!("include = ['../rack.toml']\n{RACK}{load}"));
-    test_dir.call("run jobs/job.toml --out o").exits(0);
+    test_dir.write("job.toml", format!("include = ['rack.toml']\n{RACK}{load}"));
+    test_dir.call("run job.toml --out o").exits(0);
     std::fs::remove_file(test_dir.path("rack.toml")).unwrap();
     let predicted = found["tests"][0]["sizes"][29]["after_ns"].as_f64().unwrap() / 1e3;
-    assert!(test_dir.run_folder("o", "dcqcn", 1).export("nccl-tests").contains(&format!(" {predicted:.1} ")));
+    assert!(
+        test_dir
+            .run_folder("o", "dcqcn", 1)
+            .export("nccl-tests")
+            .contains(&format!(" {predicted:.1} "))
+    );
     test_dir.call("run o/dcqcn/seed-1/scenario.toml --out again").exits(0);
-    assert_eq!(test_dir.run_folder("again", "dcqcn", 1).digest(), test_dir.run_folder("o", "dcqcn", 1).digest());
+    assert_eq!(
+        test_dir.run_folder("again", "dcqcn", 1).digest(),
+        test_dir.run_folder("o", "dcqcn", 1).digest()
+    );
 }
 
 #[test]
@@ -77,7 +101,10 @@ fn perftest_gives_the_latency_of_nics_and_the_mtu_and_counters_are_compared() {
     assert!(nanos.abs_diff(2000) < 30, "{latency}");
     // That bandwidth is 92.56 Gb/s, which is what headers leave of 100 Gb/s at this MTU.
     assert!(errors(&found["tests"][1], "before_ns")[0] > 0.05);
-    assert!([0, 1].iter().all(|&test| errors(&found["tests"][test], "after_ns")[0] < 0.01), "{found}");
+    assert!(
+        [0, 1].iter().all(|&test| errors(&found["tests"][test], "after_ns")[0] < 0.01),
+        "{found}"
+    );
     let (packets, pauses) = (&found["counters"][0], &found["counters"][1]);
     assert!((packets["simulated"].as_f64().unwrap() / 9e5 - 1.0).abs() < 0.05, "{packets}");
     assert_eq!([&pauses["measured"], &pauses["simulated"]], [7.0, 0.0]);
@@ -93,14 +120,19 @@ fn logs_that_would_mislead_the_fit_are_refused_and_no_input_is_replaced() {
         (log.replace("sum", "none"), "does not say which collective"),
         (format!("$ ./sendrecv_perf\n{log}"), "sendrecv_perf cannot be simulated"),
         (log.replace("39.48", "N/A"), "x.log:12: this row is cut short or garbled"),
-        ("RDMA_Write Bidirectional BW Test\n#bytes #iterations BW average[Gb/sec]\n2 9 1\n".to_owned(), "without -b"),
+        (
+            "RDMA_Write Bidirectional BW Test\n#bytes #iterations BW average[Gb/sec]\n2 9 1\n"
+                .to_owned(),
+            "without -b",
+        ),
         ("rx_prio3_bytes: 5\n".to_owned(), "counters alone"),
     ] {
         test_dir.write("x.log", text);
         test_dir.call("calibrate scenario.toml x.log --out rack.toml").exits(2).complains(words);
     }
     test_dir.write("x.log", &log);
-    let call = |flags: &str| test_dir.call(&format!("calibrate scenario.toml x.log {flags}")).exits(2);
+    let call =
+        |flags: &str| test_dir.call(&format!("calibrate scenario.toml x.log {flags}")).exits(2);
     call("--out rack.toml --set servers.gpus=4").complains("do not fit the scenario");
     call("--out x.log");
     assert!(!test_dir.path("rack.toml").exists());

@@ -129,9 +129,9 @@ fn designs_that_cannot_be_compared_are_refused_before_any_run() {
 #[test]
 fn advice_and_sweeps_price_hardware_by_the_same_count() {
     let test_dir = three_designs("[prices]\ncurrency = 'USD'\noptic = 50\nfibre = 5\n");
-    let advise = "advise one.toml --vary topology.leaf_uplinks=4,2 --budget 30 --seeds 1 --fresh-seeds 1 --out a";
+    let advise = "advise one.toml --vary topology.leaf_uplinks=4,2 --budget 30 --seeds 1 --fresh-seeds 2 --out a";
     // Each leaf gets one more fibre, with two optics.
-    test_dir.call(advise).exits(0).prints("leaf_uplinks=2").prints("210 USD");
+    test_dir.call(advise).exits(0).prints("2 uplinks on each leaf (hardware, 210 USD)");
     test_dir.call("sweep one.toml --vary topology.leaf_uplinks=1,2 --out s").exits(0).prints("420");
     let table = std::fs::read_to_string(test_dir.path("s/sweep.csv")).unwrap();
     let ends = [",switches,optics,cables,nics,watts,cost", ",3,4,10,8,,210", ",3,8,12,8,,420"];

@@ -8,6 +8,7 @@
 
 mod auto_seeds;
 mod backoffs;
+mod calibration;
 mod campaign;
 mod causes;
 #[cfg(target_os = "linux")]

@@ -7,6 +7,7 @@ mod auto_seeds;
 mod backoffs;
 mod bad_input;
 mod buffers;
+mod calibration;
 mod campaign;
 mod causes;
 #[cfg(target_os = "linux")]

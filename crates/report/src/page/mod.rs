@@ -5,6 +5,7 @@ mod appendix;
 mod backoffs;
 mod colours;
 mod counters;
+mod designs;
 mod distributions;
 mod document;
 mod first_screen;
@@ -22,6 +23,7 @@ pub mod theme;
 mod why;
 
 pub use advice::advice_html;
+pub use designs::designs_html;
 pub use document::{headline_of_page, prepare};
 pub use report::html;
 pub use sweep::{Sweep, SweepRun};

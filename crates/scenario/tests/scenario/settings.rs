@@ -196,13 +196,19 @@ fn a_latency_that_must_be_in_the_wrong_unit_is_refused() {
 #[test]
 fn included_files_lie_under_the_scenario_in_their_order_and_cannot_include_others() {
     let folder = crate::Folder::new();
-    folder.write("a.toml", "nic.send_latency = '1us'\nnic.receive_latency = '1us'\nswitch.latency = '1us'\n");
+    folder.write(
+        "a.toml",
+        "nic.send_latency = '1us'\nnic.receive_latency = '1us'\nswitch.latency = '1us'\n",
+    );
     folder.write("b.toml", "nic.receive_latency = '2us'\nswitch.latency = '2us'\n");
     folder.write("loop.toml", "include = ['loop.toml']\n");
     folder.write("wrong.toml", "\nnic.latncy = '1us'\n");
-    let with = |files: &str| folder.load(&format!("include = [{files}]\nswitch.latency = '3us'\n{SMALL}"), &[]);
+    let with = |files: &str| {
+        folder.load(&format!("include = [{files}]\nswitch.latency = '3us'\n{SMALL}"), &[])
+    };
     let settings = crate::first_run(with("'a.toml', 'b.toml'")).fabric.settings;
-    let latencies = [settings.nic.send_latency, settings.nic.receive_latency, settings.switch.latency];
+    let latencies =
+        [settings.nic.send_latency, settings.nic.receive_latency, settings.switch.latency];
     assert_eq!(latencies.map(|it| it.as_nanos()), [1000, 2000, 3000]);
     assert_refused(with("'loop.toml'"), "loop.toml:1", "only the scenario file");
     assert_refused(with("'wrong.toml'"), "wrong.toml:2", "unknown key");

@@ -4,6 +4,7 @@
 mod file;
 mod folder;
 mod parquet;
+mod parts;
 mod table;
 mod verdicts;
 
@@ -11,6 +12,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 use fabric_measure::Requirement;
+use fabric_scenario::BillTotals;
 use fabric_verdict::note_on_domains;
 
 pub use file::SweepFile;
@@ -46,12 +48,15 @@ pub struct Plan {
     pub warnings: Vec<String>,
     /// Where each point's jobs are in the batch, what is required there, and the note on its loads that stay in a domain.
     points: Vec<(Range<usize>, Vec<Requirement>, Option<String>)>,
+    /// The parts of each job's fabric.
+    parts: Vec<BillTotals>,
 }
 
 /// The jobs of one point.
 struct Point {
     name: String,
     jobs: Vec<Job>,
+    parts: Vec<BillTotals>,
     requirements: Vec<Requirement>,
     warnings: Vec<String>,
     note_on_domains: Option<String>,
@@ -94,7 +99,14 @@ impl Sweep {
         let (labels, seeds) = (scenario.labels(), self.seeds.of(&scenario)?);
         require_few((points * labels.len()).saturating_mul(self.seeds.count as usize))?;
         let jobs = labels.iter().flat_map(|label| planner.jobs(&scenario, label, seeds.clone()));
+        let mut parts = Vec::new();
+        for label in labels {
+            let bill =
+                scenario.bill(label, &scenario).map_err(|error| Error::at(changes, error))?;
+            parts.extend(seeds.clone().map(|_| bill.totals));
+        }
         Ok(Point {
+            parts,
             name: scenario.name().to_owned(),
             jobs: jobs.collect(),
             requirements: scenario.requirements().to_vec(),
@@ -153,6 +165,7 @@ impl Plan {
             point.note_on_domains,
         ));
         self.batch.name = point.name;
+        self.parts.extend(point.parts);
         self.batch.jobs.extend(point.jobs.into_iter().map(|job| (job, values.clone())));
         for warning in point.warnings {
             if !self.warnings.contains(&warning) {

@@ -206,7 +206,17 @@ impl Table<'_> {
 
     /// Does as [`Self::write`], but gives the page this name.
     pub(crate) fn write_with_page(&self, dir: &Path, page: &str) -> Result<(), Error> {
-        let columns = self.columns();
+        self.write_with_columns(dir, page, Vec::new())
+    }
+
+    /// Does as [`Self::write_with_page`], and appends `more` columns.
+    pub(super) fn write_with_columns(
+        &self,
+        dir: &Path,
+        page: &str,
+        more: Vec<(String, Cells)>,
+    ) -> Result<(), Error> {
+        let columns = Vec::from_iter(self.columns().into_iter().chain(more));
         let files = [
             (reports::TABLE_AS_CSV, csv(&columns, self.outcomes.len()).at(dir)?),
             (reports::TABLE_AS_PARQUET, parquet::encode(&columns).at(dir)?),

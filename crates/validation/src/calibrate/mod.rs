@@ -25,6 +25,7 @@ use fabric_scenario::Scenario;
 use rayon::prelude::*;
 
 use crate::Error;
+use crate::scratch::on_threads;
 pub use counters::CounterComparison;
 use logs::Logs;
 pub use outcome::{Calibration, SizeComparison, TestComparison};
@@ -70,8 +71,18 @@ struct Point<'a> {
     is_fitted: bool,
 }
 
-/// Fits the fabric of a `scenario`, under its first scheme, to the logs in `files`. It uses rayon's threads.
-pub fn calibrate(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration, Error> {
+/// Fits the fabric of a `scenario`, under its first scheme, to the logs in `files`. With 0 `threads`,
+/// it uses every core.
+pub fn calibrate(
+    scenario: &Scenario,
+    files: &[PathBuf],
+    threads: usize,
+) -> Result<Calibration, Error> {
+    // Runs need rayon's global pool, so the threads that wait for them must belong to another.
+    on_threads(threads, || fit_and_compare(scenario, files))
+}
+
+fn fit_and_compare(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration, Error> {
     let (rack, mut logs, mut found) =
         (Rack::of(scenario)?, Logs::default(), Calibration::default());
     files.iter().try_for_each(|path| logs.add(path))?;

@@ -62,6 +62,8 @@ pub enum Command {
     },
     /// Compare the model with measurements of real hardware, or with another simulator's results
     Validate(crate::validate::Args),
+    /// Fit a scenario's latencies to nccl-tests and perftest from your own rack
+    Calibrate(crate::calibrate::Args),
     /// Send messages through a live fabric, and print what became of each
     Send(crate::messaging::send::Args),
     /// Print the messages that a host of a live fabric receives

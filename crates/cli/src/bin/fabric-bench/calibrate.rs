@@ -43,15 +43,23 @@ pub fn calibrate(args: &Args) -> Outcome {
     })?;
     print_warnings(scenario.warnings());
     let (outputs, name) = Outputs::beside(&args.out, "calibrate")?;
-    let outputs = outputs.with_inputs(loader.files().into_iter().map(|it| it.0).chain(args.files.clone()));
+    let outputs =
+        outputs.with_inputs(loader.files().into_iter().map(|it| it.0).chain(args.files.clone()));
     outputs.check(&[&name])?;
 
     eprint_line("Simulating the tests. This can take a few minutes.");
-    let found = fabric_validation::calibrate::calibrate(&scenario, &args.files)?;
+    let found = fabric_validation::calibrate::calibrate(
+        &scenario,
+        &args.files,
+        args.threads.map_or(0, NonZeroUsize::get),
+    )?;
     outputs.write(&[(name, found.toml())])?;
     if args.json {
         return print_line(serde_json::to_string_pretty(&found).expect("it is plain data"));
     }
     let out = args.out.display();
-    print_line(format_args!("{}\n\nWrote {out}. To use it, start a scenario with: include = [\"{out}\"]", found.text()))
+    print_line(format_args!(
+        "{}\n\nWrote {out}. To use it, start a scenario with: include = [\"{out}\"]",
+        found.text()
+    ))
 }

@@ -27,6 +27,7 @@ pub fn start_for(command: &Command) -> Result<(), Failure> {
         Command::Tune(args) => args.runner.threads,
         Command::Buffer(args) => args.runner.threads,
         Command::Export(args) => args.threads(),
+        Command::Calibrate(args) => args.threads,
         Command::Explain(args) => args.threads,
         Command::Validate(args) => args.threads(),
         Command::Live(args) if args.uses_global_pool() => None,

@@ -6,6 +6,7 @@
 //! new dependency also goes in that crate's manifest.
 
 pub(crate) mod args;
+pub(crate) mod calibrate;
 pub(crate) mod check;
 pub(crate) mod cluster;
 pub(crate) mod config;
@@ -78,6 +79,7 @@ pub(crate) fn execute() -> Exit {
         Command::Export(args) => export::export(&args),
         Command::Check { dir } => check::check(&dir),
         Command::Validate(args) => validate::validate(args),
+        Command::Calibrate(args) => calibrate::calibrate(&args),
         Command::Send(args) => messaging::send::send(&args),
         Command::Recv(args) => messaging::recv::recv(&args),
         Command::Live(args) => live::live(args),
