@@ -59,6 +59,12 @@ impl FluidRun<'_> {
         vec![(tag, own.map_or(whole, |it| (it * iterations).min(whole)))]
     }
 
+    /// Returns whether senders have backed off because of CNPs. They recover by timers, which takes longer than
+    /// a window lasts.
+    pub fn has_lasting_rate_cuts(&self) -> bool {
+        self.experiment.fabric.needs.cnp_interval.is_some() && !self.records.backoffs.is_empty()
+    }
+
     /// Returns whether the messages with this `tag` can decide the figure with this `key`.
     pub fn can_decide(&self, key: &MetricKey, tag: &str) -> bool {
         let Some(load) = self.tag_of(key) else { return true };

@@ -85,7 +85,7 @@ fn worst_of_loads(key: &MetricKey, own: Range, all: &BTreeMap<MetricKey, Range>)
 /// Returns the estimate of a figure of the load, unless no window has had any of that load.
 fn estimate(run: &FluidRun<'_>, samples: &[Sample], key: &MetricKey, fluid: f64) -> Option<Range> {
     use Metric::*;
-    let stretch_of = |tag: &str| stretch::of_tags(&run.tags_under(tag), samples);
+    let stretch_of = |tag: &str| stretch::of_tag(tag, run, samples);
     if key.metric == VictimShare {
         let control = stretch_of("control").map_or(1.0, |it| it.figure);
         return Some(stretch_of("victim")?.for_a_tail().map(|it| fluid * control / it));

@@ -3,6 +3,7 @@
 
 use fabric_measure::estimates::FLUID_TRANSFER_ERROR;
 
+use super::fluid_run::FluidRun;
 use super::range::Range;
 use crate::progress::{Progress, ProgressByPart};
 use crate::sample::Sample;
@@ -27,6 +28,12 @@ const SHARE_OF_CORRECTION: f64 = 0.5;
 /// The least margin of a logarithm, since packet runs differ by as much among themselves.
 const MIN_MARGIN: f64 = 0.02;
 
+/// The standard deviation of the logarithm of a load's stretch, over scenarios.
+const FLUID_DEVIATION: f64 = 0.06;
+
+/// The further factor of an interval if windows inherit rates that the fluid model cut long before.
+const MARGIN_OF_LASTING_CUTS: f64 = 1.05;
+
 /// One measurement of a stretch.
 #[derive(Clone, Copy)]
 pub(super) struct Measured {
@@ -41,8 +48,9 @@ pub(super) fn between(packets: Progress, fluid: Progress) -> Option<f64> {
     (is_busy && !stretch.is_nan()).then(|| stretch.clamp(1.0 / MAX_STRETCH, MAX_STRETCH))
 }
 
-/// Returns the stretch of the traffic with these `tags`, unless no window has had any.
-pub(super) fn of_tags(tags: &[u32], samples: &[Sample]) -> Option<Range> {
+/// Returns the stretch of the traffic that counts for `tag`, unless no window has had any.
+pub(super) fn of_tag(tag: &str, run: &FluidRun<'_>, samples: &[Sample]) -> Option<Range> {
+let tags = run.tags_under(tag);
     let measured = samples.iter().flat_map(|sample| {
         let packets: &ProgressByPart = &sample.packets.progress;
         let own = sample.fluid.iter().filter(|(part, _)| tags.contains(&part.tag));
@@ -52,11 +60,13 @@ pub(super) fn of_tags(tags: &[u32], samples: &[Sample]) -> Option<Range> {
             Some(Measured { stretch: between(packets, fluid)?, weight })
         })
     });
-    mean(&Vec::from_iter(measured))
+    let mean = mean(&Vec::from_iter(measured), FLUID_DEVIATION)?;
+    Some(mean.widened(if run.has_lasting_rate_cuts() { MARGIN_OF_LASTING_CUTS } else { 1.0 }))
 }
 
-/// Returns the weighted geometric mean with its interval, unless nothing has any weight.
-pub(super) fn mean(all: &[Measured]) -> Option<Range> {
+/// Returns the weighted geometric mean with its interval, unless nothing has any weight. Before any window,
+/// its logarithm is expected to be 0 with the standard deviation `fluid_deviation`.
+pub(super) fn mean(all: &[Measured], fluid_deviation: f64) -> Option<Range> {
     let weights: f64 = all.iter().map(|it| it.weight).sum();
     let weighted = |of: &dyn Fn(f64) -> f64| {
         all.iter().map(|it| it.weight * of(libm::log(it.stretch))).sum::<f64>() / weights
@@ -66,6 +76,9 @@ pub(super) fn mean(all: &[Measured]) -> Option<Range> {
     let count = weights * weights / all.iter().map(|it| it.weight * it.weight).sum::<f64>();
     let variance =
         weighted(&|log| (log - mean) * (log - mean)) + PRIOR_DEVIATION * PRIOR_DEVIATION / count;
-    let margin = STANDARD_ERRORS * (variance / count).sqrt() + SHARE_OF_CORRECTION * mean.abs();
-    (weights > 0.0).then(|| Range::of_logarithm(mean, margin + MIN_MARGIN))
+    // The normal posterior: a mean that is mostly noise moves the fluid model's figure little.
+    let (expected, noise) = (fluid_deviation * fluid_deviation, variance / count);
+    let trust = expected / (expected + noise);
+    let margin = STANDARD_ERRORS * (trust * noise).sqrt() + SHARE_OF_CORRECTION * trust * mean.abs();
+    (weights > 0.0).then(|| Range::of_logarithm(trust * mean, margin + MIN_MARGIN))
 }

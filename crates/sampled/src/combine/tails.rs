@@ -23,6 +23,9 @@ const NOISE_OF_ONE_OPERATION: f64 = 1.05;
 /// An operation that outlasts its window only with packets may be this many times slower than it seemed.
 const MARGIN_IF_CUT_OFF: f64 = 1.5;
 
+/// The standard deviation of the logarithm of a tail's stretch, over scenarios.
+const FLUID_DEVIATION: f64 = 0.15;
+
 /// What the windows have shown of one operation.
 #[derive(Default, Clone, Copy)]
 struct Seen {
@@ -94,7 +97,7 @@ fn of_load(
     let measured = Vec::from_iter(measured);
     // Parts of operations, or operations of other times, say little about the percentile.
     let evidence = measured.iter().map(|it| it.weight).sum::<f64>().min(1.0);
-    let usual = stretch::mean(&measured)?
+    let usual = stretch::mean(&measured, FLUID_DEVIATION)?
         .zip(stretch::UNMEASURED.for_a_tail(), |it, prior| prior + (it - prior) * evidence);
     let corrected = Vec::from_iter(operations.iter().map(|operation| {
         let stretch = match own(operation) {
