@@ -26,6 +26,13 @@ const MAX_WINDOW_SHARE: f64 = 0.4;
 /// The shortest window lasts so many times its warm-up.
 const MIN_WARM_UPS: u64 = 4;
 
+/// A usual window lasts at most so many times its warm-up. Hosts compute and use their scale-up domains while the
+/// network is idle, and simulating that shows nothing.
+const MAX_WARM_UPS: u64 = 50;
+
+/// A window takes time to build, so it is charged at least this share of a usual one.
+const MIN_CHARGE: f64 = 0.15;
+
 /// The turns of a list that can decide a requirement, for each turn of another.
 const DECISIVE_TURNS: usize = 3;
 
@@ -72,9 +79,14 @@ impl<'a> Chooser<'a> {
         }
         let (mut tiles, mut spent) = (self.tiles(), self.spent());
         self.random.shuffle(&mut tiles);
+        // Nearly empty ones are worth building only if the budget has room for all.
+        let least =
+            if budget < self.survey.transmissions() { self.usual_cost * MIN_CHARGE } else { 0.0 };
+        let is_small = |span: &Span| self.survey.transmissions_in(*span) < least;
+        tiles.sort_by_key(is_small);
         for span in tiles {
             let cost = self.survey.transmissions_in(span);
-            if spent + cost / 2.0 <= budget {
+            if spent + cost / 2.0 + if is_small(&span) { self.usual_cost } else { 0.0 } <= budget {
                 spent += cost;
                 self.chosen.push(Window { span, purpose: "at random".to_owned() });
             }
@@ -106,7 +118,7 @@ impl<'a> Chooser<'a> {
         let earlier = self.survey.transmissions_before(from);
         let end =
             if transmissions > 0.0 { self.survey.time_of(earlier + transmissions) } else { from };
-        end.max(shortest).next_multiple(self.survey.step)
+        end.clamp(shortest, from + self.warm_up * MAX_WARM_UPS).next_multiple(self.survey.step)
     }
 
     fn at_step(&self, time: Time) -> Time {
@@ -116,7 +128,8 @@ impl<'a> Chooser<'a> {
     /// Adds a window, joined with those that it overlaps, if all then have no more transmissions than `budget`.
     fn add_if_affordable(&mut self, span: Span, purpose: &str, budget: f64) {
         let overlaps = |other: Span| other.overlap(span) > Duration::ZERO;
-        let cost = |span| self.survey.transmissions_in(span);
+        let cost = |span| self.survey.transmissions_in(span).max(self.usual_cost * MIN_CHARGE);
+        let spent: f64 = self.chosen.iter().map(|it| cost(it.span)).sum();
         let others =
             Vec::from_iter(self.chosen.iter().map(|it| it.span).filter(|&it| overlaps(it)));
         let joined = others.iter().copied().fold(span, Span::joined);
@@ -124,7 +137,7 @@ impl<'a> Chooser<'a> {
         let is_first = self.chosen.is_empty() && self.done.is_empty();
         if self.done.iter().any(|&it| overlaps(it))
             || (!others.is_empty() && cost(joined) > self.max_cost)
-            || (!is_first && self.spent() + added > budget)
+            || (!is_first && spent + added > budget)
         {
             return;
         }
@@ -142,14 +155,17 @@ impl<'a> Chooser<'a> {
         for (before, after) in
             [Span::at(Time::ZERO)].into_iter().chain(taken).chain([end]).tuple_windows()
         {
-            let mut from = before.until;
+            let next_traffic = |time: Time| {
+                self.at_step(self.survey.time_of(self.survey.transmissions_before(time))).max(time)
+            };
+            let mut from = next_traffic(before.until);
             while from < after.from {
                 let until = self.end_after(from, self.usual_cost);
                 // What is left would be too short for a window of its own.
                 let until =
                     if self.end_after(until, 0.0) > after.from { after.from } else { until };
                 tiles.push(Span { from, until });
-                from = until;
+                from = next_traffic(until);
             }
         }
         tiles.retain(|&span| self.survey.transmissions_in(span) > 0.0);

@@ -50,7 +50,7 @@ pub(super) fn between(packets: Progress, fluid: Progress) -> Option<f64> {
 
 /// Returns the stretch of the traffic that counts for `tag`, unless no window has had any.
 pub(super) fn of_tag(tag: &str, run: &FluidRun<'_>, samples: &[Sample]) -> Option<Range> {
-let tags = run.tags_under(tag);
+    let tags = run.tags_under(tag);
     let measured = samples.iter().flat_map(|sample| {
         let packets: &ProgressByPart = &sample.packets.progress;
         let own = sample.fluid.iter().filter(|(part, _)| tags.contains(&part.tag));
@@ -79,6 +79,7 @@ pub(super) fn mean(all: &[Measured], fluid_deviation: f64) -> Option<Range> {
     // The normal posterior: a mean that is mostly noise moves the fluid model's figure little.
     let (expected, noise) = (fluid_deviation * fluid_deviation, variance / count);
     let trust = expected / (expected + noise);
-    let margin = STANDARD_ERRORS * (trust * noise).sqrt() + SHARE_OF_CORRECTION * trust * mean.abs();
+    let margin =
+        STANDARD_ERRORS * (trust * noise).sqrt() + SHARE_OF_CORRECTION * trust * mean.abs();
     (weights > 0.0).then(|| Range::of_logarithm(trust * mean, margin + MIN_MARGIN))
 }
