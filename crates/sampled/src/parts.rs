@@ -54,14 +54,14 @@ impl<'a> Transfer<'a> {
     /// Returns the transfer that `record` ends, if it ends one.
     #[inline]
     pub fn of(record: &'a Record, topology: &Topology) -> Option<Self> {
-        let (message, posting) = match &record.event {
+        let (message, posting, acked) = match &record.event {
             Event::Ended { message, posting: Some(posting), ending: Ending::Acked } => {
-                (message, posting)
+                (message, posting, record.at)
             }
-            Event::SlicesEnded(slices) => (&slices.first, &slices.posting),
+            Event::SlicesEnded(slices) => (&slices.first, &slices.posting, slices.acked),
             _ => return None,
         };
-        let span = Span { from: posting.start, until: record.at };
+        let span = Span { from: posting.start, until: acked };
         let uses_network = !topology.share_domain(record.node, message.dst);
         uses_network.then_some(Self { src: record.node, message, span })
     }

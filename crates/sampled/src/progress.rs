@@ -9,6 +9,7 @@ use fabric_model::record::Record;
 use fabric_model::topology::Topology;
 use fabric_model::units::{Duration, Time};
 use fabric_model::workload::Message;
+use itertools::Itertools;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
@@ -37,8 +38,8 @@ pub(crate) type ProgressByPart = BTreeMap<Part, Progress>;
 
 /// The messages that are timed together, from the first posting to the last ACK: those of one read or write,
 /// those of one rank of a job, or any other message alone. A rank's time includes its waits for other ranks.
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-struct Stream {
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct Stream {
     part: Part,
     member: u64,
 }
@@ -73,8 +74,42 @@ impl<'a> ProgressMeter<'a> {
         for Transfer { src, message, span } in
             records.iter().filter_map(|it| Transfer::of(it, topology))
         {
-            self.include(src, message, span).bytes += message.bytes.0 as i64;
+            let totals = match span.until < self.start {
+                true => self.stream(src, message),
+                false => self.include(src, message, span),
+            };
+            totals.bytes += message.bytes.0 as i64;
         }
+    }
+
+    /// Leaves out the slices of these `records`, which ended before the start and which later records will count.
+    pub fn discount(&mut self, records: &[Record]) {
+        let topology = self.topology;
+        for Transfer { src, message, .. } in
+            records.iter().filter_map(|it| Transfer::of(it, topology))
+        {
+            self.stream(src, message).bytes -= message.bytes.0 as i64;
+        }
+    }
+
+    /// Returns the ranks of jobs that are timed from the start, in order.
+    ///
+    /// One record of the fluid model stands for many slices. So a rank that is between two slices at the start is
+    /// timed from the start there, and must be with packets too.
+    pub fn ranks_under_way(&self) -> Vec<Stream> {
+        let ranks = self.streams.iter().filter(|(stream, totals)| {
+            matches!(stream.part.kind, PartKind::Job { .. })
+                && totals.span.is_some_and(|it| it.from == self.start)
+        });
+        ranks.map(|(&stream, _)| stream).sorted().collect()
+    }
+
+    /// Has the ranks that [were under way](Self::ranks_under_way) in another meter timed from the start.
+    pub fn with_ranks_under_way(mut self, ranks: &[Stream]) -> Self {
+        for &rank in ranks {
+            self.streams.entry(rank).or_default().span = Some(Span::at(self.start));
+        }
+        self
     }
 
     pub fn finish(mut self, end: &HandOver) -> ProgressByPart {
@@ -91,6 +126,7 @@ impl<'a> ProgressMeter<'a> {
             progress.busy += totals.span.map(Span::length).unwrap_or_default();
             progress.is_unfinished |= totals.is_unfinished;
         }
+        parts.retain(|_, progress| progress.busy > Duration::ZERO);
         parts
     }
 

@@ -104,11 +104,14 @@ impl<'a> Sampler<'a> {
         let Span { from, until } = window.span;
         let mut fluid = self.model_before(from, idle)?;
         self.advance(&mut fluid, from, lease.count, |_| {})?;
-        let task = WindowTask::new(&fluid.snapshot(), until, self.requirements);
+        let mut task = WindowTask::new(&fluid.snapshot(), until, self.requirements);
         let fabric = &self.experiment.fabric;
         self.advance(&mut fluid, after_warm_up(window.span, fabric).from, lease.count, |_| {})?;
         let mut meter = ProgressMeter::new(self.notes.loads, &fabric.topology, &fluid.snapshot());
+        meter.discount(&fluid.pending_records());
         self.advance(&mut fluid, until, lease.count, |records| meter.add(records))?;
+        meter.add(&fluid.pending_records());
+        task.ranks_under_way = meter.ranks_under_way();
         let progress = meter.finish(&fluid.snapshot());
         idle.lock().expect("pushing does not panic").extend(has_successor.then_some(fluid));
         let packets = match self.executor {

@@ -17,7 +17,7 @@ use fabric_records::{Records, Run, RunWriter, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::progress::{ProgressByPart, ProgressMeter};
+use crate::progress::{ProgressByPart, ProgressMeter, Stream};
 use crate::restart_points::{pack, unpack};
 use crate::span::Span;
 
@@ -33,6 +33,8 @@ pub struct WindowTask {
     until: Time,
     /// The tags that requirements name, which get figures of their own however many tags there are.
     required_tags: Vec<String>,
+    /// See [`ProgressMeter::ranks_under_way`].
+    pub(crate) ranks_under_way: Vec<Stream>,
 }
 
 /// What a window has shown. It takes some kilobytes.
@@ -75,7 +77,7 @@ pub(crate) fn after_warm_up(span: Span, fabric: &Fabric) -> Span {
 impl WindowTask {
     pub(crate) fn new(start: &HandOver, until: Time, requirements: &[Requirement]) -> Self {
         let required_tags = requirements.iter().filter_map(|it| it.load.clone()).collect();
-        Self { hand_over: pack(start), until, required_tags }
+        Self { hand_over: pack(start), until, required_tags, ranks_under_way: Vec::new() }
     }
 
     /// Simulates and measures the window. The result does not depend on the number of `threads`.
@@ -97,7 +99,8 @@ impl WindowTask {
         let control = RunControl { on_progress: &|_| {}, should_stop };
         let on_event = |event| match event {
             WindowEvent::WarmedUp(state) => {
-                meter = Some(ProgressMeter::new(&loads, &fabric.topology, &state));
+                let begun = ProgressMeter::new(&loads, &fabric.topology, &state);
+                meter = Some(begun.with_ranks_under_way(&self.ranks_under_way));
             }
             WindowEvent::Records(batch) => {
                 if let Some(meter) = &mut meter {
