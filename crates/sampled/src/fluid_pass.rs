@@ -100,5 +100,9 @@ impl NetworkModel for FluidPass<'_> {
 
     fn finish(&mut self, records: &mut Vec<Record>) {
         self.fluid.take().expect(NOT_FINISHED).finish(records);
+        // The totals of each QP's last slices come only now.
+        if let Some(Notes { loads, survey, .. }) = &mut self.notes {
+            survey.add_records(records, loads, &self.experiment.fabric.topology);
+        }
     }
 }

@@ -153,6 +153,17 @@ fn a_law_that_misbehaves_ends_its_own_run_in_the_same_way_in_every_placement() {
 }
 
 #[test]
+fn a_law_that_misbehaves_ends_only_its_own_run_under_the_other_engines_too() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    build_mine(&test_dir, &on_ack("qp->window = 0;"));
+    for (out, flags) in [("fluid", "--engine fluid"), ("sampled", "--coverage 50%")] {
+        let command = format!("run scenario.toml --scheme mine.wasm,dctcp --out {out} {flags}");
+        test_dir.call(&command).exits(3).complains("set the window to 0");
+        assert_eq!(test_dir.run_folder(out, "dctcp", 1).summary()["status"], "finished");
+    }
+}
+
+#[test]
 fn a_call_finds_nothing_that_an_earlier_one_left_in_memory() {
     let test_dir = TestDir::with_scenario(INCAST);
     build_mine(

@@ -18,7 +18,7 @@ const NOISE_OF_COUNTS: f64 = 1.5;
 
 /// Two packet runs have shares of time paused that differ by about this factor, and by this much besides.
 const NOISE_OF_SHARES: f64 = 1.1;
-const MIN_NOISE_OF_SHARES: f64 = 0.02;
+const MIN_NOISE_OF_SHARES: f64 = 0.03;
 
 /// What the fluid model had in the times for which the windows were measured.
 #[derive(Default)]

@@ -26,7 +26,7 @@ const STANDARD_ERRORS: f64 = 2.0;
 const SHARE_OF_CORRECTION: f64 = 0.5;
 
 /// The least margin of a logarithm, since packet runs differ by as much among themselves.
-const MIN_MARGIN: f64 = 0.02;
+const MIN_MARGIN: f64 = 0.04;
 
 /// The standard deviation of the logarithm of a load's stretch, over scenarios.
 const FLUID_DEVIATION: f64 = 0.06;

@@ -18,7 +18,7 @@ use crate::sample::Sample;
 use crate::span::Span;
 
 /// Two packet runs give one operation times that differ by about this factor.
-const NOISE_OF_ONE_OPERATION: f64 = 1.05;
+const NOISE_OF_ONE_OPERATION: f64 = 1.09;
 
 /// An operation that outlasts its window only with packets may be this many times slower than it seemed.
 const MARGIN_IF_CUT_OFF: f64 = 1.5;
