@@ -5,9 +5,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_fluid::Fluid;
 use fabric_measure::Requirement;
-use fabric_model::Experiment;
 use fabric_model::record::Record;
 use fabric_model::units::{Duration, Time};
+use fabric_model::{Census, Experiment};
 use itertools::Itertools;
 
 use crate::Error;
@@ -48,6 +48,8 @@ impl<'a> Sampler<'a> {
             windows.into_iter().map(|it| self.saved.get(&it).ok_or(it)).partition_result();
         let all: f64 = windows.iter().map(cost).sum();
         let max_threads = fabric_engine::useful_threads(&self.experiment.fabric.topology);
+        // Each window holds a whole fabric, so a large one shares its memory among several cores.
+        let needs = fabric_engine::MemoryNeeds::of(self.experiment, &Census::of(self.experiment));
         let (idle, has_failed) = (&IdleModels::default(), &AtomicBool::new(false));
         std::thread::scope(|scope| {
             let (mut threads, mut begun) = (Vec::new(), 0.0);
@@ -55,7 +57,7 @@ impl<'a> Sampler<'a> {
                 // A window that is more than one core's share of all would otherwise end last by far.
                 let share = (cost(&window) / all * self.cores.count() as f64).ceil() as usize;
                 let wanted = if self.executor.is_some() { 1 } else { share.min(max_threads) };
-                let lease = self.cores.lease(wanted);
+                let lease = self.cores.lease(wanted.max(needs.cores_per_window()));
                 if has_failed.load(Ordering::Relaxed) {
                     break;
                 }
