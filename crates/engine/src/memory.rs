@@ -1,12 +1,13 @@
 //! How much memory a run needs, and how much it may have.
 //!
-//! The costs here were fitted to the peaks of whole commands. `journal/194-memory-and-estimates.md` has their
+//! The costs here were fitted to the peaks of whole commands. `journal/193-memory-and-estimates.md` has their
 //! errors.
 
 use std::sync::{Condvar, LazyLock, Mutex, PoisonError};
 
 use fabric_model::settings::Engine;
 use fabric_model::units::Bytes;
+use fabric_model::workload::LoadKind;
 use fabric_model::{Census, Experiment};
 use rustix::process::{Resource, getrlimit};
 
@@ -25,6 +26,8 @@ const BYTES_PER_FLUID_RANK: f64 = 30e3;
 /// What the report takes for a row of `messages`. It streams longer tables than these from disk.
 const BYTES_PER_ROW: f64 = 300.0;
 const MAX_ROWS_IN_MEMORY: f64 = 8e6;
+/// The same for a row of `operations`.
+const BYTES_PER_OPERATION: f64 = 200.0;
 /// How many switches a path has in a fabric of three tiers.
 const SWITCHES_PER_PATH: f64 = 5.0;
 
@@ -82,7 +85,13 @@ impl MemoryNeeds {
 
         let (all_ports, queue_pairs) =
             ((hosts.1 + switches.1) * BYTES_PER_PORT, census.queue_pairs * BYTES_PER_QUEUE_PAIR);
-        let common = BASE_BYTES + all_ports + rows.clamp(0.0, MAX_ROWS_IN_MEMORY) * BYTES_PER_ROW;
+        let operations = collectives().map(|load| match &load.kind {
+            LoadKind::Job(job) => job.programs().operations() as f64 * f64::from(job.iterations),
+            _ => 0.0,
+        });
+        let tables = rows.clamp(0.0, MAX_ROWS_IN_MEMORY) * BYTES_PER_ROW
+            + operations.sum::<f64>().min(MAX_ROWS_IN_MEMORY) * BYTES_PER_OPERATION;
+        let common = BASE_BYTES + all_ports + tables;
         let packets = built_ports * BYTES_PER_BUILT_PORT + queue_pairs + ranks * BYTES_PER_RANK;
         let fluid = queue_pairs + ranks * BYTES_PER_FLUID_RANK;
         let window_bytes = packets + fluid;

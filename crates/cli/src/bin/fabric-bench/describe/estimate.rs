@@ -1,7 +1,7 @@
 //! How large a run will be, how long it will take, and how much memory it will need.
 //!
 //! The costs here were fitted to runs of a release build, including their reports.
-//! `journal/194-memory-and-estimates.md` has their errors.
+//! `journal/193-memory-and-estimates.md` has their errors.
 
 use fabric_engine::MemoryNeeds;
 use fabric_measure::units::{Bytes, Plain};
@@ -9,11 +9,11 @@ use fabric_model::{Census, Experiment};
 
 use crate::table::table;
 
-const SECONDS_PER_DATA_TRANSMISSION: f64 = 112e-9;
-const SECONDS_PER_ACK_TRANSMISSION: f64 = 151e-9;
-const SECONDS_PER_MESSAGE: f64 = 9.8e-6;
-const SECONDS_PER_QUEUE_PAIR: f64 = 28e-6;
-const SECONDS_PER_PORT: f64 = 63e-6;
+const SECONDS_PER_DATA_TRANSMISSION: f64 = 70e-9;
+const SECONDS_PER_ACK_TRANSMISSION: f64 = 110e-9;
+const SECONDS_PER_MESSAGE: f64 = 6e-6;
+const SECONDS_PER_QUEUE_PAIR: f64 = 10e-6;
+const SECONDS_PER_PORT: f64 = 4e-6;
 
 /// The benchmark ran 11 times faster on 32 cores than on one, which is 32 to this power.
 const SPEEDUP_EXPONENT: f64 = 0.7;
@@ -116,13 +116,17 @@ mod tests {
 
     use super::*;
 
-    /// Journal 092 has the run, which took 635 MB on 12 threads.
+    /// Journal 193 has the fluid run, which took 1,250 MB.
     #[test]
     fn the_memory_of_llama_70b_is_near_the_peak_that_was_measured() {
         let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios/llama-70b.toml");
-        let request = Request { scenario: Some(path.into()), ..Request::default() };
+        let request = Request {
+            scenario: Some(path.into()),
+            sets: vec!["engine=fluid".into()],
+            ..Request::default()
+        };
         let estimate = Estimate::of(&Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap());
-        let ratio = estimate.peak_bytes / 635e6;
+        let ratio = estimate.peak_bytes / 1250e6;
         assert!((0.5..2.0).contains(&ratio), "{ratio}");
     }
 }

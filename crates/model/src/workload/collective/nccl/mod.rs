@@ -1,10 +1,11 @@
 //! Collectives as NCCL runs them. `docs/collectives.md` describes this for users.
 //!
 //! `rings` and `sends` count the channels, the `tuner` chooses how a call is carried out, and this file
-//! turns that into a [`Schedule`]. The `ring`, the `tree` and the `direct` sends each implement a `pattern`, which says who sends which
-//! slices to whom. The `transport` turns a slice into messages, and `progress` decides when a rank may
-//! send it. A ring inside one scale-up domain is `collapsed` instead. For an engine without packets,
-//! `units` joins the slices of a connection into one message.
+//! turns that into a [`Schedule`]. The `ring`, the `tree` and the `direct` sends each implement a `pattern`,
+//! which says who sends which slices to whom. The `transport` turns a slice into messages, and `progress`
+//! decides from a rank's `connections` when it may send them. A ring inside one scale-up domain is
+//! `collapsed` instead. For an engine without packets, `units` joins the slices of a connection into one
+//! message.
 
 mod any_pattern;
 mod collapsed;
