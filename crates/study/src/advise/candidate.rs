@@ -160,6 +160,15 @@ fn moved_pins(
 }
 
 impl Expense {
+    /// The least that settings can cost if they need special hardware.
+    pub const SPECIAL_SETTINGS: Self = Self {
+        class: Some(Class::Setting),
+        price: 0.0,
+        hardware_steps: 0,
+        availability: Availability::Special,
+        changes: 0,
+    };
+
     /// What a candidate with these `changes` costs if its scheme needs only standard hardware.
     pub fn at_least(changes: &[Change]) -> Self {
         let Cost { class, price, hardware_steps, changes, needs_special_hardware, .. } =

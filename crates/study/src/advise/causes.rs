@@ -210,7 +210,11 @@ impl CauseFollower {
         let is_same =
             |step: &&Step| step.change == *change && trials[step.parent].candidate.scheme == scheme;
         let mut steps = self.steps.iter().rev().filter(is_same);
-        steps.find_map(|step| Some(shortfall(step.parent)? - shortfall(step.child)?))
+        steps.find_map(|step| {
+            // An estimate is too rough to show that a change is of no use.
+            let gain = shortfall(step.parent)? - shortfall(step.child)?;
+            (gain > MIN_GAIN || trials[step.child].estimated_seed.is_none()).then_some(gain)
+        })
     }
 }
 

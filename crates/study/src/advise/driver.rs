@@ -100,7 +100,10 @@ impl Driver {
         confirmer: Confirmer,
         proposers: Vec<Box<dyn Proposer>>,
     ) -> Self {
-        let stages = Stage::all(&trials.catalogues);
+        let mut stages = Stage::all(&trials.catalogues);
+        if baselines.iter().any(|&id| trials[id].candidate.is_long()) {
+            stages.push(Stage::on_standard_hardware());
+        }
         let purchases = Purchases::new(&trials.catalogues);
         Self {
             trials,
@@ -370,7 +373,7 @@ impl Driver {
 
     /// Runs a round of new candidates. If there are none, it simplifies the one that came closest.
     fn explore(&mut self, search_runs: &mut SearchRuns<'_>) -> Result<Option<Ending>, Error> {
-        while let Some(&stage @ Stage { scope, until_share }) = self.stages.last()
+        while let Some(&stage @ Stage { scope, until_share, is_one_round }) = self.stages.last()
             && self.spare_runs() > 0
         {
             let used = self.trials.used();
@@ -381,8 +384,10 @@ impl Driver {
                 Some(scope) => self.ask_proposers(scope, self.round_size()),
                 None => self.purchases.propose(&mut self.trials, None, spare_runs),
             };
-            if round.is_empty() {
+            if round.is_empty() || is_one_round {
                 self.stages.pop();
+            }
+            if round.is_empty() {
                 continue;
             }
             let count = counted(round.len() as u64, "change");

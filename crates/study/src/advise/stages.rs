@@ -1,5 +1,6 @@
 //! The order in which a search opens dearer kinds of candidate, while none passes.
 
+use super::candidate::Expense;
 use super::proposer::Scope;
 use crate::changes::{Catalogue, Class};
 
@@ -10,6 +11,8 @@ pub(super) struct Stage {
     pub scope: Option<Scope>,
     /// It ends at the latest when this share of the runs for exploring has been spent.
     pub until_share: f64,
+    /// Whether it ends after its first round.
+    pub is_one_round: bool,
 }
 
 impl Stage {
@@ -29,11 +32,23 @@ impl Stage {
         // Each stage but the last may spend half of what the earlier ones have left at the least.
         let share =
             |number| if number == scopes.len() { 1.0 } else { 1.0 - 1.0 / f64::from(1 << number) };
-        let stage = |(number, &scope)| Self { scope, until_share: share(number) };
+        let stage =
+            |(number, &scope)| Self { scope, until_share: share(number), is_one_round: false };
         let mut stages = Vec::from_iter((1..).zip(&scopes).map(stage));
-        stages.push(Self { scope: scope(dearest, true), until_share: 1.0 });
+        stages.push(Self { scope: scope(dearest, true), until_share: 1.0, is_one_round: false });
         stages.reverse();
         stages
+    }
+
+    /// One round of settings on standard hardware. A pass there saves the runs with special hardware,
+    /// which could not be cheaper and mostly take several times as long.
+    pub fn on_standard_hardware() -> Self {
+        let scope = Scope {
+            class: Class::Setting,
+            cheaper_than: Some(Expense::SPECIAL_SETTINGS),
+            is_last_resort: false,
+        };
+        Self { scope: Some(scope), until_share: 1.0, is_one_round: true }
     }
 
     /// What it may change, in words.

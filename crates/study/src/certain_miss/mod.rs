@@ -103,6 +103,13 @@ pub(crate) fn forecast(
     let forecast = |(key, figure): (&MetricKey, f64)| {
         let so_far = match key.metric {
             Metric::Undelivered => Some(figure.min(summary.messages.failed as f64)),
+            // The pauses that an iteration has met so far are a smaller share of its whole time.
+            Metric::PausedShare | Metric::PausedShareMax => sources.get(key).and_then(|source| {
+                let (from_ns, until_ns) = source.during_ns?;
+                let of_time = MetricKey::of_load(source.load.as_ref()?, Metric::CollectiveTime);
+                let whole_ns = times.figure(&of_time, now_ns, Outlook::SamePace)?;
+                Some(figure * (until_ns.saturating_sub(from_ns) as f64 / whole_ns).min(1.0))
+            }),
             _ => sources.get(key).and_then(|it| it.of_finished).map(|it| it.0),
         };
         (key.clone(), times.figure(key, now_ns, Outlook::SamePace).or(so_far).unwrap_or(figure))

@@ -73,6 +73,10 @@ fn gain(change: &Change, made: &[Change], missed: &Assessment) -> f64 {
         Remedy::Separation => gain_of_priorities(change, made, missed),
         // It leaves more of each link for data, as faster links would.
         Remedy::SimpleProtocol => gain_of(&Remedy::Links, missed),
+        // Splitting spreads each slice over several paths, as spraying does.
+        Remedy::MoreQps if change.parts().len() > 1 => {
+            gain_of(&Remedy::MoreQps, missed).max(gain_of(&Remedy::Spraying, missed))
+        }
         _ => gain_of(&change.remedy, missed),
     };
     if change.is_listed { gain.max(MIN_GAIN_IF_LISTED) } else { gain }
