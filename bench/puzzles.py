@@ -67,7 +67,9 @@ def write_puzzle(number: int, path: Path, args: argparse.Namespace) -> None:
     healthy = args.out / "healthy.toml"
     healthy.write_text(text)
     sets = [f"--set={it}" for it in cure]
-    runs = call(args.program[0], args.out / "runs", args.threads, "run", healthy, "--seed=9000", "--seeds=3", *sets)["runs"]
+    runs = call(args.program[0], args.out / "runs", args.threads, "run", healthy, "--seed=9000", "--seeds=3", *sets)[
+        "runs"
+    ]
 
     def figures(metric: str) -> list[float]:
         return [float(run["metrics"][metric]) for run in runs]
@@ -129,7 +131,9 @@ def main() -> None:
             print(number, program, kept.read_text(), flush=True)
     for program, own in results.items():
         solved = [it for it in own if it["outcome"] == "meets"]
-        totals = {key: sum(it[key] for it in own) for key in ["runs", "rounds", "transmissions", "messages", "cpu_seconds"]}
+        totals = {
+            key: sum(it[key] for it in own) for key in ["runs", "rounds", "transmissions", "messages", "cpu_seconds"]
+        }
         failed = [it["failed_seeds"] for it in solved if it["failed_seeds"]]
         print(f"{program} solved {len(solved)} of {len(own)}, with {totals}.")
         print(f"  {len(failed)} answers failed, on {sum(failed)} of {CHECK_SEEDS * len(solved)} new seeds in all.")
