@@ -55,3 +55,16 @@ pairs of runs it was faster in four and slower in six, by 3 to 21%. It is in
   DCQCN and 200 under HPCC, so the gain is at most 1.3 times, before the rings' own cost. That is an estimate, and is under the 1.5 that would
   justify new digests. The prototype gained more because it does less at NICs.
 - **Trains.** They need the rings, and gained nothing in the prototype with an ACK for each packet. HPCC is two thirds of Kestrel's transmissions.
+
+## The whole command
+
+These are CPU seconds of `kestrel-real.toml --threads 1`, in one run of each, side by side, with a load of over 150 on 32 cores. The new program
+also holds the gains in the workload and the report, and its upper crates were less optimised than in a release.
+
+| | 578639dc | New | Ratio |
+|---|--:|--:|--:|
+| DCQCN | 50.1 | 24.9 | 2.0 |
+| HPCC | 76.3 | 51.0 | 1.5 |
+| Both | 126.4 | 75.9 | 1.7 |
+
+The goal of 2.5 is missed.
