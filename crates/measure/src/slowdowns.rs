@@ -173,11 +173,10 @@ fn add_slices_without_rows(
     counted.par_iter_mut().for_each(|(_, own)| own.par_sort_by(|a, b| a.0.total_cmp(&b.0)));
     records.collectives.for_each(|row| {
         // The last delivery is a figure of a whole tag, so any size will do.
-        if row.slices > 0 {
+        if let Some(bytes) = row.bytes.checked_div(row.slices) {
             let counts =
                 DeliveryCounts { last_delivery_ns: row.delivered_ns, ..Default::default() };
-            groups
-                .add(group(row.first_id, &row.tag, SizeClass::of(row.bytes / row.slices)), counts);
+            groups.add(group(row.first_id, &row.tag, SizeClass::of(bytes)), counts);
         }
     })?;
     Ok(counted)

@@ -37,10 +37,12 @@ macro_rules! unsigned_cell {
             type Physical = $physical;
             const LOGICAL: &'static str = $logical;
 
+            #[inline]
             fn store(&self) -> Option<Stored<Self>> {
                 Some(<$bits>::from(*self).cast_signed())
             }
 
+            #[inline]
             fn load(value: Value<'_>) -> Option<Self> {
                 let Value::Number(number) = value else { return None };
                 number.try_into().ok()

@@ -20,14 +20,11 @@ use super::shards::{RecordTimes, SHARDS, Shards, shard_of};
 pub(super) struct Messages([UnderWay; SHARDS]);
 
 #[derive(Default)]
-struct UnderWay {
-    delivered: FxHashMap<MessageId, Time>,
-    /// What the messages of collectives waited for before they were posted.
-    waits: FxHashMap<MessageId, Waits>,
-}
+struct UnderWay(FxHashMap<MessageId, Times>);
 
 #[derive(Clone, Copy, Default)]
-struct Waits {
+struct Times {
+    delivered: Option<Time>,
     ready: Option<Time>,
     cleared: Option<Time>,
 }
@@ -72,11 +69,11 @@ impl Messages {
 impl UnderWay {
     fn note_wait(&mut self, record: &Record, shard: usize) {
         match record.event {
-            Event::Held { id, since } => self.waits.entry(id).or_default().ready = Some(since),
+            Event::Held { id, since } => self.0.entry(id).or_default().ready = Some(since),
             Event::Cleared { first, messages } => {
                 let ids = first.0..first.0 + u64::from(messages);
                 for id in ids.filter(|&id| shard_of(id) == shard) {
-                    self.waits.entry(MessageId(id)).or_default().cleared = Some(record.at);
+                    self.0.entry(MessageId(id)).or_default().cleared = Some(record.at);
                 }
             }
             _ => {}
@@ -85,12 +82,14 @@ impl UnderWay {
 
     fn pair(&mut self, record: &Record, position: usize, times: &MessageTimes) {
         match record.event {
-            Event::Delivered { id, .. } => _ = self.delivered.insert(id, record.at),
+            Event::Delivered { id, .. } => {
+                self.0.entry(id).or_default().delivered = Some(record.at)
+            }
             Event::Ended { message, .. } => {
-                times.delivered.set(position, self.delivered.remove(&message.id));
-                if let Some(waits) = self.waits.remove(&message.id) {
-                    times.ready.set(position, waits.ready);
-                    times.cleared.set(position, waits.cleared);
+                if let Some(known) = self.0.remove(&message.id) {
+                    times.delivered.set(position, known.delivered);
+                    times.ready.set(position, known.ready);
+                    times.cleared.set(position, known.cleared);
                 }
             }
             _ => {}
