@@ -40,19 +40,31 @@ impl Digest {
             }
             bytes
         };
-        let parts: Vec<_> = records.par_chunks(RECORDS_PER_TASK).enumerate().map(encode).collect();
-        for part in parts {
-            self.tail.extend_from_slice(&part);
-        }
-        self.hash_pieces();
+        self.hash(records.par_chunks(RECORDS_PER_TASK).enumerate().map(encode).collect());
     }
 
-    fn hash_pieces(&mut self) {
-        let length = self.tail.len().saturating_sub(1) / PIECE_BYTES * PIECE_BYTES;
-        let pieces = self.tail[..length].par_chunks(PIECE_BYTES).enumerate();
-        let first = u64::from(self.pieces);
-        let hashes: Vec<_> = pieces.map(|(at, piece)| subtree(first + at as u64, piece)).collect();
-        self.tail.drain(..length);
+    /// Adds the concatenation of `parts` to the input.
+    fn hash(&mut self, mut parts: Vec<Vec<u8>>) {
+        parts.insert(0, std::mem::take(&mut self.tail));
+        let mut length = 0;
+        let starts = Vec::from_iter(parts.iter().map(|part| {
+            length += part.len();
+            length - part.len()
+        }));
+        let piece = |number: usize| {
+            let first = starts.partition_point(|&start| start <= number * PIECE_BYTES) - 1;
+            let mut skipped = number * PIECE_BYTES - starts[first];
+            let mut piece = Vec::with_capacity(PIECE_BYTES);
+            for part in &parts[first..] {
+                let rest = &part[std::mem::take(&mut skipped)..];
+                piece.extend_from_slice(&rest[..rest.len().min(PIECE_BYTES - piece.len())]);
+            }
+            piece
+        };
+        let (before, count) = (u64::from(self.pieces), length.saturating_sub(1) / PIECE_BYTES);
+        let hashes: Vec<_> =
+            (0..count).into_par_iter().map(|it| subtree(before + it as u64, &piece(it))).collect();
+        self.tail = piece(count);
         for mut right in hashes {
             self.pieces = self.pieces.wrapping_add(1);
             let kept = self.subtrees.len().saturating_sub(self.pieces.trailing_zeros() as usize);
@@ -126,8 +138,9 @@ mod tests {
                 for step in [50_000, 3 * PIECE_BYTES] {
                     let mut digest = Digest::default();
                     for part in input[..length].chunks(step) {
-                        digest.tail.extend_from_slice(part);
-                        digest.hash_pieces();
+                        digest.hash(
+                            part.chunks(30_000).flat_map(|it| [it.to_vec(), Vec::new()]).collect(),
+                        );
                         assert!(digest.is_valid());
                     }
                     assert_eq!(digest.finish(), blake3::hash(&input[..length]).to_string());

@@ -13,7 +13,7 @@ use rustc_hash::FxHashMap;
 
 use super::RECORDS_PER_TASK;
 use super::lookups::{Lookup, Lookups};
-use super::shards::{RecordTimes, SHARDS, Shards, shard_of};
+use super::shards::{FoundTimes, RecordTimes, SHARDS, Shards, shard_of};
 
 /// What is known of the messages whose senders have not yet recorded their end, by shard.
 #[derive(Default)]
@@ -36,6 +36,14 @@ pub(super) struct MessageTimes {
     cleared: RecordTimes,
 }
 
+/// One shard's part of the [`MessageTimes`].
+#[derive(Default)]
+struct Found {
+    delivered: FoundTimes,
+    ready: FoundTimes,
+    cleared: FoundTimes,
+}
+
 impl Messages {
     /// Finds the times of the messages that end among `records`.
     pub fn pair(&mut self, records: &[&Record], fabric: &Fabric) -> MessageTimes {
@@ -48,9 +56,8 @@ impl Messages {
                 .fold(0, |bits, id| bits | 1 << shard_of(id)),
             _ => 0,
         });
-        let [delivered, ready, cleared] = [records.len(); 3].map(RecordTimes::new);
-        let times = MessageTimes { delivered, ready, cleared };
-        self.0.par_iter_mut().enumerate().for_each(|(shard, own)| {
+        let of_shard = |(shard, own): (usize, &mut UnderWay)| {
+            let mut found = Found::default();
             // The clocks of a live fabric's nodes may put a wait after its message's end.
             if has_waits && fabric.nics_can_restart {
                 shards.positions(shard).for_each(|at| own.note_wait(records[at], shard));
@@ -59,10 +66,19 @@ impl Messages {
                 if has_waits && !fabric.nics_can_restart {
                     own.note_wait(records[at], shard);
                 }
-                own.pair(records[at], at, &times);
+                own.pair(records[at], at, &mut found);
             });
-        });
-        times
+            found
+        };
+        let found: Vec<_> = self.0.par_iter_mut().enumerate().map(of_shard).collect();
+        let merge = |kind: fn(&Found) -> &FoundTimes| {
+            RecordTimes::merge(records.len(), &Vec::from_iter(found.iter().map(kind)))
+        };
+        let (delivered, (ready, cleared)) = rayon::join(
+            || merge(|it| &it.delivered),
+            || rayon::join(|| merge(|it| &it.ready), || merge(|it| &it.cleared)),
+        );
+        MessageTimes { delivered, ready, cleared }
     }
 }
 
@@ -80,16 +96,16 @@ impl UnderWay {
         }
     }
 
-    fn pair(&mut self, record: &Record, position: usize, times: &MessageTimes) {
+    fn pair(&mut self, record: &Record, position: usize, found: &mut Found) {
         match record.event {
             Event::Delivered { id, .. } => {
                 self.0.entry(id).or_default().delivered = Some(record.at)
             }
             Event::Ended { message, .. } => {
                 if let Some(known) = self.0.remove(&message.id) {
-                    times.delivered.set(position, known.delivered);
-                    times.ready.set(position, known.ready);
-                    times.cleared.set(position, known.cleared);
+                    found.delivered.extend(known.delivered.map(|time| (position, time)));
+                    found.ready.extend(known.ready.map(|time| (position, time)));
+                    found.cleared.extend(known.cleared.map(|time| (position, time)));
                 }
             }
             _ => {}

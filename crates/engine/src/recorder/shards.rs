@@ -1,10 +1,8 @@
 //! Divides a batch of records into shards, each of which has state of its own and can be handled on
 //! its own thread.
 
-use std::sync::atomic::{AtomicU64, Ordering};
-
 use fabric_model::record::Record;
-use fabric_model::units::{Duration, Time};
+use fabric_model::units::Time;
 use rayon::prelude::*;
 
 use super::RECORDS_PER_TASK;
@@ -44,26 +42,34 @@ impl Shards {
     }
 }
 
-/// A time, or none, for each record of a batch. Each shard sets those of its own records.
-pub(super) struct RecordTimes(Vec<AtomicU64>);
+/// The times that one shard has found, each with the position of its record. They are in order of position.
+pub(super) type FoundTimes = Vec<(usize, Time)>;
+
+/// A time, or none, for each record of a batch.
+pub(super) struct RecordTimes(Vec<Vec<Time>>);
 
 impl RecordTimes {
-    const NONE: u64 = u64::MAX;
-
-    pub fn new(records: usize) -> Self {
-        Self((0..records).map(|_| AtomicU64::new(Self::NONE)).collect())
-    }
-
-    #[inline]
-    pub fn set(&self, position: usize, time: Option<Time>) {
-        if let Some(time) = time {
-            self.0[position].store(time.elapsed().as_picos(), Ordering::Relaxed);
-        }
+    /// Merges what the shards have `found` for so many `records`. If shards wrote into one list themselves, they
+    /// would contend for every cache line of it.
+    pub fn merge(records: usize, found: &[&FoundTimes]) -> Self {
+        let of_task = |first: usize| {
+            let mut times = vec![Time::NEVER; RECORDS_PER_TASK.min(records - first)];
+            for own in found {
+                let later = &own[own.partition_point(|it| it.0 < first)..];
+                for &(position, time) in
+                    later.iter().take_while(|it| it.0 < first + RECORDS_PER_TASK)
+                {
+                    times[position - first] = time;
+                }
+            }
+            times
+        };
+        Self((0..records).into_par_iter().step_by(RECORDS_PER_TASK).map(of_task).collect())
     }
 
     #[inline]
     pub fn get(&self, position: usize) -> Option<Time> {
-        let picos = self.0[position].load(Ordering::Relaxed);
-        (picos != Self::NONE).then(|| Time::ZERO + Duration::from_picos(picos))
+        let time = self.0[position / RECORDS_PER_TASK][position % RECORDS_PER_TASK];
+        (time != Time::NEVER).then_some(time)
     }
 }

@@ -106,17 +106,14 @@ impl Condenser {
             }
             let length = records.partition_point(|it| it.at < self.period_end).max(1);
             let (part, rest) = records.split_at(length);
-            let deliveries = RecordTimes::new(part.len());
             let shards = Shards::of(part, |record| owner(record).map_or(0, |it| 1 << shard_of(it)));
-            let batch = shard::Batch {
-                records: part,
-                deliveries: &deliveries,
-                limits: self.limits,
-                route_changes: &route_changes,
-            };
-            let outputs = (self.shards.par_iter_mut().enumerate())
+            let batch =
+                shard::Batch { records: part, limits: self.limits, route_changes: &route_changes };
+            let outputs: Vec<_> = (self.shards.par_iter_mut().enumerate())
                 .map(|(number, shard)| shard.condense(batch, shards.positions(number), lookups))
                 .collect();
+            let found = Vec::from_iter(outputs.iter().map(|it| &it.deliveries));
+            let deliveries = RecordTimes::merge(part.len(), &found);
             let gather = || self.gather(part, outputs, &lookups.experiment.fabric, &mut remainder);
             rayon::join(gather, || on_paired(part, &deliveries));
             records = rest;

@@ -1,7 +1,6 @@
 //! Condenses the records of some senders' connections.
 
 use std::borrow::Cow;
-use std::hint::black_box;
 
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, NodeId, QpId};
@@ -19,7 +18,7 @@ use super::paths::UsedPorts;
 use super::slowdowns::{Group, NewSlowdowns};
 use super::transfers::Transfer;
 use crate::recorder::lookups::{Cache, Lookup, Lookups};
-use crate::recorder::shards::RecordTimes;
+use crate::recorder::shards::FoundTimes;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Shard {
@@ -56,8 +55,6 @@ pub(super) struct Limits {
 #[derive(Clone, Copy)]
 pub(super) struct Batch<'a, 'r> {
     pub records: &'a [&'r Record],
-    /// Takes the time of delivery of each message that ends.
-    pub deliveries: &'a RecordTimes,
     pub limits: Limits,
     pub route_changes: &'a [Time],
 }
@@ -68,6 +65,8 @@ pub(super) struct ShardOutput<'r> {
     pub records: Vec<(usize, Cow<'r, Record>)>,
     pub transfers: Vec<(usize, Transfer)>,
     pub slowdowns: NewSlowdowns,
+    /// The time of delivery of each message that ends.
+    pub deliveries: FoundTimes,
     /// How many of the records are of paths.
     pub paths: u64,
 }
@@ -91,15 +90,13 @@ impl Shard {
         positions: impl Iterator<Item = usize>,
         lookups: &Lookups<'_>,
     ) -> ShardOutput<'r> {
-        let positions = Vec::from_iter(positions);
-        self.prefetch(positions.iter().map(|&position| batch.records[position]));
         let Self {
             connections, collectives, violations, failures, known_collectives: known, ..
         } = self;
         let (fabric, lookup) = (&lookups.experiment.fabric, lookups.with(&mut self.lookups));
         let output = ShardOutput::default();
         let mut pass = Pass { batch, position: 0, lookup, collectives, violations, output };
-        positions.into_iter().for_each(|position| {
+        positions.for_each(|position| {
             pass.position = position;
             let Record { at, node, ref event } = *batch.records[position];
             match *event {
@@ -141,19 +138,6 @@ impl Shard {
             }
         });
         pass.output
-    }
-
-    /// Reads the state that `records` will need. The simulation has pushed it out of the cache since the last
-    /// batch, and a loop that does nothing else waits for many lines at once.
-    fn prefetch<'r>(&self, records: impl Iterator<Item = &'r Record>) {
-        let keys = Vec::from_iter(records.filter_map(|record| match record.event {
-            Event::Ended { posting, .. } => Some((record.node, posting?.qp)),
-            _ => None,
-        }));
-        let connections = Vec::from_iter(keys.iter().filter_map(|key| self.connections.get(key)));
-        let read =
-            |it: &Connection| it.transfers.first().map_or(0, |it| it.series ^ it.slices.count);
-        black_box(connections.into_iter().fold(0, |all, it| all ^ it.order.ended ^ read(it)));
     }
 
     /// Takes the open transfers, and the records of paths that were held back, in order of connection.
@@ -235,7 +219,7 @@ impl<'r> Pass<'_, 'r> {
     ) {
         let (delivery, violation) = connection.order.end(&message, posting, ending);
         self.note(violation, message.id);
-        self.batch.deliveries.set(self.position, delivery.map(|it| it.at));
+        self.output.deliveries.extend(delivery.map(|it| (self.position, it.at)));
         let Some((collective, delivery)) = collective.zip(delivery) else { return self.keep() };
         let &Record { at, node: src, .. } = self.record();
         if ending == Ending::Acked {
