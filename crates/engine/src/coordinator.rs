@@ -7,7 +7,7 @@
 use std::sync::atomic::Ordering;
 use std::time::UNIX_EPOCH;
 
-use fabric_model::units::Duration;
+use fabric_model::units::{Duration, Time};
 use fabric_model::{Census, Experiment, ProgressCounters};
 use fabric_records::Summary;
 
@@ -80,15 +80,7 @@ impl Coordinator<'_> {
         {
             return Err(Error::TooManyUnsentMessages);
         }
-        // No more checkpoints will be taken, so the final records need not be added to their log.
-        batcher.checkpointer = None;
-        let mut last = executor.finish(now)?;
-        last.ensure_no_violation(&experiment.fabric, now)?;
-        if matches!(end, EndReason::Stopped(_)) {
-            last.records.iter_mut().for_each(count_unsent);
-        }
-        batcher.add(last.records)?;
-        batcher.flush()?;
+        record_the_end(experiment, executor, &mut batcher, end, now)?;
 
         let cycles = batcher.recorder.take_cycles();
         let test = DeadlockTest {
@@ -115,4 +107,23 @@ impl Coordinator<'_> {
             ..batcher.recorder.conclude(end, progress, now)
         })
     }
+}
+
+/// Collects the nodes' totals, and what they had not finished by `now`.
+fn record_the_end(
+    experiment: &Experiment,
+    executor: &mut dyn Executor,
+    batcher: &mut RecordBatcher<'_>,
+    end: EndReason,
+    now: Time,
+) -> Result<(), Error> {
+    // No more checkpoints will be taken, so the final records need not be added to their log.
+    batcher.checkpointer = None;
+    let mut last = executor.finish(now)?;
+    last.ensure_no_violation(&experiment.fabric, now)?;
+    if matches!(end, EndReason::Stopped(_)) {
+        last.records.iter_mut().for_each(count_unsent);
+    }
+    batcher.add(last.records)?;
+    batcher.flush()
 }

@@ -150,7 +150,8 @@ impl DesignVerdict {
         add("", &|it, _| Some(it.name.clone()));
         add("Scheme", &|it, _| Some(it.scheme.clone()));
         add("Meets every requirement", &|it, _| {
-            let is_unsure = it.result().grade <= Grade::Unsure;
+            let is_unsure =
+                it.result().grade <= Grade::Unsure || it.result().grade == Grade::Interrupted;
             Some(
                 if it.passes {
                     "yes"

@@ -173,6 +173,12 @@ impl ComparisonPlan {
     fn simulate_from(&self, first: usize, asked: u64) -> Result<(RunFolders, Vec<String>)> {
         let backend = Backend::open(&self.options)?;
         let (out, round) = (self.out.path(), &self.runs[first..]);
+        if out.join(reports::DESIGNS).exists() {
+            return Err(Error::InvalidInput(format!(
+                "{} compares designs; name them all again, or give another --out",
+                out.display()
+            )));
+        }
         reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?;
         let earlier_stages = stages(round);
         let runs = round.iter().zip(&earlier_stages);

@@ -80,8 +80,38 @@ fn a_public_log_is_predicted_at_other_sizes_and_the_settings_carry_over_to_a_run
 }
 
 #[test]
+fn rings_of_two_lengths_give_back_the_latencies_that_they_were_simulated_with() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nnccl = { schedule = 'nccl', algo = 'ring', proto = 'll' }\n\
+         topology = { kind = 'star', hosts = 8 }\ntraining = [{ ranks = 2, bytes = '4KiB' }]\n",
+    );
+    for ranks in [2, 8] {
+        let truth = "--set nccl.start_latency=30us --set nccl.network_step_latency=12us";
+        test_dir
+            .call(&format!("run scenario.toml {truth} --set training.ranks={ranks} --out o{ranks}"))
+            .exits(0);
+        let log = test_dir.run_folder(&format!("o{ranks}"), "dcqcn", 1).export("nccl-tests");
+        test_dir.write(&format!("{ranks}.log"), log.replace("Rank", "Rank 0 Pid 1 on"));
+    }
+    let found = calibrated(&test_dir, "2.log 8.log");
+    for (at, key, nanos) in
+        [(0, "nccl.start_latency=", 30_000), (1, "nccl.network_step_latency=", 12_000)]
+    {
+        let value =
+            found["settings"][at].as_str().and_then(|it| it.strip_prefix(key)?.parse().ok());
+        let error = value.map(|it: fabric_model::units::Duration| it.as_nanos().abs_diff(nanos));
+        assert!(error.is_some_and(|error| error < nanos / 10), "{found}");
+    }
+    assert!(
+        calibrated(&test_dir, "2.log")["undetermined"].to_string().contains("network_step_latency")
+    );
+}
+
+#[test]
 fn perftest_gives_the_latency_of_nics_and_the_mtu_and_counters_are_compared() {
-    let test_dir = TestDir::with_scenario(&format!("switch.latency = '700ns'\n{RACK}"));
+    let test_dir = TestDir::with_scenario(&format!(
+        "switch.latency = '700ns'\nnic.ack_every = 'auto'\n{RACK}"
+    ));
     test_dir.write(
         "perftest.txt",
         "0:  RDMA_Write Latency Test\r\n0:  Mtu : 1024[B]\r\n\

@@ -47,6 +47,7 @@ fn the_cheapest_design_that_passes_is_named_and_can_be_priced_again_without_a_ru
     );
     test_dir.call("check o").exits(0);
     test_dir.call("report o").exits(2).complains("compares designs");
+    test_dir.call("run two.toml --out o").exits(2).complains("compares designs");
 
     let before = test_dir.run_folder("o/two", "pfc-only", 1).summary();
     test_dir.write("four.toml", design(4) + &PRICES.replace("2000", "1").replace("0.5", "0"));

@@ -10,6 +10,7 @@ use fabric_measure::units::Nanos;
 use fabric_records::Summary;
 use fabric_verdict::Comparison;
 use itertools::Itertools;
+use thousands::Separable;
 
 use crate::render::why_incomplete;
 
@@ -62,6 +63,7 @@ fn stopped_at_limit(runs: &[&Summary]) -> Option<Alert> {
     let all: u64 = runs.iter().map(|run| run.messages.total).sum();
     let left: u64 = runs.iter().map(|run| run.messages.unfinished()).sum();
     let (time, all) = (Nanos::from(runs[0].simulated_time_ns), counted(all, "message"));
+    let left = left.separate_with_commas();
     let text = format!("at {time}, {left} of {all} had not been delivered, under {schemes}.");
     Some(Alert { label: "Unfinished", text })
 }
