@@ -8,7 +8,7 @@ use std::future::ready;
 use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use axum::routing::post;
 use axum::{Json, Router};
@@ -31,6 +31,9 @@ const FILE: &str = "store/members.json";
 const SHARE_EVERY: Duration = Duration::from_millis(500);
 /// A server that is removed learns of it in this time, and so does not join etcd again.
 const TIME_TO_LEAVE: Duration = Duration::from_secs(1);
+/// A server may lose its quorum while another starts again. Only after this long without one does it
+/// stop waiting for the others to be well.
+const TIME_FOR_A_TURN: Duration = Duration::from_secs(20);
 
 /// The list with which the server in `dir` starts. One that is being added asks the cluster for it,
 /// for as long as that takes. It returns `None` if the server is told to stop meanwhile.
@@ -157,14 +160,17 @@ impl Server {
             }
         };
         let wait = async {
+            let mut served_at = None;
             loop {
+                served_at = self.check_health().map_or(served_at, |()| Some(Instant::now()));
+                let is_needed = served_at.is_some_and(|at| at.elapsed() < TIME_FOR_A_TURN);
                 sleep(SHARE_EVERY / 2).await;
                 let latest = self.learn(None).await?;
                 if !latest.servers.contains_key(&self.file.index()) {
                     self.share_with_peers().await;
                     return Err(Kind::Invalid.because(removal_of(self.file.index())));
                 }
-                if latest != self.members && self.may_take_up(&latest).await? {
+                if latest != self.members && self.may_take_up(&latest, is_needed).await? {
                     return Ok(latest);
                 }
             }
@@ -184,12 +190,11 @@ impl Server {
     }
 
     /// Whether the cluster can do without this server for a moment, and the servers before it are done.
-    async fn may_take_up(&self, latest: &Members) -> Result<bool> {
+    async fn may_take_up(&self, latest: &Members, is_needed: bool) -> Result<bool> {
         let is_caught_up = self.replica().standing().is_caught_up;
         if !is_caught_up || !share_majorities(&self.members.indices(), &latest.indices()) {
             return Ok(true);
         }
-        let is_needed = self.check_health().is_ok();
         let is_ready = |(index, client): (usize, ServerClient)| async move {
             let Ok(status) = client.call_although_unhealthy(&GetPeerStatus {}).await else {
                 return !is_needed;
