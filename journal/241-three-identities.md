@@ -29,5 +29,5 @@ In a stress test, a rolling upgrade failed all 502 queued runs. A client of 5786
 ## What is left
 
 - Runs of two builds are not compared, even where both would give one digest. Only doing them again could show that.
-- A sampled run's windows are measured while it is simulated. If only the measuring changes, the figures of its windows are kept.
+- A sampled run's windows are measured while it is simulated. So sweeps and searches simulate it again if the measuring changes. A folder that `run` fetches or resumes keeps the earlier figures of its windows.
 - Runs that 578639dc has queued still fail at the upgrade, since its store has no scenarios.

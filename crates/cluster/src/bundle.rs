@@ -91,7 +91,8 @@ pub(crate) fn unpack(bundle: &Path, dir: &Path) -> Result<()> {
     unpack_from(BufReader::new(File::open(bundle).at(bundle)?), bundle, dir)
 }
 
-/// Makes a `job`'s run folder at `dir` from its `bundle`. It returns `None` if that has no tables.
+/// Makes a `job`'s run folder at `dir` from its `bundle`. It returns `None` if that has no tables, or is of
+/// a sampled run, whose windows were measured while it was simulated.
 pub(crate) fn open(bundle: &[u8], job: &Job, dir: &Path) -> Option<Run> {
     fs::create_dir(dir).ok()?;
     unpack_from(bundle, dir, dir).and_then(|()| take_shared_scenario(dir)).ok()?;
@@ -99,7 +100,7 @@ pub(crate) fn open(bundle: &[u8], job: &Job, dir: &Path) -> Option<Run> {
     for (name, contents) in inputs.chain([(SCENARIO, job.scenario.as_bytes())]) {
         fs::write(dir.join(name), contents).ok()?;
     }
-    Run::open(dir).ok().filter(|run| run.verify().is_ok())
+    Run::open(dir).ok().filter(|run| run.verify().is_ok() && run.summary.sampling.is_none())
 }
 
 /// Removes from an unpacked bundle what stands for its scenario, if anything does.

@@ -102,6 +102,11 @@ impl LocalRunner {
     fn run_one(&self, key: Key, job: &Job, slot: &mut Slot<'_, '_>) -> Result<Outcome, Error> {
         let folder = self.folder(key);
         let result = folder.with_extension("json");
+        // A sampled run's windows leave no tables, so other code cannot measure them again.
+        let is_outdated = |it: MeasuredRun| !it.is_current() && it.summary.sampling.is_some();
+        if MeasuredRun::read_stored(&result).is_ok_and(is_outdated) {
+            discard(&folder, job)?;
+        }
         files::remove(&result)?;
         let should_stop = slot.should_stop;
         let leftover = measure_leftover(&folder, job, should_stop)?;

@@ -29,7 +29,7 @@ pub(super) struct Lines {
 }
 
 enum Wait<'a> {
-    Matched(Match, SemaphorePermit<'a>),
+    Matched(Box<Match>, SemaphorePermit<'a>),
     RendezvousOpened,
     NothingSuits,
 }
@@ -40,7 +40,7 @@ impl Server {
         let status = self.worker_status(*worker).await?;
         while let Ok(wait) = timeout_at(deadline, self.wait_for_work(&status, room)).await {
             let assignment = match wait {
-                Wait::Matched(found, _turn) => self.assign(&claim, &status, found).await?,
+                Wait::Matched(found, _turn) => self.assign(&claim, &status, *found).await?,
                 Wait::RendezvousOpened => timeout_at(deadline, self.send_to_rendezvous(&claim))
                     .await
                     .unwrap_or(Ok(None))?,
@@ -82,7 +82,7 @@ impl Server {
                     self.server_clients.len(),
                 );
                 if let Some(found) = mirror.find_work(place, worker, room) {
-                    return Wait::Matched(found, turn);
+                    return Wait::Matched(found.into(), turn);
                 }
                 if mirror.has_work(!is_idle) {
                     return Wait::NothingSuits;
