@@ -59,6 +59,21 @@ fn a_sampled_run_claims_the_promises_only_for_its_windows() {
 }
 
 #[test]
+fn a_sweep_says_that_its_figures_are_estimates() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let flags = "--engine fluid --set requirements.read_p50=any --vary switch.buffer=16MB,32MB";
+    test_dir
+        .call(&format!("sweep scenario.toml {flags} --out o"))
+        .exits(0)
+        .prints("2 runs are fluid estimates");
+    let table = std::fs::read_to_string(test_dir.path("o/sweep.csv")).unwrap();
+    assert_eq!(
+        table.lines().filter(|it| it.contains(",unsure,") && it.ends_with(",fluid")).count(),
+        2
+    );
+}
+
+#[test]
 fn a_run_of_one_engine_does_not_stand_for_another() {
     let test_dir = TestDir::with_scenario(SCENARIO);
     test_dir.call("run scenario.toml --engine fluid --out o").exits(0);

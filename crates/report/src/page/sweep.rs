@@ -61,6 +61,15 @@ impl SweepRun {
         let passes = self.trouble.is_none() && self.requirements.iter().all(is_met);
         (!self.is_missing && !self.requirements.is_empty()).then_some(passes)
     }
+
+    /// Whether it is sure to miss no requirement, and has an estimate whose interval holds some limit.
+    pub fn is_unsure(&self) -> bool {
+        let is_unsure = |it| fabric_measure::Metrics::is_unsure(it, &self.sources);
+        let may_meet = |it| is_unsure(it) || self.metrics.meets(it, &self.sources) == Some(true);
+        self.trouble.is_none()
+            && self.requirements.iter().any(is_unsure)
+            && self.requirements.iter().all(may_meet)
+    }
 }
 
 impl Sweep {
@@ -71,7 +80,21 @@ impl Sweep {
 
     /// Says where the model did what no switch on sale would do.
     pub fn hardware_notes(&self) -> impl Iterator<Item = String> {
-        [self.queue_limit_note(), self.watchdog_note()].into_iter().flatten()
+        [self.engine_note(), self.queue_limit_note(), self.watchdog_note()].into_iter().flatten()
+    }
+
+    /// Says which runs did not simulate every packet, if any did not.
+    fn engine_note(&self) -> Option<String> {
+        let of_run = |run: &SweepRun| {
+            run.sources.values().map(|it| it.basis).filter(|it| !it.is_packet()).min()
+        };
+        let engines = Vec::from_iter(self.runs.iter().filter_map(of_run));
+        let names =
+            fabric_measure::phrases::listed(std::collections::BTreeSet::from_iter(&engines))?;
+        Some(format!(
+            "The figures of {} are {names} estimates. A requirement that is unsure is not counted as met.",
+            fabric_measure::phrases::counted(engines.len() as u64, "run")
+        ))
     }
 
     /// Says in how many runs a lossless queue reached its limit, if one did in any.

@@ -142,6 +142,11 @@ impl Sweep {
                                       is incomplete, deadlocked or broke a promise."
                     .to_owned()
             }
+            0 if best.misses().all(|it| it.status == RequirementStatus::Unsure) => {
+                format!(
+                    "None of {all} is sure to meet the requirements. {the} likeliest is {name}."
+                )
+            }
             0 => format!("None of {all} meets the requirements. {the} nearest miss is {name}."),
             _ if !best.meets_requirements() => {
                 let [meet, lose] = if passing == 1 { ["meets", "loses"] } else { ["meet", "lose"] };
@@ -158,7 +163,11 @@ impl Sweep {
         };
         let headline = self.shortfall().into_iter().chain([headline]).join(" ");
         let finding = |it: &Assessment| {
-            let verb = if it.status == RequirementStatus::Pass { "meets" } else { "fails" };
+            let verb = match it.status {
+                RequirementStatus::Pass => "meets",
+                RequirementStatus::Unsure => "may meet",
+                RequirementStatus::Fail | RequirementStatus::Unmeasured => "fails",
+            };
             format!("It {verb} {}: {}.", it.title(), it.finding())
         };
         let lost = Some(best.undelivered).filter(|&count| count > 0);

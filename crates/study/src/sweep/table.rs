@@ -91,8 +91,18 @@ impl Row<'_> {
 
     /// Whether this one run meets its requirements, if it has any.
     fn mark(&self) -> Option<String> {
-        let passes = self.on_page().meets_requirements()?;
-        Some(if passes { "pass" } else { "fail" }.to_owned())
+        let run = self.on_page();
+        let passes = run.meets_requirements()?;
+        Some(
+            if run.is_unsure() {
+                "unsure"
+            } else if passes {
+                "pass"
+            } else {
+                "fail"
+            }
+            .to_owned(),
+        )
     }
 
     fn on_page(&self) -> SweepRun {
@@ -285,7 +295,10 @@ impl Table<'_> {
         let has_jobs = self.rows().any(|row| row.critical_collective().is_some());
         let of_jobs =
             has_jobs.then(|| ("critical_collective", text(&|row| row.critical_collective())));
-        let last = names.into_iter().chain(of_jobs).map(owned);
+        let basis = |row: Row| row.outcome.measured().map(|it| it.summary.basis());
+        let has_estimates = self.rows().filter_map(basis).any(|it| !it.is_packet());
+        let bases = has_estimates.then(|| ("basis", text(&|row| Some(basis(row)?.to_string()))));
+        let last = names.into_iter().chain(of_jobs).chain(bases).map(owned);
         varied.chain(run).map(owned).chain(figures).chain(last).collect()
     }
 

@@ -112,6 +112,6 @@ fn result_lines(result: &Evaluation) -> Vec<String> {
 }
 
 fn requirement_line(assessment: &Assessment) -> String {
-    let mark = if assessment.status == RequirementStatus::Pass { "pass" } else { "FAIL" };
+    let mark = RequirementStatus::word(assessment.status);
     format!("  {mark}  {}: {}", assessment.title(), assessment.finding())
 }

@@ -1,0 +1,41 @@
+# From windows of packets to figures with intervals
+
+**Problem.** A fluid run of 16,384 GPUs is affordable, but its tails and pauses can be far off, and nothing tells its user by how much. Packets can be afforded for one or two percent of the traffic.
+
+## The design
+
+- **Correct the figures, and leave the tables.** Splicing a window's rows into the fluid tables would make messages end twice or never at each edge. The summary keeps an estimate for each metric instead, and
+  measuring applies it. Sweeps, searches and clusters then need no code of their own.
+- **Choose windows after the fluid pass.** A window must begin before the read that turns out slowest, so choosing during the pass would need a saved state for every instant. The pass keeps 64 compressed states, and each window replays from
+  the last one before it. That costs a part of a second fluid pass, and the windows do not overlap the first.
+- **Measure a window with the usual code.** Its records go through a temporary run folder to the usual measuring and checker.
+- **A small run gets packets throughout.** If the budget covers all the traffic, one exact run is both cheaper and better than windows.
+
+## What was tried
+
+All rows are `validate fluid --seed 1 --scenarios 40`, at 10% coverage, which gives each run 2 to 15 windows. Each cell has the mean and the worst distance from the range of three packet runs.
+The fluid model changed between the second row and the third, so the third does not show the gain of its change alone. A bug of the first fluid model made five runs seem unfinished, and those figures are left out.
+
+| | Iteration time | Worst bus bandwidth | Read p99 | Time paused, in points |
+|---|---|---|---|---|
+| The first fluid model alone | 1.0%, 10.4% | 21.6% | 4.0%, 18.5% | 1.7, 19.2 |
+| 1. Windows timed from the hand-over | 1.8%, 12.5% | 23.9% | 1.6%, 8.4% | 0.2, 2.2 |
+| 2. Timed from the end of the warm-up | 1.8%, 10.6% | 21.9% | 1.9%, 10.2% | 0.2, 2.7 |
+| The second fluid model alone | 1.4%, 5.0% | 13.6% | 3.5%, 19.2% | 0.9, 10.0 |
+| 3. Corrections shrunk by their noise | 1.4%, 5.9% | 14.8% | 2.2%, 14.5% | 0.6, 4.3 |
+
+- **Windows halved the error of tails and pauses** here. That did not carry over to the held-out scenarios below.
+- **They do little for collectives, and at first did harm.** That was not expected. Under DCQCN a few short windows are chaotic: they moved two bandwidths by 13% and 14% that the fluid model had right.
+  A correction is now the mean of a normal posterior, whose prior is that the fluid model is off by 6%, or by 15% for a tail. Both cases then came within 3%.
+- **An inherited error is invisible.** In scenario 24 the fluid model's rings are 14% too slow under DCQCN, and packets that start from its state are as slow. The likely cause is the inherited rates, which was not tested.
+  Intervals are 5% wider wherever CNPs have cut rates, which does not cover that case.
+
+After row 3, nine of 136 intervals missed the packet runs' range, and five limits were unsure. So the least margins were raised: from 2% to 4% for a stretch, from 5% to 9% for one read, and from 2 points to 3 for a share.
+[The manual](../docs/engines.md#how-far-off-they-are) has the result on scenarios 1001 to 1040, which had no part in any of this.
+There the sampled read p99 is worse than the fluid model's own, with a mean error of 5.2% against 4.0%. The cause was not found. One guess is that a window is a single draw of a chaotic system, and that the slowest read
+with packets is often another than the fluid model's, for which the budget had no window.
+
+## Cost
+
+On `llama-70b`, windows were first sized by transmissions alone. Three lasted 530 to 650 ms, around a few pipeline sends, and simulated mostly computation and NVLink. A window other than one for a read or a pause now lasts at most 600 base round trips.
+The run has 24 windows with 6.1% of the traffic. It gives an iteration of 3.05 s (2.89 to 3.26), where the exact run of journal 092 has 3.04 s. Its wall time was measured only on an overloaded machine, and is not given here.
