@@ -89,7 +89,8 @@
 //!    `link_credit_sizes` and [`pause_bound`].
 //! 6. What switches and NICs share: `context`, `device` (their common trait), [`ecmp`], `port` (one
 //!    end of a link, with PFC), `link_errors` and `ingress_filter`.
-//! 7. The devices: `switch`, and `nic` and `runner` (a running workload), which together are a `host`.
+//! 7. The devices: `switch`, `runner` (a running workload), [`hand_over`] (the state that engines pass
+//!    to each other), `nic`, and `host`, which joins a runner and a NIC.
 //! 8. What an engine calls: `node`, and `validation` for whatever comes from another process.
 //! 9. What measures one switch from outside: `switch_tester`.
 
