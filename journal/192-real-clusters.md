@@ -47,5 +47,6 @@ About 1 s and 0.5 GB of that come before the first packet. The rest is the switc
 
 ## What is left
 
-- None of the three clusters was run to its end for this entry. `planes-131k` sprays over most of its switches, and had reached 11.5 GB when a limit on its address space stopped it. Ports keep the state of all nine classes, used or not.
+- None of the three clusters was run to its end as it is written. With its ranks packed, `planes-131k` finished in 73 CPU-seconds and 5.4 GB.
+- Placed at random, it sprays over most of its switches, and had reached 11.5 GB when a limit on its address space stopped it. Ports keep the state of all nine classes, used or not.
 - A command builds its loads three or four times, and a large job plans each of its 192,000 pairs of pipeline neighbours by itself.

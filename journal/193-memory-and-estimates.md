@@ -33,3 +33,6 @@ three quarters of these figures: 70 ns for a data transmission, 110 ns for an AC
 The memory's costs were set before these runs. The last row showed that rows of `operations` were missing, and they now count 200 bytes each. The costs of time were fitted to these same runs.
 
 The time on all cores was not checked, and nor was the memory of a sampled run. `describe` gives the packet engine's time whichever engine is set.
+
+One later run was not used for fitting. `planes-131k` with its ranks packed took 73 CPU-seconds and 5.4 GB in a dev build, against estimates of 50 s and 22 GB. The estimate takes a sprayed load to reach every switch,
+but this one stays on its leaves. A machine with 16 GB would refuse it wrongly.
