@@ -1,6 +1,6 @@
 //! Every candidate of a search with its runs, and the account of the budget.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::ops::Index;
 use std::sync::Arc;
 
@@ -44,6 +44,8 @@ pub(crate) struct Trial {
     pub estimated_seed: Option<u64>,
     /// The key of the job without cuts behind each of the `runs`.
     keys: BTreeMap<u64, Key>,
+    /// If it must survive a failed link, the seeds on which it fails even without a cut.
+    uncut_failures: BTreeSet<u64>,
     /// Whether its load could not be drawn on some seed, which rules it out.
     is_unsound: bool,
 }
@@ -105,7 +107,8 @@ impl Trial {
 
     /// See [`shortfall`]. It is infinite before the first run.
     pub fn shortfall(&self) -> f64 {
-        self.result.as_ref().map_or(f64::INFINITY, shortfall)
+        let has_no_cuts = !self.uncut_failures.is_empty();
+        self.result.as_ref().map_or(f64::INFINITY, |it| shortfall_with_cuts(it, has_no_cuts))
     }
 }
 
@@ -176,6 +179,7 @@ impl Trials {
             screen: None,
             estimated_seed: None,
             keys,
+            uncut_failures: BTreeSet::new(),
             is_unsound: false,
         };
         self.trials.push(trial);
@@ -246,7 +250,15 @@ impl Trials {
             .map(|(id, trial)| {
                 let score = self.goal.score(&Vec::from_iter(trial.runs.values()));
                 let is_lucky = !trial.runs.contains_key(&self.lead_seed());
-                ((is_lucky, score, trial.candidate.changes.len()), id)
+                (
+                    (
+                        is_lucky,
+                        !trial.uncut_failures.is_empty(),
+                        score,
+                        trial.candidate.changes.len(),
+                    ),
+                    id,
+                )
             });
         scored.min_by(|a, b| a.0.partial_cmp(&b.0).expect("no score is NaN")).map(|(_, id)| id)
     }
@@ -292,7 +304,11 @@ impl Trials {
 
     /// The [`shortfall`] of a trial on one `seed`, if it has been run on that.
     pub fn shortfall_on(&self, id: TrialId, seed: u64) -> Option<f64> {
-        self[id].runs.contains_key(&seed).then(|| shortfall(&self.evaluate(id, &[seed])))
+        let has_no_cuts = self[id].uncut_failures.contains(&seed);
+        self[id]
+            .runs
+            .contains_key(&seed)
+            .then(|| shortfall_with_cuts(&self.evaluate(id, &[seed]), has_no_cuts))
     }
 
     /// Judges the trial `id` on these `seeds`, on all of which it has been run.
@@ -460,7 +476,11 @@ impl Trials {
     ) -> Result<(), Error> {
         let (mut positions, mut jobs) = (Vec::new(), Vec::new());
         for (position, (&(id, seed), run)) in requests.iter().zip(&*results).enumerate() {
-            if !self.goal.evaluate([run]).passes || self[id].estimated_seed == Some(seed) {
+            let (passes, failures) =
+                (self.goal.evaluate([run]).passes, &mut self.trials[id.0].uncut_failures);
+            failures.remove(&seed);
+            failures.extend((!passes).then_some(seed));
+            if !passes || self[id].estimated_seed == Some(seed) {
                 continue;
             }
             let candidate = &self[id].candidate;
@@ -500,6 +520,12 @@ impl Trials {
         self.results.extend(new_keys.into_iter().zip(results));
         Ok(keys.iter().map(|key| self.results[key].clone()).collect())
     }
+}
+
+/// The [`shortfall`] of a `result`. If that `has_no_cuts` because it failed without any, they are taken to
+/// make it miss everything. Otherwise it would seem closer than a result that fails only with a cut.
+fn shortfall_with_cuts(result: &Evaluation, has_no_cuts: bool) -> f64 {
+    shortfall(result) + if has_no_cuts { result.requirements.len() as f64 } else { 0.0 }
 }
 
 fn cannot_cut(why: String) -> Error {

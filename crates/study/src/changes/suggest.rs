@@ -77,6 +77,11 @@ fn gain(change: &Change, made: &[Change], missed: &Assessment) -> f64 {
         Remedy::MoreQps if change.parts().len() > 1 => {
             gain_of(&Remedy::MoreQps, missed).max(gain_of(&Remedy::Spraying, missed))
         }
+        // A probe after a short timeout ends nearly all the wait for a packet that a fault has lost.
+        Remedy::Recovery if change.parts().len() > 1 => {
+            let waits = missed.diagnosis.as_ref().and_then(|it| it.waits.get(&Cause::Fault));
+            gain_of(&Remedy::Recovery, missed).max(waits.copied().unwrap_or(0.0))
+        }
         _ => gain_of(&change.remedy, missed),
     };
     if change.is_listed { gain.max(MIN_GAIN_IF_LISTED) } else { gain }

@@ -73,6 +73,15 @@ fn advice_that_must_survive_a_link_also_survives_cuts_that_it_never_tried() {
 }
 
 #[test]
+fn a_search_builds_on_a_candidate_that_fails_only_with_a_cut() {
+    let test_dir =
+        TestDir::with_scenario(&format!("{RING}nccl.proto = 'll'").replace("4GB/s", "7GB/s"));
+    let (advice, ended) = advise(&test_dir, "--survive link --fresh-seeds 2 --budget 240");
+    assert_eq!(advice["outcome"], "meets", "{}", ended.stdout);
+    assert!(sets(&advice).contains(&"nccl.proto=simple"), "{}", ended.stdout);
+}
+
+#[test]
 fn the_cuts_never_take_a_search_beyond_its_budget() {
     let test_dir = TestDir::with_scenario(READ_OVER_SPINES);
     for budget in [0, 1, 6, 13, 30] {

@@ -80,9 +80,7 @@ impl NextStep {
             return Self::new(purpose, again("run", schemes, [lifted, seeds(args.seeds)].concat()));
         }
         if chosen.grade == Grade::Unconfirmed && can_run_chosen {
-            let all = || results.runs().iter().map(|run| run.seed());
-            let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
-            let count = SeedCount::Fixed((last - first).saturating_add(1));
+            let (first, count) = span_of_seeds(results);
             let mut words = again("run", &known, seeds(Some(count)));
             words.retain(|word| !word.starts_with("--seed "));
             words.push(format!("--seed {first}"));
@@ -95,21 +93,12 @@ impl NextStep {
             return Self::new(purpose, again("run", schemes, more));
         }
         if chosen.grade == Grade::Unsure {
-            let coverage = own.iter().map(|run| run.summary.coverage()).fold(0.0, f64::max);
-            let mut words = again("run", schemes, seeds(args.seeds));
-            words.retain(|word| !["engine=", "coverage="].iter().any(|key| word.contains(key)));
-            words.push(more_packets(coverage));
-            return Self::new("to decide what is unsure, with more packets", words);
+            return Self::with_more_packets(again("run", schemes, seeds(args.seeds)), own);
         }
         if chosen.grade != Grade::Passes {
-            let purpose = "to find the cheapest change that meets the requirements";
-            return match only_those_on_sale(verdict, &known).filter(|_| !is_folder) {
-                Some(on_sale) => Self::new(
-                    &format!("{purpose} with a scheme that is on sale"),
-                    again("advise", &on_sale, Vec::new()),
-                ),
-                None => Self::new(purpose, again("advise", schemes, Vec::new())),
-            };
+            let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
+            let words = again("advise", on_sale.as_ref().unwrap_or(schemes), Vec::new());
+            return Self::advise(words, on_sale.is_some());
         }
         if chosen.undelivered > 0 {
             return Self::new("to see what held the messages up", [format!("explain {dir}")]);
@@ -129,6 +118,19 @@ impl NextStep {
         let is_unchanged =
             inputs.len() == 1 && args.what.scenario.is_some() && is_own(&chosen.scheme);
         Self::export(if is_unchanged { &inputs[0] } else { &resolved }, chosen, results.dir())
+    }
+
+    fn advise(words: Vec<String>, has_only_those_on_sale: bool) -> Self {
+        let limit = if has_only_those_on_sale { " with a scheme that is on sale" } else { "" };
+        Self::new(&format!("to find the cheapest change that meets the requirements{limit}"), words)
+    }
+
+    /// The command with these `words`, but with more coverage than its `own` runs had.
+    fn with_more_packets(mut words: Vec<String>, own: &[Run]) -> Self {
+        let coverage = own.iter().map(|run| run.summary.coverage()).fold(0.0, f64::max);
+        words.retain(|word| !["engine=", "coverage="].iter().any(|key| word.contains(key)));
+        words.push(more_packets(coverage));
+        Self::new("to decide what is unsure, with more packets", words)
     }
 
     fn export(scenario: &str, chosen: &SchemeResult, dir: &Path) -> Self {
@@ -198,6 +200,13 @@ fn known_schemes(
     };
     let all = verdict.schemes.iter().map(|it| it.scheme.clone());
     all.filter(|it| is_own(it) || is_built_in(it) || is_defined(it)).collect()
+}
+
+/// The first seed of any of the `results`, and how many there are up to the last.
+fn span_of_seeds(results: &Results) -> (u64, SeedCount) {
+    let all = || results.runs().iter().map(|run| run.seed());
+    let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
+    (first, SeedCount::Fixed((last - first).saturating_add(1)))
 }
 
 /// Whether no result is on sale, and the lossless watchdog has shaped one. Lost messages come first.
