@@ -3,6 +3,11 @@
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use std::time::{Duration, Instant};
+
+/// A wait of this length suggests that another thread has no core.
+const STALL: Duration = Duration::from_millis(1);
+
 const SPINS_BEFORE_YIELDING: u32 = 3000;
 
 #[derive(Debug)]
@@ -11,6 +16,7 @@ pub(crate) struct Barrier {
     arrivals: Round,
     departures: Round,
     is_broken: AtomicBool,
+    stalls: AtomicU64,
 }
 
 #[derive(Debug)]
@@ -27,6 +33,7 @@ impl Barrier {
             threads: threads as u64,
             arrivals: round(),
             departures: round(),
+            stalls: 0.into(),
             is_broken: false.into(),
         }
     }
@@ -48,19 +55,33 @@ impl Barrier {
             self.departures.least.store(self.arrivals.least.swap(u64::MAX, Relaxed), Relaxed);
             self.departures.count.store(round + 1, Release);
         }
-        let mut spins = 0;
-        while self.departures.count.load(Acquire) == round {
-            if spins < SPINS_BEFORE_YIELDING {
-                spins += 1;
-                std::hint::spin_loop();
-            } else {
-                if self.is_broken.load(Relaxed) {
-                    return u64::MAX;
-                }
+        let has_ended = || self.departures.count.load(Acquire) != round;
+        for _ in 0..SPINS_BEFORE_YIELDING {
+            if has_ended() {
+                return self.departures.least.load(Relaxed);
+            }
+            std::hint::spin_loop();
+        }
+        let since = Instant::now();
+        while !has_ended() {
+            if self.is_broken.load(Relaxed) {
+                return u64::MAX;
+            }
+            if since.elapsed() < STALL {
                 std::thread::yield_now();
+            } else {
+                std::thread::sleep(STALL / 10);
             }
         }
+        if since.elapsed() > STALL {
+            self.stalls.fetch_add(1, Relaxed);
+        }
         self.departures.least.load(Relaxed)
+    }
+
+    /// Returns how many rounds have stalled since the last call.
+    pub fn take_stalls(&self) -> u64 {
+        self.stalls.swap(0, Relaxed).div_ceil(self.threads)
     }
 
     /// Returns a guard that frees the other threads if this one panics.

@@ -10,22 +10,37 @@ const WORK_PER_THREAD: u64 = 12;
 /// Threads are given up only after they have had too little work in this many slots in a row.
 const PATIENCE: u32 = 8;
 
+/// One thread could do this much work in the time that a stall of the barrier takes.
+const WORK_PER_STALL: u64 = 3000;
+
+const HELD_SLOTS: u32 = 100;
+
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct ThreadCount {
     pub threads: usize,
     /// In how many slots in a row they have had too little work.
     light_slots: u32,
+    /// For how many more slots the count may not rise, because threads have lacked cores.
+    held_slots: u32,
 }
 
 impl ThreadCount {
-    pub const ONE: Self = Self { threads: 1, light_slots: 0 };
+    pub const ONE: Self = Self { threads: 1, light_slots: 0, held_slots: 0 };
 
-    /// Adapts the count, up to the `most`, to a slot that had so much `work` in each step.
-    pub fn adapt(&mut self, work: u64, most: usize) {
-        let wanted = ((work / WORK_PER_THREAD) as usize).next_power_of_two().min(most);
+    /// Adapts the count, up to the `most`, to a slot that had so much `work` in so many `steps`, and in which
+    /// the barrier had so many `stalls`.
+    pub fn adapt(&mut self, (work, steps): (u64, u64), stalls: u64, most: usize) {
+        if stalls > 1 && stalls.saturating_mul(WORK_PER_STALL) > work {
+            *self =
+                Self { threads: self.threads.div_ceil(4), light_slots: 0, held_slots: HELD_SLOTS };
+            return;
+        }
+        self.held_slots = self.held_slots.saturating_sub(1);
+        let most = if self.held_slots > 0 { self.threads } else { most };
+        let wanted = ((work / steps / WORK_PER_THREAD) as usize).next_power_of_two().min(most);
         self.light_slots = if wanted < self.threads { self.light_slots + 1 } else { 0 };
         if wanted > self.threads || self.light_slots >= PATIENCE {
-            *self = Self { threads: wanted, light_slots: 0 };
+            *self = Self { threads: wanted, light_slots: 0, ..*self };
         }
     }
 }
@@ -51,9 +66,11 @@ impl Gauge {
         ends
     }
 
-    /// Returns the work in a mean step of the slot that has ended, once all threads have added theirs to `total`.
-    pub fn work_in_a_step(&mut self, total: &Count) -> u64 {
-        (total.get() - std::mem::replace(&mut self.earlier, total.get()))
-            / std::mem::take(&mut self.steps)
+    /// Returns the work and the steps of the slot that has ended, once all threads have added to the `total`.
+    pub fn take(&mut self, total: &Count) -> (u64, u64) {
+        (
+            total.get() - std::mem::replace(&mut self.earlier, total.get()),
+            std::mem::take(&mut self.steps),
+        )
     }
 }

@@ -136,8 +136,9 @@ impl<'a> Worker<'a> {
             next = barrier.least(own).max(self.cx.step.until);
             self.collect_mail();
             if self.gauge.ends_slot(self.cx.step.from, next, &self.team.work) {
-                barrier.least(u64::MAX);
-                count.adapt(self.gauge.work_in_a_step(&self.team.work), most);
+                let stalls =
+                    barrier.least(if self.thread == 0 { barrier.take_stalls() } else { u64::MAX });
+                count.adapt(self.gauge.take(&self.team.work), stalls, most);
             }
         }
         // The caller then only has to merge the threads' records.
