@@ -17,8 +17,8 @@ use crate::routing::Routing;
 /// How many steps a [`SLOT`] may have.
 const STEPS_IN_A_SLOT: [u64; 6] = [20, 25, 32, 40, 50, 100];
 
-/// A run that plans more messages than this takes steps of [`LONG_STEP`]. That about halves its time, and makes
-/// collectives that wait for latency up to 6% slower; see journal/212.
+/// A run that plans more messages than this takes steps of [`LONG_STEP`]. That is faster, and makes
+/// collectives that wait for latency up to 8% too slow; see journal/212.
 const MANY_MESSAGES: u64 = 20_000_000;
 const LONG_STEP: Picos = SLOT / 10;
 

@@ -100,9 +100,9 @@ impl<'a> Fluid<'a> {
         time(self.state.now)
     }
 
-    /// Returns how many threads the run has lately had work for.
-    pub fn threads(&self) -> usize {
-        self.count.threads
+    /// Returns whether any step has had enough work to be run on several threads.
+    pub fn has_used_threads(&self) -> bool {
+        self.pool.is_some()
     }
 
     /// Returns the length of a step.

@@ -5,7 +5,7 @@ use crate::clock::{Picos, SLOT};
 use crate::shared::Count;
 
 /// A thread should have this many events of workloads and steps of NICs in each step.
-const WORK_PER_THREAD: u64 = 12;
+const WORK_PER_THREAD: u64 = 96;
 
 /// Threads are given up only after they have had too little work in this many slots in a row.
 const PATIENCE: u32 = 8;
@@ -13,30 +13,30 @@ const PATIENCE: u32 = 8;
 /// One thread could do this much work in the time that a stall of the barrier takes.
 const WORK_PER_STALL: u64 = 3000;
 
-const HELD_SLOTS: u32 = 100;
+const HELD_WORK: u64 = 500_000;
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct ThreadCount {
     pub threads: usize,
     /// In how many slots in a row they have had too little work.
     light_slots: u32,
-    /// For how many more slots the count may not rise, because threads have lacked cores.
-    held_slots: u32,
+    /// For how much more work the count may not rise, because threads have lacked cores.
+    held_work: u64,
 }
 
 impl ThreadCount {
-    pub const ONE: Self = Self { threads: 1, light_slots: 0, held_slots: 0 };
+    pub const ONE: Self = Self { threads: 1, light_slots: 0, held_work: 0 };
 
     /// Adapts the count, up to the `most`, to a slot that had so much `work` in so many `steps`, and in which
     /// the barrier had so many `stalls`.
     pub fn adapt(&mut self, (work, steps): (u64, u64), stalls: u64, most: usize) {
         if stalls > 1 && stalls.saturating_mul(WORK_PER_STALL) > work {
             *self =
-                Self { threads: self.threads.div_ceil(4), light_slots: 0, held_slots: HELD_SLOTS };
+                Self { threads: self.threads.div_ceil(4), light_slots: 0, held_work: HELD_WORK };
             return;
         }
-        self.held_slots = self.held_slots.saturating_sub(1);
-        let most = if self.held_slots > 0 { self.threads } else { most };
+        self.held_work = self.held_work.saturating_sub(work);
+        let most = if self.held_work > 0 { self.threads } else { most };
         let wanted = ((work / steps / WORK_PER_THREAD) as usize).next_power_of_two().min(most);
         self.light_slots = if wanted < self.threads { self.light_slots + 1 } else { 0 };
         if wanted > self.threads || self.light_slots >= PATIENCE {

@@ -8,13 +8,13 @@ use fabric_model::units::Duration;
 use crate::harness::{Figures, SPRAYED, TRIMMED, experiment, fluid};
 
 const MIXED: &str = "
-    servers = { count = 8, gpus = 2 }
+    servers = { count = 24, gpus = 4 }
     storage = { hosts = 8, attach = 'own-leaves' }
     topology = { kind = 'multi-plane', planes = 2, servers_per_leaf = 4, rate = '100Gbps' }
     switch.buffer = '3MB'
     nic.rto = '1ms'
     nccl.rto = '1ms'
-    training = [{ ranks = 'all', bytes = '8MiB', collective = 'all-to-all', iterations = 2 }]
+    training = [{ ranks = 'all', bytes = '6MiB', collective = 'all-to-all', iterations = 2 }]
     reads = [{ servers = 'storage', clients = '0-1', fan_in = 8, bytes = '1MB', count = 4, within = '1ms' }]
     background = [{ hosts = '0-15', sizes = [['10kB', 0], ['1MB', 100]], load = 0.2, duration = '1ms', priority = 1 }]
     faults = [{ kind = 'crash', a = 'spine-0', at = '250us', for = '500us' }]
@@ -23,14 +23,14 @@ const MIXED: &str = "
 /// Runs in calls of this many `micros`, and goes through a checkpoint after each.
 fn in_pieces(experiment: &Experiment, threads: usize, micros: u64) -> Vec<Record> {
     let (mut run, mut records) = (Fluid::new(experiment).unwrap(), Vec::new());
-    let mut most_threads = 1;
+    let mut has_used_threads = false;
     while !run.is_idle() {
         run.advance(run.now() + Duration::from_micros(micros), threads, &mut records);
-        most_threads = most_threads.max(run.threads());
+        has_used_threads |= run.has_used_threads();
         let saved = postcard::to_stdvec(run.state()).unwrap();
         run = Fluid::from_state(experiment, postcard::from_bytes(&saved).unwrap()).unwrap();
     }
-    assert!(most_threads > 1);
+    assert!(has_used_threads);
     run.finish(&mut records);
     records
 }
