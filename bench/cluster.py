@@ -255,7 +255,7 @@ def faults():
         print(f"{name}: at most {gap:.1f} s without a result; {len(times) - 2} in {FAULT_SECONDS} s")
 
 
-TRIALS = {trial.__name__: trial for trial in (throughput, overload, listing, faults)}
+TRIALS = {trial.__name__: trial for trial in (throughput, overload, waits, windows, listing, faults)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("what", choices=TRIALS)
 parser.add_argument("--servers", type=int, default=3)

@@ -38,3 +38,11 @@ With 200 workers and all three servers on one core of a shared machine:
 
 The reproduction has 330 workers, and three servers on one core. At 578639dc it saved 30 runs a second with 20 workers, and none after the pause.
 A development build now saved 56 and then 39, at a load of 150 on 32 cores.
+
+`bench/cluster.py overload` had three servers on one core, in a development build at a load of 170 to 310. It saved 16 runs a second with 40 workers and 35 with 400, and lost no lease. It was stopped before it had a figure for the pause.
+
+A search of 100,000 queued runs that found nothing took a median of 0.32 s for the whole command, in a development build at a load of 140.
+
+**Not measured:** the rate with 1,000 workers, and the share of the peak under overload. Both need an idle machine.
+By the table, a run takes 57 ms of CPU in all, which would give 32 cores about 560 runs a second. That is an extrapolation.
+The worker's 42 ms are mostly the kernel's, for a new process, its zeroed pages and its files. So 1,500 a second needs one process to do many runs.

@@ -27,3 +27,5 @@ A run of 0.25 s waited about 60 s behind Kestrel runs. The plan was to stop a sw
 
 A busy worker keeps a second claim open, which only interactive work answers. A suspended run keeps its memory. If that is needed, the rule above gives it back, and it goes on from its checkpoint.
 The victim must be the same owner's, or that of an owner with more runs under way. So the audit's check that owners take turns holds unchanged.
+
+The waits have not been measured. `bench/cluster.py waits` does that, and was stopped twice on a machine at a load of over 300.

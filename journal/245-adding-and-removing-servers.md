@@ -32,3 +32,8 @@ The authority's key was thrown away at set-up, so each new server has an authori
 
 Two tests and the audit's part `five` expect every result on all five servers. They now set `--copies 5`, and are otherwise unchanged.
 `five_servers_with_three_copies_outlive_the_loss_of_two_disks` and the part `placed` do the same with three copies.
+
+## Room and throughput
+
+Each of six servers holds 48% to 52% of 10,000 files. Records are on every server, so the room for tiny runs grows by less than twofold.
+The throughput of six servers against three has not been measured. `bench/cluster.py throughput --servers 6 --server-cores 0 1 2 3 4 5` does that.

@@ -18,3 +18,6 @@ A window whose connection breaks or is silent for 5 s goes back on the board. On
 - A helper process builds the fabric for itself, and leaves after 1 s without a window or after 30 s. For a very large fabric it should stay between the two rounds.
 - A window has one core, even if it is far longer than the others and cores are idle.
 - The leader alone makes every hand-over, so a leader with one core can keep few helpers busy.
+
+No speed-up has been shown. The one comparison had a development build, and a machine whose load rose from 170 to 310 meanwhile.
+A small scenario took 8 s on six threads and 73 s on six workers, with one digest. Other trials had 700 workers on the machine by then, but we have not shown that this was the whole cause.
