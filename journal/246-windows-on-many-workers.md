@@ -21,3 +21,4 @@ A window whose connection breaks or is silent for 5 s goes back on the board. On
 
 No speed-up has been shown. The one comparison had a development build, and a machine whose load rose from 170 to 310 meanwhile.
 A small scenario took 8 s on six threads and 73 s on six workers, with one digest. Other trials had 700 workers on the machine by then, but we have not shown that this was the whole cause.
+Without them, at a load of 380, it took 7.9 s on threads and 11.3 s on the workers, and 9.3 against 15.6 s of CPU. Backups probably explain the CPU, since uneven load makes many windows look slow.
