@@ -22,3 +22,14 @@ They were made while looking at Kestrel, so the puzzles below are the only test 
 I guessed that failing candidates would be the cost. Passes were: each needless change costs a round of dear runs that all pass.
 
 The default budget rose from 200 to 400 runs, because wide rounds spend more runs on the same number of decisions.
+
+## Drawn puzzles
+
+These are the first puzzles of `bench/puzzles.py --hosts 128`. Commit 578639dc solved all of 16, and the time ended before the new search had run the rest. Larger ones were not run.
+
+| Search | Solved | On standard hardware | Runs | Rounds | Transmissions | Messages | New seeds that failed |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| 578639dc | 10 of 10 | 8 | 765 | 169 | 2.36 G | 75 M | 1 of 100 |
+| Now | 10 of 10 | 7 | 1229 | 126 | 3.04 G | 47 M | 1 of 100 |
+
+In puzzles 6 and 8 the old search found 16 split QPs, and the new one ended with special hardware. The likely cause is the limit on a candidate's cost, which holds while something dearer passes.

@@ -24,3 +24,5 @@ A trial's result on a seed is its worst over the cuts, so the driver and the con
 It then seemed closer than one that failed only with a cut, and the search built on the wrong parent. It now counts as missing everything.
 
 A short timeout alone does not do on Kestrel: 1.05 ms resends during incasts, and reads take 7.09 ms without any fault. With probes, 262 µs leaves them at 5.48 ms.
+
+A search with `--survive link` has ended only on the small fabrics of the tests. On 512 hosts it was stopped in its third round, with loss probes among its candidates.
