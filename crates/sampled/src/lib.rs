@@ -1,6 +1,6 @@
 //! The fluid and the sampled engine, as far as they are more than the model in `fabric-fluid`.
 //!
-//! [`run`] simulates an experiment with the engine that its settings name. A sampled run has these steps:
+//! [`run()`] simulates an experiment with the engine that its settings name. A sampled run has these steps:
 //!
 //! 1. The `fluid_pass` runs the fluid model from start to end, and fills the run folder's tables. On the
 //!    way it makes a `survey` of what happened when, and keeps some `restart_points`.

@@ -107,16 +107,7 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let subject = if is_chosen { format!("Choose {scheme}: it") } else { scheme.clone() };
     let none = no_scheme(verdict, leader);
     let is_alone = verdict.certainty == Certainty::Unopposed;
-    let is_tied = |rival: &&SchemeResult| {
-        (rival.rank, rival.grade) == (Some(2), Grade::Passes)
-            && rival.broken_promises == leader.broken_promises
-            && !lost_more(rival)
-            && rival.gaps.iter().all(|gap| gap.lead == RelativeRank::Tied)
-    };
-    let first = match verdict.schemes.iter().find(is_tied) {
-        Some(rival) => format!("ties with {} for first", rival.scheme),
-        None => "ranks first".to_owned(),
-    };
+    let first = first_place(verdict, leader);
     let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
         (None, _) if leader.grade == Grade::Unsure => {
             let unsure = basis::unsure_titles(leader).unwrap_or_default();
@@ -171,6 +162,20 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     match caveats(leader) {
         Some(caveats) => format!("{claim}. Note that {scheme} {caveats}."),
         None => format!("{claim}."),
+    }
+}
+
+/// Says that the leader is first, alone or with its nearest rival, in words that follow "it".
+fn first_place(verdict: &Verdict, leader: &SchemeResult) -> String {
+    let is_tied = |rival: &&SchemeResult| {
+        (rival.rank, rival.grade) == (Some(2), Grade::Passes)
+            && rival.broken_promises == leader.broken_promises
+            && !lost_more(rival)
+            && rival.gaps.iter().all(|gap| gap.lead == RelativeRank::Tied)
+    };
+    match verdict.schemes.iter().find(is_tied) {
+        Some(rival) => format!("ties with {} for first", rival.scheme),
+        None => "ranks first".to_owned(),
     }
 }
 

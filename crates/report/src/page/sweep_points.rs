@@ -33,6 +33,16 @@ pub(super) struct Point<'a> {
     key: RankKey,
 }
 
+/// Says in a sentence how a point did against one requirement.
+fn finding(it: &Assessment) -> String {
+    let verb = match it.status {
+        RequirementStatus::Pass => "meets",
+        RequirementStatus::Unsure => "may meet",
+        RequirementStatus::Fail | RequirementStatus::Unmeasured => "fails",
+    };
+    format!("It {verb} {}: {}.", it.title(), it.finding())
+}
+
 impl Point<'_> {
     pub fn meets_requirements(&self) -> bool {
         !self.has_trouble && self.misses().next().is_none()
@@ -162,14 +172,6 @@ impl Sweep {
             ),
         };
         let headline = self.shortfall().into_iter().chain([headline]).join(" ");
-        let finding = |it: &Assessment| {
-            let verb = match it.status {
-                RequirementStatus::Pass => "meets",
-                RequirementStatus::Unsure => "may meet",
-                RequirementStatus::Fail | RequirementStatus::Unmeasured => "fails",
-            };
-            format!("It {verb} {}: {}.", it.title(), it.finding())
-        };
         let lost = Some(best.undelivered).filter(|&count| count > 0);
         let lost =
             lost.map(|count| format!("It leaves {} undelivered.", counted(count, "message")));

@@ -115,10 +115,16 @@ fn of_load(
         stretch.map(|it| it * time(operation.1))
     }));
     let of = |end: fn(&Range) -> f64| percentile(corrected.iter().map(end), percent);
-    Some((
-        fluid,
-        Range { figure: of(|it| it.figure)?, low: of(|it| it.low)?, high: of(|it| it.high)? },
-    ))
+    let range =
+        Range { figure: of(|it| it.figure)?, low: of(|it| it.low)?, high: of(|it| it.high)? };
+    if range.figure >= fluid || percent <= 50.0 {
+        return Some((fluid, range));
+    }
+    // The fluid model's slowest operations were partly unlucky, so packets tend to do those faster. A packet run
+    // has bad luck of its own, which may fall on the operations that had no window.
+    let unseen = operations.iter().filter(|it| own(it).is_none()).count() as f64;
+    let doubt = (fluid - range.figure) * unseen / operations.len() as f64;
+    Some((fluid, Range { figure: range.figure + doubt / 2.0, high: range.high + doubt, ..range }))
 }
 
 fn percentile(times: impl Iterator<Item = f64>, percent: f64) -> Option<f64> {

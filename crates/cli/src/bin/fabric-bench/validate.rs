@@ -49,7 +49,7 @@ struct FluidArgs {
     #[arg(long, value_name = "N", default_value_t = 40, value_parser = clap::value_parser!(u32).range(1..))]
     scenarios: u32,
     /// The number of the first scenario
-    #[arg(long, default_value_t = 1001, value_parser = clap::value_parser!(u32).range(1..))]
+    #[arg(long, default_value_t = 2001, value_parser = clap::value_parser!(u32).range(1..))]
     seed: u32,
     /// How many packet runs each scenario has, each with 1 ns more in its switches
     #[arg(long, value_name = "N", default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..=100))]
