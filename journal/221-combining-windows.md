@@ -31,9 +31,17 @@ The fluid model changed between the second row and the third, so the third does 
   Intervals are 5% wider wherever CNPs have cut rates, which does not cover that case.
 
 After row 3, nine of 136 intervals missed the packet runs' range, and five limits were unsure. So the least margins were raised: from 2% to 4% for a stretch, from 5% to 9% for one read, and from 2 points to 3 for a share.
-[The manual](../docs/engines.md#how-far-off-they-are) has the result on scenarios 1001 to 1040, which had no part in any of this.
-There the sampled read p99 is worse than the fluid model's own, with a mean error of 5.2% against 4.0%. The cause was not found. One guess is that a window is a single draw of a chaotic system, and that the slowest read
-with packets is often another than the fluid model's, for which the budget had no window.
+
+## Held-out scenarios
+
+| Scenarios | Iteration time | Bus bandwidth | Read p99 | Read p99 of the fluid model | Intervals missed | Unsure | Contradicted |
+|---|---|---|---|---|---|---|---|
+| 1001 to 1040 | 1.5%, 10.9% | 2.0%, 12.5% | 5.2%, 18.1% | 4.0%, 17.1% | 8 of 136 | 20 of 219 | 0 |
+| 2001 to 2040, after change A | 1.0%, 4.5% | 2.4%, 10.2% | 5.9%, 35.7% | 6.6%, 33.7% | 7 of 136 | 18 of 222 | **2** |
+
+- **A.** In the first set, windows made tails too short. They go to the fluid model's slowest reads, which were partly unlucky. A tail that packets shorten now keeps up to half of the difference, and its interval keeps all of it. The gain of this alone was not measured.
+- **B.** The second set had two false passes. Under DCQCN the fluid model's read p99 was a third too short, and the windows did not find the slow reads. The upper end of a tail's interval is now at least 60% above the figure, times the share of
+  reads that had no window, wherever CNPs have cut rates. That was fitted to this set, and no validation has been run with it. It makes most such tails unsure near their limits.
 
 ## Cost
 

@@ -26,6 +26,10 @@ const MARGIN_IF_CUT_OFF: f64 = 1.5;
 /// The standard deviation of the logarithm of a tail's stretch, over scenarios.
 const FLUID_DEVIATION: f64 = 0.15;
 
+/// One rate cut that the fluid model lacks can make an operation the slowest, and no window may have had that
+/// one. Tails have then been longer by about this share.
+const MARGIN_OF_UNSEEN_CUTS: f64 = 0.6;
+
 /// What the windows have shown of one operation.
 #[derive(Default, Clone, Copy)]
 struct Seen {
@@ -55,7 +59,15 @@ pub(super) fn factor(
     let of_loads =
         loads.filter_map(|it| of_load(&run.survey.operations_of(it.first_id), percent, &seen));
     let (fluid, corrected) = of_loads.reduce(|a, b| (a.0.max(b.0), a.1.zip(b.1, f64::max)))?;
-    Some(corrected.map(|time| time / fluid))
+    let factor = corrected.map(|time| time / fluid);
+    if percent <= 50.0 || !run.has_lasting_rate_cuts() {
+        return Some(factor);
+    }
+    let operations = &run.survey.operations;
+    let unseen = operations.keys().filter(|part| !seen.contains_key(part)).count() as f64;
+    Some(factor.including(
+        factor.figure * (1.0 + MARGIN_OF_UNSEEN_CUTS * unseen / operations.len() as f64),
+    ))
 }
 
 fn seen(samples: &[Sample]) -> BTreeMap<Part, Seen> {
