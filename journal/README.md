@@ -167,6 +167,27 @@ One file for each design decision: the problem, the options with their numbers, 
 - [](251-the-python-package.md)
 - [Files as people save them](255-files-as-people-save-them.md)
 - [Stopping at a time, and a gate for CI](256-until-and-require.md)
+- [Making a message cheap](190-cheap-messages.md)
+- [Coarse units for the fluid engine](191-coarse-units.md)
+- [Taking real clusters](192-real-clusters.md)
+- [Refusing a run that cannot fit, and new estimates](193-memory-and-estimates.md)
+- [Runs without a row for each slice](200-condensed-runs.md)
+- [The report's time](201-the-reports-time.md)
+- [The recorder's time](202-the-recorders-time.md)
+- [The speed of the fluid engine](212-speed-of-the-fluid-engine.md)
+- [Handing a run from the fluid model to packets](220-the-hand-over.md)
+- [From windows of packets to figures with intervals](221-combining-windows.md)
+- [A search in few, wide rounds](231-wide-rounds.md)
+- [A cheaper first look at a candidate](232-screening-candidates.md)
+- [The link failure that hurts most](233-the-worst-link-failure.md)
+- [The build, the measuring and the protocol](241-three-identities.md)
+- [Overload](242-overload.md)
+- [Taking runs by memory, and pre-empting sweeps](243-memory-and-pre-emption.md)
+- [Storing only what cannot be recomputed](244-storing-what-cannot-be-recomputed.md)
+- [Adding and removing servers](245-adding-and-removing-servers.md)
+- [The windows of a sampled run on many workers](246-windows-on-many-workers.md)
+- [Comparing designs by cost](257-designs-by-cost.md)
+- [Calibration](258-calibration.md)
 
 ## Bugs
 
