@@ -18,7 +18,7 @@ use tokio::sync::watch;
 use tokio::time::sleep;
 
 use super::Server;
-use crate::api::{Call, ChangeMembers, GetPeerStatus, ShareMembers};
+use crate::api::{Call, ChangeMembers, GetPeerStatus, ServerStatus, ShareMembers};
 use crate::config::{listening_address, server_name};
 use crate::error::{At, Kind, Result};
 use crate::listener::HttpListener;
@@ -145,11 +145,30 @@ impl Server {
                 format!("{name} must be up, and have taken up the last change of servers");
             return Err(Kind::Unavailable.because(problem));
         }
+        if let (Change::Remove { index }, false) = (change, is_undoing) {
+            self.check_shares_are_held(&next, is_up(index))?;
+        }
         let agreed = self.learn(Some(self.ledger()?.agree_on(&next).await?)).await?;
         self.share_with_peers().await;
         (agreed == next)
             .then_some(agreed)
             .ok_or(Kind::Unavailable.because("another change was first"))
+    }
+
+    /// A server stops as soon as it is removed, so it must not have the last copy of a file. It has
+    /// none if all that are `staying` hold their shares. Files that they cannot get are given up only
+    /// if that server is away too, since they may have been lost with it.
+    fn check_shares_are_held(&self, staying: &Members, is_leaver_up: bool) -> Result<()> {
+        let holds_share = |it: &ServerStatus| {
+            it.lacking == Some(if is_leaver_up || it.is_full { 0 } else { it.unobtainable })
+        };
+        let is_behind = |index: &usize| !self.mirror().servers.get(index).is_some_and(holds_share);
+        let Some(index) = staying.indices().into_iter().find(is_behind) else { return Ok(()) };
+        Err(Kind::Unavailable.because(format!(
+            "no server is removed while {} lacks files; try again once `cluster status` has no \
+             warning about it",
+            server_name(index)
+        )))
     }
 
     /// Returns when it is this server's turn to start again with a new list. It fails if that lacks it.

@@ -92,6 +92,31 @@ fn five_servers_with_three_copies_outlive_the_loss_of_two_disks() {
 }
 
 #[test]
+fn no_server_is_removed_until_the_others_hold_their_shares() {
+    let cluster = Cluster::new("--servers 5 --workers 1 --as-separate-machines");
+    let restart_three_with = |edit: &dyn Fn(String) -> String| {
+        for name in ["server-3", "server-4", "server-5"] {
+            let file = cluster.test_dir.path(&format!("c/{name}.toml"));
+            fs::write(&file, edit(fs::read_to_string(&file).unwrap())).unwrap();
+            cluster.kill_server(name);
+            cluster.up(1);
+        }
+    };
+    let remove = |name| cluster.test_dir.call(&format!("cluster remove-server {name} --dir c"));
+    let no_room = "keep_free_mb = 1_000_000_000\n";
+    restart_three_with(&|text| format!("{no_room}{text}"));
+    let run = cluster.finish_run(7);
+    cluster.server("one that lacks it", |server| server.unobtainable > 0);
+    remove("server-1").exits(3).complains("no server is removed");
+
+    restart_three_with(&|text| text.replace(no_room, ""));
+    cluster.wait_until_settled_with(5);
+    remove("server-1").exits(0);
+    remove("server-2").exits(0);
+    cluster.call(&format!("runs fetch {} --out fetched", run.key)).exits(0);
+}
+
+#[test]
 fn a_server_that_is_lost_as_it_joins_stops_nothing_and_can_be_removed() {
     let cluster = Cluster::with_workers(1);
     let [host, ..] = own_addresses();
