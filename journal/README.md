@@ -188,6 +188,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The windows of a sampled run on many workers](246-windows-on-many-workers.md)
 - [Comparing designs by cost](257-designs-by-cost.md)
 - [Calibration](258-calibration.md)
+- [Checking the cluster after its growth](265-checking-the-cluster-after-its-growth.md)
 
 ## Bugs
 
