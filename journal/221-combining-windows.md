@@ -47,3 +47,11 @@ After row 3, nine of 136 intervals missed the packet runs' range, and five limit
 
 On `llama-70b`, windows were first sized by transmissions alone. Three lasted 530 to 650 ms, around a few pipeline sends, and simulated mostly computation and NVLink. A window other than one for a read or a pause now lasts at most 600 base round trips.
 The run has 24 windows with 6.1% of the traffic. It gives an iteration of 3.05 s (2.89 to 3.26), where the exact run of journal 092 has 3.04 s. Its wall time was measured only on an overloaded machine, and is not given here.
+
+## The margin goes both ways
+
+With the margin of 60% above a DCQCN tail, scenarios 3001 to 3040 still gave one contradicted mark, and it was a false failure. In 3016 the fluid read p99 was 72% too long, and the windows
+brought that only to 68%, because they inherit its rate cuts. Two HPCC tails were 22% and 38% too long, with intervals that missed. 16 of 48 marks on tails were unsure.
+
+The margin now also divides the figure. On scenarios 4001 to 4040, which were new, no mark was contradicted, and 27 of 48 marks on tails were unsure. That trades wrong marks for unsure ones, and
+makes no figure better. One clean set of 40 does not show that none is wrong, and HPCC's tails have no such margin.

@@ -27,7 +27,8 @@ const MARGIN_IF_CUT_OFF: f64 = 1.5;
 const FLUID_DEVIATION: f64 = 0.15;
 
 /// One rate cut that the fluid model lacks can make an operation the slowest, and no window may have had that
-/// one. Tails have then been longer by about this share.
+/// one. A cut that only the fluid model has is inherited by the windows. Tails have then differed by about
+/// this share, in either direction.
 const MARGIN_OF_UNSEEN_CUTS: f64 = 0.6;
 
 /// What the windows have shown of one operation.
@@ -65,9 +66,8 @@ pub(super) fn factor(
     }
     let operations = &run.survey.operations;
     let unseen = operations.keys().filter(|part| !seen.contains_key(part)).count() as f64;
-    Some(factor.including(
-        factor.figure * (1.0 + MARGIN_OF_UNSEEN_CUTS * unseen / operations.len() as f64),
-    ))
+    let margin = 1.0 + MARGIN_OF_UNSEEN_CUTS * unseen / operations.len() as f64;
+    Some(factor.including(factor.figure * margin).including(factor.figure / margin))
 }
 
 fn seen(samples: &[Sample]) -> BTreeMap<Part, Seen> {
