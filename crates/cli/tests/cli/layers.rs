@@ -21,7 +21,8 @@ fn dependencies(name: &str) -> Vec<String> {
     let manifest = fs::read_to_string(format!("{ROOT}/crates/{name}/Cargo.toml")).unwrap();
     let manifest: toml::Table = manifest.parse().unwrap();
     let all = manifest["dependencies"].as_table().unwrap().keys();
-    all.filter_map(|it| Some(it.strip_prefix("fabric-")?.to_owned())).collect()
+    // The package `fabric-bench` is in the folder `cli`.
+    all.filter_map(|it| Some(it.strip_prefix("fabric-")?.replace("bench", "cli"))).collect()
 }
 
 #[test]
