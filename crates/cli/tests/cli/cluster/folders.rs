@@ -134,6 +134,28 @@ fn containers_that_have_boot_ids_of_their_own_are_one_machine() {
 }
 
 #[test]
+fn a_cluster_warns_of_a_disk_that_is_nearly_full() {
+    let (test_dir, [host, ..]) = (TestDir::new(), own_addresses());
+    // The disk is the test's own, because other programs change the room on a shared one.
+    let enter = "mkdir -p disk etcd && mount -t tmpfs -o size=40m small disk && ln -s ../etcd disk";
+    test_dir.write("small", format!("{enter} && exec \"$@\""));
+    if !can_mount(&test_dir, "small") {
+        return;
+    }
+    test_dir.call(&format!("cluster setup --servers {host} --dir c")).exits(0);
+    let settings = fs::read_to_string(test_dir.path("c/server-1.toml")).unwrap();
+    test_dir.write("c/server-1.toml", format!("keep_free_mb = 38\n{settings}"));
+    let server = "cluster server c/server-1.toml --dir disk";
+    let _server = test_dir.start_under(&format!("{UNSHARE} sh small"), server);
+    let cluster = Cluster { remote: Remote::open(&test_dir.path("c")).unwrap(), test_dir };
+    wait_for("the server's status", || {
+        let status = cluster.remote.call(&GetStatus {}).ok();
+        status.filter(|it| it.servers.iter().any(|it| it.room_bytes > 0))
+    });
+    cluster.call("cluster status").exits(0).prints("the disk is nearly full on server-1");
+}
+
+#[test]
 fn checkpoints_that_fill_a_disk_give_way_to_a_result() {
     let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
     // etcd is kept off the small disk.

@@ -103,17 +103,3 @@ fn other_measuring_takes_the_figures_again_and_simulates_only_runs_without_table
     }
     assert_eq!(cluster.runs()[2..], before);
 }
-
-#[test]
-fn a_cluster_warns_of_a_disk_that_is_nearly_full() {
-    let cluster = Cluster::new("--servers 1 --workers 0");
-    cluster.kill_server("server-1");
-    let disk = rustix::fs::statvfs(cluster.test_dir.path("c")).unwrap();
-    let [free_mb, all_mb] =
-        [disk.f_bavail, disk.f_blocks].map(|blocks| (blocks * disk.f_frsize) >> 20);
-    let keep_free_mb = free_mb.saturating_sub((all_mb / 20).min(2000));
-    let settings = fs::read_to_string(cluster.test_dir.path("c/server-1.toml")).unwrap();
-    cluster.test_dir.write("c/server-1.toml", format!("keep_free_mb = {keep_free_mb}\n{settings}"));
-    cluster.up(0);
-    cluster.call("cluster status").exits(0).prints("the disk is nearly full on server-1");
-}
