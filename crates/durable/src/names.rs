@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind};
+use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::Path;
 
 use crate::sync;
@@ -22,6 +23,27 @@ pub fn create_dir_all(dir: &Path) -> io::Result<()> {
     let missing = Vec::from_iter(dir.ancestors().take_while(is_missing));
     fs::create_dir_all(dir)?;
     missing.into_iter().try_for_each(sync_name)
+}
+
+/// Does as [`create_dir_all`], for a folder that only its owner can enter or list, whatever the umask.
+/// A folder that exists already is closed to other users too, and so is everything in it. The folders
+/// above it keep their modes.
+pub fn create_private_dir(dir: &Path) -> io::Result<()> {
+    if !dir.exists() {
+        create_dir_all(folder_of(dir))?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(dir)?;
+        sync_name(dir)?;
+    }
+    let metadata = dir.metadata()?;
+    if !metadata.is_dir() {
+        return Err(ErrorKind::NotADirectory.into());
+    }
+    let mode = metadata.permissions().mode();
+    if mode & 0o077 != 0 {
+        fs::set_permissions(dir, fs::Permissions::from_mode(mode & !0o077))?;
+        sync(dir)?;
+    }
+    Ok(())
 }
 
 /// Renames a file or folder whose contents are durable already, and makes the new name durable.

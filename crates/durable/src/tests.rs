@@ -57,6 +57,23 @@ fn a_file_is_synced_before_its_rename_and_its_folder_afterwards() {
 }
 
 #[test]
+fn a_private_folder_is_closed_to_other_users_whether_it_is_new_or_not() {
+    let dir = TempDir::new().unwrap();
+    let mode = |name| dir.path().join(name).metadata().unwrap().permissions().mode() & 0o777;
+    fs::create_dir(dir.path().join("old")).unwrap();
+    fs::write(dir.path().join("file"), "").unwrap();
+    for name in ["", "old", "file"] {
+        fs::set_permissions(dir.path().join(name), fs::Permissions::from_mode(0o775)).unwrap();
+    }
+    for name in ["old", "above/new"] {
+        create_private_dir(&dir.path().join(name)).unwrap();
+        assert_eq!(mode(name), 0o700);
+    }
+    assert!(create_private_dir(&dir.path().join("file")).is_err());
+    assert_eq!([mode(""), mode("file")], [0o775; 2]);
+}
+
+#[test]
 fn the_name_of_each_new_folder_is_synced() {
     let dir = TempDir::new().unwrap();
     for _ in 0..2 {
