@@ -23,9 +23,8 @@ fn the_judge_catches_doctored_logs() {
 
 #[test]
 fn sixty_four_hosts_keep_every_promise_to_their_clients_through_real_faults() {
-    // It is left behind if the test fails.
-    let folder = tempfile::tempdir().unwrap().keep();
-    let (dir, program) = (folder.join("run"), env!("CARGO_BIN_EXE_fabric-bench"));
+    let folder = tempfile::tempdir().unwrap();
+    let (dir, program) = (folder.path().join("run"), env!("CARGO_BIN_EXE_fabric-bench"));
     let dir = dir.to_str().unwrap();
     let mut args = vec!["chaos", "local", "--dir", dir, "--program", program, "--lossy", "0.05"];
     let profile = profile_flags();
@@ -34,5 +33,4 @@ fn sixty_four_hosts_keep_every_promise_to_their_clients_through_real_faults() {
         args.extend(profile.split(' '));
     }
     python(&args);
-    std::fs::remove_dir_all(folder).unwrap();
 }

@@ -5,9 +5,7 @@ use std::fs;
 
 use rustix::process::{Pid, Signal, getpgid, kill_process};
 
-use crate::harness::{
-    INCAST, RunFolder, Running, TestDir, latency_ns, names_in, say_skipped, signal, wait_for,
-};
+use crate::harness::{INCAST, RunFolder, Running, TestDir, latency_ns, names_in, signal, wait_for};
 
 /// Eight hosts, two leaves and two spines, busy for thousands of windows.
 const BUSY: &str = r#"schemes = ["dcqcn"]
@@ -274,13 +272,12 @@ fn processes_that_are_stopped_and_continued_change_nothing() {
 
 #[test]
 fn without_a_terminal_a_command_is_in_no_process_group_that_can_be_orphaned_under_its_test() {
-    if fs::File::open("/dev/tty").is_ok() {
-        return say_skipped("there is a terminal");
-    }
     let test_dir = TestDir::with_scenario(BUSY);
     let command = test_dir.start(&format!("run scenario.toml --threads 1 --out o {ENDLESS}"));
     let pid = Pid::from_child(&command.child);
-    assert_eq!(getpgid(Some(pid)), Ok(pid));
+    // At a terminal it stays in the tests' own group, so that Ctrl-C reaches it.
+    let group = if fs::File::open("/dev/tty").is_ok() { getpgid(None) } else { Ok(pid) };
+    assert_eq!(getpgid(Some(pid)), group);
 }
 
 #[test]

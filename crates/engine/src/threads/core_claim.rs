@@ -135,7 +135,10 @@ mod tests {
     #[test]
     fn a_thread_does_not_go_back_to_a_core_that_has_been_taken_from_it() {
         let _serial = SERIAL.lock();
-        let [first, .., last] = allowed_cores()[..] else { return };
+        let [first, .., last] = allowed_cores()[..] else {
+            let skipped = b"SKIPPED in core_claim: there is only one core\n";
+            return std::io::Write::write_all(&mut std::io::stderr(), skipped).unwrap();
+        };
         let body = || {
             confine_to(first);
             let mut core_claim = claimed();
