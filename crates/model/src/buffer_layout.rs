@@ -48,7 +48,7 @@ impl Fabric {
             switches.map(|it| self.switch_settings(it).buffer.0).fold(0, u64::saturating_add);
         let held = Bytes(held.saturating_add(settings.nic.receive_buffer.0));
         let receivers = settings.nic.slow_receivers.iter().map(|slow| slow.rate);
-        let rates = topology.cables().map(|cable| cable.rate).chain(receivers);
+        let rates = self.sending_rates().chain(receivers);
         rates.map(|rate| rate.byte_time().times(held)).max().unwrap_or_default()
     }
 

@@ -6,7 +6,6 @@ use crate::ids::NodeId;
 use crate::invalid::{Invalid, require};
 use crate::settings::{
     Balance, PathSelection, Recovery, Settings, SharedHeadroom, WatchdogSettings,
-    round_trip_of_watchdog,
 };
 use crate::units::Bytes;
 
@@ -103,8 +102,7 @@ fn check_shared_pools(fabric: &Fabric, node: NodeId) -> Result<(), Invalid> {
 /// refused only if a pause does exceed the requested bound; see `pause_bound.rs`.
 fn fit_watchdog(fabric: &mut Fabric) -> Result<(), Invalid> {
     let watchdog = &fabric.settings.watchdog;
-    let exchange = |link| round_trip_of_watchdog(link, &fabric.settings, fabric.largest_frame());
-    let slowest = fabric.topology.directed_links().map(exchange).max().unwrap_or_default();
+    let slowest = fabric.longest_round_trip_of_watchdog();
     let shortest = WatchdogSettings::shortest_bound(slowest);
     if watchdog.is_on() && watchdog.bound < shortest.min(WatchdogSettings::default().bound) {
         return Err(Invalid::new(

@@ -1,8 +1,11 @@
 //! The read-only configuration of a run, which every node is given with each call.
 
 mod mixed_switches;
+mod slowest_link;
 
 use serde::{Deserialize, Serialize};
+
+pub use slowest_link::SlowestLink;
 
 use crate::ecn::EcnTable;
 use crate::fault::{FailurePlan, Fault, FaultKind};
@@ -84,17 +87,6 @@ pub struct Fabric {
 }
 
 impl Fabric {
-    /// Returns the share of its link's rate at which `port` of `node` sends, while these faults are `in_force`.
-    pub fn share_of_rate<'a>(
-        &self,
-        node: NodeId,
-        port: PortId,
-        in_force: impl Iterator<Item = &'a Fault>,
-    ) -> f64 {
-        let own = if self.topology.is_host(node) { self.settings.nic.efficiency } else { 1.0 };
-        in_force.filter_map(|it| it.share_of_rate(node, port, &self.topology)).fold(own, f64::min)
-    }
-
     /// Replaces the faults that are injected.
     pub fn set_faults(&mut self, faults: Vec<Fault>) {
         self.has_bit_errors =
@@ -196,11 +188,10 @@ impl Fabric {
         } else {
             Duration::ZERO
         };
-        let exchange = |link: DirectedLink| {
-            let crossing = self.latency().hop(link, self.largest_frame());
-            crossing * 4 + pfc.hold_time(link.cable.rate.byte_time()).unwrap_or_default()
+        let exchange = |link: SlowestLink<'_>| {
+            link.longest_crossing() * 4 + link.pause_hold_time().unwrap_or_default()
         };
-        self.topology.directed_links().map(exchange).max().unwrap_or_default()
+        self.slowest_links().map(exchange).max().unwrap_or_default()
             + pfc.reaction
             + nic.reaction
             + rescue

@@ -2,7 +2,7 @@
 
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
-use crate::settings::round_trip_of_watchdog;
+use crate::settings::{beyond_an_xoff, round_trip_of_pause};
 use crate::units::Bytes;
 
 /// Credit that is given on request leaves room for this many frames, so that the port can still be
@@ -25,7 +25,8 @@ impl LinkCreditSizes {
     pub fn at(node: NodeId, port: PortId, fabric: &Fabric) -> Self {
         let (settings, topology) = (&fabric.settings, &fabric.topology);
         let link = topology.incoming(node, port);
-        let round_trip = round_trip_of_watchdog(link, settings, fabric.largest_frame());
+        let round_trip = round_trip_of_pause(link, settings, fabric.largest_frame())
+            + beyond_an_xoff(link, settings);
         let window = Bytes(link.cable.rate.bytes_in(round_trip) as u64).min(Bytes::MAX_INPUT);
 
         // The frames that waste most of their cells are the smallest, and the next that needs one

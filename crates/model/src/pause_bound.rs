@@ -15,7 +15,7 @@ use crate::experiment::Experiment;
 use crate::fabric::Fabric;
 use crate::fault::FaultKind;
 use crate::ids::{NodeId, Priority};
-use crate::settings::{QpCount, WatchdogSettings, round_trip_of_watchdog};
+use crate::settings::{QpCount, WatchdogSettings};
 use crate::topology::NodeName;
 use crate::units::{Duration, Rate, Time};
 use crate::workload::{Algorithm, LoadKind, Plan};
@@ -70,9 +70,7 @@ impl SafeBound {
     }
 
     fn for_senders(fabric: &Fabric, senders: SenderCounts) -> Self {
-        let round_trip =
-            |link| round_trip_of_watchdog(link, &fabric.settings, fabric.largest_frame());
-        let slowest = fabric.topology.directed_links().map(round_trip).max().unwrap_or_default();
+        let slowest = fabric.longest_round_trip_of_watchdog();
         let mut safe = Self {
             bound: WatchdogSettings::shortest_bound(slowest),
             limit: Limit::RoundTrip(rounded_up(slowest)),
@@ -186,7 +184,7 @@ fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
         let efficiency = if topology.is_host(port.peer) { 1.0 } else { 0.5 };
         bottlenecks.push(Bottleneck {
             ports,
-            rate: port.cable.rate,
+            rate: fabric.slowest_link(port.peer, port.peer_port).incoming_rate(),
             efficiency,
             slow_receiver: None,
         });

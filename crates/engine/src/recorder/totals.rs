@@ -240,9 +240,8 @@ pub(crate) fn port_row(
         traffic, marked_packets, pause_frames_sent, paused, peak_queue, filled, ..
     } = *totals;
     let link = fabric.topology.ports(node)[port.index()];
-    let [near, far] = [(node, port), (link.peer, link.peer_port)]
-        .map(|(node, port)| fabric.share_of_rate(node, port, fabric.faults.iter()));
-    let least_share = Some(near.min(far)).filter(|&it| it < 1.0);
+    let slowest = fabric.slowest_link(node, port);
+    let least_bps = slowest.outgoing_rate().as_bps().min(slowest.incoming_rate().as_bps());
     rows::PortRow {
         node: node.0,
         port: port.number(),
@@ -262,7 +261,7 @@ pub(crate) fn port_row(
         limit_reached_ns: filled.map(|(at, _)| at.as_nanos()),
         fill_ns: filled.map(|(_, took)| took.as_nanos()),
         trimmed_packets: totals.trimmed_packets,
-        least_rate_bps: least_share.map(|it| (link.cable.rate.as_bps() * it) as u64),
+        least_rate_bps: (least_bps < link.cable.rate.as_bps()).then_some(least_bps as u64),
     }
 }
 

@@ -87,6 +87,7 @@ struct ColdState {
     id: PortId,
     byte_time: ByteTime,
     rate_changes: rate_changes::RateChanges,
+    deadlines: Deadlines,
     has_host: bool,
     /// The priorities for which the next PFC frame must tell the peer XOFF or XON.
     pfc_to_send: PrioritySet,
@@ -101,6 +102,17 @@ struct ColdState {
     counters: counters::PriorityCounters,
 }
 
+/// How long a port waits for its peer. Each time allows for the link at its slowest.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+struct Deadlines {
+    /// The time for which the peer's XOFF holds, if pauses expire.
+    pause_hold: Option<Duration>,
+    /// The time after an XOFF within which the peer's last packet arrives.
+    round_trip_of_pause: Duration,
+    /// The time within which the peer must answer a PFC probe.
+    grace: Duration,
+}
+
 impl Port {
     pub fn new(id: PortId, attachment: &Attachment, fabric: &Fabric) -> Self {
         let topology = &fabric.topology;
@@ -108,6 +120,12 @@ impl Port {
         let has_host = topology.is_host(attachment.peer) || topology.is_host(back.peer);
         let byte_time = attachment.cable.rate.byte_time();
         let rate_changes = rate_changes::RateChanges::of(back.peer, id, fabric);
+        let slowest = fabric.slowest_link(back.peer, id);
+        let deadlines = Deadlines {
+            pause_hold: slowest.pause_hold_time(),
+            round_trip_of_pause: slowest.round_trip_of_pause(),
+            grace: fabric.settings.watchdog.grace(slowest.round_trip_of_watchdog()),
+        };
         Self {
             peer: attachment.peer,
             peer_port: attachment.peer_port,
@@ -131,6 +149,7 @@ impl Port {
                 id,
                 byte_time,
                 rate_changes,
+                deadlines,
                 has_host,
                 ..ColdState::default()
             }),

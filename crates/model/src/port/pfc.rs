@@ -184,7 +184,7 @@ impl Port {
             self.request_credit(priority);
         }
         self.begin_pause(priority, timers, cx);
-        if let Some(hold) = cx.fabric.settings.pfc.hold_time(self.cold.byte_time) {
+        if let Some(hold) = self.cold.deadlines.pause_hold {
             self.cold.pfc.expires_at[priority.index()] = cx.now + hold;
             self.set_timer(cx.now + hold, priority, Action::Expire, timers);
         }

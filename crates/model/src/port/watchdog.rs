@@ -169,7 +169,7 @@ impl Port {
 
     pub(super) fn note_pause_begin(&mut self, priority: Priority, cx: &Context<'_>) {
         let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
-        let is_recent = |ended| cx.now - ended <= cx.fabric.settings.watchdog.grace();
+        let is_recent = |ended| cx.now - ended <= self.cold.deadlines.grace;
         pause_times.is_continued = pause_times.long_pause_ended.take().is_some_and(is_recent);
     }
 
@@ -417,7 +417,8 @@ impl Port {
         let next_probe = port.since + (Time::ZERO + waited).next_multiple(period).elapsed();
         let mut next_check = next_probe;
         if waited >= period && next_probe == cx.now + period {
-            let deadline = *self.cold.watchdog.answer_by.get_or_insert(cx.now + settings.grace());
+            let deadline =
+                *self.cold.watchdog.answer_by.get_or_insert(cx.now + self.cold.deadlines.grace);
             next_check = if flushes { next_probe } else { deadline };
             self.send_probe(priority, cx);
         }

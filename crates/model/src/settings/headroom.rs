@@ -53,34 +53,48 @@ fn worst_case(link: DirectedLink, settings: &Settings, largest_frame: Bytes) -> 
         + settings.switch.in_cells(largest_frame)
 }
 
-/// Returns how long packets can go on arriving from `link` after the port that receives them has
-/// decided to send XOFF.
+/// The shares of a link's rate at which the two ends of one direction send.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct SharesOfRate {
+    pub sender: f64,
+    pub receiver: f64,
+}
+
+/// Returns how long packets can go on arriving at line rate from `link` after the port that receives
+/// them has decided to send XOFF. This sizes buffers, since a slower sender gets fewer bytes through.
+/// It is no deadline, for which there is [`crate::SlowestLink`].
 pub(crate) fn round_trip_of_pause(
     link: DirectedLink,
     settings: &Settings,
     largest_frame: Bytes,
 ) -> Duration {
-    let time = |frame| settings.packet.time_on_link(frame, link.cable.rate.byte_time());
-    // In the worst case the XOFF waits behind a full frame, crosses the link, and takes effect just
-    // after the peer has started another full frame. That frame must then cross the link as well,
-    // and the pipelines at its ends, which the XOFF has bypassed.
-    let xoff = time(settings.packet.pause) + link.cable.delay + settings.pfc.reaction;
-    // A NIC may send the XOFF, and the frame before it, at less than the link's rate.
-    let slower = if link.to_host { 1.0 / settings.nic.efficiency - 1.0 } else { 0.0 };
-    let xoff = xoff + (time(largest_frame) + time(settings.packet.pause)).scaled(slower);
-    time(largest_frame) * 2 + xoff + link.cable.delay + settings.pipelines(link)
+    let receiver = if link.to_host { settings.nic.efficiency } else { 1.0 };
+    round_trip_of_pause_at(SharesOfRate { sender: 1.0, receiver }, link, settings, largest_frame)
 }
 
-/// Returns the longest that the watchdog waits for the sender on `link` to respond, be it to an
-/// XOFF or to a control frame. A control frame crosses the pipelines in both directions, so it may
-/// take longer than an XOFF does.
-pub(crate) fn round_trip_of_watchdog(
+/// Returns how long packets can go on arriving from `link` after the port that receives them has
+/// decided to send XOFF, if its ends send at these `shares` of its rate.
+pub(crate) fn round_trip_of_pause_at(
+    shares: SharesOfRate,
     link: DirectedLink,
     settings: &Settings,
     largest_frame: Bytes,
 ) -> Duration {
-    let beyond_an_xoff = settings.pipelines(link.reversed()).saturating_sub(settings.pfc.reaction);
-    round_trip_of_pause(link, settings, largest_frame) + beyond_an_xoff
+    let time = |frame| settings.packet.time_on_link(frame, link.cable.rate.byte_time());
+    let slowed = |time: Duration, share: f64| time + time.scaled(1.0 / share - 1.0);
+    // In the worst case the XOFF waits behind a full frame, crosses the link, and takes effect just
+    // after the peer has started another full frame. That frame must then cross the link as well,
+    // and the pipelines at its ends, which the XOFF has bypassed.
+    let xoff = slowed(time(largest_frame) + time(settings.packet.pause), shares.receiver)
+        + link.cable.delay
+        + settings.pfc.reaction;
+    xoff + slowed(time(largest_frame), shares.sender) + link.cable.delay + settings.pipelines(link)
+}
+
+/// Returns how much longer than an XOFF a control frame can take to act on the sender of `link`,
+/// because it crosses the pipelines.
+pub(crate) fn beyond_an_xoff(link: DirectedLink, settings: &Settings) -> Duration {
+    settings.pipelines(link.reversed()).saturating_sub(settings.pfc.reaction)
 }
 
 /// Returns the most buffer that can be taken by frames that arrive at line rate for the time

@@ -31,7 +31,9 @@ pub use ack_every::AckEvery;
 pub use ecn::{EcnAtRate, EcnSettings};
 pub use engine::{Coverage, Engine, FluidSteps};
 pub use headroom::Headroom;
-pub(crate) use headroom::{arrivals_within, round_trip_of_pause, round_trip_of_watchdog};
+pub(crate) use headroom::{
+    SharesOfRate, arrivals_within, beyond_an_xoff, round_trip_of_pause, round_trip_of_pause_at,
+};
 pub use host_list::HostList;
 pub use nccl::{ChannelRules, CollectiveSchedule, NcclSettings};
 pub(crate) use nccl_lists::Collective;

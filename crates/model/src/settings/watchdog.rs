@@ -121,9 +121,10 @@ impl WatchdogSettings {
     }
 
     /// Returns how long a peer has to answer a PFC probe before it is cut off. A pause that begins
-    /// this soon after a long one also counts as continuing it.
-    pub(crate) fn grace(&self) -> Duration {
-        self.time_to_act().scaled(0.1)
+    /// this soon after a long one also counts as continuing it. A fault can slow a link down so far that
+    /// the bound is too short for its `exchange`, and a healthy peer must then still have time to answer.
+    pub(crate) fn grace(&self, exchange: Duration) -> Duration {
+        self.time_to_act().max(Self::shortest_bound(exchange)).scaled(0.1)
     }
 
     /// Returns how long a switch may send no keepalive before its neighbours cut it off.
