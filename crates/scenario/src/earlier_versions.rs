@@ -35,6 +35,9 @@ const ADDED_SINCE: [&str; 4] =
 /// Keys of `[nic]` that are true by default. A version that lacked one behaved as if it were false.
 const ONCE_FALSE: [&str; 2] = ["base_rtt_per_qp", "sprays_over_planes"];
 
+/// The loads whose traffic follows from a model.
+const MODEL_LOADS: [&str; 2] = ["jobs", "inference"];
+
 /// Adds to a scenario `file` the keys that make it repeat its run, if an earlier version resolved it.
 /// Returns the file's location if that puts it under the [`PROFILE`].
 pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, Error> {
@@ -48,6 +51,7 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     }
     keep_ranks_on_one_host(file);
     keep_buckets_on_all_stages(file);
+    keep_traffic_of_models(file)?;
     if has_two_channels_per_nic(file) {
         file.merge(&TomlNode::text(&location, "two-per-nic").under("channel_rules").under("nccl"))?;
     }
@@ -85,6 +89,54 @@ fn keep_buckets_on_all_stages(file: &mut TomlNode) {
             }
         }
     }
+}
+
+/// Gives the jobs and the inference of a resolved scenario the traffic that they had in a version without
+/// `routing.merges_excess`. A key is added only where it makes a difference, so that other runs stay
+/// comparable with new ones.
+fn keep_traffic_of_models(file: &mut TomlNode) -> Result<(), Error> {
+    if !lacks_merges_excess(file) {
+        return Ok(());
+    }
+    for name in MODEL_LOADS {
+        let Some(TomlNode { value: Value::Array(loads), .. }) = file.get_mut(name) else {
+            continue;
+        };
+        for load in loads {
+            let location = load.location.clone();
+            let off = || TomlNode::new(&location, Value::Boolean(false));
+            if load.read("routing.once_per_server")? == Some(true)
+                && load.read::<f64>("routing.imbalance")? > Some(1.0)
+            {
+                load.merge(&off().under("merges_excess").under("routing"))?;
+            }
+            if load.read::<u32>("parallelism.virtual_stages")? > Some(1) {
+                load.merge(&off().under("buckets_per_virtual_stage").under("parallelism"))?;
+            }
+            if load.read::<u32>("parallelism.context")? > Some(1)
+                && load.read("model.name")? == Some("deepseek-v3")
+                && !matches!(
+                    load.get("model.kv_width"),
+                    Some(TomlNode { value: Value::Integer(_), .. })
+                )
+            {
+                let compressed = TomlNode::new(&location, Value::Integer(576));
+                load.merge(&compressed.under("kv_width").under("model"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether a version without `routing.merges_excess` resolved the jobs or the inference of this `file`.
+fn lacks_merges_excess(file: &TomlNode) -> bool {
+    is_stored(file)
+        && MODEL_LOADS.iter().any(|name| match file.get(name) {
+            Some(TomlNode { value: Value::Array(loads), .. }) => {
+                loads.first().is_some_and(|load| load.get("routing.merges_excess").is_none())
+            }
+            _ => false,
+        })
 }
 
 /// Whether a version that gave every NIC two channels resolved this `file` for NCCL's schedule.
@@ -125,6 +177,7 @@ pub fn is_resolved_by_earlier_version(text: &str) -> bool {
         resolved(&file)
             || has_textbook_collectives(&file)
             || has_two_channels_per_nic(&file)
+            || lacks_merges_excess(&file)
             || !missing_nic_keys(&file).is_empty()
     })
 }

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fabric_model::workload::LoadKind;
-use fabric_model::workload::job::{Job, OpKind, PlannedCall};
+use fabric_model::workload::job::{Job, OpKind, PlannedCall, Slot};
 use fabric_scenario::{Error, Scenario};
 
 use crate::{assert_refused, first_run, load, shipped};
@@ -175,6 +175,83 @@ fn the_busiest_rank_gets_its_share_of_tokens_and_the_total_stays_the_same() {
     assert_eq!(light, whole / 4 * 3);
     // Rank 0 sends its excess only in combines, which are half of the exchanges, and keeps an eighth of it.
     assert_eq!(light + 2 * sent(&uneven, 0, "expert send") / 7 * 8, whole / 4 * 11);
+}
+
+#[test]
+fn deepseek_exchanges_its_expanded_keys_and_values_in_training() {
+    let keys = "ranks = 16\nmodel = { name = 'deepseek-v3', layers = 1 }\nparallelism.context = 16";
+    let bytes = 2 * 128 * (192 + 128) * 4096;
+    assert_eq!(calls(&job(scenario(keys)), 0)["context all-gather"], (1, bytes));
+}
+
+#[test]
+fn each_virtual_stage_has_a_bucket_and_only_the_models_first_has_more() {
+    let keys = "pipeline = 2, virtual_stages = 2, micro_batches = 2, bucket = '4MB', sharding = 'optimiser'";
+    let job = small(4, keys);
+    for (rank, expected) in [(0, &[(8, 2), (4, 0), (4, 0)][..]), (3, &[(8, 3), (8, 1)])] {
+        let ops = &job.programs().of(rank).ops;
+        let sums = ops.iter().filter(|op| op.name.starts_with("gradient bucket")).map(|op| {
+            let layer = ops[op.after[0] as usize].name.rsplit(' ').next();
+            (op.kind.bytes().0 / 1_000_000, layer.unwrap().parse().unwrap())
+        });
+        assert_eq!(Vec::<(u64, u32)>::from_iter(sums), expected);
+        assert_eq!(calls(&job, rank)["data all-gather"], (expected.len() as u64, 8_000_000));
+    }
+}
+
+/// A token has 8 experts among 16 ranks on two servers, and a layer has two dispatches and two combines.
+#[test]
+fn uneven_experts_send_no_token_to_one_server_or_rank_twice() {
+    for imbalance in [1.5, 4.0, 12.0] {
+        let job = job(scenario(&format!(
+            "ranks = 16\nmodel = {{ name = 'deepseek-v3', layers = 1 }}\nparallelism.expert = 16
+             routing = {{ once_per_server = true, imbalance = {imbalance:?} }}"
+        )));
+        let tokens = 2.0 * 4096.0 * 7168.0;
+        let copies = |rank, is_local: bool| {
+            let (mut even, mut excess) = (0.0, 0.0);
+            for op in &job.programs().of(rank).ops {
+                let groups = &job.programs().ranks[rank as usize].communicators;
+                let size = |slot: Slot| {
+                    job.programs().communicators[groups[slot.0 as usize] as usize].len()
+                };
+                let (wanted, bytes) = (if is_local { 8 } else { 2 }, op.kind.bytes().as_f64());
+                match op.kind {
+                    _ if job.programs().traffic[op.traffic as usize] != "expert" => {}
+                    OpKind::Collective { communicator, .. } if size(communicator) == wanted => {
+                        even = bytes / wanted as f64;
+                    }
+                    OpKind::Send(it) if size(it.communicator) == wanted => excess = bytes,
+                    _ => {}
+                }
+            }
+            (even + excess) / tokens
+        };
+        let reached = |share: f64| 1.0 - (1.0 - share).powi(8);
+        let of_server = (imbalance + 7.0 * (16.0 - imbalance) / 15.0) / 16.0;
+        assert!((copies(8, false) - reached(of_server)).abs() < 1e-6, "{imbalance}");
+        assert!((copies(1, true) - 2.0 * reached(imbalance / 16.0)).abs() < 1e-6, "{imbalance}");
+    }
+}
+
+#[test]
+fn a_resolved_scenario_without_the_keys_for_excess_and_virtual_stages_keeps_its_traffic() {
+    let keys = |model: &str, parallelism: &str, routing: &str| {
+        format!(
+            "ranks = 64\nmodel = {{ name = 'deepseek-v3', layers = 4, parameters = 4e8, expert_parameters = 2e8{model} }}
+             parallelism = {{ pipeline = 2, virtual_stages = 2, micro_batches = 2, context = 2, expert = 16{parallelism} }}
+             routing = {{ once_per_server = true, imbalance = 2.0{routing} }}"
+        )
+    };
+    let current = scenario(&keys("", "", "")).unwrap();
+    let resolved = current.resolved(&current.labels()[0], 1).toml;
+    let earlier = resolved
+        .replace("merges_excess = true\n", "")
+        .replace("buckets_per_virtual_stage = true\n", "");
+    let as_then =
+        keys(", kv_width = 576", ", buckets_per_virtual_stage = false", ", merges_excess = false");
+    assert!(job(load(&earlier, &[])) == job(scenario(&as_then)));
+    assert!(job(load(&resolved, &[])) == job(Ok(current)));
 }
 
 #[test]

@@ -151,7 +151,7 @@ impl Inference {
         require(prompts.len() <= most, "prompts", &format!("a list of at most {most} lengths"))?;
         let drawn = arrivals.draw(decode.len(), random);
         let of_prompt = |(first, &tokens): (usize, &u32)| {
-            let bytes = shape.kv_bytes() * f64::from(shape.layers) * f64::from(tokens);
+            let bytes = shape.cache_bytes() * f64::from(shape.layers) * f64::from(tokens);
             let fits = tokens > 0 && bytes <= Bytes::MAX_INPUT.as_f64();
             require(fits, "prompts", "above 0, and short enough for a cache of under a petabyte")?;
             let read = |&Arrival { at, client, draw }| Read { at, client: decode[client], draw };

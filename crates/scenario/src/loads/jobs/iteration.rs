@@ -249,10 +249,27 @@ impl Stage<'_> {
         self.builder.frontier.append(&mut other);
     }
 
-    /// Returns whether the stage sums all its gradients at once. A later stage ends its last backward
-    /// pass while the first stage still computes, so Megatron-LM does not overlap its sums with that pass.
-    fn has_one_bucket(&self) -> bool {
-        self.number > 0 && !self.iteration.parallelism.buckets_on_all_stages
+    /// Returns the stage's buckets as [`Replicated::buckets`] does, in the order of a pass that `is_forward`.
+    ///
+    /// Megatron-LM divides only the model's first virtual stage. Any other ends its last backward pass while
+    /// an earlier one still computes, so its sum overlaps that.
+    fn buckets(&self, kind: Replicated, is_forward: bool) -> Vec<(f64, usize, usize)> {
+        let parallelism = self.iteration.parallelism;
+        let mut parts = Vec::from_iter(self.chunks.iter().map(|it| it.len()).enumerate());
+        if !parallelism.buckets_per_virtual_stage {
+            parts = vec![(0, parts.iter().map(|&(_, layers)| layers).sum())];
+        }
+        if !is_forward {
+            parts.reverse();
+        }
+        let (mut buckets, mut before) = (Vec::new(), 0);
+        for (chunk, layers) in parts {
+            let is_undivided = (self.number, chunk) != (0, 0) && !parallelism.buckets_on_all_stages;
+            let own = kind.buckets(layers, is_undivided);
+            buckets.extend(own.map(|(count, first, last)| (count, before + first, before + last)));
+            before += layers;
+        }
+        buckets
     }
 
     /// Returns the number within the model of the layer that `pass` reaches at this `position`.
@@ -318,8 +335,7 @@ impl Stage<'_> {
         let mut by_layer = vec![Vec::new(); self.chunks.iter().map(|it| it.len()).sum()];
         if self.iteration.parallelism.sharding == Sharding::Optimiser {
             for &kind in &self.iteration.replicated {
-                for (bucket, (count, first, _)) in
-                    kind.buckets(by_layer.len(), self.has_one_bucket()).enumerate()
+                for (bucket, (count, first, _)) in self.buckets(kind, true).into_iter().enumerate()
                 {
                     let name = format!("parameter bucket {bucket}");
                     let bytes = count * VALUE_BYTES;
@@ -343,9 +359,7 @@ impl Stage<'_> {
         let Parallelism { sharding, gradient_bits, .. } = *self.iteration.parallelism;
         let sum = if sharding == Sharding::None { AllReduce } else { ReduceScatter };
         for &kind in &self.iteration.replicated {
-            for (bucket, (count, _, last)) in
-                kind.buckets(layer_ends.len(), self.has_one_bucket()).enumerate()
-            {
+            for (bucket, (count, _, last)) in self.buckets(kind, false).into_iter().enumerate() {
                 let name = format!("gradient bucket {bucket}");
                 let bytes = count * f64::from(gradient_bits / 8);
                 let reduction =

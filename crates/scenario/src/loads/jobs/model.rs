@@ -69,6 +69,8 @@ pub(super) struct Shape {
     pub expert_parameters: f64,
     pub servers_per_token: Option<u32>,
     kv_width: Option<u32>,
+    /// The numbers that inference caches for one token and layer, if it keeps them compressed.
+    cache_width: Option<u32>,
 }
 
 impl ModelName {
@@ -99,7 +101,10 @@ impl ModelName {
                 experts_per_token: 8,
                 expert_parameters: 653.9e9,
                 servers_per_token: Some(4),
-                kv_width: Some(512 + 64),
+                // Training expands the cached vector into a key of 192 numbers and a value of 128 for
+                // each of 128 heads.
+                kv_width: Some(128 * (192 + 128)),
+                cache_width: Some(512 + 64),
                 ..dense(671e9, 61, 7_168, 4_096)
             },
         }
@@ -119,6 +124,7 @@ impl Model {
             expert_parameters: self.expert_parameters.unwrap_or(named.expert_parameters),
             servers_per_token: self.servers_per_token.or(named.servers_per_token),
             kv_width: self.kv_width.or(named.kv_width),
+            cache_width: self.kv_width.or(named.cache_width),
         };
         require(shape.servers_per_token != Some(0), "model.servers_per_token", "above 0")?;
         require(shape.kv_width != Some(0), "model.kv_width", "above 0")?;
@@ -152,6 +158,11 @@ impl Shape {
     /// Returns the size of one layer's keys and values for one token, in 16 bits.
     pub fn kv_bytes(&self) -> f64 {
         VALUE_BYTES * self.kv_width.map_or(2.0 * f64::from(self.hidden), f64::from)
+    }
+
+    /// Returns the size of what inference caches for one token and layer, in 16 bits.
+    pub fn cache_bytes(&self) -> f64 {
+        self.cache_width.map_or(self.kv_bytes(), |width| VALUE_BYTES * f64::from(width))
     }
 
     /// Returns how many parameters take part in computing one token.

@@ -68,6 +68,9 @@ pub(super) struct Parallelism {
     // Off by default, as in Megatron-LM. Turn it on for a framework that overlaps the sums of every
     // stage. It shapes the load, so it has no gain. See journal/148-nccls-channels-and-megatrons-buckets.md.
     pub buckets_on_all_stages: bool,
+    /// Whether each virtual stage has buckets of its own, as in Megatron-LM. Otherwise buckets span all
+    /// the layers of a pipeline stage.
+    pub buckets_per_virtual_stage: bool,
 }
 
 /// What the copies of a model divide among themselves.
@@ -101,6 +104,7 @@ impl Default for Parallelism {
             gradient_bits: 32,
             bucket: None,
             buckets_on_all_stages: false,
+            buckets_per_virtual_stage: true,
         }
     }
 }

@@ -29,11 +29,14 @@ pub(super) struct TokenRouting {
     /// How many times the mean number of tokens the busiest rank of an expert group gets. The other
     /// ranks share the rest equally.
     imbalance: f64,
+    /// Whether `once_per_server` also holds for the tokens that the busiest rank gets beyond the others, as
+    /// in DeepEP. Otherwise those travel once for each expert.
+    merges_excess: bool,
 }
 
 impl Default for TokenRouting {
     fn default() -> Self {
-        Self { dispatch_bits: 16, once_per_server: false, imbalance: 1.0 }
+        Self { dispatch_bits: 16, once_per_server: false, imbalance: 1.0, merges_excess: true }
     }
 }
 
@@ -59,18 +62,31 @@ pub(super) enum Exchange {
 /// Each exchange is an even all-to-all on [`EXPERT`], and another on [`EXPERT_LOCAL`] at the same time.
 /// What the busiest rank gets beyond the others travels in sends beside them.
 pub(super) struct Routes {
-    /// The size of an [`EXPERT`] communicator, and the buffer of its all-to-all.
-    across: (u32, f64),
-    /// The same for [`EXPERT_LOCAL`].
-    local: (u32, f64),
-    /// What each rank has for the busiest beyond those.
-    excess: f64,
+    /// The size of an [`EXPERT`] communicator.
+    servers: u32,
+    /// The size of an [`EXPERT_LOCAL`] communicator.
+    per_server: u32,
+    copies: Copies,
     /// The size of a dispatch over that of a combine.
     dispatch_share: f64,
     /// The tokens of the busiest rank over the mean.
     heavy_load: f64,
     /// The same for any other rank.
     light_load: f64,
+}
+
+/// How many copies of one rank's tokens each part of an exchange has.
+struct Copies {
+    /// The buffer of the all-to-all on [`EXPERT`].
+    across: f64,
+    /// The buffer of the all-to-all on [`EXPERT_LOCAL`].
+    local: f64,
+    /// The same on the busiest rank's server.
+    local_at_busiest: f64,
+    /// What each rank has for the busiest rank's server beyond the all-to-all.
+    excess_across: f64,
+    /// What each rank has for the busiest rank itself beyond the all-to-all.
+    excess_local: f64,
 }
 
 impl TokenRouting {
@@ -88,28 +104,70 @@ impl TokenRouting {
         let is_possible = heavy_load == 1.0 || (1.0..size).contains(&heavy_load);
         require(is_possible, "routing.imbalance", &range)?;
         let light_load = if ranks > 1 { (size - heavy_load) / (size - 1.0) } else { 1.0 };
-        let copies = f64::from(shape.experts_per_token);
-        let (mut across, mut local) = ((ranks, copies), (1, 0.0));
-        if self.once_per_server {
-            let per_server = ranks_per_domain(ranks, stride, hosts, topology)?;
-            let servers = ranks / per_server;
-            let allowed = servers.min(shape.servers_per_token.unwrap_or(servers));
-            // The number of places that a token reaches, if each expert is in any with equal probability.
-            let reached = |places: u32| {
-                f64::from(places) * (1.0 - libm::pow(1.0 - 1.0 / f64::from(places), copies))
-            };
-            across = (servers, reached(servers).min(allowed.into()));
-            local = (per_server, reached(allowed * per_server));
-        }
+        let per_server = match self.once_per_server {
+            true => ranks_per_domain(ranks, stride, hosts, topology)?,
+            false => 1,
+        };
+        let servers = ranks / per_server;
+        let experts = f64::from(shape.experts_per_token);
+        let with_plain_excess = |across: f64, local: f64| {
+            let excess = experts * (heavy_load - light_load) / size;
+            let (across, local) = (across * light_load, local * light_load);
+            Copies {
+                across,
+                local,
+                local_at_busiest: local,
+                excess_across: excess,
+                excess_local: excess,
+            }
+        };
+        let copies = if !self.once_per_server {
+            with_plain_excess(experts, 0.0)
+        } else if self.merges_excess {
+            Copies::merged(shape, (servers, per_server), (heavy_load, light_load))
+        } else {
+            let even = Copies::merged(shape, (servers, per_server), (1.0, 1.0));
+            with_plain_excess(even.across, even.local)
+        };
         let dispatched = if self.dispatch_bits == 8 { FP8_VALUE_BYTES } else { VALUE_BYTES };
-        Ok(Routes {
-            across: (across.0, across.1 * light_load),
-            local: (local.0, local.1 * light_load),
-            excess: copies * (heavy_load - light_load) / size,
-            dispatch_share: dispatched / VALUE_BYTES,
-            heavy_load,
-            light_load,
-        })
+        let dispatch_share = dispatched / VALUE_BYTES;
+        Ok(Routes { servers, per_server, copies, dispatch_share, heavy_load, light_load })
+    }
+}
+
+impl Copies {
+    /// Returns the copies if no server and no rank gets a token twice. The loads are multiples of the mean.
+    ///
+    /// Each of a token's experts is on a rank with a chance in proportion to that rank's load. A token that
+    /// may use only some servers chooses those in the same proportions.
+    fn merged(
+        shape: &Shape,
+        (servers, per_server): (u32, u32),
+        (heavy_load, light_load): (f64, f64),
+    ) -> Self {
+        let allowed = f64::from(servers.min(shape.servers_per_token.unwrap_or(servers)));
+        let (servers, per_server) = (f64::from(servers), f64::from(per_server));
+        let [heavy_rank, light_rank] =
+            [heavy_load, light_load].map(|it| it / (servers * per_server));
+        let light_server = light_rank * per_server;
+        let heavy_server = light_server + (heavy_rank - light_rank);
+        let heavy_chosen = (allowed * heavy_server).min(1.0);
+        let light_chosen =
+            if servers > 1.0 { (allowed - heavy_chosen) / (servers - 1.0) } else { 1.0 };
+        // The chance that any of a token's experts is in a place that has this share of them.
+        let any =
+            |share: f64| 1.0 - libm::pow(1.0 - share.min(1.0), shape.experts_per_token.into());
+        let reaches_server = |share: f64, chosen: f64| any(share).min(chosen);
+        let reaches_rank = |share: f64, chosen: f64| chosen * any(share / chosen);
+        let to_light_server = reaches_server(light_server, light_chosen);
+        let beside_busiest = reaches_rank(light_rank, heavy_chosen);
+        Self {
+            across: servers * to_light_server,
+            local: servers * per_server * reaches_rank(light_rank, light_chosen),
+            local_at_busiest: servers * per_server * beside_busiest,
+            excess_across: reaches_server(heavy_server, heavy_chosen) - to_light_server,
+            excess_local: reaches_rank(heavy_rank, heavy_chosen) - beside_busiest,
+        }
     }
 }
 
@@ -141,12 +199,12 @@ fn ranks_per_domain(
 impl Routes {
     /// Returns the size of an [`EXPERT_LOCAL`] communicator.
     pub fn local_ranks(&self) -> u32 {
-        self.local.0
+        self.per_server
     }
 
     /// Returns the places that need a program each, in the order of their numbers.
     pub fn places(&self) -> &'static [Place] {
-        match (self.excess > 0.0, self.local.0 > 1) {
+        match (self.heavy_load > 1.0, self.per_server > 1) {
             (false, _) => &[Place::Other],
             (true, false) => &[Place::Other, Place::Busiest],
             (true, true) => &[Place::Other, Place::Busiest, Place::BesideBusiest],
@@ -156,7 +214,7 @@ impl Routes {
     /// Returns the place of the rank at this `position` in its group.
     pub fn place(&self, position: u32) -> Place {
         match position {
-            _ if self.excess == 0.0 || position >= self.local.0 => Place::Other,
+            _ if self.heavy_load == 1.0 || position >= self.per_server => Place::Other,
             0 => Place::Busiest,
             _ => Place::BesideBusiest,
         }
@@ -179,7 +237,11 @@ impl Routes {
         let is_dispatch = exchange == Exchange::Dispatch;
         let bytes = if is_dispatch { bytes * self.dispatch_share } else { bytes };
         let (after, mut ends) = (builder.frontier.clone(), Vec::new());
-        for (on, (ranks, copies)) in [(EXPERT, self.across), (EXPERT_LOCAL, self.local)] {
+        let Copies { across, local, local_at_busiest, excess_across, excess_local } = self.copies;
+        let local = if place == Place::Other { local } else { local_at_busiest };
+        for (on, ranks, copies) in
+            [(EXPERT, self.servers, across), (EXPERT_LOCAL, self.per_server, local)]
+        {
             if ranks > 1 {
                 ends.push(builder.call(name, on, AllToAll, bytes * copies, &after));
             }
@@ -192,12 +254,12 @@ impl Routes {
                 ends.push(builder.communicate(name, communicator, kind(it), &after));
             }
         };
-        if self.excess > 0.0 {
-            add_excess(EXPERT, self.across.0, place != Place::Other, self.excess);
+        if self.heavy_load > 1.0 {
+            add_excess(EXPERT, self.servers, place != Place::Other, excess_across);
         }
         if place != Place::Other {
-            let of_rail = self.excess * f64::from(self.across.0);
-            add_excess(EXPERT_LOCAL, self.local.0, place == Place::Busiest, of_rail);
+            let of_rail = excess_local * f64::from(self.servers);
+            add_excess(EXPERT_LOCAL, self.per_server, place == Place::Busiest, of_rail);
         }
         if !ends.is_empty() {
             builder.frontier = ends;
