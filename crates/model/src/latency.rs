@@ -23,7 +23,7 @@ mod several_ports;
 use crate::ids::NodeId;
 use crate::settings::{BaseRttCounts, Settings};
 use crate::topology::{DirectedLink, LinkProperties, Paths};
-use crate::units::{Bytes, Duration};
+use crate::units::{Bytes, Duration, Rate};
 
 /// Computes latencies without queueing. Switches store and forward, so every hop costs a frame's
 /// whole serialisation time, plus a fixed latency. [`crate::Fabric::latency`] returns one of these.
@@ -109,7 +109,7 @@ impl<'a> Latency<'a> {
 
     /// The completion time of a message that has `path` to itself and is sent at line rate, from
     /// its start until its last ACK has been received. It is the same for all schemes, so it leaves
-    /// out INT headers. It also leaves out `packet.timestamp` and `nic.reaction`.
+    /// out INT headers. It also leaves out `packet.timestamp`.
     pub fn ideal_completion_time(self, path: &[LinkProperties], message: Bytes) -> Duration {
         let [full, last] = self.arrival_times(path, &[], false, message);
         full.max(last) + self.ack_time(path)
@@ -143,10 +143,27 @@ impl<'a> Latency<'a> {
         there.unwrap_or_default() + back.min().unwrap_or_default()
     }
 
-    /// The time that an ACK takes on `path`.
+    /// The time from when a packet has come along `path` until its ACK is back.
     fn ack_time(self, path: &[LinkProperties]) -> Duration {
-        let frames = path.iter().map(|&cable| self.serialisation(cable, self.settings.packet.ack));
-        frames.sum::<Duration>() + self.fixed_on_path(path)
+        self.settings.nic.reaction
+            + self.sending_times(path.iter().rev(), self.settings.packet.ack)
+            + self.fixed_on_path(path)
+    }
+
+    /// The time that a lone `frame` occupies these `cables`, of which the first is its sender's.
+    fn sending_times<'b>(
+        self,
+        cables: impl Iterator<Item = &'b LinkProperties>,
+        frame: Bytes,
+    ) -> Duration {
+        cables.enumerate().map(|(hop, cable)| self.sending_time(hop, cable.rate, frame)).sum()
+    }
+
+    /// How long a `frame` occupies the link of this `rate` at this `hop` of its path. At the first hop
+    /// a NIC sends it, at `nic.efficiency`.
+    fn sending_time(self, hop: usize, rate: Rate, frame: Bytes) -> Duration {
+        let time = self.settings.packet.time_on_link(frame, rate.byte_time());
+        if hop == 0 { time.scaled(1.0 / self.settings.nic.efficiency) } else { time }
     }
 
     /// The times until all packets of a message but the last have arrived, and until the last has. If
@@ -172,7 +189,7 @@ impl<'a> Latency<'a> {
         let mut is_spread = false;
         for (hop, &cable) in path.iter().enumerate() {
             if full_packets > 0 {
-                let full = self.serialisation(cable, sizes.payload + sizes.header);
+                let full = self.sending_time(hop, cable.rate, sizes.payload + sizes.header);
                 let width = widths.get(hop).copied().unwrap_or(1.0);
                 // How long a packet waits behind this many others, which the cables carry side by side.
                 let wait_behind = |packets: u64| full * (packets as f64 / width) as u64;
@@ -191,7 +208,7 @@ impl<'a> Latency<'a> {
                 }
                 first_done += full;
             }
-            last_done += self.serialisation(cable, last_frame);
+            last_done += self.sending_time(hop, cable.rate, last_frame);
         }
         [first_done + lag, last_done].map(|done| done + self.fixed_on_path(path))
     }

@@ -82,3 +82,38 @@ fn a_frame_on_a_slow_link_or_from_a_slow_nic_is_not_taken_for_a_deadlock() {
         assert_eq!(finish_without_drops(&test_dir, "")["messages"]["delivered"], 2);
     }
 }
+
+#[test]
+fn a_message_that_is_alone_has_its_ideal_time_on_a_slow_nic() {
+    for topology in
+        ["kind = 'star', hosts = 2", "kind = 'clos', hosts_per_leaf = 1, leaves = 2, spines = 1"]
+    {
+        for bytes in ["100B", "10kB", "4MiB"] {
+            let test_dir = TestDir::with_scenario(&format!(
+                "schemes = ['pfc-only']\nnic = {{ efficiency = 0.45, reaction = '30us' }}
+                 topology = {{ {topology} }}\nreads = [{{ clients = '0', servers = '1', bytes = '{bytes}' }}]"
+            ));
+            finish_without_drops(&test_dir, "");
+            let run = test_dir.run_folder("o", "pfc-only", 1);
+            assert_eq!(run.column("messages", "acked_ns"), run.column("messages", "ideal_ns"));
+        }
+    }
+}
+
+/// The link is slower than the sender's pacer at first, so the sender is always ready when its port is.
+#[test]
+fn a_sender_keeps_to_its_pacer_when_its_slow_link_recovers() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nscheme.dcqcn.increase_bytes = '0B'\ntopology = { kind = 'star', hosts = 3 }
+         reads = [{ clients = '0', servers = '1-2', bytes = '20MB' }]
+         faults = [{ kind = 'slow_link', a = 1, b = 'leaf-0', rate = '6.25Gbps', \
+                     at = '500us', for = '20us', every = '50us', times = 20 }]",
+    );
+    // A QP that is traced decides on each packet by itself, and host 0 sends nothing.
+    let [in_bursts, one_by_one] = ["0-0", "1-2"].map(|hosts| {
+        let run = format!("run scenario.toml --out {hosts} --set records.trace_from={hosts}");
+        test_dir.call(&run).exits(0);
+        test_dir.run_folder(hosts, "dcqcn", 1).export("messages")
+    });
+    assert_eq!(in_bursts, one_by_one);
+}

@@ -34,10 +34,9 @@ impl Latency<'_> {
             Vec::from_iter(first_links.iter().flat_map(|&link| paths.contenders_via(link, dst)));
         let sizes = &self.settings.packet;
         let quickest_trip = |frame: Bytes| {
-            let trips = contenders.iter().map(|path| {
-                let frames = path.iter().map(|&cable| self.serialisation(cable, frame));
-                frames.sum::<Duration>() + self.fixed_on_path(path)
-            });
+            let trips = contenders
+                .iter()
+                .map(|path| self.sending_times(path.iter(), frame) + self.fixed_on_path(path));
             trips.min().unwrap_or_default()
         };
         let (full_packets, rest) =
@@ -46,10 +45,11 @@ impl Latency<'_> {
         if full_packets > 0 {
             let frame = sizes.payload + sizes.header;
             let cuts = paths.cuts_over_all_ports(src, dst);
-            let [first, last] = cuts.map(|cut| self.wait_at(cut.kinds(), full_packets, frame));
+            let [first, last] =
+                [0, 1].map(|hop| self.wait_at(hop, cuts[hop].kinds(), full_packets, frame));
             there = quickest_trip(frame) + first.max(last);
         }
-        Some(there + quickest_trip(sizes.ack))
+        Some(there + contenders.iter().map(|path| self.ack_time(path)).min().unwrap_or_default())
     }
 
     /// Returns the links by which one message leaves `src`, if there are several.
@@ -63,16 +63,16 @@ impl Latency<'_> {
     }
 
     /// Returns how long the last of so many `packets` must wait to start on a link of a `cut`, if all are
-    /// there at once. The cut is given as rates, each with its number of links.
+    /// there at once. The cut is given as rates, each with its number of links. Its `hop` is 0 if those
+    /// are the sender's.
     fn wait_at(
         self,
+        hop: usize,
         cut: impl Iterator<Item = (Rate, u64)>,
         packets: u64,
         frame: Bytes,
     ) -> Duration {
-        let time_of = |rate: Rate| {
-            self.settings.packet.time_on_link(frame, rate.byte_time()).as_picos().max(1)
-        };
+        let time_of = |rate: Rate| self.sending_time(hop, rate, frame).as_picos().max(1);
         let kinds = SmallVec::<[_; 2]>::from_iter(cut.map(|(rate, n)| (time_of(rate), n)));
         let started_by = |wait: u64| {
             let started = kinds.iter().map(|&(time, links)| links.saturating_mul(1 + wait / time));

@@ -276,6 +276,15 @@ impl Port {
         }
     }
 
+    /// The first time after `now` at which a fault changes the rate of this port.
+    #[inline(always)]
+    pub fn next_rate_change(&self, now: Time) -> Time {
+        match self.exact_byte_time {
+            Some(_) => Time::NEVER,
+            None => self.cold.rate_changes.next_after(now),
+        }
+    }
+
     /// Starts sending `packet`. The port must be idle.
     #[inline(always)]
     pub fn transmit(&mut self, packet: Box<Packet>, cx: &mut Context<'_>) {

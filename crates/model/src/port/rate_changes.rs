@@ -35,6 +35,12 @@ impl RateChanges {
         self.0.is_empty()
     }
 
+    /// Returns the first time after `now` at which the rate changes.
+    #[inline(always)]
+    pub fn next_after(&self, now: Time) -> Time {
+        self.0.get(self.0.partition_point(|&(at, _)| at <= now)).map_or(Time::NEVER, |it| it.0)
+    }
+
     /// Returns how long a frame takes that begins `now`, if it takes `nominal` at the link's own rate.
     ///
     /// A frame that is under way changes its rate with the link. Otherwise an XOFF could wait behind a

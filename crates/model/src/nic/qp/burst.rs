@@ -24,13 +24,18 @@ pub(super) struct Burst {
 
 impl QueuePair {
     /// Plans a burst if the QP allows one. The QP must have no options, must have just sent a packet, and
-    /// must be ready to send again as soon as its port is free.
+    /// must be ready to send again as soon as its port is free. On a slowed link that does not show that the
+    /// pacer allows the full rate, so the burst ends at the port's `next_rate_change`.
     #[inline(always)]
-    pub(super) fn plan_burst(&mut self, fabric: &Fabric) {
+    pub(super) fn plan_burst(&mut self, next_rate_change: Time, fabric: &Fabric) {
         if fabric.ack_interval > 1 && self.rate_limiter.is_steady(full_frame(fabric)) {
             self.burst = Burst {
                 end_offset: self.send_queue.end_of_ordinary_packets(fabric),
-                expires: self.rate_limiter.next_tick().min(self.ack_overdue_at(fabric)),
+                expires: self
+                    .rate_limiter
+                    .next_tick()
+                    .min(self.ack_overdue_at(fabric))
+                    .min(next_rate_change),
             };
         }
     }

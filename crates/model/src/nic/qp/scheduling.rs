@@ -67,7 +67,8 @@ impl QueuePair {
         self.schedule_with::<OPTIONS>(tx_ports, pacing_timers, cx);
         self.burst = Burst::default();
         if !OPTIONS && may_send && self.is_queued {
-            self.plan_burst(cx.fabric);
+            let link = &tx_ports[self.attrs.port.index()].link;
+            self.plan_burst(link.next_rate_change(cx.now), cx.fabric);
         }
     }
 
