@@ -7,7 +7,6 @@
 use fabric_model::pause_bound::SafeBound;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::{Fabric, ProgressCounters};
-use fabric_records::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::barrier_report::BarrierReport;
@@ -48,13 +47,6 @@ pub(crate) enum EndReason {
     Stopped(&'static str),
     /// The caller cancelled the run.
     Interrupted,
-}
-
-impl EndReason {
-    /// Returns why a run ends that has made this `progress` by the time in its setting `until`.
-    pub fn at_stop_time(progress: ProgressCounters) -> Self {
-        if progress.busy_hosts == 0 { Self::Drained } else { Self::Stopped(Summary::TIME_LIMIT) }
-    }
 }
 
 /// The state that the coordinator carries from one barrier to the next. A checkpoint stores it.

@@ -45,8 +45,10 @@ impl Coordinator<'_> {
         let interval = barrier_interval(&experiment.fabric);
         let stop_time = experiment.fabric.settings.stop_time();
         let mut began = None;
+        // A load that has ended by the stop time ends with its epoch, as it would without one.
+        let mut is_ending = false;
         let (mut end, progress, now) = loop {
-            let now = barrier.next(interval).min(stop_time);
+            let now = barrier.next(interval).min(if is_ending { Time::NEVER } else { stop_time });
             // The next event may come after the stop time, but no window may be empty.
             let report = executor.advance(barrier.from.min(now - Duration::from_picos(1)), now)?;
             report.ensure_no_violation(&experiment.fabric, now)?;
@@ -54,7 +56,9 @@ impl Coordinator<'_> {
             let refused = bound_check.check(&report.records);
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
-            let end = end.or((now == stop_time).then(|| EndReason::at_stop_time(progress)));
+            is_ending |= now == stop_time && progress.busy_hosts == 0;
+            let is_cut_short = now == stop_time && !is_ending;
+            let end = end.or(is_cut_short.then_some(EndReason::Stopped(Summary::TIME_LIMIT)));
             let end = end.or_else(|| {
                 stop_rule.as_mut()?(now, share_done(progress), &report.records)
                     .map(EndReason::Stopped)
@@ -64,13 +68,13 @@ impl Coordinator<'_> {
             if let Some(end) = end {
                 break (end, progress, now);
             }
+            // No run could go on from a checkpoint that lies after its stop time.
+            if is_ending {
+                continue;
+            }
             let should_stop = control.should_stop.load(Ordering::Relaxed);
             if batcher.checkpointer.as_mut().is_some_and(|it| should_stop || it.is_due()) {
-                // A checkpoint's log must hold every record up to this barrier.
-                batcher.flush()?;
-                if let Some(checkpointer) = &mut batcher.checkpointer {
-                    checkpointer.take(executor, barrier)?;
-                }
+                take_checkpoint(executor, &mut batcher, barrier)?;
             }
             if should_stop {
                 break (EndReason::Interrupted, progress, now);
@@ -110,6 +114,19 @@ impl Coordinator<'_> {
     }
 }
 
+fn take_checkpoint(
+    executor: &mut dyn Executor,
+    batcher: &mut RecordBatcher<'_>,
+    barrier: BarrierState,
+) -> Result<(), Error> {
+    // A checkpoint's log must hold every record up to its barrier.
+    batcher.flush()?;
+    if let Some(checkpointer) = &mut batcher.checkpointer {
+        checkpointer.take(executor, barrier)?;
+    }
+    Ok(())
+}
+
 /// Collects the nodes' totals, and what they had not finished by `now`.
 fn record_the_end(
     experiment: &Experiment,
@@ -123,7 +140,7 @@ fn record_the_end(
     let mut last = executor.finish(now)?;
     last.ensure_no_violation(&experiment.fabric, now)?;
     if matches!(end, EndReason::Stopped(_)) {
-        last.records.iter_mut().for_each(count_unsent);
+        last.records.iter_mut().for_each(|records| count_unsent(records, &experiment.fabric.loads));
     }
     batcher.add(last.records)?;
     batcher.flush()

@@ -144,7 +144,7 @@ impl ModelRun<'_> {
             model.finish(&mut records);
             let is_stopped = now >= self.experiment.fabric.settings.stop_time();
             if is_stopped {
-                count_unsent(&mut records);
+                count_unsent(&mut records, &self.experiment.fabric.loads);
             }
             batcher.add(vec![records])?;
             batcher.flush()?;
@@ -153,7 +153,7 @@ impl ModelRun<'_> {
             recorder.write_cycles(&deadlock::leave_untested(cycles))?;
             let end = match progress.busy_hosts {
                 0 => EndReason::Drained,
-                _ if is_stopped => EndReason::at_stop_time(progress),
+                _ if is_stopped => EndReason::Stopped(Summary::TIME_LIMIT),
                 _ if progress.buffered > Bytes::ZERO => EndReason::Deadlock,
                 _ => EndReason::Stalled,
             };

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use fabric_model::record::{Ending, Event, Record};
 use fabric_model::units::Time;
+use fabric_model::workload::{Load, next_leg};
 
 /// Decides at each barrier whether a run has gone far enough, and if so returns the reason for its summary.
 ///
@@ -15,14 +16,17 @@ pub type StopRule = Box<dyn FnMut(Time, f64, &[Vec<Record>]) -> Option<&'static 
 pub type NewStopRule<'a> = dyn Fn() -> StopRule + 'a;
 
 /// Replaces most records of messages that were never posted with their count, because their rows would
-/// cost much of what stopping saves. Each host keeps its first such record for each tag.
-pub(crate) fn count_unsent(records: &mut Vec<Record>) {
+/// cost much of what stopping saves. Each host keeps its first such record for each tag. The count
+/// includes the legs on which relays would have passed the messages on.
+pub(crate) fn count_unsent(records: &mut Vec<Record>, loads: &[Load]) {
     let mut unlisted = BTreeMap::new();
     records.retain(|&Record { at, node, ref event }| {
         let Event::Ended { message, posting: None, ending: Ending::Unfinished(_) } = event else {
             return true;
         };
-        *unlisted.entry((at, node, message.tag)).and_modify(|count| *count += 1).or_insert(0) == 0
+        let legs = std::iter::successors(Some(*message), |leg| next_leg(loads, leg.id));
+        let add = |count: &mut u64| *count += legs.count() as u64;
+        *unlisted.entry((at, node, message.tag)).and_modify(add).or_insert(0) == 0
     });
     let counted = unlisted.into_iter().filter(|&(_, messages)| messages > 0);
     records.extend(counted.map(|((at, node, tag), messages)| Record {

@@ -76,7 +76,8 @@ impl Unsent {
     /// Counts so many `messages` without listing them.
     pub(super) fn count(&mut self, tag: TagId, messages: u64) {
         if messages > 0 {
-            *self.unlisted.entry(tag).or_default() += messages;
+            let count = self.unlisted.entry(tag).or_default();
+            *count = count.saturating_add(messages);
         }
     }
 }

@@ -5,6 +5,7 @@
 //! become ready, so the others take only one bit each.
 
 mod exchanges;
+mod remaining;
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -147,15 +148,18 @@ impl Executor {
         if job.operations_per_iteration > MAX_OPERATIONS_LISTED {
             return;
         }
-        let is_waiting = |&index: &u32| {
-            self.was_ready.get(index as usize / 8).is_some_and(|bits| bits >> (index % 8) & 1 == 0)
-        };
+        let is_waiting = |&index: &u32| !self.was_ready.is_empty() && !self.was_ready(index);
         for index in (0..job.programs.of(self.rank).ops.len() as u32).filter(is_waiting) {
             if !job.programs.op(self.rank, index).kind.is_skipped_in(self.iteration) {
                 let task = self.task(index, Time::NEVER, None, self.status);
                 records.push(OperationRecord { ready: None, ..self.record(&task, ending) });
             }
         }
+    }
+
+    /// Returns whether the operation with this `index` has become ready in the present iteration.
+    fn was_ready(&self, index: u32) -> bool {
+        self.was_ready.get(index as usize / 8).is_some_and(|bits| bits >> (index % 8) & 1 == 1)
     }
 
     fn schedule_iteration(&mut self, earliest: Time, job: &Job) {

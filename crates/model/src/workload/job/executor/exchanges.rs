@@ -1,15 +1,14 @@
 //! The operations of a rank that send or receive messages. Collectives, sends and receives are left
-//! to the host's [`Participants`], and writes to a [`Writer`].
+//! to the host's `Participants`, and writes to a [`Writer`].
 
 use serde::{Deserialize, Serialize};
 
 use super::{Executor, JobContext, Task};
-use crate::message::Waiting;
 use crate::workload::collective::{Completion, CompletionKind};
 use crate::workload::job::{Exchange, Job};
-use crate::workload::participants::{Participants, Start};
+use crate::workload::participants::Start;
 use crate::workload::storage::Writer;
-use crate::workload::{Load, Unsent};
+use crate::workload::{Launch, Load};
 
 /// An operation that has begun to communicate and has not ended.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -18,26 +17,15 @@ pub(super) struct Communication {
     /// The first message id that is not this operation's.
     end_id: u64,
     /// Present if the operation is a write.
-    writer: Option<Box<Writer>>,
+    pub writer: Option<Box<Writer>>,
 }
 
 impl Executor {
-    /// Adds the messages of the operations under way that have not been handed to the NIC.
-    pub fn add_remaining(
-        &self,
-        loads: &[Load],
-        job: &Job,
-        participants: &Participants,
-        unsent: &mut Unsent,
-    ) {
-        for (&first_id, communication) in &self.communications {
-            unsent.begin_part();
-            if let Some(writer) = &communication.writer {
-                unsent.add_of_writer(writer, &job.storage, Waiting::ForEarlierStep);
-            } else if let Some((launch, messages)) = participants.remaining(first_id, loads) {
-                unsent.add_of_launch(&messages, launch);
-            }
-        }
+    /// Returns this rank's position in the communicator of `launch`.
+    pub(super) fn position_in(&self, launch: Launch<'_>, load: &Load) -> usize {
+        let host = load.hosts[self.rank as usize];
+        let position = launch.communicator.hosts().iter().position(|&member| member == host);
+        position.expect("a rank is in its communicators")
     }
 
     pub(super) fn begin_communication(&mut self, mut task: Task, cx: &mut JobContext<'_>) {
@@ -53,13 +41,11 @@ impl Executor {
             writer.outcome(&job.storage)
         } else if let &Some(plan) = plan {
             let launch = job.launch_of_plan(load, plan, ids.start, job.tag(load, *traffic));
-            let host = load.hosts[self.rank as usize];
-            let position = launch.communicator.hosts().iter().position(|&member| member == host);
             let start = Start {
                 owner: self.owner,
                 launch,
                 plan,
-                position: position.expect("a rank is in its communicators"),
+                position: self.position_in(launch, load),
                 status: task.status,
                 early: self.early.remove(&ids.start).unwrap_or_default(),
             };

@@ -1,0 +1,61 @@
+//! The messages that a rank has not sent when a run ends early.
+
+use std::collections::BTreeMap;
+
+use super::Executor;
+use crate::message::Waiting;
+use crate::workload::collective::Participant;
+use crate::workload::job::{Job, OpKind};
+use crate::workload::participants::Participants;
+use crate::workload::{Load, Unsent};
+
+impl Executor {
+    /// Adds the messages that have not been handed to the NIC. Those of operations that have not begun are
+    /// only counted.
+    pub fn add_remaining(
+        &self,
+        loads: &[Load],
+        job: &Job,
+        participants: &Participants,
+        unsent: &mut Unsent,
+    ) {
+        for (&first_id, communication) in &self.communications {
+            unsent.begin_part();
+            if let Some(writer) = &communication.writer {
+                unsent.add_of_writer(writer, &job.storage, Waiting::ForEarlierStep);
+            } else if let Some((launch, messages)) = participants.remaining(first_id, loads) {
+                unsent.add_of_launch(&messages, launch);
+            }
+        }
+        self.count_later_operations(&loads[self.owner.load as usize], job, unsent);
+    }
+
+    fn count_later_operations(&self, load: &Load, job: &Job, unsent: &mut Unsent) {
+        if self.iteration == job.iterations {
+            return;
+        }
+        let (host, mut by_plan) = (load.hosts[self.rank as usize], BTreeMap::new());
+        for (index, op) in (0..).zip(&job.programs.of(self.rank).ops) {
+            let Some(exchange) = job.exchange_of(load, self.iteration, self.rank, index) else {
+                continue;
+            };
+            let messages = match (exchange.write, exchange.plan.zip(job.launch(load, &exchange))) {
+                (Some((_, bytes)), _) => {
+                    let legs = 1 + u64::from(job.storage.sender_for(host) != host);
+                    job.storage.messages(bytes) * legs
+                }
+                (None, Some((plan, launch))) => *by_plan.entry(plan).or_insert_with(|| {
+                    let participant = Participant::new(self.position_in(launch, load), launch.plan);
+                    let messages = participant.remaining(launch);
+                    messages.len() as u64 + launch.count_later_legs(&messages)
+                }),
+                (None, None) => 0,
+            };
+            let has_begun = self.was_ready(index) && !self.queued_collectives.contains_key(&index);
+            let begun = self.iteration + u32::from(has_begun);
+            let every = if let OpKind::Write { every, .. } = op.kind { every } else { 1 };
+            let times = job.iterations / every - begun / every;
+            unsent.count(job.tag(load, exchange.traffic), messages.saturating_mul(times.into()));
+        }
+    }
+}
