@@ -50,7 +50,9 @@ pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};
 pub use names::{NodeName, NodeNames};
 pub use pause_order::PausesByQueue;
-pub use rank_time::{IntervalUnion, RankClock, RankTotals, is_plotted_rank, waits_for_last_rank};
+pub use rank_time::{
+    IntervalUnion, RankClock, RankTotals, is_plotted_rank, span_at_work, waits_for_last_rank,
+};
 pub use run::{Found, Run};
 pub use sorter::{ExternalSorter, Sorted, scratch_dir};
 pub use summary::{

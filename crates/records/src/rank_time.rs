@@ -28,6 +28,13 @@ pub fn waits_for_last_rank(span: Interval, is_collective: bool, last_ns: u64) ->
     (span.0 < last_ns || (is_collective && span.0 == last_ns)) && last_ns < span.1
 }
 
+/// Returns the part of an operation's `span` in which it was at work, given that the last of its ranks began it
+/// at `last_ns`. It is empty for a send that had ended by then, since nobody waited for that.
+#[inline]
+pub fn span_at_work((from_ns, until_ns): Interval, last_ns: u64) -> Interval {
+    (from_ns.max(last_ns).min(until_ns), until_ns)
+}
+
 /// The total length of some intervals, counting overlaps once.
 #[derive(Default, Serialize, Deserialize)]
 pub struct IntervalUnion {

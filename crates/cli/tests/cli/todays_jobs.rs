@@ -98,3 +98,36 @@ fn a_cache_has_its_published_size_and_slows_the_tokens_that_it_meets() {
     let caches = messages.iter().filter(|row| row["tag"] == "inference-kv");
     assert_eq!(Vec::from_iter(caches.map(|row| &row["bytes"][..])), ["35136000"; 2]);
 }
+
+/// The first stage's second send ends while the other stage still computes, and the first is idle then.
+#[test]
+fn a_send_that_ends_before_its_receive_begins_is_not_exposed_communication() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\nnccl.schedule = 'ideal'\ntopology = { kind = 'star', hosts = 4 }
+         [[jobs]]\nranks = 2\nmodel = { parameters = 1e6, layers = 2, hidden = 1024, sequence = 2048 }
+         compute = { forward = '200us', backward = '1ms' }
+         parallelism = { pipeline = 2, micro_batches = 4 }",
+    );
+    let condensed = figure(&test_dir, "exposed_communication", "--set records.max_slice_rows=1");
+    let exposed_ns = figure(&test_dir, "exposed_communication", "");
+    let rows = test_dir.run_folder("o", "pfc-only", 1).rows("operations");
+    let time = |row, column| crate::harness::number(row, column) as usize;
+    let of_rank = |rank: &str| {
+        let mut is_exposed =
+            vec![false; rows.iter().map(|row| time(row, "ended_ns")).max().unwrap()];
+        for is_communication in [true, false] {
+            for row in &rows {
+                if row["rank"] == rank && (row["kind"] != "compute") == is_communication {
+                    let peers = rows
+                        .iter()
+                        .filter(|it| is_communication && it["first_id"] == row["first_id"]);
+                    let from = peers.chain([row]).map(|it| time(it, "began_ns")).max().unwrap();
+                    let until = time(row, "ended_ns");
+                    is_exposed[from.min(until)..until].fill(is_communication);
+                }
+            }
+        }
+        is_exposed.iter().filter(|&&it| it).count()
+    };
+    assert_eq!([exposed_ns, condensed], [of_rank("0").max(of_rank("1")) as f64; 2]);
+}

@@ -226,8 +226,9 @@ fn mean_iterations(
     let mut timelines = Vec::from_iter(survey.jobs.iter().enumerate().map(timeline));
     let of_rows = |rows: &[OperationRow]| {
         let mut own = Kinds::default();
-        let all =
-            own.of_rows(rows, survey).map(|(row, it, kind)| (it.job, Work::of(row, it.span), kind));
+        let all = own
+            .of_rows(rows, survey)
+            .map(|(row, it, kind)| (it.job, Work::of(row, it.at_work), kind));
         (Vec::from_iter(all), own.kinds)
     };
     table.summarise(of_rows, |(all, own)| {

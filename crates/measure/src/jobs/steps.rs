@@ -55,7 +55,8 @@ pub(super) struct Operation {
 
 pub(super) fn encode(row: &OperationRow, activity: &Activity, kind: Option<u32>) -> Packed {
     let pair = |high: u32, low: u32| u64::from(high) << 32 | u64::from(low);
-    let Activity { job, span: (from_ns, until_ns), predecessor, is_bound_to_follow } = *activity;
+    let Activity { job, span: (from_ns, until_ns), predecessor, is_bound_to_follow, .. } =
+        *activity;
     [
         !until_ns,
         job as u64,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use fabric_records::{
-    Error, Load, LoadKind, LongTable, OperationKind, OperationRow, Outcome, Status,
+    Error, Load, LoadKind, LongTable, OperationKind, OperationRow, Outcome, Status, span_at_work,
     waits_for_last_rank,
 };
 use rustc_hash::FxHashMap;
@@ -61,6 +61,8 @@ pub(super) struct Activity {
     pub job: usize,
     /// For communication, this leaves out the wait for the other ranks to begin.
     pub span: Interval,
+    /// The part of `span` in which every rank concerned had begun the operation.
+    pub at_work: Interval,
     pub predecessor: OperationId,
     /// Whether it would have to follow its predecessor however fast the network was.
     pub is_bound_to_follow: bool,
@@ -201,6 +203,7 @@ impl Survey {
         Some(Activity {
             job,
             span: (from_ns.min(ended_ns), ended_ns),
+            at_work: span_at_work((began_ns, ended_ns), last.map_or(began_ns, |it| it.began_ns)),
             predecessor: OperationId { rank, iteration: row.iteration, index: waited_for },
             is_bound_to_follow,
         })

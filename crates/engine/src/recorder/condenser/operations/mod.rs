@@ -15,7 +15,7 @@ use fabric_model::Fabric;
 use fabric_model::record::{Ending, Event, OperationRecord, Record};
 use fabric_model::workload::job::{Job, OpKind};
 use fabric_model::workload::{Load, LoadKind};
-use fabric_records::{RankClock, RankTotals, is_plotted_rank, waits_for_last_rank};
+use fabric_records::{RankClock, RankTotals, is_plotted_rank, span_at_work, waits_for_last_rank};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -240,9 +240,9 @@ impl Rank {
                 }
                 let last = &exchange.last;
                 if waits_for_last_rank(span, is_collective, last.span().0) {
-                    span.0 = last.span().0;
                     ended.predecessor = last.predecessor;
                 }
+                span = span_at_work(span, last.span().0);
                 ended.last_to_begin = Some(last.number);
                 exchange.settled = exchange.settled.saturating_add(1);
                 if exchange.settled >= ranks {
