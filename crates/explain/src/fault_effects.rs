@@ -2,11 +2,11 @@
 
 use fabric_measure::delivered_ns;
 use fabric_model::workload::Load;
-use fabric_records::{DropCause, Error, FaultRow, NodeNames};
+use fabric_records::{DropCause, DropRow, Error, FaultKind, FaultRow, NodeNames};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::run_index::{RunIndex, Span};
+use super::run_index::{Link, RunIndex, Span};
 
 /// What failed during a run, and what that cost.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -53,7 +53,12 @@ impl FaultEffects {
         // For each source and destination, the time from its first loss to its last.
         let (mut lost_packets, mut losing) = (0, FxHashMap::<_, Span>::default());
         run_index.records.drops.for_each(|drop| {
-            if matches!(drop.cause, DropCause::CrashedOrCut | DropCause::Ttl) {
+            let is_of_a_fault = match drop.cause {
+                DropCause::CrashedOrCut | DropCause::Ttl => true,
+                DropCause::LinkError => faults.iter().any(|it| corrupts(it, drop, run_index)),
+                DropCause::Overflow | DropCause::Watchdog | DropCause::Lossy => false,
+            };
+            if is_of_a_fault {
                 lost_packets += 1;
                 let at = Span::at(drop.at_ns);
                 let span = losing.entry((drop.src, drop.dst)).or_insert(at);
@@ -89,4 +94,16 @@ impl FaultEffects {
             names: run_index.names.clone(),
         }))
     }
+}
+
+/// Returns whether `fault` gave the link of `drop` bit errors at that time.
+fn corrupts(fault: &FaultRow, drop: &DropRow, run_index: &RunIndex) -> bool {
+    let is_named = |node, port, peer| {
+        fault.a == node && fault.b == Some(peer) && fault.port.is_none_or(|it| it == port)
+    };
+    fault.kind == FaultKind::BitErrors
+        && (fault.from_ns..=fault.until_ns.unwrap_or(u64::MAX)).contains(&drop.at_ns)
+        && run_index.link((drop.node, drop.port)).is_some_and(|Link { row, .. }| {
+            is_named(row.node, row.port, row.peer) || is_named(row.peer, row.peer_port, row.node)
+        })
 }

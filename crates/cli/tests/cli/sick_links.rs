@@ -278,3 +278,16 @@ fn random_sick_links_keep_the_promises_on_mixed_switches_with_one_result_in_ever
         test_dir.call(&format!("check {}", run.dir)).exits(0);
     }
 }
+
+#[test]
+fn explain_counts_the_packets_that_bit_errors_lost_and_names_the_timeout() {
+    let test_dir = TestDir::with_scenario(&format!(
+        "{TRANSFER}faults = [{{ kind = 'bit_errors', a = 0, b = 2, ber = 1e-6, at = '100us', for = '1ms' }}]"
+    ));
+    test_dir.call("run scenario.toml --out o").exits(0);
+    let run = test_dir.run_folder("o", "pfc-only", 1);
+    let explained = test_dir.call(&format!("explain {}", run.dir)).exits(0).stdout;
+    let explained = Vec::from_iter(explained.split_whitespace()).join(" ");
+    let lost = format!("lost {} packets. The retransmission timeout is", run.rows("drops").len());
+    assert!(explained.contains(&lost), "{explained}");
+}
