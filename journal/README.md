@@ -229,3 +229,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Whole windows on helpers](341-whole-windows-on-helpers.md)
 - [Changes of servers at once](342-changes-of-servers-at-once.md)
 - [Fewer runs for Kestrel, and larger puzzles](334-fewer-runs-and-larger-puzzles.md)
+- [Deadlines go by a link at its slowest](550-links-at-their-slowest.md)

@@ -426,3 +426,21 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A variant that tied in reads with two lost iterations ranked behind one](variant-that-ties-in-reads-with-two-lost-iterations-ranks-behind-one.md)
 - [A variant that ties in lost reads loses to one that it beats alone](variant-that-ties-in-reads-loses-to-one-that-it-beats-alone.md)
 - [Open: messages to one host of a live fabric stayed pending after a one-way partition](live-messages-stay-pending-after-a-one-way-partition.md)
+- [A Spectrum tier kept the Tomahawk's XON rule](a-spectrum-tier-keeps-the-tomahawks-xon-rule.md)
+- [A sender ignored its pacer after its slow link recovered](burst-ignores-the-pacer-after-a-slow-link-recovers.md)
+- [DeepSeek's context parallelism sent the size of its cache](deepseek-context-parallelism-sends-its-cache-size.md)
+- [`explain` left out the packets that bit errors lost](explain-leaves-out-the-packets-that-bit-errors-lost.md)
+- [Exposed communication counted sends that nobody waited for](exposed-communication-counts-sends-that-nobody-waits-for.md)
+- [An interleaved stage summed all its gradients at the end](interleaved-stage-sums-all-its-gradients-at-the-end.md)
+- [A slow link ended a healthy run as a deadlock](slow-link-ends-a-healthy-run-as-a-deadlock.md)
+- [A finished run overran its pause bound on a slow link](slow-link-lets-a-finished-run-overrun-the-pause-bound.md)
+- [A slow link let pauses expire, and the buffer overflowed](slow-link-lets-pauses-expire-and-the-buffer-overflow.md)
+- [A slow NIC let its pauses expire, and its buffer overflowed](slow-nic-lets-pauses-expire-and-the-buffer-overflow.md)
+- [Slowdown ignored the NIC's efficiency and reaction time](slowdown-ignores-the-nics-efficiency.md)
+- [The summary and the plot gave ECN thresholds that no switch had](summary-and-plot-give-ecn-thresholds-that-no-switch-has.md)
+- [The trimming threshold ignored a tier's cells](trimming-threshold-ignores-a-tiers-cells.md)
+- [Uneven experts sent a token to one server more than once](uneven-experts-send-a-token-to-one-server-more-than-once.md)
+- [`--until` changed the digest of a run that ended sooner](until-changes-the-digest-of-a-run-that-ended-sooner.md)
+- [`--until` did not count a job's later iterations](until-does-not-count-a-jobs-later-iterations.md)
+- [`--until` did not count the legs of relays](until-does-not-count-the-legs-of-relays.md)
+- [The watchdog cut off a healthy switch on a slow link](watchdog-cuts-off-a-healthy-switch-on-a-slow-link.md)

@@ -163,19 +163,23 @@ fn note_overlaps(incasts: &mut [Incast], by_receiver: &ByReceiver) {
 fn first_full_priorities(run_index: &RunIndex) -> Result<FxHashMap<PortKey, Vec<u8>>, Error> {
     let RunIndex { summary, records, fabric, .. } = run_index;
     let frame = Bytes(summary.full_frame_bytes);
-    let frame = fabric.map_or(frame, |it| it.settings.switch.in_cells(frame));
-    let is_full =
-        |bytes: u64| summary.queue_limit_bytes.is_some_and(|it| bytes.saturating_add(frame.0) > it);
+    let is_full = |node: u32, bytes: u64| {
+        let fabric = fabric.filter(|it| (node as usize) < it.topology.node_count());
+        let frame = fabric.map_or(frame, |it| {
+            it.switch_settings(fabric_model::ids::NodeId(node)).in_cells(frame)
+        });
+        summary.queue_limit_bytes.is_some_and(|it| bytes.saturating_add(frame.0) > it)
+    };
     let mut full = FxHashMap::<_, Vec<_>>::default();
     records.port_priorities.for_each(|queue| {
-        if is_full(queue.peak_queue_bytes) {
+        if is_full(queue.node, queue.peak_queue_bytes) {
             full.entry((queue.node, queue.port)).or_default().push(queue.priority);
         }
     })?;
     if full.values().any(|priorities| priorities.len() > 1) {
         let mut first_ns = FxHashMap::default();
         records.queues.for_each(|it| {
-            if is_full(it.peak_bytes) {
+            if is_full(it.node, it.peak_bytes) {
                 let at_ns = first_ns.entry(((it.node, it.port), it.priority)).or_insert(it.at_ns);
                 *at_ns = it.at_ns.min(*at_ns);
             }

@@ -186,7 +186,7 @@ impl Link {
             Some(xoff) => (xoff + peer.reserve, 0.0),
             None => (peer.reserve, peer.alpha_at(rate)),
         };
-        let trims_at = fabric.trimming_threshold(rate, way.to_host);
+        let trims_at = fabric.trimming_threshold(node, rate, way.to_host);
         Self {
             is_from_host: way.from_host,
             pool,

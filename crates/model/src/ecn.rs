@@ -3,8 +3,6 @@
 //! A threshold that the scenario gives is used as it is. Only a scheme's defaults, which are quoted
 //! for 100 Gb/s, are scaled by a port's speed.
 
-use std::fmt;
-
 use serde::{Deserialize, Serialize};
 
 use crate::invalid::Invalid;
@@ -110,22 +108,5 @@ impl PortEcn {
             ));
         }
         Ok(Self { rate, kmin, kmax, pmax: given.pmax.unwrap_or(defaults.probability) })
-    }
-}
-
-/// Writes, for example, "Kmin 400kB, Kmax 1.6MB, Pmax 20% on 100Gbps ports". The values are exact,
-/// and in the notation of scenario files.
-impl fmt::Display for PortEcn {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { rate, kmin, kmax, pmax } = self;
-        let percent = (pmax * 1e8).round() / 1e6;
-        write!(f, "Kmin {kmin}, Kmax {kmax}, Pmax {percent}% on {rate} ports")
-    }
-}
-
-/// Writes the thresholds for each link rate, separated by semicolons.
-impl fmt::Display for EcnTable {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&Vec::from_iter(self.by_rate.iter().map(PortEcn::to_string)).join("; "))
     }
 }

@@ -1,10 +1,12 @@
 //! The read-only configuration of a run, which every node is given with each call.
 
+mod in_force;
 mod mixed_switches;
 mod slowest_link;
 
 use serde::{Deserialize, Serialize};
 
+pub use in_force::{InForce, PortGroup, describe_ecn};
 pub use slowest_link::SlowestLink;
 
 use crate::ecn::EcnTable;
@@ -227,16 +229,26 @@ impl Fabric {
     /// 0.5 on 400Gbps ports". Returns `None` if all ports use `switch.alpha` as it is written, or
     /// if the XOFF threshold is static.
     pub fn scaled_alphas(&self) -> Option<String> {
-        let (switch, rates) = (&self.settings.switch, self.topology.switch_port_rates());
-        let is_scaled = rates.iter().any(|&rate| switch.alpha_at(rate) != switch.alpha);
-        let each = rates.iter().map(|&rate| format!("{} on {rate} ports", switch.alpha_at(rate)));
-        (is_scaled && switch.xoff.is_none()).then(|| Vec::from_iter(each).join(" and "))
+        let mut is_scaled = false;
+        let in_force = self.in_force(|switch, port| {
+            let settings = Some(self.switch_settings(switch)).filter(|it| it.xoff.is_none())?;
+            let alpha = settings.alpha_at(port.cable.rate);
+            is_scaled |= alpha != settings.alpha;
+            Some(alpha)
+        });
+        let each = in_force.iter().map(|it| format!("{} on {}", it.value, it.ports));
+        is_scaled.then(|| Vec::from_iter(each).join(" and "))
     }
 
-    /// Returns the depth above which a switch port of this `rate` trims lossy data, or `None` if
+    /// Returns the depth above which a port of `switch` of this `rate` trims lossy data, or `None` if
     /// switches do not trim. It always leaves room for one full frame.
-    pub fn trimming_threshold(&self, rate: Rate, is_last_hop: bool) -> Option<Bytes> {
-        let switch = &self.settings.switch;
+    pub fn trimming_threshold(
+        &self,
+        switch: NodeId,
+        rate: Rate,
+        is_last_hop: bool,
+    ) -> Option<Bytes> {
+        let switch = self.switch_settings(switch);
         let trimming = Some(&switch.trimming).filter(|it| it.enabled)?;
         let frame = switch.in_cells(self.largest_frame());
         let factor = if is_last_hop { trimming.last_hop_factor } else { 1.0 };
@@ -255,22 +267,14 @@ impl Fabric {
     /// Describes the trimming thresholds in force, as in "180kB on 100Gbps ports between switches
     /// and 270kB on 100Gbps ports to hosts". Returns `None` if switches do not trim.
     pub fn trimming_thresholds(&self) -> Option<String> {
-        let topology = &self.topology;
-        let switches = topology.nodes().filter(|&node| !topology.is_host(node));
-        let ports = switches.flat_map(|switch| topology.ports(switch));
-        let mut kinds = Vec::new();
-        for kind in ports.map(|port| (topology.is_host(port.peer), port.cable.rate)) {
-            if !kinds.contains(&kind) {
-                kinds.push(kind);
-            }
+        let mut each = Vec::new();
+        for (is_last_hop, place) in [(false, "between switches"), (true, "to hosts")] {
+            let in_force = self.in_force(|switch, port| {
+                self.trimming_threshold(switch, port.cable.rate, is_last_hop)
+                    .filter(|_| self.topology.is_host(port.peer) == is_last_hop)
+            });
+            each.extend(in_force.iter().map(|it| format!("{} on {} {place}", it.value, it.ports)));
         }
-        kinds.sort_by_key(|&(is_last_hop, rate)| (is_last_hop, rate.as_bps() as u64));
-        let describe = |(is_last_hop, rate)| {
-            let threshold = self.trimming_threshold(rate, is_last_hop)?;
-            let place = if is_last_hop { "to hosts" } else { "between switches" };
-            Some(format!("{threshold} on {rate} ports {place}"))
-        };
-        let each: Vec<_> = kinds.into_iter().map(describe).collect::<Option<_>>()?;
         (!each.is_empty()).then(|| each.join(" and "))
     }
 

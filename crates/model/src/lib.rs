@@ -151,7 +151,7 @@ pub use census::Census;
 pub use context::Outbox;
 pub use device::ProgressCounters;
 pub use experiment::Experiment;
-pub use fabric::{Fabric, SlowestLink};
+pub use fabric::{Fabric, InForce, PortGroup, SlowestLink, describe_ecn};
 pub use headroom_shortfall::{PortShortfalls, Shortfall};
 pub use invariants::CheckDepth;
 pub use latency::Latency;

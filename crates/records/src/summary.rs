@@ -218,13 +218,14 @@ impl Summary {
         sending.saturating_add(receiving)
     }
 
-    /// Kmin and Kmax of a switch port of this speed, if the scheme uses ECN.
-    pub fn ecn_at(&self, rate_bps: u64) -> Option<(u64, u64)> {
+    /// Kmin and Kmax of a port of this speed on a switch of this `tier`, if the scheme uses ECN.
+    pub fn ecn_at(&self, tier: Option<crate::Tier>, rate_bps: u64) -> Option<(u64, u64)> {
         if self.ecn.is_empty() {
             let scaled = |bytes: u64| (bytes as f64 * (rate_bps as f64 / 100e9)) as u64;
             return self.ecn_bytes.map(|(kmin, kmax)| (scaled(kmin), scaled(kmax)));
         }
-        let ecn = self.ecn.iter().find(|ecn| ecn.rate_bps == rate_bps)?;
+        let ecn =
+            self.ecn.iter().find(|ecn| ecn.rate_bps == rate_bps && ecn.tier.or(tier) == tier)?;
         Some((ecn.kmin_bytes, ecn.kmax_bytes))
     }
 
@@ -250,6 +251,9 @@ pub struct EcnThresholds {
     pub kmax_bytes: u64,
     /// The share that is marked just under Kmax.
     pub pmax: f64,
+    /// The tier of the ports' switches, if ports of this speed differ between tiers.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub tier: Option<crate::Tier>,
 }
 
 /// Whether a run reached its end.
@@ -504,8 +508,9 @@ mod tests {
     fn only_the_thresholds_of_a_summary_without_ecn_are_scaled_by_a_port_s_speed() {
         let (rate_bps, ecn_bytes) = (400_000_000_000, Some((20, 50)));
         let old = Summary { ecn_bytes, ..Summary::default() };
-        assert_eq!(old.ecn_at(rate_bps), Some((80, 200)));
-        let ecn = vec![EcnThresholds { rate_bps, kmin_bytes: 20, kmax_bytes: 50, pmax: 0.2 }];
-        assert_eq!(Summary { ecn, ..old }.ecn_at(rate_bps), Some((20, 50)));
+        assert_eq!(old.ecn_at(None, rate_bps), Some((80, 200)));
+        let ecn =
+            vec![EcnThresholds { rate_bps, kmin_bytes: 20, kmax_bytes: 50, pmax: 0.2, tier: None }];
+        assert_eq!(Summary { ecn, ..old }.ecn_at(None, rate_bps), Some((20, 50)));
     }
 }

@@ -33,6 +33,9 @@ const PRESETS: [(&str, &str); 9] = [
 /// presets had no other keys, so their results repeat under the `ideal` profile.
 const SIZE_KEYS: [&str; 3] = ["capacity", "buffer", "cell"];
 
+/// The one key of a tier that not every preset has.
+const XON_RULE: &str = "xon_offset_counts";
+
 /// Returns the names of all presets.
 pub(crate) fn names() -> impl Iterator<Item = &'static str> {
     PRESETS.into_iter().map(|(name, _)| name)
@@ -51,10 +54,14 @@ pub(crate) fn supplied_to(
 ) -> Result<Option<TomlNode>, Error> {
     let Some(preset) = named_at(&format!("{table}.preset"), layer)? else { return Ok(None) };
     let switch = preset.get("switch").expect("a preset has settings of the switch");
-    let supplied = switch.only(|key| match has_profile {
+    let mut supplied = switch.only(|key| match has_profile {
         true => SIZE_KEYS.contains(&key),
         false => table == "switch" || key != "latency",
     });
+    // A tier that names its own chip must not inherit the XON rule of the chip in `[switch]`.
+    if table != "switch" && !has_profile && supplied.get(XON_RULE).is_none() {
+        supplied.merge(&TomlNode::text(&switch.location, "gap").under(XON_RULE))?;
+    }
     Ok(Some(table.rsplit('.').fold(supplied, TomlNode::under)))
 }
 

@@ -125,7 +125,8 @@ pub(crate) fn legacy_ecn(fabric: &Fabric, legacy: &LegacyThresholds) -> Option<S
             "{}: an earlier version wrote this scenario, and its `min` and `max` are for a 100Gbps \
              port. To repeat its run they are scaled as they were then, which gives {}. To use \
              them as they are written, add `by_rate = {{}}` to this table",
-            legacy.table.location, fabric.ecn
+            legacy.table.location,
+            fabric_model::describe_ecn(&fabric.ecn_in_force())
         )
     })
 }
@@ -370,43 +371,55 @@ fn kmin_out_of_reach(fabric: &Fabric, label: &str) -> Vec<Warning> {
         true => "packets are dropped before any is marked",
         false => "PFC pauses the senders before any packet is marked",
     };
-    let warning = |&PortEcn { rate, kmin, .. }: &PortEcn| {
-        if let Some(threshold) = fabric.trimming_threshold(rate, false).filter(|&it| kmin >= it) {
-            let text = format!(
-                "under {label}, Kmin is {kmin} on {rate} ports, which is not below the trimming \
-                 threshold ({threshold}), so lossy packets are trimmed before any is marked; lower \
-                 `switch.ecn.kmin`"
-            );
-            return Some(Warning { keys: &["switch.ecn", "switch.trimming"], text });
-        }
+    let warning = |PortEcn { rate, kmin, .. }: PortEcn| {
         let has_such_port = |node| {
             topology.ports(node).iter().any(|it| it.cable.rate == rate)
                 && fabric.ecn_at(node, rate).is_some_and(|it| it.kmin == kmin)
         };
-        let limit = match fabric.settings.switch.queue_limit {
-            Some(limit) if kmin >= limit => format!("`switch.queue_limit` ({limit})"),
+        let switches = || depths.iter().map(|&(_, node)| node).filter(|&node| has_such_port(node));
+        let key_at = |node| {
+            let mut tiers = fabric.settings.switch.tiers();
+            match tiers
+                .find(|(tier, _, own)| *tier == topology.tier(node) && own.ecn.kmin.is_some())
+            {
+                Some((_, name, _)) => format!("switch.{name}.ecn.kmin"),
+                None => "switch.ecn.kmin".to_owned(),
+            }
+        };
+        let trimming =
+            switches().filter_map(|it| Some((fabric.trimming_threshold(it, rate, false)?, it)));
+        if let Some((threshold, switch)) = trimming.min().filter(|it| kmin >= it.0) {
+            let key = key_at(switch);
+            let text = format!(
+                "under {label}, Kmin is {kmin} on {rate} ports, which is not below the trimming \
+                 threshold ({threshold}), so lossy packets are trimmed before any is marked; lower \
+                 `{key}`"
+            );
+            return Some(Warning { keys: &["switch.ecn", "switch.trimming"], text });
+        }
+        let (limit, key) = match fabric.settings.switch.queue_limit {
+            Some(limit) if kmin >= limit => {
+                (format!("`switch.queue_limit` ({limit})"), key_at(switches().next()?))
+            }
             _ => {
                 let mut shallow = depths.iter().take_while(|&&(depth, _)| kmin >= depth);
                 let (depth, switch) = shallow.find(|&&(_, node)| has_such_port(node))?;
-                let switch = topology.name(*switch);
-                format!("the {depth} that the buffer of {switch} lets one queue reach")
+                let name = topology.name(*switch);
+                (
+                    format!("the {depth} that the buffer of {name} lets one queue reach"),
+                    key_at(*switch),
+                )
             }
         };
         let text = format!(
             "under {label}, Kmin is {kmin} on {rate} ports, which is not below {limit}, so {outcome}; \
-             lower `switch.ecn.kmin`"
+             lower `{key}`"
         );
         Some(Warning { keys: &["switch.ecn", "switch.queue_limit", "switch"], text })
     };
-    let mut in_force = Vec::new();
-    for shared in fabric.ecn.by_rate() {
-        for ecn in depths.iter().filter_map(|&(_, switch)| fabric.ecn_at(switch, shared.rate)) {
-            if !in_force.contains(&ecn) {
-                in_force.push(ecn);
-            }
-        }
-    }
-    in_force.iter().filter_map(warning).collect()
+    let mut in_force = Vec::from_iter(fabric.ecn_in_force().iter().map(|it| it.value));
+    in_force.dedup();
+    in_force.into_iter().filter_map(warning).collect()
 }
 
 /// Simulated clocks are exact, so senders at the line rate keep their phase, and the same one finds
@@ -435,7 +448,8 @@ fn short_flowlet_gap(fabric: &Fabric, label: &str) -> Option<Warning> {
     {
         return None;
     }
-    let at_kmax = fabric.ecn.by_rate().iter().map(|ecn| ecn.rate.byte_time().times(ecn.kmax));
+    let at_kmax =
+        fabric.ecn_in_force().into_iter().map(|it| it.ports.rate.byte_time().times(it.value.kmax));
     let when_full = switches().filter(|_| fabric.scheme.name() == "pfc-only").filter_map(|node| {
         let rates = topology.ports(node).iter().map(|port| port.cable.rate);
         let fastest = rates.max_by(|a, b| a.as_bps().total_cmp(&b.as_bps()))?;

@@ -1,8 +1,10 @@
 //! Tables and phrases for a terminal.
 
 use comfy_table::{CellAlignment, Table, presets};
-use fabric_model::ecn::{EcnTable, PortEcn};
+use fabric_model::ecn::PortEcn;
+use fabric_model::topology::Tier;
 use fabric_model::units::{Bytes, Rate};
+use fabric_model::{InForce, PortGroup};
 use fabric_records::EcnThresholds;
 
 /// It has no final newline.
@@ -28,12 +30,20 @@ pub(crate) fn name_seeds(seeds: &std::ops::Range<u64>) -> String {
 
 /// The ECN `thresholds` in a run's summary, in the words that `describe` uses, if it has any.
 pub(crate) fn describe_ecn(thresholds: &[EcnThresholds]) -> Option<String> {
-    let in_units = |ecn: &EcnThresholds| PortEcn {
-        rate: Rate::from_bps(ecn.rate_bps as f64),
-        kmin: Bytes(ecn.kmin_bytes),
-        kmax: Bytes(ecn.kmax_bytes),
-        pmax: ecn.pmax,
+    let in_units = |ecn: &EcnThresholds| {
+        let rate = Rate::from_bps(ecn.rate_bps as f64);
+        let tier = ecn.tier.map(|tier| match tier {
+            fabric_records::Tier::Host => Tier::Host,
+            fabric_records::Tier::Leaf => Tier::Leaf,
+            fabric_records::Tier::Spine => Tier::Spine,
+            fabric_records::Tier::Core => Tier::Core,
+        });
+        let (kmin, kmax) = (Bytes(ecn.kmin_bytes), Bytes(ecn.kmax_bytes));
+        InForce {
+            ports: PortGroup { rate, tier },
+            value: PortEcn { rate, kmin, kmax, pmax: ecn.pmax },
+        }
     };
     (!thresholds.is_empty())
-        .then(|| EcnTable::from_iter(thresholds.iter().map(in_units)).to_string())
+        .then(|| fabric_model::describe_ecn(&Vec::from_iter(thresholds.iter().map(in_units))))
 }

@@ -43,8 +43,8 @@ pub(super) fn of(fabric: &Fabric, switch: NodeId) -> Vec<SwitchPort> {
             rate,
             metres: metres(link.cable),
             headroom,
-            ecn: fabric.ecn.at(rate).filter(|_| marks),
-            trimming_threshold: fabric.trimming_threshold(rate, faces_host),
+            ecn: fabric.ecn_at(switch, rate).filter(|_| marks),
+            trimming_threshold: fabric.trimming_threshold(switch, rate, faces_host),
         }
     });
     describe.collect()

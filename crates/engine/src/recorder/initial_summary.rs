@@ -1,6 +1,5 @@
 //! The part of a run's summary that is known before the run starts.
 
-use fabric_model::Experiment;
 use fabric_model::ecn::PortEcn;
 use fabric_model::ids::TagId;
 use fabric_model::record::PathRecords;
@@ -8,6 +7,7 @@ use fabric_model::settings::Engine;
 use fabric_model::units::{Duration, Rate};
 use fabric_model::workload::job::{Job, OpKind};
 use fabric_model::workload::{self, Load, Plan};
+use fabric_model::{Experiment, InForce};
 use fabric_records::{EcnThresholds, JobCheckpoints, LoadKind, NcclChoice, PauseTotals, Summary};
 
 /// Returns the summary of a run that has not started, with which its run folder is created.
@@ -27,7 +27,8 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
         ids_per_operation: 0,
         job: None,
     }));
-    let usual_ecn = fabric.ecn.at(Rate::REFERENCE).or(fabric.ecn.by_rate().first().copied());
+    let ecn = fabric.ecn_in_force();
+    let usual_ecn = ecn.iter().find(|it| it.ports.rate == Rate::REFERENCE).or(ecn.first());
     Summary {
         engine: Some(match fabric.settings.engine {
             Engine::Packet => fabric_records::Engine::Packet,
@@ -45,8 +46,8 @@ pub fn initial_summary(experiment: &Experiment, scenario: &str, label: &str) -> 
         },
         watchdog_action: Some(fabric.settings.watchdog.action.to_string()),
         queue_limit_bytes: fabric.settings.switch.queue_limit.map(|limit| limit.0),
-        ecn: fabric.ecn.by_rate().iter().map(thresholds).collect(),
-        ecn_bytes: usual_ecn.map(|ecn| (ecn.kmin.0, ecn.kmax.0)),
+        ecn: ecn.iter().map(thresholds).collect(),
+        ecn_bytes: usual_ecn.map(|it| (it.value.kmin.0, it.value.kmax.0)),
         queue_interval_ns: fabric.settings.records.queue_interval.as_nanos(),
         queue_floor_bytes: fabric.settings.records.queue_floor.0,
         path_records: fabric.path_records().map(|scope| match scope {
@@ -70,12 +71,13 @@ fn rounded_up_ns(time: Duration) -> u64 {
     time.as_picos().div_ceil(1_000)
 }
 
-fn thresholds(ecn: &PortEcn) -> EcnThresholds {
+fn thresholds(&InForce { ports, value: ecn }: &InForce<PortEcn>) -> EcnThresholds {
     EcnThresholds {
         rate_bps: ecn.rate.as_bps() as u64,
         kmin_bytes: ecn.kmin.0,
         kmax_bytes: ecn.kmax.0,
         pmax: ecn.pmax,
+        tier: ports.tier.map(super::totals::tier_in_tables),
     }
 }
 

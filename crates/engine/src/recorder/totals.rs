@@ -178,12 +178,7 @@ impl Totals<'_> {
         peak: Bytes,
         resent_packets: u64,
     ) -> Result<(), Error> {
-        let tier = match self.fabric.topology.tier(node) {
-            Tier::Host => rows::Tier::Host,
-            Tier::Leaf => rows::Tier::Leaf,
-            Tier::Spine => rows::Tier::Spine,
-            Tier::Core => rows::Tier::Core,
-        };
+        let tier = tier_in_tables(self.fabric.topology.tier(node));
         let name = Some(self.fabric.topology.name(node).to_string().into());
         let server = self.fabric.topology.server_of(node).map(|server| server.0);
         let (node, buffer_bytes, peak_buffer_bytes) = (node.0, buffer.0, peak.0);
@@ -288,5 +283,14 @@ fn port_priority_row(node: NodeId, port: PortId, totals: &PriorityTotals) -> row
         out_of_order_packets: totals.out_of_order_packets,
         naks_received: totals.naks_received,
         timeouts: totals.timeouts,
+    }
+}
+
+pub(super) fn tier_in_tables(tier: Tier) -> rows::Tier {
+    match tier {
+        Tier::Host => rows::Tier::Host,
+        Tier::Leaf => rows::Tier::Leaf,
+        Tier::Spine => rows::Tier::Spine,
+        Tier::Core => rows::Tier::Core,
     }
 }

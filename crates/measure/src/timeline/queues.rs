@@ -58,7 +58,7 @@ impl Queues {
             depth: depth(samples, summary),
         };
         let deepest = ports.first();
-        let ecn = deepest.and_then(|port| summary.ecn_at(port.rate_bps));
+        let ecn = deepest.and_then(|port| summary.ecn_at(layout.tier(port.node), port.rate_bps));
         let is_by_deepest =
             |row: &PauseRow| layout.peer(row.node, row.port) == deepest.map(|port| port.node);
         Ok(Self {

@@ -45,7 +45,7 @@ impl Trimmer {
     pub fn new(fabric: &Fabric, id: NodeId) -> Option<Self> {
         let ports = fabric.topology.ports(id).iter().map(|port| {
             let is_last_hop = fabric.topology.is_host(port.peer);
-            let threshold = fabric.trimming_threshold(port.cable.rate, is_last_hop)?;
+            let threshold = fabric.trimming_threshold(id, port.cable.rate, is_last_hop)?;
             Some(PortTrimming { threshold, trimmed_packets: 0 })
         });
         let ports = ports.collect::<Option<_>>()?;

@@ -37,7 +37,9 @@ impl EcnLimits {
         };
         let depths = topology.nodes().filter(has_such_port).map(|it| fabric.max_queue_depth(it));
         let kmax = depths.min().unwrap_or(Bytes::MAX_INPUT);
-        let others = [fabric.settings.switch.queue_limit, fabric.trimming_threshold(rate, false)];
+        let switches = topology.nodes().filter(has_such_port);
+        let trims_at = switches.filter_map(|it| fabric.trimming_threshold(it, rate, false)).min();
+        let others = [fabric.settings.switch.queue_limit, trims_at];
         Self { kmin: others.into_iter().flatten().fold(kmax, Bytes::min), kmax }
     }
 

@@ -23,6 +23,6 @@ pub(super) fn settings(fabric: &Fabric) -> Option<String> {
         "{}\nmlxconfig spells these in capitals with the port, as in RPG_TIME_RESET_P1.\n\
          On the switches: {}.",
         text_table(header.into(), rows),
-        fabric.ecn,
+        fabric_model::describe_ecn(&fabric.ecn_in_force()),
     ))
 }

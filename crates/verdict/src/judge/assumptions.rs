@@ -86,7 +86,9 @@ fn of_scheme(label: &str, fabric: &Fabric) -> String {
         needs,
         hardware.chip_sentence("it"),
         (hardware.availability != Availability::Standard).then(|| hardware.sources.join(" ")),
-        (!fabric.ecn.by_rate().is_empty()).then(|| format!("ECN thresholds: {}.", fabric.ecn)),
+        (!fabric.ecn.by_rate().is_empty()).then(|| {
+            format!("ECN thresholds: {}.", fabric_model::describe_ecn(&fabric.ecn_in_force()))
+        }),
         (fabric.ack_interval > 1)
             .then(|| format!("One ACK covers up to {} packets.", fabric.ack_interval)),
         cnp_scope(fabric),

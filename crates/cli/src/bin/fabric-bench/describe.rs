@@ -146,7 +146,7 @@ fn print_buffers(variants: &[(&str, Fabric)]) -> Outcome {
 
 /// The thresholds in force that may depend on a port's speed.
 fn thresholds(label: &str, fabric: &Fabric) -> String {
-    let mut lines = match fabric.ecn.by_rate() {
+    let mut lines = match &fabric.ecn_in_force()[..] {
         [] => vec![format!("Under {label}, no switch marks ECN.")],
         all => all.iter().map(|ecn| format!("Under {label}, ECN has {ecn}.")).collect(),
     };

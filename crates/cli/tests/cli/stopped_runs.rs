@@ -1,0 +1,57 @@
+//! What `--until` counts as left undone, and what it leaves alone.
+
+use serde_json::Value;
+
+use crate::harness::TestDir;
+
+fn summary(test_dir: &TestDir, scheme: &str, flags: &str) -> Value {
+    _ = std::fs::remove_dir_all(test_dir.path("o"));
+    test_dir
+        .call(&format!("run scenario.toml --scheme {scheme} --out o --threads 2 {flags}"))
+        .exits(0);
+    test_dir.run_folder("o", scheme, 1).summary()
+}
+
+#[track_caller]
+fn assert_same_total_at_any_time(load: &str) {
+    let test_dir = TestDir::with_scenario(&format!(
+        "topology.kind = 'rail-optimised'\nservers = {{ count = 2, gpus = 4 }}\nstorage.hosts = 2\n{load}"
+    ));
+    let whole = summary(&test_dir, "dcqcn", "");
+    for percent in [1, 7, 20, 35, 50, 65] {
+        let until_ns = whole["fabric_time_ns"].as_u64().unwrap() * percent / 100;
+        let stopped = summary(&test_dir, "dcqcn", &format!("--until {until_ns}ns"));
+        assert_eq!(stopped["reason"], "time_limit");
+        assert_eq!(stopped["messages"]["total"], whole["messages"]["total"], "at {percent}%");
+    }
+}
+
+#[test]
+fn the_legs_of_relays_are_counted() {
+    let load =
+        "training = [{ ranks = 8, collective = 'all-to-all', bytes = '16MiB', iterations = 3 }]";
+    assert_same_total_at_any_time(load);
+}
+
+#[test]
+fn a_jobs_later_operations_iterations_and_checkpoints_are_counted() {
+    let load = "[[jobs]]\nranks = 8\niterations = 5\ncompute = { forward = '20us' }
+        model = { parameters = 1e6, layers = 2, hidden = 256, sequence = 512, experts = 4, experts_per_token = 2, expert_parameters = 5e5 }
+        parallelism = { pipeline = 2, expert = 4, micro_batches = 2, bucket = '300kB' }
+        checkpoint = { every = 2 }";
+    assert_same_total_at_any_time(load);
+}
+
+#[test]
+fn a_run_whose_load_ends_just_before_the_stop_time_is_not_changed() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 17 }\nreads = [{ clients = '0', servers = '1-16', bytes = '1MiB' }]",
+    );
+    let whole = summary(&test_dir, "rccc", "");
+    let acked_ns = test_dir.run_folder("o", "rccc", 1).column("messages", "acked_ns");
+    let limited =
+        summary(&test_dir, "rccc", &format!("--until {}ns", acked_ns.iter().max().unwrap() + 1000));
+    for key in ["status", "digest", "fabric_time_ns"] {
+        assert_eq!(limited[key], whole[key], "{key}");
+    }
+}
