@@ -6,9 +6,10 @@ use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::fault::{Fault, FaultKind};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Arrival, Frame};
+use crate::packet::{Arrival, Frame, Kind, Packet, QpProbe};
 use crate::random::Random;
 use crate::record::DropCause;
+use crate::units::Bytes;
 
 /// What decides which of one node's arriving packets are corrupted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -44,7 +45,7 @@ impl LinkErrors {
         let mut loss = cable.loss;
         for &(fault, port, ber) in &self.faults {
             if port == arrival.port && fault.is_in_force(cx.now) {
-                let bits = packet.frame().as_f64() * 8.0;
+                let bits = exposed_bytes(packet, cx.fabric).as_f64() * 8.0;
                 loss -= (1.0 - loss) * libm::expm1(bits * libm::log1p(-ber));
             }
         }
@@ -54,4 +55,11 @@ impl LinkErrors {
         }
         is_lost
     }
+}
+
+/// Returns how many bytes must cross without an error for `packet` to arrive. The keepalive of a work
+/// request stands for the request's data, so it must be lost as often as a full packet is.
+fn exposed_bytes(packet: &Packet, fabric: &Fabric) -> Bytes {
+    let is_keepalive = packet.kind == Kind::Data && packet.probe() == Some(QpProbe::Keepalive);
+    if is_keepalive && packet.is_urgent() { fabric.largest_frame() } else { packet.frame() }
 }

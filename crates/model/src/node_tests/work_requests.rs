@@ -2,11 +2,13 @@
 
 use super::harness::{NodeHarness, PAYLOAD, time};
 use crate::Node;
+use crate::fault::{Fault, FaultKind};
 use crate::ids::{MessageId, NodeId, Priority};
 use crate::packet::{Frame, Packet, QpProbe};
 use crate::record::{Ending, Event};
+use crate::schemes::AnyScheme;
 use crate::settings::{Recovery, TimeoutAction};
-use crate::units::Duration;
+use crate::units::{Duration, Time};
 use crate::verbs::{Completion, WorkRequest};
 use crate::workload::Workload;
 
@@ -188,4 +190,99 @@ fn a_payload_arrives_whole_although_its_last_packets_wait_for_many_times_the_tim
     }
     carry(queued, receiver.at(4000));
     assert_eq!(receiver.out.completions, [received(0)]);
+}
+
+#[test]
+fn a_request_is_delivered_soon_after_an_outage_has_shrunk_the_window_to_its_minimum() {
+    let [mut sender, mut receiver] = [0, 1].map(|id| {
+        let mut host = host(id, true).with_scheme("swift");
+        host.fabric.nics_can_restart = true;
+        host.fabric.settings.nic.rto = Duration::from_micros(30);
+        host.fabric.settings.nic.give_up_after = Duration::from_micros(400);
+        host
+    });
+    let request = |number| WorkRequest {
+        max_retry_backoff: Some(Duration::from_micros(30)),
+        ..request(number)
+    };
+    // Every try of the first request is lost, so Swift ends at one packet in 1,000 round trips.
+    post(&mut sender, 0, request(0));
+    sender.at(500).packets(0);
+    assert!(sender.out.completions.contains(&Completion::Sent { id: id(0), is_acked: false }));
+
+    // The second has three packets, and none may wait for more than one RTO.
+    post(&mut sender, 500, request(1));
+    for now in 501..600 {
+        carry(sender.at(now).packets(0), receiver.at(now));
+        carry(receiver.packets(0), &mut sender);
+    }
+    assert_eq!(receiver.out.completions, [received(1)]);
+}
+
+const GIVE_UP_AFTER_US: u64 = 400;
+
+/// Returns hosts 0 and 1 under this `scheme`, with the RTO of a real NIC and far less time to give up.
+fn impatient_pair(scheme: &str) -> [NodeHarness; 2] {
+    [0, 1].map(|id| {
+        let mut host = host(id, true).with_scheme(scheme);
+        host.fabric.nics_can_restart = true;
+        host.fabric.settings.nic.give_up_after = Duration::from_micros(GIVE_UP_AFTER_US);
+        host
+    })
+}
+
+/// Carries all that the receiver sends, and those of the sender's packets that `gets_through` at their
+/// time. Returns when the first request ended and whether it was acknowledged.
+fn end_of_request(
+    [sender, receiver]: &mut [NodeHarness; 2],
+    gets_through: impl Fn(u64, &Packet) -> bool,
+) -> Option<(u64, bool)> {
+    (1..50 * GIVE_UP_AFTER_US).step_by(2).find_map(|now| {
+        let mut packets = sender.at(now).packets(0);
+        packets.retain(|(_, packet)| gets_through(now, packet));
+        carry(packets, receiver.at(now));
+        carry(receiver.packets(0), sender);
+        sender.out.completions.drain(..).find_map(|completion| match completion {
+            Completion::Sent { is_acked, .. } => Some((now, is_acked)),
+            _ => None,
+        })
+    })
+}
+
+#[test]
+fn a_request_is_resent_soon_after_a_short_outage_however_long_the_rto_is() {
+    for scheme in AnyScheme::all() {
+        for is_urgent in [false, true] {
+            let mut pair = impatient_pair(scheme.name());
+            post(&mut pair[0], 0, WorkRequest { is_urgent, payload: vec![1], ..request(0) });
+            let end = end_of_request(&mut pair, |now, _| now > 20);
+            let is_soon = end.is_some_and(|(at, is_acked)| is_acked && at < GIVE_UP_AFTER_US / 2);
+            assert!(is_soon, "{}: {end:?}", scheme.name());
+        }
+    }
+}
+
+#[test]
+fn a_request_fails_in_the_end_if_only_empty_packets_ever_arrive() {
+    for action in [TimeoutAction::Resend, TimeoutAction::Probe] {
+        let mut pair = impatient_pair("dcqcn");
+        pair[0].fabric.settings.nic.timeout_action = action;
+        pair[0].fabric.settings.switch.buffer = PAYLOAD * 100;
+        post(&mut pair[0], 0, request(0));
+        let (at, is_acked) = end_of_request(&mut pair, |_, it| it.probe().is_some()).unwrap();
+        assert!(!is_acked && (34..=35).contains(&(at / GIVE_UP_AFTER_US)), "{action:?}: {at}");
+    }
+}
+
+#[test]
+fn a_request_fails_in_time_if_bit_errors_corrupt_every_full_packet() {
+    let mut pair = impatient_pair("dcqcn");
+    let NodeHarness { node, fabric, .. } = &mut pair[1];
+    let peer = fabric.topology.ports(NodeId(1))[0].peer;
+    let kind = FaultKind::BitErrors { peer, port: None, ber: 2.0 / PAYLOAD.as_f64() };
+    fabric.set_faults(vec![Fault { from: Time::ZERO, until: Time::NEVER, node: NodeId(1), kind }]);
+    *node = Node::new(fabric, NodeId(1), Workload::default());
+    post(&mut pair[0], 0, request(0));
+    let (at, is_acked) = end_of_request(&mut pair, |_, _| true).unwrap();
+    assert!(!is_acked && at < 2 * GIVE_UP_AFTER_US, "{at}");
 }

@@ -19,7 +19,7 @@ const RUNNING_OUT_AFTER: f64 = 0.75;
 const KEEPALIVE_EVERY: f64 = 1.0 / 32.0;
 /// A QP waits for this many times `nic.give_up_after`. By default that is as long as a NIC retries
 /// under NCCL's defaults, which are eight tries of 4.096 µs × 2²⁰.
-const PATIENCE: f64 = 34.0;
+pub(super) const PATIENCE: f64 = 34.0;
 
 impl QueuePair {
     /// Returns how long the QP may be stalled before it asks whether its receiver answers, if it does.

@@ -9,15 +9,22 @@
 //! they name the lossless priorities that the QP depends on, and share their fate under a fault. They
 //! are discarded by a node that is frozen or sends a pause storm, by a port whose watchdog is dropping
 //! such a priority (`port/urgent.rs`), and by a switch whose pause of it is stuck (`switch/urgent.rs`).
-//! An answer therefore shows that the message can still get through, and counts as progress.
+//! Bit errors strike a keepalive as often as a full packet (`link_errors.rs`). An answer therefore shows
+//! that the message can still get through, and counts as progress. But a packet that is lost at every try
+//! may never fit anywhere, so a QP that is resending waits no longer than in a measuring run.
 
 use super::QueuePair;
+use super::congestion_wait::PATIENCE;
 use super::probe::KEEPALIVE_AFTER;
 use crate::context::Context;
 use crate::ids::PrioritySet;
 use crate::nic::tx_port::TxPort;
 use crate::packet::QpProbe;
+use crate::settings::QpTimers;
 use crate::units::{Duration, Time};
+
+/// The RTO of a work request is at most this share of `nic.give_up_after`.
+const MAX_RTO_SHARE: f64 = 0.25;
 
 impl QueuePair {
     /// Returns whether the QP carries work requests that traffic can hold up. Urgent ones never wait.
@@ -30,6 +37,22 @@ impl QueuePair {
                 && !cx.is_lossless(self.attrs.priority)
         };
         self.has_work_requests && !self.attrs.is_urgent && !may_never_fit()
+    }
+
+    /// Returns the `timers` of a QP that carries work requests. Answered keepalives put off its last try,
+    /// so its RTO must leave room for several tries, though it is not cut below two round trips.
+    #[cold]
+    pub(super) fn timers_of_requests(&self, timers: QpTimers) -> QpTimers {
+        let max_rto = timers.give_up_after.scaled(MAX_RTO_SHARE).max(self.base_rtt() * 2);
+        QpTimers { rto: timers.rto.min(max_rto), ..timers }
+    }
+
+    /// Returns whether the oldest request has made no progress for so long that resending it is in vain.
+    pub(super) fn has_run_out_of_patience(&self, cx: &Context<'_>) -> bool {
+        let Some(oldest) = self.send_queue.oldest() else { return false };
+        let stalled_for = cx.now - oldest.posted_at.max(self.last_progress_at);
+        stalled_for.ratio(self.timers(cx).give_up_after) >= PATIENCE
+            && stalled_for >= cx.fabric.time_to_drain_buffers()
     }
 
     /// Returns the time between the keepalives of a work request, if the QP sends any.

@@ -249,7 +249,8 @@ impl QueuePair {
     }
 
     fn timers(&self, cx: &Context<'_>) -> QpTimers {
-        cx.fabric.settings.timers_of(self.attrs.kind)
+        let timers = cx.fabric.settings.timers_of(self.attrs.kind);
+        if self.has_work_requests { self.timers_of_requests(timers) } else { timers }
     }
 
     fn base_rtt(&self) -> Duration {

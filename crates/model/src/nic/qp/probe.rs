@@ -89,13 +89,16 @@ impl QueuePair {
 
     /// Processes the answer to a keepalive, which shows that the path works. Unless the QP is
     /// recovering from a loss or a trim, its data is only waiting in a queue, so its messages get
-    /// more time. The keepalive of a work request shows more, and always counts.
+    /// more time. The keepalive of a work request shows more, and counts during a recovery too.
     #[cold]
     pub(super) fn on_keepalive(&mut self, answer: &Packet, cx: &mut Context<'_>) {
         if let Some(plane_check) = &mut self.plane_check {
             plane_check.is_unanswered = false;
         }
         let is_recovering = self.retry_count > 0 || self.trim_recovery.is_recovering;
+        if self.has_work_requests && is_recovering && self.has_run_out_of_patience(cx) {
+            return;
+        }
         if self.keeps_requests_alive(cx) || (is_waiting_bounded(cx) && !is_recovering) {
             self.kept_alive_at = cx.now;
             self.report_progress(cx);

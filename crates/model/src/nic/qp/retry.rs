@@ -78,8 +78,9 @@ impl QueuePair {
                 }
                 // A scheme may have cut the rate so far that the message would fail before the
                 // pacer allowed a retransmission, so the retransmission does not wait for the
-                // pacer.
-                if self.send_queue.awaits_ack() {
+                // pacer. Nor does a work request wait for it beyond an RTO, because a live fabric's
+                // client would wait for minutes after an outage had cut the rate to its minimum.
+                if self.send_queue.awaits_ack() || self.oldest_work_request().is_some() {
                     self.rate_limiter.skip_pacing_delay();
                 }
             }
