@@ -49,6 +49,7 @@ impl LayerStack {
             let mut file = TomlNode::parse(&source)?;
             layers.legacy_ecn = LegacyThresholds::take_from(&mut file)?;
             layers.implied_profile = earlier_versions::add_implied_keys(&mut file)?;
+            earlier_versions::add_scale_of_live_fabric(&mut file, source.text())?;
             if earlier_versions::is_stored(&file) {
                 aliases::resolve_stored(&mut file)?;
             }

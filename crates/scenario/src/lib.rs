@@ -32,6 +32,7 @@ mod presets;
 mod profiles;
 mod request;
 mod requirements;
+mod scale_down;
 mod scenario;
 mod schema;
 mod seed_count;

@@ -21,6 +21,7 @@ use crate::loader::{Loader, StaticInputs};
 use crate::profiles::uet_htsim;
 use crate::request::Request;
 use crate::requirements::{Requirement, check_named_loads};
+use crate::scale_down::scaled_down;
 use crate::seed_count::SeedCount;
 use crate::topology::reach;
 use crate::variant::Variant;
@@ -238,7 +239,10 @@ impl Scenario {
         let drawn = self.file.faults.draw(topology, seed);
         experiment.fabric.set_faults(self.faults.iter().copied().chain(drawn).collect());
         experiment.fabric.failures = self.file.faults.failures(topology, seed);
-        Ok(experiment)
+        match self.file.scale_down {
+            Some(scale) => scaled_down(experiment, scale.get()),
+            None => Ok(experiment),
+        }
     }
 
     /// A scenario that builds the same run as [`Self::build`].
