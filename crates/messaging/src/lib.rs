@@ -36,8 +36,9 @@ use std::path::PathBuf;
 
 pub use endpoint::{Endpoint, Witness};
 pub use error::Error;
-pub use record::{latest_copy, read_history};
+pub use record::{journal_with_history, latest_copy, read_history};
 pub use replication::{BackupStore, Dialer};
+pub use state::format_2::epoch_of_format_2;
 pub use state::format_3::upgraded_lsn;
 pub use state::{HistoryEntry, Progress, Role};
 pub use state_machine::{Freshness, LeafProgress, PeerAnswers, PeerEvidence};

@@ -12,6 +12,8 @@ pub const DATAGRAM_BYTES: usize = MESSAGE_BYTES + OVERHEAD_BYTES;
 pub const KEY_BYTES: usize = 64;
 /// The longest line of the protocol, with its end.
 pub const LINE_BYTES: usize = 1024;
+/// The longest token. The rest of a line is for `hello 1@`, a fabric's id, a space and the line's end.
+pub const TOKEN_BYTES: usize = LINE_BYTES - 42;
 /// How many clients a NIC serves at once.
 pub const CLIENTS: usize = 128;
 

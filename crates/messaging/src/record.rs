@@ -1,10 +1,10 @@
 //! Reads what a fabric's record says of one host's messages, from the journals on disk.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use crate::journal::{self, Owner};
 use crate::state::DurableState;
-use crate::{Error, HistoryEntry};
+use crate::{Error, HistoryEntry, upgraded_lsn};
 
 /// Returns an entry for every message that `host` has received or accepted, from whichever of these
 /// `copies` of its journal is furthest on. It changes no file.
@@ -26,6 +26,23 @@ pub fn latest_copy(
     host: u32,
 ) -> Result<Option<PathBuf>, Error> {
     Ok(latest(copies, fabric_id, host)?.map(|(path, _)| path.clone()))
+}
+
+/// Returns, in the present format, the journal that commit 9a084fb left at `path`. It changes no file.
+///
+/// That version kept the history elsewhere, as `rows` that each have the LSN from which they are true.
+pub fn journal_with_history(
+    path: &Path,
+    fabric_id: u128,
+    host: u32,
+    rows: Vec<(u64, HistoryEntry)>,
+) -> Result<Vec<u8>, Error> {
+    let owner = Owner::new(fabric_id, host);
+    let (mut state, _) = journal::read(path, owner)?;
+    let reached = state.lsn;
+    let true_rows = rows.into_iter().filter(|&(lsn, _)| upgraded_lsn(lsn) <= reached);
+    state.prepend_history(true_rows.map(|(_, entry)| entry));
+    Ok(journal::encode(owner, &state))
 }
 
 fn latest(

@@ -16,7 +16,7 @@ use fabric_durable::sync_name;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::state::{DurableState, Entry, format_3};
+use crate::state::{DurableState, Entry, format_2, format_3};
 use crate::{Error, frame};
 
 /// The extension of a journal that is being rewritten.
@@ -156,7 +156,9 @@ fn read_any_format(path: &Path, owner: Owner) -> Result<(DurableState, usize, u3
     let replayed = if found == owner {
         replay(&bytes)
     } else if found == (Owner { format: 3, ..owner }) {
-        replay_with(&bytes, format_3::DurableState::upgraded, format_3::Entry::apply_to)
+        replay_with(&bytes, format_3::DurableState::upgraded, format_3::Commit::apply_to)
+    } else if found == (Owner { format: 2, ..owner }) {
+        replay_with(&bytes, format_2::DurableState::upgraded, format_2::Commit::apply_to)
     } else {
         return Err(Error::Foreign { path: path.to_owned() });
     };
@@ -167,7 +169,7 @@ fn read_any_format(path: &Path, owner: Owner) -> Result<(DurableState, usize, u3
 
 /// The lock and the journal, which is made if there is none.
 fn open_files(path: &Path, owner: Owner) -> io::Result<(File, File)> {
-    path.parent().map_or(Ok(()), fs::create_dir_all)?;
+    path.parent().map_or(Ok(()), fabric_durable::create_private_dir)?;
     let lock = File::create(path.with_extension("lock"))?;
     lock.try_lock().map_err(|error| io::Error::other(format!("is it in use? {error}")))?;
     _ = fs::remove_file(path.with_extension(NEXT));
@@ -182,38 +184,45 @@ fn open_files(path: &Path, owner: Owner) -> io::Result<(File, File)> {
     Ok((lock, File::options().read(true).write(true).open(path)?))
 }
 
+/// Returns a journal of just a snapshot.
+pub fn encode(owner: Owner, state: &DurableState) -> Vec<u8> {
+    frame::encode(&(owner, state))
+}
+
 /// Writes a journal of just a snapshot, to be renamed into place.
 fn write_next(path: &Path, owner: Owner, state: &DurableState) -> io::Result<File> {
     let mut options = File::options();
     options.read(true).write(true).create(true).truncate(true);
     let mut file = options.open(path.with_extension(NEXT))?;
-    file.write_all(&frame::encode(&(owner, state)))?;
+    file.write_all(&encode(owner, state))?;
     file.sync_all()?;
     Ok(file)
 }
 
 /// The durable state and the length of the valid frames, or else the offset of the damage.
 fn replay(bytes: &[u8]) -> Result<(DurableState, usize), usize> {
-    replay_with(bytes, Some, |entry, state| state.admits(&entry).then(|| state.apply(entry)))
+    replay_with(bytes, Some, |entries: Vec<Entry>, state| {
+        entries.into_iter().try_for_each(|entry| state.admits(&entry).then(|| state.apply(entry)))
+    })
 }
 
-/// Replays a journal of any format. `restore` takes its snapshot and `apply` each entry, and they return
+/// Replays a journal of any format. `restore` takes its snapshot and `apply` each commit, and they return
 /// `None` for one that no endpoint could have made.
-fn replay_with<S: DeserializeOwned, E: DeserializeOwned>(
+fn replay_with<S: DeserializeOwned, C: DeserializeOwned>(
     bytes: &[u8],
     restore: fn(S) -> Option<DurableState>,
-    apply: fn(E, &mut DurableState) -> Option<()>,
+    apply: fn(C, &mut DurableState) -> Option<()>,
 ) -> Result<(DurableState, usize), usize> {
     let ((_, snapshot), mut offset): ((Owner, S), _) = frame::decode(bytes).ok_or(0_usize)?;
     let mut state = restore(snapshot).filter(DurableState::is_valid).ok_or(0_usize)?;
-    while let Some((entries, length)) = frame::decode::<Vec<E>>(&bytes[offset..]) {
-        entries.into_iter().try_for_each(|entry| apply(entry, &mut state)).ok_or(offset)?;
+    while let Some((commit, length)) = frame::decode(&bytes[offset..]) {
+        apply(commit, &mut state).ok_or(offset)?;
         offset += length;
     }
     let rest = &bytes[offset..];
     let is_last = match frame::length(rest) {
         Some(length) => length >= rest.len(),
-        None => (1..rest.len()).all(|start| frame::decode::<Vec<E>>(&rest[start..]).is_none()),
+        None => (1..rest.len()).all(|start| frame::decode::<C>(&rest[start..]).is_none()),
     };
     if is_last { Ok((state, offset)) } else { Err(offset) }
 }

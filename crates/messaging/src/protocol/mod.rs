@@ -7,7 +7,7 @@ use std::fmt;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-pub use text::check_key;
+pub use text::{check_key, token_as_carried};
 
 /// How the `error` begins that a receiver gets if another client has freed its next message.
 pub(crate) const OVERTAKEN: &str = "the inbox has been acknowledged up to";

@@ -6,7 +6,7 @@ use std::str::FromStr;
 use bytes::Bytes;
 
 use super::{Incoming, Outcome, Outgoing, Reply, Request, State};
-use crate::limits::{KEY_BYTES, LINE_BYTES, MESSAGE_BYTES};
+use crate::limits::{KEY_BYTES, LINE_BYTES, MESSAGE_BYTES, TOKEN_BYTES};
 
 const VERSION: &str = "1";
 
@@ -23,6 +23,18 @@ pub fn check_key(key: &str) -> io::Result<()> {
         return Ok(());
     }
     Err(garbage(format!("a key is 1 to {KEY_BYTES} printable ASCII characters, without spaces")))
+}
+
+/// Returns `token` as a `hello` carries it, which is without the white space at its end, or says why no
+/// `hello` can carry it.
+pub fn token_as_carried(token: &str) -> io::Result<&str> {
+    let token = token.trim_ascii_end();
+    if (1..=TOKEN_BYTES).contains(&token.len()) && !token.contains('\n') {
+        return Ok(token);
+    }
+    Err(garbage(format!(
+        "a token must not be empty, and must be one line of at most {TOKEN_BYTES} bytes"
+    )))
 }
 
 impl Request {

@@ -12,7 +12,7 @@ use serde::Deserialize;
 use super::{ChainHash, Fingerprint, HistoryEntry, LSNS_PER_EPOCH, StreamId, inbox, outbox};
 use crate::protocol::Outcome;
 
-const LSNS_PER_EPOCH_THEN: u64 = 1_000_000_000;
+pub(super) const LSNS_PER_EPOCH_THEN: u64 = 1_000_000_000;
 
 /// Returns what an LSN from a journal of format 3 is now. It keeps its epoch, and its place in that.
 pub fn upgraded_lsn(lsn: u64) -> u64 {
@@ -21,7 +21,7 @@ pub fn upgraded_lsn(lsn: u64) -> u64 {
 }
 
 #[derive(Deserialize)]
-struct Message {
+pub(super) struct Message {
     id: u64,
     sequence: u64,
     _previous: u32,
@@ -49,7 +49,7 @@ struct KeyEntry {
 }
 
 #[derive(Deserialize)]
-struct Outbox {
+pub(super) struct Outbox {
     streams: BTreeMap<StreamId, Stream>,
     key_entries: BTreeMap<String, KeyEntry>,
     _ended_keys: Vec<String>,
@@ -65,7 +65,7 @@ struct Receipt {
 }
 
 #[derive(Deserialize)]
-struct Inbox {
+pub(super) struct Inbox {
     receipts: BTreeMap<StreamId, Receipt>,
     acknowledged: u64,
     messages: Vec<(StreamId, Message)>,
@@ -85,10 +85,10 @@ pub struct DurableState {
 }
 
 #[derive(Deserialize)]
-pub struct Entry(Change);
+pub struct Commit(Vec<Change>);
 
 #[derive(Deserialize)]
-enum Change {
+pub(super) enum Change {
     Snapshot(Box<DurableState>),
     ReserveEpoch(u64),
     BeginEpoch,
@@ -107,11 +107,11 @@ impl Message {
 }
 
 impl Stream {
-    /// Returns `None` if it counts more ended messages than the `history` has.
-    fn upgraded(self, history: &[HistoryEntry]) -> Option<outbox::Stream> {
+    /// Returns `None` if it counts more than `max_failed` failures since its last receipt.
+    fn upgraded(self, max_failed: usize) -> Option<outbox::Stream> {
         let Self { pending, confirmed, next, weight, .. } = self;
         let failed = next.checked_sub(pending.len() as u64)?.checked_sub(confirmed)?;
-        let failed = usize::try_from(failed).ok().filter(|&it| it <= history.len())?;
+        let failed = usize::try_from(failed).ok().filter(|&it| it <= max_failed)?;
         let upgrade = |(message, at_ns, lsn): (Message, _, _)| outbox::PendingMessage {
             message: message.upgraded(),
             at_ns,
@@ -129,9 +129,9 @@ impl Stream {
 }
 
 impl Outbox {
-    fn upgraded(self, history: &[HistoryEntry]) -> Option<outbox::Outbox> {
+    pub(super) fn upgraded(self, max_failed: usize) -> Option<outbox::Outbox> {
         let Self { streams, key_entries, submitted, pending_weight, .. } = self;
-        let streams = streams.into_iter().map(|(id, it)| Some((id, it.upgraded(history)?)));
+        let streams = streams.into_iter().map(|(id, it)| Some((id, it.upgraded(max_failed)?)));
         let key_entries = key_entries.into_iter().map(|(key, entry)| {
             let KeyEntry { stream, sequence, checksum, outcome } = entry;
             let payload = Fingerprint::of_checksum(checksum);
@@ -143,7 +143,7 @@ impl Outbox {
 }
 
 impl Inbox {
-    fn upgraded(self) -> inbox::Inbox {
+    pub(super) fn upgraded(self) -> inbox::Inbox {
         let Self { receipts, acknowledged, messages, weight } = self;
         let receipts = receipts.into_iter().map(|(id, Receipt { unbroken_from, next, .. })| {
             (id, inbox::Receipt { unbroken_from, next, chain: ChainHash::UNKNOWN })
@@ -159,7 +159,7 @@ impl DurableState {
         Some(super::DurableState {
             epoch: self.epoch,
             lsn: upgraded_lsn(self.lsn),
-            outbox: self.outbox.upgraded(&self.history)?,
+            outbox: self.outbox.upgraded(self.history.len())?,
             inbox: self.inbox.upgraded(),
             last_received_lsn: upgraded_lsn(self.last_received_lsn),
             found_behind: self.found_behind,
@@ -169,12 +169,18 @@ impl DurableState {
     }
 }
 
-impl Entry {
+impl Commit {
     /// Applies it to `state`, and returns `None` if no endpoint could have made it next.
     pub fn apply_to(self, state: &mut super::DurableState) -> Option<()> {
+        self.0.into_iter().try_for_each(|change| change.apply_to(state))
+    }
+}
+
+impl Change {
+    pub(super) fn apply_to(self, state: &mut super::DurableState) -> Option<()> {
         use super::Entry as Now;
         let mut grown = None;
-        let entry = match self.0 {
+        let entry = match self {
             Change::Snapshot(snapshot) => Now::Snapshot(snapshot.upgraded()?.into()),
             Change::ReserveEpoch(epoch) => Now::ReserveEpoch(epoch),
             Change::BeginEpoch => Now::BeginEpoch,

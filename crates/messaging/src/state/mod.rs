@@ -2,10 +2,13 @@
 //!
 //! It changes only by [`Entry`], so replaying the journal's entries rebuilds it exactly.
 
+pub mod format_2;
 pub mod format_3;
 mod history;
 mod inbox;
 mod outbox;
+
+use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -263,6 +266,13 @@ impl DurableState {
             )
         });
         self.history.iter().copied().chain(pending).collect()
+    }
+
+    /// Begins the history with those of the `earlier` entries that it lacks.
+    pub fn prepend_history(&mut self, earlier: impl Iterator<Item = HistoryEntry>) {
+        let mut known = BTreeSet::from_iter(self.history().into_iter().map(|entry| entry.id));
+        self.history.splice(..0, earlier.filter(|entry| known.insert(entry.id)));
+        self.latest_ns = self.history.iter().map(|it| it.at_ns).fold(self.latest_ns, u64::max);
     }
 
     /// Roughly what it takes to write down.
