@@ -5,7 +5,7 @@
     client.py DIR:HOST recv COUNT          prints each message's source and text
 
 DIR is the fabric's folder, which has the token, and HOST is the id or the name of the host to act as.
-The NIC's address may stand in for both, with the token in FABRIC_TOKEN. As a module:
+The NIC's address may stand in for both, with the token in FABRIC_BENCH_TOKEN or FABRIC_TOKEN. As a module:
 
     Client.of("fabric", 0).send(5, b"hello")          # "delivered" or "failed"
     for message in Client("127.0.0.1:7005", token).receive():
@@ -20,8 +20,10 @@ import functools
 import io
 import json
 import os
+import re
 import selectors
 import socket
+import struct
 import sys
 import time
 import uuid
@@ -33,6 +35,14 @@ Message = collections.namedtuple("Message", "position src priority sequence key 
 
 class Refused(Exception):
     """The NIC said no, and trying again will not help."""
+
+
+def line_of(*words: object) -> str:
+    """Joins the words of a request. A space or a new line in one would make it another request."""
+    for word in words:
+        if not re.fullmatch("[!-~]+", str(word)):
+            raise Refused(f"{word!r} must be printable ASCII characters, without spaces")
+    return " ".join(map(str, words))
 
 
 class WatchedSocket(io.RawIOBase):
@@ -69,11 +79,19 @@ class WatchedSocket(io.RawIOBase):
 
 
 class Connection:
-    """Lines and payloads. OSError means that the connection is lost."""
+    """Lines and payloads. OSError means that the connection is lost.
 
-    def __init__(self, address, token=None, on_silence=None):
-        host, port = address.rsplit(":", 1)
-        self.socket = socket.create_connection((host.strip("[]"), int(port)), timeout=5)
+    Another fabric may have taken over the address, so give `fabric_id` and `host` if you know them.
+    """
+
+    def __init__(self, address, token=None, on_silence=None, fabric_id=None, host=None):
+        name, port = address.rsplit(":", 1)
+        self.socket = socket.create_connection((name.strip("[]"), int(port)), timeout=5)
+        if self.socket.getsockname() == self.socket.getpeername():
+            # The system lent us the absent NIC's own port, and we have connected to ourselves.
+            self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            self.socket.close()
+            raise ConnectionRefusedError("the NIC is not there")
         self.socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
         # Without these, a NIC whose machine has lost power would be waited for for ever.
         self.socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
@@ -82,9 +100,12 @@ class Connection:
                 self.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), 3)
         self.watched = WatchedSocket(self.socket)
         self.reader = io.BufferedReader(self.watched)
-        self.write(f"hello 1 {token or ''}")
-        if self.read()[0] != "welcome":
+        version = f"1@{fabric_id}" if fabric_id else "1"
+        self.write(f"hello {version} {token or ''}")
+        if (words := self.read())[0] != "welcome":
             raise ConnectionError("that is not a NIC")
+        if host is not None and words[1] != str(host):
+            raise Refused(f"the NIC at {address} serves host {words[1]}, and not host {host}")
         self.watched.on_silence = on_silence
         self.socket.setblocking(on_silence is None)
 
@@ -128,33 +149,43 @@ class Connection:
 class Client:
     """Talks to one NIC, and waits `patience` seconds for it whenever it is away."""
 
-    def __init__(self, address, token=None, patience=60):
+    def __init__(self, address, token=None, patience=60, fabric_id=None, host=None):
         self.address, self.token, self.patience = address, token, patience
+        self.fabric_id, self.host = fabric_id, host
         self.connection = None
 
     @classmethod
     def of(cls, folder: "str | os.PathLike", host: "int | str", patience: float = 60) -> "Client":
         """The client of a host, given by its id or its name, of the fabric in this folder."""
-        with open(os.path.join(folder, "fabric.json")) as file:
-            fabric = json.load(file)
+        deadline = time.monotonic() + patience
+        while True:
+            with open(os.path.join(folder, "fabric.json"), encoding="utf-8") as file:
+                fabric = json.load(file)
+            # The id is null until the machines have met, and without it any fabric would pass for this one.
+            if fabric.get("id", "") is not None:
+                break
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"the fabric in {folder} has no id yet; run `live up` on every machine")
+            time.sleep(0.1)
         for node in fabric["nodes"]:
-            if node["client"] and str(host) in (str(node["id"]), node["name"]):
-                return cls(node["client"], fabric["token"], patience)
+            if node["client"] and str(host) in (str(node["id"]), node.get("name")):
+                return cls(node["client"], fabric["token"], patience, fabric.get("id"), node["id"])
         raise Refused(f"the fabric in {folder} has no host {host}")
 
     def send(self, dst, payload, priority=3, key=None):
         """Returns "delivered" or "failed". The key is what makes a retry harmless."""
-        key = key or uuid.uuid4().hex
-        line = f"send {key} {dst} {priority} {len(payload)}"
+        # An array's length counts its items, and its bytes could change before a retry.
+        payload = memoryview(payload).tobytes()
+        line = line_of("send", uuid.uuid4().hex if key in (None, "") else key, dst, priority, len(payload))
         return self._ask(line, payload, answers=("delivered", "failed"))[0]
 
     def status(self, key):
         """Returns "unknown", "pending", "delivered" or "failed"."""
-        return self._ask(f"status {key}", answers=("status",))[2]
+        return self._ask(line_of("status", key), answers=("status",))[2]
 
     def acknowledge(self, position):
         """Frees the inbox up to `position`."""
-        self._ask(f"ack {position}", answers=("acked",))
+        self._ask(line_of("ack", position), answers=("acked",))
 
     def receive(self, count=None, after=None):
         """Yields messages. Each is acknowledged when the caller comes back for the next.
@@ -216,7 +247,7 @@ class Client:
         # A NIC that hangs up, as one with too many connections does, is there. One that is killed does so only once.
         for _ in range(2):
             try:
-                Connection(self.address, self.token).close()
+                Connection(self.address, self.token, None, self.fabric_id, self.host).close()
                 break
             except OSError as error:
                 if isinstance(error, ConnectionRefusedError) or not isinstance(error, ConnectionError):
@@ -233,25 +264,40 @@ class Client:
         greet = functools.partial(Client._greet, weakref.proxy(self))
         while True:
             try:
-                return Connection(self.address, self.token, greet)
+                return Connection(self.address, self.token, greet, self.fabric_id, self.host)
             except OSError:
                 if time.monotonic() > deadline:
                     raise
                 time.sleep(0.05)
 
 
+def client_at(place: str) -> Client:
+    """Returns the client for DIR:HOST, or for a NIC's address."""
+    name, _, last = place.rpartition(":")
+    if os.path.exists(os.path.join(name, "fabric.json")):
+        return Client.of(name, last)
+    if not is_address(name.strip("[]"), last):
+        raise Refused(f"{os.path.join(name, 'fabric.json')} does not exist, and {place} is not an address")
+    return Client(place, os.environ.get("FABRIC_TOKEN") or os.environ.get("FABRIC_BENCH_TOKEN"))
+
+
+def is_address(name: str, port: str) -> bool:
+    try:
+        return os.sep not in name and 0 < int(port) < 1 << 16 and bool(socket.getaddrinfo(name, port))
+    except (socket.gaierror, ValueError):
+        return False
+
+
 def main(args):
     if len(args) < 3 or args[1] not in ("send", "recv") or not args[2].isdigit():
         print(__doc__, file=sys.stderr)
         return 2
-    folder, _, host = args[0].rpartition(":")
-    is_folder = os.path.exists(os.path.join(folder, "fabric.json"))
-    client = Client.of(folder, host) if is_folder else Client(args[0], os.environ.get("FABRIC_TOKEN"))
+    client = client_at(args[0])
     number = int(args[2])
     status = 0
     if args[1] == "send":
         for text in args[3:]:
-            outcome = client.send(number, text.encode())
+            outcome = client.send(number, os.fsencode(text))
             print(outcome, flush=True)
             status = 3 if outcome == "failed" else status
     else:
