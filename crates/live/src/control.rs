@@ -12,7 +12,7 @@ use anyhow::{Context, Result, anyhow, bail, ensure};
 use fabric_model::ids::NodeId;
 use fabric_model::topology::NodeName;
 use rustix::io::Errno;
-use rustix::process::{Signal, kill_process};
+use rustix::process::{Pid, Signal, kill_process};
 
 use crate::folder::Folder;
 use crate::plan::Plan;
@@ -50,8 +50,11 @@ impl Launcher<'_> {
         let lock = self.folder.lock_for_starting()?;
         // A NIC that refuses to serve may have been given its latest folder back since.
         let is_refusing = |&id: &NodeId| self.status(id).state == Health::Refusing;
-        let refusing: Vec<_> = self.plan.local_nodes().filter(is_refusing).collect();
-        end(self.folder, &refusing, &[Signal::KILL])?;
+        // A process that has just been killed holds its node's lock until it has finished exiting.
+        let must_end =
+            |id: &NodeId| is_refusing(id) || self.folder.process(*id).is_some_and(is_killed);
+        let ending: Vec<_> = self.plan.local_nodes().filter(must_end).collect();
+        end(self.folder, &ending, &[Signal::KILL])?;
         let dead = self.plan.local_nodes().filter(|&id| self.folder.process(id).is_none());
         // Nodes dial those with higher ids, which had better be listening by then.
         let dead = dead.collect::<Vec<_>>().into_iter().rev();
@@ -138,8 +141,8 @@ impl Launcher<'_> {
     }
 
     fn start(&self, id: NodeId) -> Result<Child> {
+        self.folder.make_node_dir(id)?;
         let start = || {
-            fs::create_dir_all(self.folder.node(id))?;
             Command::new(&self.command[0])
                 .args(&self.command[1..])
                 .arg(self.folder.root())
@@ -157,6 +160,15 @@ impl Launcher<'_> {
         let name = self.plan.name(id);
         bail!("{name} has ended: {}", self.status(id).error.unwrap_or(exit.to_string()))
     }
+}
+
+/// Returns whether the process has been sent SIGKILL.
+fn is_killed(pid: Pid) -> bool {
+    let path = format!("/proc/{}/status", pid.as_raw_nonzero());
+    let status = fs::read_to_string(path).unwrap_or_default();
+    let pending = status.lines().find_map(|line| line.strip_prefix("ShdPnd:"));
+    let pending = pending.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok());
+    pending.is_some_and(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0)
 }
 
 fn check_not_refusing(status: &NodeStatus) -> Result<()> {
@@ -244,4 +256,20 @@ fn end(folder: &Folder, nodes: &[NodeId], signals: &[Signal]) -> Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_process_counts_as_killed_from_the_signal_until_it_is_gone() {
+        let mut child = Command::new("sleep").arg("600").spawn().unwrap();
+        let pid = Pid::from_child(&child);
+        let before = is_killed(pid);
+        child.kill().unwrap();
+        let after = is_killed(pid);
+        child.wait().unwrap();
+        assert_eq!((before, after), (false, true));
+    }
 }

@@ -14,6 +14,7 @@ use anyhow::{Context, Result, anyhow};
 use fabric_model::ids::{MessageId, NodeId, QpId};
 use fabric_model::record::{Ending, Event, PauseUnderWay, Record};
 use fabric_model::units::Time;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::checksum::{self, NUMBER_BYTES};
@@ -124,24 +125,24 @@ impl EventLog {
 
     /// The entries in `dir`, or nothing if that node never ran here.
     pub fn read(dir: &Path) -> Result<Option<Vec<Entry>>> {
-        let path = dir.join(EVENT_LOG);
+        Self::read_file(&dir.join(EVENT_LOG))
+    }
+
+    /// Does as [`Self::read`] for the file at `path`, whose entries may be of an earlier format.
+    pub fn read_file<E: DeserializeOwned>(path: &Path) -> Result<Option<Vec<E>>> {
         let exists = path.try_exists().with_context(|| {
             format!("cannot read {}. If its disk is lost, move its folder away", path.display())
         })?;
-        exists.then(|| Ok(load(&path)?.0)).transpose()
+        exists.then(|| Ok(load(path)?.0)).transpose()
     }
 
-    /// Replaces the event log in `dir`, whole or not at all, by one in which `change` has seen each entry.
-    pub fn rewrite(dir: &Path, change: impl Fn(&mut Entry)) -> Result<()> {
+    /// Returns a whole file that holds these `entries`.
+    pub fn encode(entries: &[Entry]) -> Result<Vec<u8>> {
         const ENTRIES_PER_PAGE: usize = 1000;
-        let path = dir.join(EVENT_LOG);
-        let (mut entries, _) = load(&path)?;
-        entries.iter_mut().for_each(change);
         let pages =
             entries.chunks(ENTRIES_PER_PAGE).map(page_of).collect::<Result<Vec<_>>>()?.concat();
         let start = checksum::encode_numbers([(NUMBER_BYTES + pages.len()) as u64]);
-        fabric_durable::write(&path, &[start, pages].concat())
-            .with_context(|| format!("cannot write {}", path.display()))
+        Ok([start, pages].concat())
     }
 
     /// Lets another thread sync it. That gets its own opening, as each hears of an error only once.
@@ -192,7 +193,7 @@ fn page_of(entries: &[Entry]) -> Result<Vec<u8>> {
     Ok([&(body.len() as u32).to_le_bytes()[..], &checksum::compute(&body), &body].concat())
 }
 
-fn load(path: &Path) -> Result<(Vec<Entry>, u64)> {
+fn load<E: DeserializeOwned>(path: &Path) -> Result<(Vec<E>, u64)> {
     let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
     parse(&bytes).map_err(|offset| {
         anyhow!(
@@ -205,8 +206,8 @@ fn load(path: &Path) -> Result<(Vec<Entry>, u64)> {
 
 /// The entries of the pages that are whole, and where the pages end; or the
 /// offset of the damage.
-fn parse(bytes: &[u8]) -> Result<(Vec<Entry>, u64), u64> {
-    fn page(bytes: &[u8]) -> Option<(Vec<Entry>, &[u8])> {
+fn parse<E: DeserializeOwned>(bytes: &[u8]) -> Result<(Vec<E>, u64), u64> {
+    fn page<E: DeserializeOwned>(bytes: &[u8]) -> Option<(Vec<E>, &[u8])> {
         let (length, rest) = bytes.split_first_chunk()?;
         let (sum, rest) = rest.split_first_chunk()?;
         let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
@@ -257,16 +258,16 @@ mod tests {
         for bit in 0..synced * 8 {
             let mut bytes = intact.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
-            assert!(parse(&bytes).is_err(), "bit {bit}");
+            assert!(parse::<Entry>(&bytes).is_err(), "bit {bit}");
         }
-        assert!((1..synced).all(|length| parse(&intact[..length]).is_err()));
+        assert!((1..synced).all(|length| parse::<Entry>(&intact[..length]).is_err()));
     }
 
     #[test]
     fn a_power_loss_may_leave_a_hole_in_what_was_not_synced() {
         let (mut bytes, synced) = half_synced();
         bytes[synced..][..4].fill(0);
-        assert_eq!(parse(&bytes).unwrap().0, [entry(1), entry(2)]);
+        assert_eq!(parse::<Entry>(&bytes).unwrap().0, [entry(1), entry(2)]);
     }
 
     #[test]

@@ -45,6 +45,16 @@ impl Folder {
         self.0.join("nodes").join(id.to_string())
     }
 
+    /// Makes a node's folder if need be, and returns it. It holds clients' payloads, so it is closed to other
+    /// users. So is `nodes`, for the sake of folders that are copied there.
+    pub(crate) fn make_node_dir(&self, id: NodeId) -> Result<PathBuf> {
+        for dir in [self.path("nodes"), self.node(id)] {
+            fabric_durable::create_private_dir(&dir)
+                .with_context(|| format!("cannot make {} a private folder", dir.display()))?;
+        }
+        Ok(self.node(id))
+    }
+
     /// What a node's latest process has printed.
     pub(crate) fn log(&self, id: NodeId) -> PathBuf {
         self.node(id).join("log")
@@ -62,13 +72,11 @@ impl Folder {
     /// Refuses a folder without a plan in which a fabric of these `nodes` would replace something.
     pub(crate) fn ensure_unused(&self, nodes: impl Iterator<Item = NodeId>) -> Result<()> {
         let is_taken = |path: &PathBuf| path.symlink_metadata().is_ok();
-        let mut paths = vec![self.path(RECORD)];
+        let mut paths = vec![self.path(RECORD), self.path(LOAD_LEFT_OUT)];
         // `workloads` is written first, so with it the others are of an `up` that was cut short.
-        let workloads = fabric_records::read_plain(&self.path("workloads")).unwrap_or_default();
+        let workloads = fabric_records::read_plain(&self.path(WORKLOADS)).unwrap_or_default();
         if checksum::decode::<Vec<&[u8]>>(&workloads).is_none() {
-            paths.extend(
-                ["workloads", "origin", "fabric.json", AGREED_ID].map(|name| self.path(name)),
-            );
+            paths.extend([WORKLOADS, "origin", DIRECTORY, AGREED_ID].map(|name| self.path(name)));
         }
         // A node's folder may be an empty disk that was mounted there, or be back from a backup.
         for dir in nodes.map(|id| self.node(id)).filter(|dir| !dir.join(EVENT_LOG).exists()) {
@@ -130,6 +138,16 @@ impl Folder {
 
     pub(crate) fn mark_under_way(&self) -> Result<()> {
         if self.is_under_way() { Ok(()) } else { mark(&self.path(UNDER_WAY)) }
+    }
+
+    /// Whether an upgrade has left the rest of the scenario's load out, on this machine or on another,
+    /// because the new build plans other messages than the fabric had.
+    pub fn is_load_left_out(&self) -> bool {
+        self.path(LOAD_LEFT_OUT).exists()
+    }
+
+    pub(crate) fn mark_load_left_out(&self) -> Result<()> {
+        if self.is_load_left_out() { Ok(()) } else { mark(&self.path(LOAD_LEFT_OUT)) }
     }
 
     /// Whether the first machine, which chooses a new fabric's id, has asked this folder for one.
@@ -218,6 +236,15 @@ pub(crate) fn open(path: &Path) -> Result<File> {
 }
 
 pub(crate) const PLAN: &str = "plan";
+
+/// The file that has each node's share of the scenario's load.
+pub(crate) const WORKLOADS: &str = "workloads";
+
+/// The file that has what clients need to know.
+pub(crate) const DIRECTORY: &str = "fabric.json";
+
+/// The empty file for which [`Folder::is_load_left_out`] looks.
+pub(crate) const LOAD_LEFT_OUT: &str = "load-left-out";
 
 /// The file that has the id of a fabric of several machines, once they have agreed on it.
 pub(crate) const AGREED_ID: &str = "fabric-id";

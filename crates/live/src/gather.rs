@@ -57,7 +57,7 @@ pub fn gather(folder: &Folder, plan: &Plan) -> Result<PathBuf> {
     resent.merge(&mut records);
     let history = client_rows::read(folder, plan).context("the record cannot be written")?;
     end = history.iter().map(|(_, entry)| client_rows::time(entry.at_ns)).fold(end, Time::max);
-    let unrecorded = gaps.finish(&records, end, fabric.base_rtt * 2);
+    let unrecorded = gaps.finish(&records, end, plan.timing.longest_rtt * 2);
     for (host, entry) in &history {
         records.push(client_rows::record(*host, entry, plan.client_tag, end)?);
     }

@@ -3,7 +3,8 @@
 use std::fs;
 use std::time::Duration as WallTime;
 
-use anyhow::{Context, Result, anyhow, ensure};
+use anyhow::{Context, Result, anyhow, bail, ensure};
+use fabric_messaging::protocol::token_as_carried;
 use fabric_model::ids::{MessageId, NodeId, TagId};
 use fabric_model::units::Duration;
 use fabric_model::workload::Workload;
@@ -12,17 +13,15 @@ use fabric_scenario::{Loader, Request, Scenario, Shipped};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::folder::{AGREED_ID, Folder, PLAN};
+use crate::folder::{AGREED_ID, DIRECTORY, Folder, PLAN, WORKLOADS};
 use crate::layout::{Layout, Spread};
 use crate::node::fabric_id_in;
 use crate::plan_file::{self, Essentials, NodeFormat};
-use crate::tuning::{Timing, check_pause_bound, scaled_down};
+use crate::tuning::{Timing, check_pause_bound};
 use crate::{checksum, token};
 
 /// The id of such a fabric has these bits of its fingerprint, and the others are random.
 const FINGERPRINT_BITS: u128 = !(u128::MAX >> 32);
-/// The first line of a fabric's resolved scenario is this, its scale and a full stop.
-const SCALE_COMMENT: &str = "# Run live, at --scale ";
 /// Every machine must choose the same pace, and none knows what the others have.
 const CORES_ASSUMED: usize = 2;
 
@@ -100,6 +99,8 @@ impl Plan {
     /// Makes the plan and keeps it in `folder`. One that is there already stands, and what is
     /// `asked` must either name no scenario or describe the same fabric.
     pub fn make(folder: &Folder, asked: &Options) -> Result<Self> {
+        let token = asked.token.as_deref().map(token_as_carried).transpose()?.map(str::to_owned);
+        let asked = &Options { token, ..asked.clone() };
         let mut options = asked.clone();
         let saved =
             folder.path(PLAN).exists().then(|| Self::read_to_start(folder, asked)).transpose()?;
@@ -167,8 +168,8 @@ impl Plan {
         let body =
             checksum::verify(&bytes).with_context(|| format!("the fabric in {dir} is damaged"))?;
         let mut plan = match plan_file::plan_of_build(body, build) {
-            Some(plan) => plan,
-            None => Self::work_out_again(folder, body).map_err(|error| {
+            Some(plan) if !crate::upgrade::is_unfinished(folder) => plan,
+            _ => Self::work_out_again(folder, body).map_err(|error| {
                 anyhow!(
                     "the fabric in {dir} is of another version of fabric-bench, and {error:#}; use the \
                      version that made it, or start a new fabric with another --dir"
@@ -262,7 +263,7 @@ impl Plan {
             format!("{hosts} hosts and {switches} switches, {here} of them on this machine"),
             format!("scheme: {}", fabric.scheme.name()),
             format!("pace: {} of simulated time a second", timing.pace),
-            format!("longest round trip: {:.2} s", seconds(fabric.base_rtt)),
+            format!("longest round trip: {:.2} s", seconds(timing.longest_rtt)),
             format!("a silent neighbour is gone after {:.1} s", timing.silence.as_secs_f64()),
         ];
         lines.extend(timing.describe_timeouts(fabric));
@@ -290,6 +291,8 @@ impl Plan {
     fn work_out(options: &Options) -> Result<(Self, Experiment, Origin)> {
         let Options { request, scale, pace, silence, token, spread, .. } = options;
         ensure!(*pace != Some(Duration::ZERO), "--pace must be above 0");
+        let mut request = request.clone();
+        request.sets.extend(scale.map(|scale| format!("scale_down={scale}")));
         let build = |defaults| {
             let scenario =
                 Scenario::load(&Request { defaults, allows_no_load: true, ..request.clone() })?;
@@ -298,7 +301,10 @@ impl Plan {
                 experiment.fabric.settings.engine == fabric_model::settings::Engine::Packet,
                 "a live fabric carries real packets, so `engine` must be \"packet\""
             );
-            anyhow::Ok((scaled_down(experiment, scale.unwrap_or(1))?, scenario))
+            if let Some((_, name, _)) = experiment.fabric.settings.switch.tiers().next() {
+                bail!("the live fabric has one kind of switch, so remove `switch.{name}`");
+            }
+            Ok((experiment, scenario))
         };
         let draft = build(Vec::new())?.0.fabric;
         ensure!(
@@ -327,7 +333,7 @@ impl Plan {
         let origin = Origin {
             name: scenario.name().to_owned(),
             label,
-            toml: format!("{SCALE_COMMENT}{}.\n{}", scale.unwrap_or(1), resolved.toml),
+            toml: resolved.toml,
             files: resolved.files.into_iter().map(|(name, bytes)| (name, bytes.to_vec())).collect(),
             tags: experiment.tags.iter().cloned().chain(["client".to_owned()]).collect(),
         };
@@ -343,9 +349,14 @@ impl Plan {
     fn work_out_again(folder: &Folder, body: &[u8]) -> Result<Self> {
         let origin = Origin::read(folder)?;
         let experiment = origin.experiment().context("its scenario does not load")?;
-        let essentials = plan_file::essentials(body, experiment.fabric.topology.node_count());
         let (Essentials { id, is_id_agreed, pace, silence, layout, token }, format) =
-            essentials.context("its plan has an unknown format")?;
+            plan_file::essentials(body, folder)?;
+        ensure!(
+            layout.homes.len() == experiment.fabric.topology.node_count(),
+            "its scenario now has other nodes"
+        );
+        // Earlier builds accepted tokens that no client could give.
+        let token = token.and_then(|it| token_as_carried(&it).ok().map(str::to_owned));
         let timing = Timing::new(&experiment.fabric, 1, Some(pace), Some(silence));
         let mut plan = Self::new(&experiment, &origin, timing, layout, token)?;
         if is_id_agreed {
@@ -388,7 +399,7 @@ impl Plan {
         origin: &Origin,
         build: &str,
     ) -> Result<()> {
-        write_workloads(folder, experiment)?;
+        folder.write(WORKLOADS, &encode_workloads(experiment)?)?;
         folder.write("origin", &checksum::encode(origin))?;
         let earlier_id = folder.path(AGREED_ID);
         fabric_durable::remove_file(&earlier_id)
@@ -399,6 +410,11 @@ impl Plan {
     /// Writes what clients need to know, and then the plan of this `build`.
     pub(crate) fn write(&self, folder: &Folder, build: &str) -> Result<()> {
         self.write_directory(folder)?;
+        folder.write(PLAN, &self.encode(build))
+    }
+
+    /// Returns the file `plan`, as this `build` writes it.
+    pub(crate) fn encode(&self, build: &str) -> Vec<u8> {
         let essentials = Essentials {
             id: self.id,
             is_id_agreed: self.is_id_agreed,
@@ -407,11 +423,15 @@ impl Plan {
             layout: self.layout.clone(),
             token: self.token.clone(),
         };
-        folder.write(PLAN, &plan_file::encode(essentials, build, self))
+        plan_file::encode(essentials, build, self)
     }
 
-    /// Writes what clients need to know.
     fn write_directory(&self, folder: &Folder) -> Result<()> {
+        folder.write(DIRECTORY, self.directory().as_bytes())
+    }
+
+    /// Returns what clients need to know.
+    pub(crate) fn directory(&self) -> String {
         let node = |id: NodeId| {
             let (link, client) = (self.layout.link_address(id), self.client_address(id));
             let machine = self.layout.homes[id.index()];
@@ -433,7 +453,7 @@ impl Plan {
             "has_given_names": self.fabric.topology.has_given_names(),
             "nodes": nodes,
         });
-        folder.write("fabric.json", format!("{directory:#}\n").as_bytes())
+        format!("{directory:#}\n")
     }
 }
 
@@ -444,21 +464,19 @@ impl Origin {
 
     fn experiment(&self) -> Result<Experiment> {
         const NAME: &str = "scenario.toml";
-        let scale = self.toml.strip_prefix(SCALE_COMMENT).and_then(|it| it.split_once('.'));
-        let scale = scale.context("it gives no scale")?.0.parse()?;
         let files = self.files.iter().map(|(name, bytes)| (name.into(), bytes.clone().into()));
         let loader = Loader::stored(files.chain([(NAME.into(), self.toml.clone().into())]));
         let request =
             Request { scenario: Some(NAME.into()), allows_no_load: true, ..Request::default() };
         let scenario = loader.load(&request)?;
-        let mut experiment = scaled_down(scenario.build(&self.label, scenario.seed())?, scale)?;
+        let mut experiment = scenario.build(&self.label, scenario.seed())?;
         experiment.fabric.nics_can_restart = true;
         Ok(experiment)
     }
 }
 
-/// Writes each node's share of the scenario's load.
-pub(crate) fn write_workloads(folder: &Folder, experiment: &Experiment) -> Result<()> {
+/// Returns the file that has each node's share of the scenario's load.
+pub(crate) fn encode_workloads(experiment: &Experiment) -> Result<Vec<u8>> {
     let workloads = experiment.workloads();
     ensure!(
         !workloads.iter().any(Workload::has_subscribers),
@@ -470,12 +488,15 @@ pub(crate) fn write_workloads(folder: &Folder, experiment: &Experiment) -> Resul
         "in a live fabric, the ids of messages must be below 2^63"
     );
     let each = workloads.iter().map(postcard::to_stdvec).collect::<Result<Vec<_>, _>>()?;
-    folder.write("workloads", &checksum::encode(&each))
+    Ok(checksum::encode(&each))
 }
 
 /// A node's share of the scenario's load.
 pub(crate) fn workload(folder: &Folder, id: NodeId) -> Result<Workload> {
-    let bytes = fs::read(folder.path("workloads"))?;
+    if folder.is_load_left_out() {
+        return Ok(Workload::default());
+    }
+    let bytes = fs::read(folder.path(WORKLOADS))?;
     let each: Vec<&[u8]> = checksum::decode(&bytes).context("the file `workloads` is damaged")?;
     Ok(postcard::from_bytes(each[id.index()])?)
 }
@@ -504,7 +525,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = Folder::at(dir.path()).unwrap();
         Plan::make(&folder, &Options::default()).unwrap();
-        folder.write(PLAN, &checksum::append(b"folder 6")).unwrap();
+        folder.write(PLAN, &checksum::append(b"folder 7")).unwrap();
         assert!(Plan::read(&folder, "").unwrap_err().to_string().contains("another version"));
     }
 
@@ -524,7 +545,7 @@ mod tests {
         let origin = Origin {
             name: String::new(),
             label: "hpcc".into(),
-            toml: format!("{SCALE_COMMENT}1.\nschemes = ['hpcc']\n{scenario}"),
+            toml: format!("schemes = ['hpcc']\n{scenario}"),
             files: vec![("ns3-rdma".into(), b"1\n0 1 3 100000 2 10\n".to_vec())],
             tags: Vec::new(),
         };

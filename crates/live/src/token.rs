@@ -20,7 +20,6 @@ const REMEDY: &str =
 
 /// Checks the token that was `given` for a fabric of this `layout`, or else provides one.
 pub(crate) fn choose(layout: &Layout, given: Option<&str>) -> Result<String> {
-    ensure!(given != Some(""), "--token must not be empty");
     ensure!(
         given.is_some_and(|token| token.len() >= MIN_LENGTH_BEYOND_LOOPBACK)
             || layout.machines.iter().all(IpAddr::is_loopback),

@@ -1,14 +1,12 @@
-//! Suits a scenario to the wall clock: its pace, its timeouts and its scale.
+//! Suits a scenario to the wall clock: its pace and its timeouts.
 
 use std::time::Duration as WallTime;
 
-use anyhow::{Result, anyhow, bail};
-use fabric_model::fault::FaultKind;
+use anyhow::{Result, bail};
+use fabric_model::Fabric;
 use fabric_model::pause_bound::SafeBound;
-use fabric_model::settings::{NicSettings, SharedHeadroom};
-use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::Traffic;
-use fabric_model::{Experiment, Fabric, SliceLayout};
+use fabric_model::settings::NicSettings;
+use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::wiring::neighbours;
@@ -27,7 +25,7 @@ const TIMEOUTS: [(&str, WallTime, u64); 4] = [
 ];
 
 /// By default, `nic.give_up_after` is at least this many times as long as a healthy fabric may hold
-/// a packet up, in a pause or at a slow receiver.
+/// a packet up, in a pause, at a slow receiver or on a slow link.
 const WAITS_BEFORE_GIVING_UP: f64 = 10.0;
 
 /// By default, this many timeouts fit into a `nic.give_up_after` that the scenario sets. A sender
@@ -43,6 +41,8 @@ pub(crate) struct Timing {
     pub pace: Duration,
     /// A neighbour that says nothing for this long is gone.
     pub silence: WallTime,
+    /// The longest base round trip between any two hosts. Clients may take longer paths than the load does.
+    pub longest_rtt: Duration,
 }
 
 impl Timing {
@@ -63,6 +63,7 @@ impl Timing {
             pace: pace.unwrap_or_else(|| rounded(affordable)),
             // The more processes share a core, the longer a healthy one may have to wait for it.
             silence: silence.unwrap_or((tick * 200).max(WallTime::from_secs(2))),
+            longest_rtt: fabric.longest_base_rtt(),
         }
     }
 
@@ -77,19 +78,18 @@ impl Timing {
     /// Assignments for the keys whose usual values would take hours at this pace. `fabric` is the
     /// scenario without them.
     pub fn timeouts(&self, fabric: &Fabric) -> Vec<String> {
-        let base_rtt = fabric.base_rtt;
         let safe_bound = SafeBound::for_any_traffic(fabric).map(|it| it.bound).unwrap_or_default();
-        let longest_wait = safe_bound.max(slowest_drain(fabric));
+        let longest_wait = safe_bound.max(slowest_drain(fabric)).max(slowest_crossing(fabric));
         let least = [
             Duration::ZERO,
             Duration::ZERO,
             safe_bound,
             longest_wait.scaled(WAITS_BEFORE_GIVING_UP),
         ];
-        let most = [None, longest_rto(fabric), None, None];
+        let most = [None, longest_rto(fabric, self.longest_rtt), None, None];
         let mut assignments = Vec::new();
         for (((key, wall, round_trips), least), most) in TIMEOUTS.into_iter().zip(least).zip(most) {
-            let usual = self.in_simulated_time(wall).max(base_rtt * round_trips);
+            let usual = self.in_simulated_time(wall).max(self.longest_rtt * round_trips);
             let usual = rounded(usual.min(most.unwrap_or(usual)));
             assignments.push(format!("{key}={}", usual.max(least.min(Duration::MAX_INPUT))));
         }
@@ -115,10 +115,10 @@ impl Timing {
 
 /// The longest timeout at which a sender still probes in time, if the scenario sets
 /// `nic.give_up_after`. It is never less than two round trips.
-fn longest_rto(fabric: &Fabric) -> Option<Duration> {
+fn longest_rto(fabric: &Fabric, round_trip: Duration) -> Option<Duration> {
     let give_up_after = fabric.settings.nic.give_up_after;
     (give_up_after != NicSettings::default().give_up_after)
-        .then(|| give_up_after.scaled(1.0 / TIMEOUTS_BEFORE_GIVING_UP).max(fabric.base_rtt * 2))
+        .then(|| give_up_after.scaled(1.0 / TIMEOUTS_BEFORE_GIVING_UP).max(round_trip * 2))
 }
 
 /// How long the slowest receiver takes to process a full receive buffer. The keepalives of the
@@ -128,6 +128,14 @@ fn slowest_drain(fabric: &Fabric) -> Duration {
     let drains =
         nic.slow_receivers.iter().map(|slow| slow.rate.byte_time().times(nic.receive_buffer));
     rounded(drains.max().unwrap_or_default())
+}
+
+/// How long a full frame takes on the slowest link. Even a keepalive waits for the frame ahead of it.
+fn slowest_crossing(fabric: &Fabric) -> Duration {
+    let topology = &fabric.topology;
+    let at_node = |node| topology.port_ids(node).map(move |port| fabric.slowest_link(node, port));
+    let crossings = topology.nodes().flat_map(at_node).map(|link| link.longest_crossing());
+    rounded(crossings.max().unwrap_or_default())
 }
 
 /// Refuses a bound on pauses that some traffic would make impossible. A measuring run can wait to
@@ -149,60 +157,6 @@ fn rounded(span: Duration) -> Duration {
     Duration::from_picos(picos - picos % 10u64.pow(picos.ilog10().saturating_sub(1)))
 }
 
-/// Returns `switch.shared_headroom` with a size replaced by the share of "auto" that it gives the
-/// neediest slice. Frames are not scaled, so the headroom that ports need shrinks less than the
-/// buffer does, and a pool that was large enough would no longer be if it were simply divided.
-fn shared_headroom_as_share(fabric: &Fabric) -> Option<SharedHeadroom> {
-    let Some(SharedHeadroom::Fixed(_)) = fabric.settings.switch.shared_headroom else {
-        return fabric.settings.switch.shared_headroom;
-    };
-    let switches = fabric.topology.nodes().filter(|&node| !fabric.topology.is_host(node));
-    let slices = switches.flat_map(|switch| fabric.buffer_layout(switch));
-    let shares = slices
-        .filter(SliceLayout::is_headroom_oversubscribed)
-        .map(|slice| 100.0 * slice.headroom.as_f64() / slice.headroom_limits.as_f64());
-    Some(shares.reduce(f64::min).map_or(SharedHeadroom::Auto, SharedHeadroom::Percent))
-}
-
-/// Divides rates and buffers by `scale`. A buffer then fills in the same time, with fewer bytes.
-pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experiment> {
-    let Experiment { fabric, flows, steps, tags } = experiment;
-    if let Some((_, name, _)) = fabric.settings.switch.tiers().next() {
-        return Err(anyhow!("the live fabric has one kind of switch, so remove `switch.{name}`"));
-    }
-    let shared_headroom = shared_headroom_as_share(&fabric);
-    let Fabric { mut topology, mut settings, scheme, loads, mut faults, seed, .. } = fabric;
-    settings.switch.shared_headroom = shared_headroom;
-    let factor = 1.0 / f64::from(scale);
-    topology.scale_rates(factor);
-    settings.nic.slow_receivers.iter_mut().for_each(|slow| slow.rate = slow.rate * factor);
-    let (switch, nic) = (&mut settings.switch, &mut settings.nic);
-    let always = [&mut switch.buffer, &mut nic.receive_buffer, &mut settings.records.queue_floor];
-    let trimming = &mut switch.trimming;
-    let if_set = [
-        &mut switch.queue_limit,
-        &mut switch.xoff,
-        &mut trimming.threshold,
-        &mut trimming.queue_limit,
-    ];
-    for size in always.into_iter().chain(if_set.into_iter().flatten()) {
-        *size = Bytes(size.0 / u64::from(scale));
-    }
-    switch.ecn = switch.ecn.scaled(factor);
-    let traffic = Traffic { tags, loads, flows, steps };
-    let mut scaled = Experiment::new(topology, settings, scheme, traffic, seed)
-        .map_err(|invalid| anyhow!("at --scale {scale}, {invalid}"))?;
-    for fault in &mut faults {
-        if let FaultKind::SlowLink { rate, .. } = &mut fault.kind {
-            *rate = *rate * factor;
-        }
-    }
-    scaled.fabric.set_faults(faults);
-    // Clients may send between any two hosts, whichever the scenario's own load joins.
-    scaled.fabric.base_rtt = scaled.fabric.longest_base_rtt();
-    Ok(scaled)
-}
-
 #[cfg(test)]
 mod tests {
     use fabric_scenario::{Request, Scenario};
@@ -211,31 +165,17 @@ mod tests {
 
     #[test]
     fn timeouts_allow_for_clients_on_longer_paths_than_the_scenarios_load_takes() {
-        let base_rtt = |client| {
+        let timeouts = |client| {
             let text = format!(
                 "topology = {{ kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 1 }}
                  reads = [{{ servers = '0', clients = '{client}', bytes = '1kB' }}]"
             );
             let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() });
-            scaled_down(scenario.unwrap().build("dcqcn", 1).unwrap(), 1).unwrap().fabric.base_rtt
+            let fabric = scenario.unwrap().build("dcqcn", 1).unwrap().fabric;
+            // At this pace, every timeout follows from the round trip.
+            let timing = Timing::new(&fabric, 1, Some(Duration::from_nanos(1)), None);
+            (timing.longest_rtt, timing.timeouts(&fabric))
         };
-        assert_eq!(base_rtt(1), base_rtt(2));
-    }
-
-    #[test]
-    fn a_shared_headroom_that_cannot_run_out_cannot_at_any_scale_and_one_that_can_still_can() {
-        let can_run_out = |size: &str, scale| {
-            let text = format!(
-                "topology = {{ kind = 'star', hosts = 8 }}
-                 switch = {{ buffer = '256MB', slices = 2, shared_headroom = '{size}' }}
-                 reads = [{{ servers = 4, clients = 1, bytes = '1kB' }}]"
-            );
-            let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() });
-            let scaled = scaled_down(scenario.unwrap().build("dcqcn", 1).unwrap(), scale).unwrap();
-            scaled.fabric.worst_headroom_shortfall(|port| port.pool).is_some()
-        };
-        for scale in [1, 20] {
-            assert!(!can_run_out("1MB", scale) && can_run_out("200kB", scale), "at {scale}");
-        }
+        assert_eq!(timeouts(1), timeouts(2));
     }
 }

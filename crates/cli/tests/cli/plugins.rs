@@ -27,14 +27,14 @@ pub fn build_example(test_dir: &TestDir, name: &str) {
 }
 
 /// Builds `mine.wasm`, whose state has a `count`, with these `functions`.
-fn build_mine(test_dir: &TestDir, functions: &str) {
+pub fn build_mine(test_dir: &TestDir, functions: &str) {
     let head = "#include <fabric_bench.h>\nstruct state { int count; };\nFB_LAW(\"A test\")\n\
                 #define QP struct state *s, struct fb_qp *qp\n";
     test_dir.write("mine.c", format!("{head}{functions}"));
     build(&test_dir.path("mine.c"), &test_dir.path("mine.wasm"), &["-Wl,--allow-undefined"]);
 }
 
-fn on_ack(body: &str) -> String {
+pub fn on_ack(body: &str) -> String {
     format!("void on_ack(QP, const struct fb_ack *ack) {{ {body} }}")
 }
 

@@ -51,7 +51,7 @@ impl Leaves {
                 }
             }
             LinkEvent::Pong(round) => leaf.pong_round = leaf.pong_round.max(round),
-            LinkEvent::Progress(_) | LinkEvent::Outcomes { .. } => {}
+            LinkEvent::Progress(_) | LinkEvent::Outcomes { .. } | LinkEvent::LoadLeftOut => {}
         }
     }
 

@@ -36,6 +36,7 @@ pub(super) enum LinkEvent {
     Progress(Progress),
     LeafProgress(LeafProgress),
     Pong(u64),
+    LoadLeftOut,
     Outcomes { records: Vec<Record>, unheard: Option<Vec<NodeId>> },
 }
 
@@ -110,13 +111,13 @@ impl<'a> Links<'a> {
     /// ahead of its neighbour by at most the delay of their link.
     pub fn is_catching_up(&self, now: Time) -> bool {
         let lag = self.plan.timing.in_simulated_time(MAX_CATCH_UP_LAG);
-        self.frontier > now + lag.max(self.plan.fabric.base_rtt * 2)
+        self.frontier > now + lag.max(self.plan.timing.longest_rtt * 2)
     }
 
     /// Whether every node must have started. While one holds its clock at zero, no node of a new
     /// fabric can get further than the delays of the cables between them.
     pub fn is_past_start(&self) -> bool {
-        self.frontier.elapsed() > self.plan.fabric.base_rtt * 2
+        self.frontier.elapsed() > self.plan.timing.longest_rtt * 2
     }
 
     /// Waits up to `timeout` for any socket, and reads those that are ready.
@@ -262,6 +263,7 @@ impl<'a> Links<'a> {
                 }
                 Message::Ping(round) => self.neighbours[place].send_message(&Message::Pong(round)),
                 Message::Pong(round) => self.events.push((peer, LinkEvent::Pong(round))),
+                Message::LoadLeftOut => self.events.push((peer, LinkEvent::LoadLeftOut)),
                 _ => return Err(protocol_error("a message is out of place")),
             }
         }

@@ -34,13 +34,15 @@ mod wire;
 mod work_requests;
 
 use std::fs::File;
+use std::panic::{catch_unwind, resume_unwind};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration as WallTime, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use fabric_model::ids::NodeId;
 
 use fabric_model::record::{Event, Record};
+use fabric_model::schemes::plugin;
 use fabric_model::units::Time;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
@@ -59,8 +61,8 @@ use nic_adapter::NicAdapter;
 use outcomes::Outcomes;
 use pacer::Pacer;
 use rollback_guard::RollbackGuard;
-pub(crate) use rollback_guard::upgrade_marks;
 use syncer::Syncer;
+use wire::Message;
 use work_requests::datagram_id_of;
 
 /// A node sleeps no longer than this, so that clients, timeouts and signals are served in time.
@@ -100,11 +102,27 @@ pub struct Process<'a> {
     may_mark_under_way_at: Option<WallTime>,
     /// Whether a NIC whose load is running holds its clock, because it may have been replaced.
     is_load_in_doubt: bool,
+    /// Whether it knows that an upgrade has left the rest of the load out.
+    is_load_left_out: bool,
     status_report: (File, StatusReport, Instant),
 }
 
 /// Runs node `id` of the fabric in `folder`, until `should_stop` is set. `build` names the program.
 pub fn serve(folder: &Folder, id: NodeId, build: &str, should_stop: &AtomicBool) -> Result<()> {
+    let ended = catch_unwind(|| serve_until_stopped(folder, id, build, should_stop));
+    ended.unwrap_or_else(|panic| match panic.downcast_ref::<String>() {
+        // A plug-in's failure unwinds without a word. Any other panic is in the log already.
+        Some(problem) if problem.starts_with(plugin::FAILURE) => bail!("{problem}"),
+        _ => resume_unwind(panic),
+    })
+}
+
+fn serve_until_stopped(
+    folder: &Folder,
+    id: NodeId,
+    build: &str,
+    should_stop: &AtomicBool,
+) -> Result<()> {
     // It must outlive the terminal that started it. One that is run by hand cannot, and need not.
     _ = rustix::process::setsid();
     // A backup holds a few files open for each host that it serves.
@@ -150,8 +168,7 @@ fn is_refusal(error: &anyhow::Error) -> bool {
 
 impl<'a> Process<'a> {
     pub fn open(folder: &'a Folder, plan: &'a Plan, id: NodeId, build: &'a str) -> Result<Self> {
-        let dir = folder.node(id);
-        std::fs::create_dir_all(&dir)?;
+        let dir = folder.make_node_dir(id)?;
         let rollback_guard = RollbackGuard::open(&dir, plan, id)?;
         let key = Key::of(plan);
         let (event_log, entries) = EventLog::open(&dir)?;
@@ -186,6 +203,7 @@ impl<'a> Process<'a> {
                 .can_load_be_taken_over()
                 .then(|| founding::time_to_join(plan)),
             is_load_in_doubt: false,
+            is_load_left_out: folder.is_load_left_out(),
             status_report: (
                 StatusReport::file(folder, id)?,
                 StatusReport::default(),
@@ -262,6 +280,10 @@ impl<'a> Process<'a> {
             log_records(device.take_records(), &mut self.event_log, &mut self.outcomes)?;
             self.outcomes.share(&mut self.links);
             device.send(&mut self.links);
+        } else if let Some(nic_adapter) = &mut self.nic_adapter
+            && self.links.neighbours.is_empty()
+        {
+            nic_adapter.serve_without_cables(self.now)?;
         }
         // A journal that came from a backup may be later than the clock. The NIC does not serve
         // until the clock has passed it.
@@ -277,7 +299,13 @@ impl<'a> Process<'a> {
     fn handle_link_events(&mut self) -> Result<()> {
         for (peer, event) in std::mem::take(&mut self.links.events) {
             match event {
+                LinkEvent::LoadLeftOut => self.leave_load_out()?,
                 LinkEvent::Joined => {
+                    if let Some(neighbour) = self.links.neighbour(peer)
+                        && self.is_load_left_out
+                    {
+                        neighbour.send_message(&Message::LoadLeftOut);
+                    }
                     self.rollback_guard.handle_report(peer, None);
                     self.outcomes.handle_join(peer, self.links.uptime);
                 }
@@ -297,6 +325,20 @@ impl<'a> Process<'a> {
         self.rollback_guard.answer(&mut self.links)?;
         self.event_log.flush()?;
         self.outcomes.share(&mut self.links);
+        Ok(())
+    }
+
+    /// Each machine's upgrade sees only its own event logs, so what one has found is passed on to all nodes.
+    /// A NIC that has taken up its load already starts again without it.
+    fn leave_load_out(&mut self) -> Result<()> {
+        if std::mem::replace(&mut self.is_load_left_out, true) {
+            return Ok(());
+        }
+        self.folder.mark_load_left_out()?;
+        self.links.neighbours.iter_mut().for_each(|it| it.send_message(&Message::LoadLeftOut));
+        if self.nic_adapter.is_some() && self.device.as_ref().is_some_and(|it| !it.awaits_history) {
+            self.switch_off();
+        }
         Ok(())
     }
 
@@ -374,9 +416,9 @@ impl<'a> Process<'a> {
         else {
             return false;
         };
-        let Plan { timing, fabric, .. } = self.plan;
+        let timing = self.plan.timing;
         // In a new fabric, a node may be ahead of another by the delays of the cables between them.
-        let skew = fabric.base_rtt * 2;
+        let skew = timing.longest_rtt * 2;
         let own_age = timing.in_simulated_time(started_at.elapsed() + MAX_HEAD_START);
         let is_fabric_older = self.links.frontier.elapsed() > own_age + skew
             && self.now.elapsed() <= timing.in_simulated_time(TIME_TO_HEAR_OF_FABRIC) + skew;

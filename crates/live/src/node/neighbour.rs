@@ -55,7 +55,8 @@ impl Neighbour {
         let links = || ports.iter().map(|&port| fabric.topology.incoming(node, port));
         let lookahead = links().map(|link| fabric.lookahead(link)).min();
         let its_lookahead = links().map(|link| fabric.lookahead(link.reversed())).min();
-        let crossing = links().map(|link| fabric.latency().hop(link, fabric.largest_frame())).max();
+        let crossing =
+            ports.iter().map(|&it| fabric.slowest_link(node, it).longest_crossing()).max();
         Self {
             id,
             ports,
@@ -150,7 +151,9 @@ impl Neighbour {
         let (latency, link) = (fabric.latency(), fabric.topology.incoming(node, frame.port));
         let fixed = if frame.is_pfc() { latency.fixed_for_pfc(link) } else { latency.fixed(link) };
         let earliest = safe_time.max(session.next_frames[place] + fixed);
-        let latest = now.max(session.since) + self.its_lookahead + self.longest_crossing;
+        // A frame's time is rounded at each change of its link's rate. This limit only bounds the inbox, so it
+        // can be generous.
+        let latest = now.max(session.since) + self.its_lookahead + self.longest_crossing * 2;
         if !(earliest..=latest).contains(&frame.at) {
             return Err(protocol_error("a frame's time is impossible"));
         }

@@ -8,7 +8,9 @@ use std::collections::BTreeSet;
 use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result};
-use fabric_messaging::{Config, Endpoint, Freshness, PeerAnswers, PeerEvidence, Witness};
+use fabric_messaging::{
+    Config, Endpoint, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Witness,
+};
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
 use fabric_model::verbs::Completion;
@@ -30,6 +32,10 @@ use crate::wiring::leaves_of;
 
 /// How often a NIC that waits for other nodes looks whether an operator has said that a host is gone.
 const GONE_HOSTS_PERIOD: WallTime = WallTime::from_millis(200);
+
+/// A sender asks for a missing receipt after at most this share of `nic.give_up_after`, so that the question
+/// and then the message can each be lost and resent in the time that is left.
+const MAX_RECEIPT_WAIT: f64 = 0.125;
 
 const CANNOT_WARN: &str = "cannot record whether the journal is known to be the latest";
 
@@ -67,7 +73,9 @@ impl<'a> NicAdapter<'a> {
             remote_backups: remote_backups.map(|id| id.0).collect(),
             leaf: leaves_of(&plan.fabric, host).first().map(|id| id.0),
             fabric_id: plan.id,
-            resend_after_ns: (nic.rto * 2).as_nanos(),
+            resend_after_ns: (nic.rto * 2)
+                .min(nic.give_up_after.scaled(MAX_RECEIPT_WAIT))
+                .as_nanos(),
             give_up_after_ns: nic.give_up_after.as_nanos(),
             token: plan.token.clone(),
         };
@@ -207,6 +215,15 @@ impl<'a> NicAdapter<'a> {
             self.warning.note_unheard(plan.name(gone), why).context(CANNOT_WARN)?;
         }
         self.endpoint.set_peer_answers(answers);
+        Ok(())
+    }
+
+    /// Answers the clients of a host that has no cable at all. It can never send or receive, so it has nothing
+    /// to lose, and stands in for its own leaf.
+    pub fn serve_without_cables(&mut self, now: Time) -> Result<()> {
+        let progress = self.endpoint.replicated().unwrap_or_default();
+        self.endpoint.handle_leaf_progress(LeafProgress { progress, is_current: true })?;
+        self.endpoint.poll(now.as_nanos())?;
         Ok(())
     }
 

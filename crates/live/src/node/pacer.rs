@@ -49,7 +49,7 @@ mod tests {
     #[test]
     fn two_nodes_that_follow_each_other_are_no_faster_than_one() {
         let (step, pace) = (Duration::from_micros(1), Duration::from_micros(100));
-        let timing = Timing { step, pace, silence: WallTime::ZERO };
+        let timing = Timing { step, pace, silence: WallTime::ZERO, longest_rtt: step };
         let mut pacers = [(); 2].map(|()| Pacer::new(timing, Time::ZERO));
         let mut frontier = Time::ZERO;
         for _ in 0..1000 {

@@ -1,7 +1,7 @@
 //! A restarted NIC's calls to all other hosts, which may know that its journal had got further.
 //!
-//! An old journal does not say who has sent to it since, so every host is called. Each call carries
-//! a [`PeerEvidence`] both ways, so a host that starts late also exposes a NIC that is already
+//! An old journal does not say who has sent to it since, so every host that has a path to it is called. Each
+//! call carries a [`PeerEvidence`] both ways, so a host that starts late also exposes a NIC that is already
 //! serving. Like the connections to backups, these go straight from process to process.
 
 use std::collections::VecDeque;
@@ -52,7 +52,8 @@ struct Call {
 
 impl PeerCheck {
     pub fn new(plan: &Plan, host: NodeId, key: Key) -> Self {
-        let others = plan.fabric.topology.hosts().filter(|&id| id != host);
+        let topology = &plan.fabric.topology;
+        let others = topology.hosts().filter(|&id| topology.connects(host, id));
         let peer =
             |id| Peer { id, first_dialled_at: None, dial_at: WallTime::ZERO, is_down: false };
         let mut queue: VecDeque<_> = others.map(peer).collect();

@@ -9,7 +9,7 @@ use std::fs::File;
 use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
-use fabric_messaging::{LeafProgress, Progress, upgraded_lsn};
+use fabric_messaging::{LeafProgress, Progress};
 use fabric_model::ids::NodeId;
 
 use super::links::Links;
@@ -42,27 +42,6 @@ fn ensure_own(dir: &Path, plan: &Plan) -> Result<()> {
         dir.display()
     );
     Ok(())
-}
-
-/// Rewrites the file of `node` as commit 95afe40e left it. It had no id, and only the hosts whose first
-/// port leads here.
-pub(crate) fn upgrade_marks(dir: &Path, plan: &Plan, node: NodeId) -> Result<()> {
-    let (path, topology) = (dir.join(GUARD_FILE), &plan.fabric.topology);
-    if !path.exists() || fabric_id_in(dir) == Some(plan.id) {
-        return Ok(());
-    }
-    let saved = std::fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
-    let mut saved = saved.chunks(checksum::NUMBER_BYTES).map(checksum::read_number);
-    let mut numbers = vec![plan.id as u64, (plan.id >> 64) as u64];
-    for host in neighbours(&plan.fabric, node).into_iter().filter(|&it| topology.is_host(it)) {
-        let had_it = topology.ports(host)[0].peer == node;
-        numbers.extend(match had_it.then(|| [(); 2].map(|()| saved.next().flatten())) {
-            Some([Some(lsn), Some(epoch)]) => [upgraded_lsn(lsn), epoch],
-            _ => [0, 0],
-        });
-    }
-    fabric_durable::write(&path, &checksum::encode_numbers(numbers))
-        .with_context(|| format!("cannot write {}", path.display()))
 }
 
 impl RollbackGuard {

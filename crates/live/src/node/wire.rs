@@ -82,6 +82,8 @@ pub(super) enum Message {
     /// Asks a leaf for a `Pong` with the same number, which shows that it still has this connection.
     Ping(u64),
     Pong(u64),
+    /// An upgrade has left the rest of the scenario's load out. It comes before any outcomes.
+    LoadLeftOut,
 }
 
 pub(super) struct Socket {

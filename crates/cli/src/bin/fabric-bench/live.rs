@@ -206,8 +206,15 @@ fn up(folder: &Folder, args: UpArgs) -> Outcome {
     outcome
 }
 
-/// Names each NIC of this machine that cannot prove that it has all the data that it confirmed.
+/// Names each NIC of this machine that cannot prove that it has all the data that it confirmed, and
+/// says if the load is left out.
 fn print_warnings(folder: &Folder, plan: &Plan) {
+    if folder.is_load_left_out() {
+        eprint_line(format_args!(
+            "warning: the rest of the scenario's load is left out, because this build plans other \
+             messages for it than the build that began it. Clients' messages are not affected."
+        ));
+    }
     for node in fabric_live::status(folder, plan) {
         if let Some(warning) = node.warning {
             eprint_line(format_args!("warning: {}: {warning}", node.name));

@@ -366,6 +366,10 @@ impl SlowDisks {
     const GIVE_UP_AFTER_US: u64 = 2000;
 
     fn up() -> Self {
+        Self::up_with("")
+    }
+
+    fn up_with(options: &str) -> Self {
         let scenario = "schemes = ['pfc-only']
             topology = { kind = 'star', hosts = 5, rate = '10Gbps', delay = '20us' }
             nic.give_up_after = '2ms'";
@@ -374,7 +378,7 @@ impl SlowDisks {
         let hold = live.test_dir.path("hold");
         let wrapper = format!("env LD_PRELOAD={} HOLD_SYNCS={}", library.display(), hold.display());
         let up = "live up scenario.toml --pace 500us --silence 600s --dir machine-0";
-        live.test_dir.start_under(&wrapper, up).wait().exits(0);
+        live.test_dir.start_under(&wrapper, &format!("{up} {options}")).wait().exits(0);
         Self(live)
     }
 
@@ -405,6 +409,23 @@ fn a_message_does_not_fail_while_its_receivers_backups_are_writing() {
         disks.release_later();
         assert_delivered(&mut client);
     }
+}
+
+#[test]
+fn a_receipt_that_a_restart_has_lost_is_asked_for_in_time_however_long_the_rto_is() {
+    let disks = SlowDisks::up_with("--set nic.rto=67ms --set nic.give_up_after=16ms");
+    let live = &disks.0;
+    live.deliver((0, 1), 0..1);
+    disks.hold(1);
+    let mut client = live.offer((0, 1), &[("unconfirmed", 5)]);
+    let journal = || std::fs::read(live.disk(1).join("journal")).unwrap();
+    wait_for("its arrival", || journal().windows(11).position(|it| it == b"unconfirmed"));
+    // By then its sender has the ACK, and waits only for the receipt.
+    live.wait_for_simulated_time(live.clock_ns(1) / 1000 + 300);
+    live.kill(1);
+    std::fs::remove_file(live.test_dir.path("hold")).unwrap();
+    live.call("restart 1").exits(0);
+    assert_delivered(&mut client);
 }
 
 #[test]

@@ -1,7 +1,10 @@
 //! A live fabric, with real processes, signals and clients.
 
+mod clients;
 mod confirming;
 mod disks;
+mod ending;
+mod hardware;
 mod healthy;
 mod incast;
 mod load;
@@ -544,15 +547,8 @@ fn a_fabric_on_loopback_draws_a_token_that_only_its_folder_gives() {
     live.test_dir.call(&format!("{send} --token {}", live.token())).exits(0);
     live.call("up scenario.toml").exits(0);
     live.test_dir.call("send --dir machine-0 --host 0 --to 2 hello").exits(0);
-
-    let python = |args: &str| {
-        let client = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples/client.py");
-        let mut python = std::process::Command::new("python3");
-        python.arg(client).args(args.split(' ')).current_dir(live.test_dir.path(""));
-        String::from_utf8(python.output().expect("this test needs python3").stdout).unwrap()
-    };
-    assert_eq!(python("machine-0:0 send 3 hello"), "delivered\n");
-    assert_eq!(python("machine-0:host-3 recv 1"), "from 0: hello\n");
+    assert_eq!(live.python_client("machine-0:0 send 3 hello"), (0, "delivered\n".into()));
+    assert_eq!(live.python_client("machine-0:host-3 recv 1"), (0, "from 0: hello\n".into()));
 }
 
 #[test]

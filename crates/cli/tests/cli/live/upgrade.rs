@@ -1,5 +1,6 @@
 //! Folders that earlier versions wrote. `earlier/make` says what was done in them.
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::net::{SocketAddr, TcpListener};
 use std::process::Command;
@@ -9,7 +10,7 @@ use serde_json::Value;
 use super::{Live, TOKEN};
 use crate::harness::{Ended, wait_for};
 
-const VERSIONS: [&str; 2] = ["95afe40e", "578639dc"];
+const VERSIONS: [&str; 4] = ["9a084fb", "95afe40e", "578639dc", "c35146c9"];
 
 /// An earlier version's fabric. Its addresses are fixed, so only one test at a time may have it.
 struct Earlier {
@@ -66,7 +67,7 @@ fn an_earlier_versions_fabric_carries_on_with_its_messages_its_keys_and_its_load
         let fabric = Earlier::of(version, &["machine-0"]);
         let live = &fabric.live;
         live.call("restart 0").exits(2).complains("then `live up`");
-        live.call("up").exits(0);
+        assert_eq!(live.call("up").exits(0).stderr, "");
         assert_eq!(live.token().len(), 32);
         assert!(live.nodes().iter().all(|node| node["error"].is_null()), "{:#?}", live.nodes());
 
@@ -98,11 +99,12 @@ fn an_earlier_versions_fabric_gives_its_record_without_being_started() {
         let live = &fabric.live;
         assert_eq!(live.nodes().len(), 11);
         live.call("down").exits(0);
+        live.assert_private();
         assert_eq!((live.rows("messages").len(), live.rows("deliveries").len()), (2 + 6, 2 + 3));
         let summary = fs::read(live.test_dir.path("machine-0/record/summary.json")).unwrap();
         assert_eq!(serde_json::from_slice::<Value>(&summary).unwrap()["watchdog"]["storms"], 1);
         let aside = live.test_dir.path("machine-0/record-before-upgrade/summary.json");
-        assert_eq!(aside.exists(), version == "95afe40e");
+        assert_eq!(aside.exists(), VERSIONS[..2].contains(&version));
     }
 }
 
@@ -152,4 +154,55 @@ fn an_earlier_versions_fabric_takes_the_token_that_it_is_given_after_this_builds
     live.call("restart 0").exits(2).complains("then `live up`");
     live.call(&format!("up {TOKEN}")).exits(0);
     assert!(TOKEN.ends_with(&live.token()));
+}
+
+#[test]
+fn the_first_releases_snapshots_keep_their_keys_their_inboxes_and_their_rows() {
+    let fabric = Earlier::of("9a084fb", &["pair-0", "pair-1"]);
+    let live = &fabric.live;
+    let ups = [0, 1].map(|it| live.start_at_home(&format!("live up --dir pair-{it}")));
+    ups.into_iter().for_each(|up| _ = up.wait().exits(0));
+    fabric.send(1, 3, "large-1", "other").exits(2);
+    fabric.send(1, 3, "new", "new").exits(0).prints("sequence=3");
+    assert_eq!(fabric.receive(3, 2), "3 small 4 new");
+    live.test_dir.call("live down --dir pair-0").exits(0);
+    let deliveries = live.test_dir.call("export pair-0/record deliveries").exits(0).stdout;
+    assert_eq!(deliveries.lines().skip(1).count(), 1 + 4);
+}
+
+#[test]
+fn an_upgrade_that_fails_replaces_no_file() {
+    for version in VERSIONS {
+        let fabric = Earlier::of(version, &["machine-0"]);
+        let live = &fabric.live;
+        let files = || {
+            let dirs = (0..11).map(|id| live.disk(id)).chain([live.test_dir.path("machine-0")]);
+            let paths =
+                dirs.flat_map(|dir| fs::read_dir(dir).unwrap()).map(|it| it.unwrap().path());
+            BTreeMap::from_iter(paths.filter_map(|path| Some((path.clone(), fs::read(path).ok()?))))
+        };
+        let intact = live.spoil(10, "diary", |event_log| event_log[30] ^= 1);
+        let before = files();
+        live.call("up").exits(2).complains("10/diary is corrupt");
+        assert!(files() == before, "{version}");
+        live.spoil(10, "diary", |event_log| *event_log = intact);
+        live.call("down").exits(0);
+    }
+}
+
+/// `earlier/make-job` says how the folders were made.
+#[test]
+fn a_load_that_is_now_planned_otherwise_is_left_out_on_every_machine() {
+    let fabric = Earlier::of("95afe40e-job", &["machine-0", "machine-1"]);
+    let live = &fabric.live;
+    // The second machine has no rows by which to notice the difference itself.
+    for node in fs::read_dir(live.test_dir.path("machine-1/nodes")).unwrap() {
+        fs::remove_file(node.unwrap().path().join("diary")).unwrap();
+    }
+    let ups = [0, 1].map(|it| live.start_at_home(&format!("live up --dir machine-{it}")));
+    ups.into_iter().for_each(|up| _ = up.wait().exits(0).complains("load is left out"));
+    fabric.send(0, 2, "new", "new").exits(0);
+    assert_eq!(fabric.receive(2, 2), "1 unread 2 new");
+    live.wait_for_simulated_time(1000);
+    assert!(live.nodes().iter().all(|node| node["state"] == "up"), "{:#?}", live.nodes());
 }

@@ -3,11 +3,11 @@
 pub mod recv;
 pub mod send;
 
-use std::fs;
 use std::io::{self, ErrorKind};
 use std::net::ToSocketAddrs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
+use std::{env, fs};
 
 use fabric_live::Folder;
 use fabric_messaging::client::Nic;
@@ -29,8 +29,8 @@ pub struct NicArgs {
     /// The NIC's address for clients, instead of --dir and --host
     #[arg(long, value_name = "ADDRESS", conflicts_with_all = ["dir", "host"])]
     to_nic: Option<String>,
-    /// The fabric's token, which --to-nic needs. It is in the fabric's fabric.json
-    #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
+    /// The fabric's token, which --to-nic needs (default: that in DIR/fabric.json, or else FABRIC_BENCH_TOKEN)
+    #[arg(long)]
     token: Option<String>,
     /// How long to keep trying whenever the NIC cannot be reached
     #[arg(long, value_name = "SECONDS", default_value_t = 60)]
@@ -51,7 +51,9 @@ impl NicArgs {
             Failure::bad_input(format!("`{name}` is not an address such as 127.0.0.1:7000"))
         })?;
         let patience = Duration::from_secs(self.wait);
-        Ok(Nic { address, token: self.token.clone().or(token), fabric_id, host, patience })
+        // The variable may be set for a cluster or for another fabric.
+        let token = self.token.clone().or(token).or_else(|| env::var("FABRIC_BENCH_TOKEN").ok());
+        Ok(Nic { address, token, fabric_id, host, patience })
     }
 
     /// Waits until the fabric has an id, without which any other at its address would pass for it.

@@ -1,0 +1,56 @@
+//! A live fabric has the hardware that its scenario and its record describe.
+
+use super::{Live, TWO_RACKS};
+
+impl Live {
+    /// Ends the fabric once its load has had so many `micros`, and checks that `run` on the record's own
+    /// scenario gives the same rows.
+    fn assert_same_as_measured(&self, scheme: &str, micros: u64) {
+        self.wait_for_simulated_time(micros);
+        self.down_and_check();
+        self.test_dir.call("run machine-0/record/scenario.toml --out out").exits(0);
+        for table in ["messages", "drops", "faults"] {
+            let measured = self.test_dir.run_folder("out", scheme, 1).export(table);
+            assert_eq!(self.rows(table), Vec::from_iter(measured.lines().skip(1)), "{table}");
+        }
+    }
+}
+
+/// No node is given up for being slow, however busy the machine is.
+const PATIENT: &str = "--pace 500us --silence 60s";
+
+#[test]
+fn a_load_within_one_rack_runs_exactly_as_in_a_measuring_run() {
+    let scenario = r#"schemes = ["nscc"]
+        topology = { kind = "clos", hosts_per_leaf = 4, leaves = 2, spines = 1 }
+        reads = [{ servers = "1-3", clients = "0", bytes = "1MB" }]"#;
+    Live::up(scenario, PATIENT).assert_same_as_measured("nscc", 400);
+}
+
+#[test]
+fn frames_that_a_slow_link_or_a_slow_nic_stretches_arrive_as_in_a_measuring_run() {
+    let load = r#"reads = [{ servers = "0", clients = "2", bytes = "100kB" }]"#;
+    for slow in [
+        r#"faults = [{ kind = "slow_link", a = 0, b = 4, at = "3us", for = "50us", rate = "5Gbps" }]"#,
+        "nic.efficiency = 0.25",
+    ] {
+        let scenario = format!("{load}\n{slow}\n{TWO_RACKS}");
+        let live = Live::up(&scenario, &format!("{PATIENT} --set topology.rate=25Gbps"));
+        live.assert_same_as_measured("pfc-only", 300);
+    }
+}
+
+#[test]
+fn the_record_of_a_scaled_fabric_describes_the_hardware_that_was_run() {
+    let scenario = r#"schemes = ["dcqcn"]
+        topology = { kind = "star", hosts = 5, rate = "100Gbps" }
+        switch.buffer = "4MB"
+        reads = [{ servers = "1-4", clients = "0", bytes = "50kB" }]"#;
+    let live = Live::up(scenario, &format!("{PATIENT} --scale 4"));
+    live.assert_same_as_measured("dcqcn", 200);
+    _ = live.test_dir.call("report machine-0/record");
+    let page = std::fs::read_to_string(live.test_dir.path("machine-0/record/report.html")).unwrap();
+    for fact in ["hosts at 25 Gb/s", "1 MB of buffer", "Kmin 100kB"] {
+        assert!(page.contains(fact), "{fact}");
+    }
+}

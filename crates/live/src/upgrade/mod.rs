@@ -1,0 +1,119 @@
+//! Makes a folder that another build wrote fit for this one.
+//!
+//! All the new files are written, checked and synced before any takes the place of an old one (`staging`).
+//! Most of them are the nodes' files of the first two releases (`node_files`). The scenario's load goes on
+//! only if this build plans the messages that the other one did (`schedule`).
+
+mod first_event_log;
+mod node_files;
+mod schedule;
+mod staging;
+
+use std::fs;
+
+use anyhow::{Context, Result, ensure};
+use fabric_messaging::{BackupStore, Endpoint, latest_copy};
+use fabric_model::Experiment;
+
+use crate::event_log::{Entry, EventLog};
+use crate::folder::{DIRECTORY, EVENT_LOG, Folder, LOAD_LEFT_OUT, RECORD, WORKLOADS};
+use crate::plan::{self, Plan};
+use crate::plan_file::NodeFormat;
+use schedule::RecordedSchedule;
+use staging::Staging;
+pub(crate) use staging::is_unfinished;
+
+/// Where a record goes that has no list of its own files, so that `down` cannot tell them from a user's.
+const EARLIER_RECORD: &str = "record-before-upgrade";
+
+/// Upgrades the fabric in `folder` to this `build`, if another build wrote it.
+pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
+    let _lock = folder.lock_for_starting()?;
+    if is_unfinished(folder) {
+        staging::finish(folder, &Plan::read(folder, build)?)?;
+    }
+    let mut plan = Plan::read(folder, build)?;
+    let Some((format, experiment)) = plan.outdated.take() else { return Ok(()) };
+    ensure!(
+        plan.local_nodes().all(|id| folder.process(id).is_none()),
+        "the nodes in {} run another build of fabric-bench. Run `live down` on every machine, and then \
+         `live up`, which keeps the fabric's messages",
+        folder.root().display()
+    );
+    let staging = Staging::begin(folder, &plan, build)?;
+    // Other machines' folders may have been copied here, for the record.
+    for id in plan.fabric.topology.nodes().filter(|&id| folder.node(id).exists()) {
+        folder.make_node_dir(id)?;
+        node_files::stage(&staging, format, id)?;
+    }
+    if format != NodeFormat::Current {
+        mark_started(folder, &plan)?;
+    }
+    fill_new_backups(&staging)?;
+    if plan.has_load && !is_same_schedule(&staging, &experiment)? {
+        staging.write(&folder.path(LOAD_LEFT_OUT), &[])?;
+    }
+    staging.write(&folder.path(WORKLOADS), &plan::encode_workloads(&experiment)?)?;
+    staging.write(&folder.path(DIRECTORY), plan.directory().as_bytes())?;
+    if format != NodeFormat::Current {
+        set_record_aside(folder)?;
+    }
+    staging.commit()
+}
+
+/// The first two releases had none of these markers, and ignore them.
+fn mark_started(folder: &Folder, plan: &Plan) -> Result<()> {
+    for id in plan.local_nodes().filter(|&id| EventLog::is_in(&folder.node(id))) {
+        if plan.fabric.topology.is_host(id) {
+            folder.mark_started(id)?;
+        }
+        folder.mark_under_way()?;
+    }
+    Ok(())
+}
+
+fn set_record_aside(folder: &Folder) -> Result<()> {
+    let (record, aside) = (folder.path(RECORD), folder.path(EARLIER_RECORD));
+    if record.is_dir() && crate::record_folder::check_record(folder).is_err() && !aside.exists() {
+        fabric_durable::rename(&record, &aside)
+            .with_context(|| format!("cannot move {}", record.display()))?;
+    }
+    Ok(())
+}
+
+/// Whether this build's `experiment` has every message of the load that the event logs here know of.
+fn is_same_schedule(staging: &Staging<'_>, experiment: &Experiment) -> Result<bool> {
+    let mut recorded = RecordedSchedule::default();
+    for id in experiment.fabric.topology.nodes() {
+        let path = staging.latest(&staging.folder.node(id).join(EVENT_LOG));
+        let entries: Vec<Entry> = EventLog::read_file(&path)?.unwrap_or_default();
+        if !entries.iter().any(|entry| entry.is_foreign_to(staging.plan.id)) {
+            recorded.add_event_log(&entries);
+        }
+    }
+    Ok(recorded.agrees_with(experiment))
+}
+
+/// Another build may have chosen other backups. Each of a host's backups on this machine therefore gets
+/// the latest copy of its journal that any folder here has, unless its own is as late.
+fn fill_new_backups(staging: &Staging<'_>) -> Result<()> {
+    let Staging { folder, plan } = *staging;
+    let topology = &plan.fabric.topology;
+    for host in topology.hosts() {
+        let copy_at = |node| BackupStore::path(&folder.node(node), host.0);
+        let mut copies = vec![staging.latest(&Endpoint::journal_path(&folder.node(host)))];
+        copies.extend(topology.nodes().map(copy_at));
+        // If every copy is damaged, the NIC says so when it starts.
+        let Ok(Some(latest)) = latest_copy(&copies, plan.id, host.0) else { continue };
+        for backup in plan.backups_of(host).into_iter().filter(|&id| plan.layout.is_here(id)) {
+            let rivals = [copy_at(backup), latest.clone()];
+            if latest_copy(&rivals, plan.id, host.0)?.as_ref() != Some(&rivals[0]) {
+                let journal = fs::read(&latest)
+                    .with_context(|| format!("cannot read {}", latest.display()))?;
+                folder.make_node_dir(backup)?;
+                staging.write(&rivals[0], &journal)?;
+            }
+        }
+    }
+    Ok(())
+}

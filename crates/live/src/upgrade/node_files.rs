@@ -1,0 +1,92 @@
+//! Converts the files that the first two releases left in a node's folder.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use fabric_messaging::{
+    Endpoint, Error, epoch_of_format_2, journal_with_history, latest_copy, upgraded_lsn,
+};
+use fabric_model::ids::NodeId;
+use fabric_model::record::{Event, Incident, Record};
+
+use super::first_event_log::{self, Converted};
+use super::staging::Staging;
+use crate::checksum;
+use crate::event_log::{Entry, EventLog};
+use crate::folder::{EVENT_LOG, GUARD_FILE, fabric_id_in};
+use crate::plan_file::NodeFormat;
+use crate::wiring::neighbours;
+
+/// Stages the files of `node`, which have this `format`, and checks that they can be read back.
+pub(super) fn stage(staging: &Staging<'_>, format: NodeFormat, node: NodeId) -> Result<()> {
+    let path = staging.folder.node(node).join(EVENT_LOG);
+    let entries = match format {
+        NodeFormat::Current => return Ok(()),
+        NodeFormat::Second => EventLog::read_file(&path)?.map(renumber_storms),
+        NodeFormat::First => {
+            let converted = EventLog::read_file(&path)?.map(first_event_log::convert);
+            stage_journal(staging, node, converted.as_ref())?;
+            converted.map(|it| it.entries)
+        }
+    };
+    if let Some(entries) = entries {
+        staging.write(&path, &EventLog::encode(&entries)?)?;
+        EventLog::read_file::<Entry>(&staging.latest(&path))?;
+    }
+    stage_marks(staging, format, node)
+}
+
+/// In the second release, a storm had the number that a slow cycle has now.
+fn renumber_storms(mut entries: Vec<Entry>) -> Vec<Entry> {
+    for entry in &mut entries {
+        if let Entry::Record(Record { event: Event::Watchdog { incident, .. }, .. }) = entry
+            && *incident == Incident::SlowCycle
+        {
+            *incident = Incident::Storm;
+        }
+    }
+    entries
+}
+
+/// Moves the rows of clients' messages from a host's `event_log` to its journal.
+fn stage_journal(staging: &Staging<'_>, host: NodeId, event_log: Option<&Converted>) -> Result<()> {
+    let path = Endpoint::journal_path(&staging.folder.node(host));
+    if !path.exists() {
+        return Ok(());
+    }
+    let rows = event_log.map(|it| it.client_rows.clone()).unwrap_or_default();
+    match journal_with_history(&path, staging.plan.id, host.0, rows) {
+        // The NIC says so when it starts, and the other hosts' messages must not wait for that one.
+        Err(Error::Corrupt { .. } | Error::Foreign { .. }) => {}
+        journal => {
+            staging.write(&path, &journal?)?;
+            latest_copy(&[staging.latest(&path)], staging.plan.id, host.0)?;
+        }
+    }
+    Ok(())
+}
+
+/// A leaf's file had no id, and only the hosts whose first port leads there. The first release stored an
+/// LSN for each, and the second an epoch too.
+fn stage_marks(staging: &Staging<'_>, format: NodeFormat, node: NodeId) -> Result<()> {
+    let (plan, dir) = (staging.plan, staging.folder.node(node));
+    let (path, topology) = (dir.join(GUARD_FILE), &plan.fabric.topology);
+    // Commit c35146c9 converted this file even if its upgrade then failed.
+    if !path.exists() || fabric_id_in(&dir) == Some(plan.id) {
+        return Ok(());
+    }
+    let saved = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+    let mut saved = saved.chunks(checksum::NUMBER_BYTES).map(checksum::read_number);
+    let mut next_position = || {
+        let lsn = saved.next()?;
+        let is_first = format == NodeFormat::First;
+        let epoch = if is_first { lsn.map(epoch_of_format_2) } else { saved.next()? };
+        Some([upgraded_lsn(lsn?), epoch?])
+    };
+    let mut numbers = vec![plan.id as u64, (plan.id >> 64) as u64];
+    for host in neighbours(&plan.fabric, node).into_iter().filter(|&it| topology.is_host(it)) {
+        let had_it = topology.ports(host)[0].peer == node;
+        numbers.extend(had_it.then(&mut next_position).flatten().unwrap_or_default());
+    }
+    staging.write(&path, &checksum::encode_numbers(numbers))
+}
