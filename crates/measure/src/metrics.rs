@@ -2,8 +2,8 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric_records::{Engine, Error, LoadKind, LongTable, MessageRow, Records, Summary, parallel};
-use fabric_scenario::{Metric, MetricKey, Requirement, Unit};
+use fabric_records::{Error, LoadKind, LongTable, MessageRow, Records, Summary, parallel};
+use fabric_scenario::{Metric, MetricKey, Unit};
 use serde::{Deserialize, Serialize};
 use thousands::Separable;
 
@@ -57,24 +57,6 @@ impl Metrics {
     /// One figure, of the whole run if `key` is a [`Metric`].
     pub fn get(&self, key: impl Into<MetricKey>) -> Option<f64> {
         self.0.get(&key.into()).map(|figure| figure.0)
-    }
-
-    /// Whether these figures, which have these `sources`, meet a `requirement`. It is `None` if there
-    /// is no figure for it. Some figures [meet no requirement](Provenance::fails_every_limit).
-    pub fn meets(&self, requirement: &Requirement, sources: &Provenances) -> Option<bool> {
-        let key = requirement.key();
-        let always_fails = sources.get(&key).is_some_and(Provenance::fails_every_limit);
-        Some(requirement.is_met_by(self.get(key)?) && !always_fails)
-    }
-
-    /// Whether the figure for a `requirement` is an estimate whose interval holds the limit.
-    pub fn is_unsure(requirement: &Requirement, sources: &Provenances) -> bool {
-        let Some(source) = sources.get(&requirement.key()) else { return false };
-        match source.interval {
-            Some(_) if source.fails_every_limit() => source.basis == Engine::Fluid,
-            Some([low, high]) => requirement.is_met_by(low.0) != requirement.is_met_by(high.0),
-            None => false,
-        }
     }
 
     /// Every figure: those of the whole run in the catalogue's order, and then those of each load.

@@ -211,6 +211,11 @@ impl Run {
         self.dir.join(SCENARIO)
     }
 
+    /// Whether its summary has a hash for the file of this `name`.
+    pub fn lists_file(&self, name: &str) -> bool {
+        self.hashes.as_ref().is_some_and(|hashes| hashes.files.contains_key(name))
+    }
+
     /// The hash that its summary has for that scenario, if it has any.
     pub fn scenario_hash(&self) -> Option<&str> {
         self.hashes.as_ref()?.files.get(SCENARIO).map(String::as_str)

@@ -5,19 +5,22 @@ const ROWS_PER_PAGE = 50;
 
 function bestCell(_, point, isBest) {
   if (!isBest) return "";
-  return point.meets ? "★" : "nearest miss";
+  return point.meets ? "★" : point.unsure ? "likeliest" : "nearest miss";
 }
 
-function requirementsCell({ meets }) {
-  if (meets === null) return "";
-  return element("b", { className: meets ? "good" : "bad" }, meets ? "✓ pass" : "✗ fail");
+const MARKS = { pass: ["good", "✓ pass"], unsure: ["warn", "? unsure"], fail: ["bad", "✗ fail"] };
+
+function requirementsCell({ mark }) {
+  if (mark === null) return "";
+  const [className, words] = MARKS[mark];
+  return element("b", { className }, words);
 }
 
 // A column has a heading, what a run shows in it, and the number by which that sorts. Both are also
 // given the run's point, and whether that is among the best.
 const columns = [
   { heading: "best point", cell: bestCell, rank: (_, point, isBest) => (isBest ? 0 : point.meets ? 1 : 2) },
-  ...(hasRequirements ? [{ heading: "requirements", cell: requirementsCell, rank: ({ meets }) => [true, false, null].indexOf(meets) }] : []),
+  ...(hasRequirements ? [{ heading: "requirements", cell: requirementsCell, rank: ({ mark }) => [...Object.keys(MARKS), null].indexOf(mark) }] : []),
   { heading: "scheme", cell: (run) => schemeLabel(run.scheme, data.schemes[run.scheme]), rank: (run) => run.scheme },
   ...data.settings.map(({ key, values }, i) => ({ heading: key, cell: (run) => values[run.values[i]], rank: (run) => run.values[i] })),
   { heading: "seed", cell: (run) => run.seed, rank: (run) => Number(run.seed) },

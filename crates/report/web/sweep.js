@@ -128,11 +128,11 @@ plotBuilders.push(function tradeOffs() {
   const [x, y] = metrics.map((metric) => metricAxis(metric, chosen));
   const unseen = chosen.filter((point) => x.of(point) === null || y.of(point) === null).length;
   byId("front-count").textContent =
-    (isMiss ? "No point that is shown meets the requirements." : `On the front: ${front.size} of ${chosen.length}.`) +
+    (isMiss ? `No point that is shown ${chosen.some((point) => point.unsure) ? "is sure to meet" : "meets"} the requirements.` : `On the front: ${front.size} of ${chosen.length}.`) +
     (unseen > 0 ? ` Not drawn, for want of a finite figure: ${unseen}.` : "");
   byId("best").replaceChildren(...[...front].slice(0, BEST_LISTED).map((point) => {
     const [label, ...facts] = describe(point, metrics);
-    return element("li", {}, isMiss ? "Nearest miss: " : "", schemeLabel(point.scheme, label), ` · ${facts.join(" · ")}`);
+    return element("li", {}, isMiss ? (point.unsure ? "Likeliest: " : "Nearest miss: ") : "", schemeLabel(point.scheme, label), ` · ${facts.join(" · ")}`);
   }), ...(front.size > BEST_LISTED ? [element("li", {}, "The table of runs has the rest.")] : []));
   const draw = (some, marker) => markers(some, x.of, y.of, metrics, marker);
   const size = chosen.length > 500 ? 4 : 9;
@@ -153,7 +153,7 @@ function trend(scheme, some, setting, metric, scale) {
   const measured = some.filter((point) => point.isWhole && point.figures[metric] !== null);
   const groups = [...Map.groupBy(measured, (point) => point.values[setting])].sort(([a], [b]) => a - b);
   const sorted = groups.map(([, group]) => Float64Array.from(group, (point) => point.figures[metric]).sort());
-  const medians = sorted.map((figures) => figures[figures.length >> 1]);
+  const medians = sorted.map((figures) => (figures[(figures.length - 1) >> 1] + figures[figures.length >> 1]) / 2);
   const reach = (end) => sorted.map((figures, i) => scale.of(Math.abs(figures.at(end) - medians[i])));
   const hoverLines = ([value], i) => [data.schemes[scheme], `${key} = ${values[value]}`, show(data.metrics[metric].unit, medians[i])];
   const isCrowded = groups.length > 60;

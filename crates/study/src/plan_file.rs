@@ -16,7 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::sweep::SweepFolder;
 use crate::{Batch, RunCounts};
 
-const PREFIX: &str = ".planned-";
+/// The file is not hidden, so that a copy such as `cp -r out/* copy` has it.
+const PREFIX: &str = "planned-";
 
 /// A damaged plan could have more runs than fit in memory, so no more than these are listed.
 const MAX_RUNS: usize = 1_000_000;
@@ -125,7 +126,7 @@ impl PlanFile {
     pub fn write(dir: &Path, plan: &Plan) -> Option<Self> {
         let json = serde_json::to_vec(plan).ok()?;
         let runs = serde_json::to_vec(&Plan { asked_unix_micros: None, ..plan.clone() }).ok()?;
-        let path = dir.join(format!("{PREFIX}{}", &blake3::hash(&runs).to_hex()[..16]));
+        let path = dir.join(format!("{PREFIX}{}.json", &blake3::hash(&runs).to_hex()[..16]));
         let new_folders =
             dir.ancestors().take_while(|it| !it.exists()).map(Path::to_owned).collect();
         fabric_durable::create_dir_all(dir).ok()?;
@@ -146,7 +147,8 @@ impl PlanFile {
     /// Each plan in `dir`, and whether its command is alive.
     pub fn read_all(dir: &Path) -> Vec<(Plan, bool)> {
         let read = |entry: fs::DirEntry| {
-            entry.file_name().to_str()?.strip_prefix(PREFIX)?;
+            // Earlier versions hid the file.
+            entry.file_name().to_str()?.trim_start_matches('.').strip_prefix(PREFIX)?;
             let file = open_plain(&entry.path()).ok()?;
             let is_alive = matches!(file.try_lock_shared(), Err(TryLockError::WouldBlock));
             Some((serde_json::from_reader(BufReader::new(file)).ok()?, is_alive))

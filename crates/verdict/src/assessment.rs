@@ -7,7 +7,7 @@ use fabric_records::Engine;
 use fabric_scenario::{Better, Requirement};
 use serde::{Deserialize, Serialize};
 
-use super::{Bound, Cause, Diagnosis, RunResult};
+use super::{Bound, Cause, Diagnosis, RequirementStatus, RunResult};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -37,36 +37,11 @@ pub struct Assessment {
     pub diagnosis: Option<Diagnosis>,
 }
 
-/// Whether a requirement is met.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum RequirementStatus {
-    /// On every seed.
-    Pass,
-    /// Not on every seed.
-    Fail,
-    /// No seed is sure to miss it, but the interval of some estimate holds the limit.
-    Unsure,
-    /// Some seed has no such figure, so it does not pass.
-    Unmeasured,
-}
-
-impl RequirementStatus {
-    /// The word that a table has for it.
-    pub fn word(self) -> &'static str {
-        match self {
-            Self::Pass => "pass",
-            Self::Unsure => "unsure",
-            Self::Fail | Self::Unmeasured => "FAIL",
-        }
-    }
-}
-
 /// One run against one requirement.
 struct Judged<'a> {
     figure: f64,
     is_met: bool,
-    is_unsure: bool,
+    status: RequirementStatus,
     margin: f64,
     source: Option<&'a Provenance>,
 }
@@ -85,8 +60,8 @@ impl Assessment {
                 _ if requirement.is_met_by(figure) && !is_met => f64::NEG_INFINITY,
                 _ => requirement.margin(figure),
             };
-            let is_unsure = Metrics::is_unsure(requirement, sources);
-            Some(Judged { figure, is_met, is_unsure, margin, source })
+            let status = metrics.mark(requirement, sources);
+            Some(Judged { figure, is_met, status, margin, source })
         };
         let figures = Vec::from_iter(runs.iter().filter_map(judge));
         let seeds_met = figures.iter().filter(|it| it.is_met).count();
@@ -94,18 +69,11 @@ impl Assessment {
             let [ours, theirs] = [a, b].map(|it| requirement.margin(it.figure));
             a.margin.total_cmp(&b.margin).then(ours.total_cmp(&theirs))
         });
-        let status = if figures.iter().any(|it| !it.is_met && !it.is_unsure) {
-            RequirementStatus::Fail
-        } else if figures.is_empty() || figures.len() < runs.len() {
-            RequirementStatus::Unmeasured
-        } else if figures.iter().any(|it| it.is_unsure) {
-            RequirementStatus::Unsure
-        } else {
-            RequirementStatus::Pass
-        };
+        let unmeasured = (figures.len() < runs.len()).then_some(RequirementStatus::Unmeasured);
+        let status = figures.iter().map(|it| it.status).chain(unmeasured).max();
         Self {
             requirement: requirement.clone(),
-            status,
+            status: status.unwrap_or(RequirementStatus::Unmeasured),
             basis: figures.iter().filter_map(|it| Some(it.source?.basis)).max().unwrap_or_default(),
             worst: worst.map(|it| Figure(it.figure)),
             source: worst.and_then(|it| it.source).cloned().unwrap_or_else(|| Provenance {
@@ -180,6 +148,15 @@ impl Assessment {
     /// What was asked: "read p99 under 8 ms", "no overflow".
     pub fn title(&self) -> String {
         requirement_title(&self.requirement)
+    }
+
+    /// The verb for its mark, which follows "it" and comes before its [title](Self::title).
+    pub fn verb(&self) -> &'static str {
+        match self.status {
+            RequirementStatus::Pass => "meets",
+            RequirementStatus::Unsure => "may or may not meet",
+            RequirementStatus::Fail | RequirementStatus::Unmeasured => "fails",
+        }
     }
 
     /// What was measured: "6 ms, 2 ms to spare", "9 ms, 1 ms over; met on 3 of 5 seeds".

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use fabric_measure::phrases::{listed, listed_briefly};
 use serde::Serialize;
 
-use crate::lead::{LEVEL_FACTOR, LOOKS, Order};
+use crate::lead::{LEVEL_FACTOR, LOOKS, Lead, Order};
 use crate::{
     Assessment, Grade, RequirementStatus, RunResult, SchemeResult, Verdict, predicted_worst,
 };
@@ -28,6 +28,9 @@ pub struct AutoSeeds {
     /// The rivals whose place behind the leader, or behind the best scheme on sale, is not sure. They are
     /// not `open` for that if both schemes fail a requirement, and each is surely better at something.
     pub unsure: BTreeSet<String>,
+    /// The `unsure` rivals whose estimates are too coarse to be ranked. They are not `open` for that.
+    #[serde(skip)]
+    pub within_error: BTreeSet<String>,
     /// The rivals that are shown to be level with the leader.
     pub level: BTreeSet<String>,
     /// The schemes that meet a requirement with so little room that a further seed may miss it.
@@ -53,16 +56,31 @@ impl AutoSeeds {
         for contest in [verdict, on_sale] {
             let Some(leader) = contest.leader() else { continue };
             contenders.push(leader);
+            for (rival, _) in contest.rivals().filter(|(_, it)| has_fallen_since(leader, it)) {
+                state.unsure.insert(rival.scheme.clone());
+                state.open.insert(rival.scheme.clone());
+            }
             for (rival, lead) in contest.rivals().filter(|(_, it)| it.order != Order::Sure) {
                 contenders.push(rival);
                 if lead.order != Order::Level {
                     state.unsure.insert(rival.scheme.clone());
+                }
+                if lead.order == Order::WithinError {
+                    state.within_error.insert(rival.scheme.clone());
                 }
                 if lead.order == Order::Open {
                     let short =
                         [leader, rival].into_iter().filter(|it| it.seeds.len() == lead.seeds);
                     state.open.extend(short.map(|it| it.scheme.clone()));
                 }
+            }
+        }
+        if let Some(leader) = verdict.leader() {
+            for rival in verdict.schemes.iter().filter(|it| it.may_be_unlucky) {
+                state.unsure.insert(rival.scheme.clone());
+                let fewest = leader.seeds.len().min(rival.seeds.len());
+                let short = [leader, rival].into_iter().filter(|it| it.seeds.len() == fewest);
+                state.open.extend(short.map(|it| it.scheme.clone()));
             }
         }
         for result in contenders {
@@ -86,10 +104,16 @@ impl AutoSeeds {
 
     /// What the verdict must add to its statement of how sure it is.
     pub(crate) fn sentence(&self) -> Option<String> {
-        let unsure = listed_briefly(&self.unsure).map(|it| format!("rank {it} higher"));
+        let unsure = &self.unsure - &self.within_error;
+        let unsure = listed_briefly(&unsure).map(|it| format!("rank {it} higher"));
         if self.open.is_empty() {
             if let Some(unsure) = unsure {
                 return Some(format!("More seeds could {unsure}, but cannot undo a failure."));
+            }
+            if let Some(rivals) = listed_briefly(&self.within_error) {
+                return Some(format!(
+                    "Packet runs could rank {rivals} higher; more seeds of these estimates cannot tell."
+                ));
             }
             let (level, margin) = (listed_briefly(&self.level)?, 100.0 * (LEVEL_FACTOR - 1.0));
             return Some(format!(
@@ -100,6 +124,15 @@ impl AutoSeeds {
         let doubts = listed(unsure.into_iter().chain(marginal))?;
         Some(format!("More seeds could {doubts}; --seeds auto stops at {}.", self.limit))
     }
+}
+
+/// Whether the `leader` has failed in a new way on a seed that a rival lacks. Its `lead` over that rival
+/// rests on the seeds before, so it may not hold on all.
+fn has_fallen_since(leader: &SchemeResult, lead: &Lead) -> bool {
+    let key = lead.leaders_key;
+    leader.requirements.iter().filter(|it| !it.is_likely_met()).count() > key.misses
+        || (leader.delivery == RequirementStatus::Fail && key.losses == 0.0)
+        || !(leader.broken_promises.is_empty() || key.has_broken_promises)
 }
 
 /// Whether this `assessment` of a scheme's `result` is a pass that a further seed may not repeat.

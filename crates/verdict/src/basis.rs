@@ -7,6 +7,8 @@ use itertools::Itertools;
 
 use crate::{RequirementStatus, RunResult, SchemeResult, Termination};
 
+const DELIVERY: &str = "whether every message is delivered";
+
 /// Says which engine the figures came from and how far the promises were checked, unless all had packets.
 pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
     let runs = || runs.iter().filter(|run| run.termination != Termination::Interrupted);
@@ -34,15 +36,19 @@ pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
     sentences.reduce(|text, next| text + " " + &next)
 }
 
-/// Names the requirements that a scheme may or may not meet.
+/// Names the requirements that a scheme may or may not meet, or else its delivery if that is unsure.
 pub(crate) fn unsure_titles(result: &SchemeResult) -> Option<String> {
     let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
-    listed_briefly(unsure.map(|it| it.requirement.key().title()))
+    let delivery = (result.delivery == RequirementStatus::Unsure).then(|| DELIVERY.to_owned());
+    listed_briefly(unsure.map(|it| it.requirement.key().title())).or(delivery)
 }
 
 /// Gives those requirements in full, with their intervals.
 pub(crate) fn why_unsure(result: &SchemeResult) -> Option<String> {
     let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
     let each = unsure.filter_map(|it| Some(format!("{} ({})", it.title(), it.basis_in_words()?)));
-    Some(format!("It may or may not meet {}.", listed(each)?))
+    let of_requirements = listed(each).map(|it| format!("It may or may not meet {it}."));
+    let of_delivery = (result.delivery == RequirementStatus::Unsure)
+        .then(|| format!("Its estimates cannot tell {DELIVERY}."));
+    of_requirements.into_iter().chain(of_delivery).reduce(|text, next| text + " " + &next)
 }

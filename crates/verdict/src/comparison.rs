@@ -1,5 +1,6 @@
 //! Runs, grouped by scheme, measured and judged.
 
+use std::collections::HashSet;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_explain::{Inquiry, Reruns};
@@ -28,6 +29,8 @@ pub struct Comparison {
     /// Which to choose.
     pub verdict: Verdict,
     description: Option<Description>,
+    /// Whether some run states other requirements than those that all are judged by.
+    pub requirements_differ: bool,
 }
 
 impl Comparison {
@@ -109,10 +112,23 @@ impl Comparison {
                 .add(seed, traffic);
             }
         }
-        let verdict = judge(&variants, requirements, requirements_differ.into_inner());
+        let requirements_differ = requirements_differ.into_inner();
+        let verdict = judge(&variants, requirements, requirements_differ, &[]);
         let description =
             reference.as_ref().map(|(_, setup)| setup.description.among(&given_fabrics(&variants)));
-        Ok(Self { verdict, variants, description })
+        Ok(Self { verdict, variants, description, requirements_differ })
+    }
+
+    /// Judges the runs again, as part of the `planned` schemes and seeds. A scheme that lacks one of those
+    /// does not pass.
+    pub fn expecting(self, planned: &[(String, u64)]) -> Self {
+        let present = HashSet::<_>::from_iter(self.summaries().map(|run| (&run.scheme, run.seed)));
+        if planned.iter().all(|(scheme, seed)| present.contains(&(scheme, *seed))) {
+            return self;
+        }
+        let requirements = &self.verdict.scope.requirements;
+        let verdict = judge(&self.variants, requirements, self.requirements_differ, planned);
+        Self { verdict, ..self }
     }
 
     /// The inquiries into `run` whose causes the verdict gives, and which still need reruns.
@@ -150,7 +166,7 @@ impl Comparison {
         }
         let assessments = self.verdict.schemes.iter().take(1).flat_map(|it| &it.requirements);
         let requirements = Vec::from_iter(assessments.map(|it| it.requirement.clone()));
-        let renewed = judge(&self.variants, &requirements, false);
+        let renewed = judge(&self.variants, &requirements, false, &[]);
         for (result, renewed) in self.verdict.schemes.iter_mut().zip(renewed.schemes) {
             result.requirements = renewed.requirements;
         }

@@ -10,6 +10,7 @@ use fabric_scenario::{Bill, BillTotals, Part};
 use serde::Serialize;
 use thousands::Separable;
 
+use crate::scheme_words::caveats;
 use crate::{FailureCost, Grade, SchemeResult, Verdict};
 
 /// One fabric, and how its schemes fared.
@@ -17,7 +18,7 @@ use crate::{FailureCost, Grade, SchemeResult, Verdict};
 pub struct Design {
     /// Its name, which is also that of its folder.
     pub name: String,
-    /// Whether some scheme meets every requirement on every seed.
+    /// Whether some scheme [passes](Grade::Passes).
     pub passes: bool,
     /// The cheapest scheme that does, or else the best. Among equally cheap ones, those on sale come first.
     pub scheme: String,
@@ -27,6 +28,9 @@ pub struct Design {
     pub bill: Bill,
     /// The verdict on its own schemes.
     pub verdict: Verdict,
+    /// The cheapest scheme that passes with hardware on sale, and the design's cost under that.
+    #[serde(skip)]
+    on_sale: Option<(String, Option<f64>)>,
 }
 
 /// The verdict on several designs.
@@ -56,9 +60,10 @@ impl Design {
             Some((scheme, bill, is_on_sale(result)))
         };
         let key = |(_, bill, is_on_sale): &(_, &Bill, bool)| (bill.totals.cost, !is_on_sale);
-        let passing = verdict.passing().filter_map(billed);
-        let passing =
-            passing.reduce(|best, next| if key(&next) < key(&best) { next } else { best });
+        let cheaper = |best, next| if key(&next) < key(&best) { next } else { best };
+        let passing = || verdict.passing().filter_map(billed);
+        let on_sale = passing().filter(|&(.., is_on_sale)| is_on_sale).reduce(cheaper);
+        let passing = passing().reduce(cheaper);
         let (scheme, bill, is_on_sale) =
             passing.or_else(|| verdict.schemes.iter().find_map(billed))?;
         Some(Self {
@@ -68,12 +73,20 @@ impl Design {
             is_on_sale,
             bill: bill.clone(),
             verdict: verdict.clone(),
+            on_sale: on_sale.map(|(scheme, bill, _)| (scheme.clone(), bill.totals.cost)),
         })
     }
 
     fn result(&self) -> &SchemeResult {
         let found = self.verdict.schemes.iter().find(|it| it.scheme == self.scheme);
         found.expect("the scheme was chosen from the verdict")
+    }
+
+    /// Whether it does not pass, although some scheme has failed nothing.
+    fn is_unsure(&self) -> bool {
+        let may_pass =
+            |it: &SchemeResult| it.grade <= Grade::Unsure || it.grade == Grade::Interrupted;
+        !self.passes && self.verdict.schemes.iter().any(may_pass)
     }
 
     fn cost(&self) -> Option<f64> {
@@ -94,23 +107,17 @@ impl Design {
     fn reservations(&self) -> Vec<String> {
         let (result, statements) = (self.result(), &self.verdict.statements);
         let mut all = Vec::from_iter(self.verdict.scope.shortfall());
-        if matches!(result.grade, Grade::Unsure | Grade::Unconfirmed) {
-            all.push(format!("It may pass too. {}", statements.answer));
+        if self.is_unsure() {
+            all.push(format!("It may pass. {}", statements.answer));
         }
+        all.extend(caveats(result).map(|it| format!("It {it}.")));
         all.extend(self.failure_cost().map(FailureCost::sentence));
+        all.extend(statements.basis.clone());
         if self.passes {
             all.extend(
-                [&statements.queue_limit, &statements.basis, &statements.caution]
-                    .into_iter()
-                    .flatten()
-                    .cloned(),
+                [&statements.queue_limit, &statements.caution].into_iter().flatten().cloned(),
             );
-            all.extend(
-                listed(&result.broken_promises).map(|it| format!("It failed the check of {it}.")),
-            );
-            all.extend(
-                (result.undelivered > 0).then(|| "It did not deliver every message.".to_owned()),
-            );
+            all.extend(result.hardware.as_ref().and_then(|it| it.chip_sentence(&self.scheme)));
         }
         all
     }
@@ -121,21 +128,26 @@ impl DesignVerdict {
     pub fn of(mut designs: Vec<Design>, mut notes: Vec<String>) -> Self {
         let cost = |design: &Design| design.cost().unwrap_or(0.0);
         designs.sort_by(|a, b| b.passes.cmp(&a.passes).then(cost(a).total_cmp(&cost(b))));
-        let cheapest_of = |is_open: fn(&&Design) -> bool| {
-            let mut open = designs.iter().filter(is_open);
-            let first = open.next()?;
-            (first.cost().is_some() || open.next().is_none()).then(|| first.name.clone())
-        };
-        let cheapest = cheapest_of(|it| it.passes);
-        let cheapest_on_sale = cheapest_of(|it| it.passes && it.is_on_sale);
+        let cheapest = cheapest_of(
+            designs.iter().filter(|it| it.passes).map(|it| (it.name.clone(), it.cost())),
+        );
+        let on_sale = cheapest_of(designs.iter().filter_map(|design| {
+            let (scheme, cost) = design.on_sale.as_ref()?;
+            Some(((design, scheme, *cost), *cost))
+        }));
+        let cheapest_on_sale = on_sale.map(|(design, ..)| design.name.clone());
         let mut answer = answer(&designs);
         if let Some(first) = designs.first().filter(|it| it.passes && !it.is_on_sale) {
             answer += &format!(
                 " The hardware that {} needs in {} is not on sale.",
                 first.scheme, first.name
             );
-            if let Some(name) = &cheapest_on_sale {
-                answer += &format!(" The cheapest that passes with hardware on sale is {name}.");
+            if let Some((design, scheme, cost)) = on_sale {
+                let cost = cost.map(|it| format!(", for {}", design.money(it))).unwrap_or_default();
+                answer += &format!(
+                    " The cheapest that passes with hardware on sale is {}, under {scheme}{cost}.",
+                    design.name
+                );
             }
         }
         notes.extend(common_notes(&designs));
@@ -156,12 +168,10 @@ impl DesignVerdict {
         add("", &|it, _| Some(it.name.clone()));
         add("Scheme", &|it, _| Some(it.scheme.clone()));
         add("Meets every requirement", &|it, _| {
-            let is_unsure =
-                it.result().grade <= Grade::Unsure || it.result().grade == Grade::Interrupted;
             Some(
                 if it.passes {
                     "yes"
-                } else if is_unsure {
+                } else if it.is_unsure() {
                     "unsure"
                 } else {
                     "NO"
@@ -177,7 +187,8 @@ impl DesignVerdict {
                 let figure = own
                     .objection()
                     .map_or_else(|| show(own.requirement.metric.unit(), worst), Into::into);
-                Some(format!("{} {figure}", own.status.word()))
+                let basis = own.basis_in_words().map(|it| format!(" ({it})")).unwrap_or_default();
+                Some(format!("{} {figure}{basis}", own.status.word()))
             });
         }
         add("Switches", &|_, sum| Some(sum.switches.separate_with_commas()));
@@ -203,16 +214,26 @@ impl DesignVerdict {
     }
 }
 
+/// Returns the first of the `offers` that has the least cost. Without costs there is none, unless it is alone.
+fn cheapest_of<T>(offers: impl Iterator<Item = (T, Option<f64>)>) -> Option<T> {
+    let offers = Vec::from_iter(offers);
+    let is_alone = offers.len() == 1;
+    let (offer, cost) =
+        offers.into_iter().reduce(|best, next| if next.1 < best.1 { next } else { best })?;
+    (cost.is_some() || is_alone).then_some(offer)
+}
+
 /// The `designs` are in order.
 fn answer(designs: &[Design]) -> String {
     let passing = Vec::from_iter(designs.iter().filter(|it| it.passes));
     let Some(first @ Design { name, scheme, .. }) = passing.first() else {
         return "No design is known to meet every requirement.".to_owned();
     };
+    let meets = if designs.iter().any(Design::is_unsure) { "is known to meet" } else { "meets" };
     let Some(second) = passing.get(1) else {
         let cost =
             first.cost().map(|it| format!(" It costs {}.", first.money(it))).unwrap_or_default();
-        return format!("Only {name} meets every requirement, under {scheme}.{cost}");
+        return format!("Only {name} {meets} every requirement, under {scheme}.{cost}");
     };
     let Some((cost, next)) = first.cost().zip(second.cost()) else {
         let names = listed(passing.iter().map(|it| &it.name)).unwrap_or_default();
@@ -223,7 +244,7 @@ fn answer(designs: &[Design]) -> String {
         false => "the same as".to_owned(),
     };
     format!(
-        "{name} is the cheapest design that meets every requirement, under {scheme}. It costs {}, which is \
+        "{name} is the cheapest design that {meets} every requirement, under {scheme}. It costs {}, which is \
          {lead} {}.",
         first.money(cost),
         second.name

@@ -168,6 +168,8 @@ impl Gap {
         let [Figure(low), Figure(high)] = self.interval.unwrap_or([difference; 2]);
         let [low, high] = [low - own[0] - leaders[1], high + own[1] + leaders[0]];
         self.is_sure &= low > 0.0 || high < 0.0;
+        let most = ceiling(self.metric).unwrap_or(f64::INFINITY);
+        let [low, high] = [low, high].map(|end| end.clamp(-most, most));
         self.interval = self.interval.and(low.is_finite().then_some([Figure(low), Figure(high)]));
         self
     }
@@ -254,7 +256,7 @@ fn distance(metric: Metric, figure: f64, other: f64) -> f64 {
 }
 
 /// The chance of being wrong that each of a `family` of comparisons may have.
-fn allowed_error(family: usize) -> f64 {
+pub(crate) fn allowed_error(family: usize) -> f64 {
     (1.0 - CONFIDENCE) / family.max(1) as f64
 }
 

@@ -1,16 +1,17 @@
 //! How sure it is that one scheme beats another. Only the runs of those two count.
 
-use fabric_measure::maximum_note;
-use fabric_scenario::{Metric, MetricKey};
+use fabric_measure::{Metrics, Provenances, maximum_note};
+use fabric_scenario::{Better, Metric, MetricKey};
 use serde::Serialize;
 
-use crate::assessment::{Assessment, RequirementStatus};
 use crate::gap::{
     Gap, MIN_SEEDS_IF_SURE, RelativeRank, WIDE_FACTOR, log, log_utility, student_interval,
 };
+use crate::mishaps::Mishaps;
 use crate::rank_key::{RankKey, unexcused_losses};
 use crate::ranking::Standing;
 use crate::score::{Score, aspects, figures, figures_of_finished, is_finite};
+use crate::{Assessment, RequirementStatus};
 
 /// The numbers of seeds at which `--seeds auto` examines a verdict.
 pub(crate) const LOOKS: [u64; 3] = [5, 10, 15];
@@ -28,6 +29,8 @@ pub(crate) enum Order {
     /// Their order is not sure, but it decides nothing. Each is surely better at something, and both have
     /// failed a requirement, which no further seed can undo.
     Moot,
+    /// The seeds agree, but the figures are estimates whose intervals allow either order. More seeds cannot narrow those.
+    WithinError,
     /// None of these is shown.
     Open,
 }
@@ -75,9 +78,14 @@ pub(crate) struct Lead {
 }
 
 impl Lead {
-    /// The lead `is_decided` if something other than figures settles it, such as a broken promise.
+    /// The rival's `broken_promises` settle the lead if they are more than luck.
     /// If the test `is_sequential`, its intervals must hold at all the [`LOOKS`] together.
-    pub fn of(leader: &Standing, rival: &Standing, is_decided: bool, is_sequential: bool) -> Self {
+    pub fn of(
+        leader: &Standing,
+        rival: &Standing,
+        broken_promises: Mishaps,
+        is_sequential: bool,
+    ) -> Self {
         let required = leader.assessments.iter().map(|it| it.requirement.key());
         let scored = aspects(&leader.runs).into_iter().flatten().map(MetricKey::from);
         let mut keys = Vec::from_iter(scored.chain(required));
@@ -86,7 +94,7 @@ impl Lead {
         let losses = [rival, leader].map(|it| {
             Vec::from_iter(it.runs.iter().map(|&run| unexcused_losses(run, &it.assessments) as f64))
         });
-        let looks = if is_sequential { LOOKS.len() } else { 1 };
+        let looks = looks(is_sequential);
         let family = looks * (keys.len() + usize::from(losses[0] != losses[1]));
         let mut lead = Self {
             seeds: leader.runs.len(),
@@ -97,7 +105,8 @@ impl Lead {
             gaps: Vec::new(),
             of_finished: Vec::new(),
             objections: objections(leader, rival),
-            losses: Gap::paired(&Metric::Undelivered.into(), &losses[0], &losses[1], family),
+            losses: Gap::paired(&Metric::Undelivered.into(), &losses[0], &losses[1], family)
+                .allowing_for_estimates(sources([rival, leader])),
             rival_delivers_more: rival.lost < leader.lost,
         };
         for key in keys {
@@ -105,14 +114,24 @@ impl Lead {
         }
         Gap::allow_for_luck(&mut lead.gaps, lead.seeds);
         if lead.seeds > 1 {
+            let is_decided = broken_promises.rule_out_luck(looks);
             lead.certainty = if is_decided { Certainty::Clear } else { lead.call(leader, rival) };
         }
         if LOOKS.contains(&(lead.seeds as u64).min(LOOKS[LOOKS.len() - 1])) {
-            let interval = student_interval(&deciding_leads(leader, rival), looks);
+            let interval_if = |view| student_interval(&deciding_leads(leader, rival, view), looks);
+            let interval = interval_if([View::AsEstimated; 2]);
+            let least = interval_if([View::AtWorst, View::AtBest]).map(|[low, _]| low);
+            let most = interval_if([View::AtBest, View::AtWorst]).map(|[_, high]| high);
+            let is_level = |(low, high): (f64, f64)| high.max(-low) < LEVEL_FACTOR.ln();
+            let unless_in_doubt = |order, holds| if holds { order } else { Order::WithinError };
             lead.order = match (lead.certainty, interval) {
                 (Certainty::Clear, _) => Order::Sure,
-                (Certainty::TradeOff, Some([low, _])) if low > 0.0 => Order::Sure,
-                (_, Some([low, high])) if high.max(-low) < LEVEL_FACTOR.ln() => Order::Level,
+                (Certainty::TradeOff, Some([low, _])) if low > 0.0 => {
+                    unless_in_doubt(Order::Sure, least > Some(0.0))
+                }
+                (_, Some([low, high])) if is_level((low, high)) => {
+                    unless_in_doubt(Order::Level, least.zip(most).is_some_and(is_level))
+                }
                 (Certainty::TradeOff, _) if has_failed(leader) && has_failed(rival) => Order::Moot,
                 _ => Order::Open,
             };
@@ -139,13 +158,13 @@ impl Lead {
             (finite(&theirs), finite(&ours), finished)
         {
             let note = Some("of those that finished".to_owned());
-            self.gaps.push(Gap::paired(&key, &theirs, &ours, family).with_note(note));
+            let gap = Gap::paired(&key, &theirs, &ours, family);
+            self.gaps.push(gap.allowing_for_estimates(sources(both)).with_note(note));
             self.of_finished.push(key);
         } else {
-            let sources = || both.map(|it| it.runs.iter().map(|&(_, sources)| sources));
-            let note = maximum_note(&key, sources().into_iter().flatten());
+            let note = maximum_note(&key, sources(both).into_iter().flatten());
             let gap = Gap::paired(&key, &theirs, &ours, family);
-            self.gaps.push(gap.allowing_for_estimates(sources()).with_note(note));
+            self.gaps.push(gap.allowing_for_estimates(sources(both)).with_note(note));
         }
     }
 
@@ -207,29 +226,67 @@ impl Lead {
     }
 }
 
+/// How many looks at a verdict must hold together.
+pub(crate) fn looks(is_sequential: bool) -> usize {
+    if is_sequential { LOOKS.len() } else { 1 }
+}
+
+fn sources<'a>(both: [&'a Standing; 2]) -> [impl Iterator<Item = &'a Provenances>; 2] {
+    both.map(|standing| standing.runs.iter().map(|&(_, sources)| sources))
+}
+
 fn has_failed(standing: &Standing) -> bool {
     standing.assessments.iter().any(|it| it.status == RequirementStatus::Fail)
 }
 
+/// Which value stands for a figure that has an interval.
+#[derive(Clone, Copy)]
+enum View {
+    AsEstimated,
+    AtBest,
+    AtWorst,
+}
+
+impl View {
+    fn of(self, (metrics, sources): (&Metrics, &Provenances)) -> Metrics {
+        let end = |key: &MetricKey| {
+            let [low, high] = sources.get(key)?.interval?;
+            match (self, key.metric.better()) {
+                (Self::AsEstimated, _) => None,
+                (Self::AtBest, Better::Lower) | (Self::AtWorst, Better::Higher) => Some(low.0),
+                _ => Some(high.0),
+            }
+        };
+        metrics.iter().map(|(key, figure)| (key.clone(), end(key).unwrap_or(figure))).collect()
+    }
+}
+
 /// The leader's lead on each seed, as a logarithm, in the figure that orders the two. That is the size
 /// of their misses, or else their score. There are none if an earlier step of the ranking orders them.
-fn deciding_leads(leader: &Standing, rival: &Standing) -> Vec<f64> {
-    if (leader.key.losses, leader.key.misses) != (rival.key.losses, rival.key.misses) {
+/// The `views` are that of the leader's figures, and that of the rival's.
+fn deciding_leads(leader: &Standing, rival: &Standing, views: [View; 2]) -> Vec<f64> {
+    let earlier_steps = |key: RankKey| (key.losses, key.misses, key.has_broken_promises);
+    if earlier_steps(leader.key) != earlier_steps(rival.key) {
         return Vec::new();
     }
-    let room = |standing: &Standing, position: usize| -> f64 {
+    let room = |standing: &Standing, metrics: &Metrics| -> f64 {
         let missed = standing.assessments.iter().filter(|it| it.status != RequirementStatus::Pass);
         let room = |Assessment { requirement, .. }: &Assessment| {
-            let figure = standing.runs[position].0.get(requirement.key())?;
+            let figure = metrics.get(requirement.key())?;
             let metric = requirement.metric;
             Some(metric.better().lead(log(metric, figure), log(metric, requirement.limit)))
         };
         missed.filter_map(room).sum()
     };
-    let score = |standing: &Standing, position: usize| Score::of(&[standing.runs[position]]);
-    let lead = |position| match leader.key.distance == rival.key.distance {
-        true => score(leader, position).lead_over(&score(rival, position)),
-        false => room(leader, position) - room(rival, position),
+    let lead = |position: usize| {
+        let (leaders_run, rivals_run) = (leader.runs[position], rival.runs[position]);
+        let (ours, theirs) = (&views[0].of(leaders_run), &views[1].of(rivals_run));
+        match leader.key.distance == rival.key.distance {
+            true => {
+                Score::of(&[(ours, leaders_run.1)]).lead_over(&Score::of(&[(theirs, rivals_run.1)]))
+            }
+            false => room(leader, ours) - room(rival, theirs),
+        }
     };
     (0..leader.runs.len()).map(lead).collect()
 }

@@ -6,6 +6,7 @@ pub mod advice;
 mod assessment;
 mod auto_seeds;
 mod basis;
+mod candidate;
 mod comparison;
 mod designs;
 mod drawback;
@@ -13,8 +14,10 @@ mod failure_cost;
 mod gap;
 pub mod judge;
 mod lead;
+mod mishaps;
 mod on_sale;
 mod out_of_reach;
+mod pass;
 mod prediction;
 mod queue_limit;
 mod rank_key;
@@ -33,21 +36,24 @@ use std::collections::BTreeSet;
 use fabric_explain::{BackoffTiming, Incast};
 use fabric_measure::{JobIterations, Metrics};
 use fabric_model::hardware::Hardware;
-use fabric_scenario::{Metric, MetricKey, Requirement};
+use fabric_scenario::Requirement;
 use serde::Serialize;
 
+use candidate::{Candidate, rank, shared_seeds};
 use lead::Lead;
-use ranking::Entrant;
+use mishaps::Mishaps;
 
-pub use assessment::{Assessment, RequirementStatus, requirement_title};
+pub use assessment::{Assessment, requirement_title};
 pub use auto_seeds::AutoSeeds;
 pub use comparison::Comparison;
 pub use designs::{Design, DesignVerdict};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
+pub use fabric_measure::RequirementStatus;
 pub use failure_cost::{FailureCost, KindCost};
 pub use gap::typical;
 pub use gap::{CONFIDENCE, Gap, RelativeRank};
 pub use lead::Certainty;
+pub use pass::overall_status;
 pub use prediction::predicted_worst;
 pub use rank_key::{RankKey, lost_operations, unexcused_losses};
 pub use run_result::{RunResult, Termination};
@@ -139,11 +145,16 @@ pub struct SchemeResult {
     pub seeds: Vec<u64>,
     /// The seeds that it lacks, and on which another scheme failed.
     pub missing_seeds: Vec<u64>,
+    /// The seeds on which its run was asked for, and has no result.
+    pub unfinished_seeds: Vec<u64>,
     /// How it did against each requirement, on all of its own seeds.
     pub requirements: Vec<Assessment>,
     /// The leader's lead over it, if it is ranked behind the leader.
     #[serde(skip)]
     lead: Option<Lead>,
+    /// Whether it deadlocked where the leader did not, but on too few seeds to rule out luck.
+    #[serde(skip)]
+    may_be_unlucky: bool,
     /// Its geometric means over the [verdict's seeds](Verdict::seeds). Empty if it is not ranked.
     pub typical: Metrics,
     /// Against the leader, on each metric that counts. Empty for the leader.
@@ -154,6 +165,8 @@ pub struct SchemeResult {
     pub undelivered: u64,
     /// The reads, writes, iterations and flows that were lost with those messages.
     pub lost_operations: u64,
+    /// Whether it delivered all of its load that has no limit on `undelivered`.
+    pub delivery: RequirementStatus,
     /// What the watchdog did, over all its seeds.
     pub watchdog: WatchdogActions,
     /// How many lossless queues reached `switch.queue_limit`, over all its seeds.
@@ -170,13 +183,13 @@ pub struct SchemeResult {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Grade {
-    /// It meets every requirement on every seed, or there are none.
+    /// On every seed it meets every requirement, delivers its load and keeps the promises.
     Passes,
-    /// It meets every requirement on its own seeds, but lacks a seed on which another scheme failed.
+    /// It passes on its own seeds, but lacks one that was asked for, or one on which another scheme failed.
     Unconfirmed,
-    /// It fails no requirement, but the estimate for some requirement is too near its limit to tell.
+    /// It fails nothing, but some estimate cannot tell whether it passes.
     Unsure,
-    /// It fails a requirement, or one could not be measured.
+    /// It fails a requirement or has no figure for one, or it lost part of its load or broke a promise.
     Fails,
     /// It deadlocked or stalled on some seed, so it fails and is not ranked.
     Deadlocked,
@@ -184,20 +197,26 @@ pub enum Grade {
     Refused,
     /// The model broke one of its own invariants on some seed, so it is not ranked.
     InvariantViolated,
-    /// Every run of it was interrupted.
+    /// Every run of it was interrupted, or a setting such as `until` stopped one. It is not ranked.
     Interrupted,
-}
-
-/// A scheme's result while it is worked out, and its runs that count.
-struct Candidate<'a> {
-    result: SchemeResult,
-    runs: Vec<&'a RunResult>,
 }
 
 impl Verdict {
     /// Judges the runs. If a scheme has a seed twice, only the first run of it is compared.
     pub fn of(runs: &[RunResult], requirements: &[Requirement]) -> Self {
-        let mut verdict = Self::without_words(runs, requirements);
+        Self::of_planned(runs, requirements, [])
+    }
+
+    /// Judges the runs of a command that has `planned` these schemes and seeds. A scheme that lacks one of
+    /// those does not pass.
+    pub fn of_planned<'a>(
+        runs: &[RunResult],
+        requirements: &[Requirement],
+        planned: impl IntoIterator<Item = (&'a str, u64)>,
+    ) -> Self {
+        let mut scope = scope_of(runs, requirements);
+        scope.expect(planned);
+        let mut verdict = Self::without_words(runs, scope);
         verdict.best = verdict.leader().map(|leader| leader.scheme.clone());
         verdict.best_on_sale = verdict.leader_on_sale().map(|leader| leader.scheme.clone());
         if runs.iter().any(|run| run.has_auto_seeds) {
@@ -212,12 +231,13 @@ impl Verdict {
         verdict
     }
 
-    fn without_words(runs: &[RunResult], requirements: &[Requirement]) -> Self {
+    fn without_words(runs: &[RunResult], scope: Scope) -> Self {
+        let requirements = &scope.requirements;
         let schemes = BTreeSet::from_iter(runs.iter().map(|run| run.scheme.as_str()));
         let failed = runs.iter().filter(|run| run.has_failed(requirements));
         let hard_seeds = BTreeSet::from_iter(failed.map(|run| run.seed));
         let candidates =
-            schemes.iter().map(|scheme| Candidate::new(scheme, runs, requirements, &hard_seeds));
+            schemes.iter().map(|scheme| Candidate::new(scheme, runs, &scope, &hard_seeds));
         let (mut rankable, mut others): (Vec<_>, Vec<_>) =
             candidates.partition(|candidate| candidate.result.grade <= Grade::Fails);
         others.sort_by_key(|candidate| candidate.result.grade);
@@ -226,15 +246,23 @@ impl Verdict {
         if !seeds.is_empty() {
             let is_sequential = runs.iter().any(|run| run.has_auto_seeds);
             rank(&mut rankable, &seeds, requirements, is_sequential);
+            for rival in others.iter_mut().filter(|it| it.result.grade == Grade::Deadlocked) {
+                let deadlocks =
+                    Mishaps::of(&rankable[0].runs, &rival.runs, RunResult::has_deadlocked);
+                rival.result.may_be_unlucky = !deadlocks.rule_out_luck(lead::looks(is_sequential));
+            }
         }
-        let has_deadlocked = others.iter().any(|it| it.result.grade == Grade::Deadlocked);
+        let deadlocked = others.iter().filter(|it| it.result.grade == Grade::Deadlocked);
+        let over_deadlocked = deadlocked.map(|rival| match rival.result.may_be_unlucky {
+            _ if seeds.len() == 1 => Certainty::QuickLook,
+            true => Certainty::Unsure,
+            false => Certainty::Clear,
+        });
         let leads = rankable.iter().filter_map(|it| it.result.lead.as_ref());
-        let certainty = match leads.map(|lead| lead.certainty).min() {
+        let certainty = match leads.map(|lead| lead.certainty).chain(over_deadlocked).min() {
+            _ if seeds.is_empty() => Certainty::NoRanking,
             Some(least) => least,
-            None if seeds.is_empty() => Certainty::NoRanking,
-            None if !has_deadlocked => Certainty::Unopposed,
-            None if seeds.len() == 1 => Certainty::QuickLook,
-            None => Certainty::Clear,
+            None => Certainty::Unopposed,
         };
         let results = rankable.into_iter().chain(others).map(|it| it.result).collect();
         Self {
@@ -252,7 +280,7 @@ impl Verdict {
             jobs: Vec::new(),
             failures: Vec::new(),
             passing_settings: None,
-            scope: scope_of(runs, requirements),
+            scope,
         }
     }
 
@@ -273,12 +301,9 @@ impl Verdict {
         on_sale::ranked(self).next()
     }
 
-    /// The schemes that meet every requirement and have a result for every seed, best first.
+    /// The schemes that pass, best first.
     pub fn passing(&self) -> impl Iterator<Item = &SchemeResult> {
-        self.schemes.iter().filter(|result| {
-            result.grade == Grade::Passes
-                && self.scope.missing.iter().all(|run| run.scheme != result.scheme)
-        })
+        self.schemes.iter().filter(|result| result.grade == Grade::Passes)
     }
 
     /// Each requirement that a scheme was measured to fail, with the reason. They come in the order
@@ -327,143 +352,17 @@ impl SchemeResult {
     }
 }
 
-impl<'a> Candidate<'a> {
-    /// The `hard_seeds` are those on which any scheme failed.
-    fn new(
-        scheme: &str,
-        all: &'a [RunResult],
-        requirements: &[Requirement],
-        hard_seeds: &BTreeSet<u64>,
-    ) -> Self {
-        let own = || all.iter().filter(|run| run.scheme == scheme);
-        let has_result = |run: &&RunResult| {
-            matches!(run.termination, Termination::Finished | Termination::Stuck)
-        };
-        let mut runs: Vec<_> = own().filter(has_result).collect();
-        runs.sort_by_key(|run| run.seed);
-        let ended = own().filter(|run| run.termination != Termination::Interrupted);
-        let ended = BTreeSet::from_iter(ended.map(|run| run.seed));
-        let missing_seeds = Vec::from_iter(hard_seeds.difference(&ended).copied());
-        let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
-        let requirements: Vec<_> = requirements
-            .iter()
-            .map(|requirement| Assessment::of(requirement, &figures).with_diagnosis(&runs))
-            .collect();
-        let has = |status| requirements.iter().any(|it: &Assessment| it.status == status);
-        // Judging a scheme only on the seeds on which it could be run would flatter it.
-        let grade = if own().any(|run| run.termination == Termination::Refused) {
-            Grade::Refused
-        } else if own().any(|run| run.termination == Termination::InvariantViolated) {
-            Grade::InvariantViolated
-        } else if runs.is_empty() {
-            Grade::Interrupted
-        } else if runs.iter().any(|run| run.has_deadlocked()) {
-            Grade::Deadlocked
-        } else if has(RequirementStatus::Fail) || has(RequirementStatus::Unmeasured) {
-            Grade::Fails
-        } else if has(RequirementStatus::Unsure) {
-            Grade::Unsure
-        } else if missing_seeds.is_empty() {
-            Grade::Passes
-        } else {
-            Grade::Unconfirmed
-        };
-        let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
-        let lost = figures.iter().map(|&run| lost_operations(run, None));
-        let watchdog = WatchdogActions::sum(runs.iter().map(|run| run.watchdog));
-        let result = SchemeResult {
-            scheme: scheme.to_owned(),
-            rank: None,
-            grade,
-            seeds: BTreeSet::from_iter(runs.iter().map(|it| it.seed)).into_iter().collect(),
-            missing_seeds,
-            requirements,
-            lead: None,
-            typical: Metrics::default(),
-            gaps: Vec::new(),
-            broken_promises: runs.iter().flat_map(|it| &it.broken_promises).cloned().collect(),
-            undelivered: undelivered.sum::<f64>() as u64,
-            lost_operations: lost.fold(0, u64::saturating_add),
-            watchdog,
-            lossless_queues_at_limit: runs.iter().map(|run| run.lossless_queues_at_limit).sum(),
-            is_pfc_off: own().all(|run| run.is_pfc_off),
-            hardware: own().find_map(|run| run.hardware.clone()).map(|it| watchdog.added_to(it)),
-            why: Vec::new(),
-        };
-        Self { result, runs }
-    }
-
-    fn entrant(&self) -> Entrant<'_> {
-        let mut runs = self.runs.clone();
-        runs.dedup_by_key(|run| run.seed);
-        let availability = self.result.hardware.as_ref().map(|it| it.availability);
-        Entrant { label: &self.result.scheme, availability, runs }
-    }
-
-    /// Its geometric means over these `seeds`, for every metric and for the keys of its requirements.
-    fn typical(&self, seeds: &[u64]) -> Metrics {
-        let runs = self.entrant().runs.into_iter().filter(|run| seeds.contains(&run.seed));
-        let runs = Vec::from_iter(runs.map(|run| (&run.metrics, &run.sources)));
-        let required = self.result.requirements.iter().map(|it| it.requirement.key());
-        let keys = Metric::ALL.iter().copied().map(MetricKey::from).chain(required);
-        let of = |key: MetricKey| {
-            let figure = typical(key.metric, &score::figures(&runs, &key)?);
-            Some((key, figure))
-        };
-        keys.filter_map(of).collect()
-    }
-}
-
-/// Sorts the `candidates`, which all have these `seeds`, and compares each with the leader.
-fn rank(
-    candidates: &mut [Candidate],
-    seeds: &[u64],
-    requirements: &[Requirement],
-    is_sequential: bool,
-) {
-    let entrants = Vec::from_iter(candidates.iter().map(Candidate::entrant));
-    let order = ranking::rank(&entrants, requirements);
-    let lead_over = |position: usize| {
-        let (leader, rival) = (&entrants[order[0]], &entrants[position]);
-        let [ours, theirs] = [order[0], position].map(|it| &candidates[it].result);
-        let keeps_promises = ours.broken_promises.is_empty()
-            && theirs.seeds.iter().all(|seed| ours.seeds.contains(seed));
-        Lead::of(
-            &leader.against(rival, requirements),
-            &rival.against(leader, requirements),
-            keeps_promises && !theirs.broken_promises.is_empty(),
-            is_sequential,
-        )
-    };
-    let leads = Vec::from_iter(order.iter().map(|&it| (it != order[0]).then(|| lead_over(it))));
-    for ((rank, position), lead) in (1..).zip(order).zip(leads) {
-        let typical = candidates[position].typical(seeds);
-        let result = &mut candidates[position].result;
-        result.rank = Some(rank);
-        result.typical = typical;
-        result.gaps = lead.as_ref().map(|lead| lead.gaps.clone()).unwrap_or_default();
-        result.lead = lead;
-    }
-    candidates.sort_by_key(|candidate| candidate.result.rank.unwrap_or(usize::MAX));
-}
-
-fn shared_seeds(rankable: &[Candidate]) -> Vec<u64> {
-    let mut seeds = rankable.first().map_or(Vec::new(), |first| first.result.seeds.clone());
-    seeds.retain(|seed| rankable.iter().all(|it| it.result.seeds.binary_search(seed).is_ok()));
-    seeds
-}
-
-/// Names the `runs`, of which those that were interrupted are missing.
+/// Names the `runs`, of which those that were stopped before their end are missing.
 fn scope_of(runs: &[RunResult], requirements: &[Requirement]) -> Scope {
     let mut scope = Scope { requirements: requirements.to_vec(), ..Scope::default() };
     for run in runs {
         let (scheme, digest) = (run.scheme.clone(), run.digest.clone());
         let named = NamedRun { scheme, seed: run.seed, digest, ..NamedRun::default() };
-        let is_met = |it: &&Requirement| run.metrics.meets(it, &run.sources) == Some(true);
-        let met = Some(requirements.iter().filter(is_met).count());
-        match run.termination {
-            Termination::Interrupted => scope.missing.push(named),
-            _ => scope.runs.push(NamedRun { met, ..named }),
+        if run.termination.is_result() {
+            let (met, mark) = (Some(run.count_met(requirements)), Some(run.status(requirements)));
+            scope.runs.push(NamedRun { met, mark, ..named });
+        } else {
+            scope.missing.push(named);
         }
     }
     scope.runs.sort();

@@ -63,7 +63,7 @@ pub(super) fn statement(verdict: &Verdict, runs: &[RunResult]) -> Option<String>
 pub(super) fn contest(verdict: &Verdict, runs: &[RunResult]) -> Verdict {
     let is_on_sale = |run: &&RunResult| ranked(verdict).any(|it| it.scheme == run.scheme);
     let runs = Vec::from_iter(runs.iter().filter(is_on_sale).cloned());
-    Verdict::without_words(&runs, &verdict.scope.requirements)
+    Verdict::without_words(&runs, verdict.scope.clone())
 }
 
 /// Whether the `best` scheme on sale is surely ahead of the others on sale.

@@ -7,8 +7,8 @@ use std::cmp::Ordering;
 use fabric_measure::{Figure, Metrics, Provenances};
 use fabric_scenario::{Metric, MetricKey};
 
-use crate::assessment::{Assessment, RequirementStatus};
 use crate::gap::log;
+use crate::{Assessment, RequirementStatus};
 
 /// How a configuration did against the requirements. Less is better, and each field counts only if
 /// those above it are equal. Each command breaks the ties in its own way.
@@ -19,7 +19,7 @@ pub struct RankKey {
     pub losses: f64,
     /// How many requirements it does not pass. One that is unsure counts by its estimate.
     pub misses: usize,
-    has_broken_promises: bool,
+    pub(crate) has_broken_promises: bool,
     /// By how far it misses those requirements.
     pub(crate) distance: Distance,
     /// How many requirements are unsure.

@@ -54,6 +54,8 @@ pub enum Termination {
     Refused,
     /// The model broke one of its own invariants, as it would again, so the run has no figures.
     InvariantViolated,
+    /// A setting such as `until` stopped it. That stops the slow seeds, so the others would flatter the scheme.
+    Stopped,
     /// It was stopped from outside, which says nothing about the scheme.
     Interrupted,
 }
@@ -66,8 +68,16 @@ impl Termination {
             (Status::Incomplete, Some("deadlock" | "stalled")) => Self::Stuck,
             (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Self::Refused,
             (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => Self::InvariantViolated,
+            (Status::Incomplete, _) if summary.digest.is_some() && !summary.can_resume() => {
+                Self::Stopped
+            }
             (Status::Incomplete, _) => Self::Interrupted,
         }
+    }
+
+    /// Whether the run came to an end of its own, by which its scheme can be judged.
+    pub fn is_result(self) -> bool {
+        !matches!(self, Self::Stopped | Self::Interrupted)
     }
 }
 
@@ -113,24 +123,5 @@ impl RunResult {
             missed.key() == requirement.key() && missed.written == requirement.written
         });
         found.map(|(_, diagnosis)| diagnosis)
-    }
-
-    /// Whether it missed one of the `requirements`, broke a promise, lost a message or did not get
-    /// to its end. An interrupted run has not failed.
-    pub(crate) fn has_failed(&self, requirements: &[Requirement]) -> bool {
-        let misses = |requirement| {
-            self.metrics.meets(requirement, &self.sources) == Some(false)
-                && !Metrics::is_unsure(requirement, &self.sources)
-        };
-        match self.termination {
-            Termination::Interrupted => false,
-            Termination::Stuck | Termination::Refused | Termination::InvariantViolated => true,
-            Termination::Finished => {
-                self.has_deadlocked()
-                    || !self.broken_promises.is_empty()
-                    || self.metrics.get(Metric::Undelivered) > Some(0.0)
-                    || requirements.iter().any(misses)
-            }
-        }
     }
 }

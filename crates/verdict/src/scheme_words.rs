@@ -4,10 +4,14 @@ use fabric_measure::phrases::{breach, counted, listed};
 
 use crate::{Grade, SchemeResult, basis};
 
-/// Names a scheme's [missing seeds](SchemeResult::missing_seeds), in words that follow "it".
+/// Names a scheme's [missing seeds](SchemeResult::missing_seeds), or else its unfinished ones, in words that
+/// follow "it".
 pub(crate) fn lacks(result: &SchemeResult) -> String {
-    let seeds = name_seeds(result.missing_seeds.iter().copied()).unwrap_or_default();
-    format!("did not finish {seeds}, on which another scheme failed")
+    let name = |seeds: &[u64]| name_seeds(seeds.iter().copied());
+    match name(&result.missing_seeds) {
+        Some(seeds) => format!("did not finish {seeds}, on which another scheme failed"),
+        None => format!("did not finish {}", name(&result.unfinished_seeds).unwrap_or_default()),
+    }
 }
 
 /// "meets all 5 requirements" or "meets 3 of the 5 requirements", if there are any.

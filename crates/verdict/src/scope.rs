@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use fabric_measure::RequirementStatus;
 use fabric_measure::phrases::counted;
 use fabric_scenario::Requirement;
 use serde::{Deserialize, Serialize};
@@ -37,8 +38,11 @@ pub struct NamedRun {
     pub scenario_hash: Option<String>,
     /// Its folder, relative to that of the verdict, if it has one there.
     pub dir: Option<String>,
-    /// How many of the requirements it meets, if it was judged.
+    /// How many of the requirements it is sure to meet, if it was judged.
     pub met: Option<usize>,
+    /// Whether it passes, if it was judged. The verdicts of earlier versions do not say.
+    #[serde(default)]
+    pub mark: Option<RequirementStatus>,
 }
 
 /// What tells a run from another that has taken its place. The digest alone does not, because a run
@@ -53,7 +57,7 @@ pub struct RunIdentity<'a> {
 
 impl Scope {
     /// Adds to the missing runs each of these schemes and seeds that was not judged.
-    pub fn expect<'a>(&mut self, planned: impl IntoIterator<Item = (&'a str, u64)>) {
+    pub(crate) fn expect<'a>(&mut self, planned: impl IntoIterator<Item = (&'a str, u64)>) {
         let named = self.runs.iter().chain(&self.missing);
         let named = BTreeSet::from_iter(named.map(|run| (run.scheme.as_str(), run.seed)));
         let absent = BTreeSet::from_iter(planned.into_iter().filter(|run| !named.contains(run)));

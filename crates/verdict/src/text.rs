@@ -17,6 +17,11 @@ impl Verdict {
         for result in &self.schemes {
             parts.extend(bullets(&heading(result), &result.why));
         }
+        // The notes have the cost under every other scheme.
+        parts.extend(bullets(
+            "What failures cost",
+            &Vec::from_iter(self.failure_sentences().take(1)),
+        ));
         parts.extend(bullets("Notes", &self.notes));
         parts.extend(self.scope.shortfall());
         let [first, second] = &self.sentences;

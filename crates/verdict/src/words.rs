@@ -97,13 +97,13 @@ fn graded(verdict: &Verdict, grade: Grade) -> Option<String> {
 fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let scheme = &leader.scheme;
     let all = all_requirements(leader.requirements.len());
-    let passing = verdict.schemes.iter().filter(|it| it.grade == Grade::Passes).count();
+    let passing = verdict.passing().count();
     let ranked = || verdict.schemes.iter().filter(|it| it.rank.is_some());
     let has_missing_seeds = ranked().any(|it| !it.missing_seeds.is_empty());
     let is_chosen = verdict.certainty == Certainty::Clear
         && verdict.rivals().all(|(_, lead)| !lead.rival_delivers_more)
         && ranked().all(|it| it.lossless_queues_at_limit == 0)
-        && leader.broken_promises.is_empty()
+        && leader.grade == Grade::Passes
         && leader.hardware.as_ref().is_none_or(|it| it.is_on_sale() && it.beyond_chip.is_empty());
     let subject = if is_chosen { format!("Choose {scheme}: it") } else { scheme.clone() };
     let none = no_scheme(verdict, leader);
@@ -114,6 +114,9 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
             let unsure = basis::unsure_titles(leader).unwrap_or_default();
             let place = if is_alone { String::new() } else { format!(" {first} and") };
             format!("{scheme}{place} fails no requirement, but is unsure on {unsure}")
+        }
+        (None, _) if leader.grade == Grade::Unconfirmed && is_alone => {
+            format!("{scheme} has failed nothing so far, but {}", lacks(leader))
         }
         (None, _) if leader.grade == Grade::Unconfirmed => {
             not_on_every_seed(verdict, leader, &lacks(leader))
@@ -134,21 +137,11 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
             }
             None => format!("{none} meets {all}. {scheme} comes closest, but fails {missed}"),
         },
-        (None, true) if is_alone && leader.undelivered > 0 => {
-            format!("{scheme} did not finish its load, and no requirements are stated")
-        }
-        (None, true) if is_alone => format!("{scheme} finished, and no requirements are stated"),
-        (None, true) if passing == 1 && has_missing_seeds => {
-            format!(
-                "{scheme} is the only ranked scheme with a result on each seed on which one failed"
-            )
-        }
-        (None, true) if passing == 1 && leader.undelivered > 0 => {
-            format!("{scheme} did not finish its load, but it alone had no deadlock")
-        }
-        (None, true) if passing == 1 => format!("{subject} alone finished without a deadlock"),
-        (None, true) => {
-            format!("{subject} {first} of {}", field_and_rule(verdict, passing))
+        (None, true) => without_requirements(verdict, leader, &subject),
+        (None, false) if leader.grade == Grade::Fails => {
+            let place = if is_alone { String::new() } else { format!(" {first} and") };
+            let caveats = caveats(leader).unwrap_or_default();
+            return format!("{scheme}{place} misses no limit, but fails because it {caveats}.");
         }
         (None, false) if is_alone => format!("{scheme} meets {all}"),
         (None, false)
@@ -166,10 +159,40 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     }
 }
 
+/// The answer if no requirements are stated. The `subject` names the `leader`.
+fn without_requirements(verdict: &Verdict, leader: &SchemeResult, subject: &str) -> String {
+    let (scheme, is_alone) = (&leader.scheme, verdict.certainty == Certainty::Unopposed);
+    let judged = || verdict.schemes.iter().filter(|it| it.grade <= Grade::Fails);
+    match judged().filter(|it| it.missing_seeds.is_empty()).count() {
+        _ if !leader.missing_seeds.is_empty() => not_on_every_seed(verdict, leader, &lacks(leader)),
+        _ if is_alone && leader.undelivered > 0 => {
+            format!("{scheme} did not finish its load, and no requirements are stated")
+        }
+        _ if is_alone => format!("{scheme} finished, and no requirements are stated"),
+        1 if judged().count() > 1 => {
+            format!(
+                "{scheme} is the only ranked scheme with a result on each seed on which one failed"
+            )
+        }
+        1 if leader.undelivered > 0 => {
+            format!("{scheme} did not finish its load, but it alone had no deadlock")
+        }
+        1 => format!("{subject} alone finished without a deadlock"),
+        count => {
+            format!(
+                "{subject} {} of {}",
+                first_place(verdict, leader),
+                field_and_rule(verdict, count)
+            )
+        }
+    }
+}
+
 /// Says that the leader is first, alone or with its nearest rival, in words that follow "it".
 fn first_place(verdict: &Verdict, leader: &SchemeResult) -> String {
     let is_tied = |rival: &&SchemeResult| {
-        (rival.rank, rival.grade) == (Some(2), Grade::Passes)
+        (rival.rank, rival.grade) == (Some(2), leader.grade)
+            && rival.shortfalls().next().is_none()
             && rival.broken_promises == leader.broken_promises
             && !lost_more(rival)
             && rival.gaps.iter().all(|gap| gap.lead == RelativeRank::Tied)
@@ -304,7 +327,7 @@ fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
     }
 }
 
-/// How sure a first place is if no other scheme is ranked.
+/// How sure a first place is if no ranked rival decides that.
 fn without_rivals(verdict: &Verdict) -> String {
     let alone = "there is no other scheme to compare it with";
     match (verdict.seeds.len(), graded(verdict, Grade::Deadlocked)) {
@@ -312,6 +335,11 @@ fn without_rivals(verdict: &Verdict) -> String {
             format!("This is one seed: a quick look, in which {others} deadlocked.")
         }
         (1, None) => format!("This is one seed: a quick look, and {alone}."),
+        (seeds, Some(others)) if verdict.certainty == Certainty::Unsure => {
+            format!(
+                "That is over {seeds} seeds, and {others} deadlocked, though on too few to rule out luck."
+            )
+        }
         (seeds, Some(others)) => format!("That is over {seeds} seeds, and {others} deadlocked."),
         (seeds, None) => format!("That is over {seeds} seeds, and {alone}."),
     }
@@ -405,9 +433,13 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
     for result in &verdict.schemes {
         let scheme = &result.scheme;
         let own = runs.iter().filter(|run| run.scheme == *scheme);
-        let stopped =
-            own.filter(|run| run.termination == Termination::Interrupted).map(|it| it.seed);
-        notes.extend(name_seeds(stopped).map(|seeds| {
+        let ended_by = |termination| {
+            name_seeds(own.clone().filter(|run| run.termination == termination).map(|it| it.seed))
+        };
+        notes.extend(ended_by(Termination::Stopped).map(|seeds| {
+            format!("{scheme} was stopped before the end on {seeds}, as its scenario asks, so it is not ranked.")
+        }));
+        notes.extend(ended_by(Termination::Interrupted).map(|seeds| {
             format!("{scheme} did not run to the end on {seeds}, which counts for nothing here.")
         }));
         if let Some(auto_seeds) = &verdict.auto_seeds {

@@ -189,3 +189,23 @@ fn kestrel_is_settled_on_five_seeds_and_seldom_wrongly_on_others() {
     );
     assert!(wrong < 0.025);
 }
+
+#[test]
+fn estimates_are_level_or_in_order_only_if_their_intervals_show_it() {
+    let state_of = |figures: [[f64; 2]; 2], error: f64| {
+        let verdict = settle_with(2, &[], |scheme, seed| {
+            let figures = [Metric::ReadP99, Metric::BusBandwidth].into_iter().zip(figures[scheme]);
+            let mut run = run_with(scheme, seed, figures.clone().collect());
+            for (metric, figure) in figures {
+                let interval = [figure / error, figure * error].map(fabric_measure::Figure);
+                run.sources.entry(metric.into()).or_default().interval = Some(interval);
+            }
+            run
+        });
+        assert_eq!(verdict.scope.runs.len(), 10);
+        [&state(&verdict).level, &state(&verdict).unsure].map(|it| it.len())
+    };
+    let (close, trade_off) = ([[5e6, 8.0], [5.02e6, 8.0]], [[5e6, 8.0], [11e6, 16.0]]);
+    assert_eq!([state_of(close, 1.005), state_of(close, 1.2)], [[1, 0], [0, 1]]);
+    assert_eq!([state_of(trade_off, 1.005), state_of(trade_off, 1.2)], [[0, 0], [0, 1]]);
+}

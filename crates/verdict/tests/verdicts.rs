@@ -293,7 +293,7 @@ fn a_scheme_that_deadlocks_on_any_seed_fails_even_if_a_watchdog_freed_it() {
     frozen[1].termination = Termination::Stuck;
     let freed = with(reads("freed", &[1.0, 1.0]), Metric::Deadlocks, 1.0);
     let verdict = judge([frozen.clone(), freed, reads("slow", &[7.0, 7.0])], &[]);
-    assert_eq!(verdict.sentences[0], "Choose slow: it alone finished without a deadlock.");
+    assert_eq!(verdict.sentences[0], "slow alone finished without a deadlock.");
     assert!(verdict.schemes[1..].iter().all(|it| (it.grade, it.rank) == (Grade::Deadlocked, None)));
     assert!(verdict.notes[0].starts_with("A watchdog broke every deadlock of freed, and"));
     assert_eq!(judge([frozen], &[]).sentences[0], "No scheme can be recommended.");
@@ -342,7 +342,7 @@ fn a_scheme_that_broke_a_promise_ranks_lower_and_is_never_chosen() {
     let verdict = judge([careless, reads("careful", &[9.0, 9.0])], &[UNDER_8_MS]);
     assert_eq!(
         verdict.sentences[0],
-        "careless alone meets the requirement. Note that careless broke promise 1."
+        "careless ranks first and misses no limit, but fails because it broke promise 1."
     );
 }
 
@@ -700,4 +700,65 @@ fn on_three_seeds_a_lead_must_exceed_the_luck_that_another_metric_shows() {
     };
     assert_eq!(call(3, 1.5, 2.0), Certainty::Unsure);
     assert_eq!([call(3, 1.5, 1.0), call(3, 3.0, 2.0), call(5, 1.5, 2.0)], [Certainty::Clear; 3]);
+}
+
+#[test]
+fn a_broken_promise_or_a_deadlock_makes_a_clear_call_only_on_enough_seeds() {
+    let mishaps: [fn(&mut RunResult); 2] = [
+        |run| run.broken_promises.push("no drops".into()),
+        |run| run.termination = Termination::Stuck,
+    ];
+    for mishap in mishaps {
+        let is_clear = |(count, seeds)| {
+            let mut unlucky = reads("a", &vec![5.0; seeds]);
+            unlucky[..count].iter_mut().for_each(mishap);
+            let verdict = judge([unlucky, reads("b", &vec![5.0; seeds])], &[UNDER_8_MS]);
+            assert_eq!(Vec::from_iter(verdict.passing().map(|it| &it.scheme)), ["b"]);
+            verdict.certainty == Certainty::Clear
+        };
+        let cases = [(1, 2), (2, 2), (2, 15), (3, 3), (5, 15)];
+        assert_eq!(cases.map(is_clear), [false, false, false, true, true]);
+    }
+}
+
+#[test]
+fn automatic_seeds_recall_a_rival_once_the_leader_fails_on_a_seed_that_it_lacks() {
+    let open = |last_queue: f64| {
+        let mut leader = with(reads("leader", &[9.0; 10]), Metric::PeakQueue, 1e3);
+        leader[9] = with(vec![leader[9].clone()], Metric::PeakQueue, last_queue).remove(0);
+        let mut runs = [leader, with(reads("rival", &[20.0; 5]), Metric::PeakQueue, 1e3)];
+        runs.iter_mut().flatten().for_each(|run| run.has_auto_seeds = true);
+        let verdict = judge(runs, &[UNDER_8_MS, (Metric::PeakQueue, "under 1MB")]);
+        verdict.auto_seeds.unwrap().open.contains("rival")
+    };
+    assert_eq!([1e3, 2e6].map(open), [false, true]);
+}
+
+#[test]
+fn estimates_of_what_did_finish_give_no_sure_lead() {
+    let estimated = |scheme, milliseconds: f64| {
+        let mut runs = reads(scheme, &[f64::INFINITY; 10]);
+        for run in &mut runs {
+            let source = run.sources.entry(Metric::ReadP99.into()).or_default();
+            source.interval = Some([0.0, f64::INFINITY].map(Figure));
+            (source.never_finished, source.of_finished) =
+                (Some(1), Some(Figure(milliseconds * 1e6)));
+        }
+        runs
+    };
+    let verdict = judge([estimated("fast", 10.0), estimated("slow", 11.0)], &[]);
+    assert!(!verdict.schemes[1].gaps[0].is_sure);
+    assert_eq!(verdict.certainty, Certainty::TooClose);
+}
+
+#[test]
+fn an_estimate_passes_only_if_it_is_sure_that_every_message_is_delivered() {
+    let grade = |[figure, low, high]: [f64; 3]| {
+        let mut runs = with(reads("a", &[5.0]), Metric::Undelivered, figure);
+        runs[0].sources.entry(Metric::Undelivered.into()).or_default().interval =
+            Some([low, high].map(Figure));
+        judge([runs], &[UNDER_8_MS]).schemes[0].grade
+    };
+    let cases = [[0.0; 3], [0.0, 0.0, 9.0], [4.0, 0.0, 9.0], [4.0, 1.0, 9.0]];
+    assert_eq!(cases.map(grade), [Grade::Passes, Grade::Unsure, Grade::Unsure, Grade::Fails]);
 }

@@ -134,8 +134,7 @@ fn headline_of(outline: &BatchManifest, outcomes: &[Outcome]) -> Option<Headline
     match measured.first() {
         Some(first) if outline.varied.is_empty() => {
             let results = Vec::from_iter(measured.iter().map(|run| run.result()));
-            let mut verdict = Verdict::of(&results, &first.requirements);
-            verdict.scope.expect(planned(outline));
+            let verdict = Verdict::of_planned(&results, &first.requirements, planned(outline));
             Some(Headline {
                 text: verdict.headline(),
                 requirements: verdict.scope.requirements,
@@ -288,9 +287,10 @@ impl Source for Cluster {
             && !self.lack_tables(&done)?
         {
             return self.with_runs(done.into_iter(), |runs| {
-                let mut comparison = Comparison::of(&runs).map_err(Error::unavailable)?;
-                comparison.verdict.scope.expect(planned(&outline));
-                Ok(fabric_report::html(&comparison))
+                let comparison = Comparison::of(&runs).map_err(Error::unavailable)?;
+                let planned =
+                    Vec::from_iter(planned(&outline).map(|(it, seed)| (it.to_owned(), seed)));
+                Ok(fabric_report::html(&comparison.expecting(&planned)))
             });
         }
         Ok(Table { manifest: &outline, outcomes: &outcomes }.page().html())

@@ -3,7 +3,7 @@
 use fabric_measure::{Metric, MetricKey, Requirement, show};
 use fabric_records::Status;
 use fabric_study::MeasuredRun;
-use fabric_verdict::Scope;
+use fabric_verdict::{RequirementStatus, Scope};
 
 const MAX_FIGURES: usize = 3;
 
@@ -23,6 +23,7 @@ pub struct Highlights {
     /// Those of its comparison's verdict if that judged it, and otherwise its own.
     pub requirements: Vec<Requirement>,
     pub met: usize,
+    pub status: RequirementStatus,
     /// Whether its comparison has a verdict with which it could not be compared.
     pub is_left_out: bool,
     /// A run that deadlocked fails whatever its figures are, even if a watchdog freed it.
@@ -37,8 +38,7 @@ pub struct Highlights {
 impl Highlights {
     pub fn of(run: &MeasuredRun) -> Self {
         let MeasuredRun { metrics, requirements, .. } = run;
-        let sources = &run.judged_sources();
-        let met = requirements.iter().filter(|it| metrics.meets(it, sources) == Some(true));
+        let result = run.result();
         // A requirement such as "no overflow" has a figure that is nearly always 0.
         let required = requirements.iter().filter(|it| it.limit > 0.0).map(|it| it.key());
         let mut keys = Vec::from_iter(required);
@@ -53,8 +53,9 @@ impl Highlights {
         Self {
             requirements: requirements.clone(),
             is_left_out: false,
-            met: met.count(),
-            has_deadlocked: run.result().has_deadlocked(),
+            met: result.count_met(requirements),
+            status: result.status(requirements),
+            has_deadlocked: result.has_deadlocked(),
             is_finished: run.summary.status == Status::Finished,
             broken_promises: run.broken_promises.clone(),
             figures: figures.take(MAX_FIGURES).collect(),
@@ -64,8 +65,11 @@ impl Highlights {
     /// Takes the run's mark from the verdict with this `scope`, in which the run's folder is `dir`.
     pub fn judged_by(self, scope: &Scope, dir: &str) -> Self {
         let judged = scope.runs.iter().find(|run| run.dir.as_deref() == Some(dir));
-        match judged.and_then(|run| run.met) {
-            Some(met) => Self { requirements: scope.requirements.clone(), met, ..self },
+        let requirements = scope.requirements.clone();
+        match judged.map(|run| (run.met, run.mark)) {
+            Some((Some(met), Some(status))) => Self { requirements, met, status, ..self },
+            // An earlier version counted unsure estimates as met, so the run is marked afresh.
+            Some(_) => self,
             None => Self { is_left_out: true, ..self },
         }
     }

@@ -102,10 +102,11 @@ impl Results {
         out: &OutputDir,
         setup_of: &SetupOf<'_>,
     ) -> Result<Self> {
-        let Selection { runs, judged_by, .. } = &selection;
+        let Selection { runs, judged_by, planned, .. } = &selection;
         rayon::spawn(fabric_report::prepare);
-        let mut comparison = Comparison::with_setups(runs, judged_by.as_ref(), setup_of)
-            .map_err(|error| unreadable(&error, runs))?;
+        let mut comparison = Comparison::with_setups(runs, Some(judged_by), setup_of)
+            .map_err(|error| unreadable(&error, runs))?
+            .expecting(planned);
         selection.complete(&mut comparison.verdict.scope, out.path());
         let Selection { runs, notes, .. } = selection;
         comparison.verdict.notes.splice(..0, notes);
@@ -155,6 +156,11 @@ impl Results {
             self.comparison.take_in_reruns(runs);
         }
         failures
+    }
+
+    /// Whether some run states other requirements than those that all are judged by.
+    pub(super) fn requirements_differ(&self) -> bool {
+        self.comparison.requirements_differ
     }
 
     /// Which scheme to choose, how sure that is, and why the others lost.

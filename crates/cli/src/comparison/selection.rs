@@ -2,7 +2,7 @@
 //!
 //! The choice follows from what is in the folder, so it can be made again when that has changed. Some
 //! runs lead, and those that are comparable with them join, latest first. All are held to the
-//! requirements of the latest among them.
+//! requirements of the latest among them, except in the answer to a command that states others.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
@@ -32,11 +32,13 @@ pub(super) enum Lead {
 pub(super) struct Selection {
     pub runs: Vec<Run>,
     /// The run whose requirements all of them are held to.
-    pub judged_by: Option<Run>,
+    pub judged_by: Run,
+    /// The first of the runs that lead.
+    pub first: Run,
     /// The other runs in their folder.
     left_out: Vec<Run>,
     /// The schemes and seeds that the commands which made the runs had planned.
-    planned: Vec<(String, u64)>,
+    pub planned: Vec<(String, u64)>,
     /// What the verdict must say of the other runs in their folder.
     pub notes: Vec<String>,
 }
@@ -97,8 +99,8 @@ impl Selection {
         let own = own.min(runs.len());
         runs[own..].sort_by_key(|run| (run.summary.scheme.clone(), run.summary.seed));
         let judged_by = match lead {
-            Lead::Like(_) => Some(first),
-            _ => latest_run(&runs).map_err(Error::incomplete)?.cloned(),
+            Lead::Like(_) => first.clone(),
+            _ => latest_run(&runs).map_err(Error::incomplete)?.unwrap_or(&first).clone(),
         };
         let mut planned = planned_beside(&runs, dir);
         if let Lead::Planned(_, asked) = lead {
@@ -107,7 +109,7 @@ impl Selection {
         let mut notes = notes_on_left_out(&runs, &left_out);
         notes.extend(note_on("in these folders", "you may not read them", &forbidden));
         notes.extend(note_on("behind these links", "they cannot be followed", &broken_links));
-        Ok(Self { runs, judged_by, left_out, planned, notes })
+        Ok(Self { runs, judged_by, first, left_out, planned, notes })
     }
 
     /// Adds to the `scope` of the verdict on these runs what only their folder `dir` shows.
@@ -116,10 +118,9 @@ impl Selection {
             self.runs.iter().map(|it| ((&it.summary.scheme, it.summary.seed), it)).collect();
         for run in scope.runs.iter_mut().chain(&mut scope.missing) {
             if let Some(found) = places.get(&(&run.scheme.clone(), run.seed)) {
-                *run = NamedRun { met: run.met, ..named(found, dir) };
+                *run = NamedRun { met: run.met, mark: run.mark, ..named(found, dir) };
             }
         }
-        scope.expect(self.planned.iter().map(|(scheme, seed)| (scheme.as_str(), *seed)));
         scope.left_out = self.left_out.iter().map(|run| named(run, dir)).collect();
         scope.left_out.sort();
     }
@@ -146,6 +147,7 @@ fn named(run: &Run, dir: &Path) -> NamedRun {
         scenario_hash: run.scenario_hash().map(str::to_owned),
         dir: run.dir.strip_prefix(dir).ok().map(|it| it.to_string_lossy().into_owned()),
         met: None,
+        mark: None,
     }
 }
 

@@ -27,6 +27,15 @@ pub struct Simulated {
     measured: Option<Results>,
 }
 
+/// Whose requirements the runs in a folder are held to.
+#[derive(Clone, Copy)]
+enum Requirements {
+    /// Those of this command, as in its answer.
+    Own,
+    /// Those of the run that was asked for last, as in the folder's report.
+    Latest,
+}
+
 impl Simulated {
     /// The state before the `plan` has done any run.
     pub(super) fn new(plan: ComparisonPlan) -> Self {
@@ -48,7 +57,7 @@ impl Simulated {
         if !self.is_complete() || self.ensure_accepted().is_err() {
             return Ok(Vec::new());
         }
-        let results = self.measured.insert(self.measure(&Arc::default())?);
+        let results = self.measured.insert(self.measure(Requirements::Own, &Arc::default())?);
         Ok(results.verdict().auto_seeds.iter().flat_map(|it| it.open.clone()).collect())
     }
 
@@ -78,7 +87,8 @@ impl Simulated {
     /// It does the reruns that show the causes of misses, if those are cheap.
     ///
     /// The verdict also covers earlier runs in the output folder that are comparable with these. If
-    /// the caller named that folder, `report.html` and `verdict.json` are written into it.
+    /// the caller named that folder, `report.html` and `verdict.json` are written into it. Those go by
+    /// the requirements of the latest run there, but the results always go by this plan's own.
     ///
     /// # Errors
     /// [`Error::PauseBoundTooTight`] if a run refused the scenario.
@@ -90,7 +100,8 @@ impl Simulated {
     pub(crate) fn judge_unless(&self, should_stop: Arc<AtomicBool>) -> Result<Results> {
         self.ensure_accepted()?;
         let ComparisonPlan { out, options, .. } = &self.plan;
-        let results = self.measured.clone().map_or_else(|| self.measure(&should_stop), Ok);
+        let results =
+            self.measured.clone().map_or_else(|| self.measure(Requirements::Own, &should_stop), Ok);
         if should_stop.load(Ordering::Relaxed) {
             return Err(Error::Cancelled("the runs have ended, but were not judged".into()));
         }
@@ -100,10 +111,21 @@ impl Simulated {
         if !out.is_kept() {
             return Ok(results);
         }
-        within_threads(options.cores(), || results.update_report())
+        let mut stored = results.clone();
+        if results.requirements_differ() {
+            stored = self.measure(Requirements::Latest, &should_stop)?;
+            within_threads(options.cores(), || Ok(stored.do_reruns(Effort::Cheap, options)))?;
+        }
+        let stored = within_threads(options.cores(), || stored.update_report())?;
+        let is_own = stored.verdict().scope.requirements == results.verdict().scope.requirements;
+        Ok(if is_own { stored } else { results })
     }
 
-    fn measure(&self, should_stop: &Arc<AtomicBool>) -> Result<Results> {
+    fn measure(
+        &self,
+        requirements: Requirements,
+        should_stop: &Arc<AtomicBool>,
+    ) -> Result<Results> {
         let ComparisonPlan { runs: planned, out, options, .. } = &self.plan;
         let folders = planned.iter().map(|run| run.dir.clone());
         let names = planned.iter().map(|run| (run.label.clone(), run.seed));
@@ -113,6 +135,9 @@ impl Simulated {
             Some(_) => Lead::LatestOf(folders.collect()),
         };
         let mut selection = Selection::of(out.path(), &lead)?;
+        if let Requirements::Own = requirements {
+            selection.judged_by = selection.first.clone();
+        }
         // A large flow file is slow to parse, so a scenario that is at hand is not read again.
         let at_hand: HashMap<_, _> = planned.iter().map(|run| (&run.dir, &run.scenario)).collect();
         let setup_of = |run: &Run| match at_hand.get(&run.dir) {

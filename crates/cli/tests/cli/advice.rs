@@ -510,23 +510,24 @@ faults = [
 requirements = { peak_queue = "under 100kB" }
 "#;
 
-/// One read is always lost. The other is lost only if it begins early and its sender soon gives up.
+/// One read is always lost, which a limit allows. The other is lost only if it begins early and its sender soon gives up.
 const LASTING_AND_BRIEF_CUT: &str = r#"
 schemes = ["pfc-only"]
 topology = { kind = "star", hosts = 4 }
 nic = { rto = "100us", give_up_after = "10ms" }
 reads = [
-  { servers = "0", clients = "1", bytes = "1kB" },
+  { servers = "0", clients = "1", bytes = "1kB", tag = "lost" },
   { servers = "2", clients = "3", bytes = "1kB", count = 1, within = "10ms" },
 ]
 faults = [
   { kind = "link_down", a = 1, b = 4, at = "0us" },
   { kind = "link_down", a = 3, b = 4, at = "0us", for = "5ms" },
 ]
-requirements = { drops = "under 280" }
+requirements = { drops = "under 280", lost.undelivered = 1 }
 "#;
 
-const LOSES_MORE: &str = "loses more reads, flows and iterations than";
+/// How the defect of a candidate that loses messages ends.
+const LOSES_MESSAGES: &str = " undelivered\"";
 
 const ONLY_GIVING_UP: &str = "--pin scheme,switch,priorities,nic.rto --vary nic.give_up_after";
 
@@ -536,7 +537,7 @@ fn a_fault_does_not_excuse_losses_that_another_configuration_avoids() {
     let (advice, _) = advise(&test_dir, &format!("{ONLY_GIVING_UP}=200us,1s"));
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
     assert!(sets(&advice).is_empty(), "{:?}", sets(&advice));
-    assert!(advice["trials"].to_string().contains(LOSES_MORE));
+    assert!(advice["trials"].to_string().contains(LOSES_MESSAGES));
 
     let allowed = format!("--set requirements.undelivered=2 {ONLY_GIVING_UP}=200us,1s");
     let (advice, ended) = advise(&test_dir, &allowed);
@@ -551,7 +552,7 @@ fn losses_that_show_only_on_fresh_seeds_are_compared_too() {
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
     assert!(advice["first_unused_seed"].as_u64() > Some(4), "{advice:#}");
 
-    // What every configuration loses stands in the way of none.
+    // The loss that the limit allows stands in the way of none.
     let (advice, ended) =
         advise(&test_dir, &format!("--set faults.1.for=1us {ONLY_GIVING_UP}=1ms,10ms"));
     assert_eq!(advice["outcome"], "meets", "{advice:#}");
@@ -591,10 +592,11 @@ fn a_short_budget_leaves_no_loss_of_an_answer_uncompared() {
     let search = format!("--seed 14 --budget 8 {ONLY_GIVING_UP}=1ms,10ms");
     let (advice, _) = advise(&test_dir, &search);
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
-    assert!(advice["trials"].to_string().contains(LOSES_MORE));
+    assert!(advice["trials"].to_string().contains(LOSES_MESSAGES));
 
-    // The same budget still confirms an answer whose losses nothing avoids.
-    let (advice, _) = advise(&test_dir, &format!("--set faults.0.for=1s {search}"));
+    // The same budget still confirms an answer whose losses a limit allows.
+    let allowed = format!("--set faults.0.for=1s --set requirements.undelivered=1 {search}");
+    let (advice, _) = advise(&test_dir, &allowed);
     assert_eq!(advice["outcome"], "meets", "{advice:#}");
 }
 
@@ -614,11 +616,11 @@ fn an_answers_losses_on_fresh_seeds_are_compared_with_those_of_every_scheme() {
     let search = "--seed 14 --budget 30 --pin scheme,switch,priorities,nic";
     let (advice, _) = advise(&test_dir, search);
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
-    assert!(advice["trials"].to_string().contains(LOSES_MORE), "{advice:#}");
+    assert!(advice["trials"].to_string().contains(LOSES_MESSAGES), "{advice:#}");
 
-    // Losses that neither scheme avoids are still excused.
+    // Nor are losses excused because neither scheme avoids them.
     let (advice, _) = advise(&test_dir, &format!("--set faults.0.for=1s {search}"));
-    assert_eq!(advice["outcome"], "meets", "{advice:#}");
+    assert_eq!(advice["outcome"], "not_found", "{advice:#}");
 }
 
 #[test]
@@ -656,10 +658,10 @@ fn a_stress_test_is_not_passed_by_losing_more_messages() {
         nic = { rto = "100us", give_up_after = "2ms" }
         reads = [
           { servers = "0-1", clients = "2", bytes = "100kB" },
-          { servers = "2", clients = "3", bytes = "1kB" },
+          { servers = "2", clients = "3", bytes = "1kB", tag = "lost" },
         ]
         faults = [{ kind = "link_down", a = 3, b = 5, at = "0us" }]
-        requirements = { peak_queue = "under 1MB" }"#,
+        requirements = { peak_queue = "under 1MB", lost.undelivered = 1 }"#,
     );
     let passes = |advice: &Value| {
         [0, 1].map(|test| advice["best"]["stress_tests"][test]["result"]["passes"] == true)
@@ -668,7 +670,7 @@ fn a_stress_test_is_not_passed_by_losing_more_messages() {
     assert_eq!(passes(&advice), [false, true], "{advice:#}");
     assert_eq!(
         advice["best"]["stress_tests"][0]["result"]["defects"],
-        json!([format!("{LOSES_MORE} otherwise")])
+        json!(["leaves 3 messages undelivered"])
     );
     let (advice, _) = advise(&test_dir, "--fresh-seeds 6 --set requirements.undelivered=3");
     assert_eq!(passes(&advice), [true, true], "{advice:#}");
@@ -706,5 +708,5 @@ fn a_buffer_is_not_enough_if_it_loses_messages_that_another_size_delivers() {
     let ended = test_dir.call(&format!("buffer scenario.toml {search} --out out")).exits(0);
     let found = &read_json(&test_dir, "out/buffer.json")[0];
     assert!(found["bytes"].as_u64() > Some(125_000) && found["confirmed"] == true, "{found}");
-    ended.prints(&format!("{LOSES_MORE} with another size"));
+    ended.prints("loses more reads, flows and iterations than with another size");
 }

@@ -138,3 +138,19 @@ fn advice_and_sweeps_price_hardware_by_the_same_count() {
     let ends = [",switches,optics,cables,nics,watts,cost", ",3,4,10,8,,210", ",3,8,12,8,,420"];
     assert!(table.lines().zip(ends).all(|(line, end)| line.ends_with(end)), "{table}");
 }
+
+#[test]
+fn a_design_is_on_sale_if_any_of_its_passing_schemes_is() {
+    let test_dir = TestDir::new();
+    for (name, prices) in [("small", [30, 36]), ("large", [100, 120])] {
+        let [cheap, dear] = prices;
+        let scenario = format!(
+            "topology = {{ kind = 'star', hosts = 3 }}\nreads = [{{ servers = 2, clients = 1, bytes = '1kB' }}]\n\
+             switch.buffer = '8MB'\nscheme.dcqcn.set.switch.buffer = '9MB'\nprices.switch = {{ 8MB = {cheap}, 9MB = {dear} }}\n"
+        );
+        test_dir.write(&format!("{name}.toml"), scenario);
+    }
+    let verdict = verdict(&test_dir, "large.toml small.toml");
+    assert_eq!(verdict["cheapest_on_sale"], "small");
+    assert!(verdict["answer"].as_str().unwrap().ends_with("is small, under dcqcn, for 36."));
+}

@@ -34,7 +34,7 @@ fn a_verdict_names_its_runs_and_requirements() {
         let (digest, dir) =
             (test_dir.run_folder("o", scheme, 1).digest(), format!("{scheme}/seed-1"));
         let hash = &test_dir.run_folder("o", scheme, 1).summary()["files"]["scenario.toml"];
-        json!({"scheme": scheme, "seed": 1, "digest": digest, "scenario_hash": hash, "dir": dir, "met": 0})
+        json!({"scheme": scheme, "seed": 1, "digest": digest, "scenario_hash": hash, "dir": dir, "met": 0, "mark": "fail"})
     });
     let scope = scope(&test_dir, "o");
     assert_eq!([&scope["runs"], &scope["missing"]], [&json!(named), &json!([])]);

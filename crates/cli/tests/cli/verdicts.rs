@@ -1,5 +1,8 @@
 //! The verdict's figures and sentences are true of the runs that they are about.
 
+mod passing;
+mod unsure;
+
 use std::time::{Duration, SystemTime};
 
 use fabric_records::{MessageRow, Run};
@@ -178,7 +181,13 @@ fn report_repeats_the_verdict_of_an_earlier_command_that_was_resumed() {
     run(&test_dir, earlier);
     run(&test_dir, "--scheme hpcc --set requirements.read_p99=10us");
     let verdict = run(&test_dir, &format!("{earlier} --resume"))["verdict"].take();
-    assert_eq!(report(&test_dir, ""), verdict);
+    let stored = std::fs::read(test_dir.path("o/verdict.json")).unwrap();
+    let stored: Value = serde_json::from_slice(&stored).unwrap();
+    assert_eq!(
+        [&verdict, &stored].map(|it| &it["scope"]["requirements"][0]["written"]),
+        ["8ms", "10us"]
+    );
+    assert_eq!(report(&test_dir, ""), stored);
 }
 
 #[test]
@@ -422,8 +431,13 @@ fn limits_on_a_job_and_on_one_of_its_parts_excuse_each_loss_once() {
         drops = 'under 1300'";
     let verdict = verdict_of(scenario, "");
     // Giving up meets the limit on drops, and would rank first if the read's loss were excused.
-    let grades = ["impatient", "patient"].map(|it| &standing(&verdict, it)["grade"]);
-    assert_eq!(grades, ["passes", "fails"], "{verdict:#}");
+    let marks = standing(&verdict, "impatient")["requirements"].as_array().unwrap();
+    assert!(
+        marks.iter().all(|it| it["mark"] == "pass")
+            && standing(&verdict, "patient")["grade"] == "fails"
+    );
+    let deliveries = ["impatient", "patient"].map(|it| &standing(&verdict, it)["delivery"]);
+    assert_eq!(deliveries, ["fail", "pass"], "{verdict:#}");
     assert_eq!(verdict["best"], "patient");
 }
 
@@ -854,11 +868,12 @@ fn a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_agains
         unwrapped(&test_dir.call(&format!("{command} {shared} {flags}")).exits(0).stdout)
     };
     let swept = call("sweep", "");
-    assert!(swept.contains("1 of 2 points meets the requirements: "), "{swept}");
+    assert!(swept.contains("The nearest miss is dcqcn with nic.qps=4."), "{swept}");
     let tuned = call("tune", "--budget 8 --seeds 1 --fresh-seeds 2");
     assert!(tuned.contains("nic.qps=4") && !tuned.contains("nothing beat"), "{tuned}");
-    let advice = call("advise", "--budget 12 --seeds 1 --fresh-seeds 2 --json");
-    assert!(advice.contains("nic.qps=4") && !advice.contains("loses more"), "{advice}");
+    let flags = "--budget 12 --seeds 1 --fresh-seeds 2 --set requirements.undelivered=32";
+    let advice = call("advise", flags);
+    assert!(advice.contains("meets every requirement") && advice.contains("4 QPs"), "{advice}");
 }
 
 #[test]
@@ -935,7 +950,10 @@ fn a_sweep_and_the_searches_do_not_pick_a_point_that_gives_up_on_a_read() {
         unwrapped(&test_dir.call(&call).exits(0).stdout)
     };
     let swept = call("sweep", "");
-    assert!(swept.contains("lose more reads, flows and iterations than others"), "{swept}");
+    assert!(
+        swept.contains("the nearest miss is dcqcn with nic.qps=1 and nic.give_up_after=10ms"),
+        "{swept}"
+    );
     let tuned = call("tune", "--budget 12 --seeds 1 --fresh-seeds 2");
     assert!(!tuned.contains("give_up_after=2ms"), "{tuned}");
     call("advise", "--budget 12 --seeds 1 --fresh-seeds 2");

@@ -50,12 +50,16 @@ pub fn advice_html(advice: &Advice) -> String {
 fn first_page(advice: &Advice) -> Markup {
     let description = advice.premises.description.as_ref();
     let description = description.map(|it| format!("{it} ")).unwrap_or_default();
+    let has_estimates = advice.trials.iter().any(|trial| {
+        trial.has_estimate || trial.result.requirements.iter().any(|it| !it.basis.is_packet())
+    });
     let effort = match advice.total_runs() {
         0 => "The answer needed no simulation.".to_owned(),
         runs => format!(
-            "The search tried {} in {}.",
+            "The search tried {} in {}{}.",
             counted(advice.trials.len() as u64, "configuration"),
-            counted(runs, "packet-level simulation")
+            counted(runs, if has_estimates { "run" } else { "packet-level simulation" }),
+            if has_estimates { ", of which some or all gave estimates" } else { "" }
         ),
     };
     let best = advice.best.as_ref().filter(|_| advice.outcome != Outcome::Impossible);
@@ -217,6 +221,7 @@ fn certainty(advice: &Advice) -> Markup {
         @for test in best.iter().flat_map(|it| &it.stress_tests) {
             @match &test.result {
                 Some(result) if result.passes => li { "With " (test.condition) ", it still passes." },
+                Some(result) if result.is_unsure() => li.warn { "With " (test.condition) ", it is unsure whether it passes." },
                 Some(_) => li.warn { "With " (test.condition) ", it no longer passes." },
                 None => li { (prose(&test.sentence())) },
             }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use fabric_measure::HeadroomTable;
-use fabric_measure::phrases::listed;
+use fabric_measure::phrases::{capitalised, listed};
 use fabric_verdict::judge::differences;
 use fabric_verdict::{Comparison, Variant};
 use maud::{Markup, html};
@@ -60,7 +60,7 @@ pub fn assumptions(comparison: &Comparison) -> Option<Section> {
             }
         }
         p.caption {
-            "Simulated packet by packet with fabric-bench " (listed(versions).unwrap_or_default())
+            (capitalised(&super::first_screen::method(comparison))) " with fabric-bench " (listed(versions).unwrap_or_default())
             ". Each run's folder holds the scenario that repeats it."
         }
     };

@@ -3,11 +3,12 @@
 
 use std::collections::BTreeSet;
 
-use fabric_measure::phrases::counted;
+use fabric_measure::phrases::{counted, listed};
 use fabric_measure::text::first_sentence;
 use fabric_measure::{MetricKey, show};
+use fabric_records::Engine;
 use fabric_verdict::judge::{given_fabrics, main_assumptions};
-use fabric_verdict::{Certainty, Comparison, RelativeRank, Statements, Verdict};
+use fabric_verdict::{Certainty, Comparison, Grade, RelativeRank, Statements, Verdict};
 use maud::{Markup, html};
 
 use super::document::scheme;
@@ -70,7 +71,18 @@ fn tested(comparison: &Comparison) -> String {
     let seeds = BTreeSet::from_iter(comparison.summaries().map(|run| run.seed));
     let seeds = counted(seeds.len() as u64, "seed");
     let description = comparison.description().map(|it| format!("{it} ")).unwrap_or_default();
-    format!("{description}That was simulated packet by packet, under {schemes} and on {seeds}.")
+    format!("{description}That was {}, under {schemes} and on {seeds}.", method(comparison))
+}
+
+/// Says how the runs were made, in words that follow "was".
+pub fn method(comparison: &Comparison) -> String {
+    let words = |engine: Engine| match engine {
+        Engine::Packet => "simulated packet by packet".to_owned(),
+        _ => format!("estimated by the {engine} engine"),
+    };
+    let engines = BTreeSet::from_iter(comparison.summaries().map(|run| run.basis()));
+    let partly = if engines.len() > 1 { "in part " } else { "" };
+    listed(engines.iter().map(|&engine| format!("{partly}{}", words(engine)))).unwrap_or_default()
 }
 
 fn about_seeds(verdict: &Verdict) -> String {
@@ -166,10 +178,8 @@ fn rows(verdict: &Verdict, entries: &[Entry]) -> Markup {
 fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
     let is = |best: &Option<String>| best.as_ref() == Some(&result.scheme);
     let has_rivals = verdict.schemes.len() > 1;
-    // A scheme that fails a requirement or a check is not recommended, so its tag must not praise it.
-    let is_met = result.shortfalls().next().is_none()
-        && result.grade != fabric_verdict::Grade::Unsure
-        && result.broken_promises.is_empty();
+    // A scheme that does not pass is not recommended, so its tag must not praise it.
+    let is_met = result.grade == Grade::Passes;
     let is_tied = verdict.schemes.get(1).is_some_and(|second| {
         second.grade == result.grade && second.gaps.iter().all(|it| it.lead == RelativeRank::Tied)
     });
@@ -186,7 +196,12 @@ fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
         @if let Some(tag) = tag.filter(|_| has_rivals) {
             " " span.tag.met[is_met] {
                 (tag)
-                @if !is_met { ", but fails" } @else if is_too_close { ", but not surely" }
+                @match result.grade {
+                    Grade::Passes => @if is_too_close { ", but not surely" },
+                    Grade::Unconfirmed => ", but unconfirmed",
+                    Grade::Unsure => ", but unsure",
+                    _ => ", but fails",
+                }
             }
         }
         (standing(entry))

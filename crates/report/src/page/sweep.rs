@@ -1,7 +1,7 @@
 //! A sweep's runs, as its page and its summary need them.
 
 use fabric_measure::{Metrics, Provenances, Requirement};
-use fabric_verdict::{WatchdogActions, shortfall};
+use fabric_verdict::{Assessment, RequirementStatus, WatchdogActions, overall_status, shortfall};
 
 use super::sweep_page::Words;
 
@@ -45,20 +45,13 @@ pub struct SweepRun {
 }
 
 impl SweepRun {
-    /// Whether this one run meets its requirements, if it has a result and any requirements.
-    pub fn meets_requirements(&self) -> Option<bool> {
-        let is_met = |it| self.metrics.meets(it, &self.sources) == Some(true);
-        let passes = self.trouble.is_none() && self.requirements.iter().all(is_met);
-        (!self.is_missing && !self.requirements.is_empty()).then_some(passes)
-    }
-
-    /// Whether it is sure to miss no requirement, and has an estimate whose interval holds some limit.
-    pub fn is_unsure(&self) -> bool {
-        let is_unsure = |it| fabric_measure::Metrics::is_unsure(it, &self.sources);
-        let may_meet = |it| is_unsure(it) || self.metrics.meets(it, &self.sources) == Some(true);
-        self.trouble.is_none()
-            && self.requirements.iter().any(is_unsure)
-            && self.requirements.iter().all(may_meet)
+    /// Whether this one run passes, if it has a result and any requirements.
+    pub fn status(&self) -> Option<RequirementStatus> {
+        let run = [(&self.metrics, &self.sources)];
+        let assessments =
+            Vec::from_iter(self.requirements.iter().map(|it| Assessment::of(it, &run)));
+        (!self.is_missing && !assessments.is_empty())
+            .then(|| overall_status(&run, &assessments, self.trouble.is_some()))
     }
 }
 
@@ -120,5 +113,3 @@ impl<'a> FromIterator<&'a str> for Words<'a> {
         words
     }
 }
-
-impl Sweep {}

@@ -6,6 +6,7 @@ use std::collections::{BTreeSet, HashMap};
 use fabric_measure::phrases::counted;
 use fabric_measure::{Better, Figure, Metric, MetricKey, Requirement, Unit, maximum_note};
 use fabric_model::units::{Bytes, Duration, Rate};
+use fabric_verdict::RequirementStatus;
 use maud::{Markup, html};
 use serde::Serialize;
 
@@ -30,9 +31,10 @@ struct PointRow {
     /// Indices into the runs.
     runs: Vec<usize>,
     meets: bool,
+    unsure: bool,
     /// The index of each metric that has a requirement, and its limit.
     limits: Vec<(usize, f64)>,
-    /// The indices of the metrics whose requirements it does not meet.
+    /// The indices of the metrics whose requirements it is sure not to meet.
     misses: Vec<usize>,
 }
 
@@ -60,7 +62,7 @@ struct Row<'a> {
     seed: String,
     values: Vec<usize>,
     trouble: Option<&'a str>,
-    meets: Option<bool>,
+    mark: Option<RequirementStatus>,
     figures: Vec<Option<Figure>>,
 }
 
@@ -185,7 +187,7 @@ impl Sweep {
                 seed: run.seed.to_string(),
                 values: values.iter_mut().zip(written).map(|(all, one)| all.place(one)).collect(),
                 trouble: run.trouble.as_deref(),
-                meets: run.meets_requirements(),
+                mark: run.status(),
                 figures: metrics.iter().map(|key| run.metrics.get(key).map(rounded)).collect(),
             });
         }
@@ -202,10 +204,15 @@ impl Sweep {
         let point_row = |point: &Point| PointRow {
             runs: point.runs.clone(),
             meets: point.meets_requirements(),
+            unsure: point.status == RequirementStatus::Unsure,
             limits: (point.assessments.iter())
                 .map(|it| (index_of(&it.requirement), it.requirement.limit))
                 .collect(),
-            misses: point.misses().map(|it| index_of(&it.requirement)).collect(),
+            misses: point
+                .misses()
+                .filter(|it| it.status != RequirementStatus::Unsure)
+                .map(|it| index_of(&it.requirement))
+                .collect(),
         };
         Data {
             schemes: schemes.in_order,

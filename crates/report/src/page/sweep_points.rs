@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::{Figure, Metric, MetricKey};
-use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus};
+use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus, overall_status};
 use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
@@ -25,6 +25,7 @@ pub(super) struct Point<'a> {
     /// The indices of its runs in the sweep.
     pub runs: Vec<usize>,
     pub assessments: Vec<Assessment>,
+    pub status: RequirementStatus,
     first: &'a SweepRun,
     /// Whether any of its runs is incomplete, deadlocked or broke a promise.
     has_trouble: bool,
@@ -35,17 +36,12 @@ pub(super) struct Point<'a> {
 
 /// Says in a sentence how a point did against one requirement.
 fn finding(it: &Assessment) -> String {
-    let verb = match it.status {
-        RequirementStatus::Pass => "meets",
-        RequirementStatus::Unsure => "may meet",
-        RequirementStatus::Fail | RequirementStatus::Unmeasured => "fails",
-    };
-    format!("It {verb} {}: {}.", it.title(), it.finding())
+    format!("It {} {}: {}.", it.verb(), it.title(), it.finding())
 }
 
 impl Point<'_> {
     pub fn meets_requirements(&self) -> bool {
-        !self.has_trouble && self.misses().next().is_none()
+        self.status == RequirementStatus::Pass
     }
 
     pub fn misses(&self) -> impl Iterator<Item = &Assessment> {
@@ -105,8 +101,10 @@ impl Sweep {
         let groups = (0..self.runs.len())
             .into_group_map_by(|&index| (&self.runs[index].scheme, &self.runs[index].values));
         let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs)));
+        let order = |point: &Point| (!point.meets_requirements(), point.has_trouble, point.key);
         points.sort_by(|a, b| {
-            ((a.has_trouble, a.key).cmp(&(b.has_trouble, b.key)))
+            order(a)
+                .cmp(&order(b))
                 .then_with(|| compare_room(&b.margins(), &a.margins()))
                 .then(a.runs[0].cmp(&b.runs[0]))
         });
@@ -121,13 +119,15 @@ impl Sweep {
         let assess = |requirement| Assessment::of(requirement, &figures);
         let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
         let assessments = Vec::from_iter(requirements.into_iter().flatten().map(assess));
+        let has_trouble = runs.iter().any(|run| run.trouble.is_some());
         Point {
+            status: overall_status(&figures, &assessments, has_trouble),
             // A broken promise is trouble, which sorts before the key.
             key: RankKey::of(&figures, &assessments, false),
             undelivered: undelivered.sum::<f64>() as u64,
             assessments,
             first: runs[0],
-            has_trouble: runs.iter().any(|run| run.trouble.is_some()),
+            has_trouble,
             runs: indices,
         }
     }
@@ -152,19 +152,12 @@ impl Sweep {
                                       is incomplete, deadlocked or broke a promise."
                     .to_owned()
             }
-            0 if best.misses().all(|it| it.status == RequirementStatus::Unsure) => {
+            0 if points.iter().any(|it| it.status == RequirementStatus::Unsure) => {
                 format!(
                     "None of {all} is sure to meet the requirements. {the} likeliest is {name}."
                 )
             }
             0 => format!("None of {all} meets the requirements. {the} nearest miss is {name}."),
-            _ if !best.meets_requirements() => {
-                let [meet, lose] = if passing == 1 { ["meets", "loses"] } else { ["meet", "lose"] };
-                format!(
-                    "{passing} of {all} {meet} the requirements, but {lose} more {LOSSES} than \
-                     others. {the} nearest miss is {name}."
-                )
-            }
             1 => format!("1 of {all} meets the requirements: {name}."),
             _ => format!(
                 "{passing} of {all} meet the requirements. {the} one with the most room under its \
@@ -178,17 +171,19 @@ impl Sweep {
         let findings = best.assessments.iter().map(finding).chain(lost);
         let findings = findings.filter(|_| !best.has_trouble).collect();
 
-        let others = meeting().take(MAX_POINTS_LISTED).skip(best.meets_requirements().into());
-        let remark = |point: &Point| {
-            let (name, lost) = (point.name(&self.settings), counted(point.undelivered, "message"));
-            match loses_more(point) {
-                true => format!("{name} meets them, but leaves {lost} undelivered."),
-                false => format!("{name} also meets them."),
-            }
-        };
-        let mut remarks = Vec::from_iter(others.map(remark));
+        let remark = |point: &Point| format!("{} also meets them.", point.name(&self.settings));
+        let mut remarks = Vec::from_iter(meeting().take(MAX_POINTS_LISTED).skip(1).map(remark));
         if passing > MAX_POINTS_LISTED {
             remarks.push("The table of runs has the others that meet them.".to_owned());
+        }
+        let fails_by_losses = |point: &&Point| {
+            point.status == RequirementStatus::Fail
+                && !point.has_trouble
+                && point.misses().next().is_none()
+        };
+        for point in points.iter().skip(1).filter(fails_by_losses).take(MAX_POINTS_LISTED) {
+            let (name, lost) = (point.name(&self.settings), counted(point.undelivered, "message"));
+            remarks.push(format!("{name} misses no limit, but leaves {lost} undelivered."));
         }
         let missed =
             points.iter().flat_map(Point::misses).filter(|it| it.status == RequirementStatus::Fail);

@@ -45,16 +45,13 @@ fn a_point_is_not_the_best_if_another_lost_fewer_messages() {
         let points = [point(("impatient", 9.0), frames[0]), point(("patient", 1.0), frames[1])];
         sweep(points).summary().unwrap().headline
     };
-    assert_eq!(
-        headline([0.0, 5.0]),
-        "2 of 2 points meet the requirements. Of those that lose the fewest reads, flows and iterations, the one with \
-         the most room under its tightest limit is patient."
-    );
-    assert_eq!(
-        headline([0.0, 50.0]),
-        "1 of 2 points meets the requirements, but loses more reads, flows and iterations than others. Of those that \
-         lose the fewest reads, flows and iterations, the nearest miss is patient."
-    );
+    for frames in [[0.0, 5.0], [0.0, 50.0]] {
+        assert_eq!(
+            headline(frames),
+            "None of 2 points meets the requirements. Of those that lose the fewest reads, flows and iterations, the \
+             nearest miss is patient."
+        );
+    }
     assert!(headline([20.0, 50.0]).ends_with("the nearest miss is patient."));
 }
 

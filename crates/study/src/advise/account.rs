@@ -4,10 +4,9 @@ use fabric_config::export::{Omission, omissions};
 use fabric_config::rounding::Rounding;
 use fabric_measure::phrases::counted;
 use fabric_records::PathRecords;
-use fabric_verdict::LOSSES;
 use fabric_verdict::advice::{
-    self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Impossibility,
-    NotExported, Outcome, Premises, StressTest, Worth,
+    self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation,
+    Impossibility, NotExported, Outcome, Premises, StressTest, Worth,
 };
 
 use super::candidate::Candidate;
@@ -15,6 +14,7 @@ use super::driver::{Driver, Reason};
 use super::lost_tail::can_aim_at_last_packets;
 use super::trials::{Trial, TrialId, Trials};
 use super::{Advised, scenario_file};
+use crate::MeasuredRun;
 use crate::changes::{Catalogue, Change, Class, Difference};
 
 /// What a search came to.
@@ -309,13 +309,14 @@ fn unaimed_cuts_note(trials: &Trials, answer: TrialId) -> Option<String> {
 
 /// If only its losses have ruled out some trial, says how to allow for them.
 fn allowance_note(trials: &Trials) -> Option<String> {
-    let fails_for_losses =
-        |trial: &Trial| !trial.passes() && trials.goal.evaluate(trial.runs.values()).passes;
+    let fails_for_losses = |trial: &Trial| {
+        let results = Vec::from_iter(trial.runs.values().map(MeasuredRun::result));
+        !trial.passes() && Evaluation::of(&results, &trials.goal.requirements, true).passes
+    };
     trials.tried().any(|(_, trial)| fails_for_losses(trial)).then(|| {
-        format!(
-            "A configuration met every requirement, but lost more {LOSSES} than another. To allow \
-             for that, give the scenario a limit on `undelivered`."
-        )
+        "A configuration missed no limit, but is not known to deliver every message. To allow for losses, \
+         give the scenario a limit on `undelivered`."
+            .to_owned()
     })
 }
 

@@ -115,7 +115,8 @@ impl Candidate {
             pinned_roundings,
             hardware,
             work,
-            can_stop: can_stop(&experiment),
+            // Faults can lose messages, and comparing the losses of two runs takes all of each.
+            can_stop: can_stop(&experiment) && experiment.fabric.faults.is_empty(),
             timeouts: Timeouts { nccl: settings.nccl.rto.unwrap_or(nic), nic },
             has_fluid_estimates: has_fluid_estimates(experiment)?,
         })

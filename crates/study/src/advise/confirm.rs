@@ -3,7 +3,6 @@
 //! A seed is used for one confirmation only. If a candidate fails, its seeds have influenced what is
 //! tried next, so the next confirmation takes new ones.
 
-use std::cmp::Reverse;
 use std::ops::Range;
 
 use fabric_measure::Figure;
@@ -11,7 +10,7 @@ use fabric_measure::phrases::counted;
 use fabric_verdict::advice::Confirmation;
 use fabric_verdict::predicted_worst;
 
-use super::trials::{Trial, TrialId, Trials};
+use super::trials::{TrialId, Trials};
 use crate::{Error, MeasuredRun, SearchRuns};
 
 /// A confirmation on fewer seeds says nothing of how much they differ.
@@ -53,8 +52,6 @@ pub(crate) struct Confirmer {
 pub(super) enum Need {
     /// So many more fresh seeds.
     Seeds(u64),
-    /// These runs of other trials, with which its losses must be compared.
-    Comparisons(Vec<(TrialId, u64)>),
     /// The candidate failed on no seed, but the budget ended before that was convincing.
     MoreBudget,
     /// The candidate is confirmed.
@@ -134,20 +131,8 @@ impl Confirmer {
 
     /// Says what the trial `id` needs, which has failed on no seed. It may have the `available` runs, but
     /// beyond its first seeds it leaves a `reserve` of them.
-    pub(super) fn need(
-        &self,
-        trials: &mut Trials,
-        id: TrialId,
-        available: u64,
-        reserve: u64,
-    ) -> Need {
-        let mut comparisons = open_comparisons(trials, id);
-        if !comparisons.is_empty() {
-            comparisons.truncate(available as usize);
-            return if available == 0 { Need::MoreBudget } else { Need::Comparisons(comparisons) };
-        }
-        let runs_per_seed = 1 + schemes_to_compare(trials, id).len() as u64;
-        let affordable = |reserve: u64| available.saturating_sub(reserve) / runs_per_seed;
+    pub(super) fn need(&self, trials: &Trials, id: TrialId, available: u64, reserve: u64) -> Need {
+        let affordable = |reserve: u64| available.saturating_sub(reserve);
         let own = self
             .taken
             .iter()
@@ -182,27 +167,6 @@ impl Confirmer {
             (lacking, affordable) => Need::Seeds(lacking.min(affordable)),
         }
     }
-}
-
-/// The schemes that the losses of the trial `id` must be compared with, each as the scenario has it. There
-/// are none if it has lost nothing.
-fn schemes_to_compare(trials: &Trials, id: TrialId) -> Vec<usize> {
-    let Trial { candidate, losses, .. } = &trials[id];
-    let has_lost = losses.values().any(|&lost| lost > 0);
-    let differs = |&scheme: &usize| scheme != candidate.scheme || !candidate.changes.is_empty();
-    (0..trials.catalogues.len()).filter(|it| has_lost && differs(it)).collect()
-}
-
-/// The runs that are still to do of each scheme, as the scenario has it, on the seeds on which the trial `id`
-/// has lost messages. They show whether the faults are to blame, or the trial's scheme or changes.
-fn open_comparisons(trials: &mut Trials, id: TrialId) -> Vec<(TrialId, u64)> {
-    let schemes = schemes_to_compare(trials, id).into_iter();
-    let unchanged = Vec::from_iter(schemes.filter_map(|it| trials.prepare(it, Vec::new()).ok()));
-    let mut losses = Vec::from_iter(trials[id].losses.iter().filter(|&(_, &lost)| lost > 0));
-    losses.sort_by_key(|&(_, &lost)| Reverse(lost));
-    let requests =
-        losses.iter().flat_map(|&(&seed, _)| unchanged.iter().map(move |&it| (it, seed)));
-    requests.filter(|(it, seed)| !trials[*it].runs.contains_key(seed)).collect()
 }
 
 /// Judges `runs` that all pass, and predicts what a further seed will beat with this `probability`.

@@ -16,8 +16,8 @@ pub(crate) struct Goal {
     pub requirements: Vec<Requirement>,
     /// A figure to make as good as possible, in place of any requirements.
     pub objective: Option<MetricKey>,
-    /// Whether messages may fail, because the scenario has faults of its own. Losing fewer is better
-    /// even then.
+    /// Whether the search compares candidates that lose messages, and accounts for those losses itself.
+    /// Losing fewer is better even then.
     pub allows_undelivered: bool,
 }
 
@@ -59,6 +59,30 @@ impl Goal {
         score
     }
 
+    /// Returns the worst of some `runs` on one seed, but with each requirement's figure from the run that
+    /// is worst for that requirement. One cut may delay a read, and another a collective.
+    pub fn worst_of(&self, runs: &[&MeasuredRun]) -> MeasuredRun {
+        let mut worst = first_greatest(runs, |run| self.score(&[run])).clone();
+        for (position, requirement) in self.requirements.iter().enumerate() {
+            let harm = |run: &MeasuredRun| {
+                let assessment = &self.evaluate([run]).requirements[position];
+                (miss(assessment), sure_margin(assessment).map(|margin| -margin))
+            };
+            let (run, key) = (first_greatest(runs, harm), requirement.key());
+            let Some(figure) = run.metrics.get(&key).filter(|_| harm(run) > harm(&worst)) else {
+                continue;
+            };
+            let others = worst.metrics.iter().filter(|it| *it.0 != key);
+            let others = others.map(|(key, figure)| (key.clone(), figure));
+            worst.metrics = others.chain([(key.clone(), figure)]).collect();
+            worst.sources.remove(&key);
+            worst.sources.extend(run.judged_sources().remove_entry(&key));
+            worst.diagnoses.retain(|it| it.0 != *requirement);
+            worst.diagnoses.extend(run.diagnoses.iter().filter(|it| it.0 == *requirement).cloned());
+        }
+        worst
+    }
+
     /// The metrics that decide the [`Score`].
     pub fn metrics(&self) -> Vec<MetricKey> {
         match &self.objective {
@@ -66,6 +90,15 @@ impl Goal {
             None => self.requirements.iter().map(Requirement::key).collect(),
         }
     }
+}
+
+/// The first of the `runs` that has the greatest `key`. There is at least one.
+fn first_greatest<'a, Key: PartialOrd>(
+    runs: &[&'a MeasuredRun],
+    key: impl Fn(&MeasuredRun) -> Key,
+) -> &'a MeasuredRun {
+    let greater = |kept, run| if key(run) > key(kept) { run } else { kept };
+    runs.iter().copied().reduce(greater).expect("there is a run")
 }
 
 /// How well a candidate does, from its own runs alone. Less is better, and each field counts only if
@@ -208,6 +241,17 @@ pub(crate) mod tests {
         runs.sort_by(|a, b| goal.score(&[a]).partial_cmp(&goal.score(&[b])).unwrap());
         let ranked = Vec::from_iter(verdict.schemes.iter().map(|it| &it.scheme));
         assert_eq!(Vec::from_iter(runs.iter().map(|run| &run.summary.scheme)), ranked);
+    }
+
+    #[test]
+    fn each_requirement_is_judged_by_the_cut_that_harms_it_most() {
+        let asked = [(Metric::ReadP99, "8ms"), (Metric::BusBandwidth, "over 9GB/s")];
+        let requirements = asked.map(|(it, limit)| Requirement::parse(it, limit).unwrap()).to_vec();
+        let goal = Goal { requirements, objective: None, allows_undelivered: false };
+        let run =
+            |figures: [f64; 2]| run_with(1, asked.iter().map(|it| it.0).zip(figures).collect());
+        let worst = goal.worst_of(&[&run([5e6, 10.0]), &run([7e6, 10.0]), &run([5e6, 9.1])]);
+        assert_eq!(worst.metrics, run([7e6, 9.1]).metrics);
     }
 
     #[test]

@@ -149,12 +149,10 @@ impl Advising {
         let seeds = seeds.of(&scenario)?;
         // Every seed that the search may come to use must be a valid one.
         Seeds { first: Some(seeds.end), count: self.budget }.of(&scenario)?;
-        let has_faults =
-            !scenario.build(catalogues[0].label(), seeds.start)?.fabric.faults.is_empty();
         let goal = Goal {
             requirements: scenario.requirements().to_vec(),
             objective: None,
-            allows_undelivered: has_faults,
+            allows_undelivered: false,
         };
 
         let schemes = 0..catalogues.len();

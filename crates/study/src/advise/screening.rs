@@ -28,9 +28,7 @@ pub(super) enum Screen {
 impl Screen {
     /// The screen that suits a `candidate`, if any does.
     pub fn of(candidate: &Candidate, goal: &Goal) -> Option<Self> {
-        // Lost messages are compared between runs, which takes all of each.
-        let can_stop = !goal.allows_undelivered
-            && candidate.can_stop
+        let can_stop = candidate.can_stop
             && candidate.work <= MAX_WORK_WITHOUT_CHECKPOINTS
             && goal.requirements.iter().all(|it| can_forecast(it.metric));
         match candidate.has_fluid_estimates {

@@ -98,7 +98,7 @@ fn run_plans(
     }
     let results = trials.run_jobs(search_runs, jobs)?;
     let mut results = &results[..];
-    Ok(plans.into_iter().map(|plan| plan.judge(trials, id, &mut results)).collect())
+    Ok(plans.into_iter().map(|plan| plan.judge(trials, &mut results)).collect())
 }
 
 impl Plan {
@@ -106,8 +106,8 @@ impl Plan {
         Self { kind, condition, jobs, cuts: Vec::new() }
     }
 
-    /// Judges the trial `id` by the results of this test's jobs, which it takes from the front of `results`.
-    fn judge(self, trials: &Trials, id: TrialId, results: &mut &[MeasuredRun]) -> StressTest {
+    /// Judges the answer by the results of this test's jobs, which it takes from the front of `results`.
+    fn judge(self, trials: &Trials, results: &mut &[MeasuredRun]) -> StressTest {
         let Self { kind, condition, jobs, cuts } = self;
         let mut test = StressTest { kind, condition, fault: None, result: None, skipped: None };
         let own = match jobs {
@@ -123,11 +123,7 @@ impl Plan {
         }
         let runs = worst_first.iter().map(|&(position, _)| &own[position]);
         let runs = Vec::from_iter(runs.unique_by(|run| run.summary.seed));
-        // The scenario's own faults excuse only what the answer loses anyway.
-        StressTest {
-            result: Some(trials.evaluate_against(&runs, [&trials[id]], "otherwise")),
-            ..test
-        }
+        StressTest { result: Some(trials.goal.evaluate(runs)), ..test }
     }
 }
 

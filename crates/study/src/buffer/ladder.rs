@@ -2,6 +2,7 @@
 
 use fabric_model::settings::SwitchSettings;
 use fabric_model::units::Bytes;
+use fabric_verdict::advice::Evaluation;
 
 use super::SizeSearch;
 use crate::advise::{Proposer, Scope, TrialId, Trials};
@@ -71,14 +72,19 @@ pub(super) fn failure(
     id: TrialId,
     seeds: impl Iterator<Item = u64>,
 ) -> Option<String> {
-    let Some(runs) = trials[id].runs_on(seeds) else {
+    let Some(result) = evaluation(trials, id, seeds) else {
         return Some("cannot be built on every seed".to_owned());
     };
+    result.failure_in("fails", |it| format!("\"{}\" ({})", it.title(), it.finding()))
+}
+
+/// Judges the trial `id` on these `seeds`, unless it lacks a run on one.
+pub(super) fn evaluation(
+    trials: &Trials,
+    id: TrialId,
+    seeds: impl Iterator<Item = u64>,
+) -> Option<Evaluation> {
     let sizes = trials.tried().map(|(_, trial)| trial);
     let sizes = sizes.filter(|it| it.candidate.scheme == trials[id].candidate.scheme);
-    let result = trials.evaluate_against(&runs, sizes, "with another size");
-    let missed =
-        result.shortfalls().map(|it| format!("fails \"{}\" ({})", it.title(), it.finding()));
-    let reasons = Vec::from_iter(result.defects.iter().cloned().chain(missed));
-    (!result.passes).then(|| reasons.join(" and "))
+    Some(trials.evaluate_against(&trials[id].runs_on(seeds)?, sizes, "with another size"))
 }

@@ -19,7 +19,7 @@ pub use size_search::SizeSearch;
 use crate::advise::{Confirmer, Driver, Goal, Trials};
 use crate::changes::Catalogue;
 use crate::{Error, Planner, SearchRuns, Seeds};
-use ladder::{Ladder, failure};
+use ladder::{Ladder, evaluation, failure};
 
 /// Where to look.
 #[derive(Debug, Clone, Copy)]
@@ -81,6 +81,10 @@ pub struct SizedScheme {
     pub search: SizeSearch,
     /// Why the size that was found will not do on the fresh seeds, if it will not.
     fresh_seed_failure: Option<String>,
+    /// Whether only the intervals of estimates keep that size from passing on the fresh seeds.
+    is_unsure_on_fresh_seeds: bool,
+    /// The sizes that only the intervals of estimates keep from passing on the searched seeds.
+    unsure: BTreeSet<Bytes>,
     /// The most messages that it leaves undelivered on a seed with that size, beyond what a requirement
     /// allows for.
     undelivered: u64,
@@ -166,11 +170,21 @@ impl Sizer {
 
         let mut schemes = Vec::new();
         for ((ladder, search), answer) in ladders.iter().zip(searches).zip(answers) {
+            let is_unsure = |trials: &Trials, id, seeds: &Range<u64>| {
+                evaluation(trials, id, seeds.clone()).is_some_and(|it| it.is_unsure())
+            };
+            let mut unsure = BTreeSet::from_iter(search.0.keys().copied());
+            unsure.retain(|&size| {
+                ladder.trial(&mut trials, size).is_ok_and(|id| is_unsure(&trials, id, &seeds))
+            });
             let runs = answer.and_then(|id| trials[id].runs_on(seeds.clone())).unwrap_or_default();
             schemes.push(SizedScheme {
                 scheme: trials.catalogues[ladder.scheme].label().to_owned(),
                 search,
                 fresh_seed_failure: answer.and_then(|id| failure(&trials, id, fresh_seeds.clone())),
+                is_unsure_on_fresh_seeds: answer
+                    .is_some_and(|id| is_unsure(&trials, id, &fresh_seeds)),
+                unsure,
                 undelivered: answer
                     .filter(|&id| trials[id].losses.values().any(|&lost| lost > 0))
                     .map_or(0, |id| trials[id].most_undelivered()),

@@ -30,7 +30,9 @@ impl BufferSizes {
         let scheme = |sized: &SizedScheme| {
             let SizedScheme { scheme, search, fresh_seed_failure, .. } = sized;
             let tried =
-                search.0.iter().map(|(size, failure)| json!({ "bytes": size.0, "fault": failure }));
+                search.0.iter().map(|(size, failure)| {
+json!({ "bytes": size.0, "fault": failure, "unsure": sized.unsure.contains(size) })
+});
             let mut entry = json!({
                 "scheme": scheme,
                 "bytes": sized.smallest().map(|size| size.0),
@@ -58,14 +60,30 @@ impl SizedScheme {
             |(bytes, failure): (Bytes, &str)| format!("\n  With {} it {failure}.", size(bytes));
         let mut failures =
             search.0.iter().filter_map(|(&bytes, failure)| Some((bytes, failure.as_deref()?)));
+        let doubt = match self
+            .unsure
+            .first()
+            .filter(|&&it| self.smallest().is_none_or(|sure| it < sure))
+        {
+            Some(&least) => format!(
+                "\n  The estimates are unsure of sizes from {}. `--engine packet` can decide those.",
+                size(least)
+            ),
+            None => String::new(),
+        };
         let Some((smallest, largest)) = search.passing() else {
             let largest = failures.next_back().map(because).unwrap_or_default();
-            return format!("{scheme}: no size up to {} will do.{largest}", size(self.largest));
+            let outcome = if self.unsure.is_empty() { "will do" } else { "is sure to pass" };
+            return format!(
+                "{scheme}: no size up to {} {outcome}.{largest}{doubt}",
+                size(self.largest)
+            );
         };
         let mut text = match search.just_under() {
             Some(under) => format!("{scheme}: {}.{}", size(smallest), because(under)),
             None => format!("{scheme}: {} or less; nothing smaller was tried.", size(smallest)),
         };
+        text += &doubt;
         text += &match &self.fresh_seed_failure {
             None if self.undelivered > 0 => format!(
                 "\n  But that is not confirmed: it leaves up to {} undelivered on a seed, which \
@@ -74,6 +92,9 @@ impl SizedScheme {
                 counted(self.undelivered, "message")
             ),
             None => format!("\n  It also passes on {fresh_seeds}, which the search did not use."),
+            Some(failure) if self.is_unsure_on_fresh_seeds => {
+                format!("\n  But on {fresh_seeds}, which the search did not use, it {failure}.")
+            }
             Some(failure) => format!(
                 "\n  But {} is not enough on {fresh_seeds}, which the search did not use: it \
                  {failure}. Allow more, or search on more --seeds.",

@@ -89,18 +89,7 @@ impl Row<'_> {
 
     /// Whether this one run meets its requirements, if it has any.
     fn mark(&self) -> Option<String> {
-        let run = self.on_page();
-        let passes = run.meets_requirements()?;
-        Some(
-            if run.is_unsure() {
-                "unsure"
-            } else if passes {
-                "pass"
-            } else {
-                "fail"
-            }
-            .to_owned(),
-        )
+        Some(self.on_page().status()?.word().to_lowercase())
     }
 
     fn on_page(&self) -> SweepRun {

@@ -81,7 +81,9 @@ impl TunedScheme {
         }));
         let missed =
             confirmation.requirements.iter().filter(|it| it.status != RequirementStatus::Pass);
-        lines.extend(missed.map(|it| format!("  It fails \"{}\": {}.", it.title(), it.finding())));
+        lines.extend(
+            missed.map(|it| format!("  It {} \"{}\": {}.", it.verb(), it.title(), it.finding())),
+        );
         lines.extend(confirmation.has_deadlocked.then(|| "  It deadlocks.".to_owned()));
         lines.extend(confirmation.broken_promises.iter().map(|it| format!("  It breaks {it}.")));
         lines.join("\n")

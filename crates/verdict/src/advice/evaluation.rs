@@ -24,8 +24,8 @@ pub struct Evaluation {
 impl Evaluation {
     /// Judges the `runs`, which are of one configuration. There is at least one.
     ///
-    /// Giving up on messages can improve other figures, so it is a defect unless
-    /// `allows_undelivered` is set, as it must be if the scenario's own faults make messages fail.
+    /// Giving up on messages can improve other figures, so it is a defect unless a limit on `undelivered`
+    /// covers them. A search that accounts for losses itself `allows_undelivered`.
     pub fn of(runs: &[RunResult], requirements: &[Requirement], allows_undelivered: bool) -> Self {
         let result = Verdict::of(runs, requirements).schemes.swap_remove(0);
         let mut defects = Vec::from_iter(match result.grade {
@@ -39,13 +39,15 @@ impl Evaluation {
             defects.push("does not run to its end on every seed".to_owned());
         }
         defects.extend(result.broken_promises.iter().map(|it| format!("breaks \"{it}\"")));
-        if result.undelivered > 0 && !allows_undelivered {
+        if result.delivery == RequirementStatus::Fail && !allows_undelivered {
             defects.push(format!("leaves {} undelivered", counted(result.undelivered, "message")));
         }
         let mut seeds = Vec::from_iter(runs.iter().map(|run| run.seed));
         seeds.sort_unstable();
+        let meets_all = result.requirements.iter().all(|it| it.status == RequirementStatus::Pass);
         Self {
-            passes: result.grade == Grade::Passes && defects.is_empty(),
+            passes: defects.is_empty()
+                && (result.grade == Grade::Passes || allows_undelivered && meets_all),
             scheme: result.scheme,
             seeds,
             requirements: result.requirements,
@@ -58,9 +60,29 @@ impl Evaluation {
         self.requirements.iter().filter(|it| it.status != RequirementStatus::Pass)
     }
 
-    /// What is wrong with it, in words that follow "it", or `None` if it passes.
+    /// Whether it fails nothing, and only the intervals of its estimates keep it from passing.
+    pub fn is_unsure(&self) -> bool {
+        !self.passes
+            && self.defects.is_empty()
+            && self.shortfalls().all(|it| it.status == RequirementStatus::Unsure)
+    }
+
+    /// What keeps it from passing, in words that follow "it", or `None` if it passes.
     pub fn failure(&self) -> Option<String> {
-        let missed = |it: &Assessment| format!("misses \"{}\" ({})", it.title(), it.finding());
-        listed(self.defects.iter().cloned().chain(self.shortfalls().map(missed)))
+        self.failure_in("misses", |it| format!("\"{}\" ({})", it.title(), it.finding()))
+    }
+
+    /// The same with this `verb` for a sure miss, and with each requirement as `describe` gives it.
+    pub fn failure_in(
+        &self,
+        verb: &str,
+        describe: impl Fn(&Assessment) -> String,
+    ) -> Option<String> {
+        let missed = |it: &Assessment| match it.status {
+            RequirementStatus::Unsure => format!("is unsure on {}", describe(it)),
+            _ => format!("{verb} {}", describe(it)),
+        };
+        let reasons = listed(self.defects.iter().cloned().chain(self.shortfalls().map(missed)));
+        reasons.or_else(|| (!self.passes).then(|| "may leave messages undelivered".to_owned()))
     }
 }

@@ -10,7 +10,7 @@ use super::{
     Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation, Impossibility,
     NotExported, Outcome, Stress, StressTest, Worth,
 };
-use crate::{Assessment, requirement_title};
+use crate::{Assessment, RequirementStatus, requirement_title};
 
 impl Advice {
     /// The answer in one sentence, worked out from the other fields.
@@ -51,10 +51,8 @@ impl Configuration {
     pub fn interim_sentence(&self) -> String {
         let changes = listed(self.changes.iter().map(|it| &it.title));
         let form = format!("with {}", changes.as_deref().unwrap_or("no change"));
-        let missed = listed(self.result.shortfalls().map(|it| it.requirement.key().title()));
-        let faults =
-            self.result.defects.iter().cloned().chain(missed.map(|it| format!("misses {it}")));
-        let outcome = listed(faults).unwrap_or_else(|| "has passed so far".to_owned());
+        let outcome = self.result.failure_in("misses", |it| it.requirement.key().title());
+        let outcome = outcome.unwrap_or_else(|| "has passed so far".to_owned());
         let sentence = format!("Best so far, unconfirmed: {} {form}. It {outcome}.", self.scheme);
         sentence.replace(char::is_control, " ")
     }
@@ -188,7 +186,11 @@ fn losses(with: &Evaluation, without: &Evaluation) -> Option<String> {
         let before = with.requirements.iter().find(|it| it.requirement == after.requirement)?;
         let subject = after.requirement.key().title();
         let (worse, better) = (figure(after), figure(before));
-        let remark = if without.passes { ", which still passes" } else { "" };
+        let remark = match after.status {
+            RequirementStatus::Unsure => ", which is too near the limit to tell",
+            _ if without.passes => ", which still passes",
+            _ => "",
+        };
         (after.margin < before.margin)
             .then(|| format!("{subject} is {worse} instead of {better}{remark}"))
     });

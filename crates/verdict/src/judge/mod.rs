@@ -17,22 +17,25 @@ use crate::{
 pub use assumptions::{assumptions, main_assumptions};
 pub use differences::differences;
 
-/// Judges the runs by these `requirements`. The order in which they were given changes nothing.
+/// Judges the runs by these `requirements`, given the schemes and seeds that were `planned`. The order in which they were given changes nothing.
 pub(crate) fn judge(
     variants: &[Variant],
     requirements: &[Requirement],
     requirements_differ: bool,
+    planned: &[(String, u64)],
 ) -> Verdict {
     let runs = variants.iter().flat_map(|variant| &variant.seeds);
     let runs = Vec::from_iter(runs.sorted_by_key(|run| (&run.summary.scheme, run.summary.seed)));
     let seeds = || runs.iter().copied();
-    let mut verdict = Verdict::of(&Vec::from_iter(seeds().map(run_result)), requirements);
+    let planned = planned.iter().map(|(scheme, seed)| (scheme.as_str(), *seed));
+    let mut verdict =
+        Verdict::of_planned(&Vec::from_iter(seeds().map(run_result)), requirements, planned);
     let setups = seeds().filter_map(|seed| seed.setup.as_ref().ok());
     let in_domains = setups.flat_map(|setup| setup.loads_in_domains.clone()).collect();
     verdict.notes.splice(..0, note_on_domains(&in_domains));
     if requirements_differ {
-        let note = "The runs state different requirements, and all are held to those of the latest \
-                    run, unless `--like` names another.";
+        let note = "The runs state different requirements. `run` answers by its own, and a report goes by those of \
+                    the latest run, unless `--like` names another.";
         verdict.notes.push(note.to_owned());
     }
     if let Some(error) = seeds().find_map(|seed| seed.setup.as_ref().err()) {

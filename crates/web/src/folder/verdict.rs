@@ -52,6 +52,9 @@ impl StoredVerdict {
     /// What a reader must be told if it is not known to be current.
     pub fn caveat(&self) -> Option<String> {
         let problem = match (&self.scope, self.changes) {
+            (Some(scope), 0) if scope.runs.iter().any(|run| run.mark.is_none()) => {
+                "An earlier version gave this verdict by its own rules, so each run is marked by its own requirements.".to_owned()
+            }
             (Some(_), 0) => return None,
             (Some(_), changes) => format!(
                 "The verdict is out of date, because of {} added, changed or removed since.",

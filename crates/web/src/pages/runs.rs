@@ -4,6 +4,7 @@ use fabric_cluster::{Attempt, State};
 use fabric_measure::show;
 use fabric_records::{Status, Summary};
 use fabric_study::MeasuredRun;
+use fabric_verdict::RequirementStatus;
 use maud::{Markup, html};
 
 use super::{Content, STATES, count, limits, pager, run_address, search, table, time};
@@ -127,8 +128,12 @@ pub(super) fn outcome(highlights: &Highlights) -> Markup {
             span.soft { "not judged" }
         } @else if requirements == 0 {
             span.soft { "none stated" }
-        } @else if *met == requirements {
+        } @else if highlights.status == RequirementStatus::Pass {
             span.good title=(limits) { "✓ meets all" }
+        } @else if highlights.status == RequirementStatus::Unsure {
+            span.warn title=(limits) { "? unsure" }
+        } @else if *met == requirements {
+            span.bad title=(limits) { @if broken_promises.is_empty() { "✗ lost messages" } @else { "✗ fails" } }
         } @else {
             span.bad title=(limits) { "✗ meets " (met) " of " (requirements) }
         }

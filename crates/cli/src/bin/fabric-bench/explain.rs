@@ -90,12 +90,11 @@ fn explain_runs(mut runs: Vec<Run>, dir: &Path) -> Outcome {
     let together = runs.chunk_by(|a, b| home(a) == home(b));
     let groups: Result<Vec<_>, _> = together.map(|runs| comparable_groups(runs.to_vec())).collect();
     for runs in groups.map_err(Failure::bad_input)?.into_iter().flatten() {
-        let mut comparison = Comparison::of(&runs).map_err(Failure::bad_input)?;
+        let comparison = Comparison::of(&runs).map_err(Failure::bad_input)?;
         // The verdict is on their home, or on the part of it that was asked about.
         let own = home(&runs[0]);
         let planned = planned_beside(&runs, if own.starts_with(dir) { &own } else { dir });
-        comparison.verdict.scope.expect(planned.iter().map(|(it, seed)| (it.as_str(), *seed)));
-        print_line(fabric_report::explanations(&comparison) + "\n")?;
+        print_line(fabric_report::explanations(&comparison.expecting(&planned)) + "\n")?;
     }
     Ok(Exit::Done)
 }

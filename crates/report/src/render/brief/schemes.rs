@@ -195,6 +195,9 @@ pub fn overflow_cell(variant: &Variant) -> String {
     match losses(variant) {
         _ if variant.measured().next().is_none() => "-".to_owned(),
         [0, 0, _] if queues_at_limit(variant) > 0 => "at limit".to_owned(),
+        [0, 0, 0] if variant.measured().any(|(run, _)| !run.basis().is_packet()) => {
+            "not known".to_owned()
+        }
         [0, 0, 0] => "none".to_owned(),
         [0, 0, trimmed] => counted(trimmed, "trim"),
         [lossless, lossy, _] => counted(lossless + lossy, "drop"),
@@ -234,6 +237,9 @@ fn outcome(result: &SchemeResult) -> String {
             format!("all, but on {}", counted(result.seeds.len() as u64, "seed"))
         }
         _ if all == 0 => String::new(),
+        (Grade::Fails, 0) if !result.broken_promises.is_empty() => "broke a promise".to_owned(),
+        (Grade::Fails, 0) => "lost messages".to_owned(),
+        (Grade::Unsure, 0) if unsure == 0 => "all, but may lose messages".to_owned(),
         (_, 0) if unsure > 0 => format!("{} of {all}, {unsure} unsure", all - unsure),
         (_, 0) => "all".to_owned(),
         (_, missed) => {

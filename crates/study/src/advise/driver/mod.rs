@@ -268,10 +268,8 @@ impl Driver {
             let most_seeds =
                 if checks_luck { MIN_SEEDS } else { self.seeds_worth_risking(id, &rivals) };
             let available = self.trials.remaining() - planned;
-            match self.confirmer.need(&mut self.trials, id, available, stress::MIN_RUNS + for_next)
-            {
+            match self.confirmer.need(&self.trials, id, available, stress::MIN_RUNS + for_next) {
                 Need::Seeds(count) => fresh = count.min(most_seeds),
-                Need::Comparisons(runs) => round.extend(runs),
                 _ if planned > 0 => {}
                 Need::Nothing(confirmation) => {
                     return Ok(Some(Ending::Confirmed(id, confirmation)));

@@ -99,9 +99,7 @@ impl Trials {
             if number >= FIRST_CUTS && passes(&results[position]) && !passes(&cut) {
                 self.seeds_with_all_cuts.insert(requests[position].1);
             }
-            if self.goal.score(&[&cut]) > self.goal.score(&[&results[position]]) {
-                results[position] = cut;
-            }
+            results[position] = self.goal.worst_of(&[&results[position], &cut]);
         }
         Ok(())
     }

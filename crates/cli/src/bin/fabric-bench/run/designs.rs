@@ -47,7 +47,7 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     }
     interrupts.install()?;
 
-    let (mut designs, mut details, mut went_as_asked) = (Vec::new(), String::new(), true);
+    let (mut designs, mut details, mut endings) = (Vec::new(), String::new(), Vec::new());
     for ((plan, (name, _)), bills) in plans.into_iter().zip(&scenarios).zip(&bills) {
         let simulated = plan.simulate()?;
         crate::memory::release_freed();
@@ -59,7 +59,7 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
             return Ok(Exit::Incomplete);
         }
         let results = simulated.judge()?;
-        went_as_asked &= Ending::of(&simulated, Some(&results)).went_as_asked;
+        endings.push(Ending::of(&simulated, Some(&results), false));
         designs.extend(Design::new(name, results.verdict(), bills));
         if output == Output::Verbose {
             details += &format!("Design {name}\n\n{results}\n\n");
@@ -69,8 +69,13 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
 
     let verdict = DesignVerdict::of(designs, notes);
     publish(&verdict, &out, output, &details)?;
-    let passes = verdict.designs.iter().any(|design| design.passes);
-    Ok(Ending { is_complete: true, went_as_asked, passes }.exit(args.require))
+    let ending = Ending {
+        is_complete: true,
+        went_as_asked: endings.iter().all(|ending| ending.went_as_asked),
+        passes: endings.iter().any(|ending| ending.passes),
+        may_pass_later: endings.iter().any(|ending| ending.may_pass_later),
+    };
+    Ok(ending.exit(args.require))
 }
 
 /// Loads each design with the same flags, and names it.

@@ -1,5 +1,6 @@
 //! The exit code of `run`, which `--require` makes a gate for CI.
 
+use fabric_bench::verdict::Grade;
 use fabric_bench::{Results, Simulated, Status, Summary};
 
 use crate::exit::{Exit, Failure};
@@ -11,16 +12,32 @@ pub struct Ending {
     pub is_complete: bool,
     /// Whether every run finished, or reached the time at which it was asked to stop.
     pub went_as_asked: bool,
-    /// Whether a scheme that this command ran meets every requirement.
+    /// Whether a scheme that this command ran passes.
     pub passes: bool,
+    /// Whether such a scheme has failed nothing, but lacks runs that another command planned.
+    pub may_pass_later: bool,
 }
 
 impl Ending {
-    pub fn of(simulated: &Simulated, results: Option<&Results>) -> Self {
+    /// The ending of a command, which `is_folder` if it resumed a folder alone.
+    pub fn of(simulated: &Simulated, results: Option<&Results>, is_folder: bool) -> Self {
         let runs = || simulated.runs().iter().map(|run| &run.summary);
         let mut passing = results.iter().flat_map(|results| results.verdict().passing());
+        // A folder that is resumed alone may lack runs that its command never began. One that `until`
+        // stopped has a digest, and is not waited for.
+        let missing = || {
+            let all = results.iter().flat_map(|results| &results.verdict().scope.missing);
+            all.filter(|run| run.digest.is_none())
+        };
+        let lacks_runs = is_folder && missing().next().is_some();
+        let mut schemes = results.iter().flat_map(|results| &results.verdict().schemes);
         Self {
-            is_complete: simulated.is_complete(),
+            may_pass_later: schemes.any(|it| {
+                it.grade == Grade::Unconfirmed
+                    && missing().any(|run| run.scheme == it.scheme)
+                    && runs().any(|run| run.scheme == it.scheme)
+            }),
+            is_complete: simulated.is_complete() && !lacks_runs,
             went_as_asked: runs().all(|run| {
                 run.status == Status::Finished || run.reason.as_deref() == Some(Summary::TIME_LIMIT)
             }),
@@ -32,6 +49,7 @@ impl Ending {
     pub fn exit(self, is_gate: bool) -> Exit {
         match self {
             Self { is_complete: false, .. } => Exit::Incomplete,
+            Self { passes: false, may_pass_later: true, .. } if is_gate => Exit::Incomplete,
             Self { passes: false, .. } if is_gate => Exit::Failed,
             Self { went_as_asked: false, .. } if !is_gate => Exit::Incomplete,
             _ => Exit::Done,

@@ -42,7 +42,8 @@ pub fn run(args: &Args) -> Outcome {
     let (output, mut warnings) = (args.output(), Vec::new());
     // The process ends next, which frees a million flows sooner than this thread could.
     let mut scenario = ManuallyDrop::new(None);
-    let plan = match resume::lone_folder(args)? {
+    let lone_folder = resume::lone_folder(args)?;
+    let plan = match lone_folder {
         Some(folder) => ComparisonPlan::resume(folder, &options).map_err(Failure::from),
         None => plan(args, options, &mut scenario, &mut warnings),
     };
@@ -76,7 +77,7 @@ pub fn run(args: &Args) -> Outcome {
     {
         return Err(gate::nothing_required());
     }
-    Ok(gate::Ending::of(&simulated, results.as_ref()).exit(args.require))
+    Ok(gate::Ending::of(&simulated, results.as_ref(), lone_folder.is_some()).exit(args.require))
 }
 
 fn options(args: &Args, cluster: Option<&Path>) -> Result<Options, Failure> {

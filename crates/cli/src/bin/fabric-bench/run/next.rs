@@ -51,7 +51,7 @@ impl NextStep {
         let (verdict, dir) = (results.verdict(), quoted_path(results.dir()));
         let is_folder = matches!(super::resume::lone_folder(args), Ok(Some(_)));
         if can_resume {
-            return Self::resume(args, results.dir(), is_folder);
+            return Self::resume(same_command(args, is_folder), args, results.dir());
         }
         let Some(chosen) = verdict.leader_on_sale().or(verdict.leader()) else {
             return Self::new("to see where the pauses began", [format!("explain {dir}")]);
@@ -79,11 +79,15 @@ impl NextStep {
             let purpose = "to judge without the requirements that this load has no figure for";
             return Self::new(purpose, again("run", schemes, [lifted, seeds(args.seeds)].concat()));
         }
+        if is_folder && !chosen.unfinished_seeds.is_empty() {
+            return Self::resume(
+                on_all_seeds(again("run", &[], Vec::new()), verdict),
+                args,
+                results.dir(),
+            );
+        }
         if chosen.grade == Grade::Unconfirmed && can_run_chosen {
-            let (first, count) = span_of_seeds(results);
-            let mut words = again("run", &known, seeds(Some(count)));
-            words.retain(|word| !word.starts_with("--seed "));
-            words.push(format!("--seed {first}"));
+            let words = on_all_seeds(again("run", &known, Vec::new()), verdict);
             return Self::new("to run every scheme on the same seeds", words);
         }
         if lacks_real_watchdog(verdict, chosen) {
@@ -95,7 +99,7 @@ impl NextStep {
         if chosen.grade == Grade::Unsure {
             return Self::with_more_packets(again("run", schemes, seeds(args.seeds)), own);
         }
-        if chosen.grade != Grade::Passes {
+        if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
             let words = again("advise", on_sale.as_ref().unwrap_or(schemes), Vec::new());
             return Self::advise(words, on_sale.is_some());
@@ -143,16 +147,12 @@ impl NextStep {
         Self::new("to write the configuration (other formats are nvue, mlxconfig and nccl)", words)
     }
 
-    /// The same command again. Only its own flags say which runs have not been started yet.
-    fn resume(args: &Args, dir: &Path, is_folder: bool) -> Self {
-        let mut words = vec!["run".to_owned()];
-        if !is_folder {
-            words.extend(inputs(args));
-            words.extend(scheme_flags(&args.what.schemes, args));
-            words.extend(seeds(args.seeds));
-        }
+    /// The command with these `words`, made to go on in `dir`.
+    fn resume(mut words: Vec<String>, args: &Args, dir: &Path) -> Self {
+        words.retain(|word| !word.starts_with("--threads "));
         words.push(format!("--out {}", quoted_path(dir)));
         words.extend(args.threads.map(|threads| format!("--threads {threads}")));
+        words.extend(args.require.then(|| "--require".to_owned()));
         words.push("--resume".to_owned());
         Self::new("to go on from where this stopped", words)
     }
@@ -202,11 +202,27 @@ fn known_schemes(
     all.filter(|it| is_own(it) || is_built_in(it) || is_defined(it)).collect()
 }
 
-/// The first seed of any of the `results`, and how many there are up to the last.
-fn span_of_seeds(results: &Results) -> (u64, SeedCount) {
-    let all = || results.runs().iter().map(|run| run.seed());
+/// The same command again. Only its own flags say which runs have not been started yet.
+fn same_command(args: &Args, is_folder: bool) -> Vec<String> {
+    let mut words = vec!["run".to_owned()];
+    if !is_folder {
+        words.extend(inputs(args));
+        words.extend(scheme_flags(&args.what.schemes, args));
+        words.extend(seeds(args.seeds));
+    }
+    words
+}
+
+/// The command with these `words`, on every seed from the first to the last that the `verdict` has or lacks.
+fn on_all_seeds(mut words: Vec<String>, verdict: &Verdict) -> Vec<String> {
+    let all = || verdict.scope.runs.iter().chain(&verdict.scope.missing).map(|run| run.seed);
     let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
-    (first, SeedCount::Fixed((last - first).saturating_add(1)))
+    words.retain(|word| !word.starts_with("--seed "));
+    words.extend([
+        format!("--seeds {}", (last - first).saturating_add(1)),
+        format!("--seed {first}"),
+    ]);
+    words
 }
 
 /// Whether no result is on sale, and the lossless watchdog has shaped one. Lost messages come first.

@@ -1,0 +1,111 @@
+//! What it takes to pass: every planned run, a load that finished, and the command's own requirements.
+
+use std::fs;
+
+use serde_json::{Value, json};
+
+use crate::harness::{INCAST, TestDir, names_in, report, signal, wait_for};
+
+fn run(test_dir: &TestDir, args: &str, code: i32) -> Value {
+    serde_json::from_str(&test_dir.call(&format!("run {args} --json")).exits(code).stdout).unwrap()
+}
+
+const RING: &str = "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 4 }\n\
+    training = [{ ranks = 4, bytes = '1MiB' }]\nrequirements.overflow = 'none'\n";
+const CRASH: &str = "faults = [{ kind = 'crash', a = 1, at = '10us' }]\n";
+
+#[test]
+fn a_job_that_dies_passes_nowhere_unless_a_limit_on_undelivered_allows_it() {
+    let test_dir = TestDir::with_scenario(&format!("{RING}{CRASH}prices.switch = 1"));
+    test_dir.write("sound.toml", format!("{RING}prices.switch = 2"));
+    let verdict = &run(&test_dir, "scenario.toml --require", 1)["verdict"];
+    assert_eq!(
+        [&verdict["standings"][0]["grade"], &verdict["scope"]["runs"][0]["mark"]],
+        ["fails", "fail"]
+    );
+    assert!(verdict["sentences"][0].as_str().unwrap().contains("fails because it left"));
+    assert_eq!(run(&test_dir, "scenario.toml sound.toml", 0)["cheapest"], "sound");
+    let sweep = test_dir.call("sweep scenario.toml --vary nic.qps=1,2").exits(0);
+    sweep.prints("None of 2 points meets");
+    let advice = test_dir.call("advise scenario.toml --budget 8").exits(0);
+    advice.prints("Nothing was confirmed").prints("a limit on `undelivered`");
+    run(&test_dir, "scenario.toml --require --set requirements.undelivered=10000", 0);
+}
+
+#[test]
+fn the_seeds_that_end_before_until_do_not_make_a_pass() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 3 }\n\
+         reads = [{ servers = 2, clients = 1, bytes = '1kB', within = '2ms' }]\n\
+         requirements.last_delivery = 'under 1ms'\n",
+    );
+    let verdict = &run(&test_dir, "scenario.toml --seeds 8 --until 1ms --require", 1)["verdict"];
+    let standing = &verdict["standings"][0];
+    assert!(standing["seeds"] != json!([]) && standing["unfinished_seeds"] != json!([]));
+    assert_eq!((&verdict["best"], &standing["grade"]), (&Value::Null, &json!("interrupted")));
+    assert_ne!(standing["requirements"][0]["mark"], "pass");
+}
+
+#[test]
+fn a_gate_judges_by_its_own_requirements_after_a_later_command_with_looser_ones() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let gate = "scenario.toml --scheme dcqcn --set requirements.read_p99=1us --require --out o";
+    run(&test_dir, gate, 1);
+    run(&test_dir, "scenario.toml --scheme hpcc --set requirements.read_p99=1s --out o", 0);
+    let verdict = &run(&test_dir, &format!("{gate} --resume"), 1)["verdict"];
+    assert_eq!(verdict["scope"]["requirements"][0]["limit"], 1000.0);
+}
+
+#[test]
+fn runs_that_never_began_keep_a_folder_and_its_copy_from_passing() {
+    let test_dir = TestDir::with_scenario(RING);
+    let running =
+        test_dir.start("run scenario.toml --seeds 1000 --threads 1 --require --json --out all");
+    wait_for("the third run", || test_dir.path("all/dcqcn/seed-3").exists().then_some(()));
+    signal(running.child.id(), rustix::process::Signal::TERM);
+    let printed: Value = serde_json::from_str(&running.wait().exits(3).stdout).unwrap();
+    assert!(printed["next"]["command"].as_str().unwrap().ends_with("--require --resume"));
+
+    run(&test_dir, "all --resume", 3);
+    let next = &run(&test_dir, "all --resume --require", 3)["next"]["command"];
+    let fewer = next
+        .as_str()
+        .unwrap()
+        .replace("fabric-bench run ", "")
+        .replace("--seeds 1000", "--seeds 9");
+    assert_eq!(run(&test_dir, &fewer, 3)["verdict"]["standings"][0]["grade"], "unconfirmed");
+
+    fs::create_dir(test_dir.path("o")).unwrap();
+    for name in names_in(&test_dir.path("all")).iter().filter(|name| !name.starts_with('.')) {
+        fs::rename(test_dir.path("all").join(name), test_dir.path("o").join(name)).unwrap();
+    }
+    let verdict = report(&test_dir, "");
+    assert_eq!(verdict["standings"][0]["grade"], "unconfirmed");
+    assert!(verdict["sentences"][0].as_str().unwrap().contains("but did not finish"));
+}
+
+#[test]
+fn a_file_that_the_scenario_does_not_name_is_no_input() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 2 }\nflows = [{ file = 'f.csv' }]\n",
+    );
+    test_dir.write("f.csv", "src,dst,bytes,start_ns\n0,1,1000,0\n");
+    run(&test_dir, "scenario.toml --seeds 2 --out o", 0);
+    test_dir.write("o/dcqcn/seed-1/input-1.xlsx", "notes");
+    assert_eq!(report(&test_dir, "")["scope"]["left_out"], json!([]));
+}
+
+#[test]
+fn runs_are_comparable_if_they_differ_only_in_what_a_variant_may_set() {
+    let job = "topology = { kind = 'star', hosts = 2 }\n[[jobs]]\nranks = 2\niterations = 4\n\
+        model = { parameters = 1e5, layers = 1, hidden = 64, sequence = 64 }\ncompute.forward = '10us'\n";
+    let failures = "[failures]\nat = '100us'\nrestart = '1h'\n\
+        rates = [{ kind = 'slow_link', of = 'host_links', rate = '25Gbps', per_year = 1, for = '1h' }]\n";
+    for (difference, schemes) in [(failures, 1), ("[scheme.dcqcn.set]\nengine = 'fluid'\n", 2)] {
+        let test_dir = TestDir::with_scenario(job);
+        test_dir.write("other.toml", format!("{job}{difference}"));
+        run(&test_dir, "other.toml --set name=scenario --scheme dcqcn --out o", 0);
+        run(&test_dir, "scenario.toml --scheme hpcc --out o", 0);
+        assert_eq!(report(&test_dir, "")["standings"].as_array().unwrap().len(), schemes);
+    }
+}
