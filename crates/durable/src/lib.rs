@@ -16,7 +16,9 @@ mod syncing;
 mod tests;
 
 pub use atomic_file::{AtomicFile, STAGING_PREFIX, write, write_new, write_private};
-pub use names::{create_dir_all, create_private_dir, folder_of, remove_file, rename, sync_name};
+pub use names::{
+    create_dir_all, create_private_dir, folder_of, remove_file, rename, set_aside, sync_name,
+};
 pub use outputs::{OutputError, Outputs};
 pub use receipts::{WriteTimes, is_receipts};
 pub use syncing::{sync, sync_together, treat_files_as_scratch};

@@ -52,6 +52,12 @@ pub fn rename(from: &Path, to: &Path) -> io::Result<()> {
     sync_name(to)
 }
 
+/// Durably gives a file or folder that is in the way the first free extension of `kept-1`, `kept-2` and so on.
+pub fn set_aside(path: &Path) -> io::Result<()> {
+    let mut names = (1_u32..).map(|number| path.with_extension(format!("kept-{number}")));
+    rename(path, &names.find(|it| it.symlink_metadata().is_err()).expect("some name is free"))
+}
+
 /// Removes a file if it is there, so that a power loss cannot bring it back.
 pub fn remove_file(path: &Path) -> io::Result<()> {
     match fs::remove_file(path) {

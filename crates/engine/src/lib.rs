@@ -107,7 +107,7 @@ pub use memory::{MemoryNeeds, Reservation};
 pub use other_model::{ModelRun, NetworkModel};
 pub use partitioning::{lookahead_between_processes, useful_threads};
 pub use placement::Placement;
-pub use processes::{run_subprocesses_as_threads, serve_as_subprocess};
+pub use processes::{is_left_by_subprocesses, run_subprocesses_as_threads, serve_as_subprocess};
 pub use recorder::initial_summary;
 pub use replay::replay;
 pub use spare_cores::SpareCores;

@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
+use fabric_engine::{CheckpointFolder, is_left_by_subprocesses};
 use fabric_explain::Reruns;
 use fabric_records::{FolderLock, Run, TABLES, ensure_plain_folder, read_plain};
 
@@ -177,6 +178,7 @@ fn discard(folder: &Path, job: &Job) -> Result<(), Error> {
     if !folder.symlink_metadata().is_ok_and(|it| it.is_dir()) {
         return files::remove(folder);
     }
+    CheckpointFolder::of(folder).remove();
     let mut has_files_of_user = false;
     for entry in fs::read_dir(folder).at(folder)? {
         let entry = entry.at(folder)?;
@@ -195,16 +197,15 @@ fn discard(folder: &Path, job: &Job) -> Result<(), Error> {
     if !has_files_of_user {
         return files::remove(folder);
     }
-    let mut names = (1_u32..).map(|number| folder.with_extension(format!("kept-{number}")));
-    let kept = names.find(|it| it.symlink_metadata().is_err()).expect("some name is free");
-    fabric_durable::rename(folder, &kept).at(folder)
+    fabric_durable::set_aside(folder).at(folder)
 }
 
 /// Whether this entry of a run folder is one that running the job makes again.
 fn is_made_by_run(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    ["summary.json", "checkpoints", "processes", progress_file::NAME, Reruns::FILE]
-        .contains(&&*name)
+    ["summary.json", progress_file::NAME].contains(&&*name)
+        || name == "processes" && is_left_by_subprocesses(path)
+        || Reruns::are_in(path)
         || name.strip_suffix(".parquet").is_some_and(|table| TABLES.contains(&table))
         || Run::is_staged(path)
 }

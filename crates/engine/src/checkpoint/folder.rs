@@ -28,10 +28,38 @@ impl CheckpointFolder {
         self.0.is_dir()
     }
 
-    /// Deletes the folder, which is no longer needed once the run has a result.
+    /// Deletes the checkpoints, which are no longer needed once the run has a result. The folder goes
+    /// too, unless it holds something of the user's.
     pub fn remove(self) {
-        // If this fails, only disk space is lost.
-        _ = fs::remove_dir_all(self.0);
+        // If any of this fails, only disk space is lost.
+        if self.0.is_symlink() {
+            return;
+        }
+        if self.has_own_list() {
+            _ = fs::remove_file(self.0.join(LIST));
+        }
+        _ = self.remove_blobs_except(&[]).and_then(|()| fs::remove_dir(&self.0));
+    }
+
+    /// A file is known to be a blob if its name is the hash of its contents.
+    fn remove_blobs_except(&self, needed: &[Hash]) -> io::Result<()> {
+        let needed: BTreeSet<_> = needed.iter().map(Hash::to_string).collect();
+        for entry in fs::read_dir(&self.0)?.flatten() {
+            let (name, path) = (entry.file_name().to_string_lossy().into_owned(), entry.path());
+            let is_blob = || {
+                Hash::from_hex(&name).is_ok_and(|hash| hash_of(&path).is_ok_and(|it| it == hash))
+            };
+            if name.starts_with(STAGING_PREFIX) || !needed.contains(&name) && is_blob() {
+                _ = fs::remove_file(path);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns whether `latest` is a list of checkpoints. Training jobs write a file of that name too.
+    fn has_own_list(&self) -> bool {
+        let list = self.read(LIST).ok().and_then(|bytes| String::from_utf8(bytes).ok());
+        list.is_some_and(|list| list.lines().all(|line| Hash::from_hex(line).is_ok()))
     }
 
     /// Returns whether a file exists for the blob `hash`. Its contents are not verified.
@@ -70,20 +98,20 @@ impl CheckpointStore for CheckpointFolder {
     fn publish(&self, checkpoints: &[Hash], needed: &[Hash]) -> io::Result<()> {
         let list: String = checkpoints.iter().map(|hash| format!("{hash}\n")).collect();
         self.create()?;
-        fabric_durable::write(&self.0.join(LIST), list.as_bytes())?;
-        let needed: BTreeSet<_> = needed.iter().map(Hash::to_string).collect();
-        for entry in fs::read_dir(&self.0)?.flatten() {
-            let name = entry.file_name().to_string_lossy().into_owned();
-            let is_ours = Hash::from_hex(&name).is_ok() || name.starts_with(STAGING_PREFIX);
-            if is_ours && !needed.contains(&name) {
-                _ = fs::remove_file(entry.path());
-            }
+        let path = self.0.join(LIST);
+        if path.exists() && !self.has_own_list() {
+            fabric_durable::set_aside(&path)?;
         }
-        Ok(())
+        fabric_durable::write(&path, list.as_bytes())?;
+        self.remove_blobs_except(needed)
     }
 
     fn published(&self) -> Vec<Hash> {
         let list = self.read(LIST).unwrap_or_default();
         list.split(|&byte| byte == b'\n').filter_map(|line| Hash::from_hex(line).ok()).collect()
     }
+}
+
+fn hash_of(path: &Path) -> io::Result<Hash> {
+    Ok(blake3::Hasher::new().update_reader(open_plain(path)?)?.finalize())
 }

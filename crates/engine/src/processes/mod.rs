@@ -10,6 +10,7 @@ mod as_threads;
 #[cfg(target_os = "linux")]
 mod aslr;
 mod channel;
+mod folder;
 mod protocol;
 mod silence;
 mod sockets;
@@ -33,6 +34,7 @@ use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
 pub use as_threads::run_subprocesses_as_threads;
+pub use folder::is_left_by_subprocesses;
 pub use subprocess::serve_as_subprocess;
 
 use crate::barrier_report::BarrierReport;
@@ -114,8 +116,10 @@ impl<'a> ProcessExecutor<'a> {
         program: &[OsString],
         to_launcher: UnixStream,
     ) -> io::Result<()> {
-        if self.dir.exists() {
+        if is_left_by_subprocesses(&self.dir) {
             fs::remove_dir_all(&self.dir)?;
+        } else if self.dir.symlink_metadata().is_ok() {
+            fabric_durable::set_aside(&self.dir)?;
         }
         // The sockets are inside this folder, and only this user may connect to them.
         fs::DirBuilder::new().mode(0o700).create(&self.dir)?;

@@ -94,12 +94,14 @@ fn a_run_whose_checkpoints_fill_the_disk_can_go_on_without_them() {
     disk.call("run scenario.toml --scheme hpcc --out disk/o").exits(3).complains(FULL);
     let checkpoints = disk.inside.on_disk("o/hpcc/seed-1/checkpoints");
     fs::create_dir_all(&checkpoints).unwrap();
-    fs::rename(disk.inside.on_disk("ballast"), checkpoints.join("log")).unwrap();
+    let ballast = disk.inside.on_disk("ballast");
+    let blob = checkpoints.join(blake3::hash(&fs::read(&ballast).unwrap()).to_string());
+    fs::rename(ballast, &blob).unwrap();
 
     // The first fails to write its tables, and the second even to take over its folder.
     for _ in 0..2 {
         disk.call("run --resume disk/o").exits(3).complains("seed-1 --checkpoint-every never`");
-        assert!(checkpoints.join("log").exists());
+        assert!(blob.exists());
         disk.leave_free(0);
     }
     disk.call("run --resume disk/o --checkpoint-every never").exits(0);
