@@ -7,6 +7,7 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::net::Ipv4Addr;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
@@ -208,13 +209,20 @@ impl Folder {
     fn start(&self, name: &str, command: &mut Command) -> Result<bool> {
         let (pid_path, log) = (self.file(name, "pid"), self.file(name, "log"));
         let mut open_options = File::options();
-        let mut pid_file =
-            open_options.read(true).append(true).create(true).open(&pid_path).at(&pid_path)?;
+        let mut pid_file = open_options
+            .read(true)
+            .append(true)
+            .create(true)
+            .mode(0o600)
+            .open(&pid_path)
+            .at(&pid_path)?;
         if pid_file.try_lock().is_err() {
             return Ok(false);
         }
         if name.starts_with(WORKER) {
-            crate::worker::remove_scratch_folders(&self.0.join(name));
+            let folder = self.0.join(name);
+            fabric_durable::create_private_dir(&folder).at(&folder)?;
+            crate::worker::remove_scratch_folders(&folder);
         }
         let log = open_options.open(&log).at(&log)?;
         let mut start = || {

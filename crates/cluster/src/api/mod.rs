@@ -18,7 +18,7 @@ pub use workers::*;
 
 /// The version of the requests, answers and records. Raise it when one side would misread the other.
 /// Commit 578639dc and earlier ones give none.
-pub const PROTOCOL: u32 = 6;
+pub const PROTOCOL: u32 = 7;
 
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -96,6 +96,12 @@ macro_rules! calls {
             type Reply = $reply;
         }
     )*};
+}
+
+impl<C: Call> Call for Versioned<C> {
+    const PATH: &str = C::PATH;
+    const DEADLINE: Duration = C::DEADLINE;
+    type Reply = C::Reply;
 }
 
 calls! {

@@ -71,8 +71,9 @@ pub(crate) struct PeerStatus {
     pub is_caught_up: bool,
     /// The latest time of any record in its store.
     pub high_water_mark: i64,
-    /// The revision of the earlier version's ledger that it had, or 0. `None` while it reads that.
-    pub earlier_ledger: Option<i64>,
+    /// It has an earlier version's ledger that it could not read.
+    #[serde(default)]
+    pub has_unread_ledger: bool,
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
     pub member: MemberState,

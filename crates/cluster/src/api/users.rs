@@ -230,6 +230,10 @@ pub struct CancelSweep {
 pub struct ForgetSweep {
     /// The sweep.
     pub sweep: Hash,
+    /// Leaves the sweep, with [`crate::Kind::Gone`], unless all of its runs are deleted. A deletion
+    /// ends with this, and so spares a sweep that was submitted again meanwhile.
+    #[serde(default)]
+    pub only_if_empty: bool,
 }
 
 /// A page of runs, newest first, or in order of key for one sweep.
@@ -268,6 +272,21 @@ pub struct FindRun {
     /// The key, or its start.
     pub key: String,
 }
+
+/// A [`ListRuns`] or a [`FindRun`] that may ask for each record's [`RunRecord::version`].
+#[derive(Serialize, Deserialize)]
+pub struct Versioned<C> {
+    /// The request.
+    #[serde(flatten)]
+    pub call: C,
+    /// Whether to give the versions.
+    #[serde(default)]
+    pub with_versions: bool,
+}
+
+/// Names a run as a caller saw it. It changes when the run gets a result, or is saved, reused or queued.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunVersion(pub(crate) Hash);
 
 /// These runs' records, in order.
 #[derive(Serialize, Deserialize)]
@@ -308,6 +327,20 @@ pub struct DeleteRuns {
     /// server finds when it takes up the request.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub submitted: Option<Vec<Timestamp>>,
+    /// By key, the `version` that the caller saw. A run that has another by now is left alone.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub versions: BTreeMap<Hash, RunVersion>,
+}
+
+/// What a deletion of any number of runs has done.
+#[derive(Debug, Default)]
+pub struct Deleted {
+    /// How many of the runs that it found are gone.
+    pub count: usize,
+    /// Those that are there, because they were saved or asked for again after it had found them.
+    pub kept: Vec<Hash>,
+    /// Whether their sweep is still listed, because it has a run again.
+    pub is_sweep_kept: bool,
 }
 
 /// Whether a run's `text` matches one `word` of a search. `seed=1` does not match `seed=12`.
@@ -322,7 +355,8 @@ impl DeleteRuns {
     /// Asks to delete exactly these records.
     pub fn of(records: &[RunRecord]) -> Self {
         let (runs, submitted) = records.iter().map(|it| (it.key, it.submitted)).unzip();
-        Self { runs, submitted: Some(submitted) }
+        let versions = records.iter().filter_map(|it| Some((it.key, it.version?))).collect();
+        Self { runs, submitted: Some(submitted), versions }
     }
 }
 

@@ -5,9 +5,9 @@ use std::collections::BTreeSet;
 
 use jiff::Timestamp;
 
-use super::record::given_up;
+use super::record::{given_up, renewal};
 use super::{Body, Boots, Catalog, Listing, Origin, Record, Sealed, Submission};
-use crate::api::{RequestId, Sweep};
+use crate::api::{RequestId, RunVersion, Sweep};
 use crate::error::{Kind, Result};
 use crate::{Hash, RunRecord, State};
 
@@ -33,25 +33,28 @@ impl Catalog {
         record.seal()
     }
 
-    /// Whether a run has a result from before the servers last went on without some disks, or from
-    /// before all of them started. Another disk may then have its deletion, which must not undo a
-    /// later request for it.
-    pub fn is_due_for_renewal(&self, run: Hash) -> bool {
-        let Some((_, record)) = self.last_ending(run) else { return false };
-        record.listing().is_some_and(|Listing { state, origin: Origin { boots, .. }, .. }| {
-            let has_witness = self.boots.heard.values().any(|boot| boots.contains(boot));
-            let is_overridden = self.subjects.all(overrides()).any(|it| record.time < it.time);
-            state.has_result() && (is_overridden || !has_witness)
-        })
+    /// Whether `submission` reuses a result of `run` that has no record for that yet. An absent disk
+    /// may have a deletion of that result, which must not undo this later request. Servers that were
+    /// rolled back with their memory cannot know of such a disk, so every reuse is recorded.
+    pub fn is_due_for_renewal(&self, run: Hash, submission: RequestId) -> bool {
+        let listing = self.last_ending(run).and_then(|(_, record)| record.listing());
+        listing.is_some_and(|it| it.state.has_result() && it.asked_by != Some(submission))
+            && self.submissions_of(run).any(|id| id == submission)
+            && [submission, renewal(submission)].iter().all(|&id| !self.knows(run, id))
     }
 
-    /// Gives a result a new record, if it is due for one. That has the earliest time that it can, so
-    /// a deletion which is made at the same moment takes it, and it does not outlive its files.
-    pub fn renew(&self, id: RequestId, run: &RunRecord) -> Option<Sealed> {
-        let (_, last) = self.last_ending(run.key).filter(|_| self.is_due_for_renewal(run.key))?;
-        let before = self.subjects.all(run.key).chain(self.subjects.all(overrides()));
-        let (date, body) = (before.map(|it| it.time).max()?, self.body_of(run, Some(last.id)));
-        Some(self.successor_at(run.key, id, body, date).seal_with(&json(run)))
+    /// Gives a result a new record, if it is due for one and is still `run`. The record has the
+    /// earliest time that it can, so any deletion that knows of the `submission` takes it.
+    ///
+    /// The submission must be in the catalog. It then keeps the result's files from a deletion that
+    /// does not know of it: see [`Self::released_files`].
+    pub fn renew(&self, submission: RequestId, run: &RunRecord) -> Option<Sealed> {
+        let is_same = self.run(run.key)?.listing.files == run.files();
+        let date = self.subjects.all(run.key).map(|record| record.time).max()?;
+        (is_same && self.is_due_for_renewal(run.key, submission)).then(|| {
+            let body = self.body_of(run, Some(submission));
+            self.successor_at(run.key, renewal(submission), body, date).seal_with(&json(run))
+        })
     }
 
     /// Records a result that was made elsewhere. One that is there already gets a new record all the
@@ -68,12 +71,27 @@ impl Catalog {
         if run.state == State::Failed {
             record.seen.extend(self.submissions_of(run.key));
         }
+        // A paused server may yet write a renewal of the deleted result, whose files can now go.
+        if run.state.has_result() && self.subjects.all(run.key).any(|it| it.is_deletion()) {
+            record.seen.extend(self.wanted(run.key).map(|it| renewal(it.submission)));
+        }
         record.seal_with(&json(run))
     }
 
     /// Records that a lost result has a sound copy after all, unless the run has gone on since.
     pub fn restore(&self, id: RequestId, run: &RunRecord) -> Option<Sealed> {
         self.last_ending(run.key).filter(|(_, it)| it.is_lost_result()).map(|_| self.end(id, run))
+    }
+
+    /// Names a run as it is now, for a later deletion. The name changes whenever the run gets a result,
+    /// is saved, reused or queued.
+    pub fn version(&self, run: Hash) -> RunVersion {
+        let results = self.subjects.live(run).map(|(_, record)| record).filter(|record| {
+            record.is_lost_result() || record.listing().is_some_and(|it| it.state.has_result())
+        });
+        let is_pending = self.run(run).is_some_and(|it| it.listing.state.is_pending());
+        let ids = BTreeSet::from_iter(results.map(|record| record.id));
+        RunVersion(Hash::of(json(&(ids, is_pending)).as_bytes()))
     }
 
     /// Deletes a run, unless it is not there or has another time of submission than the caller saw.
@@ -92,25 +110,22 @@ impl Catalog {
         }
         let body = Body::Deletion(entry.listing.state.has_result());
         let mut record = self.successor(run, id, body, as_of)?;
-        if entry.listing.state.is_pending() {
-            let problem =
-                format!("run {} is queued or running; cancel its sweep first", run.short());
-            return Err(Kind::Invalid.because(problem));
-        }
+        entry.listing.state.check_may_delete(run)?;
         record.seen.extend(self.submissions_of(run));
         if entry.listing.state.has_result() {
             let Boots { heard, recent, earlier } = &self.boots;
             record.seen.extend(heard.values().chain(recent).chain(earlier));
             record.seen.extend(self.subjects.all(overrides()).flat_map(|it| &it.seen));
             record.seen.extend(self.witnesses_of(run));
+            record.deleted_at = Some(Timestamp::now());
         }
         Ok(Some(record.seal()))
     }
 
     /// Lets the stores remove the files that were uploaded for a commit which was then refused.
     pub fn discard(&self, id: RequestId, released: BTreeSet<Hash>) -> Sealed {
-        let (subject, seen) = (Hash::of(json(&released).as_bytes()), BTreeSet::new());
-        Record { subject, id, time: self.time, seen, released, body: Body::Deletion(false) }.seal()
+        let subject = Hash::of(json(&released).as_bytes());
+        Record { released, ..Record::new(subject, id, self.time, Body::Deletion(false)) }.seal()
     }
 
     /// Records a sweep, if `parts` hold all of its runs. A sweep that is there already keeps its
@@ -209,7 +224,7 @@ impl Catalog {
             released.extend(&record.released);
         }
         let released = &released - &self.files_in(&body);
-        Record { subject, id, time: date.saturating_add(1), seen, released, body }
+        Record { seen, released, ..Record::new(subject, id, date.saturating_add(1), body) }
     }
 }
 

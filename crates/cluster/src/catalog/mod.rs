@@ -140,6 +140,11 @@ impl Catalog {
         self.subjects.all(subject)
     }
 
+    /// Those of a subject's records that no other replaces.
+    pub fn live_records_of(&self, subject: Hash) -> impl Iterator<Item = &(Name, Arc<Record>)> {
+        self.subjects.live(subject)
+    }
+
     pub fn run(&self, run: Hash) -> Option<&Entry> {
         self.runs.get(&run)
     }
@@ -269,8 +274,13 @@ impl Catalog {
     }
 
     /// Every file that a replaced record used. Some may be in use again.
+    ///
+    /// A run that is wanted releases nothing yet. Its sweep may have been submitted during its deletion,
+    /// and be about to renew the result.
     pub fn released_files(&self) -> BTreeSet<Hash> {
-        let records = self.subjects.from(Hash::MIN).flat_map(|it| self.subjects.all(it));
+        let is_unwanted = |run: &Hash| self.run(*run).is_none_or(|it| it.wanted_by.is_empty());
+        let subjects = self.subjects.from(Hash::MIN).filter(is_unwanted);
+        let records = subjects.flat_map(|it| self.subjects.all(it));
         records.flat_map(|record| record.released.iter().copied()).collect()
     }
 

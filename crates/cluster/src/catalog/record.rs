@@ -26,6 +26,9 @@ pub(crate) struct Record {
     /// The files of those records. A store may remove them, unless something else uses them.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub released: BTreeSet<Hash>,
+    /// The wall-clock time of a result's deletion. It can only make the deletion take less.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_at: Option<Timestamp>,
     pub body: Body,
 }
 
@@ -52,7 +55,7 @@ pub(crate) struct Listing {
     pub files: BTreeSet<Hash>,
     /// When the attempt that ended it did so.
     pub ended: Option<Timestamp>,
-    /// The submission that it was simulated for, or the record that it renews.
+    /// The submission that it was simulated for, or that has reused it.
     pub asked_by: Option<RequestId>,
     #[serde(flatten)]
     pub origin: Origin,
@@ -114,6 +117,12 @@ pub(crate) struct Sealed {
 }
 
 impl Record {
+    /// A record that has seen no other, and releases no file.
+    pub fn new(subject: Hash, id: RequestId, time: i64, body: Body) -> Self {
+        let (seen, released) = Default::default();
+        Self { subject, id, time, seen, released, deleted_at: None, body }
+    }
+
     /// Whether `other`, which has the same subject, no longer counts.
     ///
     /// A record replaces only what it has seen, so no clock is asked, and a disk that returns after
@@ -122,7 +131,7 @@ impl Record {
         // A late try of a request may have the same time as the record that has seen another try.
         (other.time, other.seen.len()) < (self.time, self.seen.len())
             && (self.seen.contains(&other.id)
-                || other.listing().is_some_and(|it| self.overtakes(it)))
+                || other.listing().is_some_and(|it| self.overtakes(other.id, it)))
     }
 
     /// Whether this deletes a result that only an absent server had, since it has seen all of that
@@ -130,10 +139,16 @@ impl Record {
     /// made without it is not later. See journal 170.
     ///
     /// Machines that are rolled back with their memory keep their boots. So the result must also be
-    /// for a request that the deletion has answered, or from before its disks were given up.
-    fn overtakes(&self, Listing { origin: Origin { boots, .. }, asked_by, .. }: &Listing) -> bool {
+    /// from before its disks were given up, or be for a request that the deletion has answered and
+    /// not be the later of the two by the clock. A renewal for such a request is always taken, since
+    /// the deletion has released its files.
+    fn overtakes(&self, id: RequestId, listing: &Listing) -> bool {
+        let Listing { origin: Origin { boots, .. }, asked_by, ended, .. } = listing;
         let has_seen = |id| self.seen.contains(&id);
-        let is_answered = asked_by.is_some_and(has_seen) && boots.iter().copied().all(has_seen);
+        let is_later = ended.zip(self.deleted_at).is_some_and(|(ended, deleted)| ended > deleted);
+        let is_earlier = !is_later && boots.iter().copied().all(has_seen);
+        let is_answered =
+            asked_by.is_some_and(|it| has_seen(it) && (is_earlier || id == renewal(it)));
         self.body == Body::Deletion(true)
             && !boots.is_empty()
             && (is_answered || boots.iter().copied().map(given_up).all(has_seen))
@@ -186,6 +201,11 @@ pub(super) fn given_up(boot: RequestId) -> RequestId {
     RequestId::of(&("given up", boot))
 }
 
+/// The id of the record that a result gets when `submission` reuses it.
+pub(super) fn renewal(submission: RequestId) -> RequestId {
+    RequestId::of(&("renewal", submission))
+}
+
 impl Listing {
     pub fn of(run: &RunRecord) -> Self {
         let RunRecord { name, settings, varied, scheme, seed, owner, .. } = run;
@@ -206,8 +226,7 @@ impl Listing {
 impl Part {
     /// Its record, which is the same whoever makes it.
     pub fn seal(self, subject: Hash) -> Sealed {
-        let (id, seen, released) = (RequestId::of(&subject), BTreeSet::new(), BTreeSet::new());
-        Record { subject, id, time: 0, seen, released, body: Body::Part(self) }.seal()
+        Record::new(subject, RequestId::of(&subject), 0, Body::Part(self)).seal()
     }
 
     pub fn files(&self) -> impl Iterator<Item = Hash> {

@@ -34,7 +34,8 @@ fn sweep(name: &str, runs: usize) -> Sweep {
 }
 
 fn run(name: &str, state: State) -> RunRecord {
-    RunRecord { state, ..RunRecord::new(hash(name), name, "hpcc", 1, "ann") }
+    let inputs = [("flows.csv".into(), hash(&format!("the flows of {name}")))].into();
+    RunRecord { state, inputs, ..RunRecord::new(hash(name), name, "hpcc", 1, "ann") }
 }
 
 impl History {
@@ -70,9 +71,13 @@ impl History {
         history
     }
 
-    fn renew(&mut self, name: &str) {
-        self.add(self.catalog.renew(RequestId::default(), &run(name, State::Finished)).unwrap());
-        assert!(!self.catalog.is_due_for_renewal(hash(name)));
+    /// Has the latest submission of `sweep` reuse a run's result, if it has one.
+    fn renew(&mut self, sweep: &str, name: &str) {
+        let Some(submission) = self.catalog.sweep(hash(sweep)).map(|it| it.id) else { return };
+        if let Some(record) = self.catalog.renew(submission, &run(name, State::Finished)) {
+            self.add(record);
+        }
+        assert!(!self.catalog.is_due_for_renewal(hash(name), submission));
     }
 
     fn merge(&mut self, other: Self) {
@@ -225,24 +230,58 @@ fn a_deletion_takes_a_result_on_a_disk_that_was_given_up_but_none_from_a_boot_th
 }
 
 #[test]
-fn a_renewed_result_outlives_a_deletion_on_another_disk_but_not_one_at_the_same_moment() {
-    for go_on in [History::restored, History::overridden] {
-        for is_concurrent in [false, true] {
-            let mut backup = History::of([]);
-            ["a", "b"].iter().for_each(|run| backup.end(run, State::Finished));
-            assert!(!backup.catalog.is_due_for_renewal(hash("a")));
-            let mut history = go_on(&backup);
-            let mut other = if is_concurrent { history.fork() } else { backup.fork() };
-            if is_concurrent {
-                other.catalog.boots = history.catalog.boots.clone();
-            }
-            other.delete("a");
-            history.end("c", State::Finished);
-            history.renew("a");
-            history.merge(other);
-            assert_eq!(history.state("a"), (!is_concurrent).then_some(State::Finished));
-        }
+fn a_reused_result_outlives_a_deletion_that_did_not_know_of_the_reuse() {
+    // A fork keeps the boots, as a rollback with memory does.
+    for go_on in [History::restored, History::overridden, History::fork] {
+        let mut other = History::of([]);
+        other.end("a", State::Finished);
+        let mut history = go_on(&other);
+        other.submit("later", &["b"]);
+        other.delete("a");
+        history.submit("s", &["a"]);
+        history.renew("s", "a");
+        history.merge(other);
+        assert_eq!(history.state("a"), Some(State::Finished));
     }
+}
+
+#[test]
+fn a_renewal_that_crosses_a_deletion_outlives_it_exactly_if_the_files_have_been_kept() {
+    for knows_of_sweep in [false, true] {
+        let mut history = History::of([]);
+        history.end("a", State::Finished);
+        let before = history.restored();
+        history.submit("s", &["a"]);
+        let mut deleter = if knows_of_sweep { history.restored() } else { before };
+        let mut renewer = history.restored();
+        renewer.renew("s", "a");
+        deleter.delete("a");
+
+        history.merge(deleter);
+        assert_eq!(history.catalog.released_files().is_empty(), !knows_of_sweep);
+        history.merge(renewer);
+        assert_eq!(history.state("a"), (!knows_of_sweep).then_some(State::Finished));
+    }
+}
+
+#[test]
+fn a_deletion_spares_a_result_that_was_made_again_after_a_rollback_with_memory() {
+    let mut later = History::of([]);
+    later.submit("s", &["a"]);
+    let mut history = later.fork();
+    later.end("a", State::Finished);
+    later.delete("a");
+
+    let deleted_at = later.records.last().unwrap().record.deleted_at.unwrap();
+    let mut again = run("a", State::Queued);
+    let id = crate::AttemptId { worker: crate::WorkerId(1), claim: 0, run: again.key };
+    again.begin(id, "worker", deleted_at);
+    again.interrupt(id, crate::Cause::Committed, "");
+    again.attempts[0].ending.as_mut().unwrap().at = deleted_at + SignedDuration::from_secs(1);
+    again.state = State::Finished;
+    history.add(history.catalog.end(RequestId::default(), &again));
+    history.merge(later);
+    assert_eq!(history.state("a"), Some(State::Finished));
 }
 
 #[test]
@@ -263,7 +302,7 @@ fn any_order_of_the_records_of_parted_histories_gives_one_catalog() {
                 (5 | 6, history) => history.delete(run),
                 (7, history) => *history = history.restored(),
                 (8, history) => *history = history.overridden(),
-                (9, history) if history.catalog.is_due_for_renewal(hash(run)) => history.renew(run),
+                (9, history) => history.renew(name, run),
                 (_, history) => history.merge(other),
             }
         }

@@ -1,5 +1,6 @@
 //! Asking a cluster, through whichever server answers.
 
+mod deletion;
 mod remote;
 mod results;
 mod submission;

@@ -188,7 +188,7 @@ impl Client {
     }
 
     /// A sweep names its runs, so they are read without waiting for the stores that are away.
-    async fn read_records(
+    pub(super) async fn read_records(
         &self,
         runs: &[Hash],
         ledger_only: bool,

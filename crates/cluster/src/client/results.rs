@@ -12,7 +12,7 @@ use fabric_study::{BUILD, MeasuredRun, Reruns, remake};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::Client;
-use crate::api::{ListRuns, RequestId, RunPage, SaveRun, SharedScenario, VerifyRun};
+use crate::api::{ListRuns, RequestId, RunPage, SaveRun, SharedScenario, VerifyRun, Versioned};
 use crate::bundle::{self, is_plain_name};
 use crate::error::{At, Error, Kind, Result};
 use crate::process::{local, run_blocking};
@@ -111,10 +111,15 @@ impl Client {
     }
 
     /// Lists up to any limit, in as many requests as that takes.
-    pub async fn list(&self, mut query: ListRuns) -> Result<RunPage> {
+    pub async fn list(&self, call: ListRuns) -> Result<RunPage> {
+        self.list_versioned(Versioned { call, with_versions: false }).await
+    }
+
+    pub(super) async fn list_versioned(&self, mut list: Versioned<ListRuns>) -> Result<RunPage> {
         let mut runs = Vec::new();
         loop {
-            let mut page = self.call(&query).await?;
+            let mut page = self.call(&list).await?;
+            let query = &mut list.call;
             query.limit = query.limit.saturating_sub(page.runs.len());
             runs.append(&mut page.runs);
             if query.limit == 0 || page.next.is_none() {

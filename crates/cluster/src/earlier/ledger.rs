@@ -20,6 +20,8 @@ const RUNS_IN_A_PAGE: usize = 64;
 pub(crate) struct EarlierLedger {
     /// It is 0 if there is no such ledger, or nothing in it.
     pub revision: i64,
+    /// The end of its member's log, unless it is in a team's etcd.
+    pub log_end: Option<super::wal::LogEnd>,
     /// Version 0 had no checksums, so only the other ledgers can show that a result is damaged.
     pub results: BTreeMap<Hash, Fingerprint>,
     runs: BTreeMap<Hash, (RunRecord, Record)>,
@@ -39,12 +41,16 @@ struct EarlierSweep {
 }
 
 impl EarlierLedger {
+    /// For a team's own etcd.
     pub fn client(file: &ServerFile) -> Result<Etcd> {
-        let mut etcd =
-            Etcd::new(file.http_for_etcd()?, file.own_etcd_endpoints(), &file.etcd.prefix);
+        Ok(Self::client_of(file.http_for_etcd()?, file.own_etcd_endpoints(), file))
+    }
+
+    pub fn client_of(http: reqwest::Client, endpoints: Vec<String>, file: &ServerFile) -> Etcd {
+        let mut etcd = Etcd::new(http, endpoints, &file.etcd.prefix);
         // Version 0 wrote none.
         etcd.requires_checksums = false;
-        Ok(etcd)
+        etcd
     }
 
     pub async fn files_in_use(etcd: &Etcd) -> Result<BTreeSet<Hash>> {
@@ -158,5 +164,5 @@ impl EarlierLedger {
 
 fn bare(subject: Hash, time: i64, seen: BTreeSet<RequestId>, body: Body) -> Record {
     let id = RequestId::of(&(subject, time, &seen));
-    Record { subject, id, time, seen, released: BTreeSet::new(), body }
+    Record { seen, ..Record::new(subject, id, time, body) }
 }

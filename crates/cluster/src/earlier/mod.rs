@@ -11,6 +11,7 @@
 pub(crate) mod bundles;
 mod ledger;
 mod records;
+pub(crate) mod wal;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -33,6 +34,12 @@ pub(crate) struct Version {
     /// The revision of the earlier ledger that the server had, or 0.
     #[serde(default)]
     pub earlier_ledger: i64,
+    /// The end of that ledger's log, if it was the server's own.
+    #[serde(default)]
+    pub log_end: Option<wal::LogEnd>,
+    /// The server has an earlier ledger that it could not read. It tries again at each start.
+    #[serde(default)]
+    pub has_unread_ledger: bool,
     /// The store is from version 0, and its files have yet to be looked through.
     #[serde(default)]
     pub has_unrecorded_results: bool,
@@ -51,10 +58,24 @@ impl Version {
         }
     }
 
-    /// The version that a store has once its earlier records are taken in.
-    pub fn of_earlier(store: &Store, earlier_ledger: i64) -> Self {
-        let has_unrecorded_results = !store.dir.join("recorded").exists() && has_files(&store.dir);
-        Self { version: STORE_VERSION, earlier_ledger, has_unrecorded_results }
+    /// The version that a store has once its earlier records are taken in. The `ledger` is `None` if it
+    /// could not be read.
+    pub fn of_earlier(store: &Store, ledger: Option<&EarlierLedger>) -> Self {
+        Self {
+            version: STORE_VERSION,
+            earlier_ledger: ledger.map_or(0, |it| it.revision),
+            log_end: ledger.filter(|it| it.revision > 0).and_then(|it| it.log_end),
+            has_unread_ledger: ledger.is_none(),
+            has_unrecorded_results: !store.dir.join("recorded").exists() && has_files(&store.dir),
+        }
+    }
+
+    /// Whether another server's earlier ledger may have a confirmed write that this one's lacks.
+    pub fn is_behind(&self, other: &Self) -> bool {
+        match self.log_end.zip(other.log_end) {
+            Some((own, others)) => own < others,
+            None => self.earlier_ledger < other.earlier_ledger,
+        }
     }
 
     pub fn write(self, dir: &Path) -> Result<()> {

@@ -56,6 +56,7 @@ impl Deletion {
             time: DELETED_AT,
             seen,
             released: files,
+            deleted_at: None,
             body: Body::Deletion(true),
         }
         .seal()
@@ -89,6 +90,7 @@ pub(super) fn parse_run(mut json: Value) -> serde_json::Result<(RunRecord, Recor
         time: 1 + seen.len() as i64,
         seen,
         released: BTreeSet::new(),
+        deleted_at: None,
         body: Body::Run(Listing::of(&run)),
     };
     Ok((run, record))

@@ -8,6 +8,7 @@ use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
+use crate::api::RunVersion;
 use crate::error::{Kind, Result};
 
 /// A run is given up on after this many crashes.
@@ -58,6 +59,9 @@ pub struct RunRecord {
     pub attempts_forgiven: usize,
     /// Set once, by the commit.
     pub result: Option<RunResult>,
+    /// Names it for a deletion. A server adds it if it is [asked to](crate::api::Versioned).
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub version: Option<RunVersion>,
 }
 
 /// How far a run has come.
@@ -188,6 +192,12 @@ impl State {
         matches!(self, Self::Queued | Self::Running)
     }
 
+    /// Refuses the deletion of `run`, which is in this state, unless it has ended.
+    pub(crate) fn check_may_delete(self, run: Hash) -> Result<()> {
+        let problem = format!("run {} is queued or running; cancel its sweep first", run.short());
+        if self.is_pending() { Err(Kind::Invalid.because(problem)) } else { Ok(()) }
+    }
+
     pub(crate) fn has_result(self) -> bool {
         matches!(self, Self::Finished | Self::Incomplete)
     }
@@ -219,6 +229,7 @@ impl RunRecord {
             attempts: Vec::new(),
             attempts_forgiven: 0,
             result: None,
+            version: None,
         }
     }
 

@@ -2,13 +2,16 @@
 
 use std::path::Path;
 
-use tokio::process::Child;
+use tokio::process::{Child, Command};
 
 use crate::ServerFile;
 use crate::config::listening_address;
 use crate::error::{At, Kind, Result};
 use crate::members::server_name;
 use crate::process::tied_to_this_thread;
+
+/// The socket of a member in isolation, in its folder. etcd wants a name with the form of an address.
+pub(super) const CLIENT_SOCKET: &str = "client:0";
 
 const FLAGS: [&str; 6] = [
     // A member that comes back from a partition must not depose a leader that is well.
@@ -36,14 +39,12 @@ pub(crate) fn etcd_version() -> Result<(u32, u32)> {
 /// Starts this server's member on the folder `data`, with `more` flags. It must be called by the main
 /// thread, since the kernel ends etcd when the calling thread ends.
 pub(super) fn start(file: &ServerFile, dir: &Path, data: &Path, more: &[String]) -> Result<Child> {
-    let version = etcd_version()?;
     let (index, (authority, pair)) = (file.index(), file.keys_for_etcd());
     let (client, peer) = &file.own_addresses().etcd.expect("the server runs etcd");
     let scheme = if authority.is_some() && pair.is_some() { "https" } else { "http" };
-    let mut command = tied_to_this_thread("etcd");
-    command.args(FLAGS).args(flags_of(version)).args([
+    let mut command = command_for(data)?;
+    command.args([
         format!("--name={}", server_name(index)),
-        format!("--data-dir={}", data.display()),
         format!("--advertise-client-urls={client}"),
         format!("--initial-advertise-peer-urls={peer}"),
         format!("--listen-client-urls={scheme}://{}", listening_address(client)),
@@ -61,17 +62,40 @@ pub(super) fn start(file: &ServerFile, dir: &Path, data: &Path, more: &[String])
         // `client-cert-auth` as well, it logs a warning for every request.
         command.arg("--peer-client-cert-auth");
     }
+    spawn(command.args(more))
+}
+
+/// Starts the member in `data` as a cluster of its own, which is etcd's documented way to recover one.
+/// It listens only on Unix sockets in that folder, and has no certificate to show its former peers.
+/// As with [`start`], the main thread must call it.
+pub(super) fn start_in_isolation(data: &Path) -> Result<Child> {
+    spawn(command_for(data)?.current_dir(data).args([
+        "--force-new-cluster",
+        "--listen-peer-urls=unix://peer:0",
+        &format!("--listen-client-urls=unix://{CLIENT_SOCKET}"),
+        &format!("--advertise-client-urls=unix://{CLIENT_SOCKET}"),
+    ]))
+}
+
+fn spawn(command: &mut Command) -> Result<Child> {
+    command.kill_on_drop(true).spawn().at(Path::new("etcd"))
+}
+
+fn command_for(data: &Path) -> Result<Command> {
+    let mut command = Command::from(tied_to_this_thread("etcd"));
+    command.args(FLAGS).args(flags_of(etcd_version()?));
+    command.arg(format!("--data-dir={}", data.display()));
     // Debian's settings for its own service must not leak in.
     for (name, _) in std::env::vars_os() {
         if name.to_string_lossy().starts_with("ETCD_") {
             command.env_remove(name);
         }
     }
-    command.args(more).env("NO_PROXY", "*");
+    command.env("NO_PROXY", "*");
     if cfg!(target_arch = "aarch64") {
         command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
-    tokio::process::Command::from(command).kill_on_drop(true).spawn().at(Path::new("etcd"))
+    Ok(command)
 }
 
 /// Only servers have certificates, and one with several addresses may call from any of them. Before

@@ -17,8 +17,8 @@ use crate::{Hash, ServerFile};
 const MARKS: [&str; 2] = ["cluster-id", "store/cluster-id"];
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
-/// Marks `dir` as this cluster's. It refuses another cluster's folder, and one that holds files and
-/// was never a server's.
+/// Marks `dir` as this cluster's, and closes it to other users. It refuses another cluster's folder, and
+/// one that holds files and was never a server's.
 pub(super) fn claim(dir: &Path, file: &ServerFile, disk: Disk) -> Result<()> {
     let (prefix, paths) = (&file.etcd.prefix, MARKS.map(|name| dir.join(name)));
     let owners = paths.each_ref().map(|path| read_mark(path));
@@ -33,9 +33,12 @@ pub(super) fn claim(dir: &Path, file: &ServerFile, disk: Disk) -> Result<()> {
         check_unmarked(dir, file, disk)?;
     }
     let text = format!("{prefix}\n{}\n", Hash::of(prefix.as_bytes()));
-    for (path, _) in paths.iter().zip(owners).filter(|(_, owner)| owner.is_none()) {
-        fabric_durable::create_dir_all(fabric_durable::folder_of(path)).at(path)?;
-        fabric_durable::write(path, text.as_bytes()).at(path)?;
+    for (path, owner) in paths.iter().zip(owners) {
+        let folder = fabric_durable::folder_of(path);
+        fabric_durable::create_private_dir(folder).at(folder)?;
+        if owner.is_none() {
+            fabric_durable::write(path, text.as_bytes()).at(path)?;
+        }
     }
     Ok(())
 }

@@ -282,12 +282,12 @@ impl Server {
 
     fn peer_status(&self) -> PeerStatus {
         let Standing { is_caught_up, high_water_mark, .. } = *self.replica().standing();
-        let earlier_ledger = lock(&self.version).map(|version| version.earlier_ledger);
+        let has_unread_ledger = lock(&self.version).is_some_and(|it| it.has_unread_ledger);
         let member = lock(&self.member);
         PeerStatus {
             is_caught_up,
             high_water_mark,
-            earlier_ledger,
+            has_unread_ledger,
             etcd_pid: member.pid,
             member: member.state,
             members_version: self.members.version,

@@ -14,6 +14,7 @@ use serde::Deserialize;
 
 use super::Server;
 use super::limits::{check_build, check_measuring, check_protocol};
+use super::upgrade::GetStoreVersion;
 use crate::Hash;
 use crate::api::{
     AS_OF, Call, Deliver, FILES, GetPeerStatus, GetRevision, HEALTH, ListUnsound,
@@ -73,6 +74,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::share_members)
         .answer(|server, _: ListUnsound| async move { Ok(server.unsound().clone()) })
         .answer(Server::find_earlier_results)
+        .answer(|server, _: GetStoreVersion| async move { Ok(*super::lock(&server.version)) })
         .answer(|server, _: GetPeerStatus| async move { Ok(server.peer_status()) })
         .route_layer(from_fn(keep_from_browsers))
         .with_state(server.clone())

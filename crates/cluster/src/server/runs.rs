@@ -9,6 +9,7 @@ use super::Server;
 use super::limits::{check_limit, check_name, check_result};
 use crate::api::{
     DeleteRuns, FindRun, ListRuns, MAX_RUNS, ReadRuns, RequestId, RunPage, SaveRun, VerifyRun,
+    Versioned,
 };
 use crate::catalog::{AsOf, Catalog, Name, Search};
 use crate::error::{Error, Kind, Result};
@@ -20,13 +21,16 @@ use crate::{Hash, RunRecord, State};
 const MAX_SEARCH_BYTES: usize = 1000;
 
 impl Server {
-    pub(super) async fn list_runs(self: Arc<Self>, query: ListRuns) -> Result<RunPage> {
+    pub(super) async fn list_runs(
+        self: Arc<Self>,
+        Versioned { call: query, with_versions }: Versioned<ListRuns>,
+    ) -> Result<RunPage> {
         check_name(query.after.as_deref().unwrap_or_default())?;
         check_limit("bytes in a search", query.search.len(), MAX_SEARCH_BYTES)?;
         self.read().await?;
         let running = self.mirror().running();
         let (keys, next) = page(&self.replica().catalog, &query, &running)?;
-        let mut runs = Vec::from_iter(self.runs(&keys).await?.0.into_iter().flatten());
+        let mut runs = self.present_runs(&keys, with_versions).await?;
         runs.retain(|run| query.state.is_none_or(|state| state == run.state));
         for run in &mut runs {
             // A result whose files are lost must still be there to see, and to delete.
@@ -35,9 +39,12 @@ impl Server {
         Ok(RunPage { runs, next, warnings: self.warnings_of_doubt() })
     }
 
-    pub(super) async fn find_run(self: Arc<Self>, find: FindRun) -> Result<RunRecord> {
+    pub(super) async fn find_run(
+        self: Arc<Self>,
+        Versioned { call: find, with_versions }: Versioned<FindRun>,
+    ) -> Result<RunRecord> {
         check_name(&find.key)?;
-        let mut run = self.run_starting_with(&find.key).await?;
+        let mut run = self.run_starting_with(&find.key, with_versions).await?;
         _ = self.load_figures(&mut run).await;
         Ok(run)
     }
@@ -59,7 +66,7 @@ impl Server {
     }
 
     pub(super) async fn verify_run(self: Arc<Self>, verify: VerifyRun) -> Result<RunRecord> {
-        let mut record = self.run_starting_with(&verify.run.to_string()).await?;
+        let mut record = self.run_starting_with(&verify.run.to_string(), false).await?;
         let files = record.files();
         let Some(result) = &mut record.result else {
             let (run, state) = (record.key.short(), record.state);
@@ -98,7 +105,7 @@ impl Server {
 
     pub(super) async fn delete_runs(
         self: Arc<Self>,
-        DeleteRuns { runs, submitted }: DeleteRuns,
+        DeleteRuns { runs, submitted, versions }: DeleteRuns,
         as_of: AsOf,
     ) -> Result<usize> {
         check_limit("runs", runs.len(), MAX_RUNS)?;
@@ -110,6 +117,9 @@ impl Server {
         {
             let catalog = &self.replica().catalog;
             for (at, &run) in runs.iter().enumerate() {
+                if versions.get(&run).is_some_and(|&seen| seen != catalog.version(run)) {
+                    continue;
+                }
                 let submitted = submitted.as_ref().map(|times| times[at]);
                 if let Some(deletion) =
                     catalog.delete(RequestId::default(), run, submitted, as_of)?
@@ -149,15 +159,12 @@ impl Server {
         Ok(())
     }
 
-    /// Gives new records to the results that a `request` reuses, where an absent disk may have the
-    /// deletion of the old ones.
-    pub(super) async fn renew_results(&self, runs: &[Hash], request: RequestId) -> Result<()> {
-        let is_due = |run: &Hash| self.replica().catalog.is_due_for_renewal(*run);
+    /// Gives new records to those of `runs` whose results a `submission` reuses.
+    pub(super) async fn renew_results(&self, runs: &[Hash], submission: RequestId) -> Result<()> {
+        let is_due = |run: &Hash| self.replica().catalog.is_due_for_renewal(*run, submission);
         for due in Vec::from_iter(runs.iter().copied().filter(is_due)).chunks(MAX_RUNS) {
             let runs = self.catalogued(due).await?.into_iter().flatten();
-            let renew = |run: RunRecord| {
-                self.replica().catalog.renew(RequestId::of(&(request, run.key)), &run)
-            };
+            let renew = |run: RunRecord| self.replica().catalog.renew(submission, &run);
             self.write(runs.filter_map(renew).collect()).await?;
         }
         Ok(())
@@ -184,6 +191,18 @@ impl Server {
 
     /// The runs as the catalog has them now, without the attempts that are in the ledger.
     pub(super) async fn catalogued(&self, keys: &[Hash]) -> Result<Vec<Option<RunRecord>>> {
+        loop {
+            let changes = self.replica().catalog.changes();
+            let runs = self.load_catalogued(keys).await;
+            // A record may be replaced, and then removed, before it has been read.
+            let has_changed = |&key: &Hash| self.replica().catalog.has_changed_since(key, changes);
+            if runs.is_ok() || !keys.iter().any(has_changed) {
+                return runs;
+            }
+        }
+    }
+
+    async fn load_catalogued(&self, keys: &[Hash]) -> Result<Vec<Option<RunRecord>>> {
         let mut found = Vec::new();
         {
             let catalog = &self.replica().catalog;
@@ -208,7 +227,7 @@ impl Server {
         Ok(runs.collect())
     }
 
-    async fn stored_runs(&self, names: Vec<Name>) -> Result<Vec<RunRecord>> {
+    pub(super) async fn stored_runs(&self, names: Vec<Name>) -> Result<Vec<RunRecord>> {
         let unreadable = |key: Hash, error| Kind::Local.because(format!("run {key}: {error}"));
         let records = self.load_records(names).await?;
         records.iter().map(|it| it.run().map_err(|error| unreadable(it.name.0, error))).collect()
@@ -248,7 +267,15 @@ impl Server {
         Ok((runs, reading))
     }
 
-    async fn run_starting_with(&self, start: &str) -> Result<RunRecord> {
+    /// Those of the runs that there are. The versions are taken first, so none is later than its record.
+    async fn present_runs(&self, keys: &[Hash], with_versions: bool) -> Result<Vec<RunRecord>> {
+        let version = |&key: &Hash| with_versions.then(|| self.replica().catalog.version(key));
+        let versions = Vec::from_iter(keys.iter().map(version));
+        let runs = self.runs(keys).await?.0.into_iter().zip(versions);
+        Ok(runs.filter_map(|(run, version)| Some(RunRecord { version, ..run? })).collect())
+    }
+
+    async fn run_starting_with(&self, start: &str, with_version: bool) -> Result<RunRecord> {
         let find = || {
             let replica = self.replica();
             let first = Hash::first_starting_with(start);
@@ -259,7 +286,7 @@ impl Server {
         if find()?.is_none() {
             self.check_may_deny(&reading, start).await?;
         }
-        let run = self.runs(&Vec::from_iter(find()?)).await?.0.pop().flatten();
+        let run = self.present_runs(&Vec::from_iter(find()?), with_version).await?.pop();
         run.ok_or_else(|| Kind::NotFound.because(format!("there is no run `{start}`")))
     }
 

@@ -38,6 +38,15 @@ impl Server {
         });
 
         let mut warnings = [self.warnings(&servers), self.warnings_of_doubt()].concat();
+        for (&&index, answer) in &answers {
+            if matches!(answer, Ok(Ok(((), peer))) if peer.has_unread_ledger) {
+                warnings.push(format!(
+                    "{} cannot read its ledger from before the upgrade, so sweeps and owners may be \
+                     missing; see its log, and restart it to try again",
+                    server_name(index)
+                ));
+            }
+        }
         let mirror = self.mirror();
         // It concerns an operator, and not those who wait for a sweep.
         let behind = servers.values().filter(|it| it.lacking != Some(it.unobtainable));

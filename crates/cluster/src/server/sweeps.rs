@@ -36,9 +36,9 @@ impl Server {
             self.replicate_or_request_upload(files, Some((id, request))).await?;
             let record = self.replica().catalog.submit(request, sweep, parts, as_of)?;
             self.give_up_lost_results(&runs).await?;
-            self.renew_results(&runs, request).await?;
             self.write(vec![record]).await?;
         }
+        self.renew_results(&runs, request).await?;
         let catalog = &self.replica().catalog;
         let entries = BTreeSet::from_iter(runs).into_iter().filter_map(|run| catalog.run(run));
         Ok(Submitted { reused: entries.filter(|it| it.listing.state.has_result()).count() })
@@ -112,11 +112,21 @@ impl Server {
 
     pub(super) async fn forget_sweep(
         self: Arc<Self>,
-        ForgetSweep { sweep }: ForgetSweep,
+        ForgetSweep { sweep, only_if_empty }: ForgetSweep,
         as_of: AsOf,
     ) -> Result<()> {
-        self.read().await?;
-        let record = self.replica().catalog.forget(RequestId::default(), sweep, as_of)?;
+        self.check_may_deny(&self.read().await?, &sweep.to_string()).await?;
+        let record = {
+            let catalog = &self.replica().catalog;
+            let is_left = |run| catalog.is_in_sweep(run, sweep) && catalog.run(run).is_some();
+            match catalog.sweep(sweep) {
+                None if catalog.records_of(sweep).any(|it| it.is_deletion()) => return Ok(()),
+                Some(it) if only_if_empty && catalog.runs_in(&it.parts).any(is_left) => {
+                    return Err(Kind::Gone.because("the sweep has runs that are not deleted"));
+                }
+                _ => catalog.forget(RequestId::default(), sweep, as_of)?,
+            }
+        };
         let files = record.record.released.clone();
         self.write(vec![record]).await?;
         self.collect_garbage_everywhere(files).await;

@@ -183,3 +183,26 @@ fn checkpoints_that_fill_a_disk_give_way_to_a_result() {
     cluster.run_where("the result", |run| run.result.is_some());
     command.wait().exits(0);
 }
+
+#[test]
+fn the_folders_and_logs_of_servers_and_workers_are_private_whatever_the_umask() {
+    use std::os::unix::fs::PermissionsExt;
+
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let test_dir = &cluster.test_dir;
+    test_dir.call("cluster down --dir c").exits(0);
+    let existing = ["c/server-1", "c/server-1/store", "c/worker-1"];
+    for name in existing {
+        fs::set_permissions(test_dir.path(name), fs::Permissions::from_mode(0o777)).unwrap();
+    }
+    test_dir.write("lax", "umask 0; exec \"$@\"");
+    let up = "cluster up --local --dir c --threads 1 --workers 2";
+    test_dir.start_under("sh lax", up).wait().exits(0);
+    for name in existing.into_iter().chain(["c/worker-2", "c/worker-2.log", "c/worker-2.pid"]) {
+        assert_eq!(
+            test_dir.path(name).metadata().unwrap().permissions().mode() & 0o077,
+            0,
+            "{name}"
+        );
+    }
+}

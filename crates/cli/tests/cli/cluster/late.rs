@@ -12,23 +12,48 @@ use fabric_study::BUILD;
 use rustix::process::Signal;
 
 use super::{Cluster, bundle};
-use crate::harness::{signal, wait_for};
+use crate::harness::{Ended, signal, wait_for};
 
 /// Stands between callers and a cluster's first server. It holds back the first request for one
 /// path, and hangs up on its caller. The file `relayed.toml` leads to it.
-struct Relay {
+pub(super) struct Relay {
     server: String,
     held: mpsc::Receiver<Vec<u8>>,
+    /// The relay hangs up only once this has been dropped.
+    _delay: Option<mpsc::Sender<()>>,
 }
 
 impl Relay {
     fn holding(cluster: &Cluster, path: &str) -> Self {
-        Self::new(cluster, path, false)
+        Self { _delay: None, ..Self::new(cluster, path, false) }
+    }
+
+    /// Runs a `command` whose first request for `path` fails, but only after `meanwhile` has been done.
+    /// The server gets that request first if `is_delivered`, and otherwise never.
+    pub(super) fn interrupt(
+        cluster: &Cluster,
+        command: &str,
+        path: &str,
+        is_delivered: bool,
+        meanwhile: impl FnOnce(),
+    ) -> Ended {
+        let relay = Self::new(cluster, path, false);
+        let command = cluster.test_dir.start(&format!("{command} {RELAYED}"));
+        let request = wait_for("the request", || relay.held.try_recv().ok());
+        // Otherwise the command could tire of waiting, and try again too soon.
+        signal(command.child.id(), Signal::STOP);
+        if is_delivered {
+            relay.send(&request);
+        }
+        meanwhile();
+        drop(relay);
+        signal(command.child.id(), Signal::CONT);
+        command.wait()
     }
 
     /// This one holds back every request for the path, and leaves its caller waiting.
     fn stalling(cluster: &Cluster, path: &str) -> Self {
-        Self::new(cluster, path, true)
+        Self { _delay: None, ..Self::new(cluster, path, true) }
     }
 
     fn new(cluster: &Cluster, path: &str, stalls: bool) -> Self {
@@ -39,9 +64,9 @@ impl Relay {
         let own = listener.local_addr().unwrap().to_string();
         cluster.test_dir.write("relayed.toml", text.replace(&server, &own));
 
-        let (hold, held) = mpsc::channel();
+        let ((hold, held), (delay, delayed)) = (mpsc::channel(), mpsc::channel());
         let (target, start) = (server.clone(), format!("POST /api/{path} "));
-        let hold = std::sync::Mutex::new(Some(hold));
+        let hold = std::sync::Mutex::new(Some((hold, delayed)));
         std::thread::spawn(move || {
             let (target, start, hold) = (&target, &start, &hold);
             std::thread::scope(|scope| {
@@ -53,8 +78,11 @@ impl Relay {
                         let mut requests = BufReader::new(&near);
                         while let Ok(bytes @ [_, ..]) = requests.fill_buf() {
                             let is_for_path = bytes.starts_with(start.as_bytes());
-                            if is_for_path && let Some(hold) = hold.lock().unwrap().take() {
+                            if is_for_path
+                                && let Some((hold, delayed)) = hold.lock().unwrap().take()
+                            {
                                 hold.send(read_message(&mut requests)).unwrap();
+                                _ = delayed.recv();
                             } else if !(is_for_path && stalls) {
                                 let count = bytes.len();
                                 _ = far.write_all(bytes);
@@ -71,13 +99,17 @@ impl Relay {
                 }
             });
         });
-        Self { server, held }
+        Self { server, held, _delay: Some(delay) }
     }
 
     /// Gives the server the request that was held back, and waits for its answer.
     fn deliver(self) {
+        self.send(&self.held.try_recv().expect("a request was held back"));
+    }
+
+    fn send(&self, request: &[u8]) {
         let mut link = TcpStream::connect(&self.server).unwrap();
-        link.write_all(&self.held.try_recv().expect("a request was held back")).unwrap();
+        link.write_all(request).unwrap();
         read_message(&mut BufReader::new(link));
     }
 }

@@ -275,7 +275,9 @@ fn a_deletion_never_takes_the_files_from_under_a_commit() {
         std::thread::scope(|scope| {
             scope.spawn(save);
             std::thread::sleep(delay);
-            deleter.call(&DeleteRuns { runs: vec![key], submitted: None }).unwrap();
+            deleter
+                .call(&DeleteRuns { runs: vec![key], submitted: None, versions: [].into() })
+                .unwrap();
         });
         let copies = SERVERS.iter().filter(|server| cluster.holds(server, key)).count();
         assert!(cluster.runs().is_empty() || copies >= 2, "{copies} copies, after {delay:?}");

@@ -5,9 +5,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
 use fabric_bench::find_runs;
-use fabric_cluster::api::{
-    DeleteRuns, FindRun, FindSweep, ForgetSweep, ListRuns, MAX_RUNS, VerifyRun,
-};
+use fabric_cluster::api::{Deleted, FindRun, FindSweep, ListRuns, VerifyRun};
 use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
 use fabric_measure::phrases::counted;
 use fabric_measure::show;
@@ -215,14 +213,20 @@ fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
 }
 
 fn delete(remote: &Remote, which: &Which) -> Outcome {
-    let records = which.records(remote)?;
-    for records in records.chunks(MAX_RUNS) {
-        remote.call(&DeleteRuns::of(records))?;
+    let Deleted { count, kept, is_sweep_kept } = match find_sweep(remote, &which.sweep)? {
+        Some(sweep) => remote.wait(remote.client.delete_sweep(sweep))?,
+        None => remote.wait(remote.client.delete_runs(&which.runs))?,
+    };
+    for run in kept.iter().map(|run| run.short()) {
+        eprint_line(format_args!(
+            "run {run} is kept, since it has just been saved or asked for again"
+        ));
     }
-    if let Some(sweep) = find_sweep(remote, &which.sweep)? {
-        remote.call(&ForgetSweep { sweep })?;
+    if is_sweep_kept {
+        eprint_line("the sweep stays listed, since it has runs again");
     }
-    print_line(format_args!("Deleted {} runs.", records.len()))
+    print_line(format_args!("Deleted {count} runs."))?;
+    Ok(if kept.is_empty() && !is_sweep_kept { Exit::Done } else { Exit::Incomplete })
 }
 
 fn summary(record: &RunRecord) -> Option<&Summary> {

@@ -1,5 +1,7 @@
 //! The folders that earlier builds' servers wrote. `make` says what is in each archive.
 
+mod interrupted;
+
 use std::collections::BTreeSet;
 use std::fs;
 use std::process::Command;
@@ -13,6 +15,7 @@ use super::stores::TeamEtcd;
 use super::{Cluster, SERVERS, own_addresses};
 use crate::harness::{INCAST, TestDir, wait_for};
 
+const OLDEST: &[u8] = include_bytes!("9a084fb.tar.gz");
 const BEFORE_RECORDS: &[u8] = include_bytes!("95afe40e.tar.gz");
 const WITH_RECORDS: &[u8] = include_bytes!("578639dc.tar.gz");
 
@@ -120,6 +123,11 @@ fn assert_opens_whole(archive: &[u8]) {
     }
     cluster.up(1);
     cluster.finish_run(7);
+}
+
+#[test]
+fn the_folders_of_9a084fb_open_whole() {
+    assert_opens_whole(OLDEST);
 }
 
 #[test]

@@ -1,0 +1,126 @@
+//! Upgrades that follow a sudden stop, that are killed, or that cannot read a ledger at first.
+
+use std::fs;
+use std::net::TcpListener;
+use std::path::Path;
+
+use super::{BEFORE_RECORDS, Cluster, ListSweeps, SERVERS, WITH_RECORDS, wait_for};
+use crate::cluster::servers::kill;
+use crate::harness::names_in;
+
+/// Without its ledger, this build's runs are taken in under other ids, and only if they have no input files.
+const WITHOUT_INPUTS: &[u8] = include_bytes!("9a084fb-reads.tar.gz");
+
+impl Cluster {
+    fn assert_is_upgraded_whole(&self) {
+        self.assert_has_the_results();
+        assert_eq!(self.owners_of_results(), ["ann"; 2]);
+        assert_eq!(self.remote.call(&ListSweeps { limit: 9 }).unwrap().len(), 3);
+    }
+
+    fn owners_of_results(&self) -> Vec<String> {
+        self.runs().into_iter().filter(|run| run.result.is_some()).map(|run| run.owner).collect()
+    }
+
+    fn wait_for_each(&self, name: &str) {
+        let is_there = |server| self.test_dir.path(&format!("c/{server}/{name}")).exists();
+        wait_for(name, || SERVERS.into_iter().all(is_there).then_some(()));
+    }
+}
+
+#[test]
+fn an_earlier_ledger_is_read_without_etcds_ports_and_is_left_as_it_was() {
+    let cluster = Cluster::unpacked(WITH_RECORDS, "");
+    let contents = |folder: &str| {
+        let dir = cluster.test_dir.path(&format!("c/server-1/etcd/{folder}/member"));
+        let read_all = |dir: &Path| {
+            Vec::from_iter(names_in(dir).iter().map(|name| fs::read(dir.join(name)).unwrap()))
+        };
+        ["snap", "wal"].map(|name| read_all(&dir.join(name)))
+    };
+    let before = contents("data");
+    let urls = fabric_cluster::ClusterFile::read(&cluster.test_dir.path("c")).unwrap().servers;
+    let ports = Vec::from_iter(urls.iter().flat_map(|url| {
+        let (host, port) = url.split_once("//").unwrap().1.split_once(':').unwrap();
+        [1, 2].map(|more| TcpListener::bind((host, port.parse::<u16>().unwrap() + more)).unwrap())
+    }));
+    let servers = SERVERS.map(|name| cluster.start_server(name));
+    cluster.wait_for_each("store/version.json");
+    servers.into_iter().for_each(kill);
+    drop(ports);
+
+    cluster.up(0);
+    cluster.assert_is_upgraded_whole();
+    assert!(contents("earlier") == before);
+}
+
+#[test]
+fn the_last_write_of_an_earlier_ledger_is_read_although_no_log_calls_it_committed() {
+    let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+    let saved = cluster.listed().into_iter().find(|run| run["seed"] == 3).unwrap();
+    let key = format!("run/{}", saved["key"].as_str().unwrap());
+    for server in &SERVERS[..2] {
+        // etcd makes its database again from the log, which is cut after the entry that saves the run.
+        let member = cluster.test_dir.path(&format!("c/{server}/etcd/data/member"));
+        fs::remove_file(member.join("snap/db")).unwrap();
+        let path = member.join("wal").join(names_in(&member.join("wal")).first().unwrap());
+        let (log, mut end) = (fs::read(&path).unwrap(), 0);
+        let entry = log.windows(key.len()).position(|it| it == key.as_bytes()).unwrap();
+        while end < entry {
+            let length = u32::from_le_bytes(*log[end..].first_chunk().unwrap());
+            end += 8 + (length as usize).next_multiple_of(8);
+        }
+        fs::write(path, &log[..end]).unwrap();
+    }
+    cluster.up(0);
+    cluster.assert_has_the_results();
+    assert_eq!(cluster.owners_of_results(), ["ann"; 2]);
+}
+
+#[test]
+fn an_upgrade_that_is_killed_at_each_step_in_turn_ends_whole() {
+    let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+    // Server 1 alone waits for the others, after it has read its ledger and before it writes.
+    let mut first = cluster.start_server_after("server-1", "kill -9 $PPID", "");
+    wait_for("its end", || first.child.try_wait().unwrap());
+    let first = cluster.start_server("server-1");
+    wait_for("it to wait", || first.complained().contains("must be upgraded").then_some(()));
+    kill(first);
+    for step in ["store/version.json", "etcd/version"] {
+        let servers = SERVERS.map(|name| cluster.start_server(name));
+        cluster.wait_for_each(step);
+        servers.into_iter().for_each(kill);
+    }
+    // A crash just before the commit leaves the records without the version.
+    fs::remove_file(cluster.test_dir.path("c/server-1/store/version.json")).unwrap();
+    cluster.up(0);
+    cluster.assert_is_upgraded_whole();
+}
+
+#[test]
+fn a_ledger_that_is_read_at_a_later_start_doubles_no_result_and_brings_back_no_deleted_one() {
+    for (archive, deleted_seed) in
+        [WITHOUT_INPUTS, BEFORE_RECORDS].into_iter().flat_map(|it| [(it, 1), (it, 3)])
+    {
+        let cluster = Cluster::unpacked(archive, "");
+        let fail = "case \"$*\" in *force-new-cluster*) exit 1;; esac";
+        let first = cluster.start_server_after("server-1", fail, "");
+        let others = ["server-2", "server-3"].map(|name| cluster.start_server_likewise(name, ""));
+        cluster.wait_for_servers(3);
+        assert_eq!(cluster.owners_of_results(), ["unknown"; 3]);
+        wait_for("a warning", || {
+            cluster.status().warnings.into_iter().find(|it| it.contains("cannot read its ledger"))
+        });
+        for run in cluster.runs().iter().filter(|run| [2, deleted_seed].contains(&run.seed)) {
+            cluster.call(&format!("runs delete {}", run.key)).exits(0);
+        }
+        others.into_iter().chain([first]).for_each(kill);
+
+        cluster.up(0);
+        let old = cluster.listed().into_iter().find(|run| run["seed"] == 4 - deleted_seed).unwrap();
+        let key = old["key"].as_str().unwrap();
+        assert_eq!(cluster.results(), [key.parse().unwrap()].into());
+        assert_eq!(cluster.owners_of_results(), ["ann"]);
+        cluster.call(&format!("runs fetch {key} --out back")).exits(0);
+    }
+}
