@@ -316,10 +316,12 @@ impl MessageSummary {
             let end_ns = fabric_measure::delivered_ns(message).unwrap_or(u64::MAX);
             message.start_ns.map(|start_ns| end_ns.saturating_sub(start_ns))
         };
+        let nic = run_index.fabric.map(|fabric| &fabric.settings.nic);
+        let efficiency = nic.map_or(1.0, |nic| nic.efficiency);
         let is_short = |message: &MessageRow| {
             let sending_ns =
                 run_index.links_of(message.src).map(|link| link.time_for(message.bytes)).min();
-            sending_ns.is_some_and(|sending_ns| 2 * sending_ns <= message.ideal_ns)
+            sending_ns.is_some_and(|ns| 2.0 * ns as f64 / efficiency <= message.ideal_ns as f64)
         };
         let new = || Self { slowest: BTreeMap::new(), is_any_reused: false, are_all_short: true };
         let offer = |all: &mut Self, kind, message: &MessageRow| {

@@ -159,11 +159,16 @@ impl<'a> Latency<'a> {
         cables.enumerate().map(|(hop, cable)| self.sending_time(hop, cable.rate, frame)).sum()
     }
 
-    /// How long a `frame` occupies the link of this `rate` at this `hop` of its path. At the first hop
-    /// a NIC sends it, at `nic.efficiency`.
+    /// How long a `frame` occupies the link of this `rate` at this `hop` of its path.
     fn sending_time(self, hop: usize, rate: Rate, frame: Bytes) -> Duration {
         let time = self.settings.packet.time_on_link(frame, rate.byte_time());
-        if hop == 0 { time.scaled(1.0 / self.settings.nic.efficiency) } else { time }
+        time.scaled(1.0 / self.share_at(hop))
+    }
+
+    /// The share of its cable's rate at which a frame crosses this `hop` of its path. At the first hop a NIC
+    /// sends it, at `nic.efficiency`.
+    pub fn share_at(self, hop: usize) -> f64 {
+        if hop == 0 { self.settings.nic.efficiency } else { 1.0 }
     }
 
     /// The times until all packets of a message but the last have arrived, and until the last has. If

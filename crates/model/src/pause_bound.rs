@@ -178,16 +178,12 @@ fn bottlenecks(fabric: &Fabric, senders: SenderCounts) -> Vec<Bottleneck> {
 
     // Any port may come to wait for any link, since a paused link holds up all that shares it.
     let ports = hosts_by_priority.values().map(|&hosts| waiting(hosts, u64::MAX)).sum();
-    for (_, port) in links() {
+    for link in fabric.slowest_links().filter(|link| !link.incoming.to_host) {
         // Only one link credit at a time is in flight between switches, so their link is idle for
         // half of the time.
-        let efficiency = if topology.is_host(port.peer) { 1.0 } else { 0.5 };
-        bottlenecks.push(Bottleneck {
-            ports,
-            rate: fabric.slowest_link(port.peer, port.peer_port).incoming_rate(),
-            efficiency,
-            slow_receiver: None,
-        });
+        let efficiency = if link.incoming.from_host { 1.0 } else { 0.5 };
+        let rate = link.outgoing_rate();
+        bottlenecks.push(Bottleneck { ports, rate, efficiency, slow_receiver: None });
     }
     bottlenecks
 }

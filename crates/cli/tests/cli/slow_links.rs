@@ -117,3 +117,33 @@ fn a_sender_keeps_to_its_pacer_when_its_slow_link_recovers() {
     });
     assert_eq!(in_bursts, one_by_one);
 }
+
+#[test]
+fn a_slow_link_at_another_time_does_not_delay_the_watchdog() {
+    let later =
+        ", { kind = 'slow_link', a = 0, b = 'leaf-0', rate = '625Mbps', at = '10s', for = '1us' }";
+    let [without, with] = ["", later].map(|later| {
+        let test_dir = TestDir::with_scenario(&format!(
+            "schemes = ['pfc-only']\nwatchdog.bound = '150us'
+             topology = {{ kind = 'star', hosts = 3, rate = '10Gbps' }}
+             reads = [{{ clients = '0', servers = '1', bytes = '1MB' }}]
+             faults = [{{ kind = 'pause_storm', a = 0, at = '100us', for = '3ms' }}{later}]"
+        ));
+        test_dir.call("run scenario.toml --out o").exits(0);
+        test_dir.run_folder("o", "pfc-only", 1).export("pauses")
+    });
+    assert_eq!(without, with);
+}
+
+#[test]
+fn explain_takes_a_slow_nics_sending_for_sending() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\nnic.efficiency = 0.45\ntopology = { kind = 'star', hosts = 2 }
+         reads = [{ clients = '0', servers = '1', bytes = '16MiB' }]\nrequirements.read_p99 = 'under 2ms'",
+    );
+    finish_without_drops(&test_dir, "");
+    for (flags, wrong) in [("", "under one round trip"), ("--causes", "on idle links")] {
+        let said = test_dir.call(&format!("explain o {flags}")).exits(0).stdout;
+        assert!(!Vec::from_iter(said.split_whitespace()).join(" ").contains(wrong), "{said}");
+    }
+}

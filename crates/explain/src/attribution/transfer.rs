@@ -71,7 +71,13 @@ impl Transfer {
             [src, dst] if hosts.iter().all(is_host) => cx.paths.between(src, dst),
             _ => SmallVec::new(),
         };
-        let rates = || cables.iter().map(|cable| cable.rate.as_bps() / 8e9);
+        let latency = cx.fabric.latency();
+        let rates = || {
+            cables
+                .iter()
+                .enumerate()
+                .map(|(hop, cable)| cable.rate.as_bps() * latency.share_at(hop) / 8e9)
+        };
         let widths = cx.paths.widths(hosts.into(), &cables, cx.fabric.settings.max_paths_at_once());
         let slowest =
             rates().zip(widths).map(|(rate, width)| rate * width).fold(f64::INFINITY, f64::min);

@@ -3,6 +3,8 @@
 //! A `slow_link` fault and `nic.efficiency` make frames take longer than their cable's rate says. Every
 //! rule that waits for a frame takes its time from here, so that it never gives up on a healthy peer.
 
+use std::collections::BTreeMap;
+
 use crate::fabric::Fabric;
 use crate::fault::{Fault, FaultKind};
 use crate::ids::{NodeId, PortId};
@@ -10,12 +12,12 @@ use crate::settings::{SharesOfRate, beyond_an_xoff, round_trip_of_pause_at};
 use crate::topology::DirectedLink;
 use crate::units::{Bytes, Duration, Rate};
 
-/// The link at one port, with each direction at the slowest rate that it has at any time of the run.
+/// The link at one port, with each direction at the slowest rate that it has in some span of time.
 #[derive(Clone, Copy)]
 pub struct SlowestLink<'a> {
     fabric: &'a Fabric,
     /// The direction from the peer to this port.
-    incoming: DirectedLink,
+    pub(crate) incoming: DirectedLink,
     shares: SharesOfRate,
 }
 
@@ -31,20 +33,49 @@ impl Fabric {
         in_force.filter_map(|it| it.share_of_rate(node, port, &self.topology)).fold(own, f64::min)
     }
 
-    /// Returns the link at `port` of `node` at its slowest. This reads every fault.
+    /// Returns the link at `port` of `node` at its slowest in the whole run. This reads every fault.
     pub fn slowest_link(&self, node: NodeId, port: PortId) -> SlowestLink<'_> {
+        self.slowest_under(self.faults.iter(), node, port)
+    }
+
+    fn slowest_under<'a>(
+        &self,
+        faults: impl Iterator<Item = &'a Fault> + Clone,
+        node: NodeId,
+        port: PortId,
+    ) -> SlowestLink<'_> {
         let link = self.topology.ports(node)[port.index()];
-        let least = |node, port| self.share_of_rate(node, port, self.faults.iter());
+        let least = |node, port| self.share_of_rate(node, port, faults.clone());
         let shares =
             SharesOfRate { sender: least(link.peer, link.peer_port), receiver: least(node, port) };
+        self.link_slowed_to(shares, node, port)
+    }
+
+    /// Returns the link at `port` of `node`, if that port receives from a peer with these `shares`.
+    pub(crate) fn link_slowed_to(
+        &self,
+        shares: SharesOfRate,
+        node: NodeId,
+        port: PortId,
+    ) -> SlowestLink<'_> {
         SlowestLink { fabric: self, incoming: self.topology.incoming(node, port), shares }
     }
 
     /// Iterates over [`Self::slowest_link`] of every port.
     pub(crate) fn slowest_links(&self) -> impl Iterator<Item = SlowestLink<'_>> {
-        let of_node =
-            move |node| self.topology.port_ids(node).map(move |port| self.slowest_link(node, port));
-        self.topology.nodes().flat_map(of_node)
+        let mut by_ends = BTreeMap::<_, Vec<&Fault>>::new();
+        for fault in &self.faults {
+            if let FaultKind::SlowLink { peer, .. } = fault.kind {
+                for ends in [(fault.node, peer), (peer, fault.node)] {
+                    by_ends.entry(ends).or_default().push(fault);
+                }
+            }
+        }
+        let ports_of = |node| self.topology.port_ids(node).map(move |port| (node, port));
+        self.topology.nodes().flat_map(ports_of).map(move |(node, port)| {
+            let faults = by_ends.get(&(node, self.topology.ports(node)[port.index()].peer));
+            self.slowest_under(faults.into_iter().flatten().copied(), node, port)
+        })
     }
 
     /// Iterates over every rate at which some port sends at some time, with repeats.

@@ -18,7 +18,7 @@ impl Latency<'_> {
     pub fn bps_over_ports(self, paths: &Paths, (src, dst): (NodeId, NodeId)) -> Option<f64> {
         self.first_links(paths, (src, dst))?;
         let [first, last] = paths.cuts_over_all_ports(src, dst).map(|cut| cut.bps());
-        Some(first.min(last))
+        Some((first * self.share_at(0)).min(last))
     }
 
     /// Returns the ideal completion time of a message from `src` to `dst`, or `None` if it leaves by

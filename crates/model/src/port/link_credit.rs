@@ -235,7 +235,7 @@ impl Port {
         self.may_release(cx)
             && self.xoff_wanted().contains(priority)
             && !self.has_credit_outstanding(priority)
-            && self.quiet_from(priority).is_some_and(|quiet_from| quiet_from <= cx.now)
+            && self.quiet_from(priority, cx).is_some_and(|quiet_from| quiet_from <= cx.now)
     }
 
     /// Gives the peer credit for `bytes`, for which the device has found room. Its packets now take
@@ -284,15 +284,14 @@ impl Port {
         cx: &Context<'_>,
     ) {
         if self.cold.credits.get(priority).requested > Bytes::ZERO
-            && let Some(quiet_from) = self.quiet_from(priority)
+            && let Some(quiet_from) = self.quiet_from(priority, cx)
         {
             self.set_timer(quiet_from.max(cx.now), priority, Action::AnswerRequest, timers);
         }
     }
 
     /// When the last packet will have arrived that the peer sent before it obeyed the XOFF.
-    fn quiet_from(&self, priority: Priority) -> Option<Time> {
-        let round_trip = self.cold.deadlines.round_trip_of_pause;
-        self.xoff_sent_at(priority).map(|xoff_sent_at| xoff_sent_at + round_trip)
+    fn quiet_from(&self, priority: Priority, cx: &Context<'_>) -> Option<Time> {
+        Some(self.deadline(self.xoff_sent_at(priority)?, |link| link.round_trip_of_pause(), cx))
     }
 }

@@ -5,6 +5,7 @@
 //! tells the port which priorities have something to send.
 
 mod counters;
+mod deadlines;
 mod header_shaper;
 mod health;
 mod link_credit;
@@ -87,7 +88,7 @@ struct ColdState {
     id: PortId,
     byte_time: ByteTime,
     rate_changes: rate_changes::RateChanges,
-    deadlines: Deadlines,
+    peer_rate_changes: rate_changes::RateChanges,
     has_host: bool,
     /// The priorities for which the next PFC frame must tell the peer XOFF or XON.
     pfc_to_send: PrioritySet,
@@ -102,17 +103,6 @@ struct ColdState {
     counters: counters::PriorityCounters,
 }
 
-/// How long a port waits for its peer. Each time allows for the link at its slowest.
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct Deadlines {
-    /// The time for which the peer's XOFF holds, if pauses expire.
-    pause_hold: Option<Duration>,
-    /// The time after an XOFF within which the peer's last packet arrives.
-    round_trip_of_pause: Duration,
-    /// The time within which the peer must answer a PFC probe.
-    grace: Duration,
-}
-
 impl Port {
     pub fn new(id: PortId, attachment: &Attachment, fabric: &Fabric) -> Self {
         let topology = &fabric.topology;
@@ -120,12 +110,8 @@ impl Port {
         let has_host = topology.is_host(attachment.peer) || topology.is_host(back.peer);
         let byte_time = attachment.cable.rate.byte_time();
         let rate_changes = rate_changes::RateChanges::of(back.peer, id, fabric);
-        let slowest = fabric.slowest_link(back.peer, id);
-        let deadlines = Deadlines {
-            pause_hold: slowest.pause_hold_time(),
-            round_trip_of_pause: slowest.round_trip_of_pause(),
-            grace: fabric.settings.watchdog.grace(slowest.round_trip_of_watchdog()),
-        };
+        let peer_rate_changes =
+            rate_changes::RateChanges::of(attachment.peer, attachment.peer_port, fabric);
         Self {
             peer: attachment.peer,
             peer_port: attachment.peer_port,
@@ -149,7 +135,7 @@ impl Port {
                 id,
                 byte_time,
                 rate_changes,
-                deadlines,
+                peer_rate_changes,
                 has_host,
                 ..ColdState::default()
             }),

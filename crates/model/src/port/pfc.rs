@@ -184,9 +184,10 @@ impl Port {
             self.request_credit(priority);
         }
         self.begin_pause(priority, timers, cx);
-        if let Some(hold) = self.cold.deadlines.pause_hold {
-            self.cold.pfc.expires_at[priority.index()] = cx.now + hold;
-            self.set_timer(cx.now + hold, priority, Action::Expire, timers);
+        if cx.fabric.settings.pfc.expires {
+            let at = self.deadline(cx.now, |link| link.pause_hold_time().unwrap_or_default(), cx);
+            self.cold.pfc.expires_at[priority.index()] = at;
+            self.set_timer(at, priority, Action::Expire, timers);
         }
     }
 

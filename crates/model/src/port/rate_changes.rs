@@ -35,6 +35,13 @@ impl RateChanges {
         self.0.is_empty()
     }
 
+    /// Returns the least share that the port has at any time from `from` to `until`, both included.
+    pub fn least_share(&self, from: Time, until: Time) -> f64 {
+        let (past, future) = self.0.split_at(self.0.partition_point(|&(at, _)| at <= from));
+        let within = future.iter().take_while(|&&(at, _)| at <= until);
+        within.map(|it| it.1).fold(past.last().map_or(1.0, |it| it.1), f64::min)
+    }
+
     /// Returns the first time after `now` at which the rate changes.
     #[inline(always)]
     pub fn next_after(&self, now: Time) -> Time {

@@ -168,9 +168,9 @@ impl Port {
     }
 
     pub(super) fn note_pause_begin(&mut self, priority: Priority, cx: &Context<'_>) {
-        let pause_times = &mut self.cold.watchdog.pause_times[priority.index()];
-        let is_recent = |ended| cx.now - ended <= self.cold.deadlines.grace;
-        pause_times.is_continued = pause_times.long_pause_ended.take().is_some_and(is_recent);
+        let ended = self.cold.watchdog.pause_times[priority.index()].long_pause_ended.take();
+        self.cold.watchdog.pause_times[priority.index()].is_continued =
+            ended.is_some_and(|ended| cx.now <= self.end_of_grace(ended, cx));
     }
 
     pub(super) fn note_pause_end(&mut self, priority: Priority, since: Time, cx: &mut Context<'_>) {
@@ -417,8 +417,8 @@ impl Port {
         let next_probe = port.since + (Time::ZERO + waited).next_multiple(period).elapsed();
         let mut next_check = next_probe;
         if waited >= period && next_probe == cx.now + period {
-            let deadline =
-                *self.cold.watchdog.answer_by.get_or_insert(cx.now + self.cold.deadlines.grace);
+            let deadline = self.end_of_grace(cx.now, cx);
+            let deadline = *self.cold.watchdog.answer_by.get_or_insert(deadline);
             next_check = if flushes { next_probe } else { deadline };
             self.send_probe(priority, cx);
         }
