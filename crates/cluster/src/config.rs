@@ -11,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
+use crate::added::AddedServer;
 use crate::error::{Kind, Result};
 use crate::members::{Addresses, DEFAULT_COPIES, Members};
 
@@ -52,6 +53,9 @@ pub struct ServerFile {
     pub cluster: ClusterFile,
     pub(crate) tls: Option<KeyPair>,
     pub(crate) etcd: EtcdSettings,
+    /// The servers that were added after this one.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub(crate) added: Vec<AddedServer>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -153,7 +157,11 @@ impl ServerFile {
         }
         let (has_tls, (authority, pair)) = (self.tls.is_some(), self.keys_for_etcd());
         let etcd_has_tls = authority.is_some() && (pair.is_some() || !self.runs_etcd());
-        servers.iter().try_for_each(|url| check_url(url, has_tls))?;
+        if self.added.iter().any(|it| !(1..=MAX_NUMBER).contains(&it.number)) {
+            return Err(format!("the `number` of an added server must be from 1 to {MAX_NUMBER}"));
+        }
+        let added = self.added.iter().map(|it| &it.url);
+        servers.iter().chain(added).try_for_each(|url| check_url(url, has_tls))?;
         etcd.endpoints.iter().chain(&etcd.peers).try_for_each(|url| check_url(url, etcd_has_tls))
     }
 
@@ -185,10 +193,9 @@ impl ServerFile {
         self.joins.is_none().then(|| Members {
             version: 0,
             servers: (0..count).map(|index| (index, self.addresses(index))).collect(),
-            removed: Default::default(),
-            newcomer: None,
             copies: self.copies.unwrap_or(count.max(DEFAULT_COPIES)),
             authorities: self.clone().authorities().take(),
+            ..Members::default()
         })
     }
 

@@ -9,7 +9,8 @@
 //! | Part | Holds |
 //! |---|---|
 //! | [`setup`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
-//! | `members`, [`resize`] | the list of servers and the placement of files, and changing that list |
+//! | `members`, `votes`, `added`, [`resize`] | the list of servers, and changing it |
+//! | `placement` | which servers hold a file, without I/O |
 //! | `run` | the rules of a run's attempts, without I/O |
 //! | `catalog` | the records, and what their union says, without I/O |
 //! | `replica` | how servers exchange records and catch up, without I/O |
@@ -19,6 +20,7 @@
 //! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
 //! | `gang` | the workers that share one split run, or the windows of a sampled one |
 
+mod added;
 pub mod api;
 mod batcher;
 mod bundle;
@@ -38,6 +40,7 @@ pub mod listener;
 pub mod local;
 mod machine;
 mod members;
+mod placement;
 pub mod process;
 mod replica;
 pub mod resize;
@@ -49,6 +52,7 @@ pub mod slurm;
 mod store;
 mod transfer;
 mod unauthenticated;
+mod votes;
 pub mod worker;
 
 pub use client::{Client, Remote};

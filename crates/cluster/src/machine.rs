@@ -29,6 +29,11 @@ pub(crate) fn identity() -> Option<String> {
     Some(boot_id.trim().to_owned()).filter(|id| !id.is_empty())
 }
 
+/// Whether a server's `machine` is a name from its operator, and not a boot id.
+pub(crate) fn is_name(machine: &str) -> bool {
+    machine != UNKNOWN && uuid::Uuid::try_parse(machine).is_err()
+}
+
 /// Counts the machines that are known to differ. An [`UNKNOWN`] one may be any of the others.
 pub(crate) fn count<'a>(machines: impl IntoIterator<Item = &'a String>) -> usize {
     BTreeSet::from_iter(machines.into_iter().filter(|&machine| machine != UNKNOWN)).len().max(1)

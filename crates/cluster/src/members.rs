@@ -1,13 +1,12 @@
-//! Which servers a cluster has, and which of them hold a file. It does no I/O.
+//! Which servers a cluster has. It does no I/O.
 //!
 //! The list changes by one server at a time. Any majority before a change then overlaps any majority
-//! after it, so servers that have taken it up can work with those that have not yet.
+//! after it, so a reading finds the records that were confirmed under the list before.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
-use crate::Hash;
 use crate::error::{Kind, Result};
 
 /// How many servers hold each file, unless the operator says otherwise.
@@ -18,7 +17,7 @@ pub(crate) const MAX_SERVERS: usize = 9;
 const MIN_SERVERS: usize = 3;
 
 /// One version of a cluster's list of servers.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Members {
     /// It is 0 for the list in the files that `cluster setup` wrote.
     pub version: u32,
@@ -26,12 +25,18 @@ pub(crate) struct Members {
     pub servers: BTreeMap<usize, Addresses>,
     /// No index is used twice.
     pub removed: BTreeSet<usize>,
-    /// The server that this version has added, if it has added one.
+    /// The server that was added last, unless one has been removed since.
     pub newcomer: Option<usize>,
     /// How many servers hold each file.
     pub copies: usize,
     /// The certificates that have signed the servers', as PEM.
     pub authorities: Option<String>,
+    /// The server that is being removed. It takes no files, and still votes and serves those it has.
+    #[serde(default)]
+    pub leaving: Option<usize>,
+    /// Why a server has stayed, if the last attempt to remove it has failed.
+    #[serde(default)]
+    pub refusals: BTreeMap<usize, String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -44,8 +49,17 @@ pub(crate) struct Addresses {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub(crate) enum Change {
-    Add { index: usize, addresses: Addresses, authority: Option<String> },
-    Remove { index: usize },
+    Add {
+        index: usize,
+        addresses: Addresses,
+        authority: Option<String>,
+    },
+    /// With `has_file`, a server that has never joined is kept from doing so.
+    Remove {
+        index: usize,
+        #[serde(default)]
+        has_file: bool,
+    },
 }
 
 impl Members {
@@ -53,42 +67,66 @@ impl Members {
         self.servers.keys().copied().collect()
     }
 
-    /// Every server, those that should hold `file` first. By rendezvous hashing, a change of the list
-    /// moves only the files of the server that comes or goes.
-    pub fn ranked_for(&self, file: Hash) -> Vec<usize> {
-        let mut servers = Vec::from_iter(self.servers.keys().copied());
-        if servers.len() > self.copies {
-            let key = *blake3::Hash::from(file).as_bytes();
-            servers.sort_by_cached_key(|&it| {
-                *blake3::keyed_hash(&key, &(it as u64).to_le_bytes()).as_bytes()
-            });
+    /// Whether server `index` is on the list, or has been removed.
+    pub fn knows(&self, index: usize) -> bool {
+        self.servers.contains_key(&index) || self.removed.contains(&index)
+    }
+
+    fn successor(&self) -> Self {
+        Self { version: self.version.saturating_add(1), leaving: None, ..self.clone() }
+    }
+
+    /// The next version, in which the removal of server `index` is done.
+    pub fn without(&self, index: usize) -> Self {
+        let mut next = self.successor();
+        if next.servers.remove(&index).is_some() {
+            next.newcomer = None;
         }
-        servers
+        next.removed.insert(index);
+        next
     }
 
-    pub fn holders_of(&self, file: Hash) -> Vec<usize> {
-        self.ranked_for(file).into_iter().take(self.copies).collect()
+    /// The next version, in which the removal of server `index` has failed for this `reason`.
+    pub fn keeping(&self, index: usize, reason: String) -> Self {
+        let mut next = self.successor();
+        next.refusals.insert(index, reason);
+        next
     }
 
-    /// Returns the next version, or `None` if the `change` has been made already.
+    /// Returns the next version, or `None` if the `change` has been made or begun already.
     pub fn with(&self, change: &Change) -> Result<Option<Self>> {
-        let mut next =
-            Self { version: self.version.saturating_add(1), newcomer: None, ..self.clone() };
+        match (self.after(change)?, self.leaving) {
+            (Some(_), Some(leaver)) => Err(Kind::Unavailable
+                .because(format!("the removal of {} must end first", server_name(leaver)))),
+            (next, _) => Ok(next),
+        }
+    }
+
+    /// Does as [`Self::with`], as if no removal had to end first.
+    pub fn after(&self, change: &Change) -> Result<Option<Self>> {
+        let mut next = self.successor();
         let problem = match *change {
-            Change::Remove { index } if self.removed.contains(&index) => return Ok(None),
-            Change::Remove { index } if !self.servers.contains_key(&index) => {
+            Change::Remove { index, .. }
+                if self.removed.contains(&index) || self.leaving == Some(index) =>
+            {
+                return Ok(None);
+            }
+            Change::Remove { index, has_file } if !self.servers.contains_key(&index) => {
+                if has_file {
+                    return Ok(Some(self.without(index)));
+                }
                 format!("the cluster has no {}", server_name(index))
             }
-            Change::Remove { index }
+            Change::Remove { index, .. }
                 if self.servers.len() <= MIN_SERVERS && self.newcomer != Some(index) =>
             {
                 format!(
                     "a cluster needs {MIN_SERVERS} servers to outlast the loss of one; add one first"
                 )
             }
-            Change::Remove { index } => {
-                next.servers.remove(&index);
-                next.removed.insert(index);
+            Change::Remove { index, .. } => {
+                next.leaving = Some(index);
+                next.refusals.remove(&index);
                 return Ok(Some(next));
             }
             Change::Add { index, ref addresses, .. }
@@ -128,37 +166,6 @@ pub(crate) fn removal_of(index: usize) -> String {
     format!("{} has been removed from the cluster", server_name(index))
 }
 
-/// Whether every majority of `one` overlaps every majority of `other`.
-pub(crate) fn share_majorities(one: &BTreeSet<usize>, other: &BTreeSet<usize>) -> bool {
-    one.symmetric_difference(other).count() <= 1
-}
-
 pub(crate) fn server_name(index: usize) -> String {
     format!("server-{}", index.saturating_add(1))
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn each_of_six_servers_holds_half_of_the_files_and_a_seventh_takes_only_its_own_share() {
-        let of = |count: usize| Members {
-            version: 0,
-            servers: (0..count)
-                .map(|it| (it, Addresses { api: it.to_string(), etcd: None }))
-                .collect(),
-            removed: BTreeSet::new(),
-            newcomer: None,
-            copies: DEFAULT_COPIES,
-            authorities: None,
-        };
-        let (six, seven, mut held) = (of(6), of(7), [0; 6]);
-        for file in (0..10_000_u32).map(|number| Hash::of(&number.to_le_bytes())) {
-            let before = six.holders_of(file);
-            before.iter().for_each(|&server| held[server] += 1);
-            assert!(seven.holders_of(file).iter().all(|it| *it == 6 || before.contains(it)));
-        }
-        assert!(held.iter().all(|count| (4800..5200).contains(count)), "{held:?}");
-    }
 }

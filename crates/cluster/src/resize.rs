@@ -1,44 +1,67 @@
 //! Adding a server to a running cluster and removing one, from the folder that `cluster setup` wrote.
 
+use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use reqwest::Url;
 
-use crate::api::{ChangeMembers, GetStatus, ServerStatus, ShareMembers};
+use crate::api::{
+    Call, ChangeMembers, GetPeerStatus, GetRevision, GetStatus, PeerStatus, ShareMembers,
+};
 use crate::config::{Joining, MAX_NUMBER};
 use crate::error::{At, Kind, Result};
 use crate::members::{Addresses, Change, Members, server_name};
+use crate::server_client::ServerClient;
 use crate::setup::{certify, cluster_file, server_file, servers_in, staged_toml};
-use crate::{ClusterFile, Remote, ServerFile};
+use crate::{ClusterFile, Remote, ServerFile, added, machine};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(500);
-/// Copying a large store may take hours, but some server's state changes all the while.
-const MAX_TIME_WITHOUT_PROGRESS: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(250);
+/// Copying a large store may take hours, but the cluster answers all the while.
+const MAX_TIME_WITHOUT_A_QUORUM: Duration = Duration::from_secs(120);
 
-/// Writes the file of a new server on `host`, and adds that to `cluster.toml`. It returns the file's
-/// path. The cluster itself changes when that server is started.
-pub fn add_server(dir: &Path, host: &str) -> Result<PathBuf> {
-    let (remote, known) = (Remote::open(dir)?, servers_in(dir)?);
-    remote.call(&GetStatus {})?;
-    let members = remote.call(&ShareMembers { known: None })?;
+/// What [`add_server`] has written.
+pub struct NewServer {
+    /// The server's file.
+    pub path: PathBuf,
+    /// Whether the operator has named the other servers' machines, and so must name this one's.
+    pub needs_machine: bool,
+}
+
+/// Writes the file of a new server on `host`, and names that server in the folder's other files. The
+/// cluster itself changes when it is started.
+pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
+    let (remote, _lock) = (Remote::open(dir)?, lock(dir)?);
+    let known = servers_in(dir)?;
+    let status = remote.call(&GetStatus {})?;
+    let members = latest(&remote, dir, remote.call(&ShareMembers { known: None })?)?;
     let last = members.servers.keys().chain(&members.removed).chain(&known).max();
     let index = last.map_or(0, |last| last + 1);
-    let mut file = ServerFile::read(&server_file(dir, known[0]))?;
+    let others = known.iter().map(|&index| ServerFile::read(&server_file(dir, index)));
+    let others = others.collect::<Result<Vec<_>>>()?;
+    let mut file = others[0].clone();
     let addresses = moved_to(host, file.own_addresses())?;
     let (authority, mut pairs) =
         certify(&[host.to_owned()]).map_err(|why| Kind::Invalid.because(why))?;
     let authority = members.authorities.as_ref().and(Some(authority));
     let change = Change::Add { index, addresses: addresses.clone(), authority: authority.clone() };
-    let members = members.with(&change)?.expect("the index is new");
+    let members = members.after(&change)?.expect("the index is new");
 
     file.number = index + 1;
-    file.machine = file.machine.map(|_| server_name(index));
+    // The operator may have named the machines only in the copies of the files that the servers have.
+    let in_files = others.iter().map(|it| (server_name(it.index()), it.machine.clone()));
+    let in_use = status
+        .servers
+        .into_iter()
+        .map(|it| (it.name, Some(it.machine).filter(|it| machine::is_name(it))));
+    file.machine = machine_of_new_server(index, &Vec::from_iter(in_files.chain(in_use)));
+    file.added.clear();
     file.joins = Some(Joining { authority: authority.clone() });
     file.cluster = file.cluster.with(&members);
     *file.authorities() = members.authorities.clone();
     if file.runs_etcd() {
-        let urls = members.servers.into_values().filter_map(|addresses| addresses.etcd);
+        let urls = members.servers.values().filter_map(|addresses| addresses.etcd.clone());
         (file.etcd.endpoints, file.etcd.peers) = urls.unzip();
         file.etcd.client = file.etcd.client.and(pairs.first().cloned());
     }
@@ -52,62 +75,105 @@ pub fn add_server(dir: &Path, host: &str) -> Result<PathBuf> {
         return Err(Kind::Invalid.because(problem));
     }
     staged_toml(&path, &file)?.commit_new().at(&path)?;
+    known.iter().try_for_each(|&index| added::note_in(&server_file(dir, index), &members))?;
     cluster.servers.push(addresses.api);
     cluster.authority = cluster.authority.map(|all| all + authority.as_deref().unwrap_or(""));
-    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir).map(|()| path)
+    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir)?;
+    Ok(NewServer { path, needs_machine: file.machine.as_deref() == Some(machine::UNKNOWN) })
 }
 
-/// Takes the server of this `name` out of the cluster, and waits until the others hold its files.
+/// The `machine` of server `index`, given the names of the `others` and of their machines.
+///
+/// A boot id and a name always count as two machines. So where the operator has given names, the new
+/// server's machine is unknown until it has one too. `--as-separate-machines` names each for its server.
+fn machine_of_new_server(index: usize, others: &[(String, Option<String>)]) -> Option<String> {
+    if others.iter().all(|(server, machine)| machine.as_ref() == Some(server)) {
+        return Some(server_name(index));
+    }
+    others.iter().any(|(_, machine)| machine.is_some()).then(|| machine::UNKNOWN.into())
+}
+
+/// Has the server of this `name` taken out of the cluster, which happens once the others hold its files.
 pub fn remove_server(dir: &Path, name: &str) -> Result<()> {
     let no_name =
         || Kind::Invalid.because(format!("`{name}` is not a server's name, such as server-2"));
     let index = (0..MAX_NUMBER).find(|&index| server_name(index) == name).ok_or_else(no_name)?;
-    let members = Remote::open(dir)?.call(&ChangeMembers(Change::Remove { index }))?;
-    let path = server_file(dir, index);
+    let (remote, path) = (Remote::open(dir)?, server_file(dir, index));
+    let begun = remote.call(&ChangeMembers(Change::Remove { index, has_file: path.exists() }))?;
+    let members = wait_for_removal(&remote, dir, begun, index)?;
+
+    let _lock = lock(dir)?;
+    let members = latest(&remote, dir, members)?;
     if path.exists() {
         fabric_durable::rename(&path, &path.with_extension("removed")).at(&path)?;
     }
     let mut cluster = ClusterFile::read(dir)?.with(&members);
     // The folder may also have the files of servers that are yet to be started.
-    for index in servers_in(dir)
-        .unwrap_or_default()
-        .into_iter()
-        .filter(|it| !members.servers.contains_key(it))
-    {
+    for index in servers_in(dir).unwrap_or_default().into_iter().filter(|&it| !members.knows(it)) {
         let file = ServerFile::read(&server_file(dir, index))?;
         cluster.servers.push(file.own_addresses().api);
         let authority = file.joins.and_then(|it| it.authority).unwrap_or_default();
         cluster.authority = cluster.authority.map(|all| all + &authority);
     }
-    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir)?;
-    wait_for_copies(&Remote::open(dir)?, members)
+    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir)
 }
 
-/// Waits until every server holds its share. Other changes may follow the one that led to `members`, so it
-/// is the latest list that counts.
-fn wait_for_copies(remote: &Remote, mut members: Members) -> Result<()> {
-    let (mut last, mut changed_at) = (Vec::new(), Instant::now());
+/// Waits until most servers have stored a list that has removed server `index`, and returns it.
+fn wait_for_removal(
+    remote: &Remote,
+    dir: &Path,
+    mut members: Members,
+    index: usize,
+) -> Result<Members> {
+    let (name, mut worked_at) = (server_name(index), Instant::now());
     loop {
-        members = members.max(remote.call(&ShareMembers { known: None })?);
-        let status = remote.call(&GetStatus {})?;
-        let is_done =
-            |it: &&ServerStatus| it.members_version >= members.version && it.lacking == Some(0);
-        if status.servers.iter().filter(is_done).count() >= members.servers.len() {
-            return Ok(());
+        members = latest(remote, dir, members)?;
+        if members.removed.contains(&index) {
+            let answers = ask_each(remote, dir, &members, &GetPeerStatus {})?;
+            if PeerStatus::most_have_stored(&members, answers.iter()) {
+                return Ok(members);
+            }
+        } else if let Some(reason) = members.refusals.get(&index) {
+            let problem = format!("no server is removed, and {name} stays: {reason}");
+            return Err(Kind::Unavailable.because(problem));
+        } else if members.leaving == Some(index)
+            && !ask_each(remote, dir, &members, &GetRevision {})?.is_empty()
+        {
+            worked_at = Instant::now();
         }
-        let state =
-            Vec::from_iter(status.servers.iter().map(|it| (it.members_version, it.repaired)));
-        if state != last {
-            last = state;
-            changed_at = Instant::now();
-        } else if changed_at.elapsed() > MAX_TIME_WITHOUT_PROGRESS {
+        if worked_at.elapsed() > MAX_TIME_WITHOUT_A_QUORUM {
             return Err(Kind::Unavailable.because(format!(
-                "the server is removed, but keep its folder until this command succeeds: {}",
-                status.warnings.join("; ")
+                "the removal of {name} has begun, and goes on once most servers work. Keep its \
+                 folder until this command succeeds"
             )));
         }
         std::thread::sleep(POLL_INTERVAL);
     }
+}
+
+/// The latest list that any of these `members` knows.
+fn latest(remote: &Remote, dir: &Path, members: Members) -> Result<Members> {
+    let lists = ask_each(remote, dir, &members, &ShareMembers { known: None })?;
+    Ok(lists.into_iter().fold(members, Members::max))
+}
+
+/// Makes a call to each of these `members`, and returns the answers that come.
+fn ask_each<C: Call>(
+    remote: &Remote,
+    dir: &Path,
+    members: &Members,
+    call: &C,
+) -> Result<Vec<C::Reply>> {
+    let servers = ServerClient::to_each(&ClusterFile::read(dir)?.with(members))?;
+    let answers = remote.wait(join_all(servers.iter().map(|it| it.call(call))));
+    Ok(answers.into_iter().flatten().collect())
+}
+
+/// Keeps other commands from rewriting the files in `dir`, until it is dropped.
+fn lock(dir: &Path) -> Result<File> {
+    let path = dir.join(".lock");
+    let file = File::options().create(true).append(true).open(&path).at(&path)?;
+    file.lock().at(&path).map(|()| file)
 }
 
 /// The same schemes and ports, on another `host`.

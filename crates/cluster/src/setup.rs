@@ -128,6 +128,7 @@ impl Setup {
                 cluster: cluster.clone(),
                 tls: self.has_tls.then(|| pairs[index].clone()),
                 etcd: etcd(index),
+                added: Vec::new(),
             };
             file.check().map(|()| file).map_err(|problem| Kind::Invalid.because(problem))
         });

@@ -58,7 +58,7 @@ pub(crate) struct ShareMembers {
     pub known: Option<Members>,
 }
 
-/// Adds or removes a server. The answer is the list after that.
+/// Adds a server, or begins to remove one. The answer is the list after that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChangeMembers(pub Change);
 
@@ -77,9 +77,23 @@ pub(crate) struct PeerStatus {
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
     pub member: MemberState,
-    /// The version of the list of servers that it is working with.
+    /// The version of the list of servers that it and its etcd member have taken up.
     #[serde(default)]
     pub members_version: u32,
+    /// The version of the list on its disk.
+    #[serde(default)]
+    pub stored_version: u32,
+}
+
+impl PeerStatus {
+    /// Whether these `answers` of the servers of `members` show that most have that list on their disks.
+    pub fn most_have_stored<'a>(
+        members: &Members,
+        answers: impl Iterator<Item = &'a Self>,
+    ) -> bool {
+        let have_stored = answers.filter(|it| it.stored_version >= members.version);
+        have_stored.count() >= crate::replica::majority(members.servers.len())
+    }
 }
 
 /// What a server says of its etcd member.

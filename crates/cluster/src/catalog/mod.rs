@@ -253,7 +253,7 @@ impl Catalog {
     }
 
     /// The files of the subject's records that count.
-    fn files_of(&self, subject: Hash) -> BTreeSet<Hash> {
+    pub fn files_of(&self, subject: Hash) -> BTreeSet<Hash> {
         self.subjects.live(subject).flat_map(|(_, record)| self.files_in(&record.body)).collect()
     }
 

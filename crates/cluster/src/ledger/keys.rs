@@ -1,6 +1,5 @@
 //! Where things are in etcd. Every value is JSON, which a checksum follows.
 
-use crate::members::Members;
 use crate::{Hash, WorkerId};
 
 /// Every server keeps a copy of what is below this in memory.
@@ -29,13 +28,6 @@ pub fn run(run: Hash) -> String {
 /// The text of the record of a run that has ended, until the stores have it.
 pub fn ending(run: Hash) -> String {
     format!("ending/{run}")
-}
-
-/// The list of servers that has won this version, if several were proposed at once.
-pub fn members(Members { version, authorities, .. }: &Members) -> String {
-    // A cluster that has been given new keys counts its versions afresh.
-    let first_authority = authorities.iter().flat_map(|all| all.split("-----END")).next();
-    format!("members/{}/{version}", Hash::of(first_authority.unwrap_or("").as_bytes()).short())
 }
 
 pub fn worker(worker: WorkerId) -> String {

@@ -12,7 +12,6 @@ use crate::batcher::{Batcher, Load};
 use crate::catalog::Sealed;
 use crate::error::{Error, Kind, Result};
 use crate::etcd::{Entry, Etcd, Guard, Op};
-use crate::members::Members;
 use crate::{Hash, RunRecord, ServerFile, WorkerId};
 
 /// The version of the ledger's keys and values. It is in every key, so versions never meet.
@@ -104,19 +103,6 @@ impl Ledger {
         let text =
             self.etcd.get(keys::ending(run)).await?.map(|entry| entry.parse()).transpose()?;
         Ok(text.and_then(Sealed::parse))
-    }
-
-    /// Returns the list that was first proposed for this one's version.
-    pub async fn agree_on(&self, members: &Members) -> Result<Members> {
-        let key = keys::members(members);
-        self.etcd
-            .transact(&[Guard::Unchanged(key.clone(), 0)], &[Op::put(key.clone(), members)])
-            .await?;
-        self.etcd
-            .get(key)
-            .await?
-            .ok_or(Kind::Unavailable.because("the ledger has changed"))?
-            .parse()
     }
 
     pub async fn register_worker(&self, status: &WorkerStatus) -> Result<WorkerId> {

@@ -40,7 +40,7 @@ impl Replica {
             Some((_, standing)) => Some(standing.boot),
             None => peer.boots.front().copied(),
         };
-        self.peers.iter().filter_map(latest).collect()
+        self.others().filter_map(|peer| latest(&self.peers[peer])).collect()
     }
 
     /// A deletion that has most servers for witnesses against `record`, of this one and `others`.

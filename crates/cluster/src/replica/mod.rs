@@ -5,6 +5,9 @@
 //! it enter the [`Catalog`]. A [`Reading`] hears the feeds of most servers, and waits until all that
 //! it has found is settled. It therefore has every record that any answer has shown before, as in
 //! the register of Attiya, Bar-Noy and Dolev. To write is to store a record and then to read.
+//!
+//! Only servers with the same list count for each other. So once most have taken up a new list, no
+//! record is settled under the one before, and one reading then brings them all under the new one.
 
 mod admission;
 #[cfg(test)]
@@ -23,7 +26,7 @@ use crate::api::RequestId;
 use crate::catalog::{Catalog, Name, Record, Sealed};
 use crate::error::{Kind, Result};
 use crate::machine;
-use crate::members::{server_name, share_majorities};
+use crate::members::server_name;
 
 /// A server that has not answered for this long counts as away.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -43,6 +46,8 @@ pub(crate) struct Replica {
     unsettled: BTreeMap<usize, Unsettled>,
     /// Rises whenever there is a reason to ask every peer again.
     round: u64,
+    /// The first round with the list of servers that it has now.
+    list_since: u64,
     obsolete: Vec<Name>,
     /// The peers' records that a deletion may take, each with the first round after it turned up.
     in_doubt: HashMap<Name, u64>,
@@ -92,7 +97,8 @@ pub(crate) struct Answer {
     standing: Standing,
     names: Vec<Name>,
     next: Cursor,
-    is_all: bool,
+    /// Whether the names reach the end of the feed.
+    pub is_all: bool,
 }
 
 /// A wait until the catalog has every record that was settled anywhere when it began.
@@ -119,6 +125,7 @@ impl Replica {
             held: HashMap::new(),
             unsettled: BTreeMap::new(),
             round: 1,
+            list_since: 1,
             obsolete: Vec::new(),
             in_doubt: HashMap::new(),
             catalog: Catalog::default(),
@@ -135,10 +142,43 @@ impl Replica {
 
     /// Begins again with a store that has lost records, and so must catch up as an old disk must.
     pub fn reopen(&mut self, boot: Boot, high_water_mark: i64, records: Vec<(Name, Arc<Record>)>) {
-        let Standing { build, machine, memory, has_unrecorded_results, .. } = self.own.clone();
+        let Standing { build, machine, memory, has_unrecorded_results, has_pending_change, .. } =
+            self.own.clone();
         let own = Standing::new(boot, &build, &machine, Disk::Unverified, memory);
-        let own = Standing { has_unrecorded_results, high_water_mark, ..own };
+        let awaited = if self.own.is_caught_up { Vec::new() } else { self.own.awaited.clone() };
+        let own = Standing {
+            has_unrecorded_results,
+            has_pending_change,
+            awaited,
+            high_water_mark,
+            ..own
+        };
         *self = Self::open(self.index, self.own.servers.clone(), own, records);
+    }
+
+    /// Goes on with a later list, which has these `servers`. `has_grown` says whether the last server
+    /// to come or go has come.
+    pub fn take_up(&mut self, servers: BTreeSet<usize>, has_grown: bool) {
+        let places = self.peers.len().max(servers.last().map_or(0, |last| last + 1));
+        self.peers.resize_with(places, Peer::default);
+        self.catalog.boots.heard.retain(|server, _| servers.contains(server));
+        self.own.awaited.retain(|server| !servers.contains(server));
+        self.own.servers = servers;
+        self.own.has_pending_change = false;
+        self.own.may_lack_earlier_records = !has_grown;
+        self.round += 1;
+        self.list_since = self.round;
+    }
+
+    /// Notes that a later list may have been chosen.
+    pub fn note_pending_change(&mut self) {
+        self.own.has_pending_change = true;
+    }
+
+    /// Notes that, of the servers which its list lacks, only these have yet to answer.
+    pub fn await_only(&mut self, servers: Vec<usize>) {
+        self.own.awaited = servers;
+        self.try_to_catch_up();
     }
 
     /// The record that says that the servers go on without some disks.
@@ -253,8 +293,7 @@ impl Replica {
     /// [`Self::complete`]. It returns `None` while this server may not catch up.
     pub fn receive(&mut self, peer: usize, answer: &Answer, now: Duration) -> Option<Vec<Name>> {
         let standing = &answer.standing;
-        // One of the two has a list of servers that is too old for its majorities to mean anything.
-        if !share_majorities(&standing.servers, &self.own.servers) {
+        if standing.servers != self.own.servers {
             return None;
         }
         self.learn_boots(peer, standing);
@@ -274,7 +313,8 @@ impl Replica {
     /// Notes that the store has, or can do without, every record that the `answer` names.
     pub fn complete(&mut self, peer: usize, question: &Question, answer: Answer) {
         let is_known = self.peers[peer].boots.len() == question.known_boots;
-        if question.standing.boot != self.own.boot || !is_known {
+        let is_member = self.own.servers.contains(&peer);
+        if question.standing.boot != self.own.boot || !is_known || !is_member {
             return;
         }
         if self.peers[peer].cursor.is_some_and(|it| it.boot != answer.next.boot) {
@@ -291,6 +331,8 @@ impl Replica {
         if answer.is_all {
             self.peers[peer].heard = Some((question.round, answer.standing));
             self.try_to_catch_up();
+            self.own.may_lack_earlier_records &=
+                !(self.own.is_caught_up && self.has_heard_most_since(self.list_since));
             self.note_heard(peer, answer.next.boot);
             // A record may have waited for its parts, or for this peer's machine to be known.
             self.settle_all();
@@ -353,7 +395,7 @@ impl Replica {
 
     /// The other servers that answer, have caught up and are of this build.
     pub fn partners(&self, now: Duration) -> impl Iterator<Item = usize> {
-        self.answering(now).filter(|(_, standing)| self.counts(standing)).map(|(peer, _)| peer)
+        self.answering(now).filter(|(_, standing)| self.is_partner(standing)).map(|(peer, _)| peer)
     }
 
     /// The other servers of this build that answer, whether or not they have caught up.
@@ -374,7 +416,8 @@ impl Replica {
             && machine::count(machines.map(|it| it.1)) == 1
     }
 
-    fn others(&self) -> impl Iterator<Item = usize> {
+    /// The other servers of its list.
+    pub fn others(&self) -> impl Iterator<Item = usize> {
         self.own.servers.iter().copied().filter(|&peer| peer != self.index)
     }
 
@@ -387,10 +430,12 @@ impl Replica {
         self.own.disk == Disk::LastSurvivor
     }
 
+    fn is_partner(&self, standing: &Standing) -> bool {
+        standing.is_caught_up && standing.build == self.own.build
+    }
+
     fn counts(&self, standing: &Standing) -> bool {
-        standing.is_caught_up
-            && standing.build == self.own.build
-            && share_majorities(&standing.servers, &self.own.servers)
+        self.is_partner(standing) && standing.servers == self.own.servers
     }
 
     fn answering(&self, now: Duration) -> impl Iterator<Item = (usize, &Standing)> {
@@ -414,7 +459,7 @@ impl Replica {
 
     fn obstacle(&self, now: Duration) -> Option<String> {
         let heard = self.answering(now).chain([(self.index, &self.own)]).collect();
-        standing::obstacle(&heard, &self.own.servers)
+        standing::obstacle(heard, &self.own)
     }
 
     fn try_to_catch_up(&mut self) {
@@ -423,7 +468,7 @@ impl Replica {
         }
         let copied = self.others().filter_map(|it| Some((it, &self.peers[it].heard.as_ref()?.1)));
         let copied = copied.chain([(self.index, &self.own)]).collect();
-        self.own.is_caught_up = standing::obstacle(&copied, &self.own.servers).is_none();
+        self.own.is_caught_up = standing::obstacle(copied, &self.own).is_none();
     }
 
     /// A server that has yet to catch up keeps the boots on its disk, for an operator's next try.
@@ -463,8 +508,10 @@ impl Replica {
     }
 
     fn is_enough(&self, holders: &BTreeSet<usize>) -> bool {
-        let machines = holders.iter().filter_map(|it| self.own.memory.machines.get(it));
-        holders.len() >= self.majority() && (machine::count(machines) >= 2 || self.is_one_machine())
+        let holders = holders.intersection(&self.own.servers);
+        let machines = holders.clone().filter_map(|it| self.own.memory.machines.get(it));
+        holders.count() >= self.majority()
+            && (machine::count(machines) >= 2 || self.is_one_machine())
     }
 
     /// A sweep's parts were settled before its record was made, but may reach this server after it.

@@ -34,6 +34,15 @@ pub(crate) struct Standing {
     /// The indices of the servers of which it counts majorities.
     #[serde(default)]
     pub servers: BTreeSet<usize>,
+    /// It has voted for a later list, which other servers may be working with.
+    #[serde(default)]
+    pub has_pending_change: bool,
+    /// It has not heard most stores since it took up a removal, and they may have earlier records.
+    #[serde(default)]
+    pub may_lack_earlier_records: bool,
+    /// Servers that are not on its list, and must answer in case they know a later one.
+    #[serde(skip)]
+    pub awaited: Vec<usize>,
     pub disk: Disk,
     pub is_caught_up: bool,
     /// Its store may have results of an earlier version, which no record names yet.
@@ -63,6 +72,9 @@ impl Standing {
             build: build.to_owned(),
             machine: machine.to_owned(),
             servers: BTreeSet::new(),
+            has_pending_change: false,
+            may_lack_earlier_records: false,
+            awaited: Vec::new(),
             disk,
             is_caught_up: false,
             has_unrecorded_results: true,
@@ -80,11 +92,12 @@ pub(crate) fn majority(servers: usize) -> usize {
 /// Why the stores in `heard`, which include the caller's own, may together lack a confirmed record.
 ///
 /// Each confirmed record is in most stores. So it is in one of any majority whose disks are known
-/// to be whole. Failing that, it is in one of all the stores, unless most of them have lost it.
-pub(super) fn obstacle(
-    heard: &BTreeMap<usize, &Standing>,
-    indices: &BTreeSet<usize>,
-) -> Option<String> {
+/// to be whole. Half of an even number will do, except around a change of the list, when a record may
+/// be in most stores of another list. Failing that, it is in one of all the stores, unless most of
+/// them have lost it.
+pub(super) fn obstacle(mut heard: BTreeMap<usize, &Standing>, own: &Standing) -> Option<String> {
+    let indices = &own.servers;
+    heard.retain(|_, it| it.servers == *indices);
     let servers = indices.len();
     let is_old = |index: &usize| {
         let mut seen = heard.values().filter_map(|it| it.memory.high_water_marks.get(index));
@@ -93,12 +106,16 @@ pub(super) fn obstacle(
     let is_whole = |index: &&usize| {
         heard[index].is_caught_up || heard[index].disk == Disk::Trusted && !is_old(index)
     };
+    let is_steady =
+        |it: &&&Standing| it.is_caught_up && !it.has_pending_change && !it.may_lack_earlier_records;
     if heard.keys().filter(is_whole).count() >= majority(servers)
+        || heard.values().filter(is_steady).count() >= servers.div_ceil(2)
         || heard.values().any(|it| it.disk == Disk::LastSurvivor)
     {
         return None;
     }
-    let silent = Vec::from_iter(indices.iter().copied().filter(|index| !heard.contains_key(index)));
+    let silent = indices.iter().filter(|index| !heard.contains_key(index));
+    let silent = Vec::from_iter(BTreeSet::from_iter(silent.chain(&own.awaited).copied()));
     let old = Vec::from_iter(heard.keys().copied().filter(is_old));
     if !silent.is_empty() {
         let remedy = match old[..] {

@@ -79,10 +79,8 @@ impl Server {
                 if is_idle && mirror.rendezvous_slots.are_open() {
                     return Wait::RendezvousOpened;
                 }
-                let place = (
-                    self.server_clients.range(..self.file.index()).count(),
-                    self.server_clients.len(),
-                );
+                let servers = &self.list().clients;
+                let place = (servers.range(..self.file.index()).count(), servers.len());
                 if let Some(found) = mirror.find_work(place, worker, room) {
                     return Wait::Matched(found.into(), turn);
                 }

@@ -1,6 +1,6 @@
-//! Making copies, counting them, and removing them.
+//! Having the servers make copies, and counting them.
 //!
-//! A file's name says which servers are meant to hold it, so there is no placement to keep track of:
+//! [`Placement`] says which servers are meant to hold a file, so there is nothing to keep track of:
 //! a server repairs itself by getting whatever of its share the records use and it lacks.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -8,17 +8,12 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures_util::StreamExt;
-use futures_util::future::join_all;
 use futures_util::stream::FuturesUnordered;
 
 use super::Server;
-use super::limits::check_limit;
-use crate::api::{
-    Blob, CollectGarbage, CopyLocation, FindFiles, ListUnsound, MAX_RUNS, RequestId, StoreCopies,
-};
+use crate::api::{Blob, FindFiles, ListUnsound, MAX_RUNS, RequestId, StoreCopies};
 use crate::error::{Kind, Result};
-use crate::process::run_blocking;
-use crate::server_client::ServerClient;
+use crate::placement::Placement;
 use crate::{Hash, RunResult, machine};
 
 /// Once there are enough copies, the other servers get this long to be counted.
@@ -30,35 +25,38 @@ const WAIT_FOR_ANOTHER_COPY: Duration = Duration::from_secs(10);
 /// No machine restarts in less than this.
 const MIN_TIME_TO_REBOOT: Duration = Duration::from_secs(2);
 
-/// A file may be about to be used for this long after it was written or confirmed.
-pub(super) const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
-
 /// The subject and the id of a record that is about to be written. Its files are kept until it is.
 pub(super) type Promise = Option<(Hash, RequestId)>;
 
-/// Files that have been confirmed for a record which the catalog may not have yet.
-pub(super) struct Pin {
-    record: (Hash, RequestId),
-    files: BTreeSet<Hash>,
-    since: Instant,
-}
-
-/// The servers that have just checked and fsynced some files.
+/// The servers that have just answered that they hold some files.
 pub(super) struct Copies {
-    /// For each file, the machines of its holders.
-    holders: BTreeMap<Hash, Vec<String>>,
-    last_error: Option<crate::Error>,
+    /// For each file, the machines of its holders by their indices.
+    holders: BTreeMap<Hash, BTreeMap<usize, String>>,
+    pub last_error: Option<crate::Error>,
 }
 
 impl Copies {
-    fn add(&mut self, done: &StoreCopies, machine: &str) {
-        for &file in &done.files {
-            self.holders.entry(file).or_default().push(machine.to_owned());
+    fn none_of(files: &BTreeSet<Hash>) -> Self {
+        Self { holders: files.iter().map(|&it| (it, BTreeMap::new())).collect(), last_error: None }
+    }
+
+    fn add<'a>(&mut self, files: impl IntoIterator<Item = &'a Hash>, server: usize, machine: &str) {
+        for &file in files {
+            self.holders.entry(file).or_default().insert(server, machine.to_owned());
         }
     }
 
+    /// The servers that hold `file`, with their machines.
+    pub fn of(&self, file: Hash) -> impl Iterator<Item = (usize, &String)> {
+        self.holders.get(&file).into_iter().flatten().map(|(&server, machine)| (server, machine))
+    }
+
+    pub fn has(&self, file: Hash, server: usize) -> bool {
+        self.of(file).any(|(holder, _)| holder == server)
+    }
+
     fn machines(&self) -> usize {
-        self.holders.values().map(machine::count).min().unwrap_or(0)
+        self.holders.values().map(|it| machine::count(it.values())).min().unwrap_or(0)
     }
 
     pub fn record_in(&self, result: &mut RunResult) {
@@ -122,98 +120,117 @@ impl Server {
         }
     }
 
-    /// Has each file held by the first servers for it that are up, or failing that by all that are.
+    /// Has each file held where it belongs, or failing that by all the servers that are up.
     async fn make_copies(
         &self,
         files: BTreeSet<Hash>,
         user: Promise,
         contents: Option<Blob>,
     ) -> Result<Copies> {
-        let (source, began) = (self.file.index(), Instant::now());
-        let all = Arc::new(StoreCopies { files, source, user, contents });
-        if self.members.copies < self.members.servers.len() {
-            let mut shares = BTreeMap::<usize, BTreeSet<Hash>>::new();
-            for &file in &all.files {
-                for index in self.up_and_ranked_for(file).into_iter().take(self.members.copies) {
-                    shares.entry(index).or_default().insert(file);
-                }
-            }
-            let at_hand = all.contents.as_ref().map(|Blob(it)| (Hash::of(it), it));
-            let share = |files: BTreeSet<Hash>| {
-                let contents =
-                    at_hand.filter(|it| files.contains(&it.0)).map(|it| Blob(it.1.clone()));
-                Arc::new(StoreCopies { files, source, user, contents })
-            };
-            let requests = shares.into_iter().map(|(index, files)| (index, share(files))).collect();
+        let (mut placement, began) = (self.placement(), Instant::now());
+        let all = Arc::new(StoreCopies { files, source: self.file.index(), user, contents });
+        if placement.copies < self.list().clients.len() {
             // Two boot ids may be one machine before and after a reboot, unless one is this server's.
-            let is_sure = |copies: &Copies| {
-                let mut holders = copies.holders.values();
+            let is_sure = |machines: &BTreeMap<usize, String>| {
                 began.elapsed() < MIN_TIME_TO_REBOOT
-                    || holders.all(|it| it.contains(&self.machine) || machine::count(it) > 2)
+                    || machines.values().any(|it| *it == self.machine)
+                    || machine::count(machines.values()) > 2
             };
-            if let Ok(copies) = self.ask_for_copies(requests).await
+            if let Ok(copies) = self.store_own_share_first(&all, &placement).await
                 && self.is_enough(&copies)
-                && is_sure(&copies)
+                && copies.holders.values().all(is_sure)
             {
                 return Ok(copies);
             }
         }
-        let up = Vec::from_iter(self.replica().partners(self.uptime()).chain([source]));
-        self.ask_for_copies(up.into_iter().map(|index| (index, all.clone())).collect()).await
+        placement.copies = usize::MAX;
+        self.store_own_share_first(&all, &placement).await
     }
 
-    /// Makes each request of its server. It fails if one of this server fails, which comes first.
+    /// Fails if this server cannot store its share, since the caller may then do better elsewhere.
+    async fn store_own_share_first(
+        &self,
+        all: &Arc<StoreCopies>,
+        placement: &Placement,
+    ) -> Result<Copies> {
+        let (mut copies, own, up) =
+            (Copies::none_of(&all.files), self.file.index(), self.servers_up());
+        let is_own =
+            |&file: &Hash| placement.holders_among(file, |it| up.contains(&it)).contains(&own);
+        let share = part_of(all, all.files.iter().copied().filter(is_own).collect());
+        if !share.files.is_empty() {
+            self.ensure_durable(&share).await?;
+            copies.add(&share.files, own, &self.machine);
+        }
+        Ok(self.ask_for_copies(all, placement, copies, WAIT_FOR_MORE).await)
+    }
+
+    /// Has files that some store has checked and fsynced where they belong, however long that takes.
+    pub(super) async fn place(&self, files: BTreeSet<Hash>) -> Copies {
+        let (none, source) = (Copies::none_of(&files), self.file.index());
+        let all = Arc::new(StoreCopies { files, source, user: None, contents: None });
+        self.ask_for_copies(&all, &self.placement(), none, Duration::MAX).await
+    }
+
+    /// Adds to `copies` until each file is where it belongs. In place of a server that is away or
+    /// refuses, it asks the next. Once there are enough, each further answer gets `wait_for_more`.
     async fn ask_for_copies(
         &self,
-        mut requests: BTreeMap<usize, Arc<StoreCopies>>,
-    ) -> Result<Copies> {
-        let files = requests.values().flat_map(|request| &request.files);
-        let mut copies =
-            Copies { holders: files.map(|&it| (it, Vec::new())).collect(), last_error: None };
-        if let Some(own) = requests.remove(&self.file.index()) {
-            self.ensure_durable(&own).await?;
-            copies.add(&own, &self.machine);
-        }
-        // These are tasks, so that a slow server still gets its copy.
-        let ask = |(index, request): (usize, Arc<StoreCopies>)| {
-            let server_client = self.server_clients[&index].clone();
-            tokio::spawn(async move { (server_client.call(&*request).await, request) })
-        };
-        let mut answers: FuturesUnordered<_> = requests.into_iter().map(ask).collect();
+        all: &Arc<StoreCopies>,
+        placement: &Placement,
+        mut copies: Copies,
+        wait_for_more: Duration,
+    ) -> Copies {
+        let (mut willing, mut asked) = (self.servers_up(), BTreeSet::new());
+        let mut answers = FuturesUnordered::new();
         loop {
-            let is_enough = self.is_enough(&copies);
-            let timeout_duration = if is_enough { WAIT_FOR_MORE } else { Duration::MAX };
-            match tokio::time::timeout(timeout_duration, answers.next()).await {
-                Ok(Some(Ok((Ok(holder), request)))) => copies.add(&request, &holder.machine),
-                Ok(Some(Ok((Err(error), _)))) => copies.last_error = Some(error),
-                _ => return Ok(copies),
+            let mut shares = BTreeMap::<usize, BTreeSet<Hash>>::new();
+            for &file in &all.files {
+                let can_hold = |server| copies.has(file, server) || willing.contains(&server);
+                for server in placement.holders_among(file, can_hold) {
+                    if !copies.has(file, server) && asked.insert((server, file)) {
+                        shares.entry(server).or_default().insert(file);
+                    }
+                }
+            }
+            for (server, files) in shares {
+                let (client, request) = (self.client_of(server), part_of(all, files));
+                // These are tasks, so that a slow server still gets its copy.
+                answers.push(tokio::spawn(async move {
+                    let answer = async { client?.call(&*request).await }.await;
+                    (server, request, answer)
+                }));
+            }
+            let patience = if self.is_enough(&copies) { wait_for_more } else { Duration::MAX };
+            match tokio::time::timeout(patience, answers.next()).await {
+                Ok(Some(Ok((server, request, Ok(holder))))) => {
+                    copies.add(&request.files, server, &holder.machine);
+                }
+                Ok(Some(Ok((server, _, Err(error))))) => {
+                    willing.retain(|&it| it != server);
+                    copies.last_error = Some(error);
+                }
+                _ => return copies,
             }
         }
     }
 
-    /// Removes this server's copy of a file that others should hold, once each has checked and
-    /// fsynced its own.
-    pub(super) async fn hand_over(&self, file: Hash) -> Result<()> {
-        let request = StoreCopies {
-            files: [file].into(),
-            source: self.file.index(),
-            user: None,
-            contents: None,
-        };
-        let mut copies = Copies { holders: BTreeMap::new(), last_error: None };
-        for index in self.members.holders_of(file) {
-            copies.add(&request, &self.server_clients[&index].call(&request).await?.machine);
+    /// Asks each server that is up which of these files its disk has now, sound or not.
+    pub(super) async fn find_copies(&self, files: &BTreeSet<Hash>) -> Copies {
+        let (mut copies, mut servers) = (Copies::none_of(files), self.servers_up());
+        let machines = self.replica().standing().memory.machines.clone();
+        for files in Vec::from_iter(files.iter().copied()).chunks(MAX_RUNS) {
+            let answers = self.ask_each(servers, &FindFiles { files: files.to_vec() }).await;
+            servers = answers.keys().copied().collect();
+            for (server, found) in answers {
+                copies.add(&found, server, machines.get(&server).map_or(machine::UNKNOWN, |it| it));
+            }
         }
-        if self.is_enough(&copies) {
-            self.store.remove(file);
-        }
-        Ok(())
+        copies
     }
 
-    /// This server and those in touch with it, those that should hold `file` first.
-    pub(super) fn up_and_ranked_for(&self, file: Hash) -> Vec<usize> {
-        let up = Vec::from_iter(self.replica().partners(self.uptime()).chain([self.file.index()]));
-        self.members.ranked_for(file).into_iter().filter(|index| up.contains(index)).collect()
+    pub(super) fn placement(&self) -> Placement {
+        Placement::new(&self.list().members, &self.replica().standing().memory.machines)
     }
 
     /// The files of which some server that should hold them can get no sound copy.
@@ -222,136 +239,30 @@ impl Server {
         for index in
             self.other_indices().filter(|it| servers.get(it).is_some_and(|it| it.unobtainable > 0))
         {
-            unsound.extend(
-                self.server_clients[&index].call(&ListUnsound {}).await.unwrap_or_default(),
-            );
+            if let Ok(client) = self.client_of(index) {
+                unsound.extend(client.call(&ListUnsound {}).await.unwrap_or_default());
+            }
         }
         unsound
     }
 
-    fn is_enough(&self, copies: &Copies) -> bool {
-        if self.replica().is_one_machine() {
-            copies.holders.values().all(|it| it.len() >= self.server_clients.len().min(2))
-        } else {
-            copies.machines() >= 2
-        }
+    pub(super) fn is_enough(&self, copies: &Copies) -> bool {
+        copies.holders.values().all(|it| self.are_enough(&Vec::from_iter(it.values())))
     }
 
-    /// The other servers that are in touch.
-    fn peers(&self) -> Vec<ServerClient> {
-        let replica = self.replica();
-        replica.partners(self.uptime()).map(|index| self.server_clients[&index].clone()).collect()
+    /// Whether a file may be confirmed that has one copy on each of these `machines`.
+    pub(super) fn are_enough(&self, machines: &[&String]) -> bool {
+        machine::count(machines.iter().copied()) >= 2
+            || self.replica().is_one_machine() && machines.len() >= self.list().clients.len().min(2)
     }
+}
 
-    pub(super) async fn store_copies(
-        self: Arc<Self>,
-        request: StoreCopies,
-    ) -> Result<CopyLocation> {
-        self.ensure_durable(&request.into()).await?;
-        Ok(CopyLocation { machine: self.machine.clone() })
+/// The request for some of the `files` of `all`.
+fn part_of(all: &Arc<StoreCopies>, files: BTreeSet<Hash>) -> Arc<StoreCopies> {
+    if files == all.files {
+        return all.clone();
     }
-
-    async fn ensure_durable(&self, request: &Arc<StoreCopies>) -> Result<()> {
-        if let Some(record) = request.user {
-            let pin = Pin { record, files: request.files.clone(), since: Instant::now() };
-            self.pins.lock().await.push(pin);
-        }
-        let (store, at_hand) = (self.store.clone(), request.clone());
-        let lacking = run_blocking(move || {
-            if let Some(Blob(contents)) = &at_hand.contents {
-                store.admit_contents(contents)?;
-            }
-            let (here, lacking): (Vec<_>, Vec<_>) =
-                at_hand.files.iter().partition(|&&file| store.is_intact(file));
-            here.into_iter().try_for_each(|file| store.confirm(file)).map(|()| lacking)
-        });
-        for file in lacking.await? {
-            self.ensure_local_copy(file, request.source).await?;
-            let store = self.store.clone();
-            run_blocking(move || store.confirm(file)).await?;
-        }
-        Ok(())
-    }
-
-    pub(super) async fn find_files(self: Arc<Self>, find: FindFiles) -> Result<Vec<Hash>> {
-        let (FindFiles { mut files }, store) = (find, self.store.clone());
-        check_limit("files", files.len(), MAX_RUNS)?;
-        run_blocking(move || {
-            files.retain(|&file| store.path(file).exists());
-            Ok(files)
-        })
-        .await
-    }
-
-    /// Makes sure that this server has an intact copy of `file`, and returns whether it had to
-    /// fetch one.
-    pub(super) async fn ensure_local_copy(&self, file: Hash, source: usize) -> Result<bool> {
-        let store = self.store.clone();
-        if run_blocking(move || Ok(store.is_intact(file))).await? {
-            return Ok(false);
-        }
-        let others = [source].into_iter().chain(self.up_and_ranked_for(file));
-        let others = others.filter(|&index| index != self.file.index());
-        let others = Vec::from_iter(others.filter_map(|index| self.server_clients.get(&index)));
-        let mut last_error = Kind::MissingFile
-            .because(format!("no server that is up has a sound copy of file {}", file.short()));
-        for server_client in others {
-            match server_client.copy_to(&self.store, file).await {
-                Ok(()) => return Ok(true),
-                Err(error) if error.kind == Kind::DiskFull => return Err(error),
-                Err(error) if error.kind == Kind::MissingFile => {}
-                // What a peer has against this server, such as its token, is not the caller's fault.
-                Err(error) if error.kind.is_client_error() => {
-                    last_error = Kind::Unavailable.because(format!("a peer says: {error}"))
-                }
-                Err(error) => last_error = error,
-            }
-        }
-        Err(last_error)
-    }
-
-    /// Whether every server answers, and none has a sound copy of `file`.
-    pub(super) async fn is_lost(&self, file: Hash) -> Result<bool> {
-        for server_client in self.other_servers() {
-            let copied = server_client.copy_to(&self.store, file).await;
-            if !copied.is_err_and(|error| error.kind == Kind::MissingFile) {
-                return Ok(false);
-            }
-        }
-        let store = self.store.clone();
-        run_blocking(move || Ok(!store.is_intact(file))).await
-    }
-
-    pub(super) async fn collect_garbage(
-        self: Arc<Self>,
-        CollectGarbage { files }: CollectGarbage,
-    ) -> Result<()> {
-        self.read().await?;
-        let mut pins = self.pins.clone().lock_owned().await;
-        let (store, mut unused) = (self.store.clone(), BTreeSet::new());
-        {
-            let catalog = &self.replica().catalog;
-            let is_known = |(subject, id)| catalog.knows(subject, id);
-            pins.retain(|pin| !is_known(pin.record) && pin.since.elapsed() < KEEP_UNUSED_FOR);
-            if !files.is_empty() {
-                unused = &(&files & &catalog.released_files()) - &catalog.files_in_use();
-            }
-        }
-        // No file is pinned until this has ended, even if the caller hangs up.
-        run_blocking(move || {
-            unused.retain(|file| pins.iter().all(|pin| !pin.files.contains(file)));
-            unused.into_iter().for_each(|file| store.remove(file));
-            Ok(())
-        })
-        .await
-    }
-
-    /// A server that misses this finds the deletion when it next scrubs.
-    pub(super) async fn collect_garbage_everywhere(self: &Arc<Self>, files: BTreeSet<Hash>) {
-        let (peers, collect) = (self.peers(), CollectGarbage { files: files.clone() });
-        let others = join_all(
-            peers.iter().map(|server_client| server_client.call(&collect)).collect::<Vec<_>>(),
-        );
-        _ = tokio::join!(others, self.clone().collect_garbage(CollectGarbage { files }));
-    }
+    let contents = all.contents.as_ref().filter(|Blob(it)| files.contains(&Hash::of(it)));
+    let contents = contents.map(|Blob(it)| Blob(it.clone()));
+    Arc::new(StoreCopies { files, source: all.source, user: all.user, contents })
 }

@@ -3,13 +3,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
 use tokio::process::Child;
 use tokio::time::{sleep, timeout};
 
 use super::founding::{Founding, Step};
+use super::membership::ServerList;
 use super::{Server, etcd_process, lock};
 use crate::api::{GetPeerStatus, MemberState, PeerStatus};
 use crate::error::{At, Result};
@@ -22,6 +23,8 @@ const WATCH_INTERVAL: Duration = Duration::from_millis(500);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// An etcd that keeps ending is started half a second later for each time, up to this many.
 const MAX_FAILURES_COUNTED: u32 = 10;
+/// A member that must start again waits this long for the others to be well, and then does so anyway.
+const MAX_WAIT_FOR_A_TURN: Duration = Duration::from_secs(20);
 
 #[derive(Default)]
 pub(super) struct Member {
@@ -32,23 +35,34 @@ pub(super) struct Member {
     pub trouble: Option<String>,
     /// Whether it has had a quorum since it was started. Until then it may be only a learner.
     has_joined: bool,
+    /// The list with which it was started. It trusts only the certificates of that one.
+    started_with: Option<Arc<ServerList>>,
     /// The generation in which it last read a damaged value.
     damaged_in: Option<u64>,
 }
 
+/// How far the servers and etcd have followed the changes of the list.
+#[derive(Default)]
+struct Progress {
+    /// The version that each other server was last heard with.
+    versions: BTreeMap<usize, u32>,
+    /// The last version for which etcd was found to have no member of a removed server.
+    tidy_version: u32,
+    /// Since when this server's member has been the next to start again.
+    due_since: Option<Instant>,
+}
+
 impl Server {
-    /// Keeps this server part of a ledger that works. It must be polled by the main thread.
+    /// Keeps this server part of a ledger that works, until it is removed from the cluster. It must be
+    /// polled by the main thread.
     pub(super) async fn keep_a_ledger(&self) -> Result<()> {
         if !self.file.runs_etcd() {
             return self.keep_to_teams_etcd().await;
         }
-        let (http, prefix) = (self.file.http_for_etcd()?, &self.file.etcd.prefix);
-        let members =
-            BTreeMap::from_iter(self.members.servers.iter().filter_map(|(&index, it)| {
-                Some((index, Etcd::new(http.clone(), vec![it.etcd.clone()?.0], prefix)))
-            }));
+        let (index, mut list) = (self.file.index(), self.list());
+        let mut members = etcd_clients(&list)?;
         let (mut founding, mut etcd, mut failures) = (Founding::default(), None::<Child>, 0);
-        let mut versions = BTreeMap::new();
+        let mut progress = Progress { tidy_version: list.members.version, ..Progress::default() };
         loop {
             if let Some(Ok(Some(ended))) = etcd.as_mut().map(Child::try_wait) {
                 self.stop_member(&mut etcd).await;
@@ -56,9 +70,20 @@ impl Server {
                 sleep(WATCH_INTERVAL * failures.min(MAX_FAILURES_COUNTED)).await;
                 failures += 1;
             }
-            let partners = self.ask_partners(&mut versions).await;
+            let partners = self.ask_partners(&mut progress.versions).await;
+            if !Arc::ptr_eq(&list, &self.list()) {
+                list = self.list();
+                members = etcd_clients(&list)?;
+                continue;
+            }
+            if !members.contains_key(&index) {
+                self.leave_ledger(&list.members, &members, &mut etcd).await;
+                return Ok(());
+            }
+            self.follow_list(&list.members, &members, partners.as_ref(), &mut progress, &mut etcd)
+                .await;
             let fellows = partners.iter().flat_map(BTreeMap::keys).copied();
-            let is_early = is_early(self.file.index(), &self.members, fellows, &versions);
+            let is_early = is_early(index, &list.members, fellows, &progress.versions);
             let partners = partners.filter(|_| !is_early);
             // etcd allows one learner. An early one would keep out the very servers that it waits for.
             if !self.examine_member(&members, partners.as_ref()).await
@@ -67,22 +92,22 @@ impl Server {
                 self.stop_member(&mut etcd).await;
             }
             let own = lock(&self.member).state;
-            let started =
-                match founding.next(self.file.index(), own, partners.as_ref(), self.uptime()) {
-                    Step::Stay => {
-                        failures = if own.has_quorum { 0 } else { failures };
-                        sleep(if own.has_quorum { WATCH_INTERVAL } else { RETRY_AFTER }).await;
-                        continue;
-                    }
-                    Step::Join { generation, server } => {
-                        self.stop_member(&mut etcd).await;
-                        self.join_ledger(generation, &members[&server]).await
-                    }
-                    Step::Found { after } => {
-                        self.stop_member(&mut etcd).await;
-                        self.found_ledger(after).await
-                    }
-                };
+            let started = match founding.next(index, own, partners.as_ref(), self.uptime()) {
+                Step::Stay => {
+                    failures = if own.has_quorum { 0 } else { failures };
+                    let time = if own.has_quorum { WATCH_INTERVAL } else { RETRY_AFTER };
+                    self.sleep_unless_the_list_changes(time).await;
+                    continue;
+                }
+                Step::Join { generation, server } => {
+                    self.stop_member(&mut etcd).await;
+                    self.join_ledger(&list, generation, &members[&server]).await
+                }
+                Step::Found { after } => {
+                    self.stop_member(&mut etcd).await;
+                    self.found_ledger(&list, after).await
+                }
+            };
             match started {
                 Ok(child) => etcd = Some(child),
                 Err(error) => {
@@ -98,13 +123,74 @@ impl Server {
     async fn keep_to_teams_etcd(&self) -> Result<()> {
         let ledger = Arc::new(Ledger::new(&self.file, 0, &self.admission.load)?);
         self.ledger.send_replace(Some(ledger.clone()));
-        loop {
-            sleep(WATCH_INTERVAL).await;
+        while self.list().clients.contains_key(&self.file.index()) {
+            self.sleep_unless_the_list_changes(WATCH_INTERVAL).await;
             if ledger.etcd.is_damaged.swap(false, Relaxed) {
                 tracing::warn!("the ledger is damaged, so it is begun again");
                 _ = ledger.etcd.apply(&[Op::Delete(Range::under(""))]).await;
             }
         }
+        Ok(())
+    }
+
+    /// The version of the list that this server has taken up, and whose servers its member trusts.
+    pub(super) fn members_version(&self) -> u32 {
+        let (list, started_with) = (self.list(), lock(&self.member).started_with.clone());
+        let earlier = started_with.filter(|it| it.members.authorities != list.members.authorities);
+        earlier.unwrap_or(list).members.version
+    }
+
+    /// Has etcd follow the `list`. The members start again to trust a new server, one at a time so that
+    /// etcd keeps its quorum.
+    async fn follow_list(
+        &self,
+        list: &Members,
+        members: &BTreeMap<usize, Etcd>,
+        partners: Option<&BTreeMap<usize, Option<MemberState>>>,
+        progress: &mut Progress,
+        etcd: &mut Option<Child>,
+    ) {
+        let own = self.file.index();
+        let mut before = partners.into_iter().flat_map(|it| it.range(..own));
+        let is_next = self.members_version() < list.version
+            && before.all(|(server, _)| progress.versions.get(server) >= Some(&list.version));
+        progress.due_since = is_next.then(|| progress.due_since.unwrap_or_else(Instant::now));
+        let is_well = |(&server, state): (&usize, &Option<MemberState>)| {
+            list.newcomer == Some(server) || state.is_some_and(|it| it.has_quorum)
+        };
+        let are_well = partners.is_some_and(|it| it.iter().all(is_well));
+        if progress.due_since.is_some_and(|it| are_well || it.elapsed() > MAX_WAIT_FOR_A_TURN) {
+            self.leave_ledger(list, members, etcd).await;
+        }
+        // A server that was removed while it was away could not take its own member out.
+        if progress.tidy_version < list.version && lock(&self.member).state.has_quorum {
+            let staying = Vec::from_iter(peer_urls(list).into_values());
+            if keep_only(&members[&own], &staying).await.is_ok() {
+                progress.tidy_version = list.version;
+            }
+        }
+    }
+
+    /// Ends this server's member without costing the others their quorum. It first takes out of etcd
+    /// the members of the servers that are away, which join afresh when they return, and then its own.
+    async fn leave_ledger(
+        &self,
+        list: &Members,
+        members: &BTreeMap<usize, Etcd>,
+        etcd: &mut Option<Child>,
+    ) {
+        let up = self.ask_each(self.other_indices().collect(), &GetPeerStatus {}).await;
+        let generation = lock(&self.member).state.generation;
+        let mut voters =
+            up.iter().filter(|it| it.1.member.has_quorum && it.1.member.generation == generation);
+        if let Some(voter) = voters.find_map(|(index, _)| members.get(index)) {
+            let urls = peer_urls(list).into_iter().filter(|(index, _)| up.contains_key(index));
+            let others = Vec::from_iter(urls.map(|(_, url)| url));
+            let (_, own) = self.file.own_addresses().etcd.expect("the server runs etcd");
+            _ = keep_only(voter, &[&others[..], &[&own]].concat()).await;
+            _ = keep_only(voter, &others).await;
+        }
+        self.stop_member(etcd).await;
     }
 
     /// What each server that answers says of its member, if this one is in touch with a majority.
@@ -129,7 +215,7 @@ impl Server {
     }
 
     async fn status_of(&self, index: usize) -> Option<PeerStatus> {
-        self.server_clients[&index].call_although_unhealthy(&GetPeerStatus {}).await.ok()
+        self.client_of(index).ok()?.call_although_unhealthy(&GetPeerStatus {}).await.ok()
     }
 
     /// Finds out how this server's member is, and has it promoted if it is a learner that has caught
@@ -172,18 +258,23 @@ impl Server {
         true
     }
 
-    async fn found_ledger(&self, after: u64) -> Result<Child> {
+    async fn found_ledger(&self, list: &Arc<ServerList>, after: u64) -> Result<Child> {
         // Its lower half is random, so that two servers never found the same generation.
         let generation = ((after >> 32) + 1) << 32 | u64::from(fastrand::u32(..));
         tracing::info!("founding a new ledger");
-        let own = peer_urls(&self.members)[&self.file.index()];
-        self.start_member(generation, |url| url == own, "new").await
+        let own = peer_urls(&list.members)[&self.file.index()];
+        self.start_member(list, generation, |url| url == own, "new").await
     }
 
     /// Takes the place of this server's former member, as a learner. It has no vote until it has
     /// caught up.
-    async fn join_ledger(&self, generation: u64, etcd: &Etcd) -> Result<Child> {
-        let (peers, own) = (peer_urls(&self.members), self.file.index());
+    async fn join_ledger(
+        &self,
+        list: &Arc<ServerList>,
+        generation: u64,
+        etcd: &Etcd,
+    ) -> Result<Child> {
+        let (peers, own) = (peer_urls(&list.members), self.file.index());
         lock(&self.member).state.generation = Some(generation);
         for member in etcd.members().await? {
             let server = peers.iter().find(|it| member.peer_urls.contains(it.1)).map(|it| *it.0);
@@ -204,11 +295,12 @@ impl Server {
         let members = etcd.add_learner(peers[&own]).await?;
         tracing::info!("rejoining etcd as a new member");
         let is_member = |url: &String| members.iter().any(|member| member.peer_urls.contains(url));
-        self.start_member(generation, is_member, "existing").await
+        self.start_member(list, generation, is_member, "existing").await
     }
 
     async fn start_member(
         &self,
+        list: &Arc<ServerList>,
         generation: u64,
         is_member: impl Fn(&String) -> bool,
         state: &str,
@@ -218,17 +310,18 @@ impl Server {
             tokio::fs::remove_dir_all(&data).await.at(&data)?;
         }
         crate::earlier::note_ledger_version(&self.dir)?;
-        let peers = peer_urls(&self.members).into_iter().filter(|(_, url)| is_member(url));
+        let peers = peer_urls(&list.members).into_iter().filter(|(_, url)| is_member(url));
         let peers = Vec::from_iter(peers.map(|(at, url)| format!("{}={url}", server_name(at))));
         let flags = [
             format!("--initial-cluster={}", peers.join(",")),
             format!("--initial-cluster-state={state}"),
             format!("--initial-cluster-token={}{generation:x}", self.file.etcd.prefix),
         ];
-        let child = etcd_process::start(&self.file, &self.dir, &data, &flags)?;
-        let ledger = Ledger::new(&self.file, generation, &self.admission.load)?;
+        let child = etcd_process::start(&list.file, &self.dir, &data, &flags)?;
+        let ledger = Ledger::new(&list.file, generation, &self.admission.load)?;
         let mut member = lock(&self.member);
         (member.pid, member.state.generation) = (child.id(), Some(generation));
+        member.started_with = Some(list.clone());
         self.ledger.send_replace(Some(ledger.into()));
         Ok(child)
     }
@@ -238,6 +331,7 @@ impl Server {
         {
             let mut member = lock(&self.member);
             (member.state, member.pid, member.is_leader, member.has_joined) = Default::default();
+            member.started_with = None;
         }
         if let Some(mut child) = etcd.take() {
             _ = child.kill().await;
@@ -263,10 +357,18 @@ fn is_early(
         && fellows.any(|index| versions.get(&index).is_none_or(|&it| it < members.version))
 }
 
-/// Removes from etcd the members of servers that are no longer among `members`.
-pub(super) async fn remove_strangers(etcd: &Etcd, members: &Members) -> Result<()> {
+/// A client for each server's member.
+fn etcd_clients(list: &ServerList) -> Result<BTreeMap<usize, Etcd>> {
+    let (http, prefix) = (list.file.http_for_etcd()?, &list.file.etcd.prefix);
+    let urls =
+        list.members.servers.iter().filter_map(|(&index, it)| Some((index, it.etcd.clone()?.0)));
+    Ok(urls.map(|(index, url)| (index, Etcd::new(http.clone(), vec![url], prefix))).collect())
+}
+
+/// Removes from etcd every member that has none of these peer `urls`.
+async fn keep_only(etcd: &Etcd, urls: &[&String]) -> Result<()> {
     for member in etcd.members().await? {
-        if !peer_urls(members).values().any(|url| member.peer_urls.contains(url)) {
+        if !urls.iter().any(|url| member.peer_urls.contains(url)) {
             etcd.remove_member(&member.id).await?;
         }
     }
@@ -284,9 +386,7 @@ mod tests {
 
     #[test]
     fn a_new_server_waits_for_a_fellow_that_has_an_earlier_list_or_has_not_said_which() {
-        let (servers, removed, authorities) = Default::default();
-        let members =
-            Members { version: 2, servers, removed, newcomer: Some(3), copies: 3, authorities };
+        let members = Members { version: 2, newcomer: Some(3), ..Members::default() };
         let versions = BTreeMap::from([(0, 2), (1, 1)]);
         let waits = |own, fellow| is_early(own, &members, [0, fellow].into_iter(), &versions);
         assert_eq!([0, 1, 2].map(|fellow| waits(3, fellow)), [false, true, true]);

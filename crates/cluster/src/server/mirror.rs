@@ -188,14 +188,14 @@ impl Server {
         };
         let status = ServerStatus {
             name: server_name(self.file.index()),
-            url: self.url().to_owned(),
+            url: self.url(),
             build: fabric_study::BUILD.into(),
             machine: self.machine.clone(),
             pid: std::process::id(),
             etcd_pid,
             is_leader,
             room_bytes: self.store.room_bytes().unwrap_or(0),
-            members_version: self.members.version,
+            members_version: self.members_version(),
             is_full: self.store.is_full(),
             is_nearly_full: self.store.is_nearly_full(),
             repaired: self.repaired.load(Relaxed),

@@ -19,6 +19,7 @@ mod member;
 mod membership;
 mod mirror;
 mod offers;
+mod own_copies;
 mod queue;
 mod rendezvous;
 mod replication;
@@ -33,7 +34,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, ErrorKind};
 use std::net::{SocketAddr, TcpListener};
-use std::ops::ControlFlow;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicU64;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -57,6 +57,7 @@ use crate::server_client::ServerClient;
 use crate::store::Store;
 use crate::{Hash, ServerFile, machine};
 pub(crate) use etcd_process::etcd_version;
+use membership::Membership;
 use mirror::Mirror;
 use replication::Replication;
 
@@ -69,11 +70,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(50);
 pub(crate) struct Server {
     file: ServerFile,
     machine: String,
-    /// The servers that it works with, until it starts again.
-    members: Members,
-    latest_members: tokio::sync::Mutex<Members>,
-    /// To every server by its index, this one included.
-    server_clients: BTreeMap<usize, ServerClient>,
+    membership: Membership,
     dir: PathBuf,
     started: Instant,
     store: Store,
@@ -94,7 +91,9 @@ pub(crate) struct Server {
     lines: claims::Lines,
     admission: admission::Admission,
     /// Locked while files are removed.
-    pins: Arc<tokio::sync::Mutex<Vec<copies::Pin>>>,
+    pins: Arc<tokio::sync::Mutex<Vec<own_copies::Pin>>>,
+    /// The surplus files that are about to be removed, unless another server counts on them first.
+    handing_over: Mutex<BTreeSet<Hash>>,
     repaired: AtomicU64,
     lacking: Mutex<scrub::Lacking>,
     unobtainable: AtomicU64,
@@ -107,6 +106,8 @@ pub(crate) struct Server {
 pub struct Options<'a> {
     /// Its settings.
     pub file: ServerFile,
+    /// Where those are. The server notes there which servers have been added.
+    pub path: &'a Path,
     /// Its etcd data and its store go here.
     pub dir: &'a Path,
     /// What is known of the disk that holds them.
@@ -126,50 +127,44 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     once_free("folder", || Ok(lock.try_lock()?)).map_err(|_| Kind::Invalid.because(in_use))?;
     folder::claim(&dir, &options.file, options.disk)?;
 
-    let mut disk = options.disk;
-    while let Some(members) = membership::starting_members(&options.file, &dir)? {
-        let server = Arc::new(Server::new(options.file.clone(), members, &dir, disk)?);
-        if run(&server, disk, options.pages.clone())?.is_break() {
-            break;
-        }
-        // The operator's word holds until the server has caught up once.
-        if server.replica().standing().is_caught_up {
-            disk = Disk::Unverified;
-        }
-    }
-    Ok(())
-}
-
-/// Serves until it is told to stop, or should go on with another list of servers.
-fn run(server: &Arc<Server>, disk: Disk, pages: Router) -> Result<ControlFlow<()>> {
+    // A new server counts towards majorities from the moment that it joins, so it first makes sure that
+    // it can run. Nor may its etcd member start while another server has this one's address.
+    let Options { file, path, disk, pages, .. } = options;
     let runtime =
         start_runtime(tokio::runtime::Builder::new_multi_thread().worker_threads(THREADS))?;
-    // The member must not start while another server has this one's address.
-    let listener = bind(&runtime, listening_address(server.url()))?;
+    let listener = bind(&runtime, listening_address(&file.own_addresses().api))?;
+    if file.runs_etcd() {
+        etcd_version()?;
+    }
+    let Some(members) = membership::starting_members(&file, &dir, &listener)? else {
+        return Ok(());
+    };
+    let server = &Arc::new(Server::new(file, members, &dir, disk)?);
     let run = async {
-        if server.file.runs_etcd() {
-            etcd_version()?;
-        }
         server.upgrade(disk).await?;
         if disk == Disk::LastSurvivor {
             server.go_on_as_last_survivor().await?;
         }
         let background = tokio::spawn(server.clone().run_background_tasks());
         tokio::select! {
-            failed = server.keep_a_ledger() => failed,
+            ended = async {
+                server.keep_a_ledger().await?;
+                Err(server.leave_the_cluster().await)
+            } => ended,
             _ = background => Err(Kind::Local.because("a background task failed")),
         }
     };
+    let (keeper, path) = (server.clone(), path.to_owned());
+    let keep_the_list = runtime.spawn(async move { keeper.keep_the_list(&path).await });
     let served = runtime.block_on(async {
         tokio::select! {
-            failed = listen(server, listener, pages) => failed.map(ControlFlow::Break),
-            failed = run => failed.map(ControlFlow::Break),
-            changed = server.wait_for_new_members() => changed.map(ControlFlow::Continue),
-            stopped = shutdown_signal() => stopped.map(ControlFlow::Break),
+            failed = listen(server, listener, pages) => failed,
+            failed = run => failed,
+            _ = keep_the_list => Err(Kind::Local.because("a background task failed")),
+            stopped = shutdown_signal() => stopped,
         }
     });
-    let goes_on = matches!(served, Ok(ControlFlow::Continue(())));
-    runtime.shutdown_timeout(if goes_on { TIME_TO_LET_GO } else { Duration::ZERO });
+    runtime.shutdown_background();
     served
 }
 
@@ -211,7 +206,9 @@ impl Server {
         disk: Disk,
     ) -> Result<Self> {
         *file.authorities() = members.authorities.clone();
-        let server_clients = ServerClient::to_each(&file.cluster.with(&members))?;
+        let membership = Membership::open(&file, members.clone(), dir)?;
+        let unknown = file.added_after(&members).into_iter().map(|it| it.number - 1);
+        let awaited = membership.awaited(unknown.collect());
         let machine = file.machine.clone().or_else(machine::identity);
         let machine = machine.unwrap_or_else(|| machine::UNKNOWN.into());
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));
@@ -219,10 +216,15 @@ impl Server {
         let store = Store::open(dir.join("store"), pending_dir.clone(), keep_free_bytes)?;
         file.http_for_etcd()?;
         Ok(Self {
-            server_clients: members.indices().into_iter().zip(server_clients).collect(),
-            replication: Replication::open(file.index(), &members, &store, &machine, disk)?,
-            latest_members: members.clone().into(),
-            members,
+            replication: Replication::open(
+                file.index(),
+                &members,
+                awaited,
+                &store,
+                &machine,
+                disk,
+            )?,
+            membership,
             machine,
             dir: dir.to_owned(),
             started: Instant::now(),
@@ -238,6 +240,7 @@ impl Server {
             lines: claims::Lines::default(),
             admission: admission::Admission::default(),
             pins: Arc::default(),
+            handing_over: Mutex::default(),
             repaired: AtomicU64::new(0),
             lacking: Mutex::default(),
             unobtainable: AtomicU64::new(0),
@@ -259,17 +262,27 @@ impl Server {
         );
     }
 
-    fn url(&self) -> &str {
-        &self.members.servers[&self.file.index()].api
+    fn url(&self) -> String {
+        self.file.own_addresses().api
     }
 
     /// Every server but this one, whether it is up or not.
-    fn other_servers(&self) -> impl Iterator<Item = &ServerClient> {
-        self.other_indices().map(|index| &self.server_clients[&index])
+    fn other_servers(&self) -> impl Iterator<Item = ServerClient> {
+        self.other_indices().filter_map(|index| self.client_of(index).ok())
     }
 
-    fn other_indices(&self) -> impl Iterator<Item = usize> {
-        self.server_clients.keys().copied().filter(|&index| index != self.file.index())
+    fn other_indices(&self) -> impl Iterator<Item = usize> + use<> {
+        let mut others = self.list().members.indices();
+        others.remove(&self.file.index());
+        others.into_iter()
+    }
+
+    /// This server and those that are in touch with it and have caught up, in order.
+    fn servers_up(&self) -> Vec<usize> {
+        let mut up =
+            Vec::from_iter(self.replica().partners(self.uptime()).chain([self.file.index()]));
+        up.sort_unstable();
+        up
     }
 
     fn uptime(&self) -> Duration {
@@ -283,6 +296,7 @@ impl Server {
     fn peer_status(&self) -> PeerStatus {
         let Standing { is_caught_up, high_water_mark, .. } = *self.replica().standing();
         let has_unread_ledger = lock(&self.version).is_some_and(|it| it.has_unread_ledger);
+        let members_version = self.members_version();
         let member = lock(&self.member);
         PeerStatus {
             is_caught_up,
@@ -290,7 +304,8 @@ impl Server {
             has_unread_ledger,
             etcd_pid: member.pid,
             member: member.state,
-            members_version: self.members.version,
+            members_version,
+            stored_version: self.membership.stored_version(),
         }
     }
 

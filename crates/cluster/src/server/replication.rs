@@ -84,6 +84,7 @@ impl Replication {
     pub fn open(
         index: usize,
         members: &Members,
+        awaited: Vec<usize>,
         store: &Store,
         machine: &str,
         disk: Disk,
@@ -94,7 +95,7 @@ impl Replication {
         let disk = if disk == Disk::Trusted { disk } else { Disk::Unverified };
         let Contents { records, unreadable } = store.records.read_all()?;
         let own = Standing::new(new_boot(), &identity(), machine, disk, memory);
-        let own = Standing { high_water_mark: latest(&unreadable), ..own };
+        let own = Standing { high_water_mark: latest(&unreadable), awaited, ..own };
         let replica = Replica::open(index, members.indices(), own, records);
         Ok(Self {
             replica: Arc::new(Mutex::new(replica)),
@@ -217,7 +218,15 @@ impl Server {
 
     pub(super) async fn replicate_records(&self) {
         self.replication.is_open.store(true, Relaxed);
-        let exchanges = join_all(self.other_indices().map(|peer| self.keep_exchanging(peer)));
+        let exchanges = async {
+            let mut lists = self.lists();
+            loop {
+                let peers = Vec::from_iter(self.replica().others());
+                let is_alone = peers.is_empty();
+                let exchanges = join_all(peers.into_iter().map(|peer| self.keep_exchanging(peer)));
+                tokio::select! { _ = exchanges, if !is_alone => {}, _ = lists.changed() => {} }
+            }
+        };
         tokio::join!(exchanges, self.keep_house());
     }
 
@@ -225,26 +234,22 @@ impl Server {
     pub(super) async fn go_on_as_last_survivor(&self) -> Result<()> {
         let began = Instant::now();
         loop {
-            let ask = self.other_servers().map(|it| it.call_although_unhealthy(&GetPeerStatus {}));
-            let answers = join_all(Vec::from_iter(ask)).await;
-            let caught_up = answers.iter().flatten().filter(|it| it.is_caught_up).count();
-            if caught_up >= majority(self.server_clients.len()) {
+            let answers = self.ask_each(self.other_indices().collect(), &GetPeerStatus {}).await;
+            let servers = self.list().clients.len();
+            if answers.values().filter(|it| it.is_caught_up).count() >= majority(servers) {
                 return Err(Kind::Invalid.because(
                     "--last-survivor is refused, since the other servers have a quorum. Start this \
                      one without it",
                 ));
             }
             let own = self.replica().standing().high_water_mark;
-            let mut others = self.other_indices().zip(&answers);
-            if let Some((later, _)) =
-                others.find(|it| it.1.as_ref().is_ok_and(|it| it.high_water_mark > own))
-            {
+            if let Some((&later, _)) = answers.iter().find(|it| it.1.high_water_mark > own) {
                 return Err(Kind::Invalid.because(format!(
                     "--last-survivor is refused, since {} has later records. Give it to that one",
                     server_name(later)
                 )));
             }
-            if answers.iter().all(Result::is_ok) || began.elapsed() > TIME_TO_OBJECT {
+            if answers.len() + 1 == servers || began.elapsed() > TIME_TO_OBJECT {
                 break;
             }
             sleep(TICK).await;
@@ -339,7 +344,7 @@ impl Server {
             // The peer copies any record that is too long to offer when it next asks.
             offers.extend((bytes < MAX_REQUEST_BYTES / 4).then_some(text));
         }
-        let (exchange, client) = (Exchange { question, offers }, &self.server_clients[&peer]);
+        let (exchange, client) = (Exchange { question, offers }, self.client_of(peer)?);
         let answer = client.call_although_unhealthy(&exchange).await?;
         let Some(lacking) = self.replica().receive(peer, &answer, self.uptime()) else {
             return Ok(false);
@@ -370,6 +375,9 @@ impl Server {
             return Err(Kind::Unavailable.because(
                 "it has a result that may have been deleted, and the servers that know must answer",
             ));
+        }
+        if answer.is_all && !exchange.question.standing.is_caught_up {
+            self.copy_votes_of(peer).await?;
         }
         self.replica().complete(peer, &exchange.question, answer);
         self.replication.changed.send_replace(());

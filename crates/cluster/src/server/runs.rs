@@ -174,7 +174,8 @@ impl Server {
         let lost = self.replica().catalog.lost_results();
         for mut run in self.stored_runs(lost).await? {
             let (store, mut files) = (self.store.clone(), run.files());
-            files.retain(|&file| self.members.holders_of(file).contains(&self.file.index()));
+            let placement = self.placement();
+            files.retain(|&file| placement.holders_of(file).contains(&self.file.index()));
             files.extend(run.result.as_ref().map(|result| result.bundle));
             let is_sound = run_blocking(move || Ok(files.iter().all(|&it| store.is_intact(it))));
             if let (true, Some(result)) = (is_sound.await?, run.result.clone()) {

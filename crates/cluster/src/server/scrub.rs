@@ -12,7 +12,7 @@ use futures_util::{StreamExt, stream};
 use tokio::time::{sleep, timeout};
 
 use super::Server;
-use super::copies::KEEP_UNUSED_FOR;
+use super::own_copies::KEEP_UNUSED_FOR;
 use crate::Hash;
 use crate::api::CollectGarbage;
 use crate::error::Result;
@@ -91,13 +91,15 @@ impl Server {
             (catalog.files_in_use(), catalog.released_files())
         };
         let pause = PAUSE_PER_FILE * (in_use.len() + deleted.len()) as u32;
-        self.unsound().retain(|file| in_use.contains(file));
-        let (members, own) = (self.members.clone(), self.file.index());
+        let (placement, own) = (self.placement(), self.file.index());
+        let is_own = move |file| placement.holders_of(file).contains(&own);
+        self.unsound().retain(|&file| {
+            in_use.contains(&file) && (is_own(file) || self.store.path(file).exists())
+        });
         let (mut missing, surplus, unused) = run_blocking(move || {
             store.make_folders()?;
             let here = BTreeSet::from_iter(store.list());
-            let (share, others): (BTreeSet<_>, _) =
-                in_use.iter().partition(|&&file| members.holders_of(file).contains(&own));
+            let (share, others): (BTreeSet<_>, _) = in_use.iter().partition(|&&file| is_own(file));
             let (mut unused, mut surplus) = (&here - &in_use, &here & &others);
             unused.retain(|&file| store.age(file).is_some_and(|age| age > KEEP_UNUSED_FOR));
             surplus.retain(|&file| store.age(file).is_some_and(|age| age > KEEP_SURPLUS_FOR));
@@ -113,21 +115,46 @@ impl Server {
         let repairs = stream::iter(missing).map(|file| async move {
             let is_made = self.repair(file).await;
             self.lacking().count.iter_mut().for_each(|lacking| *lacking -= u64::from(is_made));
-            is_made
+            (!is_made).then_some(file)
         });
-        let failures =
-            repairs.buffer_unordered(COPIES_AT_ONCE).filter(|&done| async move { !done });
-        self.unobtainable.store(failures.count().await as u64, Relaxed);
+        let failures = repairs.buffer_unordered(COPIES_AT_ONCE).filter_map(std::future::ready);
+        let failures: BTreeSet<_> = failures.collect().await;
+        self.unobtainable.store(failures.len() as u64, Relaxed);
         self.clone().collect_garbage(CollectGarbage { files: &unused & &deleted }).await?;
-        let has_holders_up =
-            |&file: &Hash| self.up_and_ranked_for(file).starts_with(&self.members.holders_of(file));
-        let surplus = Vec::from_iter(surplus.into_iter().filter(has_holders_up));
-        let hand_over = |file| async move { _ = self.hand_over(file).await };
-        // A server that has just been added may take hours to fill, and repairs must not wait for that.
+        _ = timeout(MAX_TIME_TO_HAND_OVER, self.have_others_hold(&failures)).await;
+        let surplus = self.held_where_they_belong(surplus).await;
+        let hand_over = |file| self.hand_over(file);
+        // Handing a share over to a new server may take hours, and repairs must not wait for that.
         let handed_over = stream::iter(surplus).for_each_concurrent(COPIES_AT_ONCE, hand_over);
         _ = timeout(MAX_TIME_TO_HAND_OVER, handed_over).await;
         self.restore_results_found_again().await?;
         Ok(pause)
+    }
+
+    /// Has other servers hold the `files` of this one's share that it cannot take, as when it is full.
+    async fn have_others_hold(&self, files: &BTreeSet<Hash>) {
+        let (found, placement) = (self.find_copies(files).await, self.placement());
+        let (mut takers, servers) = (self.servers_up(), self.mirror().servers.clone());
+        takers
+            .retain(|it| *it != self.file.index() && servers.get(it).is_some_and(|it| !it.is_full));
+        for &file in files.iter().filter(|&&file| found.of(file).next().is_some()) {
+            let holders =
+                placement.holders_among(file, |it| found.has(file, it) || takers.contains(&it));
+            if !holders.into_iter().all(|it| found.has(file, it)) {
+                self.place([file].into()).await;
+            }
+        }
+    }
+
+    /// Those of these `surplus` files that this server may give up. One that is leaving keeps them all.
+    async fn held_where_they_belong(&self, mut surplus: BTreeSet<Hash>) -> BTreeSet<Hash> {
+        if self.is_leaving() {
+            surplus.clear();
+        }
+        let (found, placement) = (self.find_copies(&surplus).await, self.placement());
+        surplus
+            .retain(|&file| placement.holders_of(file).into_iter().all(|it| found.has(file, it)));
+        surplus
     }
 
     async fn verify_checksums(&self) -> Result<Duration> {

@@ -25,12 +25,13 @@ impl Server {
         let ask = |server_client: ServerClient| async move {
             tokio::try_join!(server_client.probe(), server_client.call(&GetPeerStatus {}))
         };
-        let questions = self
-            .server_clients
+        let list = self.list();
+        let questions = list
+            .clients
             .values()
             .map(|server_client| timeout(TIME_TO_ANSWER, ask(server_client.clone())));
         let answers = join_all(questions.collect::<Vec<_>>()).await;
-        let answers = BTreeMap::from_iter(self.server_clients.keys().zip(answers));
+        let answers = BTreeMap::from_iter(list.clients.keys().zip(answers));
         let mut servers = self.mirror().servers.clone();
         // The mirror may still have what a server said before it was restarted.
         servers.retain(|index, said| {
@@ -52,6 +53,9 @@ impl Server {
         let behind = servers.values().filter(|it| it.lacking != Some(it.unobtainable));
         warnings
             .extend(behind.map(|it| format!("{} is still comparing or copying files", it.name)));
+        warnings.extend(list.members.leaving.map(|index| {
+            format!("{} is being removed, and the others are taking its files", server_name(index))
+        }));
         let keepers = servers.values().filter(|it| it.unnamed > 0);
         warnings.extend(keepers.map(|ServerStatus { name, unnamed, .. }| {
             let files = if *unnamed == 1 { "file" } else { "files" };
@@ -91,8 +95,8 @@ impl Server {
     }
 
     pub(super) fn warnings(&self, up: &BTreeMap<usize, ServerStatus>) -> Vec<String> {
-        let mut warnings = Vec::new();
-        for (index, name) in self.server_clients.keys().map(|&index| (index, server_name(index))) {
+        let (mut warnings, list) = (Vec::new(), self.list());
+        for (index, name) in list.clients.keys().map(|&index| (index, server_name(index))) {
             if let Some(refusal) = self.replica().refusal_of(index, self.uptime()) {
                 warnings.push(refusal);
                 continue;
@@ -101,7 +105,7 @@ impl Server {
                 warnings.push(format!("{name} is down, or catching up"));
                 continue;
             };
-            if up.values().any(|other| other.members_version > server.members_version) {
+            if server.members_version < list.members.version {
                 warnings.push(format!("{name} has yet to take up the last change of servers"));
             }
             if server.is_full {

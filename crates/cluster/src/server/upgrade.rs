@@ -97,7 +97,7 @@ impl Server {
     /// For each result that differs between ledgers at one revision, whether this server's text is
     /// the one that most servers have. A result is left out if no text is.
     async fn vote_on_results(&self, own: &BTreeMap<Hash, Fingerprint>) -> BTreeMap<Hash, bool> {
-        let (mut votes, most) = (BTreeMap::new(), majority(self.server_clients.len()));
+        let (mut votes, most) = (BTreeMap::new(), majority(self.list().clients.len()));
         let mut others = Vec::from_iter(self.other_servers());
         for runs in Vec::from_iter(own.keys().copied()).chunks(MAX_RUNS) {
             let (find, mut answers) = (FindEarlierResults { runs: runs.to_vec() }, Vec::new());
@@ -121,15 +121,16 @@ impl Server {
 
     /// Waits for every other server to have read its ledger, or for those that the operator says are enough.
     async fn versions_of_others(&self, disk: Disk) -> Vec<Version> {
-        let servers = self.server_clients.len();
+        let servers = self.list().clients.len();
         let needed = match disk {
             Disk::Unverified => servers,
             Disk::Trusted => majority(servers),
             Disk::LastSurvivor => 1,
         };
         loop {
-            let ask =
-                self.other_servers().map(|it| it.call_although_unhealthy(&GetStoreVersion {}));
+            let ask = self
+                .other_servers()
+                .map(|it| async move { it.call_although_unhealthy(&GetStoreVersion {}).await });
             let answers = join_all(Vec::from_iter(ask)).await;
             let versions = Vec::from_iter(answers.into_iter().map(|it| it.ok()?));
             let silent = self.other_indices().zip(&versions).filter(|it| it.1.is_none());

@@ -30,7 +30,7 @@ impl Server {
         let (others, holders) = (Arc::new(others), self.count_holders(&found).await);
         let has_ledger = version.earlier_ledger > 0
             || self.versions_of_others(Disk::Trusted).await.iter().any(|it| it.earlier_ledger > 0);
-        let servers = self.server_clients.len();
+        let servers = self.list().clients.len();
         let needed = if self.file.runs_etcd() { majority(servers) } else { servers };
         // Another server may have taken one in meanwhile, and then every store gets a copy.
         self.read().await?;

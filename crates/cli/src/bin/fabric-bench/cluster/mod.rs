@@ -47,7 +47,7 @@ pub enum Command {
         #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
         dir: PathBuf,
     },
-    /// Take a server out of the running cluster, and wait until the others hold its files
+    /// Take a server out of the running cluster, once the others hold its files
     RemoveServer {
         /// Its name, such as server-2
         name: String,
@@ -187,6 +187,7 @@ pub fn cluster(command: Command) -> Outcome {
             server::serve(server::Options {
                 pages: fabric_web::routes(fabric_web::Cluster::new(&file.cluster)?),
                 file,
+                path: &args.file,
                 dir: &args.dir,
                 disk: match (args.last_survivor, args.trust_this_disk) {
                     (true, _) => server::Disk::LastSurvivor,

@@ -2,6 +2,7 @@
 
 use std::path::{Path, PathBuf};
 
+use fabric_cluster::resize::NewServer;
 use fabric_cluster::setup::{DEFAULT_COPIES, DEFAULT_PORT, KeyPair, Setup, TeamEtcd, cluster_file};
 
 use super::USUAL_DIR;
@@ -72,10 +73,18 @@ pub fn setup(args: Args) -> Outcome {
 }
 
 pub fn add_server(dir: &Path, host: &str) -> Outcome {
-    let file = fabric_cluster::resize::add_server(dir, host)?;
+    let NewServer { path: file, needs_machine } = fabric_cluster::resize::add_server(dir, host)?;
+    if needs_machine {
+        print_line(format_args!(
+            "The other servers' machines have names, so set `machine` in {}. Until then, this server \
+             never counts as a second machine.",
+            file.display()
+        ))?;
+    }
     print_line(format_args!(
         "{} is a secret. Copy it to {host}, where the server joins the cluster when it starts:\n    \
-         fabric-bench cluster server {} --dir DATA\nThen give users the new {}.",
+         fabric-bench cluster server {} --dir DATA\nThen give users the new {}.\n\
+         The other servers' files now name this one. Copy them again to any server that cannot write its own.",
         file.display(),
         file.file_name().unwrap_or_default().display(),
         cluster_file(dir).display()

@@ -1,23 +1,99 @@
 //! Adding servers to a running cluster, and removing them.
 
+mod last_copies;
+mod lists;
+mod placement;
+
 use std::fs;
 
-use fabric_cluster::api::GetStatus;
+use fabric_cluster::api::{ClusterStatus, GetStatus, RunPage};
 use fabric_cluster::{Remote, RunRecord};
 
 use super::load::under_load;
 use super::{Cluster, THERE, bundle, own_addresses};
-use crate::harness::{INCAST, TestDir, wait_for};
+use crate::harness::{Ended, INCAST, TestDir, wait_for};
+
+/// A line for a server's file, with which it refuses every file.
+const NO_ROOM: &str = "keep_free_mb = 1_000_000_000\n";
 
 impl Cluster {
-    /// Waits until each of the `runs` is on exactly three of the `servers`, and returns how many each has.
-    fn wait_for_three_copies(&self, runs: &[RunRecord], servers: &[usize]) -> Vec<usize> {
-        let holds = |number: usize, run| self.holds(&format!("server-{number}"), bundle(run));
+    /// Those of the `servers` that have a sound copy of a run's result.
+    fn holders(&self, run: &RunRecord, servers: &[usize]) -> Vec<usize> {
+        let holds = |number: &usize| self.holds(&format!("server-{number}"), bundle(run));
+        servers.iter().copied().filter(holds).collect()
+    }
+
+    /// Waits until each of the `runs` is on exactly so many of the `servers`, and returns how many each has.
+    fn wait_for_copies(&self, copies: usize, runs: &[RunRecord], servers: &[usize]) -> Vec<usize> {
         for run in runs {
-            let copies = || servers.iter().filter(|&&number| holds(number, run)).count();
-            wait_for("three copies", || (copies() == 3).then_some(()));
+            wait_for("its copies", || (self.holders(run, servers).len() == copies).then_some(()));
         }
-        servers.iter().map(|&number| runs.iter().filter(|run| holds(number, run)).count()).collect()
+        servers
+            .iter()
+            .map(|&it| runs.iter().flat_map(|run| self.holders(run, &[it])).count())
+            .collect()
+    }
+
+    /// Saves so many local runs, from this seed on, and returns all the runs that the cluster has.
+    fn save_runs(&self, seed: u64, count: usize) -> Vec<RunRecord> {
+        self.try_to_save(seed, count).exits(0);
+        let listed = self.call("runs list --json --limit 1000").exits(0).stdout;
+        serde_json::from_str::<RunPage>(&listed).unwrap().runs
+    }
+
+    fn try_to_save(&self, seed: u64, count: usize) -> Ended {
+        let run = format!("run scenario.toml --scheme hpcc --seed {seed} --seeds {count}");
+        if !self.test_dir.path(&format!("local-{seed}")).exists() {
+            self.test_dir.call(&format!("{run} --threads 1 --out local-{seed}")).exits(0);
+        }
+        self.call(&format!("save local-{seed}"))
+    }
+
+    fn assert_fetches(&self, runs: &[RunRecord]) {
+        let ids = Vec::from_iter(runs.iter().map(|run| run.key.short())).join(" ");
+        self.call(&format!("runs fetch {ids} --out fetched")).exits(0);
+    }
+
+    fn edit_file_of(&self, number: usize, edit: impl Fn(String) -> String) {
+        let file = self.test_dir.path(&format!("c/server-{number}.toml"));
+        fs::write(&file, edit(fs::read_to_string(&file).unwrap())).unwrap();
+    }
+
+    /// Kills a server, and removes its folder.
+    fn lose(&self, number: usize) {
+        self.kill_server(&format!("server-{number}"));
+        let folder = self.test_dir.path(&format!("c/server-{number}"));
+        wait_for("its removal", || fs::remove_dir_all(&folder).ok());
+    }
+
+    fn add_server(&self) -> Ended {
+        let [host, ..] = own_addresses();
+        self.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0)
+    }
+
+    fn remove_server(&self, number: usize) -> Ended {
+        self.test_dir.call(&format!("cluster remove-server server-{number} --dir c"))
+    }
+
+    /// Repeats the command for as long as it is refused, as it is while servers are still starting.
+    fn remove_server_in_the_end(&self, number: usize) {
+        let remove = || Some(self.remove_server(number)).filter(|it| it.code != Some(3));
+        wait_for("its removal", remove).exits(0);
+    }
+
+    /// Waits until the servers that `cluster.toml` names now give a status that `is_so`.
+    fn status_where(&self, what: &str, is_so: impl Fn(&ClusterStatus) -> bool) -> ClusterStatus {
+        let remote = Remote::open(&self.test_dir.path("c")).unwrap();
+        wait_for(what, || remote.call(&GetStatus {}).ok().filter(&is_so))
+    }
+
+    /// Waits until exactly so many servers are up and have the latest list, and returns its version.
+    fn wait_until_up_to_date(&self, count: usize) -> u64 {
+        let status = self.status_where("the servers", |status| {
+            status.servers.len() == count
+                && !status.warnings.iter().any(|it| it.contains("take up"))
+        });
+        status.servers[0].members_version.into()
     }
 
     fn wait_until_settled_with(&self, count: usize) {
@@ -42,7 +118,7 @@ fn sweeps_go_on_while_three_servers_are_added_and_the_first_three_are_removed() 
         }
         cluster.up(2);
         cluster.wait_until_settled_with(6);
-        let held = cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5, 6]);
+        let held = cluster.wait_for_copies(3, &runs, &[1, 2, 3, 4, 5, 6]);
         assert!(held[3..].iter().sum::<usize>() > 0, "{held:?}");
 
         // The first is lost for good, and the next two are running.
@@ -65,12 +141,14 @@ fn sweeps_go_on_while_three_servers_are_added_and_the_first_three_are_removed() 
             .complains("add one first");
         let again = cluster.test_dir.call("cluster server c/server-2.removed --dir c/server-2");
         again.exits(2).complains("server-2 has been removed");
+        let afresh = cluster.test_dir.call("cluster server c/server-1.removed --dir c/server-1");
+        afresh.exits(2).complains("server-1 has been removed");
 
         cluster.kill_server("server-5");
         load.goes_on();
         wait_for("its removal", || fs::remove_dir_all(cluster.test_dir.path("c/server-5")).ok());
         cluster.up(2);
-        cluster.wait_for_three_copies(&runs, &[4, 5, 6]);
+        cluster.wait_for_copies(3, &runs, &[4, 5, 6]);
     });
 }
 
@@ -89,7 +167,7 @@ fn three_servers_are_removed_by_commands_that_are_given_at_once() {
         ended.exits(0);
     };
     std::thread::scope(|scope| (1..=3).for_each(|number| _ = scope.spawn(move || remove(number))));
-    cluster.wait_for_three_copies(&[run], &[4, 5, 6]);
+    cluster.wait_for_copies(3, &[run], &[4, 5, 6]);
     cluster.finish_run(8);
 }
 
@@ -99,14 +177,14 @@ fn five_servers_with_three_copies_outlive_the_loss_of_two_disks() {
     under_load(&cluster.test_dir, "", |load| {
         let mut runs = cluster.runs();
         runs.retain(|run| run.result.is_some());
-        cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5]);
+        cluster.wait_for_copies(3, &runs, &[1, 2, 3, 4, 5]);
         let lost = ["server-4", "server-5"];
         lost.iter().for_each(|server| cluster.kill_server(server));
         lost.iter().for_each(|server| cluster.wipe(server));
         load.goes_on();
         cluster.up(2);
         load.goes_on();
-        cluster.wait_for_three_copies(&runs, &[1, 2, 3, 4, 5]);
+        cluster.wait_for_copies(3, &runs, &[1, 2, 3, 4, 5]);
     });
 }
 
@@ -114,21 +192,19 @@ fn five_servers_with_three_copies_outlive_the_loss_of_two_disks() {
 fn no_server_is_removed_until_the_others_hold_their_shares() {
     let cluster = Cluster::new("--servers 5 --workers 1 --as-separate-machines");
     let restart_three_with = |edit: &dyn Fn(String) -> String| {
-        for name in ["server-3", "server-4", "server-5"] {
-            let file = cluster.test_dir.path(&format!("c/{name}.toml"));
-            fs::write(&file, edit(fs::read_to_string(&file).unwrap())).unwrap();
-            cluster.kill_server(name);
+        for number in 3..=5 {
+            cluster.edit_file_of(number, edit);
+            cluster.kill_server(&format!("server-{number}"));
             cluster.up(1);
         }
     };
     let remove = |name| cluster.test_dir.call(&format!("cluster remove-server {name} --dir c"));
-    let no_room = "keep_free_mb = 1_000_000_000\n";
-    restart_three_with(&|text| format!("{no_room}{text}"));
+    restart_three_with(&|text| format!("{NO_ROOM}{text}"));
     let run = cluster.finish_run(7);
     cluster.server("one that lacks it", |server| server.unobtainable > 0);
     remove("server-1").exits(3).complains("no server is removed");
 
-    restart_three_with(&|text| text.replace(no_room, ""));
+    restart_three_with(&|text| text.replace(NO_ROOM, ""));
     cluster.wait_until_settled_with(5);
     remove("server-1").exits(0);
     remove("server-2").exits(0);
@@ -140,7 +216,6 @@ fn a_server_that_is_lost_as_it_joins_stops_nothing_and_can_be_removed() {
     let cluster = Cluster::with_workers(1);
     let [host, ..] = own_addresses();
     cluster.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0);
-    // It is accepted, and then cannot listen.
     let port = std::net::TcpListener::bind((&*host, fabric_cluster::setup::DEFAULT_PORT)).unwrap();
     cluster.start_server("server-4").wait().exits(3).complains("cannot listen");
     drop(port);

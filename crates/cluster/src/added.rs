@@ -1,0 +1,67 @@
+//! The notes in a server's file of the servers that were added after it.
+//!
+//! The list of servers is in the stores. If the first servers all come back with empty disks, only
+//! their files can tell them from a new cluster. So each file names the later servers, which a server
+//! then asks for the list before it counts majorities by an earlier one.
+
+use std::fs;
+use std::os::unix::fs::{MetadataExt, fchown};
+use std::path::Path;
+
+use fabric_durable::AtomicFile;
+use serde::{Deserialize, Serialize};
+
+use crate::ServerFile;
+use crate::error::{At, Result};
+use crate::members::Members;
+
+/// A server that `add-server` has made a file for. It may never have joined, or have been removed.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub(crate) struct AddedServer {
+    pub number: usize,
+    /// Its API.
+    pub url: String,
+    /// Certificates of which one has signed its own, as PEM.
+    pub authority: Option<String>,
+}
+
+impl ServerFile {
+    /// The servers that this file names, and that `members` knows nothing of.
+    pub(crate) fn added_after<'a>(&'a self, members: &Members) -> Vec<&'a AddedServer> {
+        self.added.iter().filter(|it| !members.knows(it.number - 1)).collect()
+    }
+}
+
+/// Has the server's file at `path` name every later server of `members`. The rest of its text stays.
+pub(crate) fn note_in(path: &Path, members: &Members) -> Result<()> {
+    #[derive(Serialize)]
+    struct Notes {
+        added: Vec<AddedServer>,
+    }
+    let file = ServerFile::read(path)?;
+    let last = if file.joins.is_some() { file.number } else { file.cluster.servers.len() };
+    let authority = file.cluster.with(members).authority;
+    let later = members.servers.range(last..).map(|(index, addresses)| AddedServer {
+        number: index + 1,
+        url: addresses.api.clone(),
+        authority: authority.clone(),
+    });
+    let is_noted = |it: &AddedServer| {
+        file.added.iter().any(|noted| noted.number == it.number && noted.url == it.url)
+    };
+    let added = Vec::from_iter(later.filter(|it| !is_noted(it)));
+    if added.is_empty() {
+        return Ok(());
+    }
+    let notes = toml::to_string(&Notes { added }).expect("the settings are plain");
+    let rewrite = || {
+        let path = path.canonicalize()?;
+        let (text, before) = (fs::read_to_string(&path)?, fs::metadata(&path)?);
+        let staged = AtomicFile::private(&path)?.with(format!("{text}\n{notes}").as_bytes())?;
+        fchown(staged.file(), Some(before.uid()), Some(before.gid()))?;
+        staged.file().set_permissions(before.permissions())?;
+        staged.commit()
+    };
+    rewrite().at(path)
+}

@@ -1,0 +1,261 @@
+//! Changing the list of servers while the cluster runs.
+//!
+//! The list is in the stores, and nowhere else. The servers of each version choose the next by
+//! [`agreement`], and tell each other the latest that they know. A server takes one up at once,
+//! without a pause and even if its disk is full, so a change needs only a majority.
+
+mod agreement;
+mod removal;
+mod start;
+mod stored;
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use futures_util::future::join_all;
+use tokio::sync::{Mutex, watch};
+use tokio::time::{sleep, timeout};
+
+use super::Server;
+use crate::api::{Call, GetPeerStatus, PeerStatus, ShareMembers};
+use crate::error::{Error, Kind, Result};
+use crate::members::{Members, removal_of};
+use crate::process::run_blocking;
+use crate::server_client::ServerClient;
+use crate::{ClusterFile, ServerFile, added};
+pub(super) use start::starting_members;
+use stored::Stored;
+
+const SHARE_EVERY: Duration = Duration::from_millis(500);
+
+/// One version of the list, with what it takes to reach its servers.
+pub(super) struct ServerList {
+    pub members: Members,
+    /// This server's settings, with the authorities of this version.
+    pub file: ServerFile,
+    /// To every server by its index, this one included.
+    pub clients: BTreeMap<usize, ServerClient>,
+}
+
+pub(super) struct Membership {
+    list: watch::Sender<Arc<ServerList>>,
+    stored: Arc<Mutex<Stored>>,
+    /// The version of the list on the disk.
+    stored_version: AtomicU32,
+    /// Whether the server began with a folder that has never been part of a working cluster.
+    began_empty: bool,
+}
+
+impl ServerList {
+    fn new(file: &ServerFile, members: Members) -> Result<Arc<Self>> {
+        let mut file = file.clone();
+        *file.authorities() = members.authorities.clone();
+        let clients = ServerClient::to_each(&file.cluster.with(&members))?;
+        let clients = members.indices().into_iter().zip(clients).collect();
+        Ok(Arc::new(Self { members, file, clients }))
+    }
+}
+
+impl Membership {
+    pub fn open(file: &ServerFile, members: Members, dir: &Path) -> Result<Self> {
+        let stored = Stored::read(file, dir);
+        Ok(Self {
+            list: watch::Sender::new(ServerList::new(file, members)?),
+            stored_version: stored.version().into(),
+            began_empty: stored.members.is_none() && !crate::store::has_files(&dir.join("store")),
+            stored: Arc::new(stored.into()),
+        })
+    }
+
+    /// Which of the added servers that are `silent`, and that the list lacks, must answer before its
+    /// own servers may go on alone. An empty folder says nothing of who has joined. Any other may be
+    /// old, which matters only if its servers could be a minority by now.
+    pub fn awaited(&self, silent: Vec<usize>) -> Vec<usize> {
+        let may_be_outnumbered = silent.len() > self.list.borrow().clients.len();
+        if self.began_empty || may_be_outnumbered { silent } else { Vec::new() }
+    }
+
+    pub fn stored_version(&self) -> u32 {
+        self.stored_version.load(Relaxed)
+    }
+}
+
+/// A cluster that has been set up again with new keys has the servers that its new files name.
+fn has_same_keys(file: &ServerFile, members: &Members) -> bool {
+    let own = match &file.joins {
+        Some(joining) => joining.authority.clone(),
+        None => file.clone().authorities().take(),
+    };
+    own.is_none_or(|own| members.authorities.as_ref().is_some_and(|all| all.contains(&own)))
+}
+
+impl Server {
+    /// The latest list that this server knows. It lacks this server once that has been removed.
+    pub(super) fn list(&self) -> Arc<ServerList> {
+        self.membership.list.borrow().clone()
+    }
+
+    pub(super) fn lists(&self) -> watch::Receiver<Arc<ServerList>> {
+        self.membership.list.subscribe()
+    }
+
+    pub(super) fn client_of(&self, index: usize) -> Result<ServerClient> {
+        let client = self.list().clients.get(&index).cloned();
+        client.ok_or_else(|| Kind::Unavailable.because(removal_of(index)))
+    }
+
+    /// Makes a call that needs no quorum to each of these `servers`, and returns the answers that come.
+    pub(super) async fn ask_each<C: Call>(
+        &self,
+        servers: Vec<usize>,
+        call: &C,
+    ) -> BTreeMap<usize, C::Reply> {
+        let ask = |index: usize| async move {
+            Some((index, self.client_of(index).ok()?.call_although_unhealthy(call).await.ok()?))
+        };
+        join_all(servers.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    pub(super) async fn share_members(self: Arc<Self>, share: ShareMembers) -> Result<Members> {
+        share.known.map_or(Ok(()), |members| self.take_up(members))?;
+        Ok(self.list().members.clone())
+    }
+
+    /// Spreads the list, stores it, and carries through any change that has been begun.
+    pub(super) async fn keep_the_list(&self, own_file: &Path) {
+        tokio::join!(
+            self.on_each_list(|| self.share_with_peers()),
+            self.on_each_list(|| self.ask_added_servers()),
+            self.on_each_list(|| self.store_list()),
+            self.note_added_servers(own_file),
+            self.finish_agreements(),
+            self.finish_removals(),
+        );
+    }
+
+    /// Waits until the others can do without this server, which has been removed. Until most of them
+    /// have stored the list, a loss of power would leave them waiting for it.
+    pub(super) async fn leave_the_cluster(&self) -> Error {
+        loop {
+            let list = self.list();
+            let answers = self.ask_each(self.other_indices().collect(), &GetPeerStatus {}).await;
+            if PeerStatus::most_have_stored(&list.members, answers.values()) {
+                _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
+                return Kind::Invalid.because(removal_of(self.file.index()));
+            }
+            sleep(SHARE_EVERY / 5).await;
+        }
+    }
+
+    /// Fails unless this server could work with these `members`.
+    fn check_members(&self, members: &Members) -> Result<()> {
+        self.file.check_members(members)?;
+        let problem = "that list of servers is another cluster's";
+        has_same_keys(&self.file, members).then_some(()).ok_or(Kind::Invalid.because(problem))
+    }
+
+    /// Goes on with `members`, if they are a later list than this server's.
+    fn take_up(&self, members: Members) -> Result<()> {
+        if members.version == 0 || members <= self.list().members {
+            return Ok(());
+        }
+        self.check_members(&members)?;
+        let list = ServerList::new(&self.file, members)?;
+        let mut replica = self.replica();
+        if list.members > self.list().members {
+            let Members { version, servers, newcomer, .. } = &list.members;
+            tracing::info!("version {version} of the list has {} servers", servers.len());
+            if servers.contains_key(&self.file.index()) {
+                replica.take_up(list.members.indices(), newcomer.is_some());
+            }
+            self.membership.list.send_replace(list);
+            self.lacking().forget();
+        }
+        Ok(())
+    }
+
+    /// Does `step` twice a second, and as soon as the list has changed.
+    async fn on_each_list<F: Future>(&self, step: impl Fn() -> F) {
+        let mut lists = self.lists();
+        loop {
+            tokio::select! {
+                _ = async { tokio::join!(step(), sleep(SHARE_EVERY)) } => {}
+                _ = lists.changed() => {}
+            }
+        }
+    }
+
+    async fn share_with(&self, server: ServerClient) -> Result<()> {
+        let share = ShareMembers { known: Some(self.list().members.clone()) };
+        self.take_up(server.call_although_unhealthy(&share).await?)
+    }
+
+    async fn share_with_peers(&self) {
+        join_all(Vec::from_iter(self.other_servers().map(|peer| self.share_with(peer)))).await;
+    }
+
+    /// Asks the servers that this one's file names, and its list does not, whether that list is old.
+    async fn ask_added_servers(&self) {
+        if self.replica().standing().is_caught_up {
+            return;
+        }
+        let ask = |server: added::AddedServer| async move {
+            let (servers, token) = (vec![server.url], self.file.cluster.token.clone());
+            let cluster = ClusterFile { servers, token, authority: server.authority };
+            self.share_with(ServerClient::to_each(&cluster)?.remove(0))
+                .await
+                .map(|()| server.number)
+        };
+        let unknown = || self.file.added_after(&self.list().members).into_iter().cloned();
+        let answers = join_all(Vec::from_iter(unknown().map(ask))).await;
+        let silent =
+            unknown().filter(|it| !answers.iter().flatten().any(|&heard| heard == it.number));
+        let awaited = self.membership.awaited(silent.map(|it| it.number - 1).collect());
+        self.replica().await_only(awaited);
+    }
+
+    /// The first list is stored only once the cluster has begun, since it then shows that it has.
+    async fn store_list(&self) {
+        let list = self.list();
+        let has_begun = list.members.version > 0 || self.replica().standing().is_caught_up;
+        if has_begun && list.clients.contains_key(&self.file.index()) {
+            _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
+        }
+    }
+
+    async fn note_added_servers(&self, own_file: &Path) {
+        let mut lists = self.lists();
+        loop {
+            let (path, list) = (own_file.to_owned(), lists.borrow_and_update().clone());
+            if list.members.version > 0
+                && let Err(error) = run_blocking(move || added::note_in(&path, &list.members)).await
+            {
+                tracing::warn!(
+                    "cannot note the added servers in this server's file, so replace it with the one \
+                     that `add-server` has rewritten: {error}"
+                );
+            }
+            _ = lists.changed().await;
+        }
+    }
+
+    /// Waits for `time`, or until the list changes.
+    pub(super) async fn sleep_unless_the_list_changes(&self, time: Duration) {
+        _ = timeout(time, self.lists().changed()).await;
+    }
+
+    /// Changes what the disk has. It ends even if its caller is dropped.
+    async fn change_stored<T: Send + 'static>(
+        &self,
+        change: impl FnOnce(&mut Stored) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let mut stored = self.membership.stored.clone().lock_owned().await;
+        let (changed, version) =
+            run_blocking(move || Ok((change(&mut stored), stored.version()))).await?;
+        self.membership.stored_version.fetch_max(version, Relaxed);
+        changed
+    }
+}

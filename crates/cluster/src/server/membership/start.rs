@@ -1,0 +1,88 @@
+//! The list with which a server starts, and how a new server joins.
+
+use std::future::ready;
+use std::net::TcpListener;
+use std::path::Path;
+use std::time::Duration;
+
+use axum::routing::post;
+use axum::{Json, Router};
+use tokio::sync::watch;
+
+use super::Stored;
+use crate::api::{Call, ChangeMembers, ShareMembers};
+use crate::error::{Kind, Result};
+use crate::listener::HttpListener;
+use crate::members::{Change, Members, removal_of};
+use crate::process::{shutdown_signal, single_threaded_runtime};
+use crate::server_client::ServerClient;
+use crate::{Client, ServerFile};
+
+/// The list with which the server in `dir` starts. One that is being added asks the cluster for it,
+/// for as long as that takes. It returns `None` if the server is told to stop meanwhile.
+pub(in crate::server) fn starting_members(
+    file: &ServerFile,
+    dir: &Path,
+    listener: &TcpListener,
+) -> Result<Option<Members>> {
+    let mut stored = Stored::read(file, dir);
+    let members =
+        match stored.members.clone().filter(|it| it.version > 0).or_else(|| file.founders()) {
+            Some(members) => members,
+            None => {
+                let Some(members) = join(file, listener)? else { return Ok(None) };
+                stored.keep_list(&members).map(|()| members)?
+            }
+        };
+    match members.servers.contains_key(&file.index()) {
+        true => Ok(Some(members)),
+        false => Err(Kind::Invalid.because(removal_of(file.index()))),
+    }
+}
+
+fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
+    let authority = file.joins.as_ref().and_then(|joining| joining.authority.clone());
+    let add = ChangeMembers(Change::Add {
+        index: file.index(),
+        addresses: file.own_addresses(),
+        authority,
+    });
+    let client = Client::new(&file.cluster)?.with_retry_timeout(Duration::MAX);
+    // It may be a member already that has lost its disk, and then the others may be waiting for it.
+    let ask = |server: ServerClient| {
+        let add = &add;
+        async move {
+            let known = server.call_although_unhealthy(&ShareMembers { known: None }).await?;
+            if known.with(&add.0)?.is_none() { Ok(known) } else { server.call(add).await }
+        }
+    };
+    tracing::info!("asking to join the cluster");
+    single_threaded_runtime()?.block_on(async {
+        tokio::select! {
+            members = client.on_any_server(ask) => members.map(Some),
+            Some(members) = wait_to_be_told(file, listener) => Ok(Some(members)),
+            stopped = shutdown_signal() => stopped.map(|()| None),
+        }
+    })
+}
+
+/// A member that has lost its disk may know only of servers that have been removed since. The others
+/// keep telling it their list, so it listens for that too. It answers that it knows no later one.
+async fn wait_to_be_told(file: &ServerFile, listener: &TcpListener) -> Option<Members> {
+    let ((sender, mut told), own) = (watch::channel(None), file.own_addresses());
+    let note = move |Json(ShareMembers { known })| {
+        sender.send_replace(known.clone());
+        ready(known.map(Json).ok_or(Kind::Unavailable.because("it is joining the cluster")))
+    };
+    let refuse = async || Kind::Unavailable.because("it is joining the cluster");
+    let routes = Router::new().route(ShareMembers::PATH, post(note)).fallback(refuse);
+    let listener = listener.try_clone().ok()?;
+    let http = HttpListener { listener, token: file.cluster.token.clone(), tls: file.tls.clone() };
+    let has_it = |members: &Members| {
+        members.servers.get(&file.index()) == Some(&own) && file.check_members(members).is_ok()
+    };
+    tokio::select! {
+        _ = http.serve(routes) => None,
+        members = told.wait_for(|told| told.as_ref().is_some_and(has_it)) => members.ok()?.clone(),
+    }
+}

@@ -1,0 +1,65 @@
+//! What a server's disk has of the list of servers, and of the choice of the next.
+
+use std::path::{Path, PathBuf};
+
+use fabric_records::{add_checksum, has_valid_checksum};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use super::has_same_keys;
+use crate::ServerFile;
+use crate::error::{At, Result};
+use crate::members::Members;
+use crate::votes::Votes;
+
+const LIST: &str = "store/members.json";
+const VOTES: &str = "store/votes.json";
+
+/// Every method may wait for the disk.
+pub(super) struct Stored {
+    dir: PathBuf,
+    pub members: Option<Members>,
+    pub votes: Votes,
+}
+
+impl Stored {
+    /// A file that is missing or damaged counts as an empty disk, and the other servers make up for it.
+    pub fn read(file: &ServerFile, dir: &Path) -> Self {
+        let members = read(&dir.join(LIST)).filter(|it| has_same_keys(file, it));
+        let is_current = |votes: &Votes| {
+            members.as_ref().is_some_and(|it| it.version == votes.version)
+                && votes.accepted.as_ref().is_none_or(|(_, it)| has_same_keys(file, it))
+        };
+        let votes = read(&dir.join(VOTES)).filter(is_current).unwrap_or_default();
+        Self { dir: dir.to_owned(), members, votes }
+    }
+
+    pub fn version(&self) -> u32 {
+        self.members.as_ref().map_or(0, |members| members.version)
+    }
+
+    /// Stores `members`, unless the disk has them or a later list.
+    pub fn keep_list(&mut self, members: &Members) -> Result<()> {
+        if self.members.as_ref().is_none_or(|stored| stored < members) {
+            write(&self.dir.join(LIST), members)?;
+            self.members = Some(members.clone());
+        }
+        Ok(())
+    }
+
+    pub fn keep_votes(&mut self, votes: Votes) -> Result<()> {
+        write(&self.dir.join(VOTES), &votes)?;
+        self.votes = votes;
+        Ok(())
+    }
+}
+
+fn read<T: DeserializeOwned>(path: &Path) -> Option<T> {
+    let json = std::fs::read(path).ok().filter(|json| has_valid_checksum(json))?;
+    serde_json::from_slice(&json).ok()
+}
+
+fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+    let json = serde_json::to_vec(value).expect("it is plain data");
+    fabric_durable::write(path, &add_checksum(&json)).at(path)
+}

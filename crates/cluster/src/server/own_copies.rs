@@ -1,0 +1,192 @@
+//! Getting, confirming and removing this server's own copies.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures_util::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::limits::check_limit;
+use super::{Server, lock};
+use crate::Hash;
+use crate::api::{
+    Blob, Call, CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies,
+};
+use crate::error::{Kind, Result};
+use crate::members::server_name;
+use crate::placement::ranked_for;
+use crate::process::run_blocking;
+use crate::server_client::ServerClient;
+
+/// A file may be about to be used for this long after it was written or confirmed.
+pub(super) const KEEP_UNUSED_FOR: Duration = Duration::from_secs(600);
+
+/// Files that have been confirmed for a record which the catalog may not have yet.
+pub(super) struct Pin {
+    record: (Hash, RequestId),
+    files: BTreeSet<Hash>,
+    since: Instant,
+}
+
+/// Asks for the files that a server has confirmed for records which may not have been written yet.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListPinned {}
+
+impl Call for ListPinned {
+    const PATH: &str = "/api/peer/pinned";
+    const DEADLINE: Duration = Duration::from_secs(20);
+    type Reply = BTreeSet<Hash>;
+}
+
+impl Server {
+    pub(super) async fn store_copies(
+        self: Arc<Self>,
+        request: StoreCopies,
+    ) -> Result<CopyLocation> {
+        self.ensure_durable(&request.into()).await?;
+        Ok(CopyLocation { machine: self.machine.clone() })
+    }
+
+    pub(super) async fn ensure_durable(&self, request: &Arc<StoreCopies>) -> Result<()> {
+        if let Some(record) = request.user {
+            let pin = Pin { record, files: request.files.clone(), since: Instant::now() };
+            self.pins.lock().await.push(pin);
+        }
+        // This comes after the pin, so a removal knows of every copy that was counted here.
+        if self.is_leaving() {
+            let name = server_name(self.file.index());
+            return Err(Kind::Unavailable.because(format!("{name} is being removed")));
+        }
+        lock(&self.handing_over).retain(|file| !request.files.contains(file));
+        let (store, at_hand) = (self.store.clone(), request.clone());
+        let lacking = run_blocking(move || {
+            if let Some(Blob(contents)) = &at_hand.contents {
+                store.admit_contents(contents)?;
+            }
+            let (here, lacking): (Vec<_>, Vec<_>) =
+                at_hand.files.iter().partition(|&&file| store.is_intact(file));
+            here.into_iter().try_for_each(|file| store.confirm(file)).map(|()| lacking)
+        });
+        for file in lacking.await? {
+            self.ensure_local_copy(file, request.source).await?;
+            let store = self.store.clone();
+            run_blocking(move || store.confirm(file)).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn find_files(self: Arc<Self>, find: FindFiles) -> Result<Vec<Hash>> {
+        let (FindFiles { mut files }, store) = (find, self.store.clone());
+        check_limit("files", files.len(), MAX_RUNS)?;
+        run_blocking(move || {
+            files.retain(|&file| store.path(file).exists());
+            Ok(files)
+        })
+        .await
+    }
+
+    /// Makes sure that this server has an intact copy of `file`, and returns whether it had to
+    /// fetch one.
+    pub(super) async fn ensure_local_copy(&self, file: Hash, source: usize) -> Result<bool> {
+        let store = self.store.clone();
+        if run_blocking(move || Ok(store.is_intact(file))).await? {
+            return Ok(false);
+        }
+        let others = [source].into_iter().chain(ranked_for(file, self.servers_up()));
+        let others = others.filter(|&index| index != self.file.index());
+        let others = Vec::from_iter(others.filter_map(|index| self.client_of(index).ok()));
+        let mut last_error = Kind::MissingFile
+            .because(format!("no server that is up has a sound copy of file {}", file.short()));
+        for server_client in others {
+            match server_client.copy_to(&self.store, file).await {
+                Ok(()) => return Ok(true),
+                Err(error) if error.kind == Kind::DiskFull => return Err(error),
+                Err(error) if error.kind == Kind::MissingFile => {}
+                // What a peer has against this server, such as its token, is not the caller's fault.
+                Err(error) if error.kind.is_client_error() => {
+                    last_error = Kind::Unavailable.because(format!("a peer says: {error}"))
+                }
+                Err(error) => last_error = error,
+            }
+        }
+        Err(last_error)
+    }
+
+    /// Whether every server answers, and none has a sound copy of `file`.
+    pub(super) async fn is_lost(&self, file: Hash) -> Result<bool> {
+        for server_client in self.other_servers() {
+            let copied = server_client.copy_to(&self.store, file).await;
+            if !copied.is_err_and(|error| error.kind == Kind::MissingFile) {
+                return Ok(false);
+            }
+        }
+        let store = self.store.clone();
+        run_blocking(move || Ok(!store.is_intact(file))).await
+    }
+
+    pub(super) async fn collect_garbage(
+        self: Arc<Self>,
+        CollectGarbage { files }: CollectGarbage,
+    ) -> Result<()> {
+        self.read().await?;
+        let mut pins = self.pins.clone().lock_owned().await;
+        let (store, mut unused) = (self.store.clone(), BTreeSet::new());
+        {
+            let catalog = &self.replica().catalog;
+            let is_known = |(subject, id)| catalog.knows(subject, id);
+            pins.retain(|pin| !is_known(pin.record) && pin.since.elapsed() < KEEP_UNUSED_FOR);
+            if !files.is_empty() {
+                unused = &(&files & &catalog.released_files()) - &catalog.files_in_use();
+            }
+        }
+        // No file is pinned until this has ended, even if the caller hangs up.
+        run_blocking(move || {
+            unused.retain(|file| pins.iter().all(|pin| !pin.files.contains(file)));
+            unused.into_iter().for_each(|file| store.remove(file));
+            Ok(())
+        })
+        .await
+    }
+
+    /// A server that misses this finds the deletion when it next scrubs.
+    pub(super) async fn collect_garbage_everywhere(self: &Arc<Self>, files: BTreeSet<Hash>) {
+        let (peers, collect) = (self.peers(), CollectGarbage { files: files.clone() });
+        let others = join_all(
+            peers.iter().map(|server_client| server_client.call(&collect)).collect::<Vec<_>>(),
+        );
+        _ = tokio::join!(others, self.clone().collect_garbage(CollectGarbage { files }));
+    }
+
+    /// Removes this server's copy of a file that others should hold, once each has checked and
+    /// fsynced its own.
+    ///
+    /// Two servers may differ for a moment on where a file belongs, and each count on the other. So
+    /// the copy stays if anybody has asked this server to hold it meanwhile.
+    pub(super) async fn hand_over(&self, file: Hash) {
+        let holders = self.placement().holders_of(file);
+        lock(&self.handing_over).insert(file);
+        let copies = self.place([file].into()).await;
+        let is_held = holders.iter().all(|&it| copies.has(file, it)) && self.is_enough(&copies);
+        let mut handing_over = lock(&self.handing_over);
+        if handing_over.remove(&file) && is_held {
+            self.store.remove(file);
+        }
+    }
+
+    /// Whether this server is being removed, or has been.
+    pub(super) fn is_leaving(&self) -> bool {
+        let (members, own) = (&self.list().members, self.file.index());
+        members.leaving == Some(own) || members.removed.contains(&own)
+    }
+
+    pub(super) async fn list_pinned(self: Arc<Self>, _: ListPinned) -> Result<BTreeSet<Hash>> {
+        Ok(self.pins.lock().await.iter().flat_map(|pin| &pin.files).copied().collect())
+    }
+
+    /// The other servers that are in touch.
+    fn peers(&self) -> Vec<ServerClient> {
+        let replica = self.replica();
+        replica.partners(self.uptime()).filter_map(|index| self.client_of(index).ok()).collect()
+    }
+}
