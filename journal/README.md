@@ -230,3 +230,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Changes of servers at once](342-changes-of-servers-at-once.md)
 - [Fewer runs for Kestrel, and larger puzzles](334-fewer-runs-and-larger-puzzles.md)
 - [Deadlines go by a link at its slowest](550-links-at-their-slowest.md)
+- [One list of servers, chosen by the stores](500-one-list-of-servers.md)
+- [A server is removed only after a proof](501-proof-before-removal.md)
+- [What a deletion takes](510-what-a-deletion-takes.md)
+- [Reading a copy of the earlier ledger](511-reading-a-copy-of-the-ledger.md)
+- [Upgrading a live folder, all or nothing](520-upgrading-a-live-folder-all-or-nothing.md)
+- [One rule for passing, and one for a mark](540-one-rule-for-passing.md)

@@ -444,3 +444,58 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`--until` did not count a job's later iterations](until-does-not-count-a-jobs-later-iterations.md)
 - [`--until` did not count the legs of relays](until-does-not-count-the-legs-of-relays.md)
 - [The watchdog cut off a healthy switch on a slow link](watchdog-cuts-off-a-healthy-switch-on-a-slow-link.md)
+- [A user's file in a run folder dropped that seed from the verdict](a-users-file-in-a-run-folder-drops-that-seed-from-the-verdict.md)
+- [An added server got a made-up name for its machine](added-server-gets-a-made-up-machine-name.md)
+- [Automatic seeds never recalled a rival after the leader failed](automatic-seeds-never-recall-a-rival-after-the-leader-fails.md)
+- [`buffer` and `tune` called an unsure estimate a failure](buffer-and-tune-call-an-unsure-estimate-a-failure.md)
+- [Causes counted a slow NIC's sending as idle links](causes-count-a-slow-nics-sending-as-idle-links.md)
+- [The cheapest design on sale was hidden by its own cheaper scheme](cheapest-design-on-sale-is-hidden-by-its-own-cheaper-scheme.md)
+- [A copy of a killed comparison read as whole](copy-of-a-killed-comparison-reads-as-whole.md)
+- [Deleting a sweep exited with 2 if one answer was lost](deleting-a-sweep-exits-with-2-if-one-answer-is-lost.md)
+- [A deletion took a result that was reused after a rollback with memory](deletion-takes-a-result-reused-after-a-rollback-with-memory.md)
+- [A design whose job died met every requirement](design-whose-job-dies-meets-every-requirement.md)
+- [Designs did not say that their figures were estimates](designs-do-not-say-that-their-figures-are-estimates.md)
+- [`explain` called a slow NIC's long messages shorter than a round trip](explain-calls-a-slow-nics-long-messages-shorter-than-a-round-trip.md)
+- [A new server that failed to start kept restarted servers out](failed-start-of-a-new-server-keeps-restarted-servers-out.md)
+- [The first servers forgot the added ones when they lost their disks](first-servers-with-empty-disks-forget-the-added-ones.md)
+- [A gate on a resumed folder reported a failure for missing runs](gate-on-a-resumed-folder-reports-a-failure-for-missing-runs.md)
+- [A host without a link stopped every NIC after `down` and `up`](host-without-a-link-stops-every-nic-after-down-and-up.md)
+- [One kill during a removal stopped the cluster](kill-during-a-removal-stops-the-cluster.md)
+- [Leads between estimates were sure if a read never finished](leads-between-estimates-are-sure-if-a-read-never-finishes.md)
+- [A live folder of 9a084fb was called corrupt](live-folder-of-9a084fb-is-called-corrupt.md)
+- [A live load within one rack differed from the measuring run](live-load-within-a-rack-differs-from-the-measuring-run.md)
+- [A live NIC died in silence when its plug-in failed](live-nic-dies-in-silence-when-its-plug-in-fails.md)
+- [Swift's messages stayed pending for minutes after an outage](live-swift-messages-stay-pending-after-an-outage.md)
+- [A long RTO made messages fail after a quick restart](long-rto-fails-messages-after-a-quick-restart.md)
+- [A lost server of three could be neither removed nor replaced](lost-server-of-three-can-be-neither-removed-nor-succeeded.md)
+- [A message over a link with bit errors never ended](message-over-a-link-with-bit-errors-never-ends.md)
+- [Nobody took the new files of a full server](nobody-takes-new-files-for-a-full-server.md)
+- [One unlucky seed made an equal scheme the clear winner](one-unlucky-seed-makes-an-equal-scheme-the-clear-winner.md)
+- [Other users could read a live fabric's messages](other-users-can-read-a-live-fabrics-messages.md)
+- [Pages called estimates packet simulations](pages-call-estimates-packet-simulations.md)
+- [Pages said that an unsure scheme fails](pages-say-that-an-unsure-scheme-fails.md)
+- [A loss of power during a removal left the servers waiting for ever](power-loss-during-a-removal-leaves-servers-waiting-for-ever.md)
+- [The Python client delivered part of an array](python-client-delivers-part-of-an-array.md)
+- [The Python client drained another fabric's inbox](python-client-with-an-old-folder-drains-another-fabric.md)
+- [A refused deletion of a large sweep deleted 500 results](refused-deletion-of-a-large-sweep-deletes-500-results.md)
+- [A removal beside one full disk stopped the cluster](removal-beside-one-full-disk-stops-the-cluster.md)
+- [A removal or a repair left saved results on one machine](removal-leaves-saved-results-on-one-machine.md)
+- [A removal trusted what a server had said before it lost its disk](removal-trusts-what-a-server-said-before-it-lost-its-disk.md)
+- [After a restore, `remove-server` removed another server](remove-server-removes-another-server-after-a-restore.md)
+- [The removal of the newest server skipped every check](removing-the-newest-server-skips-every-check.md)
+- [The report on a scaled fabric gave the unscaled hardware](report-of-a-scaled-fabric-gives-the-unscaled-hardware.md)
+- [`--require` passed by another command's requirements](require-passes-by-another-commands-requirements.md)
+- [`--resume` deleted a user's folder called `checkpoints`](resume-deletes-a-users-folder-called-checkpoints.md)
+- [Runs with different failures shared a verdict](runs-with-different-failures-share-a-verdict.md)
+- [A sampled scorecard said that all promises were kept](sampled-scorecard-says-that-all-promises-were-kept.md)
+- [A second try at an earlier ledger doubled the results](second-try-at-an-earlier-ledger-doubles-the-results.md)
+- [Servers that upgraded together stopped each other's ledger readers](servers-that-upgrade-together-stop-each-others-ledger-readers.md)
+- [A slow deletion took a result that was made after it had looked](slow-delete-takes-a-result-made-after-it-looked.md)
+- [A slow link at another time let a pause storm outlast the bound](slow-link-at-another-time-lets-a-pause-storm-outlast-the-bound.md)
+- [A slow link or a slow NIC made live nodes hang up on each other](slow-link-or-slow-nic-makes-live-nodes-hang-up.md)
+- [A token that ended in white space locked every client out](token-that-ends-in-white-space-locks-every-client-out.md)
+- [Unsure runs were marked as passing or failing](unsure-runs-are-marked-as-passing-or-failing.md)
+- [`--until` turned a failing scheme into one that passed](until-turns-a-failing-scheme-into-one-that-meets-the-requirement.md)
+- [An upgrade dropped the ledger's last write](upgrade-drops-the-ledgers-last-write.md)
+- [An upgrade misread the plan and ruined the fabric](upgrade-misreads-the-plan-and-ruins-the-fabric.md)
+- [An upgrade replayed a load against another schedule](upgrade-replays-a-load-against-another-schedule.md)
