@@ -79,14 +79,22 @@ impl TestServer {
         Setup { hosts, port, has_tls: false, copies: 2, as_separate_machines: false, team_etcd }
             .write(&dir)
             .unwrap();
-        let file = ServerFile::read(&dir.join("server-1.toml")).unwrap();
+        let path = dir.join("server-1.toml");
+        let file = ServerFile::read(&path).unwrap();
         let prefix = json!(file)["etcd"]["prefix"].as_str().unwrap().to_owned();
         let token = file.cluster.token.clone();
         let folder = fabric_web::routes(fabric_web::Folder::open(&dir.join("results")).unwrap());
         let pages = fabric_web::routes(fabric_web::Cluster::new(&file.cluster).unwrap())
             .nest("/folder", folder);
         thread::spawn(move || {
-            serve(Options { file, dir: &dir.join("server"), disk: Disk::Trusted, pages }).unwrap()
+            serve(Options {
+                file,
+                path: &path,
+                dir: &dir.join("server"),
+                disk: Disk::Trusted,
+                pages,
+            })
+            .unwrap()
         });
 
         let rig = Self {
