@@ -49,4 +49,5 @@ A server waits for them if its folder is empty, or if the silent ones outnumber 
 
 - The protocol is 7. A store has a new file, `votes.json`, and earlier builds refuse a server's file that has `[[added]]`.
 - A new server counts from the moment that it joins. If one of three is lost and the newcomer dies too, the cluster waits until one of the two is back. So does a single server whose second has died.
+- A cluster on one machine that has been joined by a server on another saves nothing while that one is away. The list has the machine on which each server joined, so a newcomer on the same machine costs nothing if it dies unheard.
 - A server that cannot write its own file is protected against empty disks only once the operator has copied the file again.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::added::AddedServer;
 use crate::error::{Kind, Result};
+use crate::machine;
 use crate::members::{Addresses, DEFAULT_COPIES, Members};
 
 const MIN_TOKEN_LENGTH: usize = 16;
@@ -171,6 +172,11 @@ impl ServerFile {
 
     pub(crate) fn index(&self) -> usize {
         self.number - 1
+    }
+
+    /// What counts the server that runs with this file as a machine.
+    pub(crate) fn own_machine(&self) -> String {
+        self.machine.clone().or_else(machine::identity).unwrap_or_else(|| machine::UNKNOWN.into())
     }
 
     pub(crate) fn own_addresses(&self) -> Addresses {

@@ -12,9 +12,10 @@ use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use rustix::process::{Pid, Signal, kill_process};
 
-use crate::api::{ClusterStatus, GetStatus, ServerStatus, WorkerStatus};
+use crate::api::{ClusterStatus, FolderId, GetPeerStatus, GetStatus, ServerStatus, WorkerStatus};
 use crate::error::{At, Kind, Result};
 use crate::members::server_name;
 use crate::process::{own_command, single_threaded_runtime};
@@ -75,8 +76,10 @@ impl Folder {
         });
         let (runtime, server_clients) =
             (single_threaded_runtime()?, ServerClient::to_each(&cluster)?);
+        runtime.block_on(self.check_servers_are_own(&server_clients))?;
         self.start_all(servers, || {
-            server_clients.iter().try_for_each(|it| runtime.block_on(it.probe()))
+            server_clients.iter().try_for_each(|it| runtime.block_on(it.probe()))?;
+            runtime.block_on(self.check_servers_are_own(&server_clients))
         })?;
 
         let names: Vec<_> =
@@ -172,6 +175,23 @@ impl Folder {
             Some((name, pid)) => Err(Kind::Local.because(format!("{name} ({pid}) will not end"))),
             None => Ok(count + cancelled?),
         }
+    }
+
+    /// Fails if any of these `servers` answers from another folder. A copy of a cluster's folder has the
+    /// same addresses and the same token, so its users would reach the original.
+    async fn check_servers_are_own(&self, servers: &[ServerClient]) -> Result<()> {
+        let ask = servers.iter().map(|it| it.call_although_unhealthy(&GetPeerStatus {}));
+        let mut folders = join_all(ask).await.into_iter().filter_map(|it| it.ok()?.folder);
+        let own = servers_in(&self.0)?.into_iter().map(|index| self.0.join(server_name(index)));
+        let own = Vec::from_iter(own.filter_map(|dir| FolderId::of(&dir)));
+        if folders.all(|it| own.contains(&it)) {
+            return Ok(());
+        }
+        Err(Kind::Invalid.because(format!(
+            "the servers of another folder are running at the addresses of {}, as happens when a \
+             cluster's folder is copied. End them first, with `cluster down` on that folder",
+            self.0.display()
+        )))
     }
 
     /// Whether this is a folder from `cluster setup` that has never started a server itself.

@@ -37,6 +37,9 @@ pub(crate) struct Members {
     /// Why a server has stayed, if the last attempt to remove it has failed.
     #[serde(default)]
     pub refusals: BTreeMap<usize, String>,
+    /// The machine on which each added server joined. It counts until that server is heard itself.
+    #[serde(default)]
+    pub joined_on: BTreeMap<usize, String>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -53,6 +56,7 @@ pub(crate) enum Change {
         index: usize,
         addresses: Addresses,
         authority: Option<String>,
+        machine: Option<String>,
     },
     /// With `has_file`, a server that has never joined is kept from doing so.
     Remove {
@@ -82,6 +86,7 @@ impl Members {
         if next.servers.remove(&index).is_some() {
             next.newcomer = None;
         }
+        next.joined_on.remove(&index);
         next.removed.insert(index);
         next
     }
@@ -150,7 +155,8 @@ impl Members {
             Change::Add { .. } if self.servers.len() >= MAX_SERVERS => {
                 format!("a cluster has at most {MAX_SERVERS} servers")
             }
-            Change::Add { index, ref addresses, ref authority } => {
+            Change::Add { index, ref addresses, ref authority, ref machine } => {
+                next.joined_on.extend(machine.clone().map(|it| (index, it)));
                 next.servers.insert(index, addresses.clone());
                 next.newcomer = Some(index);
                 next.authorities =

@@ -45,7 +45,12 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
     let (authority, mut pairs) =
         certify(&[host.to_owned()]).map_err(|why| Kind::Invalid.because(why))?;
     let authority = members.authorities.as_ref().and(Some(authority));
-    let change = Change::Add { index, addresses: addresses.clone(), authority: authority.clone() };
+    let change = Change::Add {
+        index,
+        addresses: addresses.clone(),
+        authority: authority.clone(),
+        machine: None,
+    };
     let members = members.after(&change)?.expect("the index is new");
 
     file.number = index + 1;

@@ -1,6 +1,8 @@
 //! What servers ask of each other.
 
 use std::collections::BTreeSet;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
@@ -83,6 +85,22 @@ pub(crate) struct PeerStatus {
     /// The version of the list on its disk.
     #[serde(default)]
     pub stored_version: u32,
+    /// Its folder.
+    #[serde(default)]
+    pub folder: Option<FolderId>,
+}
+
+/// Tells a folder from every copy of it on the same machine, whatever their paths.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub(crate) struct FolderId {
+    device: u64,
+    inode: u64,
+}
+
+impl FolderId {
+    pub fn of(dir: &Path) -> Option<Self> {
+        dir.metadata().ok().map(|it| Self { device: it.dev(), inode: it.ino() })
+    }
 }
 
 impl PeerStatus {

@@ -6,6 +6,9 @@
 //! it has found is settled. It therefore has every record that any answer has shown before, as in
 //! the register of Attiya, Bar-Noy and Dolev. To write is to store a record and then to read.
 //!
+//! While the servers in touch are all on one machine, a record that most stores have enters the
+//! catalog unsettled. Every later reading finds it too, so a query may show it, but nothing is confirmed.
+//!
 //! Only servers with the same list count for each other. So once most have taken up a new list, no
 //! record is settled under the one before, and one reading then brings them all under the new one.
 
@@ -48,6 +51,10 @@ pub(crate) struct Replica {
     round: u64,
     /// The first round with the list of servers that it has now.
     list_since: u64,
+    /// Whether the cluster has several machines, and the servers that answer are on one.
+    lacks_second_machine: bool,
+    /// The catalog has no unsettled record from this position on.
+    shown_before: usize,
     obsolete: Vec<Name>,
     /// The peers' records that a deletion may take, each with the first round after it turned up.
     in_doubt: HashMap<Name, u64>,
@@ -73,6 +80,8 @@ struct Unsettled {
     round: u64,
     /// Whether a peer has offered it. That peer offers it to all the others too, or else they will ask for it.
     was_offered: bool,
+    /// Whether it is in the catalog, although it is known to be on only one machine.
+    is_shown: bool,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -107,6 +116,8 @@ pub(crate) struct Reading {
     round: u64,
     /// The length of the feed when most servers had been heard.
     found: Option<usize>,
+    /// Whether records need only be in the catalog, settled or not.
+    is_query: bool,
 }
 
 impl Replica {
@@ -126,6 +137,8 @@ impl Replica {
             unsettled: BTreeMap::new(),
             round: 1,
             list_since: 1,
+            lacks_second_machine: false,
+            shown_before: 0,
             obsolete: Vec::new(),
             in_doubt: HashMap::new(),
             catalog: Catalog::default(),
@@ -168,6 +181,13 @@ impl Replica {
         self.own.may_lack_earlier_records = !has_grown;
         self.round += 1;
         self.list_since = self.round;
+    }
+
+    /// Takes these for the `machines` of the servers that it has never heard.
+    pub fn assume_machines(&mut self, machines: &BTreeMap<usize, String>) {
+        for (&server, machine) in machines {
+            self.own.memory.machines.entry(server).or_insert_with(|| machine.clone());
+        }
     }
 
     /// Notes that a later list may have been chosen.
@@ -235,8 +255,10 @@ impl Replica {
         self.feed.push(name);
         self.held.insert(name, position);
         let (holders, round) = (holders.collect(), self.round + 1);
-        self.unsettled
-            .insert(position, Unsettled { record, holders, round, was_offered: offer.is_some() });
+        self.unsettled.insert(
+            position,
+            Unsettled { record, holders, round, was_offered: offer.is_some(), is_shown: false },
+        );
         if !self.settle(position) {
             self.round += 1;
         }
@@ -259,7 +281,7 @@ impl Replica {
             self.own.is_caught_up && heard.as_ref().is_some_and(|it| self.counts(&it.1));
         let lacking =
             self.unsettled.iter().filter(|(_, it)| !it.was_offered && !it.holders.contains(&peer));
-        let offers = lacking.map(|(&position, _)| self.feed[position]);
+        let offers = lacking.map(|(&position, _)| self.feed[position]).filter(|&it| self.holds(it));
         let question = Question {
             from: self.index,
             standing: self.own.clone(),
@@ -302,6 +324,9 @@ impl Replica {
             self.own.memory.high_water_marks.insert(peer, standing.high_water_mark);
         }
         self.peers[peer].standing = Some((standing.clone(), now));
+        let machines = self.answering(now).map(|(_, it)| &it.machine).chain([&self.own.machine]);
+        self.lacks_second_machine =
+            machine::count(machines) < 2 && now >= SILENCE && !self.is_one_machine();
         let caught_up = self.answering(now).filter(|(_, it)| it.is_caught_up).count();
         if self.is_alone() && 1 + caught_up >= self.majority() {
             self.own.disk = Disk::Unverified;
@@ -341,7 +366,20 @@ impl Replica {
 
     pub fn begin_reading(&mut self) -> Reading {
         self.round += 1;
-        Reading { boot: self.own.boot, round: self.round, found: None }
+        Reading { boot: self.own.boot, round: self.round, found: None, is_query: false }
+    }
+
+    /// Begins a reading after which nothing will be confirmed.
+    pub fn begin_query(&mut self) -> Reading {
+        Reading { is_query: true, ..self.begin_reading() }
+    }
+
+    pub fn lacks_second_machine(&self) -> bool {
+        self.lacks_second_machine
+    }
+
+    pub fn is_unsettled(&self, name: Name) -> bool {
+        self.held.get(&name).is_some_and(|position| self.unsettled.contains_key(position))
     }
 
     /// Whether the reading has ended. It fails if this server has not caught up.
@@ -353,7 +391,16 @@ impl Replica {
         if self.has_heard_most_since(reading.round) {
             reading.found.get_or_insert(self.feed.len());
         }
-        Ok(reading.found.is_some_and(|found| self.unsettled.range(..found).next().is_none()))
+        let Some(found) = reading.found else { return Ok(false) };
+        if reading.is_query {
+            return Ok(self.unsettled.range(..found).all(|(_, it)| it.is_shown));
+        }
+        let is_settled = self.unsettled.range(..found.max(self.shown_before)).next().is_none();
+        if !is_settled && self.lacks_second_machine {
+            Err(too_few_servers())
+        } else {
+            Ok(is_settled)
+        }
     }
 
     /// The servers whose stores may have something that `reading` has not found. Only they could
@@ -384,13 +431,10 @@ impl Replica {
         })
     }
 
-    /// Fails unless the servers that are in touch could settle a record. One that stayed unsettled
-    /// would hold up every reading.
+    /// Fails unless the servers that are in touch could settle a record.
     pub fn check_may_write(&self, now: Duration) -> Result<()> {
         let holders = self.partners(now).chain([self.index]).collect();
-        let problem =
-            "it must be recorded in most stores and on two machines, and too few servers are up";
-        self.is_enough(&holders).then_some(()).ok_or(Kind::Unavailable.because(problem))
+        self.is_enough(&holders).then_some(()).ok_or_else(too_few_servers)
     }
 
     /// The other servers that answer, have caught up and are of this build.
@@ -536,18 +580,31 @@ impl Replica {
         else {
             return true;
         };
-        let is_ready =
-            (self.is_enough(holders) || self.is_alone()) && !self.waits_for_parts(unsettled);
-        if !is_ready && !self.catalog.is_obsolete(record) {
-            return false;
+        let is_whole = !self.waits_for_parts(unsettled);
+        let is_done = is_whole && (self.is_enough(holders) || self.is_alone())
+            || self.catalog.is_obsolete(record);
+        let is_in_most = holders.intersection(&self.own.servers).count() >= self.majority();
+        if !unsettled.is_shown && (is_done || self.lacks_second_machine && is_whole && is_in_most) {
+            for name in self.catalog.insert(self.feed[position], record.clone()) {
+                self.held.remove(&name);
+                self.obsolete.push(name);
+            }
+            if !is_done {
+                self.unsettled.entry(position).and_modify(|it| it.is_shown = true);
+                self.shown_before = self.shown_before.max(position + 1);
+            }
         }
-        for name in self.catalog.insert(self.feed[position], record.clone()) {
-            self.held.remove(&name);
-            self.obsolete.push(name);
+        if is_done {
+            self.unsettled.remove(&position);
         }
-        self.unsettled.remove(&position);
-        true
+        is_done
     }
+}
+
+fn too_few_servers() -> crate::Error {
+    Kind::Unavailable.because(
+        "it must be recorded in most stores and on two machines, and too few servers are up",
+    )
 }
 
 fn describe_refusal(index: usize, build: &str, of_the_others: &str) -> String {

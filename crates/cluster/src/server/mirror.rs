@@ -233,7 +233,7 @@ impl Server {
     async fn watch(&self, ledger: &Ledger) -> Result<()> {
         let (live, own_key) = (Range::under(keys::LIVE), self.own_key());
         let boot = self.replica().standing().boot;
-        self.read().await?;
+        self.read_for_query().await?;
         self.record_trust().await?;
         self.take_in_unrecorded_results().await?;
         let page = ledger.etcd.whole_range(live.clone()).await?;

@@ -20,6 +20,7 @@ mod membership;
 mod mirror;
 mod offers;
 mod own_copies;
+mod queries;
 mod queue;
 mod rendezvous;
 mod replication;
@@ -43,7 +44,7 @@ use axum::Router;
 use tokio::runtime::Runtime;
 use tokio::sync::{Notify, watch};
 
-use crate::api::{Fingerprint, PeerStatus};
+use crate::api::{Fingerprint, FolderId, PeerStatus};
 use crate::config::listening_address;
 use crate::earlier::Version;
 use crate::error::{At, Kind, Result};
@@ -55,7 +56,7 @@ pub use crate::replica::Disk;
 use crate::replica::Standing;
 use crate::server_client::ServerClient;
 use crate::store::Store;
-use crate::{Hash, ServerFile, machine};
+use crate::{Hash, ServerFile};
 pub(crate) use etcd_process::etcd_version;
 use membership::Membership;
 use mirror::Mirror;
@@ -72,6 +73,7 @@ pub(crate) struct Server {
     machine: String,
     membership: Membership,
     dir: PathBuf,
+    folder: Option<FolderId>,
     started: Instant,
     store: Store,
     /// `None` until an earlier version's ledger has been read, if there is one.
@@ -209,8 +211,7 @@ impl Server {
         let membership = Membership::open(&file, members.clone(), dir)?;
         let unknown = file.added_after(&members).into_iter().map(|it| it.number - 1);
         let awaited = membership.awaited(unknown.collect());
-        let machine = file.machine.clone().or_else(machine::identity);
-        let machine = machine.unwrap_or_else(|| machine::UNKNOWN.into());
+        let machine = file.own_machine();
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));
         let (pending_dir, version) = (dir.join("pending"), Version::read(dir)?);
         let store = Store::open(dir.join("store"), pending_dir.clone(), keep_free_bytes)?;
@@ -227,6 +228,7 @@ impl Server {
             membership,
             machine,
             dir: dir.to_owned(),
+            folder: FolderId::of(dir),
             started: Instant::now(),
             store,
             version: Mutex::new(version),
@@ -305,6 +307,7 @@ impl Server {
             etcd_pid: member.pid,
             member: member.state,
             members_version,
+            folder: self.folder,
             stored_version: self.membership.stored_version(),
         }
     }

@@ -96,7 +96,8 @@ impl Replication {
         let Contents { records, unreadable } = store.records.read_all()?;
         let own = Standing::new(new_boot(), &identity(), machine, disk, memory);
         let own = Standing { high_water_mark: latest(&unreadable), awaited, ..own };
-        let replica = Replica::open(index, members.indices(), own, records);
+        let mut replica = Replica::open(index, members.indices(), own, records);
+        replica.assume_machines(&members.joined_on);
         Ok(Self {
             replica: Arc::new(Mutex::new(replica)),
             changed: watch::Sender::new(()),
@@ -114,9 +115,14 @@ impl Server {
         lock(&self.replication.replica)
     }
 
-    /// Waits until the catalog has all that any server had confirmed or shown before this call.
+    /// Waits until the catalog has all that any server had confirmed or shown before this call, and
+    /// until all that it has is on two machines.
     pub(super) async fn read(&self) -> Result<Reading> {
-        let mut reading = self.replica().begin_reading();
+        let reading = self.replica().begin_reading();
+        self.finish_reading(reading).await
+    }
+
+    pub(super) async fn finish_reading(&self, mut reading: Reading) -> Result<Reading> {
         self.replication.changed.send_replace(());
         let read = self.until(READING_DEADLINE, |replica| replica.has_read(&mut reading)).await?;
         if !read {

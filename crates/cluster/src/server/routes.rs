@@ -43,7 +43,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .route(&format!("{FILES}/{{hash}}"), get(download).put(upload))
         .answer(Server::status)
         .answer(|server, _: GetRevision| async move {
-            server.read().await?;
+            server.read_for_query().await?;
             Ok(server.replica().catalog.time())
         })
         .answer_dated(Server::cancel_sweep)

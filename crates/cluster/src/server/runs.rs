@@ -27,7 +27,7 @@ impl Server {
     ) -> Result<RunPage> {
         check_name(query.after.as_deref().unwrap_or_default())?;
         check_limit("bytes in a search", query.search.len(), MAX_SEARCH_BYTES)?;
-        self.read().await?;
+        self.read_for_query().await?;
         let running = self.mirror().running();
         let (keys, next) = page(&self.replica().catalog, &query, &running)?;
         let mut runs = self.present_runs(&keys, with_versions).await?;
@@ -231,7 +231,10 @@ impl Server {
     pub(super) async fn stored_runs(&self, names: Vec<Name>) -> Result<Vec<RunRecord>> {
         let unreadable = |key: Hash, error| Kind::Local.because(format!("run {key}: {error}"));
         let records = self.load_records(names).await?;
-        records.iter().map(|it| it.run().map_err(|error| unreadable(it.name.0, error))).collect()
+        records
+            .iter()
+            .map(|it| self.run_in(it).map_err(|error| unreadable(it.name.0, error)))
+            .collect()
     }
 
     /// Reads runs linearizably, each with its attempts so far.
@@ -242,12 +245,14 @@ impl Server {
         }
         let slots = ledger.slots(keys).await?.into_iter();
         let mut attempted = BTreeMap::from_iter(slots.filter_map(|it| Some((it.key, it.run?))));
-        let reading = self.read().await?;
+        let reading = self.read_for_query().await?;
         let is_over = |(&key, run): (&Hash, &RunRecord)| {
             let is_wanted = self.replica().catalog.wanted(key).is_some();
             (!run.state.is_pending() || !is_wanted).then_some(key)
         };
-        for slot in self.tidy(&Vec::from_iter(attempted.iter().filter_map(is_over))).await? {
+        for slot in
+            self.tidy_for_query(&Vec::from_iter(attempted.iter().filter_map(is_over))).await?
+        {
             attempted.remove(&slot.key);
             attempted.extend(slot.run.map(|run| (slot.key, run)));
         }
@@ -283,7 +288,7 @@ impl Server {
             let runs = first.into_iter().flat_map(|first| replica.catalog.runs_from(first));
             only("run", start, runs.map(|(key, _)| key))
         };
-        let reading = self.read().await?;
+        let reading = self.read_for_query().await?;
         if find()?.is_none() {
             self.check_may_deny(&reading, start).await?;
         }

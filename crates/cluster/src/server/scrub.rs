@@ -85,7 +85,7 @@ impl Server {
     async fn compare_with_catalog(self: &Arc<Self>) -> Result<Duration> {
         let (store, absences) = (self.store.clone(), self.lacking().absences);
         self.check_records(false).await?;
-        self.read().await?;
+        self.read_for_query().await?;
         let (in_use, deleted) = {
             let catalog = &self.replica().catalog;
             (catalog.files_in_use(), catalog.released_files())

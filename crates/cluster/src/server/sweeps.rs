@@ -47,7 +47,7 @@ impl Server {
     /// A revision is a tag for this reading of this server's store, and a count of its changes.
     pub(super) async fn follow(self: Arc<Self>, follow: Follow) -> Result<SweepUpdate> {
         let Follow { sweep: id, since } = follow;
-        self.read().await?;
+        self.read_for_query().await?;
         let (sweep, changed, revision) = {
             let replica = self.replica();
             let (catalog, tag) = (&replica.catalog, 1 + (replica.standing().boot.0 >> 44) as i64);
@@ -74,7 +74,7 @@ impl Server {
     }
 
     pub(super) async fn list_sweeps(self: Arc<Self>, list: ListSweeps) -> Result<Vec<SweepStatus>> {
-        self.read().await?;
+        self.read_for_query().await?;
         let sweeps = Vec::from_iter(self.replica().catalog.sweeps().map(|it| it.sweep.clone()));
         self.refresh_queue();
         let mut sweeps = Vec::from_iter(sweeps.into_iter().map(|sweep| self.sweep_status(sweep)));
@@ -90,7 +90,7 @@ impl Server {
             let ids = catalog.sweeps().map(|it| it.sweep.id).filter(|it| it.starts_with(&id));
             Ok(only("sweep", &id, ids)?.and_then(|id| Some(catalog.sweep(id)?.sweep.clone())))
         };
-        let reading = self.read().await?;
+        let reading = self.read_for_query().await?;
         if find()?.is_none() {
             self.check_may_deny(&reading, &id).await?;
         }

@@ -6,6 +6,7 @@
 //! linearizable, and that no sweep is ever half there.
 
 mod histories;
+mod machines;
 mod resizing;
 
 use std::collections::{BTreeMap, BTreeSet};

@@ -69,7 +69,7 @@ impl Server {
     /// that one chosen, and fails.
     pub(super) async fn agree_on(&self, members: &Members, next: Members) -> Result<Members> {
         // This puts every earlier record in most stores of `members`, which most of `next` overlap.
-        self.read().await?;
+        self.read_for_query().await?;
         let ballot = self.membership.stored.lock().await.votes.promised.next();
         let vote = |proposal| Vote { members: members.clone(), ballot, proposal };
         let earlier = self.win(vote(None)).await?;

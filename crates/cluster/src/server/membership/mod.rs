@@ -170,6 +170,7 @@ impl Server {
             tracing::info!("version {version} of the list has {} servers", servers.len());
             if servers.contains_key(&self.file.index()) {
                 replica.take_up(list.members.indices(), newcomer.is_some());
+                replica.assume_machines(&list.members.joined_on);
             }
             self.membership.list.send_replace(list);
             self.lacking().forget();

@@ -46,6 +46,7 @@ fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
         index: file.index(),
         addresses: file.own_addresses(),
         authority,
+        machine: Some(file.own_machine()),
     });
     let client = Client::new(&file.cluster)?.with_retry_timeout(Duration::MAX);
     // It may be a member already that has lost its disk, and then the others may be waiting for it.

@@ -146,6 +146,18 @@ fn a_new_server_that_cannot_run_or_is_lost_keeps_no_restarted_server_out() {
 }
 
 #[test]
+fn a_cluster_on_one_machine_goes_on_without_a_new_server_that_it_has_never_heard() {
+    let cluster = Cluster::new("--servers 3 --workers 1");
+    cluster.add_server();
+    // It joins, and then cannot store the list.
+    fs::create_dir_all(cluster.test_dir.path("c/server-4/store/members.json")).unwrap();
+    cluster.start_server("server-4").wait().exits(3);
+    cluster.wait_until_they_go_on_without(4);
+    cluster.finish_run(7);
+    cluster.remove_server(4).exits(0);
+}
+
+#[test]
 fn a_first_server_with_an_empty_or_old_disk_waits_for_those_that_were_added() {
     let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
     cluster.try_to_save(1, 1).exits(3).prints("all one machine");
@@ -197,4 +209,16 @@ fn the_server_that_is_named_is_removed_after_a_backup_has_brought_another_back()
     cluster.remove_server(2).exits(0);
     servers.remove(&2).unwrap().wait().exits(2);
     cluster.wait_until_up_to_date(3);
+}
+
+#[test]
+fn a_copy_of_a_local_clusters_folder_does_not_start_while_the_original_runs() {
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("cluster down --dir c").exits(0);
+    cluster.copy("c", "backup");
+    cluster.up(0);
+    let up = cluster.test_dir.call("cluster up --local --workers 0 --dir backup");
+    cluster.test_dir.call("cluster down --dir backup").exits(0).prints("Ended 0");
+    up.exits(2).complains("the servers of another folder");
+    cluster.up(0);
 }

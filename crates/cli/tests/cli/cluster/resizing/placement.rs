@@ -2,7 +2,10 @@
 
 use std::fs;
 
+use fabric_cluster::api::DeleteRuns;
+
 use super::{Cluster, NO_ROOM};
+use crate::harness::wait_for;
 
 impl Cluster {
     /// Starts the servers again, each on the machine that its letter names.
@@ -66,4 +69,29 @@ fn an_added_server_is_no_second_machine_until_the_operator_says_so() {
     cluster.add_server();
     let file = fs::read_to_string(cluster.test_dir.path("c/server-5.toml")).unwrap();
     assert!(file.contains("machine = \"unknown\""));
+}
+
+#[test]
+fn a_write_as_the_second_machine_dies_stops_no_read_and_is_not_confirmed() {
+    let cluster = Cluster::with_workers(0);
+    cluster.move_to_machines("aab");
+    let runs = cluster.save_runs(1, 2);
+    cluster.wait_for_copies(3, &runs, &[1, 2, 3]);
+    cluster.lose(3);
+    let delete = DeleteRuns::of(&runs[..1]);
+    let error = cluster.remote.call(&delete).unwrap_err();
+    assert_eq!(error.kind, fabric_cluster::Kind::Unavailable, "{error}");
+
+    wait_for("a listing", || cluster.runs_at(0));
+    cluster.assert_fetches(&runs[1..]);
+    assert_eq!(cluster.holders(&runs[0], &[1, 2]), [1, 2]);
+
+    // A server on a new machine ends the wait.
+    cluster.add_server();
+    cluster.edit_file_of(4, |text| text.replace("\"unknown\"", "\"c\""));
+    let _fourth = cluster.start_server("server-4");
+    cluster.wait_until_up_to_date(3);
+    cluster.remove_server_in_the_end(3);
+    wait_for("its confirmation", || cluster.remote.call(&delete).ok());
+    assert_eq!(cluster.save_runs(3, 1).len(), 2);
 }
