@@ -50,12 +50,14 @@ impl Backend {
         })
     }
 
-    /// Fills the folders of the `planned` runs. Each new one records when it was asked for.
+    /// Fills the folders of the planned runs from the position `first` on. Each new one records when it was asked for.
     pub fn fill_folders(
         self,
-        planned: &[PlannedRun],
+        all: &[PlannedRun],
+        first: usize,
         options: &Options,
         asked_unix_micros: u64,
+        has_auto_seeds: bool,
     ) -> Result<RunFolders> {
         let should_stop = options.cancellation.stop_flag();
         let control = BatchControl {
@@ -68,15 +70,17 @@ impl Backend {
                 let scheduler = Scheduler {
                     fills_cores: options.threads.is_some(),
                     asked_unix_micros: Some(asked_unix_micros),
+                    has_auto_seeds,
                     ..scheduler
                 };
+                let planned = &all[first..];
                 let runs = scheduler.run(planned, &control)?;
                 let not_started = planned[runs.len()..].iter();
                 let missing = not_started.map(|run| MissingRun::of(run, None)).collect();
                 Ok(RunFolders { runs, missing })
             }
             Self::Cluster(cluster) => {
-                let (runs, missing) = cluster.run_and_fetch(planned, &control)?;
+                let (runs, missing) = cluster.run_and_fetch(all, first, &control)?;
                 let mut folders = RunFolders { runs, missing };
                 // A cluster may answer with a result that it made long ago, for somebody else.
                 for run in &mut folders.runs {

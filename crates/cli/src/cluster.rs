@@ -39,10 +39,12 @@ impl Cluster {
         self.0
     }
 
-    /// Has the cluster do the `planned` runs as one batch, and fetches the folders of those it did.
+    /// Has the cluster do the `planned` runs as one batch, and fetches the folders of those that it did from
+    /// the position `first` on. It has the earlier ones already, but its pages judge each batch alone.
     pub fn run_and_fetch(
         &self,
         planned: &[PlannedRun],
+        first: usize,
         control: &BatchControl<'_>,
     ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
         let remote = &self.0;
@@ -62,7 +64,8 @@ impl Cluster {
         }
         let mut done = Vec::new();
         let mut missing = Vec::new();
-        for ((run, (job, _)), outcome) in planned.iter().zip(&batch.jobs).zip(outcomes) {
+        for ((run, (job, _)), outcome) in planned.iter().zip(&batch.jobs).zip(outcomes).skip(first)
+        {
             match outcome {
                 Outcome::Done(_) => done.push((job.key().into(), run.dir.clone())),
                 Outcome::Failed(why) => missing.push(MissingRun::of(run, Some(why))),

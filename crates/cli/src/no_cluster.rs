@@ -29,6 +29,7 @@ impl Cluster {
     pub fn run_and_fetch(
         &self,
         _: &[PlannedRun],
+        _: usize,
         _: &BatchControl<'_>,
     ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
         match *self {}

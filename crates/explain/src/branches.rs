@@ -67,6 +67,14 @@ pub fn branches<'a>(
         branch_of.insert((port.node, port.port), position);
         of_nodes.entry((port.node, hops)).or_insert(position);
     }
+    // A pause that began for another reason counts from when this episode could have taken it over.
+    for position in 0..branches.len() {
+        let Some(parent) = branches[position].parent else { continue };
+        let reached_ns = branches[parent].ports.iter().map(|it| it.from_ns).min().unwrap_or(0);
+        for port in &mut branches[position].ports {
+            port.from_ns = port.from_ns.max(reached_ns);
+        }
+    }
     for pause in pauses {
         if let Some(&position) = branch_of.get(&pause.egress.0) {
             add_pause(&mut branches[position].paused_over_time, pause.span, span);

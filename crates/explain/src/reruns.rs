@@ -73,6 +73,9 @@ pub type IterationEnds = Vec<Vec<u64>>;
 pub struct Reruns {
     /// The digest of the run.
     reruns_of: Option<String>,
+    /// The identity of the code that made and measured those that are `done`. Earlier versions recorded none.
+    #[serde(default)]
+    measuring: String,
     done: Vec<DoneRerun>,
     /// The iterations of the control, which is the run without the failure that `[failures]` drew for it.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -96,17 +99,25 @@ impl Reruns {
     pub const FILE: &str = "reruns.json";
 
     /// Reads the reruns of `run`. They can be done again, so a file that is damaged, or that was
-    /// written for another run, counts as empty.
-    pub fn of(run: &Run) -> Result<Self, Error> {
+    /// written for another run, counts as empty. So do reruns that other code than this `measuring` made. Its
+    /// control still counts, since that has only times, from a simulation that repeats the run bit for bit.
+    pub fn of(run: &Run, measuring: &str) -> Result<Self, Error> {
         let path = run.dir.join(Self::FILE);
         let json = match read_plain(&path) {
             Err(error) if error.kind() == ErrorKind::NotFound => Vec::new(),
             read => read.map_err(|error| Error::Read(path, error.into()))?,
         };
-        let none = Self { reruns_of: run.summary.digest.clone(), ..Self::default() };
+        let none = Self {
+            reruns_of: run.summary.digest.clone(),
+            measuring: measuring.to_owned(),
+            ..Self::default()
+        };
         let stored = serde_json::from_slice::<Self>(&json).ok();
         let is_sound = |it: &Self| has_valid_checksum(&json) && it.reruns_of == none.reruns_of;
-        Ok(stored.filter(is_sound).unwrap_or(none))
+        Ok(match stored.filter(is_sound) {
+            Some(stored) if stored.measuring == measuring => stored,
+            stored => Self { control: stored.and_then(|it| it.control), ..none },
+        })
     }
 
     /// Whether the file at `path` holds reruns, and is not the user's own.

@@ -99,8 +99,24 @@ impl Fabric {
     /// Returns the hardware that the scheme and the settings need, and what of that the switch
     /// preset is not known to offer.
     pub fn hardware(&self) -> Hardware {
-        Hardware::of(self.scheme.hardware(), &self.settings)
-            .held_to_chip(&self.settings, &self.topology)
+        Hardware::of(self.scheme.hardware(), &self.settings).held_to_chip(self)
+    }
+
+    /// Says which switches, if any, have more or faster ports than their chips.
+    pub fn excess_capacity(&self) -> Option<String> {
+        let topology = &self.topology;
+        let total = |node| topology.capacity(node);
+        let switches = topology.nodes().filter(|&it| !topology.is_host(it));
+        let chips = switches.filter_map(|it| Some((it, self.switch_settings(it).capacity?)));
+        let mut over = chips.filter(|&(switch, capacity)| total(switch) > capacity);
+        let (first, capacity) = over.next()?;
+        Some(format!(
+            "the ports of {} add up to {}, but the chip has {capacity}; switches that \
+             could not be built from it: {}",
+            topology.name(first),
+            total(first),
+            1 + over.count()
+        ))
     }
 
     /// Returns whether a new QP from `src` to `dst` is traced, if `src` already traces QPs to the

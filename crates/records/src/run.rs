@@ -175,9 +175,16 @@ impl Run {
         Ok(Found { folders, broken_links })
     }
 
-    /// Whether a run wrote `dir`, even if its summary has since been lost.
+    /// Whether a run wrote `dir`, even if its summary has since been lost. A user's own folder may have a
+    /// `summary.json` too, so one that cannot be read counts only with the name of a run or one of its tables.
     pub fn is_run_folder(dir: &Path) -> bool {
-        dir.join(SUMMARY).symlink_metadata().is_ok() || Self::has_tables(dir)
+        let is_there = |path: PathBuf| path.symlink_metadata().is_ok();
+        let is_ours = || {
+            has_name_of_run(dir)
+                || TABLES.iter().any(|table| is_there(table_path(dir, table)))
+                || Self::open_unverified(dir).err().is_none_or(|error| error.may_pass())
+        };
+        (is_there(dir.join(SUMMARY)) && is_ours()) || Self::has_tables(dir)
     }
 
     /// Whether `dir` holds what is left of a run's tables. A user's own folder may well hold a copy

@@ -2,7 +2,6 @@
 
 use std::path::Path;
 
-use fabric_model::Fabric;
 use fabric_model::settings::SwitchSettings;
 use serde::Deserialize;
 
@@ -85,21 +84,4 @@ pub(crate) fn unused_keys(preset: &TomlNode, in_force: &SwitchSettings) -> Optio
     let in_force = serde_json::to_value(in_force).ok()?;
     let keys = switch.entries().ok()?.keys().filter(|&key| chip[key] != in_force[key]);
     Some(keys.map(|key| format!("switch.{key}")).collect())
-}
-
-/// Says which switches, if any, have more or faster ports than their chips.
-pub(crate) fn excess(fabric: &Fabric) -> Option<String> {
-    let topology = &fabric.topology;
-    let total = |node| topology.capacity(node);
-    let switches = topology.nodes().filter(|&it| !topology.is_host(it));
-    let chips = switches.filter_map(|it| Some((it, fabric.switch_settings(it).capacity?)));
-    let mut over = chips.filter(|&(switch, capacity)| total(switch) > capacity);
-    let (first, capacity) = over.next()?;
-    Some(format!(
-        "the ports of {} add up to {}, but the chip has {capacity}; switches that \
-         could not be built from it: {}",
-        topology.name(first),
-        total(first),
-        1 + over.count()
-    ))
 }

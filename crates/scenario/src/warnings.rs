@@ -288,7 +288,7 @@ fn payload_above_roce_mtu(fabric: &Fabric, written: &TomlNode) -> Option<Warning
 }
 
 fn chip_too_small(fabric: &Fabric) -> Option<Warning> {
-    let text = presets::excess(fabric)?;
+    let text = fabric.excess_capacity()?;
     Some(Warning { keys: &[presets::KEY, "switch.capacity", "switch"], text })
 }
 

@@ -5,15 +5,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use fabric_measure::phrases::listed_briefly;
 use fabric_measure::units::Bytes;
 use fabric_model::Experiment;
-use fabric_scenario::{Bill, Requirement, Scenario};
+use fabric_scenario::{Bill, Requirement, Resolved, Scenario};
 use fabric_verdict::requirement_title;
 use toml::{Table, Value};
 
 use crate::Error;
-use crate::changes::KeyClass;
+use crate::changes::same_load::{offered, targets};
+use crate::changes::{KeyClass, LOAD_LISTS};
 
 /// Payloads are sums of floating-point numbers, so they are compared with this tolerance.
 const TOLERANCE: f64 = 1e-9;
+
+/// The keys of a load that say which hosts it has. Their number is compared apart.
+const HOST_KEYS: [&str; 6] = ["ranks", "servers", "clients", "hosts", "prefill", "decode"];
 
 /// What is known about some designs before any is run.
 pub struct DesignPlan {
@@ -28,16 +32,15 @@ impl DesignPlan {
     pub fn of(designs: &[(&str, &Scenario)]) -> Result<Self, Error> {
         let mut notes = Vec::new();
         for &[(first_name, first), (name, other)] in designs.array_windows() {
-            if let Some(how) = other_requirement(first, other).or(other_load(first, other)?) {
+            let [ours, theirs] = [first, other].map(|it| it.build(&it.labels()[0], first.seed()));
+            let runs = [ours?, theirs?];
+            let keys = other_premises([(first, &runs[0]), (other, &runs[1])]);
+            if let Some(how) = other_requirement(first, other).or(other_load(&runs, &keys)) {
                 return Err(Error::Refused(format!(
                     "designs must have the same load and requirements, but {first_name} and {name} differ: {how}"
                 )));
             }
-            let [ours, theirs] = [first, other].map(premises);
-            let keys =
-                ours.keys().chain(theirs.keys()).filter(|&key| ours.get(key) != theirs.get(key));
-            let keys =
-                listed_briefly(BTreeSet::from_iter(keys).iter().map(|key| format!("`{key}`")));
+            let keys = listed_briefly(keys.iter().map(|key| format!("`{key}`")));
             notes.extend(keys.map(|keys| {
                 format!("Besides their fabrics, {first_name} and {name} differ in {keys}. Check that you mean that.")
             }));
@@ -55,10 +58,9 @@ fn other_requirement(a: &Scenario, b: &Scenario) -> Option<String> {
     Some(format!("only one requires {}", requirement_title(lone)))
 }
 
-/// Returns how the loads differ in their hosts or their bytes, if they do.
-fn other_load(a: &Scenario, b: &Scenario) -> Result<Option<String>, Error> {
-    let [ours, theirs] = [a, b].map(|it| it.build(&it.labels()[0], a.seed()));
-    let both = [ours?, theirs?];
+/// Returns how the loads of `both` runs differ in their hosts or their bytes, if they do. Their scenarios
+/// differ in these `keys`.
+fn other_load(both: &[Experiment; 2], keys: &BTreeSet<String>) -> Option<String> {
     let hosts_by_tag = |run: &Experiment| {
         let mut hosts = BTreeMap::<String, usize>::new();
         for load in &run.fabric.loads {
@@ -70,43 +72,71 @@ fn other_load(a: &Scenario, b: &Scenario) -> Result<Option<String>, Error> {
     for tag in hosts.iter().flat_map(BTreeMap::keys) {
         let [ours, theirs] = hosts.each_ref().map(|it| it.get(tag).copied().unwrap_or(0));
         if ours != theirs {
-            return Ok(Some(format!("`{tag}` has {ours} hosts in one and {theirs} in the other")));
+            return Some(format!("`{tag}` has {ours} hosts in one and {theirs} in the other"));
         }
     }
     let [ours, theirs] = both.each_ref().map(|it| it.flows.len());
     if ours != theirs {
-        return Ok(Some(format!("their files list {ours} and {theirs} messages")));
+        return Some(format!("their files list {ours} and {theirs} messages"));
     }
-    let [ours, theirs] = both.each_ref().map(Experiment::expected_payload);
-    Ok(((ours - theirs).abs() > TOLERANCE * ours).then(|| {
-        format!(
-            "one sends {} and the other {}. Any [[background]] sends a share of its own line rate",
-            Bytes(ours),
-            Bytes(theirs)
-        )
-    }))
+    let differ = |[ours, theirs]: [f64; 2]| (ours - theirs).abs() > TOLERANCE * ours;
+    let background =
+        both.each_ref().map(|run| run.fabric.loads.iter().map(|it| offered(run, it)).sum());
+    // NCCL's protocol and the hops inside servers make other bytes of the same request on each fabric.
+    let is_about_bytes = |key: &String| {
+        let (table, name) = key.split_once('.').unwrap_or((key, ""));
+        key == "load_scale" || (LOAD_LISTS.contains(&table) && !HOST_KEYS.contains(&name))
+    };
+    let payloads @ [ours, theirs] = both.each_ref().map(Experiment::expected_payload);
+    let remark = if differ(background) {
+        ". Any [[background]] sends a share of its own line rate"
+    } else {
+        ""
+    };
+    (differ(payloads) && (differ(background) || keys.iter().any(is_about_bytes)))
+        .then(|| format!("one sends {} and the other {}{remark}", Bytes(ours), Bytes(theirs)))
 }
 
-/// Returns the keys of the load, the faults and the assumptions, which no buyer can choose.
-fn premises(scenario: &Scenario) -> BTreeMap<String, Vec<Value>> {
-    let resolved = scenario.resolved(&scenario.labels()[0], scenario.seed()).toml;
-    let mut open = Vec::from_iter(resolved.parse::<Table>().expect("a resolved scenario is TOML"));
+/// Returns the keys of the [`premises`] in which two designs differ, each of which comes with one of its runs.
+fn other_premises(both: [(&Scenario, &Experiment); 2]) -> BTreeSet<String> {
+    let [ours, theirs] = both.map(|(scenario, run)| premises(scenario, run));
+    let keys = ours.keys().chain(theirs.keys()).filter(|&key| ours.get(key) != theirs.get(key));
+    let mut keys = BTreeSet::from_iter(keys.cloned());
+    // A chip is part of the fabric, and brings its own assumptions.
+    if keys.iter().any(|key| key.ends_with(".preset")) {
+        keys.retain(|key| !key.starts_with("switch."));
+    }
+    keys
+}
+
+/// Returns the keys of the load, the faults and the assumptions, which no buyer can choose, and the chips.
+fn premises(scenario: &Scenario, run: &Experiment) -> BTreeMap<String, Vec<Value>> {
+    let Resolved { toml, files } = scenario.resolved(&scenario.labels()[0], scenario.seed());
+    let mut open = Vec::from_iter(toml.parse::<Table>().expect("a resolved scenario is TOML"));
     let mut found = BTreeMap::<String, Vec<Value>>::new();
     while let Some((key, value)) = open.pop() {
         match value {
-            _ if key == "scheme" => {}
+            _ if ["scheme", "faults.a", "faults.b"].contains(&key.as_str()) => {}
+            // A delay is another way to give the length of a cable.
+            _ if key.starts_with("topology.") && key.ends_with(".delay") => {}
             Value::Table(table) => {
                 open.extend(table.into_iter().map(|(inner, it)| (format!("{key}.{inner}"), it)))
             }
             Value::Array(items) => open.extend(items.into_iter().map(|it| (key.clone(), it))),
             _ if key == "seed"
+                || key.ends_with(".preset")
                 || matches!(KeyClass::of(&key), Some(KeyClass::Load | KeyClass::Assumption)) =>
             {
-                found.entry(key).or_default().push(value);
+                let file = files.iter().find(|(name, _)| value.as_str() == Some(name));
+                let hash = file.map(|(_, contents)| blake3::hash(contents).to_string().into());
+                found.entry(key).or_default().push(hash.unwrap_or(value));
             }
             _ => {}
         }
     }
+    // The same node has another id in another fabric.
+    let struck = targets((scenario.listed_faults(), &run.fabric.topology));
+    found.insert("faults".to_owned(), struck.into_iter().map(Value::from).collect());
     found
 }
 

@@ -34,6 +34,7 @@ pub struct PreparedRun<'a> {
     needs: MemoryNeeds,
     recovery: Recovery<'a>,
     asked_unix_micros: Option<u64>,
+    auto_seeds: bool,
     executor: Option<&'a dyn WindowExecutor>,
 }
 
@@ -90,6 +91,7 @@ impl<'a> PreparedRun<'a> {
             experiment,
             recovery: Recovery::default(),
             asked_unix_micros: None,
+            auto_seeds: false,
             executor: None,
         })
     }
@@ -114,9 +116,9 @@ impl<'a> PreparedRun<'a> {
         Self { executor: Some(executor), ..self }
     }
 
-    /// Sets when the run was asked for. A run that is resumed keeps its first such time.
-    pub(crate) fn asked_at(self, asked_unix_micros: Option<u64>) -> Self {
-        Self { asked_unix_micros, ..self }
+    /// Sets when the run was asked for, and whether by `--seeds auto`. A run that is resumed keeps its first such time.
+    pub(crate) fn asked_for(self, asked_unix_micros: Option<u64>, auto_seeds: bool) -> Self {
+        Self { asked_unix_micros, auto_seeds, ..self }
     }
 
     /// Simulates the run into `dir`, which must not exist yet unless its [`Recovery`] says so.
@@ -134,6 +136,7 @@ impl<'a> PreparedRun<'a> {
             needs,
             recovery,
             asked_unix_micros,
+            auto_seeds,
             executor,
         } = self;
         let _memory = needs.reserve().map_err(Error::Refused)?;
@@ -141,6 +144,7 @@ impl<'a> PreparedRun<'a> {
         let summary = Summary {
             build: Some(BUILD.to_owned()),
             asked_unix_micros,
+            auto_seeds,
             ..fabric_engine::initial_summary(&experiment, scenario.name(), label)
         };
         let job = JobFactory::default().job(scenario, label, seed);
@@ -219,7 +223,7 @@ impl MeasuredRun {
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
         let weak_points = match records.as_ref().zip(setup.as_ref()) {
             Some((records, setup)) if diagnoses.is_empty() && !setup.requirements.is_empty() => {
-                WeakPoint::all(&run.summary, records, setup, &sources)?
+                WeakPoint::all(&run.summary, records, setup, &metrics)?
             }
             _ => Vec::new(),
         };

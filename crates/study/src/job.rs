@@ -8,15 +8,7 @@ use bytes::Bytes;
 use fabric_scenario::{Loader, Request, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::Error;
-
-/// The identity of the simulation: 16 hex digits that change with any code that can change a run's
-/// digest or its tables, and with no other.
-pub const BUILD: &str = env!("FABRIC_BUILD");
-
-/// The identity of the code that takes a run's figures from its tables. Figures that were stored
-/// with another are taken again.
-pub const MEASURING: &str = env!("FABRIC_MEASURING");
+use crate::{BUILD, Error};
 
 /// A BLAKE3 hash. It prints as hex, and parses from it.
 pub type Key = blake3::Hash;

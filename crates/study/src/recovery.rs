@@ -40,7 +40,9 @@ impl Recovery<'_> {
     ) -> Result<Opened, Error> {
         let inputs = Vec::from_iter(job.files.iter().map(|(name, it)| (&**name, it.contents())));
         let (writer, attempts) = if self.may_resume && dir.exists() {
-            summary.asked_unix_micros = ensure_resumable(dir, job)?.summary.asked_unix_micros;
+            let begun = ensure_resumable(dir, job)?.summary;
+            summary.asked_unix_micros = begun.asked_unix_micros;
+            summary.auto_seeds |= begun.auto_seeds;
             if self.interval == Some(Self::NEVER) {
                 // Earlier checkpoints may have taken the room that the tables need.
                 RunWriter::ensure_idle(dir).map_err(Error::Folder)?;

@@ -27,18 +27,39 @@ pub(crate) const VERDICTS_OF_SWEEP: &str = "verdicts.json";
 
 /// What a comparison writes after its runs.
 pub const OF_COMPARISON: &[&str] = &[VERDICT, PAGE];
+/// What a comparison of designs writes beside the designs' folders.
+pub const OF_DESIGNS: &[&str] = &[DESIGNS, PAGE];
 /// What a sweep may write after its runs. A search that is cut short writes no others.
 pub(crate) const OF_SWEEP: &[&str] = &[TABLE_AS_CSV, TABLE_AS_PARQUET, PAGE, VERDICTS_OF_SWEEP];
 
-/// What the `verdict.json` in `dir` judged. It is `None` if that file is missing or unreadable, or is of
+/// The names of the verdict in `dir` and of its page.
+pub fn of_verdict_in(dir: &Path) -> &'static [&'static str] {
+    if dir.join(DESIGNS).exists() { OF_DESIGNS } else { OF_COMPARISON }
+}
+
+/// What the verdict in `dir` judged. It is `None` if that file is missing or unreadable, or is of
 /// an earlier version, which did not say.
 pub fn stored_scope(dir: &Path) -> Option<Scope> {
     #[derive(Deserialize)]
     struct Stored {
         scope: Scope,
     }
-    let json = read_plain(&dir.join(VERDICT)).ok()?;
-    serde_json::from_slice::<Stored>(&json).ok().map(|it| it.scope)
+    #[derive(Deserialize)]
+    struct Design {
+        name: String,
+        verdict: Stored,
+    }
+    #[derive(Deserialize)]
+    struct Designs {
+        designs: Vec<Design>,
+    }
+    let file = of_verdict_in(dir)[0];
+    let json = read_plain(&dir.join(file)).ok()?;
+    if file == VERDICT {
+        return serde_json::from_slice::<Stored>(&json).ok().map(|it| it.scope);
+    }
+    let designs = serde_json::from_slice::<Designs>(&json).ok()?.designs;
+    Scope::of_folders(designs.into_iter().map(|design| (design.name, design.verdict.scope)))
 }
 
 /// The reports in `dir`.

@@ -42,6 +42,8 @@ pub struct Scheduler {
     pub recovery: Recovery<'static>,
     /// What the summary of each new run gives as the time at which it was asked for.
     pub asked_unix_micros: Option<u64>,
+    /// Whether those summaries say that `--seeds auto` asked for the runs.
+    pub has_auto_seeds: bool,
 }
 
 /// The processes that hold a run's nodes.
@@ -108,6 +110,7 @@ impl Scheduler {
             subprocesses: None,
             recovery: Recovery::default(),
             asked_unix_micros: None,
+            has_auto_seeds: false,
         }
     }
 
@@ -193,8 +196,9 @@ impl Slot<'_, '_> {
         dir: &Path,
     ) -> Result<Run, Error> {
         let Scheduler { cores, subprocesses, recovery, asked_unix_micros, .. } = self.scheduler;
-        let prepared =
-            PreparedRun::new(scenario, label, seed)?.with(*recovery).asked_at(*asked_unix_micros);
+        let prepared = PreparedRun::new(scenario, label, seed)?
+            .with(*recovery)
+            .asked_for(*asked_unix_micros, self.scheduler.has_auto_seeds);
         if prepared.lacks_memory() {
             // The other runs can use its cores meanwhile, and it borrows those of the first to end.
             self.allocation.shrink_to(1);

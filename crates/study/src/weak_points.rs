@@ -6,14 +6,14 @@
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use fabric_measure::{Loads, Provenances, Setup, Unit};
+use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_records::{Engine, Error, MessageRow, PathRecords, PortRow, Records, Summary, Tier};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-/// The most weak points of a run.
+/// The most weak points of a run at which a link is cut. It has more only if more last packets matter.
 pub(crate) const MAX_WEAK_POINTS: usize = 4;
 
 /// The most of a fluid or sampled run. They are only guesses, and such a run is slow to repeat.
@@ -28,9 +28,64 @@ pub struct WeakPoint {
     pub port: u16,
     /// The time.
     pub at_ns: u64,
+    /// The time that the message which is aimed at takes on an empty fabric.
+    #[serde(default)]
+    pub ideal_ns: u64,
+}
+
+/// The operation of a load whose delay harms a metric most.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Target {
+    Longest,
+    Last,
+    /// The one whose last message would take the least time alone.
+    Smallest,
+}
+
+impl Target {
+    /// Returns that of a `metric`, unless no late operation can move it.
+    fn of(metric: Metric) -> Option<Self> {
+        use Metric::*;
+        match metric {
+            ReadP50
+            | ReadP99
+            | ReadMax
+            | WriteP50
+            | WriteP99
+            | WriteMax
+            | CollectiveTime
+            | BusBandwidth
+            | BusBandwidthMin
+            | IterationTime
+            | IterationP99
+            | ExposedCommunication
+            | CriticalCollectiveTime
+            | Throughput
+            | VictimShare
+            | Fairness
+            | FairnessMin
+            | Undelivered
+            | Drops => Some(Self::Longest),
+            LastDelivery => Some(Self::Last),
+            SlowdownP50 | SlowdownP99 => Some(Self::Smallest),
+            PausedShare | PausedShareMax | PauseFrames | LongestPause | PeakQueue | PeakBuffer
+            | Overflow | TrimmedPackets | Deadlocks => None,
+        }
+    }
+
+    /// The operation with the greatest rank is the target.
+    fn rank(self, Operation { start_ns, end_ns, last }: &Operation) -> (u64, u64) {
+        let size = match self {
+            Self::Longest => end_ns.saturating_sub(*start_ns),
+            Self::Last => *end_ns,
+            Self::Smallest => u64::MAX - last.ideal_ns,
+        };
+        (size, last.id)
+    }
 }
 
 /// A read, a write, an iteration or a single message, as far as it crosses links between switches.
+#[derive(Clone)]
 struct Operation {
     start_ns: u64,
     end_ns: u64,
@@ -39,25 +94,21 @@ struct Operation {
 }
 
 impl WeakPoint {
-    /// Finds the weak points of the loads that decide the run's limits on times and rates. A packet
+    /// Finds the weak points of every load that a requirement covers, with the last packets first. A packet
     /// run whose switches recorded no paths has none.
     pub(crate) fn all(
         summary: &Summary,
         records: &Records,
         setup: &Setup,
-        sources: &Provenances,
+        metrics: &Metrics,
     ) -> Result<Vec<Self>, Error> {
         if summary.path_records.is_none() && summary.basis() == Engine::Packet {
             return Ok(Vec::new());
         }
-        let timed = setup
-            .requirements
-            .iter()
-            .filter(|it| !matches!(it.metric.unit(), Unit::Share | Unit::Bytes));
-        let deciding = timed.filter_map(|it| {
-            it.load.as_deref().or(sources.get(&it.key()).and_then(|it| it.load.as_deref()))
-        });
-        let operations = longest_operations(summary, records, &setup.fabric, &deciding.collect())?;
+        let targets = targets(summary, records, &setup.fabric)?;
+        let covered = setup.requirements.iter().flat_map(|it| covered(it, metrics, &targets));
+        let tightest_first = covered.sorted_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, it)| it);
+        let operations = Vec::from_iter(tightest_first.unique_by(|it| it.last.id));
         if summary.basis() != Engine::Packet {
             // A failure costs about the same time in any operation, so it hurts the shortest most.
             let shortest =
@@ -66,32 +117,59 @@ impl WeakPoint {
             return Ok(points.take(MAX_ESTIMATED_POINTS).collect());
         }
         let (mut tails, mut queued) = (Vec::new(), Vec::new());
-        for operation in operations {
+        // Beyond those that are cut, the smallest message stands for all, since a timeout harms it most.
+        let (first, rest) = operations.split_at(operations.len().min(MAX_WEAK_POINTS));
+        for operation in first.iter().chain(rest.iter().min_by_key(|it| it.last.ideal_ns)) {
             let inbound = inbound_ports(records, &setup.fabric, operation.last.dst);
-            tails.extend(match summary.path_records {
-                Some(PathRecords::All) => recorded_last_packet(records, &operation, &inbound)?,
-                _ => likely_last_packet(summary, records, &setup.fabric, &operation, &inbound),
-            });
-            queued.extend(last_queue(records, &operation, &inbound)?);
+            let recorded = match summary.path_records {
+                Some(PathRecords::All) => recorded_last_packet(records, operation, &inbound)?,
+                _ => None,
+            };
+            let likely =
+                || likely_last_packet(summary, records, &setup.fabric, operation, &inbound);
+            tails.extend(recorded.or_else(likely));
+            queued.extend(last_queue(records, operation, &inbound)?);
         }
-        Ok(tails.into_iter().chain(queued).take(MAX_WEAK_POINTS).collect())
+        queued.truncate(MAX_WEAK_POINTS.saturating_sub(tails.len()));
+        Ok([tails, queued].concat())
     }
 }
 
-/// The longest operation of each of these `tags`, or of all the traffic if there are none.
-fn longest_operations(
-    summary: &Summary,
-    records: &Records,
-    fabric: &Fabric,
-    tags: &BTreeSet<&str>,
-) -> Result<Vec<Operation>, Error> {
+/// For each tag whose traffic crosses a link between switches, the operation that is each [`Target`].
+type Targets = BTreeMap<String, HashMap<Target, Operation>>;
+
+/// Returns the target of each load that a `requirement` covers, after the room that the load leaves under it.
+fn covered<'a>(
+    requirement: &Requirement,
+    metrics: &Metrics,
+    targets: &'a Targets,
+) -> Vec<(f64, &'a Operation)> {
+    let Requirement { metric, load, .. } = requirement;
+    let Some(target) = Target::of(*metric) else { return Vec::new() };
+    let by_tag = metrics.iter().filter(|(key, _)| key.metric == *metric);
+    let by_tag = BTreeMap::from_iter(by_tag.filter_map(|(key, it)| Some((key.load.as_ref()?, it))));
+    let named = targets.iter().filter(|(tag, _)| load.as_ref().is_none_or(|load| load == *tag));
+    // Any cut loses packets, so one is enough for a count of losses.
+    if matches!(metric, Metric::Undelivered | Metric::Drops) {
+        let longest = named.map(|(_, it)| &it[&target]).max_by_key(|it| target.rank(it));
+        return Vec::from_iter(longest.map(|operation| (f64::INFINITY, operation)));
+    }
+    // If a run has many tags, its loads have no figures of their own.
+    let figure =
+        |tag| if by_tag.is_empty() { metrics.get(*metric) } else { by_tag.get(tag).copied() };
+    named.filter_map(|(tag, it)| Some((requirement.margin(figure(tag)?), &it[&target]))).collect()
+}
+
+fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targets, Error> {
     let loads = Loads::of(summary);
     let leaf = |host: u32| fabric.topology.ports(NodeId(host)).first().map(|it| it.peer);
-    let mut longest = BTreeMap::<Option<&str>, Operation>::new();
-    let mut offer = |tag, new: Operation| {
-        let rank = |it: &Operation| (it.end_ns.saturating_sub(it.start_ns), it.last.id);
-        if longest.get(&tag).is_none_or(|kept| rank(kept) < rank(&new)) {
-            longest.insert(tag, new);
+    let mut targets = Targets::new();
+    let mut offer = |tag: &str, new: Operation| {
+        let of_tag = targets.entry(tag.to_owned()).or_default();
+        for target in [Target::Longest, Target::Last, Target::Smallest] {
+            if of_tag.get(&target).is_none_or(|kept| target.rank(kept) < target.rank(&new)) {
+                of_tag.insert(target, new.clone());
+            }
         }
     };
     let mut operations = HashMap::<_, Operation>::new();
@@ -101,27 +179,27 @@ fn longest_operations(
         if !is_known || !message.uses_network() || leaf(message.src) == leaf(message.dst) {
             return;
         }
-        let owner = loads.owner(message.id);
-        let tag = tags.get(&*message.tag).or_else(|| tags.get(&*owner?.0.tag)).copied();
         let alone = || Operation { start_ns, end_ns, last: message.clone() };
-        match owner {
-            _ if tag.is_none() && !tags.is_empty() => {}
-            None => offer(tag, alone()),
-            Some((load, number)) => {
-                let all = operations.entry((tag, load.first_id, number)).or_insert_with(alone);
-                all.start_ns = all.start_ns.min(start_ns);
-                if end_ns > all.end_ns {
-                    *all = Operation { start_ns: all.start_ns, ..alone() };
-                }
+        let Some((load, number)) = loads.owner(message.id) else {
+            return offer(&message.tag, alone());
+        };
+        // Each kind of a job's traffic has a tag of its own.
+        let of_kind = (*message.tag != *load.tag).then(|| Some(message.tag.clone()));
+        for kind in [None].into_iter().chain(of_kind) {
+            let all =
+                operations.entry((&load.tag, kind, load.first_id, number)).or_insert_with(alone);
+            all.start_ns = all.start_ns.min(start_ns);
+            if end_ns > all.end_ns {
+                *all = Operation { start_ns: all.start_ns, ..alone() };
             }
         }
     };
     records.messages.for_each(&mut add)?;
     records.transfers.for_each(|transfer| add(&transfer.as_message()))?;
-    for ((tag, ..), operation) in operations {
-        offer(tag, operation);
+    for ((tag, kind, ..), operation) in operations {
+        offer(kind.as_deref().unwrap_or(tag), operation);
     }
-    Ok(longest.into_values().collect())
+    Ok(targets)
 }
 
 /// The ports by which other switches send to the switches of this `host`.
@@ -140,7 +218,7 @@ fn halfway(records: &Records, fabric: &Fabric, operation: &Operation) -> Option<
     let inbound = inbound_ports(records, fabric, operation.last.dst);
     let link = inbound.iter().max_by_key(|it| it.sent_bytes)?;
     let at_ns = operation.start_ns.midpoint(operation.end_ns);
-    Some(WeakPoint { node: link.node, port: link.port, at_ns })
+    Some(WeakPoint { node: link.node, port: link.port, at_ns, ideal_ns: operation.last.ideal_ns })
 }
 
 /// Where and when the last packet of the `operation` left by one of the `inbound` ports. That is known if
@@ -159,7 +237,12 @@ fn recorded_last_packet(
         }
     })?;
     // Times are rounded down, so the packet may arrive just after the one that is recorded.
-    Ok(last.map(|(at_ns, node, port)| WeakPoint { node, port, at_ns: at_ns.saturating_add(1) }))
+    Ok(last.map(|(at_ns, node, port)| WeakPoint {
+        node,
+        port,
+        at_ns: at_ns.saturating_add(1),
+        ideal_ns: operation.last.ideal_ns,
+    }))
 }
 
 /// When the last packet of the `operation` was on one of the `inbound` links, if it met no queue
@@ -184,7 +267,12 @@ fn likely_last_packet(
     let pipelines_ns =
         summary.switch_latency_ns.saturating_add(summary.pipelines_ns(Tier::Leaf, Tier::Host));
     let before_ns = pipelines_ns.saturating_add((sending_ns + cables_ns).ceil() as u64);
-    Some(WeakPoint { node: link.node, port: link.port, at_ns: end_ns.saturating_sub(before_ns) })
+    Some(WeakPoint {
+        node: link.node,
+        port: link.port,
+        at_ns: end_ns.saturating_sub(before_ns),
+        ideal_ns: last.ideal_ns,
+    })
 }
 
 /// The last sample during the `operation` at which packets of its priority waited at an `inbound` port.
@@ -204,5 +292,10 @@ fn last_queue(
             last = last.max(Some((it.at_ns, it.bytes, it.node, it.port)));
         }
     })?;
-    Ok(last.map(|(at_ns, _, node, port)| WeakPoint { node, port, at_ns }))
+    Ok(last.map(|(at_ns, _, node, port)| WeakPoint {
+        node,
+        port,
+        at_ns,
+        ideal_ns: operation.last.ideal_ns,
+    }))
 }

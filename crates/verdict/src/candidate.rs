@@ -10,7 +10,7 @@ use crate::mishaps::Mishaps;
 use crate::pass::delivery_status;
 use crate::ranking::{self, Entrant};
 use crate::{
-    Assessment, Grade, RequirementStatus, RunResult, SchemeResult, Scope, Termination,
+    Assessment, Certainty, Grade, RequirementStatus, RunResult, SchemeResult, Scope, Termination,
     WatchdogActions, lost_operations, overall_status, score, typical,
 };
 
@@ -124,22 +124,29 @@ pub(crate) fn rank(
 ) {
     let entrants = Vec::from_iter(candidates.iter().map(Candidate::entrant));
     let order = ranking::rank(&entrants, requirements);
-    let lead_over = |position: usize| {
+    let lead_over = |position: usize, pairs| {
         let (leader, rival) = (&entrants[order[0]], &entrants[position]);
         Lead::of(
             &leader.against(rival, requirements),
             &rival.against(leader, requirements),
             Mishaps::of(&leader.runs, &rival.runs, |run| !run.broken_promises.is_empty()),
             is_sequential,
+            pairs,
         )
     };
-    let leads = Vec::from_iter(order.iter().map(|&it| (it != order[0]).then(|| lead_over(it))));
-    for ((rank, position), lead) in (1..).zip(order).zip(leads) {
+    let leads = Vec::from_iter(order.iter().map(|&it| (it != order[0]).then(|| lead_over(it, 1))));
+    // A leader that has not surely beaten every rival may be the luckiest of many equals, so any pair
+    // could have had its gaps.
+    let is_chosen_by_luck = leads.iter().flatten().any(|it| it.certainty < Certainty::TradeOff);
+    let pairs = if is_chosen_by_luck { order.len() * (order.len() - 1) / 2 } else { 1 };
+    let gaps = order.iter().map(|&it| (it != order[0]).then(|| lead_over(it, pairs).gaps));
+    let gaps = Vec::from_iter(gaps.map(Option::unwrap_or_default));
+    for (rank, position, lead, gaps) in itertools::izip!(1.., order, leads, gaps) {
         let typical = candidates[position].typical(seeds);
         let result = &mut candidates[position].result;
         result.rank = Some(rank);
         result.typical = typical;
-        result.gaps = lead.as_ref().map(|lead| lead.gaps.clone()).unwrap_or_default();
+        result.gaps = gaps;
         result.lead = lead;
     }
     candidates.sort_by_key(|candidate| candidate.result.rank.unwrap_or(usize::MAX));

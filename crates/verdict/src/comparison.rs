@@ -11,7 +11,7 @@ use rayon::prelude::*;
 
 use crate::Verdict;
 use crate::failure_cost::lacks_control;
-use crate::judge::{given_fabrics, judge};
+use crate::judge::{given_fabrics, judge, run_result};
 use crate::variant::{AnalysedRun, Read, SetupOf, Variant};
 
 /// Runs are read side by side while their tables take no more than this part of the memory.
@@ -129,6 +129,12 @@ impl Comparison {
         let requirements = &self.verdict.scope.requirements;
         let verdict = judge(&self.variants, requirements, self.requirements_differ, planned);
         Self { verdict, ..self }
+    }
+
+    /// Returns the verdict on only those runs that `counts` accepts, from their figures alone.
+    pub fn verdict_among(&self, counts: impl Fn(&Summary) -> bool) -> Verdict {
+        let runs = self.variants.iter().flat_map(|it| &it.seeds).filter(|it| counts(&it.summary));
+        Verdict::of(&Vec::from_iter(runs.map(run_result)), &self.verdict.scope.requirements)
     }
 
     /// The inquiries into `run` whose causes the verdict gives, and which still need reruns.

@@ -29,6 +29,12 @@ pub struct FailureCost {
     /// Whether some run has yet to be repeated without its failure.
     #[serde(skip)]
     lacks_controls: bool,
+    /// Whether some job dies even without its failure.
+    #[serde(skip)]
+    dies_in_control: bool,
+    /// Whether messages were lost in a run whose jobs all survived.
+    #[serde(skip)]
+    loses_other_work: bool,
 }
 
 /// What one kind of failure costs.
@@ -59,9 +65,7 @@ struct StruckRun<'a> {
 
 /// Whether the cost of the failure in `run` still needs the same run without that failure.
 pub(crate) fn lacks_control(run: &AnalysedRun) -> bool {
-    StruckRun::of(run).is_some()
-        && run.control.is_none()
-        && run.jobs.iter().any(|job| job.unfinished == 0)
+    StruckRun::of(run).is_some() && run.control.is_none() && !run.jobs.is_empty()
 }
 
 impl FailureCost {
@@ -80,6 +84,10 @@ impl FailureCost {
             gpus,
             kinds,
             lacks_controls: variant.seeds.iter().any(lacks_control),
+            dies_in_control: runs
+                .iter()
+                .any(|it| it.run.control.iter().flatten().any(Vec::is_empty)),
+            loses_other_work: runs.iter().any(|it| it.has_lost_work() && !it.is_fatal()),
         })
     }
 
@@ -89,10 +97,12 @@ impl FailureCost {
         let Some(hours) = self.gpu_hours_per_year else {
             let need = if kinds.iter().any(|it| it.runs == 0) {
                 &format!("each kind needs a seed, so run at least {} seeds", kinds.len())
+            } else if self.dies_in_control {
+                "a job dies even without them"
             } else if self.lacks_controls {
                 "`fabric-bench explain DIR --causes` repeats the runs without them, to compare"
             } else {
-                "every job must end an iteration before `failures.at`, and have two more"
+                "every job must end an iteration before `failures.at`, and have two more, of which the last waits for no timeout"
             };
             return format!("What failures cost under {scheme} is not known: {need}.");
         };
@@ -114,6 +124,9 @@ impl FailureCost {
             text += " Bit errors may cost far more, as the runs were too short to show how often a \
                      lost packet waits for a timeout.";
         }
+        if self.loses_other_work {
+            text += " That leaves out the work behind lost messages that no job waited for, such as KV caches.";
+        }
         if costly.iter().map(|(_, it)| it.mean_in_force).sum::<f64>() > MAX_MEAN_IN_FORCE {
             text +=
                 " They would often overlap, and each is counted in full, so the loss may be less.";
@@ -127,7 +140,13 @@ impl KindCost {
     fn of(kind: &FailureKind, runs: &[&StruckRun<'_>]) -> Self {
         let hours_per_year =
             |total_ns: f64| total_ns / runs.len().max(1) as f64 / NANOS_IN_AN_HOUR * kind.per_year;
-        let total_ns: Option<f64> = runs.iter().map(|it| it.lost_gpu_ns()).sum();
+        // Chance can make a job with a failure faster than one without, and evens out among runs that
+        // did all their work. Losing work makes the rest faster too, but is no gain.
+        let (lossy, whole): (Vec<&StruckRun>, Vec<_>) =
+            runs.iter().partition(|it| it.has_lost_work());
+        let of_whole: Option<f64> = whole.iter().map(|it| it.lost_gpu_ns()).sum();
+        let parts = lossy.iter().map(|it| it.lost_gpu_ns()).chain([of_whole]);
+        let total_ns: Option<f64> = parts.map(|part| Some(part?.max(0.0))).sum();
         let harm_ns = runs.iter().map(|it| match it.is_fatal() {
             true => it.plan.restart.as_nanos() as f64,
             false => kind.lasts.as_nanos() as f64,
@@ -143,10 +162,7 @@ impl KindCost {
             per_year: kind.per_year,
             runs: runs.len() as u64,
             fatal_runs: runs.iter().filter(|it| it.is_fatal()).count() as u64,
-            // Chance can make a job with a failure faster than one without.
-            gpu_hours_per_year: total_ns
-                .filter(|_| !runs.is_empty())
-                .map(|it| hours_per_year(it.max(0.0))),
+            gpu_hours_per_year: total_ns.filter(|_| !runs.is_empty()).map(hours_per_year),
             mean_in_force: hours_per_year(harm_ns.sum()) / HOURS_IN_A_YEAR,
             may_miss_timeouts,
         }
@@ -163,6 +179,11 @@ impl<'a> StruckRun<'a> {
 
     fn is_fatal(&self) -> bool {
         self.run.jobs.iter().any(|job| job.unfinished > 0)
+    }
+
+    fn has_lost_work(&self) -> bool {
+        let messages = &self.run.summary.messages;
+        self.is_fatal() || messages.delivered < messages.total
     }
 
     /// A scenario puts the drawn failure after all its other faults.
@@ -187,8 +208,10 @@ impl<'a> StruckRun<'a> {
     /// Returns the time that the failure costs, summed over the GPUs of all jobs, if the run shows that.
     fn lost_gpu_ns(&self) -> Option<f64> {
         let each = self.run.jobs.iter().enumerate().map(|(index, job)| {
+            let healthy = self.run.control.as_ref()?.get(index).filter(|ends| !ends.is_empty())?;
             let lost_ns = match job.unfinished {
-                0 => self.delay_ns(&job.spans_ns, self.run.control.as_ref()?.get(index)?)?,
+                0 if self.has_lost_work() => self.delay_ns(&job.spans_ns, healthy)?.max(0.0),
+                0 => self.delay_ns(&job.spans_ns, healthy)?,
                 _ => self.plan.restart.as_nanos() as f64,
             };
             Some(lost_ns * f64::from(job.ranks))
@@ -207,7 +230,16 @@ impl<'a> StruckRun<'a> {
         // The rest of the failure is taken to be like the iterations after `settled`. Most failures begin with
         // a timeout or a change of routes that does not recur, but bit errors strike all iterations alike.
         let last = spans.len() - 1;
-        let settled = if self.has_bit_errors() { struck - 1 } else { struck.midpoint(last) };
+        // If the struck iteration had done its communication, the next is the one that waits for a timeout.
+        let timeout_ns = self.fabric.settings.job_timers().rto.as_nanos() as f64;
+        let has_waited = |iteration| late_ns(iteration) - late_ns(iteration - 1) > timeout_ns / 2.0;
+        let is_put_off = self.run.summary.drops.total() > 0 && has_waited(struck + 1);
+        let onset = struck + usize::from(is_put_off);
+        let settled =
+            if self.has_bit_errors() { struck - 1 } else { struck.midpoint(last).max(onset) };
+        if settled == last && self.until_ns() > spans[last].1 {
+            return None;
+        }
         let steady_ns = (spans[last].1 - spans[settled].1).max(1) as f64;
         let wasted_share = (late_ns(last) - late_ns(settled)) / steady_ns;
         Some(late_ns(last) + self.until_ns().saturating_sub(spans[last].1) as f64 * wasted_share)

@@ -101,8 +101,13 @@ impl Gap {
         let interval = student_interval(&ratios, family).filter(is_believable);
         let (interval, is_one_sided) = match interval {
             Some([low, high]) => {
-                let [least, most] = [low, high]
-                    .map(|ratio| (leader + (leader + floor(metric)) * ratio.exp_m1()).max(0.0));
+                let [least, most] = [low, high].map(|ratio| match metric.unit() {
+                    // A rate cannot grow at will, so the ratio sets the lower of the two by the higher.
+                    Unit::GigabytesPerSecond | Unit::GigabitsPerSecond => {
+                        leader - figure.max(leader) * (-ratio.abs()).exp_m1() * ratio.signum()
+                    }
+                    _ => (leader + (leader + floor(metric)) * ratio.exp_m1()).max(0.0),
+                });
                 // No message is faster than it is alone.
                 let least = match metric.unit() {
                     Unit::Times => least.max(figure.min(1.0)),

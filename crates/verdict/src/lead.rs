@@ -79,12 +79,14 @@ pub(crate) struct Lead {
 
 impl Lead {
     /// The rival's `broken_promises` settle the lead if they are more than luck.
-    /// If the test `is_sequential`, its intervals must hold at all the [`LOOKS`] together.
+    /// If the test `is_sequential`, its intervals must hold at all the [`LOOKS`] together. They must also
+    /// hold together with those of so many `pairs` of schemes in all.
     pub fn of(
         leader: &Standing,
         rival: &Standing,
         broken_promises: Mishaps,
         is_sequential: bool,
+        pairs: usize,
     ) -> Self {
         let required = leader.assessments.iter().map(|it| it.requirement.key());
         let scored = aspects(&leader.runs).into_iter().flatten().map(MetricKey::from);
@@ -95,7 +97,7 @@ impl Lead {
             Vec::from_iter(it.runs.iter().map(|&run| unexcused_losses(run, &it.assessments) as f64))
         });
         let looks = looks(is_sequential);
-        let family = looks * (keys.len() + usize::from(losses[0] != losses[1]));
+        let family = pairs * looks * (keys.len() + usize::from(losses[0] != losses[1]));
         let mut lead = Self {
             seeds: leader.runs.len(),
             certainty: Certainty::QuickLook,

@@ -12,6 +12,7 @@ mod designs;
 mod drawback;
 mod failure_cost;
 mod gap;
+mod identity;
 pub mod judge;
 mod lead;
 mod mishaps;
@@ -52,6 +53,7 @@ pub use fabric_measure::RequirementStatus;
 pub use failure_cost::{FailureCost, KindCost};
 pub use gap::typical;
 pub use gap::{CONFIDENCE, Gap, RelativeRank};
+pub use identity::{BUILD, JUDGING, MEASURING};
 pub use lead::Certainty;
 pub use pass::overall_status;
 pub use prediction::predicted_worst;
@@ -306,6 +308,13 @@ impl Verdict {
         self.schemes.iter().filter(|result| result.grade == Grade::Passes)
     }
 
+    /// Whether `--seeds auto` would give some scheme more seeds than it has.
+    pub fn needs_more_seeds(&self) -> bool {
+        let Some(AutoSeeds { limit, open, .. }) = &self.auto_seeds else { return false };
+        let mut open = self.schemes.iter().filter(|result| open.contains(&result.scheme));
+        open.any(|result| (result.seeds.len() as u64) < *limit)
+    }
+
     /// Each requirement that a scheme was measured to fail, with the reason. They come in the order
     /// of the requirements.
     pub fn failures(&self) -> impl Iterator<Item = (&SchemeResult, &Assessment, &Diagnosis)> {
@@ -354,7 +363,11 @@ impl SchemeResult {
 
 /// Names the `runs`, of which those that were stopped before their end are missing.
 fn scope_of(runs: &[RunResult], requirements: &[Requirement]) -> Scope {
-    let mut scope = Scope { requirements: requirements.to_vec(), ..Scope::default() };
+    let mut scope = Scope {
+        requirements: requirements.to_vec(),
+        judging: Some(JUDGING.to_owned()),
+        ..Scope::default()
+    };
     for run in runs {
         let (scheme, digest) = (run.scheme.clone(), run.digest.clone());
         let named = NamedRun { scheme, seed: run.seed, digest, ..NamedRun::default() };

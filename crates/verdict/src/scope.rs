@@ -23,6 +23,9 @@ pub struct Scope {
     pub missing: Vec<NamedRun>,
     /// The runs in its folder that cannot be compared with those that it judged.
     pub left_out: Vec<NamedRun>,
+    /// The [`JUDGING`](crate::JUDGING) that gave it. Earlier versions recorded none.
+    #[serde(default)]
+    pub judging: Option<String>,
 }
 
 /// One run in a [`Scope`].
@@ -56,6 +59,22 @@ pub struct RunIdentity<'a> {
 }
 
 impl Scope {
+    /// Joins the scopes of the verdicts in some `folders`, each with its name, into that of a verdict beside them.
+    pub fn of_folders(folders: impl Iterator<Item = (String, Self)>) -> Option<Self> {
+        let from_above = |(name, mut scope): (String, Self)| {
+            for run in scope.runs.iter_mut().chain(&mut scope.missing).chain(&mut scope.left_out) {
+                run.dir = run.dir.take().map(|dir| format!("{name}/{dir}"));
+            }
+            scope
+        };
+        folders.map(from_above).reduce(|mut all, next| {
+            all.runs.extend(next.runs);
+            all.missing.extend(next.missing);
+            all.left_out.extend(next.left_out);
+            all
+        })
+    }
+
     /// Adds to the missing runs each of these schemes and seeds that was not judged.
     pub(crate) fn expect<'a>(&mut self, planned: impl IntoIterator<Item = (&'a str, u64)>) {
         let named = self.runs.iter().chain(&self.missing);

@@ -114,7 +114,8 @@ impl AnalysedRun {
             explained?;
         let has_failure = setup.as_ref().is_ok_and(|it| it.fabric.failures.is_some());
         let uses_reruns = has_failure || !inquiries.is_empty();
-        let reruns = if uses_reruns { Reruns::of(run)? } else { Reruns::default() };
+        let reruns =
+            if uses_reruns { Reruns::of(run, crate::MEASURING)? } else { Reruns::default() };
         let seed = Self {
             summary,
             setup,

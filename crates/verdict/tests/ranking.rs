@@ -101,7 +101,14 @@ fn the_call_is_the_least_sure_of_those_that_the_leader_has_against_each_rival_al
         let rivals = verdict.schemes[1..].iter().filter(|it| it.rank.is_some());
         let calls = rivals.map(|rival| {
             let alone = among(&runs, [&verdict.schemes[0].scheme, &rival.scheme], &requirements);
-            assert_eq!(alone.schemes[1].gaps, rival.gaps, "case {number}");
+            // If the first place may be luck, the intervals are wider, and nothing else differs.
+            for (alone, gap) in alone.schemes[1].gaps.iter().zip_eq(&rival.gaps) {
+                assert!(alone == gap || verdict.certainty < Certainty::TradeOff, "case {number}");
+                assert_eq!(
+                    (alone.figure, alone.leader, alone.lead),
+                    (gap.figure, gap.leader, gap.lead)
+                );
+            }
             alone.certainty
         });
         assert_eq!(calls.min(), Some(verdict.certainty), "case {number}");

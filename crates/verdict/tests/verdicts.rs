@@ -762,3 +762,35 @@ fn an_estimate_passes_only_if_it_is_sure_that_every_message_is_delivered() {
     let cases = [[0.0; 3], [0.0, 0.0, 9.0], [4.0, 0.0, 9.0], [4.0, 1.0, 9.0]];
     assert_eq!(cases.map(grade), [Grade::Passes, Grade::Unsure, Grade::Unsure, Grade::Fails]);
 }
+
+#[test]
+fn among_twelve_equal_schemes_some_gap_is_sure_at_most_one_time_in_twenty() {
+    let mut random = fabric_model::random::Random::new(1, "equal schemes", 0);
+    // The sum of twelve uniform draws is close to normal.
+    let mut time = || (0..12).map(|_| random.unit() / 10.0).sum::<f64>().exp();
+    let has_sure_gap = |_: &u32| {
+        let runs = (0..12).flat_map(|it| reads(&format!("copy-{it}"), &[(); 5].map(|()| time())));
+        let verdict = Verdict::of(&Vec::from_iter(runs), &[]);
+        verdict.schemes.iter().flat_map(|it| &it.gaps).any(|gap| gap.is_sure)
+    };
+    let wrong = (0..2000).filter(has_sure_gap).count();
+    println!("{wrong} of 2,000");
+    assert!(wrong <= 100);
+}
+
+#[test]
+fn the_interval_of_a_gap_stays_within_what_is_possible() {
+    let scheme = |name, bandwidths: [f64; 3]| {
+        let mut runs = reads(name, &[0.0; 3]);
+        for (run, bandwidth) in runs.iter_mut().zip(bandwidths) {
+            let paused = (Metric::PausedShare, 1.0 - bandwidth / 13.0);
+            run.metrics = [(Metric::BusBandwidth, bandwidth), paused].into_iter().collect();
+            run.sources.entry(paused.0.into()).or_default().interval = Some([0.0, 1.0].map(Figure));
+        }
+        runs
+    };
+    let verdict = judge([scheme("a", [12.0, 6.0, 9.0]), scheme("b", [5.0, 7.0, 6.0])], &[]);
+    for (gap, most) in verdict.schemes[1].gaps.iter().zip([12.0, 1.0]) {
+        assert!(gap.interval.unwrap().iter().all(|end| end.0.abs() <= most), "{gap:?}");
+    }
+}

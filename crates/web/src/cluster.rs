@@ -12,6 +12,7 @@ use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
 use fabric_records::Run;
 use fabric_study::sweep::Table;
 use fabric_study::{BatchManifest, Outcome};
+use fabric_verdict::advice::name_seeds;
 use fabric_verdict::{Comparison, Verdict};
 use tokio::runtime::Handle;
 
@@ -135,8 +136,11 @@ fn headline_of(outline: &BatchManifest, outcomes: &[Outcome]) -> Option<Headline
         Some(first) if outline.varied.is_empty() => {
             let results = Vec::from_iter(measured.iter().map(|run| run.result()));
             let verdict = Verdict::of_planned(&results, &first.requirements, planned(outline));
+            // Each look of `--seeds auto` is a sweep, which a later one with more seeds may overturn.
+            let seeds = (verdict.seeds.len() > 1)
+                .then(|| format!(" That is on {}.", name_seeds(&verdict.seeds)));
             Some(Headline {
-                text: verdict.headline(),
+                text: verdict.headline() + &seeds.unwrap_or_default(),
                 requirements: verdict.scope.requirements,
                 best_run: None,
             })

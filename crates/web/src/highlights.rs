@@ -65,11 +65,10 @@ impl Highlights {
     /// Takes the run's mark from the verdict with this `scope`, in which the run's folder is `dir`.
     pub fn judged_by(self, scope: &Scope, dir: &str) -> Self {
         let judged = scope.runs.iter().find(|run| run.dir.as_deref() == Some(dir));
-        let requirements = scope.requirements.clone();
-        match judged.map(|run| (run.met, run.mark)) {
-            Some((Some(met), Some(status))) => Self { requirements, met, status, ..self },
-            // An earlier version counted unsure estimates as met, so the run is marked afresh.
-            Some(_) => self,
+        match judged.and_then(|run| run.met.zip(run.mark)) {
+            Some((met, status)) => {
+                Self { requirements: scope.requirements.clone(), met, status, ..self }
+            }
             None => Self { is_left_out: true, ..self },
         }
     }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
 
 use fabric_records::{Run, read_plain};
-use fabric_study::reports::{self, OF_COMPARISON};
+use fabric_study::reports::{self, DESIGNS, PAGE, VERDICT};
 use fabric_verdict::Scope;
 
 use super::search::runs_in;
@@ -55,12 +55,13 @@ impl Withdrawn {
 
     /// Tells of the reports that are now out of date, and that this command does not make again.
     pub fn warnings(self) -> Vec<String> {
-        let others = self.folders.iter().filter(|it| !it.is_own).map(|Removed { dir, .. }| {
+        let others = self.folders.iter().filter(|it| !it.is_own).map(|Removed { dir, files, .. }| {
             let dir = dir.display();
-            format!(
-                "the verdict in {dir} lacked these runs, and was removed; `fabric-bench report {dir}` \
-                 makes it again"
-            )
+            let remedy = match files.iter().any(|&(name, _)| name == DESIGNS) {
+                true => "its `run` command with --resume".to_owned(),
+                false => format!("`fabric-bench report {dir}`"),
+            };
+            format!("the verdict in {dir} lacked these runs, and was removed; {remedy} makes it again")
         });
         others.chain(self.refusals).collect()
     }
@@ -69,7 +70,7 @@ impl Withdrawn {
     /// failure of its own to tell, so one here is ignored.
     pub fn restore(self) {
         for Removed { dir, files, .. } in self.folders {
-            if !OF_COMPARISON.iter().any(|name| dir.join(name).exists()) {
+            if ![VERDICT, DESIGNS, PAGE].iter().any(|name| dir.join(name).exists()) {
                 _ = reports::in_folder(&dir).write(&files);
             }
         }
@@ -81,12 +82,13 @@ impl Removed {
     /// they cannot be made again, so they are kept under other names.
     fn take(dir: &Path, scope: &Scope) -> Result<Self> {
         let read = |&name: &&'static str| Some((name, read_plain(&dir.join(name)).ok()?));
-        let files = Vec::from_iter(OF_COMPARISON.iter().filter_map(read));
+        let names = reports::of_verdict_in(dir);
+        let files = Vec::from_iter(names.iter().filter_map(read));
         let outputs = reports::in_folder(dir);
         if !files.is_empty() && !are_runs_sound(dir, scope) {
-            outputs.keep(OF_COMPARISON)?;
+            outputs.keep(names)?;
         }
-        outputs.remove(OF_COMPARISON)?;
+        outputs.remove(names)?;
         Ok(Self { dir: dir.to_owned(), is_own: false, files })
     }
 }
@@ -113,7 +115,8 @@ fn covering(runs: &[&Path], out: &Path) -> Vec<(PathBuf, Scope)> {
             below.entry(dir.to_owned()).or_default().push(place);
         }
     }
-    let stored = below.into_iter().filter(|(dir, _)| dir.join(reports::VERDICT).exists());
+    let stored =
+        below.into_iter().filter(|(dir, _)| dir.join(reports::of_verdict_in(dir)[0]).exists());
     let covering = stored.filter_map(|(dir, places)| {
         let scope = reports::stored_scope(&dir).unwrap_or_default();
         let covers = places.iter().map(String::as_str).any(scope.covering());

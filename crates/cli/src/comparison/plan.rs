@@ -15,7 +15,7 @@ use fabric_verdict::AutoSeeds;
 
 use super::find_runs;
 use super::outdated::Withdrawn;
-use super::search::runs_in;
+use super::search::{ensure_not_of_sweep, runs_in};
 use crate::backend::{Backend, RunFolders};
 use crate::output::OutputDir;
 use crate::{Error, Options, Processes, Result, Scenario};
@@ -70,6 +70,7 @@ impl ComparisonPlan {
             outputs.check_no_link(run.dir.strip_prefix(out.path()).unwrap_or(&run.dir))?;
             ensure_usable(&run.dir, options.resume)?;
         }
+        ensure_room_for_report(out.path())?;
         let present = runs_in(out.path(), Error::InvalidInput)?.runs;
         if options.resume {
             ensure_all_resumable(&runs)?;
@@ -86,8 +87,6 @@ impl ComparisonPlan {
         if seed_count == SeedCount::Auto {
             plan.reserve = Some(std::mem::take(&mut plan.runs));
             plan.add_seeds(scenario.schemes());
-            // A command that is resumed first completes the rounds that it had begun.
-            while plan.add_seeds(&plan.begun_in_reserve()) {}
         }
         Ok(plan)
     }
@@ -108,7 +107,7 @@ impl ComparisonPlan {
     }
 
     /// The scheme of each run in the reserve that has a folder.
-    fn begun_in_reserve(&self) -> Vec<String> {
+    pub(super) fn begun_in_reserve(&self) -> Vec<String> {
         let begun = self.reserve.iter().flatten().filter(|run| run.dir.exists());
         begun.map(|run| run.label.clone()).collect()
     }
@@ -119,6 +118,7 @@ impl ComparisonPlan {
         let options = options.clone().resume(true);
         options.check()?;
         let found = find_runs(&dir)?;
+        ensure_not_of_sweep(dir.as_ref(), &found)?;
         for run in &found {
             RunWriter::ensure_idle(&run.dir).map_err(Error::invalid_input)?;
         }
@@ -151,13 +151,7 @@ impl ComparisonPlan {
     ) -> Result<(RunFolders, Vec<String>)> {
         let backend = Backend::open(&self.options)?;
         let (out, round) = (self.out.path(), &self.runs[first..]);
-        if out.join(reports::DESIGNS).exists() {
-            return Err(Error::InvalidInput(format!(
-                "{} compares designs; name them all again, or give another --out",
-                out.display()
-            )));
-        }
-        reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?;
+        ensure_room_for_report(out)?;
         let earlier_stages = stages(round);
         let runs = round.iter().zip(&earlier_stages);
         let to_do = runs.filter(|(_, stage)| **stage != Stage::Ended).map(|(run, _)| &*run.dir);
@@ -166,7 +160,8 @@ impl ComparisonPlan {
         let is_published = round.len() > 1 && self.out.is_kept() && self.ended_before.is_none();
         let plans = if is_published { self.plans(round, asked) } else { Vec::new() };
         let plan_files = Vec::from_iter(plans.iter().filter_map(|it| PlanFile::write(out, it)));
-        let folders = backend.fill_folders(round, &self.options, asked);
+        let folders =
+            backend.fill_folders(&self.runs, first, &self.options, asked, self.reserve.is_some());
 
         let stages = stages(round);
         let absent = stages.iter().filter(|&&stage| stage == Stage::Absent).count();
@@ -208,6 +203,17 @@ impl ComparisonPlan {
             |(last, schemes)| Plan { schemes, seeds: first..=last, asked_unix_micros: Some(asked) };
         by_last_seed.into_iter().map(plan).collect()
     }
+}
+
+/// Refuses a folder whose report may not be replaced.
+fn ensure_room_for_report(out: &Path) -> Result<()> {
+    if out.join(reports::DESIGNS).exists() {
+        return Err(Error::InvalidInput(format!(
+            "{} compares designs; name them all again, or give another --out",
+            out.display()
+        )));
+    }
+    Ok(reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?)
 }
 
 fn stages(runs: &[PlannedRun]) -> Vec<Stage> {

@@ -6,15 +6,15 @@ use std::{fmt, io};
 
 use fabric_measure::{Description, MetricKey, Metrics, Provenances, Setup};
 use fabric_records::{Row, Run, Summary};
-use fabric_study::sweep::SweepFolder;
 use fabric_study::{
     Effort, RemadeFolder, RerunOutcome, RunInquiries, do_reruns, reports, usable_cores,
 };
 use fabric_verdict::{Comparison, SetupOf, Verdict};
 
+use super::search::ensure_not_of_sweep;
 use super::selection::{Lead, Selection};
 use crate::output::OutputDir;
-use crate::{Error, Options, Result, SweepHandle};
+use crate::{Error, Options, Result};
 
 /// How often a report is made again, while other commands keep adding runs to its folder.
 const MAX_REWRITES: usize = 8;
@@ -71,14 +71,7 @@ impl Results {
     }
 
     fn open_selected(dir: &Path, lead: Lead) -> Result<Self> {
-        let of_sweep = || {
-            Error::invalid_input(
-                "this folder's report.html is a sweep's; name a folder of runs below it",
-            )
-        };
-        if dir.join("sweep.csv").exists() {
-            return Err(of_sweep());
-        }
+        ensure_not_of_sweep(dir, &[])?;
         if dir.join(reports::DESIGNS).exists() {
             return Err(Error::invalid_input(
                 "this folder's report.html compares designs; name one design's folder, or repeat the `run` \
@@ -86,13 +79,7 @@ impl Results {
             ));
         }
         let selection = Selection::of(dir, &lead)?;
-        // A sweep that is under way, or was killed, has no table yet.
-        let runs = dir.join(SweepFolder::RUNS);
-        if selection.runs.iter().all(|run| run.dir.starts_with(&runs))
-            && SweepHandle::new(dir).last_status().is_ok()
-        {
-            return Err(of_sweep());
-        }
+        ensure_not_of_sweep(dir, &selection.runs)?;
         Self::of(selection, lead, &OutputDir::Named(dir.to_owned()), &Setup::of)
     }
 
@@ -166,6 +153,11 @@ impl Results {
     /// Which scheme to choose, how sure that is, and why the others lost.
     pub fn verdict(&self) -> &Verdict {
         &self.comparison.verdict
+    }
+
+    /// See [`Comparison::verdict_among`].
+    pub(super) fn verdict_among(&self, counts: impl Fn(&Summary) -> bool) -> Verdict {
+        self.comparison.verdict_among(counts)
     }
 
     /// The fabric and the load in words, unless no run's scenario can be read.

@@ -4,8 +4,9 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use fabric_records::{Found, Run};
+use fabric_study::sweep::SweepFolder;
 
-use crate::{Error, Result};
+use crate::{Error, Result, SweepHandle};
 
 /// The run in `dir`, or else all the runs below it, without reading their tables.
 ///
@@ -33,6 +34,21 @@ fn search(dir: &Path) -> Result<Found> {
         return Err(Error::InvalidInput(format!("there are no runs in {}", dir.display())));
     }
     Ok(found)
+}
+
+/// Refuses the folder `dir`, which has these `runs`, if it is a sweep's. A verdict on one of its points would
+/// replace its answer.
+pub(super) fn ensure_not_of_sweep(dir: &Path, runs: &[Run]) -> Result<()> {
+    // A sweep that is under way, or was killed, has no table yet.
+    let is_unfinished = !runs.is_empty()
+        && runs.iter().all(|run| run.dir.starts_with(dir.join(SweepFolder::RUNS)))
+        && SweepHandle::new(dir).last_status().is_ok();
+    if is_unfinished || dir.join("sweep.csv").exists() {
+        return Err(Error::invalid_input(
+            "this folder's report.html is a sweep's; name a folder of runs below it, or repeat the sweep's command",
+        ));
+    }
+    Ok(())
 }
 
 /// The runs at any depth below `dir`.

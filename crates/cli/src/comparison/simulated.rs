@@ -58,7 +58,12 @@ impl Simulated {
             return Ok(Vec::new());
         }
         let results = self.measured.insert(self.measure(Requirements::Own, &Arc::default())?);
-        Ok(results.verdict().auto_seeds.iter().flat_map(|it| it.open.clone()).collect())
+        // A command that is resumed must decide as it did before, when the later runs had not begun.
+        let later = || self.plan.reserve.iter().flatten();
+        let verdict = results.verdict_among(|run| {
+            !later().any(|it| (&it.label, it.seed) == (&run.scheme, run.seed))
+        });
+        Ok(verdict.auto_seeds.into_iter().flat_map(|it| it.open).collect())
     }
 
     /// Names the reports in other folders that these runs have put out of date.
@@ -224,7 +229,13 @@ impl ComparisonPlan {
                 return Ok(simulated);
             }
             let open = simulated.schemes_that_need_seeds()?;
-            if !simulated.plan.add_seeds(&open) {
+            // Another command may have begun rounds that this verdict does not ask for.
+            let begun = if simulated.is_complete() {
+                simulated.plan.begun_in_reserve()
+            } else {
+                Vec::new()
+            };
+            if !simulated.plan.add_seeds(&open) && !simulated.plan.add_seeds(&begun) {
                 return Ok(simulated);
             }
         }

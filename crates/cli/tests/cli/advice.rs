@@ -1,5 +1,6 @@
 //! `advise` on planted problems whose cheapest cure is known.
 
+mod choices;
 mod screening;
 mod survival;
 

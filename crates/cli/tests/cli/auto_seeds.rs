@@ -67,3 +67,22 @@ fn the_library_adds_seeds_to_a_comparison_and_refuses_them_for_a_search() {
     let error = Search::advice(&scenario, &Advising::default(), &options).err().unwrap();
     assert!(error.to_string().contains("fixed number of seeds"), "{error}");
 }
+
+#[test]
+fn a_command_that_was_killed_early_in_a_round_ends_with_the_same_verdict() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn-paper', 'dctcp']\nseed = 521\nseeds = 'auto'\nswitch.buffer = '1500kB'\n\
+         topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 4, spines = 2 }\n\
+         reads = [{ servers = 5, clients = 2, count = 3, within = '100us', bytes = '128KiB' }]\n\
+         requirements = { read_p99 = 'under 167212ns', peak_queue = 'under 474012B' }\n",
+    );
+    test_dir.call("run scenario.toml --out out").exits(0);
+    let whole = verdict(&test_dir);
+    for seed in 526..=535 {
+        _ = std::fs::remove_dir_all(test_dir.path(&format!("out/dcqcn-paper/seed-{}", seed + 1)));
+        _ = std::fs::remove_dir_all(test_dir.path(&format!("out/dctcp/seed-{seed}")));
+    }
+    assert_eq!(names_in(&test_dir.path("out/dcqcn-paper")).len(), 6);
+    test_dir.call("run scenario.toml --out out --resume").exits(0);
+    assert_eq!(verdict(&test_dir), whole);
+}

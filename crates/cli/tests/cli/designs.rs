@@ -154,3 +154,91 @@ fn a_design_is_on_sale_if_any_of_its_passing_schemes_is() {
     assert_eq!(verdict["cheapest_on_sale"], "small");
     assert!(verdict["answer"].as_str().unwrap().ends_with("is small, under dcqcn, for 36."));
 }
+
+#[test]
+fn more_seeds_for_one_design_do_not_leave_the_old_answer_standing() {
+    let test_dir = three_designs(PRICES);
+    test_dir.call("run one.toml two.toml --out results/o").exits(0);
+    let site = crate::site::Site::serve(&test_dir, "");
+    assert!(site.get("/").contains("Only two meets") && !site.get("/").contains("0 runs"));
+    assert!(site.get("/report?sweep=o").contains("href=\"/report?sweep=o%2Ftwo\""));
+
+    let files = ["designs.json", "report.html"].map(|name| test_dir.path("results/o").join(name));
+    let contents = files.each_ref().map(|file| std::fs::read(file).unwrap());
+    test_dir
+        .call("run two.toml --seeds 2 --out results/o/two --resume")
+        .exits(0)
+        .complains("was removed");
+    for (file, contents) in files.iter().zip(contents) {
+        assert!(!file.exists());
+        std::fs::write(file, contents).unwrap();
+    }
+    let list = crate::site::Site::serve(&test_dir, "").get("/");
+    assert!(list.contains("out of date") && !list.contains("Only two meets"));
+}
+
+#[test]
+fn an_edited_report_of_one_design_is_refused_before_anything_changes() {
+    let test_dir = three_designs(PRICES);
+    test_dir.call("run one.toml two.toml --out o").exits(0);
+    test_dir.write("o/two/report.html", "Quoted in March.");
+    let before = test_dir.contents();
+    test_dir.call("run one.toml two.toml --out o --resume --seeds 2").exits(2);
+    assert!(test_dir.contents() == before);
+}
+
+/// Returns the verdict on two designs for one all-reduce, each with these keys of its topology and these others.
+fn on_rails(designs: [[&str; 2]; 2]) -> Value {
+    let test_dir = TestDir::new();
+    for (name, [topology, others]) in ["a.toml", "b.toml"].into_iter().zip(designs) {
+        let scenario = format!(
+            "schemes = ['dcqcn']\nservers = {{ count = 8, gpus = 4 }}\ntraining = [{{ ranks = 'gpus', bytes = '1MiB' }}]\n\
+             topology = {{ kind = 'rail-optimised', {topology} }}\n{others}"
+        );
+        test_dir.write(name, scenario);
+    }
+    verdict(&test_dir, "a.toml b.toml")
+}
+
+#[test]
+fn designs_that_differ_only_in_their_fabrics_are_compared_without_a_note() {
+    let fault = "faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '1s' }]";
+    let is_noted = |pair: [[&str; 2]; 2]| on_rails(pair)["notes"].to_string().contains("differ in");
+    for pair in [
+        [["length = '30m'", ""], ["host_leaf.length = '3m', leaf_spine.length = '30m'", ""]],
+        [["servers_per_leaf = 4", fault], ["servers_per_leaf = 2", fault]],
+        [
+            ["rails = 4", "switch.preset = 'tomahawk-5'"],
+            ["rails = 4", "switch.preset = 'spectrum-4'"],
+        ],
+        [["rails = 4", "nccl.proto = 'll'"], ["rails = 4", "nccl.proto = 'simple'"]],
+    ] {
+        assert!(!is_noted(pair), "{pair:?}");
+    }
+    assert!(is_noted([["rails = 4", fault], ["rails = 4", &fault.replace("leaf-0", "leaf-1")]]));
+}
+
+#[test]
+fn a_switch_beyond_the_capacity_of_its_chip_is_not_on_sale() {
+    let verdict = on_rails([
+        ["rails = 1", "switch.preset = 'tomahawk-2'\nprices.switch = 1"],
+        ["rails = 1", "switch.preset = 'tomahawk-5'\nprices.switch = 5"],
+    ]);
+    assert_eq!([&verdict["cheapest"], &verdict["cheapest_on_sale"]], ["a", "b"]);
+    assert!(verdict["notes"].to_string().contains("could not be built"));
+}
+
+#[test]
+fn advice_prices_two_purchases_by_the_parts_that_they_need_together() {
+    let test_dir =
+        three_designs("[prices]\noptic = { 100Gbps = 100, 200Gbps = 1000, 400Gbps = 1500 }\n");
+    for (rates, price) in [("100Gbps,200Gbps", 7600.0), ("200Gbps,400Gbps", 5600.0)] {
+        let flags =
+            format!("--vary topology.leaf_spine.rate={rates} --vary topology.leaf_uplinks=1,2");
+        let advise = format!(
+            "advise one.toml --set requirements.last_delivery=120us --fresh-seeds 2 --json {flags}"
+        );
+        let advice: Value = serde_json::from_str(&test_dir.call(&advise).exits(0).stdout).unwrap();
+        assert_eq!(advice["best"]["price"], price);
+    }
+}

@@ -294,3 +294,17 @@ fn explain_refuses_a_folder_without_runs_and_a_message_that_is_not_there() {
     run(&test_dir, "--scheme hpcc");
     test_dir.call("explain out --message 99").exits(2).complains("there is no message 99");
 }
+
+#[test]
+fn no_branch_of_a_pause_map_is_reached_before_the_one_that_paused_it() {
+    let test_dir = TestDir::new();
+    test_dir.call("run victim --scheme pfc-only --out o").exits(0);
+    let comparison = Comparison::of(&Run::find(&test_dir.path("o")).unwrap()).unwrap();
+    let branches =
+        &comparison.variants[0].seeds[0].explanation.as_ref().unwrap().episodes[0].branches;
+    let reached_ns = |position: usize| branches[position].ports.iter().map(|it| it.from_ns).min();
+    assert!(branches.len() > 3);
+    for (position, branch) in branches.iter().enumerate() {
+        assert!(reached_ns(position) >= branch.parent.and_then(reached_ns), "{branch:?}");
+    }
+}

@@ -291,3 +291,43 @@ fn explain_counts_the_packets_that_bit_errors_lost_and_names_the_timeout() {
     let lost = format!("lost {} packets. The retransmission timeout is", run.rows("drops").len());
     assert!(explained.contains(&lost), "{explained}");
 }
+
+#[test]
+fn a_job_that_dies_without_the_failure_is_not_charged_to_it() {
+    let test_dir = TestDir::with_scenario(&with_one_rate("kind = 'slow_link', rate = '400Gbps'"));
+    let crash = "--set faults=[{kind='crash',a=0,at='3ms'}]";
+    let ended = test_dir.call(&format!("run scenario.toml {crash} --verbose --out o")).exits(0);
+    ended.prints("a job dies even without them");
+    assert_eq!(gpu_hours(&test_dir), None);
+}
+
+#[test]
+fn a_timeout_in_the_last_iteration_is_not_taken_to_recur() {
+    let scenario = with_one_rate("kind = 'link_down'").replace("rail-optimised", "multi-plane");
+    let hours = |iterations| {
+        let test_dir = TestDir::with_scenario(&scenario);
+        // The failure begins in the optimiser's step of the second iteration.
+        let flags = "--set jobs.0.compute.optimiser=20ms --set failures.at=38ms --out o";
+        test_dir
+            .call(&format!("run scenario.toml --set jobs.0.iterations={iterations} {flags}"))
+            .exits(0);
+        gpu_hours(&test_dir)
+    };
+    assert_eq!(hours(3), None);
+    assert!(hours(4).unwrap() < 0.2 * 16.0 * 16.0 * 24.0);
+}
+
+#[test]
+fn lost_kv_caches_take_nothing_off_the_cost_of_restarts() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nservers = { count = 4, gpus = 4, gpu = 'h800' }\nnccl = { schedule = 'nccl', pxn_disable = true }\n\
+         topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 2, length = '20m' }\n\
+         [[inference]]\nprefill = 8\ndecode = 8\nmodel = { name = 'deepseek-v3', layers = 2 }\nbatch = 32\n\
+         tokens = 8\nlayer_time = '100us'\ncount = 24\nprompts = [1024, 2048, 8192]\nwithin = '4ms'\n\
+         [failures]\nat = '1ms'\nrestart = '30min'\n\
+         rates = [{ kind = 'link_down', of = 'host_links', per_year = 1, for = '4h' }]\n",
+    );
+    test_dir.call("run scenario.toml --seeds 6 --out o").exits(0);
+    let fatal = report(&test_dir, "")["failures"][0]["kinds"][0]["fatal_runs"].as_f64().unwrap();
+    assert!(fatal > 0.0 && gpu_hours(&test_dir).unwrap() > 0.999 * 16.0 * fatal / 6.0 * 0.5 * 8.0);
+}

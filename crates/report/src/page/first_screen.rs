@@ -21,6 +21,9 @@ const MAX_FIGURES: usize = 6;
 /// The scorecard has the other notes.
 const MAX_NOTES: usize = 2;
 
+const LACKS_RERUNS: &str =
+    "Some causes lack the reruns that test them, which `fabric-bench explain DIR --causes` does.";
+
 pub fn of(title: &str, comparison: &Comparison) -> Markup {
     let verdict = &comparison.verdict;
     let Statements { answer, drawback, on_sale, queue_limit, basis, certainty, caution } =
@@ -57,6 +60,7 @@ pub fn of(title: &str, comparison: &Comparison) -> Markup {
                         }
                         @if let Some(basis) = basis { li.warn { (basis) } }
                         @if let Some(caution) = caution { li.warn { (caution) } }
+                        @if verdict.failures().any(|(.., diagnosis)| diagnosis.needs_reruns) { li { (prose(LACKS_RERUNS)) } }
                         (notes(verdict))
                     }
                 }

@@ -227,3 +227,31 @@ fn runs_without_a_result_make_a_sweep_partial_and_count_as_no_failure() {
         );
     }
 }
+
+#[test]
+fn a_run_whose_interval_holds_the_limit_is_shown_as_unsure() {
+    let mut estimate = run("hpcc", "16MB", 4.0, 0.0);
+    estimate.requirements = vec![Requirement::parse(Metric::ReadP99, "under 5ms").unwrap()];
+    estimate.sources.entry(Metric::ReadP99.into()).or_default().interval =
+        Some([2e6, 8e6].map(fabric_measure::Figure));
+    let browser = Browser::showing(&sweep([estimate]).html());
+    browser.wait_for_plots();
+    assert_eq!(browser.texts("#run-rows td:nth-child(-n+2)"), ["likeliest", "? unsure"]);
+    browser.assert_is_quiet();
+}
+
+#[test]
+fn the_median_of_two_points_is_halfway_between_them() {
+    let runs = [("1MB", "1", 2.0), ("1MB", "2", 4.0), ("2MB", "1", 6.0), ("2MB", "2", 8.0)];
+    let runs = runs.map(|(buffer, qps, ms)| SweepRun {
+        values: vec![buffer.into(), qps.into()],
+        ..run("hpcc", "", ms, 0.0)
+    });
+    let page = Sweep { settings: vec!["switch.buffer".into(), "nic.qps".into()], ..sweep(runs) };
+    let browser = Browser::showing(&page.html());
+    browser.wait_for_plots();
+    let plots = "[...document.querySelectorAll('.js-plotly-plot')]";
+    let medians =
+        browser.eval(&format!("{plots}.flatMap(plot => plot.data).find(trace => trace.error_y).y"));
+    assert_eq!(medians, json!([3, 7]));
+}

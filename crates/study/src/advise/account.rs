@@ -107,7 +107,8 @@ fn configuration(trials: &mut Trials, id: TrialId) -> Configuration {
     let worths = (0..trials[id].candidate.changes.len()).map(|it| worth(trials, id, it));
     let worths = Vec::from_iter(worths);
     let candidate = &trials[id].candidate;
-    let changes = with_side_effects(&trials.catalogues[candidate.scheme], candidate);
+    let catalogue = &trials.catalogues[candidate.scheme];
+    let changes = with_side_effects(catalogue, candidate);
     let advised = |(change, worth): (&Change, Worth)| AdvisedChange {
         title: change.title.clone(),
         sets: change.overrides.iter().map(|(key, value)| format!("{key}={value}")).collect(),
@@ -124,12 +125,14 @@ fn configuration(trials: &mut Trials, id: TrialId) -> Configuration {
         scheme: candidate.label().to_owned(),
         hardware: trials[id].hardware(),
         changes: changes.iter().zip(worths).map(advised).collect(),
-        price: candidate.changes.iter().filter_map(|it| it.price).reduce(|a, b| a + b),
+        pinned: catalogue.changed_by_pins(),
+        price: changes.iter().filter_map(|it| it.price).reduce(|a, b| a + b),
         roundings: candidate.roundings.iter().map(Rounding::to_string).collect(),
         not_exported: not_exported(&trials[id], trials.first_seed),
         result: trials[id].result.clone().expect("the best trial has been run"),
         confirmation: None,
         stress_tests: Vec::new(),
+        failing_run: trials.failing_run(id),
     }
 }
 
@@ -155,7 +158,7 @@ fn with_side_effects(catalogue: &Catalogue, candidate: &Candidate) -> Vec<Change
     let mut unlisted = effects(&candidate.changes).unwrap_or_default();
     // The candidate has set these back.
     unlisted.retain(|effect| !catalogue.is_pinned(&effect.key));
-    let mut changes = candidate.changes.clone();
+    let mut changes = catalogue.priced_together(&candidate.changes);
     for (position, change) in changes.iter_mut().enumerate() {
         // An effect belongs to the first change without which it is gone, or else to the last.
         let is_last = position + 1 == candidate.changes.len();

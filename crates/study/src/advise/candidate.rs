@@ -41,6 +41,7 @@ pub(crate) struct Candidate {
     /// Whether its full runs are sampled, and a fluid run can estimate them.
     pub has_fluid_estimates: bool,
     pub timeouts: Timeouts,
+    expense: Expense,
 }
 
 /// The retransmission timeouts of a candidate.
@@ -50,6 +51,8 @@ pub(crate) struct Timeouts {
     pub nccl: Duration,
     /// That of all other traffic.
     pub nic: Duration,
+    /// For how long routes still lead to a link that has failed.
+    pub reconvergence: Duration,
 }
 
 /// How much trouble a candidate is. Candidates are compared field by field, in this order.
@@ -107,6 +110,7 @@ impl Candidate {
         let settings = &experiment.fabric.settings;
         let nic = settings.nic.rto;
         Ok(Self {
+            expense: Expense::at_least(catalogue, &changes).on(&hardware),
             scheme,
             changes,
             overrides,
@@ -117,7 +121,11 @@ impl Candidate {
             work,
             // Faults can lose messages, and comparing the losses of two runs takes all of each.
             can_stop: can_stop(&experiment) && experiment.fabric.faults.is_empty(),
-            timeouts: Timeouts { nccl: settings.nccl.rto.unwrap_or(nic), nic },
+            timeouts: Timeouts {
+                nccl: settings.nccl.rto.unwrap_or(nic),
+                nic,
+                reconvergence: settings.routing.reconvergence,
+            },
             has_fluid_estimates: has_fluid_estimates(experiment)?,
         })
     }
@@ -142,7 +150,7 @@ impl Candidate {
     }
 
     pub fn expense(&self) -> Expense {
-        Expense::at_least(&self.changes).on(&self.hardware)
+        self.expense
     }
 
     /// Its overrides with one more column for the table of all runs, which says how a run is special.
@@ -206,9 +214,9 @@ impl Expense {
     };
 
     /// What a candidate with these `changes` costs if its scheme needs only standard hardware.
-    pub fn at_least(changes: &[Change]) -> Self {
+    pub fn at_least(catalogue: &Catalogue, changes: &[Change]) -> Self {
         let Cost { class, price, hardware_steps, changes, needs_special_hardware, .. } =
-            Cost::of(changes);
+            Cost::of(&catalogue.priced_together(changes));
         let availability =
             if needs_special_hardware { Availability::Special } else { Availability::Standard };
         Self { class, price, hardware_steps, availability, changes }

@@ -149,7 +149,10 @@ impl CauseFollower {
             change.class <= dearest
                 && (!must_recover || change.can_outlast_a_loss())
                 && (!is_bounded || change.can_beat_a_bound())
-                && scope.allows(Expense::at_least(&change.added_to(made)))
+                && scope.allows(Expense::at_least(
+                    &trials.catalogues[candidate.scheme],
+                    &change.added_to(made),
+                ))
         };
 
         let mut suggested = catalogue.suggest(made, &result.requirements);

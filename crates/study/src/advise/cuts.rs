@@ -38,21 +38,31 @@ impl Cut {
 
     /// The cut that measures life without the busiest link of a `run`, if it used any.
     pub fn from_start(run: &MeasuredRun, fabric: &Fabric) -> Option<Self> {
-        run.busiest_link
-            .and_then(|it| Self::at(WeakPoint { node: it.node, port: it.port, at_ns: 0 }, fabric))
+        run.busiest_link.and_then(|it| {
+            Self::at(WeakPoint { node: it.node, port: it.port, at_ns: 0, ideal_ns: 0 }, fabric)
+        })
     }
 
     /// The cuts that measure the moment of a failure. A `run` without weak points loses its busiest
     /// link halfway through.
     pub fn during(run: &MeasuredRun, fabric: &Fabric) -> Vec<Self> {
         let at_ns = run.summary.simulated_time_ns / 2;
-        let halfway = run.busiest_link.map(|it| WeakPoint { node: it.node, port: it.port, at_ns });
-        let points =
-            run.weak_points.iter().copied().chain(halfway.filter(|_| run.weak_points.is_empty()));
+        let halfway = run.busiest_link.map(|it| WeakPoint {
+            node: it.node,
+            port: it.port,
+            at_ns,
+            ideal_ns: 0,
+        });
+        let points = run
+            .weak_points
+            .iter()
+            .take(MAX_WEAK_POINTS)
+            .copied()
+            .chain(halfway.filter(|_| run.weak_points.is_empty()));
         points.filter_map(|point| Self::at(point, fabric)).collect()
     }
 
-    fn at(WeakPoint { node, port, at_ns }: WeakPoint, fabric: &Fabric) -> Option<Self> {
+    fn at(WeakPoint { node, port, at_ns, .. }: WeakPoint, fabric: &Fabric) -> Option<Self> {
         let ports = fabric.topology.ports(NodeId(node)).get(..usize::from(port))?;
         let peer = ports.last()?.peer;
         let number = ports.iter().filter(|link| link.peer == peer).count() as u32;
@@ -80,6 +90,19 @@ impl Cut {
         let ([a, b], number, at) =
             (self.ends.map(|node| node.0), self.number, format!("{}ns", self.at_ns));
         toml::toml! { kind = "link_down" a = a b = b link = number at = at }.into()
+    }
+
+    /// Returns the arguments of `--set` that [add the cut](Self::added_to) to the scenario of `job`.
+    pub fn as_sets(self, job: Job, fabric: &Fabric) -> Option<Vec<String>> {
+        let scenario: Table = self.added_to(job, fabric).ok()?.scenario.parse().ok()?;
+        let mut sets = vec![format!("faults={}", scenario.get("faults")?)];
+        if self.at_ns == 0 {
+            sets.push(format!(
+                "routing.reconvergence={}",
+                scenario.get("routing")?.get("reconvergence")?
+            ));
+        }
+        Some(sets)
     }
 
     /// Returns the `job`, which has this `fabric`, with the cut. Routes know of a cut at time zero at

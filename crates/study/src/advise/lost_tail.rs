@@ -6,23 +6,39 @@
 use fabric_explain::{Cause, Diagnosis};
 use fabric_measure::{Figure, Metric, MetricKey};
 use fabric_model::units::Duration;
-use fabric_records::{LoadKind, PathRecords};
+use fabric_records::{Load, LoadKind, PathRecords};
 
 use super::candidate::Timeouts;
 use crate::MeasuredRun;
+use crate::weak_points::MAX_WEAK_POINTS;
 
-/// Whether the weak points of this `run` are those of its last packets.
+/// Whether the weak points of this `run` are those of all the last packets that matter, and can all be cut.
 pub(super) fn can_aim_at_last_packets(run: &MeasuredRun) -> bool {
-    run.summary.path_records == Some(PathRecords::All) && run.summary.condensed.is_none()
+    run.summary.path_records == Some(PathRecords::All)
+        && run.summary.condensed.is_none()
+        && run.weak_points.len() <= MAX_WEAK_POINTS
 }
 
 /// Returns a `run` as it would be if one operation of each load took one of these `timeouts` longer.
 pub(super) fn with_lost_tails(run: &MeasuredRun, timeouts: Timeouts) -> MeasuredRun {
     let mut result = run.clone();
     let delayed = |key: &MetricKey, figure| delayed(run, key, figure, timeouts).unwrap_or(figure);
-    result.metrics = run.metrics.iter().map(|(key, it)| (key.clone(), delayed(key, it))).collect();
+    // Another load than before may then have the worst figure.
+    let worst = |key: &MetricKey, figure_of: &dyn Fn(&MetricKey) -> Option<f64>| {
+        let is_part =
+            |it: &&MetricKey| *it == key || (key.load.is_none() && it.metric == key.metric);
+        let parts = run.metrics.iter().map(|(it, _)| it).filter(is_part);
+        let figures = parts.filter_map(|it| Some(delayed(it, figure_of(it)?)));
+        figures.min_by(|&a, &b| key.metric.better().lead(a, b).total_cmp(&0.0))
+    };
+    let figure = |(key, own): (&MetricKey, f64)| {
+        (key.clone(), worst(key, &|it| run.metrics.get(it)).unwrap_or(own))
+    };
+    result.metrics = run.metrics.iter().map(figure).collect();
     for (key, source) in &mut result.sources {
-        source.interval = source.interval.map(|ends| ends.map(|it| Figure(delayed(key, it.0))));
+        for (side, Figure(end)) in source.interval.iter_mut().flatten().enumerate() {
+            *end = worst(key, &|it| Some(run.sources.get(it)?.interval?[side].0)).unwrap_or(*end);
+        }
     }
     for requirement in &run.requirements {
         if result.metrics.meets(requirement, &result.sources) == Some(false) {
@@ -39,30 +55,56 @@ pub(super) fn with_lost_tails(run: &MeasuredRun, timeouts: Timeouts) -> Measured
 /// The `figure` for this `key` after one timeout, unless a single operation cannot move it.
 fn delayed(run: &MeasuredRun, key: &MetricKey, figure: f64, timeouts: Timeouts) -> Option<f64> {
     use Metric::*;
-    let nanos = |timeout: Duration| timeout.as_nanos() as f64;
+    // A packet that is sent again before the routes have changed is lost again.
+    let [nic_ns, nccl_ns] = [timeouts.nic, timeouts.nccl].map(|timeout: Duration| {
+        let timeout_ns = timeout.as_nanos().max(1);
+        timeouts.reconvergence.as_nanos().div_ceil(timeout_ns).max(1) as f64 * timeout_ns as f64
+    });
     let source = run.sources.get(key);
     let tag = key.load.as_ref().or(source.and_then(|it| it.load.as_ref()));
-    let job = || {
-        let mut covered =
-            run.summary.loads.iter().filter(|it| tag.is_none_or(|tag| *tag == it.tag));
-        covered.find(|it| matches!(it.kind, LoadKind::Collective { .. } | LoadKind::Job { .. }))
+    let job = run.summary.loads.iter().find(|load| is_job_with(load, tag));
+    let iterations = job.map_or(1, |it| it.operations.max(1));
+    let wait_ns = match (job, tag) {
+        (Some(_), Some(_)) => nccl_ns,
+        (Some(_), None) => nccl_ns.max(nic_ns),
+        (None, _) => nic_ns,
     };
+    let is_maximum = source.is_some_and(|it| it.maximum_of.is_some());
+    let ideal_ns = run.weak_points.iter().map(|it| it.ideal_ns.max(1) as f64).reduce(f64::min);
     match key.metric {
-        ReadMax | WriteMax => Some(figure + nanos(timeouts.nic)),
-        ReadP50 | ReadP99 | WriteP50 | WriteP99 => {
-            source?.maximum_of.map(|_| figure + nanos(timeouts.nic))
-        }
-        LastDelivery => Some(figure + nanos(job().map_or(timeouts.nic, |_| timeouts.nccl))),
+        ReadMax | WriteMax => Some(figure + nic_ns),
+        ReadP50 | ReadP99 | WriteP50 | WriteP99 => is_maximum.then_some(figure + nic_ns),
+        IterationP99 => (is_maximum || iterations < 100).then_some(figure + nccl_ns),
+        SlowdownP50 | SlowdownP99 => is_maximum.then_some(figure + wait_ns / ideal_ns?),
+        LastDelivery => Some(figure + wait_ns),
         CollectiveTime | IterationTime | ExposedCommunication | CriticalCollectiveTime => {
-            Some(figure + nanos(timeouts.nccl) / job().map_or(1, |it| it.operations.max(1)) as f64)
+            Some(figure + nccl_ns / iterations as f64)
         }
         BusBandwidth | BusBandwidthMin => {
-            let job = job()?;
-            let LoadKind::Collective { bytes, bus_factor, .. } = job.kind else { return None };
-            let slowed = 1.0 / (1.0 / figure + nanos(timeouts.nccl) / (bytes as f64 * bus_factor));
-            let iterations = if key.metric == BusBandwidth { job.operations.max(1) } else { 1 };
+            let LoadKind::Collective { bytes, bus_factor, .. } = job?.kind else { return None };
+            let slowed = 1.0 / (1.0 / figure + nccl_ns / (bytes as f64 * bus_factor));
+            let iterations = if key.metric == BusBandwidth { iterations } else { 1 };
             Some(figure - (figure - slowed) / iterations as f64).filter(|it| it.is_finite())
         }
-        _ => None,
+        // The late message loses this much of its rate, and its load can lose no more.
+        Throughput | VictimShare => Some(figure * ideal_ns? / (ideal_ns? + wait_ns)),
+        // Rates that are lowered by a factor of at most k keep 4k / (k + 1)² of an even index (Kantorovich).
+        Fairness | FairnessMin => {
+            let factor = 1.0 + wait_ns / ideal_ns?;
+            Some(figure * 4.0 * factor / (factor + 1.0) / (factor + 1.0))
+        }
+        PausedShare | PausedShareMax | PauseFrames | LongestPause | PeakQueue | PeakBuffer
+        | Overflow | Drops | TrimmedPackets | Undelivered | Deadlocks => None,
     }
+}
+
+/// Whether a `load` is a job whose collectives have this `tag`, or any job if there is no tag.
+fn is_job_with(load: &Load, tag: Option<&String>) -> bool {
+    let of_traffic = match &load.kind {
+        LoadKind::Job { tags, .. } => &tags[..],
+        LoadKind::Collective { .. } => &[],
+        _ => return false,
+    };
+    let is_checkpoint = load.checkpoints().is_some_and(|it| Some(&it.writes.tag) == tag);
+    !is_checkpoint && tag.is_none_or(|tag| *tag == load.tag || of_traffic.contains(tag))
 }

@@ -47,7 +47,7 @@ impl Scope {
         scheme: usize,
         changes: Vec<Change>,
     ) -> Option<TrialId> {
-        if !self.allows(Expense::at_least(&changes)) {
+        if !self.allows(Expense::at_least(&trials.catalogues[scheme], &changes)) {
             return None;
         }
         let id = trials.prepare(scheme, changes).ok()?;

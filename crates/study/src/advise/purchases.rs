@@ -32,6 +32,7 @@ pub(super) struct Purchases {
 
 struct Purchase {
     hardware: Vec<Change>,
+    expense: Expense,
     state: State,
 }
 
@@ -61,15 +62,23 @@ impl Purchases {
                 listed.push(change);
             }
         }
+        let least_expense = |hardware: &[Change]| {
+            let expenses = catalogues.iter().map(|it| Expense::at_least(it, hardware));
+            expenses.min_by(Expense::total_cmp).expect("a search has a scheme")
+        };
         let mut sets = vec![Vec::<Change>::new()];
         for change in listed {
             let fits = |set: &&Vec<Change>| !set.iter().any(|other| other.excludes(change));
             sets.extend(Vec::from_iter(sets.iter().filter(fits).map(|set| change.added_to(set))));
-            sets.sort_by(|a, b| Expense::at_least(a).total_cmp(&Expense::at_least(b)));
+            sets.sort_by(|a, b| least_expense(a).total_cmp(&least_expense(b)));
             sets.truncate(MAX_PURCHASES + 1);
         }
         sets.retain(|set| !set.is_empty());
-        let all = sets.into_iter().map(|hardware| Purchase { hardware, state: State::Untried });
+        let all = sets.into_iter().map(|hardware| Purchase {
+            expense: least_expense(&hardware),
+            hardware,
+            state: State::Untried,
+        });
         Self { all: all.collect(), current: None }
     }
 
@@ -112,9 +121,8 @@ impl Purchases {
         let candidate = &trials[id].candidate;
         let (scheme, expense, settings) =
             (candidate.scheme, candidate.expense(), candidate.without_hardware());
-        let open =
-            self.open(trials, limit).into_iter().map(|position| &self.all[position].hardware);
-        let dearer = open.filter(|hardware| expense.buys_less_than(Expense::at_least(hardware)));
+        let open = self.open(trials, limit).into_iter().map(|position| &self.all[position]);
+        let dearer = open.filter(|it| expense.buys_less_than(it.expense)).map(|it| &it.hardware);
         let upgrade = |hardware: &Vec<Change>| {
             Scope::ALL.admit(trials, scheme, on(hardware, settings.clone()))
         };
@@ -130,9 +138,7 @@ impl Purchases {
     fn open(&mut self, trials: &Trials, limit: Option<Expense>) -> Vec<usize> {
         let mut open = Vec::new();
         for (position, purchase) in self.all.iter_mut().enumerate() {
-            if limit
-                .is_some_and(|limit| !Expense::at_least(&purchase.hardware).buys_less_than(limit))
-            {
+            if limit.is_some_and(|limit| !purchase.expense.buys_less_than(limit)) {
                 break;
             }
             if matches!(purchase.state, State::Untried) {

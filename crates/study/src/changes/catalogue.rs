@@ -8,6 +8,7 @@ use super::change::Remedy;
 use super::key_path::KeyPath;
 use super::offers::{self, title_of};
 use super::pins::Pins;
+use super::prices::KnownCosts;
 use super::space::load_all;
 use super::{Change, Class, KeyClass, listed, same_load, special_hardware};
 use crate::{Axis, Error, Overrides, Planner, Values};
@@ -39,6 +40,7 @@ pub struct Catalogue {
     axes: Vec<Axis>,
     /// If only the `axes` may be changed, the table that their keys are relative to.
     pub(super) confined_to: Option<String>,
+    pub(super) known_costs: KnownCosts,
 }
 
 impl Catalogue {
@@ -86,6 +88,7 @@ impl Catalogue {
             changes: Vec::new(),
             axes,
             confined_to: Some(table),
+            known_costs: KnownCosts::default(),
         })
     }
 
@@ -121,6 +124,7 @@ impl Catalogue {
             changes,
             axes,
             confined_to: None,
+            known_costs: KnownCosts::default(),
         };
         catalogue.listed_keys = catalogue.add_listed(&varied, in_table)?;
         catalogue.add_offers();
@@ -185,26 +189,6 @@ impl Catalogue {
             }
         }
         Ok(listed_keys)
-    }
-
-    /// Gives hardware that has no price of its own what it adds to the cost of the parts in `[prices]`.
-    /// A change that leaves that cost as it is buys something that the table does not price.
-    fn price_by_parts(&self, changes: &mut [Change]) -> Result<(), Error> {
-        let is_unpriced = |it: &Change| it.class == Class::Hardware && it.price.is_none();
-        if !changes.iter().any(is_unpriced) {
-            return Ok(());
-        }
-        let cost = |it: &Scenario| it.bill(self.label(), it).map(|bill| bill.totals.cost);
-        let Some(before) = cost(&self.load(&[])?)? else { return Ok(()) };
-        for change in changes.iter_mut().filter(|it| is_unpriced(it)) {
-            // A change that cannot be run alone is dealt with later.
-            if let Ok(changed) = self.load(change.parts()) {
-                let after = cost(&changed)?.filter(|&after| after != before);
-                change.price =
-                    after.map(|after| ((after - before).max(0.0) * 100.0).round() / 100.0);
-            }
-        }
-        Ok(())
     }
 
     /// Returns whether two changes give the same scenario, however they spell their values.
@@ -293,9 +277,25 @@ impl Catalogue {
         self.baseline.value_of(key)
     }
 
-    /// Returns the keys and tables that are pinned, as the user wrote them.
-    pub fn pinned(&self) -> &[String] {
-        self.pins.written()
+    /// Returns the keys and tables that are pinned, as the user wrote them. Listing a key's values frees it.
+    pub fn pinned(&self) -> Vec<&str> {
+        let listed = || self.changes.iter().filter(|it| it.is_listed).flat_map(Change::keys);
+        let is_held = |pin: &&str| {
+            !listed()
+                .any(|key| KeyPath::new(pin).is_in(&key.name) && key.overlaps(&KeyPath::new(pin)))
+        };
+        self.pins.written().iter().map(String::as_str).filter(is_held).collect()
+    }
+
+    /// Returns each key that is pinned at another value than the scenario has, as `KEY=VALUE`.
+    pub(crate) fn changed_by_pins(&self) -> Vec<String> {
+        let resolved = |skipped: Option<&String>| {
+            let pins = self.fixed.iter().filter(|(key, _)| Some(key) != skipped);
+            let scenario = self.planner.load(Some(self.label()), &Vec::from_iter(pins.cloned()));
+            scenario.ok().map(|it| it.resolved(self.label(), 1))
+        };
+        let changed = self.fixed.iter().filter(|(key, _)| resolved(Some(key)) != resolved(None));
+        changed.map(|(key, value)| format!("{key}={value}")).collect()
     }
 
     /// Returns the keys that place storage and background traffic, and that are neither pinned nor

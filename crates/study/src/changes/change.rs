@@ -25,6 +25,9 @@ pub struct Change {
     /// What it is taken to cost if the user did not say.
     #[serde(skip)]
     pub(super) assumed_price: f64,
+    /// Whether it is hardware without a price of its own, which costs what it adds to the parts in `[prices]`.
+    #[serde(skip)]
+    pub(super) is_priced_by_parts: bool,
     /// What it needs that ordinary RoCEv2 switches and NICs lack, as a phrase that follows "needs".
     pub special_hardware: Option<String>,
     /// How far it goes, among the changes of its group. The mildest has 1.
@@ -53,6 +56,7 @@ impl Change {
             group: group.to_owned(),
             price: None,
             assumed_price: 0.0,
+            is_priced_by_parts: false,
             special_hardware: None,
             step: 1,
             parts: Vec::new(),

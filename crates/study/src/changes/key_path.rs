@@ -3,7 +3,7 @@
 use fabric_scenario::canonical_key;
 
 /// The lists of tables that describe loads.
-pub(super) const LOAD_LISTS: [&str; 7] =
+pub(crate) const LOAD_LISTS: [&str; 7] =
     ["training", "jobs", "reads", "writes", "background", "inference", "flows"];
 
 /// A key or a table of a scenario, under its current name.

@@ -35,15 +35,6 @@ pub(super) fn moved_fault(
     before: (&[Fault], &Topology),
     after: (&[Fault], &Topology),
 ) -> Option<String> {
-    let targets = |(faults, topology): (&[Fault], &Topology)| {
-        let target = |fault: &Fault| match (topology.name(fault.node), fault.kind.links()) {
-            (node, Some((peer, _))) => {
-                format!("the link from {node} to {}", topology.name(peer))
-            }
-            (node, _) => node.to_string(),
-        };
-        Vec::from_iter(faults.iter().map(target))
-    };
     let (before, after) = (targets(before), targets(after));
     if before.len() != after.len() {
         return Some("the faults would strike another number of nodes".to_owned());
@@ -54,8 +45,17 @@ pub(super) fn moved_fault(
     ))
 }
 
+/// Returns what each of the `faults` strikes in a `topology`, by name.
+pub(crate) fn targets((faults, topology): (&[Fault], &Topology)) -> Vec<String> {
+    let target = |fault: &Fault| match (topology.name(fault.node), fault.kind.links()) {
+        (node, Some((peer, _))) => format!("the link from {node} to {}", topology.name(peer)),
+        (node, _) => node.to_string(),
+    };
+    faults.iter().map(target).collect()
+}
+
 /// Returns the bits a second that a background load offers, or 0 for any other.
-fn offered(experiment: &Experiment, load: &Load) -> f64 {
+pub(crate) fn offered(experiment: &Experiment, load: &Load) -> f64 {
     let LoadKind::Background(background) = &load.kind else { return 0.0 };
     let rates = load.hosts.iter().map(|&host| experiment.fabric.topology.nic_rate(host).as_bps());
     rates.sum::<f64>() * background.load

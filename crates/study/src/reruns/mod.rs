@@ -130,7 +130,7 @@ impl<'a> Repeater<'a> {
         placement: &Placement,
         outcome: &mut RerunOutcome,
     ) -> Result<(), Error> {
-        let mut reruns = Reruns::of(self.run)?;
+        let mut reruns = Reruns::of(self.run, crate::MEASURING)?;
         let mut is_repeatable = self.run.summary.build.as_deref() == Some(BUILD);
         loop {
             // The control goes first, because a cheap rerun may be given up.

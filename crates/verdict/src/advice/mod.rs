@@ -76,7 +76,10 @@ pub struct Configuration {
     pub hardware: Hardware,
     /// What to change. It is empty if the scenario is best left as it is.
     pub changes: Vec<AdvisedChange>,
-    /// The sum of the user's prices for those changes, if any of them has one.
+    /// The values at which `--vary` pinned keys, as far as the scenario has others. Each is written as `KEY=VALUE`.
+    #[serde(default)]
+    pub pinned: Vec<String>,
+    /// What the changes cost together at the user's prices, if any of them has one.
     pub price: Option<f64>,
     /// The values that were rounded to what hardware accepts before it was run, a clause for each,
     /// which begins with its key and a colon.
@@ -90,6 +93,18 @@ pub struct Configuration {
     pub confirmation: Option<Confirmation>,
     /// How it did with a failed link, with more load and as it would be exported. Only an answer has these.
     pub stress_tests: Vec<StressTest>,
+    /// A run of it that did not pass, if there was one.
+    #[serde(default)]
+    pub failing_run: Option<FailingRun>,
+}
+
+/// How to repeat a run of `advised.toml` that did not pass.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FailingRun {
+    /// Its seed.
+    pub seed: u64,
+    /// The arguments of `--set` that add its failed link, if it had one.
+    pub sets: Vec<String>,
 }
 
 /// Settings that real switches and NICs will not have, even with the files of every format.

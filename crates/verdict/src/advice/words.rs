@@ -19,15 +19,18 @@ impl Advice {
             if self.requirements.len() == 1 { "the requirement" } else { "every requirement" };
         match (self.outcome, &self.best) {
             (Outcome::Meets, Some(best @ Configuration { scheme, changes, .. })) => {
-                match (changes.len(), best.rounded_keys()) {
+                match (changes.len() as u64, best.adjustments()) {
                     (0, None) => {
                         format!("No change is needed: {scheme} meets {all} as the scenario has it.")
                     }
-                    (0, Some(keys)) => format!(
-                        "With {keys} rounded to what hardware accepts, and no other change, {scheme} meets {all}."
-                    ),
+                    (0, Some(made)) => {
+                        format!("With {made}, and no other change, {scheme} meets {all}.")
+                    }
                     (count, _) => {
-                        format!("With {}, {scheme} meets {all}.", counted(count as u64, "change"))
+                        let made = listed(
+                            best.pinned_values().into_iter().chain([counted(count, "change")]),
+                        );
+                        format!("With {}, {scheme} meets {all}.", made.unwrap_or_default())
                     }
                 }
             }
@@ -68,16 +71,22 @@ impl Impossibility {
 }
 
 impl Configuration {
-    /// The keys whose values were rounded before it was run, if any were.
-    fn rounded_keys(&self) -> Option<String> {
+    /// The values that were pinned or rounded before it was run, in words that follow "with".
+    fn adjustments(&self) -> Option<String> {
         let keys = self.roundings.iter().filter_map(|clause| clause.split_once(": "));
-        listed(keys.map(|(key, _)| format!("`{key}`")))
+        let keys = listed(keys.map(|(key, _)| format!("`{key}`")));
+        let rounded = keys.map(|keys| format!("{keys} rounded to what hardware accepts"));
+        listed(self.pinned_values().into_iter().chain(rounded))
+    }
+
+    fn pinned_values(&self) -> Option<String> {
+        listed(self.pinned.iter().map(|value| format!("`{value}`")))
     }
 
     /// Says in what form it was run, if it has no changes.
     pub fn unchanged_form(&self) -> String {
-        match self.rounded_keys() {
-            Some(keys) => format!("with {keys} rounded to what hardware accepts"),
+        match self.adjustments() {
+            Some(made) => format!("with {made}"),
             None => "as the scenario has it".to_owned(),
         }
     }

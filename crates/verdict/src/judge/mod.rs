@@ -6,6 +6,7 @@ mod passing_settings;
 
 use fabric_explain::{Explanation, PauseTrigger, TrafficKind};
 use fabric_measure::Setup;
+use fabric_measure::phrases::listed_briefly;
 use fabric_model::Fabric;
 use fabric_scenario::{Metric, MetricKey, Requirement};
 use itertools::Itertools;
@@ -39,12 +40,15 @@ pub(crate) fn judge(
         verdict.notes.push(note.to_owned());
     }
     if let Some(error) = seeds().find_map(|seed| seed.setup.as_ref().err()) {
-        verdict.notes.push(match requirements {
+        let unread = seeds().filter(|seed| seed.setup.is_err()).map(|seed| &seed.summary);
+        let names = listed_briefly(unread.map(|it| format!("{} on seed {}", it.scheme, it.seed)));
+        let problem = match requirements {
             [] => format!("A run's scenario and requirements cannot be read: {error}."),
             _ => format!(
                 "A run's figures were taken without its scenario, which cannot be read: {error}."
             ),
-        });
+        };
+        verdict.notes.push(format!("{problem} That is so for {}.", names.unwrap_or_default()));
     }
     differences::note_differences(variants, &mut verdict.notes);
     verdict.assumptions = assumptions(&given_fabrics(variants));
@@ -93,7 +97,7 @@ fn jobs(seed: &AnalysedRun) -> impl Iterator<Item = RunJob> {
     })
 }
 
-fn run_result(seed: &AnalysedRun) -> RunResult {
+pub(crate) fn run_result(seed: &AnalysedRun) -> RunResult {
     let AnalysedRun { summary, metrics, sources, diagnoses, promises, .. } = seed;
     let broken = promises.broken();
     let result =

@@ -10,7 +10,7 @@ use std::{fs, io};
 
 use fabric_cluster::State;
 use fabric_records::{Run, Status, Summary};
-use fabric_study::reports::VERDICT;
+use fabric_study::reports;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{BUILD, LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
 use fabric_verdict::RunIdentity;
@@ -93,7 +93,7 @@ fn walk(root: &Path) -> Walk {
     let mut unvisited = vec![root.to_owned()];
     while let Some(dir) = unvisited.pop() {
         let summary = dir.join(SUMMARY);
-        if let Some(changed) = changed(&summary) {
+        if let Some(changed) = changed(&summary).filter(|_| Run::is_run_folder(&dir)) {
             files.push((summary, changed));
             continue;
         }
@@ -245,15 +245,17 @@ fn sweeps(
     let indexed = |(id, (dir, runs)): (String, (PathBuf, Vec<&IndexedRun>))| {
         let earlier = earlier.and_then(|index| index.sweeps.get(&id)?.verdict.as_ref());
         // A sweep writes its page over that of a comparison, but leaves the comparison's verdict.
-        let verdict = changed(&dir.join(VERDICT))
+        let verdict = changed(&dir.join(reports::of_verdict_in(&dir)[0]))
             .filter(|&written| changed(&dir.join("state.json")).is_none_or(|it| it <= written))
             .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &identities));
         let is_of_other_build =
             runs.first().is_some_and(|run| run.is_of_other_build || run.is_measured_otherwise());
-        (
-            id.clone(),
-            IndexedSweep { entry: sweep(id, &dir, &runs), dir, verdict, is_of_other_build },
-        )
+        let mut entry = sweep(id.clone(), &dir, &runs);
+        // The runs of a verdict on designs lie further down.
+        if let (0, Some(verdict)) = (entry.total, &verdict) {
+            (entry.total, entry.ended) = (verdict.run_count(), verdict.run_count());
+        }
+        (id, IndexedSweep { entry, dir, verdict, is_of_other_build })
     };
     members.into_iter().map(indexed).collect()
 }

@@ -17,6 +17,7 @@ use fabric_study::MeasuredRun;
 use maud::{PreEscaped, html};
 
 use crate::highlights::Highlights;
+use crate::pages::address;
 use crate::source::{
     Error, Headline, PAGE, Page, Query, Result, RunDetails, RunEntry, Source, StateCounts,
     SweepEntry, report_on,
@@ -202,7 +203,17 @@ impl Source for Folder {
     fn sweep_report(&self, id: &str) -> Result<String> {
         let index = self.index();
         let path = self.report_path(&index, id).ok_or(Error::NotFound("report"))?;
-        let page = std::fs::read_to_string(path).map_err(Error::unavailable)?;
+        let mut page = std::fs::read_to_string(path).map_err(Error::unavailable)?;
+        // The page on several designs links to the files of their own reports.
+        for inner in index.sweeps.keys() {
+            if let Some(name) = inner.strip_prefix(&prefix_of(id)).filter(|it| !it.contains('/')) {
+                let query = Query { sweep: Some(inner.clone()), ..Query::default() };
+                page = page.replace(
+                    &format!("href=\"{name}/{REPORT}\""),
+                    &format!("href=\"{}\"", address("/report", &query)),
+                );
+            }
+        }
         // The report may be all that is left of its runs, so it is still shown.
         let outdated = verdict_of(&index, id).filter(|it| it.is_out_of_date());
         Ok(match outdated.and_then(StoredVerdict::caveat) {

@@ -6,19 +6,20 @@ use std::sync::Arc;
 
 use fabric_measure::phrases::counted;
 use fabric_study::reports;
-use fabric_verdict::{RunIdentity, Scope};
+use fabric_verdict::{JUDGING, RunIdentity, Scope};
 use jiff::Timestamp;
 
 /// The identity of each run below the served folder, by the run's id.
 pub type Identities<'a> = BTreeMap<&'a str, RunIdentity<'a>>;
 
-/// The `verdict.json` of a folder.
+/// The `verdict.json` or the `designs.json` of a folder.
 pub struct StoredVerdict {
     written: Timestamp,
     /// `None` if the file does not say what it judged.
     scope: Option<Arc<Scope>>,
     /// How many of its runs have changed since.
     changes: usize,
+    is_on_designs: bool,
 }
 
 impl StoredVerdict {
@@ -37,12 +38,23 @@ impl StoredVerdict {
         let below = (identities.range(prefix.as_str()..))
             .map_while(|(run, &identity)| Some((run.strip_prefix(&prefix)?, identity)));
         let changes = scope.as_ref().map_or(0, |scope| scope.changes(below));
-        Self { written, scope, changes }
+        Self {
+            written,
+            scope,
+            changes,
+            is_on_designs: reports::of_verdict_in(dir) == reports::OF_DESIGNS,
+        }
     }
 
-    /// What it judged, unless that is out of date or unknown.
+    /// What it judged, unless that is out of date or unknown, or other code judged it.
     pub fn current_scope(&self) -> Option<&Scope> {
-        self.scope.as_deref().filter(|_| self.changes == 0)
+        self.scope
+            .as_deref()
+            .filter(|it| self.changes == 0 && it.judging.as_deref() == Some(JUDGING))
+    }
+
+    pub fn run_count(&self) -> usize {
+        self.scope.as_ref().map_or(0, |scope| scope.runs.len())
     }
 
     pub fn is_out_of_date(&self) -> bool {
@@ -52,10 +64,8 @@ impl StoredVerdict {
     /// What a reader must be told if it is not known to be current.
     pub fn caveat(&self) -> Option<String> {
         let problem = match (&self.scope, self.changes) {
-            (Some(scope), 0) if scope.runs.iter().any(|run| run.mark.is_none()) => {
-                "An earlier version gave this verdict by its own rules, so each run is marked by its own requirements.".to_owned()
-            }
-            (Some(_), 0) => return None,
+            _ if self.current_scope().is_some() => return None,
+            (Some(_), 0) => "Another build gave this verdict by its own rules, so each run is marked by its own requirements.".to_owned(),
             (Some(_), changes) => format!(
                 "The verdict is out of date, because of {} added, changed or removed since.",
                 counted(changes as u64, "run")
@@ -64,7 +74,11 @@ impl StoredVerdict {
                           run is marked by its own requirements."
                 .to_owned(),
         };
-        Some(format!("{problem} `fabric-bench report` on its folder makes it again."))
+        let remedy = match self.is_on_designs {
+            true => "Its `run` command with --resume",
+            false => "`fabric-bench report` on its folder",
+        };
+        Some(format!("{problem} {remedy} makes it again."))
     }
 }
 

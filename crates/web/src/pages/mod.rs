@@ -82,7 +82,7 @@ pub fn error_page(error: &Error) -> Content {
     Content { title: "Nothing to show".into(), body: html! { aside #trouble { (error) } } }
 }
 
-fn address(path: &str, query: &Query) -> String {
+pub(crate) fn address(path: &str, query: &Query) -> String {
     format!("{path}?{}", serde_urlencoded::to_string(query).expect("a query is plain text"))
 }
 

@@ -111,3 +111,41 @@ fn a_long_timeout_does_not_survive_only_because_no_cut_can_be_aimed_at_a_last_pa
         ended.prints("therefore includes one timeout");
     }
 }
+
+const SPRAYED: &str = "routing.balance = 'spray'\nnic.recovery = 'selective-repeat'\n";
+
+#[test]
+fn every_load_and_every_metric_must_outlast_a_lost_last_packet() {
+    let far = "{ servers = '4-5', clients = '1', bytes = '64KiB', tag = 'far' }";
+    let local = "{ servers = '1-3', clients = '0', bytes = '1MiB' }";
+    let ring = "training = [{ ranks = '2,6,3,7', bytes = '1MiB' }]\nnccl.rto = '1048576ns'";
+    let job = "jobs = [{ ranks = 8, iterations = 3, compute.forward = '10us', \
+               model = { parameters = 2e5, layers = 2, hidden = 64, sequence = 64 } }]";
+    for (load, requirement, timeout) in [
+        (format!("reads = [{local}, {far}]"), "read_p99 = '2ms'", "nic.rto="),
+        (format!("{SPRAYED}reads = [{far}]"), "slowdown_p99 = 'under 400'", "nic.rto="),
+        (format!("{SPRAYED}reads = [{far}]\n{ring}"), "last_delivery = '10ms'", "nic.rto="),
+        (format!("reads = [{far}]\n{ring}"), "last_delivery = '10ms'", "nic.rto="),
+        (format!("{SPRAYED}{job}"), "iteration_p99 = '20ms'", "nccl.rto="),
+    ] {
+        let test_dir = TestDir::with_scenario(&format!(
+            "schemes = ['dcqcn']\ntopology = {{ kind = 'clos', leaves = 2, hosts_per_leaf = 4, spines = 2 }}\n\
+             {load}\nrequirements.{requirement}"
+        ));
+        let (advice, ended) = advise(&test_dir, "--survive link --fresh-seeds 2");
+        assert_eq!(advice["outcome"], "meets", "{load}\n{}", ended.stdout);
+        assert!(sets(&advice).iter().any(|it| it.starts_with(timeout)), "{load}\n{}", ended.stdout);
+    }
+}
+
+#[test]
+fn the_run_that_is_offered_to_show_a_failure_has_the_cut_that_caused_it() {
+    let test_dir = TestDir::with_scenario(READ_OVER_SPINES);
+    let (advice, ended) = advise(&test_dir, "--survive link --budget 20 --pin nic,nccl");
+    let run = &advice["best"]["failing_run"];
+    let set = run["sets"][0].as_str().unwrap();
+    ended.prints(&format!("advised.toml --seed {} --set '{set}'", run["seed"]));
+    let command = format!("run out/advised.toml --require --seed {}", run["seed"]);
+    test_dir.call(&command).exits(0);
+    test_dir.call(&format!("{command} --set {}", set.replace(' ', ""))).exits(1);
+}

@@ -107,7 +107,7 @@ impl Outcome {
         let (cheap, others) = (rerun(Effort::Cheap), rerun(Effort::Full));
         let work = self.run.summary.link_transmissions;
         println!("{cheap} cheap reruns and {others} others, of a run with {work} transmissions");
-        Inquiry::diagnoses(&inquiries, &Reruns::of(&self.run).unwrap())
+        Inquiry::diagnoses(&inquiries, &Reruns::of(&self.run, fabric_study::MEASURING).unwrap())
     }
 
     /// Asks the impossible of every metric, so that each states its bound if it has one.

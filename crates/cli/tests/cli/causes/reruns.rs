@@ -141,3 +141,19 @@ fn the_causes_are_printed_although_the_report_cannot_be_written() {
     let ended = test_dir.call("explain out --causes");
     ended.prints("fault. A rerun without faults gives").complains("report.html");
 }
+
+#[test]
+fn reruns_that_other_code_made_are_done_again() {
+    let test_dir = frozen_read();
+    let run = Run::open(&test_dir.path("out/pfc-only/seed-1")).unwrap();
+    let simulated = |measuring| fabric_explain::Reruns::of(&run, measuring).unwrap().simulated();
+    assert!(simulated(fabric_study::MEASURING) > 0 && simulated("other") == 0);
+
+    fabric_explain::Reruns::of(&run, "other").unwrap().add_control(&run, Vec::new()).unwrap();
+    assert_eq!(assert_cause(&reported(&test_dir), "unknown")["needs_reruns"], true);
+    assert!(
+        fs::read_to_string(test_dir.path("out/report.html")).unwrap().contains("lack the reruns")
+    );
+    test_dir.call("explain out --causes").exits(0);
+    assert_cause(&reported(&test_dir), "fault");
+}

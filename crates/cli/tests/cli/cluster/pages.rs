@@ -148,3 +148,17 @@ fn runs_are_found_by_their_settings_seeds_ids_and_askers_and_compared_across_sea
     assert_eq!(browser.texts("#comparison thead a"), ["hpcc, seed 3", "hpcc, seed 12"]);
     assert!(browser.text("#comparison thead").contains("ann, bob"));
 }
+
+#[test]
+fn a_clusters_last_verdict_on_automatic_seeds_has_all_of_them() {
+    let cluster = Cluster::with_workers(1);
+    cluster.test_dir.write(
+        "scenario.toml",
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 3 }\nrequirements.last_delivery = '2.1ms'\n\
+         reads = [{ servers = 2, clients = 1, bytes = '1kB', within = '2ms' }]\n",
+    );
+    cluster.call("run scenario.toml --seeds auto --out out").exits(0).prints("15 seeds");
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[0], &file.token);
+    wait_for("the verdict", || site.get("/").contains("That is on seeds 1 to 15.").then_some(()));
+}

@@ -2,6 +2,8 @@
 
 use std::fs;
 
+use fabric_bench::{CancellationToken, Options, Scenario};
+use fabric_records::Run;
 use serde_json::{Value, json};
 
 use crate::harness::{INCAST, TestDir, names_in, report, signal, wait_for};
@@ -108,4 +110,63 @@ fn runs_are_comparable_if_they_differ_only_in_what_a_variant_may_set() {
         run(&test_dir, "scenario.toml --scheme hpcc --out o", 0);
         assert_eq!(report(&test_dir, "")["standings"].as_array().unwrap().len(), schemes);
     }
+}
+
+#[test]
+fn a_gate_with_automatic_seeds_does_not_pass_on_a_first_round_that_was_resumed() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nseeds = 'auto'\ntopology = { kind = 'star', hosts = 3 }\n\
+         reads = [{ servers = 2, clients = 1, bytes = '1kB', within = '2ms' }]\n\
+         requirements.last_delivery = 'under 2.1ms'\n",
+    );
+    let (token, dir) = (CancellationToken::new(), test_dir.path("o"));
+    let options = Options::new().threads(1).out(&dir).cancellation(&token);
+    let (sender, summaries) = std::sync::mpsc::channel();
+    let options = options.on_progress(move |progress| {
+        if progress.counts.done == 5 {
+            _ = sender.send(Run::open(&dir.join("dcqcn/seed-5")).unwrap().summary);
+            token.cancel();
+        }
+    });
+    Scenario::load(test_dir.path("scenario.toml")).unwrap().compare(&options).unwrap_err();
+    // A kill at that moment would have left this summary.
+    assert!(summaries.try_recv().unwrap().auto_seeds);
+    for name in names_in(&test_dir.path("o")).iter().filter(|it| it.starts_with("planned-")) {
+        fs::remove_file(test_dir.path("o").join(name)).unwrap();
+    }
+    let next = &run(&test_dir, "o --resume --require", 3)["next"]["command"];
+    let verdict =
+        &run(&test_dir, &next.as_str().unwrap().replace("fabric-bench run ", ""), 0)["verdict"];
+    assert!(verdict["seeds"].as_array().unwrap().len() > 5);
+}
+
+#[test]
+fn the_seeds_that_stop_at_a_miss_keep_their_scheme_from_passing() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'clos', leaves = 2, hosts_per_leaf = 2, spines = 2 }\n\
+         reads = [{ clients = '0', servers = '2', bytes = '1MiB', count = 10, every = '1ms' }, \
+                  { clients = '1', servers = '3', bytes = '1MiB', count = 10, every = '1ms' }]\n\
+         requirements.read_max = 'under 130us'\nstop_at_miss = true\n",
+    );
+    let standing = &run(&test_dir, "scenario.toml --seeds 6", 3)["verdict"]["standings"][0];
+    assert!(standing["seeds"] != json!([]) && standing["unfinished_seeds"] != json!([]));
+    assert_eq!(standing["grade"], "interrupted");
+}
+
+#[test]
+fn resuming_the_folder_of_a_sweep_leaves_its_answer() {
+    let test_dir = TestDir::with_scenario(RING);
+    test_dir.call("sweep scenario.toml --vary topology.rate=100Gbps,25Gbps --out s").exits(0);
+    let before = test_dir.contents();
+    test_dir.call("run --resume s").exits(2).complains("repeat the sweep's command");
+    assert!(test_dir.contents() == before);
+}
+
+#[test]
+fn a_users_summary_hides_no_run_below_it() {
+    let test_dir = TestDir::with_scenario(RING);
+    let printed = run(&test_dir, "scenario.toml --out results/o", 0);
+    test_dir.write("results/summary.json", printed.to_string());
+    test_dir.call("check results").exits(0).prints("1 kept every promise");
+    assert!(crate::site::Site::serve(&test_dir, "").get("/runs").contains("dcqcn"));
 }

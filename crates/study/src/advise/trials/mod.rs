@@ -53,6 +53,8 @@ pub(crate) struct Trial {
     surveyed_seeds: BTreeSet<u64>,
     /// If it must survive a failed link, the cuts that each of the `runs` has had.
     cuts: BTreeMap<u64, CutsTried>,
+    /// The first seed and cut with which it failed.
+    failing_cut: Option<(u64, Cut)>,
     /// The [`shortfall`] that cuts are expected to add to a run that has had none.
     expected_harm: f64,
     /// Whether its load could not be drawn on some seed, which rules it out.
@@ -204,6 +206,7 @@ impl Trials {
             keys,
             surveyed_seeds: BTreeSet::new(),
             cuts: BTreeMap::new(),
+            failing_cut: None,
             expected_harm: 0.0,
             is_unsound: false,
         };

@@ -4,7 +4,7 @@
 //! get only those that are most likely to refute a candidate, unless another cut has refuted one there.
 
 use fabric_explain::Cause;
-use fabric_verdict::advice::Evaluation;
+use fabric_verdict::advice::{Evaluation, FailingRun};
 
 use super::super::cuts::{Cut, FIRST_CUTS};
 use super::super::goal::shortfall;
@@ -87,21 +87,36 @@ impl Trials {
             self.trials[id.0].cuts.insert(seed, tried);
             for (number, cut) in cuts.into_iter().enumerate() {
                 let job = cut.added_to(self.job(id, seed), fabric).map_err(cannot_cut)?;
-                positions.push((position, number));
+                positions.push((position, number, cut));
                 jobs.push((self[id].candidate.overrides_and("stress", cut.in_words(fabric)), job));
             }
         }
         search_runs.announce("cutting links in the runs that passed".to_owned());
-        for ((position, number), cut) in
+        for ((position, number, cut), run) in
             positions.into_iter().zip(self.run_jobs(search_runs, jobs)?)
         {
+            let (id, seed) = requests[position];
             let passes = |run| self.goal.evaluate([run]).passes;
-            if number >= FIRST_CUTS && passes(&results[position]) && !passes(&cut) {
-                self.seeds_with_all_cuts.insert(requests[position].1);
+            if passes(&results[position]) && !passes(&run) {
+                self.seeds_with_all_cuts.extend((number >= FIRST_CUTS).then_some(seed));
+                self.trials[id.0].failing_cut.get_or_insert((seed, cut));
             }
-            results[position] = self.goal.worst_of(&[&results[position], &cut]);
+            results[position] = self.goal.worst_of(&[&results[position], &run]);
         }
         Ok(())
+    }
+
+    /// Returns a run of the trial `id` that did not pass. There is none if only an added timeout fails it.
+    pub fn failing_run(&self, id: TrialId) -> Option<FailingRun> {
+        let fails = |&seed: &u64| {
+            self[id].has_full_run(seed) && !self.goal.evaluate([self.uncut_run(id, seed)]).passes
+        };
+        if let Some(seed) = self[id].runs.keys().copied().find(fails) {
+            return Some(FailingRun { seed, sets: Vec::new() });
+        }
+        let (seed, cut) = self[id].failing_cut?;
+        let fabric = self[id].candidate.fabric(seed).ok()?;
+        Some(FailingRun { seed, sets: cut.as_sets(self.job(id, seed), &fabric)? })
     }
 
     /// Gives each trial that has had no cuts the shortfall that they are expected to add. Without that, it

@@ -50,8 +50,9 @@ pub(super) fn in_use(baseline: &Baseline) -> PrioritySet {
 }
 
 fn units(baseline: &Baseline) -> Vec<Unit> {
-    let priority_of = |table: &Value| {
-        Priority::try_from(u8::try_from(table.get("priority")?.as_integer()?).ok()?).ok()
+    let priority_at = |table: &Value, path: &str| {
+        let value = path.split('.').try_fold(table, |table, key| table.get(key))?;
+        Priority::try_from(u8::try_from(value.as_integer()?).ok()?).ok()
     };
     let mut units = Vec::<Unit>::new();
     let mut add = |tag: String, priority: Priority, key: String, follower: Option<String>| {
@@ -66,14 +67,19 @@ fn units(baseline: &Baseline) -> Vec<Unit> {
     for list in LOAD_LISTS {
         for (index, table) in baseline.items(list).iter().enumerate() {
             let tag = table.get("tag").and_then(Value::as_str).unwrap_or(list);
-            let priority = priority_of(table).unwrap_or_default();
-            let checkpoint = table.get("checkpoint").filter(|it| it.is_table());
-            let key = format!("{list}.{index}.checkpoint.priority");
-            let follower = checkpoint.filter(|it| priority_of(it).is_none()).map(|_| key.clone());
-            add(tag.to_owned(), priority, format!("{list}.{index}.priority"), follower);
-            if let Some(checkpoint) = checkpoint {
-                let own = priority_of(checkpoint).unwrap_or(priority);
-                add(format!("{tag}-checkpoint"), own, key, None);
+            let priority = priority_at(table, "priority").unwrap_or_default();
+            // A table may have a second kind of traffic, with this ending to its tag and this key.
+            let second = match table.get("checkpoint") {
+                Some(Value::Table(_)) => Some(("checkpoint", "checkpoint.priority")),
+                _ => (list == "inference").then_some(("kv", "kv_priority")),
+            };
+            let key = |path: &str| format!("{list}.{index}.{path}");
+            let follower =
+                second.map(|(_, path)| path).filter(|it| priority_at(table, it).is_none());
+            add(tag.to_owned(), priority, key("priority"), follower.map(key));
+            if let Some((ending, path)) = second {
+                let own = priority_at(table, path).unwrap_or(priority);
+                add(format!("{tag}-{ending}"), own, key(path), None);
             }
         }
     }
@@ -149,7 +155,7 @@ fn moved(baseline: &Baseline, sharing: &[Unit], moves: &[(&Unit, Priority)]) -> 
         _ => moves.iter().map(|&(unit, _)| unit).collect(),
     };
     let is_storage =
-        |key: &String| ["reads", "writes", "checkpoint"].iter().any(|it| key.contains(it));
+        |key: &String| ["reads", "writes", "checkpoint", "kv_"].iter().any(|it| key.contains(it));
     let plan = PriorityPlan {
         isolates_storage: isolated.iter().flat_map(|unit| &unit.keys).any(is_storage),
         isolated: isolated.iter().map(|unit| unit.tag.clone()).collect(),

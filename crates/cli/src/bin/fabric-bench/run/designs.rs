@@ -16,8 +16,6 @@ use crate::progress::ProgressDisplay;
 use crate::signals::Interrupts;
 use crate::study::ScenarioArgs;
 
-const FILES: [&str; 2] = [reports::DESIGNS, reports::PAGE];
-
 pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     let (output, mut warnings) = (args.output(), Vec::new());
     let scenarios = load(args, &mut warnings)?;
@@ -41,7 +39,7 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
         warnings.extend_from_slice(plan.warnings());
     }
     output.warn(&warnings);
-    outputs.remove(&FILES)?;
+    outputs.remove(reports::OF_DESIGNS)?;
     if !args.recovery.resume {
         choice::announce(args.cluster.as_deref());
     }

@@ -29,7 +29,9 @@ impl Ending {
             let all = results.iter().flat_map(|results| &results.verdict().scope.missing);
             all.filter(|run| run.digest.is_none())
         };
-        let lacks_runs = is_folder && missing().next().is_some();
+        let lacks_runs = is_folder
+            && (missing().next().is_some()
+                || results.is_some_and(|it| it.verdict().needs_more_seeds()));
         let mut schemes = results.iter().flat_map(|results| &results.verdict().schemes);
         Self {
             may_pass_later: schemes.any(|it| {

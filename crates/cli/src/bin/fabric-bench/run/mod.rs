@@ -16,6 +16,7 @@ use fabric_bench::{ComparisonPlan, Options, Scenario, SeedCount};
 
 pub use args::Args;
 use next::NextStep;
+pub use next::quoted;
 
 use crate::cluster::choice;
 use crate::exit::{Failure, Outcome, eprint_line};

@@ -79,7 +79,7 @@ impl NextStep {
             let purpose = "to judge without the requirements that this load has no figure for";
             return Self::new(purpose, again("run", schemes, [lifted, seeds(args.seeds)].concat()));
         }
-        if is_folder && !chosen.unfinished_seeds.is_empty() {
+        if is_folder && (!chosen.unfinished_seeds.is_empty() || verdict.needs_more_seeds()) {
             return Self::resume(
                 on_all_seeds(again("run", &[], Vec::new()), verdict),
                 args,
@@ -217,11 +217,12 @@ fn same_command(args: &Args, is_folder: bool) -> Vec<String> {
 fn on_all_seeds(mut words: Vec<String>, verdict: &Verdict) -> Vec<String> {
     let all = || verdict.scope.runs.iter().chain(&verdict.scope.missing).map(|run| run.seed);
     let (first, last) = (all().min().unwrap_or_default(), all().max().unwrap_or_default());
+    let count = match verdict.needs_more_seeds() {
+        true => SeedCount::Auto,
+        false => SeedCount::Fixed((last - first).saturating_add(1)),
+    };
     words.retain(|word| !word.starts_with("--seed "));
-    words.extend([
-        format!("--seeds {}", (last - first).saturating_add(1)),
-        format!("--seed {first}"),
-    ]);
+    words.extend([format!("--seeds {count}"), format!("--seed {first}")]);
     words
 }
 
@@ -317,7 +318,7 @@ fn quoted_path(path: &Path) -> String {
 }
 
 /// Quotes a `word` for a shell, unless it is safe as it is.
-fn quoted(word: &str) -> String {
+pub fn quoted(word: &str) -> String {
     let is_plain = |letter: char| letter.is_alphanumeric() || "_-+=.,/:@%".contains(letter);
     if !word.is_empty() && word.chars().all(is_plain) {
         return word.to_owned();

@@ -8,6 +8,7 @@ use fabric_bench::{Axis, Progress};
 
 use super::{RunnerArgs, ScenarioArgs};
 use crate::exit::{Outcome, print_line, print_warnings};
+use crate::run::quoted;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -112,9 +113,17 @@ pub fn advise(args: &Args) -> Outcome {
                 "\nNext, to confirm it: fabric-bench run {dir}/advised.toml --seed {seed} --seeds 20"
             )
         }
-        advice::Outcome::NotFound if advice.best.is_none() => String::new(),
         advice::Outcome::NotFound => {
-            format!("\nNext, to see why it fails: fabric-bench run {dir}/advised.toml")
+            match advice.best.as_ref().and_then(|it| it.failing_run.as_ref()) {
+                Some(advice::FailingRun { seed, sets }) => {
+                    let sets =
+                        String::from_iter(sets.iter().map(|set| format!(" --set {}", quoted(set))));
+                    format!(
+                        "\nNext, to see why it fails: fabric-bench run {dir}/advised.toml --seed {seed}{sets}"
+                    )
+                }
+                None => String::new(),
+            }
         }
         advice::Outcome::Impossible => String::new(),
     };

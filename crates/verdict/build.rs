@@ -1,5 +1,4 @@
-//! Works out two identities: that of the simulation, which decides what a run records, and that of
-//! the measuring, which decides the figures that are taken from those records.
+//! Works out the identities that `src/identity.rs` describes.
 //!
 //! Each is a hash of some crates' code, and of the versions of the libraries that they use. No test,
 //! comment, path, time or compiler is in it, so the same code gives the same identity anywhere.
@@ -12,26 +11,52 @@ use toml::{Table, Value};
 
 type Result<T> = std::result::Result<T, Box<dyn Error>>;
 
-const SIMULATION: [&str; 6] = ["model", "records", "scenario", "engine", "fluid", "sampled"];
-const MEASURING: [&str; 3] = ["check", "measure", "explain"];
+/// What decides a run's records, besides the crate `sampled` and those that it needs.
+const INPUTS: [&str; 3] = ["scenario/presets", "scenario/profiles", "study/src/certain_miss"];
+
+/// What decides the figures of a run and of its reruns, besides the simulation and the crate `explain`.
+const FIGURES: [&str; 4] = [
+    "study/src/execute.rs",
+    "study/src/busiest_link.rs",
+    "study/src/weak_points.rs",
+    "study/src/reruns",
+];
 
 fn main() -> Result<()> {
-    let inputs = ["scenario/presets", "scenario/profiles", "study/src/certain_miss"];
-    println!("cargo::rustc-env=FABRIC_BUILD={}", identity(&SIMULATION, &inputs)?);
-    let figures = [
-        "study/src/execute.rs",
-        "study/src/busiest_link.rs",
-        "study/src/weak_points.rs",
-        "study/src/certain_miss",
-    ];
-    println!("cargo::rustc-env=FABRIC_MEASURING={}", identity(&MEASURING, &figures)?);
+    let build = identity("", "sampled", &INPUTS)?;
+    let measuring = identity(&build, "explain", &FIGURES)?;
+    let judging = identity(&measuring, "verdict", &[])?;
+    for (name, hash) in [("BUILD", build), ("MEASURING", measuring), ("JUDGING", judging)] {
+        println!("cargo::rustc-env=FABRIC_{name}={hash}");
+    }
     Ok(())
 }
 
-/// Hashes whole `crates`, and `other_sources` below the folder of crates.
-fn identity(crates: &[&str], other_sources: &[&str]) -> Result<String> {
+/// Returns the folder of the crate `top`, and those of all the workspace's crates that it needs.
+fn with_dependencies(top: &str) -> Result<Vec<PathBuf>> {
+    let (mut found, mut wanted) = (BTreeSet::new(), vec![top.to_owned()]);
+    while let Some(name) = wanted.pop() {
+        let dir = Path::new("..").join(name);
+        let manifest = read(&dir.join("Cargo.toml"))?;
+        if found.insert(dir) {
+            let names =
+                dependencies(&manifest).filter_map(|(name, _)| name.strip_prefix("fabric-"));
+            wanted.extend(names.map(str::to_owned));
+        }
+    }
+    Ok(found.into_iter().collect())
+}
+
+fn dependencies(manifest: &Table) -> impl Iterator<Item = (&String, &Value)> {
+    manifest.get("dependencies").and_then(Value::as_table).into_iter().flatten()
+}
+
+/// Hashes an `earlier` identity, the crate `top` with all that it needs, and `other_sources` below the
+/// folder of crates.
+fn identity(earlier: &str, top: &str, other_sources: &[&str]) -> Result<String> {
     let (mut hasher, folder) = (blake3::Hasher::new(), Path::new(".."));
-    let crates = Vec::from_iter(crates.iter().map(|it| folder.join(it)).filter(|it| it.exists()));
+    hasher.update(earlier.as_bytes());
+    let crates = with_dependencies(top)?;
     let sources = crates.iter().map(|it| it.join("src"));
     for root in sources.chain(other_sources.iter().map(|it| folder.join(it))) {
         println!("cargo::rerun-if-changed={}", root.display());
@@ -64,7 +89,7 @@ fn libraries(crates: &[PathBuf]) -> Result<BTreeSet<String>> {
     let (mut found, mut wanted) = (BTreeSet::new(), Vec::new());
     for dir in crates {
         let manifest = read(&dir.join("Cargo.toml"))?;
-        for (name, own) in manifest["dependencies"].as_table().into_iter().flatten() {
+        for (name, own) in dependencies(&manifest) {
             let shared = workspace["workspace"]["dependencies"].get(name);
             found.extend(shared.into_iter().chain([own]).map(|it| format!("{name} = {it}")));
             wanted.push(name.clone());
