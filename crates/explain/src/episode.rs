@@ -8,7 +8,7 @@ use fabric_measure::samples::Sampler;
 use fabric_measure::units::Slowdown;
 use fabric_measure::{Figure, slowdown};
 use fabric_records::{
-    Error, FaultKind, FaultRow, Incident, MessageRow, NodeName, NodeNames, Tier, WatchdogRow,
+    Error, FaultKind, FaultRow, MessageRow, NodeName, NodeNames, Tier, WatchdogRow,
 };
 use rayon::iter::Either;
 use rayon::prelude::*;
@@ -411,8 +411,7 @@ impl Participants {
 }
 
 fn cycle(tree: &PauseTree, Analysis { run_index, pause_trees, .. }: &Analysis) -> Vec<Port> {
-    let deadlocks =
-        || run_index.records.watchdog.iter().filter(|it| it.incident == Incident::Deadlock);
+    let deadlocks = || run_index.locked_ports();
     let is_ours = |row: &&WatchdogRow| {
         let egress = ((row.node, row.port), row.priority);
         pause_trees.has_any(tree, run_index.pauses_during(egress, Span::at(row.paused_since_ns)))

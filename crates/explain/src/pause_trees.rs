@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU16;
 
-use fabric_records::{Error, Incident, PathRow, PortRow, Summary, Tier};
+use fabric_records::{Error, PathRow, PortRow, Summary, Tier};
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
@@ -235,8 +235,7 @@ fn halfway_ns(span: Span) -> u64 {
 /// that ended the run, and those whose reasons go round. Where paths are in doubt, reasons can go
 /// round by mistake, so that is believed only if the run is known to have deadlocked.
 fn mark_cycles(reasons: &mut [PauseReason], run_index: &RunIndex) {
-    let reported = run_index.records.watchdog.iter().filter(|it| it.incident == Incident::Deadlock);
-    for row in reported {
+    for row in run_index.locked_ports() {
         let egress = ((row.node, row.port), row.priority);
         if let Some(&position) =
             run_index.pauses_during(egress, Span::at(row.paused_since_ns)).last()

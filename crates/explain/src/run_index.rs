@@ -5,7 +5,8 @@ use std::sync::OnceLock;
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_records::{
-    Error, FaultKind, FaultRow, NodeName, NodeNames, PauseRow, PortRow, Records, Summary, Tier,
+    Error, FaultKind, FaultRow, Incident, NodeName, NodeNames, PauseRow, PortRow, Records, Summary,
+    Tier, WatchdogRow,
 };
 use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
@@ -203,6 +204,13 @@ impl<'a> RunIndex<'a> {
     pub fn pauses_during(&self, egress: EgressQueue, span: Span) -> &[PauseId] {
         let positions = self.pauses_by_queue.get(&egress).map_or(&[][..], Vec::as_slice);
         span.among(positions, |&position| self.pause(position).span)
+    }
+
+    /// The rows of the deadlocks that formed in the run itself. One that formed only in a copy without
+    /// the watchdog's help has no pause that began before its report.
+    pub fn locked_ports(&self) -> impl Iterator<Item = &WatchdogRow> {
+        let rows = self.records.watchdog.iter();
+        rows.filter(|it| it.incident == Incident::Deadlock && it.paused_since_ns < it.at_ns)
     }
 
     /// The faults that are in force at some time in `span`.

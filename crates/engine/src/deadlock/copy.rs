@@ -1,8 +1,7 @@
 //! Continues a copy of a run without the watchdog's help, to see whether it locks.
 //!
 //! The copy's watchdog is passive. It still gives up on a peer that has hung, because a fabric that
-//! stands still behind a pause storm is not deadlocked. The copy gets no new faults, because a later one
-//! could flush a locked queue or lock another. Faults that have begun still end when they are due.
+//! stands still behind a pause storm is not deadlocked. Faults that have begun end when they are due.
 
 use fabric_model::Fabric;
 use fabric_model::fault::{Fault, FaultKind};
@@ -20,14 +19,23 @@ use crate::threads::{ThreadBudget, with_executor};
 /// Copying one port takes about as long as this many link transmissions.
 const WORK_TO_COPY_A_PORT: u64 = 64;
 
+/// Whether a copy gets the faults that begin after its start.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum LaterFaults {
+    /// The copy tests one cycle. A later fault could flush a locked queue or lock another.
+    Omitted,
+    /// The copy stands for all the rest of the run.
+    Injected,
+}
+
 /// What became of a copy.
 pub(super) enum Outcome {
     /// It has stood still for good, with a cycle among these waits.
     Locked(Waits),
-    /// It has drained, or had no cycle at some time after the run's next fault.
+    /// It has drained, or had no cycle at some time after it had ceased to stand for the run.
     Free,
-    /// It has used up its work before either.
-    Undecided,
+    /// It has used up its work before either, and had these waits then.
+    Undecided(Waits),
 }
 
 /// The means to continue copies of one run.
@@ -47,15 +55,18 @@ impl Copier<'_> {
         &mut self,
         snapshots: Vec<Snapshot>,
         start: Time,
+        later_faults: LaterFaults,
         max_work: Work,
     ) -> Result<Outcome, Error> {
         let mut fabric = self.fabric.clone();
         fabric.settings.watchdog.is_passive = true;
-        fabric.faults.retain(|fault| fault.from < start);
+        if later_faults == LaterFaults::Omitted {
+            fabric.faults.retain(|fault| fault.from < start);
+        }
         let (states, transmissions) = self.restore(snapshots, &fabric, start);
         let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
         with_executor(&fabric, budget, states, |executor| {
-            self.coordinate(executor, start, transmissions, max_work)
+            self.coordinate(executor, &fabric, start, later_faults, transmissions, max_work)
         })
     }
 
@@ -84,14 +95,18 @@ impl Copier<'_> {
     fn coordinate(
         &mut self,
         executor: &mut dyn Executor,
+        fabric: &Fabric,
         start: Time,
+        later_faults: LaterFaults,
         mut transmissions: u64,
         max_work: Work,
     ) -> Result<Outcome, Error> {
-        let fabric = self.fabric;
         let (quiet_periods, interval) = (quiet_periods(fabric, start), barrier_interval(fabric));
         let (mut barrier, settle) = (BarrierState::starting_at(start), fabric.time_to_settle());
-        let mut next_look = next_fault(fabric, start);
+        let mut next_look = match later_faults {
+            LaterFaults::Omitted => next_fault(self.fabric, start),
+            LaterFaults::Injected => fabric.settings.stop_time(),
+        };
         while self.work.is_within(max_work) {
             (self.on_barrier)()?;
             let now = barrier.next(interval);
@@ -101,6 +116,10 @@ impl Copier<'_> {
             self.work.transmissions += progress.transmissions - transmissions;
             self.work.barriers += 1;
             transmissions = progress.transmissions;
+            let may_resume = later_faults == LaterFaults::Injected
+                && progress.busy_hosts > 0
+                && progress.nodes_with_pending_faults > 0
+                && now < next_look;
             if progress.buffered > Bytes::ZERO {
                 // Senders give up on messages that are in a deadlock, so the copy goes on without them.
                 progress.busy_hosts += 1;
@@ -110,12 +129,18 @@ impl Copier<'_> {
             match barrier.advance(&report, now, quiet_periods) {
                 Some(EndReason::Deadlock) => {
                     let waits = Waits::of(executor, &fabric.topology)?;
-                    let is_locked = waits.has_cycle();
-                    return Ok(if is_locked { Outcome::Locked(waits) } else { Outcome::Free });
+                    if waits.has_cycle() {
+                        return Ok(Outcome::Locked(waits));
+                    }
+                    // Packets that a hung node holds move again when it recovers, and may lock then.
+                    if !may_resume || report.next_event == Time::NEVER {
+                        return Ok(Outcome::Free);
+                    }
+                    barrier = BarrierState::starting_at(report.next_event);
                 }
                 Some(_) => return Ok(Outcome::Free),
-                // From its next fault on, the run takes another course. Only a cycle that the copy has
-                // by then is worth following.
+                // The run has been stopped by now, or has had a fault that the copy lacks. Only a cycle
+                // that the copy already has is worth following.
                 None if now >= next_look => {
                     if !Waits::of(executor, &fabric.topology)?.has_cycle() {
                         return Ok(Outcome::Free);
@@ -125,7 +150,7 @@ impl Copier<'_> {
                 None => {}
             }
         }
-        Ok(Outcome::Undecided)
+        Ok(Outcome::Undecided(Waits::of(executor, &fabric.topology)?))
     }
 }
 
@@ -139,9 +164,7 @@ pub(super) fn next_fault(fabric: &Fabric, start: Time) -> Time {
 /// unless it has a hung node to give up on. So there is otherwise no need to wait for its timers.
 fn quiet_periods(fabric: &Fabric, start: Time) -> QuietPeriods {
     let is_hung = |fault: &Fault| {
-        matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm)
-            && fault.from < start
-            && start <= fault.until
+        matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm) && start <= fault.until
     };
     let mut fabric = fabric.clone();
     if !fabric.faults.iter().any(is_hung) {

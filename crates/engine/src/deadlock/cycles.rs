@@ -1,4 +1,4 @@
-//! Finds, in a run's records, the cycles of pauses on which a watchdog has acted.
+//! Finds, in a run's records, when a watchdog first acted, and the cycles of pauses on which it did.
 //!
 //! Probes find most cycles. But they take up to 0.4 of the bound, and a release or a flush may break a
 //! cycle sooner. So a cycle of ports that are all paused when a switch releases or flushes counts too.
@@ -8,6 +8,7 @@ use std::cell::OnceCell;
 use std::collections::VecDeque;
 
 use fabric_model::Fabric;
+use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::{NodeId, PortId, Priority};
 use fabric_model::record::{Event, PausedPort, Record, WatchdogStep};
 use fabric_model::units::Time;
@@ -39,6 +40,14 @@ impl Cycle {
     }
 }
 
+/// What a run's watchdog has done that may have hidden a deadlock.
+pub(crate) struct Interventions {
+    /// When it first released a peer, flushed a queue or broke a cycle, if the routes can form one.
+    pub first_at: Option<Time>,
+    /// The cycles on which it acted, in order of time.
+    pub cycles: Vec<Cycle>,
+}
+
 /// A pause of a port between two switches, during which some switch released or flushed.
 struct Pause {
     port: PausedPort,
@@ -54,6 +63,8 @@ struct Pause {
 #[derive(Default)]
 pub(crate) struct CycleFinder {
     can_form_cycle: OnceCell<bool>,
+    /// When any node, even a host, first released a peer or flushed a queue.
+    first_action: Option<Time>,
     /// When switches released a peer or flushed a queue, in order.
     actions: Vec<Time>,
     pauses: Vec<Pause>,
@@ -66,11 +77,15 @@ impl CycleFinder {
         let topology = &fabric.topology;
         match *event {
             Event::WatchdogActed {
-                step: WatchdogStep::TimedXon | WatchdogStep::LinkCredit | WatchdogStep::Flush,
+                step:
+                    WatchdogStep::TimedXon
+                    | WatchdogStep::EarlyXon
+                    | WatchdogStep::LinkCredit
+                    | WatchdogStep::Flush,
                 ..
-            } if !topology.is_host(node) => {
-                let can_form_cycle = || !fabric.faults.is_empty() || topology.has_valley();
-                if *self.can_form_cycle.get_or_init(can_form_cycle) {
+            } if *self.can_form_cycle.get_or_init(|| can_form_cycle(fabric)) => {
+                self.first_action.get_or_insert(at);
+                if !topology.is_host(node) {
                     self.actions.push(at);
                 }
             }
@@ -95,8 +110,8 @@ impl CycleFinder {
         self.probed.push(cycle);
     }
 
-    /// Returns all the cycles, in order of time.
-    pub fn into_cycles(mut self, fabric: &Fabric) -> Vec<Cycle> {
+    /// Returns all the cycles, and the time of the first action.
+    pub fn finish(mut self, fabric: &Fabric) -> Interventions {
         self.pauses.sort_by_key(|it| (it.first_action, it.port.since));
         // Only a detour round a failure can send a packet straight back.
         let mut paused =
@@ -115,8 +130,21 @@ impl CycleFinder {
             }
         }
         cycles.sort_by_key(|cycle| cycle.at);
-        cycles
+        let first_at = self.first_action.into_iter().chain(cycles.first().map(|it| it.at)).min();
+        Interventions { first_at, cycles }
     }
+}
+
+/// Returns whether queues can ever wait for each other in a cycle. That takes a route with a valley,
+/// which the fabric either has from the start or gets as a detour. There is no detour round a host that
+/// has one link, or round a link that still carries packets.
+fn can_form_cycle(Fabric { topology, faults, .. }: &Fabric) -> bool {
+    let may_cause_detour = |fault: &Fault| {
+        !matches!(fault.kind, FaultKind::SlowLink { .. } | FaultKind::BitErrors { .. })
+            && topology.is_routing_node(fault.node)
+            && fault.kind.links().is_none_or(|(peer, _)| topology.is_routing_node(peer))
+    };
+    faults.iter().any(may_cause_detour) || topology.has_valley()
 }
 
 /// The latest pause of each port between switches.

@@ -36,6 +36,14 @@ impl Waits {
         self.graph.find_cycle().is_some()
     }
 
+    /// Returns a cycle of the copy that the run itself has avoided, by what its watchdog did `at` that
+    /// time. The run has no such pauses, so they are given that time too.
+    pub fn averted_cycle(&self, at: Time) -> Option<Cycle> {
+        let queues = self.graph.find_cycle()?;
+        let ports = queues.iter().map(|&(node, port, _)| PausedPort { node, port, since: at });
+        Some(Cycle { at, priority: queues[0].2, ports: ports.collect(), report: None })
+    }
+
     /// Returns the index of the one of the run's `cycles` that is to be reported for this deadlock. The
     /// copy began at the first of them. The `reported` pauses are part of earlier deadlocks.
     pub fn blame(&self, cycles: &mut [Cycle], reported: &BTreeSet<PauseId>) -> usize {

@@ -29,7 +29,7 @@ pub use initial_summary::initial_summary;
 pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;
-use crate::deadlock::{Cycle, CycleFinder, Reports};
+use crate::deadlock::{CycleFinder, Interventions, Reports};
 use condenser::{Condenser, Remainder};
 use diagnosis::StallDiagnosis;
 use digest::Digest;
@@ -178,8 +178,8 @@ impl<'a> Recorder<'a> {
     }
 
     /// Returns the cycles of pauses on which a watchdog has acted. All records must have been written.
-    pub fn take_cycles(&mut self) -> Vec<Cycle> {
-        std::mem::take(&mut self.totals.cycles).into_cycles(self.totals.fabric)
+    pub fn take_cycles(&mut self) -> Interventions {
+        std::mem::take(&mut self.totals.cycles).finish(self.totals.fabric)
     }
 
     /// Completes the tables: `watchdog` with the `reports` on those cycles and with the storms, and the others

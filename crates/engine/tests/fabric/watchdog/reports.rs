@@ -112,6 +112,22 @@ fn a_cycle_that_waits_for_a_queue_which_moves_once_more_is_a_deadlock() {
 }
 
 #[test]
+fn a_deadlock_counts_although_an_early_release_keeps_its_cycle_from_forming() {
+    let onwards = (0..5).map(|it| (10 + it, 10 + (it + 1) % 5));
+    let links = onwards.chain((0..10).map(|host| (host, 10 + host / 2)));
+    let ring =
+        Setup::graph(10, 5, &Vec::from_iter(links.map(|(a, b)| format!("{a} {b} 100Gbps 1us"))))
+            .scheme("dcqcn")
+            .set("switch.buffer", "600kB")
+            .set("nic.slow_receivers", "[{ hosts = [2, 4], rate = '500Mbps' }]")
+            .load("background", "hosts = 'all', duration = '600us', load = 0.5, bytes = '512KiB'");
+    let (setup, seeds) = (|seed| ring.clone().set("seed", seed), 0..40);
+    assert_reported_if_locked(setup, seeds.clone());
+    let mut rows = seeds.flat_map(|seed| setup(seed).run().rows::<WatchdogRow>());
+    assert!(rows.any(|it| it.incident == Incident::Deadlock && it.paused_since_ns == it.at_ns));
+}
+
+#[test]
 fn a_deadlock_counts_although_a_later_fault_would_have_flushed_it() {
     // The lossy traffic keeps the fabric from standing still until after the cut.
     let elsewhere = "hosts = '0-1', bytes = '64B', load = 0.001, duration = '30ms', priority = 1";
@@ -198,6 +214,15 @@ fn a_run_whose_routes_cannot_form_a_cycle_is_not_simulated_again() {
     let results = setup.deliver();
     assert!(results.rows::<WatchdogRow>().iter().any(|row| row.node >= 10), "no spine has acted");
     assert_eq!(setup.progress().len() as u64, barriers(results.summary()));
+
+    // No switch makes a detour for these faults.
+    for fault in [
+        "kind = 'link_down', a = 1, b = 'leaf-0'",
+        "kind = 'slow_link', a = 'leaf-0', b = 'spine-0', rate = '50Gbps'",
+    ] {
+        let setup = setup.clone().load("faults", &format!("{fault}, at = '0us', for = '10us'"));
+        assert_within(setup.progress().len() as u64, ..=barriers(setup.deliver().summary()));
+    }
 }
 
 #[test]
