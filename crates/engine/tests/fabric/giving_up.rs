@@ -25,6 +25,24 @@ fn a_message_outlasts_a_deep_queue_whatever_the_time_to_give_up_and_the_timeout(
 }
 
 #[test]
+fn a_message_outlasts_a_deep_queue_that_cnps_share_with_the_data() {
+    for action in ["lossless", "drop", "off"] {
+        deep_queue().set("nic.cnp_priority", 3).set("watchdog.action", action).deliver();
+    }
+}
+
+#[test]
+fn a_message_outlasts_other_data_that_fills_or_starves_the_priority_of_cnps() {
+    for priority in [6, 7] {
+        let large = (1..3).map(|src| flow(src, 0, 20_000_000).priority(priority));
+        let flows = large.chain([flow(3, 0, 10_000).start_ns(500_000_000)]);
+        let setup = Setup::star(4).set("topology.rate", "100Mbps").set("watchdog.bound", "1s");
+        let setup = setup.set("switch.buffer", "2GB").set("nic.rto", "10s");
+        setup.set("priorities.strict", "[6, 7]").flows(flows).deliver();
+    }
+}
+
+#[test]
 fn a_nic_that_only_counts_its_tries_gives_up_behind_a_deep_queue() {
     for give_up_after in ["900ms", "1s"] {
         let setup = deep_queue().set("nic.waits_while_answered", false);

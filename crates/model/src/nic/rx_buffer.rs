@@ -117,7 +117,7 @@ impl RxBuffer {
         cx: &mut Context<'_>,
     ) {
         // An urgent packet takes no buffer, so a frozen NIC cannot keep it.
-        if packet.is_urgent() {
+        if packet.is_urgent() || link.is_pause_ignored_by(&packet) {
             return;
         }
         let capacity = cx.fabric.settings.nic.receive_buffer;

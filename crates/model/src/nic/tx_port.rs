@@ -95,7 +95,7 @@ impl TxPort {
         if !self.link.is_usable() {
             return;
         }
-        if reply.is_urgent() {
+        if self.link.sends_urgently(&reply) {
             return self.link.send_urgent(reply);
         }
         if cx.fabric.settings.nic.acks_ignore_pause && !reply.kind.is_control() {
@@ -107,9 +107,9 @@ impl TxPort {
     }
 
     /// Queues a probe, or discards it if its priority is blocked, since the next RTO will bring
-    /// another. A probe travels as data, so it ignores a pause only if it is urgent.
+    /// another. A probe travels as data, so it ignores a pause only if it is sent urgently.
     pub fn add_probe(&mut self, probe: Box<Packet>) {
-        if probe.is_urgent() {
+        if self.link.sends_urgently(&probe) {
             return self.link.send_urgent(probe);
         }
         if self.link.is_blocked(probe.priority) {

@@ -412,7 +412,9 @@ impl Device for Switch {
             self.log_path(&packet, (ingress, egress), cx);
         }
 
-        if packet.is_urgent() {
+        if self.ports[egress.index()].sends_urgently(&packet)
+            || self.ports[ingress.index()].is_pause_ignored_by(&packet)
+        {
             cold_path();
             self.forward_urgent(ingress, egress, packet, cx);
             return Timers::MayHaveChanged;

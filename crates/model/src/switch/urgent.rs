@@ -64,7 +64,7 @@ impl Switch {
         packet: &mut Packet,
         cx: &Context<'_>,
     ) -> Option<PortId> {
-        if cx.fabric.settings.watchdog.is_on() {
+        if cx.fabric.settings.watchdog.is_on() || !packet.is_urgent() {
             return Some(egress);
         }
         let Urgent { watched, detour, trail } = packet.ext.as_mut()?.urgent.as_mut()?;
