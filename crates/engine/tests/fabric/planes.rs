@@ -159,3 +159,54 @@ fn a_queue_pair_that_fails_over_to_a_faster_port_uses_its_whole_rate() {
         assert!(took_ns < 6_000_000, "{scheme} took {took_ns} ns, and 10 Gb/s takes 20 ms");
     }
 }
+
+/// Host 0 has a link to each of so many `leaves`, which are the nodes from 4 on. All but the `working` one
+/// lose their links to the spine, which is node 2. Host 1 is on another leaf.
+fn one_leaf_of(leaves: u32, working: u32) -> Setup {
+    let links = (4..4 + leaves).flat_map(|leaf| [(0, leaf), (leaf, 2)]).chain([(1, 3), (3, 2)]);
+    let links = Vec::from_iter(links.map(|(a, b)| format!("{a} {b} 25Gbps 1us")));
+    let dead = (4..4 + leaves).filter(|&leaf| leaf != 4 + working);
+    let faults = dead.map(|leaf| format!("kind = 'link_down', a = {leaf}, b = 2, at = '0us'"));
+    let setup = with_faults(Setup::graph(2, 2 + leaves, &links), faults);
+    setup.set("nic.rto", "1ms").set("routing.reconvergence", "10us")
+}
+
+#[test]
+fn a_queue_pair_leaves_a_dead_path_although_it_is_still_sending_at_each_timeout() {
+    for working in 0..2 {
+        // The message takes 3.3 ms, and two timeouts come before it.
+        let setup = one_leaf_of(2, working).flows([flow(0, 1, 10_000_000)]);
+        assert_within(setup.deliver().last_delivery_ns(), ..5_500_000);
+
+        // Here it takes 3.3 ms too, after one timeout.
+        let fault = format!("kind = 'link_down', a = 0, b = 'leaf-{}', at = '0us'", 4 * working);
+        let setup = rails("multi-plane").load("faults", &fault).set("nic.rto", "1ms");
+        assert_within(
+            setup.flows([flow(8, 0, 40_000_000)]).deliver().last_delivery_ns(),
+            ..4_500_000,
+        );
+    }
+}
+
+#[test]
+fn three_timeouts_find_the_only_leaf_of_a_host_that_still_has_an_uplink() {
+    for scheme in ["dcqcn", "swift", "credit", "rccc"] {
+        for (working, bytes) in (0..6).flat_map(|it| [(it, 1), (it, 1_000_000)]) {
+            let setup = one_leaf_of(6, working).scheme(scheme).flows([flow(0, 1, bytes)]);
+            let sprayed = setup.clone().set("nic.recovery", "selective-repeat");
+            for setup in [setup, sprayed.set("routing.balance", "spray")] {
+                let took_ns = setup.deliver().last_delivery_ns();
+                assert!(took_ns < 4_000_000, "{took_ns} ns in {setup:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_job_with_eight_tries_survives_on_the_only_leaf_that_still_has_an_uplink() {
+    for working in 0..6 {
+        let setup = one_leaf_of(6, working).load("training", "ranks = 'all', bytes = '1MB'");
+        let nccl = setup.set("nccl.schedule", "nccl").set("nccl.ib_retry_cnt", 7);
+        nccl.set("nccl.rto", "1ms").deliver();
+    }
+}

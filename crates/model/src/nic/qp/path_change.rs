@@ -20,7 +20,7 @@ impl QueuePair {
         }
     }
 
-    pub fn leave_dead_port(&mut self, tx_ports: &[TxPort], cx: &Context<'_>) {
+    pub fn leave_dead_port(&mut self, tx_ports: &mut [TxPort], cx: &Context<'_>) {
         if !tx_ports[self.attrs.port.index()].link.is_usable() {
             self.try_another_path(tx_ports, cx);
         }
@@ -30,20 +30,23 @@ impl QueuePair {
     ///
     /// A sender cannot see a fault at the far end of a plane, and planes fail independently, so after
     /// a timeout the next plane is the best guess. The timer also fires between timeouts. The QP must
-    /// not move then, or it would pass over planes without having sent anything on them.
+    /// not move then, or it would pass over planes or ports without having sent anything on them.
     pub fn leave_failed_path(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         let has_timed_out = self.has_timed_out_at(cx.now);
-        let has_retried_repeatedly = self.has_retried_repeatedly();
+        let moved_at = self.path_search.as_ref().map(|it| it.moved_at);
+        let has_failed_here = has_timed_out || moved_at < Some(self.went_back_at);
+        let has_retried_repeatedly = self.has_retried_repeatedly() && has_failed_here;
         if !has_timed_out && !has_retried_repeatedly {
             return;
         }
         let ports = self.ports_of_next_plane(tx_ports, cx);
         if ports.is_empty() {
             if has_retried_repeatedly {
+                self.path_search.get_or_insert_default().moved_at = cx.now;
                 self.try_another_path(tx_ports, cx);
             }
-        } else if has_timed_out && !self.is_queued {
-            self.draw_path(&ports, cx);
+        } else if has_timed_out {
+            self.draw_path(&ports, tx_ports, cx);
             // The next request for credit may not be due until the QP has left this plane too.
             let QpAttrs { port, entropy, .. } = self.attrs;
             self.repeat_credit_request(entropy, &mut tx_ports[port.index()], cx);
@@ -56,21 +59,18 @@ impl QueuePair {
         if self.is_idle() || !self.begin_search(cx) {
             return;
         }
-        let mut ports = vec![self.attrs.port];
-        if self.is_making_last_try(cx.now) {
-            for port in self.ports_of_other_planes(tx_ports, cx) {
-                if !ports.iter().any(|&tried| share_plane(tried, port, cx)) {
-                    ports.push(port);
-                }
-            }
+        let mut ports = self.working_ports(tx_ports, cx);
+        if !self.is_making_last_try(cx.now) {
+            let elsewhere = self.ports_of_other_planes(tx_ports, cx);
+            ports.retain(|port| !elsewhere.contains(port));
         }
-        for port in ports {
-            self.probe_paths(&mut tx_ports[port.index()], cx);
-        }
+        ports.retain(|&port| port != self.attrs.port);
+        ports.insert(0, self.attrs.port);
+        self.probe_paths(&ports, tx_ports, cx);
     }
 
-    /// Moves the QP to the path on which its search has been answered. An answer stays in its plane,
-    /// so the port on which it has `arrived` shows which plane works.
+    /// Moves the QP to the path on which its search has been answered. An answer stays in its plane, so
+    /// even if it is to an earlier search, the port on which it has `arrived` shows which plane works.
     #[cold]
     pub fn move_to_answered_path(
         &mut self,
@@ -79,28 +79,46 @@ impl QueuePair {
         tx_ports: &mut [TxPort],
         cx: &Context<'_>,
     ) {
-        let QpAttrs { id, port: old, priority, .. } = self.attrs;
-        let others = self.ports_of_other_planes(tx_ports, cx);
-        let port = others.into_iter().find(|&port| share_plane(port, arrived, cx)).unwrap_or(old);
-        self.take_path_of(port, answer, cx);
+        let old = self.attrs.port;
+        let mut working = self.working_ports(tx_ports, cx);
+        working.retain(|&port| port == arrived || share_plane(port, arrived, cx));
+        let mut preferred =
+            self.port_searched_with(answer.entropy).into_iter().chain([old, arrived]);
+        let port = preferred.find(|port| working.contains(port)).unwrap_or(old);
+        self.take_path_of(port, answer, tx_ports, cx);
         if self.attrs.port != old {
-            if std::mem::take(&mut self.is_queued) {
-                tx_ports[old.index()].remove_qp(priority, id);
-            }
             self.repeat_credit_request(self.attrs.entropy, &mut tx_ports[port.index()], cx);
         }
     }
 
-    /// Returns the host's working ports that lead to the QP's receiver in other planes than the QP's.
+    /// Moves the QP to this port of its host, with this entropy value. The caller must then schedule it.
+    pub(super) fn move_to(
+        &mut self,
+        port: PortId,
+        entropy: u16,
+        tx_ports: &mut [TxPort],
+        cx: &Context<'_>,
+    ) {
+        if port != self.attrs.port && std::mem::take(&mut self.is_queued) {
+            tx_ports[self.attrs.port.index()].remove_qp(self.attrs.priority, self.attrs.id);
+        }
+        self.change_path(port, entropy, cx);
+    }
+
+    /// Returns the host's working ports that lead to the QP's receiver.
+    fn working_ports(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
+        let ports = cx.fabric.topology.ports_towards(cx.node, self.attrs.dst);
+        ports.filter(|port| tx_ports[port.index()].link.is_usable()).collect()
+    }
+
+    /// Returns those of the working ports that are in other planes than the QP's.
     fn ports_of_other_planes(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
-        let QpAttrs { port: current, dst, .. } = self.attrs;
-        let topology = &cx.fabric.topology;
-        if !topology.uses_all_planes() {
+        if !cx.fabric.topology.uses_all_planes() {
             return Vec::new();
         }
-        let ports = topology.ports_towards(cx.node, dst);
-        let is_usable = |port: PortId| tx_ports[port.index()].link.is_usable();
-        ports.filter(|&port| is_usable(port) && !share_plane(port, current, cx)).collect()
+        let mut ports = self.working_ports(tx_ports, cx);
+        ports.retain(|&port| !share_plane(port, self.attrs.port, cx));
+        ports
     }
 
     /// Returns the host's working ports in the next plane that has any, taking the planes in turn.
@@ -115,23 +133,24 @@ impl QueuePair {
         ports
     }
 
-    /// Gives the QP a new UDP source port and any of the host's ports that works, as an application
-    /// does when it reconnects. Nothing else gets a QP past a switch that accepts packets without
-    /// pausing and never forwards them. A QP that is waiting in a port's queue stays where it is.
-    fn try_another_path(&mut self, tx_ports: &[TxPort], cx: &Context<'_>) {
-        let attrs = self.attrs;
-        let topology = &cx.fabric.topology;
-        let ports = topology.ports_towards(cx.node, attrs.dst);
-        let ports: Vec<_> = ports.filter(|port| tx_ports[port.index()].link.is_usable()).collect();
-        if !ports.is_empty() && !self.is_queued {
-            self.draw_path(&ports, cx);
+    /// Gives the QP a new UDP source port and one of the host's ports that works, as an application does
+    /// when it reconnects. Nothing else gets a QP past a switch that accepts packets without pausing and
+    /// never forwards them. That switch may be the QP's leaf, so the QP takes another if it can.
+    fn try_another_path(&mut self, tx_ports: &mut [TxPort], cx: &Context<'_>) {
+        let mut ports = self.working_ports(tx_ports, cx);
+        let has_other_leaf = |port: &PortId| leaf_at(*port, cx) != leaf_at(self.attrs.port, cx);
+        if self.has_retried_repeatedly() && ports.iter().any(has_other_leaf) {
+            ports.retain(has_other_leaf);
+        }
+        if !ports.is_empty() {
+            self.draw_path(&ports, tx_ports, cx);
         }
     }
 
     /// Gives the QP one of these `ports` and a UDP source port, both drawn at random.
-    fn draw_path(&mut self, ports: &[PortId], cx: &Context<'_>) {
+    fn draw_path(&mut self, ports: &[PortId], tx_ports: &mut [TxPort], cx: &Context<'_>) {
         let draw = mix(u64::from(self.attrs.entropy) ^ cx.now.as_nanos() << 16);
-        self.change_path(ports[draw as u32 as usize % ports.len()], (draw >> 48) as u16, cx);
+        self.move_to(ports[draw as u32 as usize % ports.len()], (draw >> 48) as u16, tx_ports, cx);
     }
 }
 

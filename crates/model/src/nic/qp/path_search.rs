@@ -6,7 +6,8 @@
 //! draw would leave another window of data in the broken switch. So a stalled QP tries many values at
 //! once, with empty packets, and takes the first that is answered. journal/070 has the measurements.
 //!
-//! Every QP searches in its last try, and then on all the planes of its host.
+//! A search covers all the host's ports in the QP's plane. Every QP searches in its last try, and then on
+//! all planes.
 
 use serde::{Deserialize, Serialize};
 
@@ -17,9 +18,9 @@ use crate::nic::tx_port::TxPort;
 use crate::packet::{Kind, Packet, QpProbe};
 use crate::units::{Bytes, Time};
 
-/// How many entropy values a QP tries at each RTO. If one value in four works, a search finds one
+/// How many entropy values a search tries on each port. If one value in four works, a search finds one
 /// 99 times in 100.
-const PATHS_PER_SEARCH: u16 = 16;
+const PATHS_PER_PORT: usize = 16;
 /// A QP that searches puts off its resending for this many base round trips, so that its data can
 /// take the path that it finds.
 const ROUND_TRIPS_FOR_ANSWER: u64 = 2;
@@ -29,6 +30,12 @@ const ROUND_TRIPS_FOR_ANSWER: u64 = 2;
 pub(super) struct PathSearch {
     /// When the latest search began, unless it has had an answer.
     unanswered_since: Option<Time>,
+    /// The ports of the latest search. Each has had its own run of entropy values, from `first_entropy` on,
+    /// because an answer may arrive on another port than its question left by.
+    ports: Vec<PortId>,
+    first_entropy: u16,
+    /// When the QP last moved because it had retried repeatedly.
+    pub moved_at: Time,
     /// When the QP last made a last try.
     pub last_try_at: Option<Time>,
     /// When the answer to a last try last gave the QP more time.
@@ -47,11 +54,16 @@ impl QueuePair {
     #[cold]
     pub fn begin_search(&mut self, cx: &Context<'_>) -> bool {
         let has_gone_back = self.went_back_at == cx.now;
-        // If a QP's packets take many paths anyway, its entropy value decides little. A QP that is
-        // still backing off from an earlier timeout must stay silent.
-        let is_due = cx.fabric.settings.has_one_path_per_qp()
-            && self.rto_started_at == cx.now
+        // If a QP's packets take many paths anyway, its entropy value decides little, but its port may.
+        let has_choice = || {
+            let mut ports = cx.fabric.topology.ports_towards(cx.node, self.attrs.dst);
+            cx.fabric.settings.has_one_path_per_qp()
+                || (!self.has_several_ports() && ports.any(|port| port != self.attrs.port))
+        };
+        // A QP that is still backing off from an earlier timeout must stay silent.
+        let is_due = self.rto_started_at == cx.now
             && self.has_retried_repeatedly()
+            && has_choice()
             && self.is_stalled_for_long(cx)
             && (has_gone_back || self.backoff_until <= cx.now);
         if !is_due && !self.is_making_last_try(cx.now) {
@@ -65,12 +77,16 @@ impl QueuePair {
         true
     }
 
-    /// Tries several paths from `tx_port` at once. A QP that awaits an ACK sends path probes. One that
-    /// only lacks credit repeats its request, because requests and grants have a priority of their own.
-    pub fn probe_paths(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) {
+    /// Tries several paths from each of these `ports` at once. A QP that awaits an ACK sends path probes. One
+    /// that only lacks credit repeats its request, because requests and grants have a priority of their own.
+    pub fn probe_paths(&mut self, ports: &[PortId], tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
+        let search = self.path_search.get_or_insert_default();
+        search.ports = ports.to_vec();
         // The QP's own value goes first, so that the QP keeps it if it works.
-        for step in 0..PATHS_PER_SEARCH {
-            let entropy = self.attrs.entropy.wrapping_add(step);
+        search.first_entropy = self.attrs.entropy;
+        for step in 0..ports.len() * PATHS_PER_PORT {
+            let tx_port = &mut tx_ports[ports[step / PATHS_PER_PORT].index()];
+            let entropy = self.attrs.entropy.wrapping_add(step as u16);
             if self.lacks_credit() && !self.awaits_ack(cx.fabric) {
                 self.repeat_credit_request(entropy, tx_port, cx);
             } else {
@@ -79,6 +95,13 @@ impl QueuePair {
                 tx_port.add_probe(probe);
             }
         }
+    }
+
+    /// Returns the port from which the latest search has tried this `entropy` value, if it has.
+    pub(super) fn port_searched_with(&self, entropy: u16) -> Option<PortId> {
+        let search = self.path_search.as_ref()?;
+        let step = usize::from(entropy.wrapping_sub(search.first_entropy));
+        search.ports.get(step / PATHS_PER_PORT).copied()
     }
 
     /// Returns whether `reply` is the first answer to a search. That is a grant or the answer to a
@@ -92,18 +115,25 @@ impl QueuePair {
 
     /// Ends a search, and moves the QP to `port` and the path of `answer` if it still needs them.
     #[cold]
-    pub fn take_path_of(&mut self, port: PortId, answer: &Packet, cx: &Context<'_>) {
+    pub fn take_path_of(
+        &mut self,
+        port: PortId,
+        answer: &Packet,
+        tx_ports: &mut [TxPort],
+        cx: &Context<'_>,
+    ) {
         let Some(search) = &mut self.path_search else { return };
         let Some(began_at) = search.unanswered_since.take() else { return };
         // If the QP has made progress since it began to search, its present path works.
         if self.last_progress_at >= began_at {
             return;
         }
+        search.moved_at = cx.now;
         self.extend_after_last_try(answer, cx);
         let has_one_path = cx.fabric.settings.has_one_path_per_qp();
         let entropy = if has_one_path { answer.entropy } else { self.attrs.entropy };
         if (port, entropy) != (self.attrs.port, self.attrs.entropy) {
-            self.change_path(port, entropy, cx);
+            self.move_to(port, entropy, tx_ports, cx);
             if self.send_queue.in_flight() > Bytes::ZERO {
                 self.go_back(cx);
             }
