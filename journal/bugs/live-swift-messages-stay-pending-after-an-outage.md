@@ -12,7 +12,7 @@ After five losses Swift paces one packet in 1,000 round trips, and a new message
 
 ## Fix
 
-A client's message waits for its pacer for at most one RTO.
+A client's message waits for its pacer for at most one RTO. [A rule for all QPs](swift-stalls-for-minutes-after-a-receiver-freezes.md) has since replaced this one.
 
 ## Test
 

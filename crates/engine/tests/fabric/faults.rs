@@ -248,3 +248,13 @@ fn a_scheme_goes_on_adjusting_its_rate_while_it_resends_to_a_receiver_that_has_r
         assert_within(last_of_three_ns(crash, 0), ..usual_ns * 3 / 2);
     }
 }
+
+#[test]
+fn a_round_trip_that_includes_a_freeze_does_not_stall_later_messages() {
+    let flows =
+        [flow(1, 0, 32 << 10).start_ns(1_000_000), flow(1, 0, 32 << 10).start_ns(2_000_000_000)];
+    let setup = Setup::star(2).scheme("swift").flows(flows);
+    let frozen = setup.load("faults", "kind = 'freeze', a = 0, at = '0us', for = '900ms'");
+    // The second message may wait for one RTO of 67.1 ms.
+    assert_within(frozen.deliver().last_delivery_ns(), ..2_068_000_000);
+}

@@ -69,11 +69,7 @@ impl RateLimiter {
         let up_to = self.up_to();
         self.path.line_rate = line_rate;
         (self.state, self.send_limits) = fabric.scheme.start(&self.path);
-        self.ignores_sent = false;
-        self.skip_pacing_delay();
-        if self.up_to() < up_to {
-            self.signal(now, CcEvent::Grant(up_to), fabric);
-        }
+        self.go_on_with_credit(up_to, now, fabric);
     }
 
     /// Takes over a scheme's `state` from another engine, with the `limits` that it last gave.
@@ -87,6 +83,27 @@ impl RateLimiter {
     /// Returns what [`Self::adopt`] takes.
     pub fn state(&self) -> (AnyState, SendLimits) {
         (self.state.clone(), self.send_limits)
+    }
+
+    /// Returns the scheme to an earlier [`Self::state`]. The QP keeps the credit that it has been granted.
+    pub fn revert(&mut self, (state, limits): (AnyState, SendLimits), now: Time, fabric: &Fabric) {
+        let up_to = self.up_to();
+        self.trace(now, CcEvent::Tick, fabric);
+        // The ticks since then run again, but a trace must not go back in time.
+        let tracer = self.tracer.take();
+        self.adopt(state, limits);
+        self.catch_up(now, fabric);
+        self.tracer = tracer;
+        self.go_on_with_credit(up_to, now, fabric);
+    }
+
+    /// Lets the QP send at once after its scheme's state has been replaced, with credit `up_to` this offset.
+    fn go_on_with_credit(&mut self, up_to: Bytes, now: Time, fabric: &Fabric) {
+        self.ignores_sent = false;
+        self.skip_pacing_delay();
+        if self.up_to() < up_to {
+            self.signal(now, CcEvent::Grant(up_to), fabric);
+        }
     }
 
     /// Returns whether sending a packet needs only the fields before `tracer`.
@@ -205,6 +222,13 @@ impl RateLimiter {
         self.last_sent_at = Time::ZERO;
         self.pacing_delay = Duration::ZERO;
         self.last_frame = 0;
+    }
+
+    /// Lets the next packet start, if the pacer has been holding it back for `max_delay` or more.
+    pub fn end_pacing_delay_after(&mut self, max_delay: Duration, now: Time) {
+        if self.last_sent_at + max_delay <= now && now < self.paced_until() {
+            self.skip_pacing_delay();
+        }
     }
 
     /// Returns the earliest time at which the pacer lets the next packet start.

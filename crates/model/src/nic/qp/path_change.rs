@@ -34,8 +34,9 @@ impl QueuePair {
     pub fn leave_failed_path(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         let has_timed_out = self.has_timed_out_at(cx.now);
         let moved_at = self.path_search.as_ref().map(|it| it.moved_at);
-        let has_failed_here = has_timed_out || moved_at < Some(self.went_back_at);
-        let has_retried_repeatedly = self.has_retried_repeatedly() && has_failed_here;
+        let has_tried_port =
+            has_timed_out || tx_ports.len() == 1 || moved_at < Some(self.went_back_at);
+        let has_retried_repeatedly = self.has_retried_repeatedly() && has_tried_port;
         if !has_timed_out && !has_retried_repeatedly {
             return;
         }
@@ -103,6 +104,24 @@ impl QueuePair {
             tx_ports[self.attrs.port.index()].remove_qp(self.attrs.priority, self.attrs.id);
         }
         self.change_path(port, entropy, cx);
+    }
+
+    /// Does as [`Self::move_to`], for a QP that is in no other port's queue.
+    pub(super) fn change_path(&mut self, port: PortId, entropy: u16, cx: &Context<'_>) {
+        let rate_of = |port: PortId| cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
+        let line_rate = rate_of(port);
+        if line_rate != rate_of(self.attrs.port) && !self.has_several_ports() {
+            self.rate_limiter.restart(line_rate, cx.now, cx.fabric);
+            let (base_rtt, timers) = (self.base_rtt(), self.timers(cx));
+            if let Some(credit_requester) = &mut self.credit_requester {
+                credit_requester.set_line_rate(line_rate, base_rtt, timers, cx.fabric);
+            }
+        }
+        self.attrs.port = port;
+        self.attrs.entropy = entropy;
+        for selector in self.sprayer.iter_mut().flat_map(|it| it.selectors()) {
+            selector.forget_paths();
+        }
     }
 
     /// Returns the host's working ports that lead to the QP's receiver.

@@ -8,7 +8,7 @@
 //! - A loss probe follows the QP's data through the same queues. When it arrives, everything that
 //!   was sent before it has either arrived or been lost. The receiver answers with an ACK or a NAK
 //!   accordingly, and only a NAK makes the sender go back.
-//! - A keepalive takes the same path at the priority of CNPs, so it overtakes the queued data. Its
+//! - A keepalive takes the same path, but overtakes the queued data and ignores pauses. Its
 //!   answer shows that the path works and the data is only waiting, so the message should not fail.
 //!   Work requests have keepalives of their own, which are in `keepalive`.
 

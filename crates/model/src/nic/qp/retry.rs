@@ -3,7 +3,6 @@
 
 use super::QueuePair;
 use crate::context::Context;
-use crate::ids::PortId;
 use crate::nic::completion_queue::CompletionQueue;
 use crate::nic::send_queue::Wqe;
 use crate::nic::tx_port::TxPort;
@@ -19,6 +18,8 @@ const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 const LAST_TRY_ROUND_TRIPS: u64 = 6;
 /// That time is at least the first of these shares of `nic.give_up_after`, and at most the second.
 const LAST_TRY_SHARES: [f64; 2] = [1.0 / 256.0, 1.0 / 16.0];
+/// No QP waits for its pacer beyond the first RTO that expires after this share of `nic.give_up_after`.
+const MAX_PACING_SHARE: f64 = 1.0 / 16.0;
 
 impl QueuePair {
     /// Returns how long before a message's time is up its QP makes the last try. It is 3.9 ms by
@@ -53,6 +54,10 @@ impl QueuePair {
             if self.awaits_ack(cx.fabric) {
                 self.suspect_ports();
             }
+            // An outage can leave a scheme with a gap of minutes between packets, which only the ACK of the
+            // next packet could correct. An RTO may be shorter than a gap that congestion calls for.
+            let max_delay = cx.fabric.settings.nic.give_up_after.scaled(MAX_PACING_SHARE);
+            self.rate_limiter.end_pacing_delay_after(max_delay, cx.now);
             // A receiver that is holding back its ACK is not late.
             let is_held_back = self.send_queue.in_flight() > Bytes::ZERO
                 && self.is_ack_deferred(self.in_flight::<true>(), cx.fabric);
@@ -78,9 +83,8 @@ impl QueuePair {
                 }
                 // A scheme may have cut the rate so far that the message would fail before the
                 // pacer allowed a retransmission, so the retransmission does not wait for the
-                // pacer. Nor does a work request wait for it beyond an RTO, because a live fabric's
-                // client would wait for minutes after an outage had cut the rate to its minimum.
-                if self.send_queue.awaits_ack() || self.oldest_work_request().is_some() {
+                // pacer.
+                if self.send_queue.awaits_ack() {
                     self.rate_limiter.skip_pacing_delay();
                 }
             }
@@ -155,24 +159,6 @@ impl QueuePair {
 
     fn has_asked_for_credit_repeatedly(&self) -> bool {
         self.credit_requester.as_ref().is_some_and(|it| it.retry_count > 1)
-    }
-
-    /// Moves the QP to this port of its host, with this entropy value.
-    pub fn change_path(&mut self, port: PortId, entropy: u16, cx: &Context<'_>) {
-        let rate_of = |port: PortId| cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
-        let line_rate = rate_of(port);
-        if line_rate != rate_of(self.attrs.port) && !self.has_several_ports() {
-            self.rate_limiter.restart(line_rate, cx.now, cx.fabric);
-            let (base_rtt, timers) = (self.base_rtt(), self.timers(cx));
-            if let Some(credit_requester) = &mut self.credit_requester {
-                credit_requester.set_line_rate(line_rate, base_rtt, timers, cx.fabric);
-            }
-        }
-        self.attrs.port = port;
-        self.attrs.entropy = entropy;
-        for selector in self.sprayer.iter_mut().flat_map(|it| it.selectors()) {
-            selector.forget_paths();
-        }
     }
 
     /// Goes back to `offset`, which is below `snd_una`, because the receiver has restarted and has
