@@ -87,6 +87,21 @@ fn a_dead_port_at_either_end_costs_about_a_seventh_under_every_scheme() {
 }
 
 #[test]
+fn the_packets_that_a_dead_port_takes_do_not_count_as_congestion() {
+    for scheme in SCHEMES {
+        let lossless = eight_planes().scheme(scheme).flows([flow(0, 7, 16 * BYTES)]);
+        for healthy in [lossy(lossless.clone()), lossless] {
+            let before = healthy.deliver().last_delivery_ns() as f64;
+            for link in ["a = 0, b = 'leaf-0'", "a = 7, b = 'leaf-1'"] {
+                let fault = format!("kind = 'link_down', {link}, at = '50us'");
+                let after = faults(healthy.clone(), [fault]).deliver().last_delivery_ns() as f64;
+                assert!(after < 1.3 * before, "{scheme}, {link}: {before} and {after} ns");
+            }
+        }
+    }
+}
+
+#[test]
 fn one_timeout_finds_the_only_plane_that_works() {
     for scheme in ["dcqcn", "nscc", "credit", "rccc"] {
         for (working, bytes) in (0..8).zip([1, 100_000].into_iter().cycle()) {

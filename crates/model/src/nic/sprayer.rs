@@ -12,6 +12,7 @@ use super::tx_port::TxPort;
 use crate::context::Context;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
+use crate::schemes::{AnyState, SendLimits};
 use crate::units::{Duration, Rate, Time};
 
 /// The ports and paths of one QP whose packets each have an entropy value of their own.
@@ -23,9 +24,19 @@ pub(super) struct Sprayer {
     next: usize,
     /// Whether the QP has lost a packet without a trace, and has not yet probed its ports for that.
     pub suspects_a_port: bool,
-    /// When the QP last probed its ports because it was stalled, and whether it has acted on that since.
-    pub stall_probed_at: Time,
+    /// When the QP last sent probes that overtake data, and whether it has yet to act on their answers.
+    pub planes_probed_at: Time,
     pub awaits_probes: bool,
+    /// When the QP last sent on a port that it has since found dead.
+    pub left_dead_port_at: Option<Time>,
+    pub unexplained_loss: Option<Box<UnexplainedLoss>>,
+}
+
+/// A loss of which the scheme has been told, although a dead plane may have caused it.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(super) struct UnexplainedLoss {
+    pub found_at: Time,
+    pub scheme_before: (AnyState, SendLimits),
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -63,7 +74,9 @@ impl Sprayer {
             ports,
             next,
             suspects_a_port: false,
-            stall_probed_at: Time::ZERO,
+            planes_probed_at: Time::ZERO,
+            left_dead_port_at: None,
+            unexplained_loss: None,
             awaits_probes: false,
         })
     }

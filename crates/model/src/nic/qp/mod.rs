@@ -309,8 +309,7 @@ impl QueuePair {
             }
             deadline = scoreboard.next_deadline(cx.fabric);
             if has_found_loss {
-                self.signal_loss(cx);
-                self.suspect_ports();
+                self.signal_unexplained_loss(cx);
             }
         }
         if !has_work || (OPTIONS && self.has_exhausted_its_account()) {

@@ -4,6 +4,7 @@
 use super::QueuePair;
 use crate::context::Context;
 use crate::ids::PortId;
+use crate::nic::sprayer::UnexplainedLoss;
 use crate::nic::tx_port::TxPort;
 use crate::packet::QpProbe;
 use crate::random::mix;
@@ -29,7 +30,7 @@ impl QueuePair {
         tx_ports: &mut [TxPort],
         cx: &mut Context<'_>,
     ) -> (Time, Time) {
-        let next_check = self.check_ports_if_stalled(tx_ports, cx);
+        let next_check = self.check_planes(tx_ports, cx);
         let (ready_at, next_tick) = self.next_send_time::<true>(cx);
         self.take_best_port(ready_at, tx_ports, cx);
         (ready_at, next_tick.min(next_check))
@@ -52,56 +53,106 @@ impl QueuePair {
         self.attrs.port = sprayer.choose_port(to, ready_at, self.patience(), tx_ports, cx);
     }
 
-    /// Finds the losses of a QP that expects none, and returns when to call this again.
+    /// Finds out whether a dead plane has taken packets, and returns when to call this again.
     ///
-    /// On a lossless priority, a packet that is late has usually only been paused, and an RTO may take
-    /// seconds. So a stalled QP probes its ports at the priority of CNPs, which no data holds up. If
-    /// only some are answered, the other planes are dead, and the QP resends what may have taken them.
-    fn check_ports_if_stalled(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
-        if !self.awaits_ack(cx.fabric)
-            || self.scoreboard.as_ref().is_none_or(|it| it.expects_loss())
-        {
+    /// A congested port can be silent too, so the QP asks with probes that no data holds up. If only
+    /// some are answered, the other planes are dead.
+    fn check_planes(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
+        let Some(expects_loss) = self.scoreboard.as_ref().map(|it| it.expects_loss()) else {
+            return Time::NEVER;
+        };
+        if !expects_loss && !self.awaits_ack(cx.fabric) {
             return Time::NEVER;
         }
         let patience = self.patience();
-        let long_stall = self.base_rtt() * ROUND_TRIPS_OF_STALL;
         let Some(sprayer) = &mut self.sprayer else { return Time::NEVER };
         if sprayer.awaits_probes {
-            let answered_by = sprayer.stall_probed_at + patience;
+            let answered_by = sprayer.planes_probed_at + patience;
             if cx.now < answered_by {
                 return answered_by;
             }
             sprayer.awaits_probes = false;
-            self.lose_packets_of_dead_ports(tx_ports, cx);
+            self.recover_from_dead_ports(tx_ports, cx);
         }
-        let Some(sprayer) = &mut self.sprayer else { return Time::NEVER };
+        if expects_loss {
+            self.probe_after_loss(tx_ports, cx)
+        } else {
+            self.probe_if_stalled(tx_ports, cx)
+        }
+    }
+
+    /// Probes the ports that have stayed silent after a loss, and returns when to check again.
+    fn probe_after_loss(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
+        let loss = self.sprayer.as_ref().and_then(|it| it.unexplained_loss.as_ref());
+        let due_at = loss.map_or(Time::NEVER, |it| it.found_at + self.patience());
+        if cx.now < due_at {
+            return due_at;
+        }
+        for port in self.silent_ports(tx_ports, cx) {
+            self.probe_port(port, QpProbe::Plane, tx_ports, cx);
+        }
+        self.await_probes(cx)
+    }
+
+    /// Probes all ports if a QP that expects no loss is stalled, and returns when to check again. On a
+    /// lossless priority, a packet that is late has usually only been paused, and an RTO may take seconds.
+    fn probe_if_stalled(&mut self, tx_ports: &mut [TxPort], cx: &mut Context<'_>) -> Time {
+        let Some(sprayer) = &self.sprayer else { return Time::NEVER };
+        let long_stall = self.base_rtt() * ROUND_TRIPS_OF_STALL;
         // The wait doubles while the stall lasts.
-        let since = self.last_progress_at.max(sprayer.stall_probed_at);
+        let since = self.last_progress_at.max(sprayer.planes_probed_at);
         let due_at = since + long_stall.max(since - self.last_progress_at);
         if cx.now < due_at {
             return due_at;
         }
-        sprayer.stall_probed_at = cx.now;
-        sprayer.awaits_probes = true;
         self.probe_ports(true, QpProbe::Plane, tx_ports, cx);
-        cx.now + patience
+        self.await_probes(cx)
+    }
+
+    /// Notes that the QP has just probed its planes, and returns when the answers are overdue.
+    fn await_probes(&mut self, cx: &Context<'_>) -> Time {
+        if let Some(sprayer) = &mut self.sprayer {
+            sprayer.planes_probed_at = cx.now;
+            sprayer.awaits_probes = true;
+        }
+        cx.now + self.patience()
+    }
+
+    /// Returns the QP's ports that are down, or whose probes are overdue.
+    fn silent_ports(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
+        let is_silent = |port: &PortId| {
+            let TxPort { link, silences, .. } = &tx_ports[port.index()];
+            !link.is_usable()
+                || silences.silent_for(self.attrs.dst, self.patience(), cx.now) > Duration::ZERO
+        };
+        self.sprayer.iter().flat_map(|it| it.ports()).filter(is_silent).collect()
     }
 
     /// Counts as lost all that is in flight and was sent before the QP left its dead ports, unless none
     /// of its ports is alive.
-    fn lose_packets_of_dead_ports(&mut self, tx_ports: &[TxPort], cx: &Context<'_>) {
-        let (dst, patience) = (self.attrs.dst, self.patience());
-        let (Some(sprayer), Some(scoreboard)) = (&self.sprayer, &mut self.scoreboard) else {
+    ///
+    /// All ports share one window, and a dead plane says nothing of congestion in the others. So the scheme
+    /// is not told of these losses, and its response to those that were found sooner is undone.
+    fn recover_from_dead_ports(&mut self, tx_ports: &[TxPort], cx: &Context<'_>) {
+        let dead = self.silent_ports(tx_ports, cx);
+        let (Some(sprayer), Some(scoreboard)) = (&mut self.sprayer, &mut self.scoreboard) else {
             return;
         };
-        let is_dead = |port: &PortId| {
-            let TxPort { link, silences, .. } = &tx_ports[port.index()];
-            !link.is_usable() || silences.silent_for(dst, patience, cx.now) > Duration::ZERO
-        };
-        let left_at = sprayer.ports().filter(is_dead).filter_map(|it| sprayer.used_at(it)).max();
-        let is_any_alive = !sprayer.ports().all(|port| is_dead(&port));
-        if is_any_alive && left_at.is_some_and(|at| scoreboard.lose_sent_by(at)) {
-            self.signal_loss(cx);
+        let loss = sprayer.unexplained_loss.take();
+        let is_any_alive = dead.len() < sprayer.ports().count();
+        let left_at = dead.iter().filter_map(|&port| sprayer.used_at(port)).max();
+        let Some(left_at) = left_at.filter(|_| is_any_alive) else { return };
+        if scoreboard.lose_sent_by(left_at)
+            && let Some(credit_requester) = &mut self.credit_requester
+        {
+            credit_requester.on_loss();
+        }
+        // A port that has had no packet since it was last found dead explains no further loss.
+        if sprayer.left_dead_port_at < Some(left_at) {
+            sprayer.left_dead_port_at = Some(left_at);
+            if let Some(loss) = loss {
+                self.rate_limiter.revert(loss.scheme_before, cx.now, cx.fabric);
+            }
         }
     }
 
@@ -124,12 +175,37 @@ impl QueuePair {
                     cx.now,
                 )
             {
-                // Each probe takes another path, so that one broken path does not hide a whole plane.
-                let mut probe = self.make_probe(kind, cx);
-                probe.entropy = mix(cx.now.as_nanos() << 16 | port.index() as u64) as u16;
-                tx_port.add_probe(probe);
+                self.probe_port(port, kind, tx_ports, cx);
             }
         }
+    }
+
+    fn probe_port(
+        &self,
+        port: PortId,
+        kind: QpProbe,
+        tx_ports: &mut [TxPort],
+        cx: &mut Context<'_>,
+    ) {
+        // Each probe takes another path, so that one broken path does not hide a whole plane.
+        let mut probe = self.make_probe(kind, cx);
+        probe.entropy = mix(cx.now.as_nanos() << 16 | port.index() as u64) as u16;
+        tx_ports[port.index()].add_probe(probe);
+    }
+
+    /// Tells the scheme of a loss that the scoreboard has found, in a way that [`Self::check_planes`] can undo.
+    #[cold]
+    pub(super) fn signal_unexplained_loss(&mut self, cx: &Context<'_>) {
+        if let Some(sprayer) = self.sprayer.as_mut().filter(|it| it.has_several_ports()) {
+            sprayer.unexplained_loss.get_or_insert_with(|| {
+                Box::new(UnexplainedLoss {
+                    found_at: cx.now,
+                    scheme_before: self.rate_limiter.state(),
+                })
+            });
+        }
+        self.signal_loss(cx);
+        self.suspect_ports();
     }
 
     /// Has the QP probe its ports when it next takes one, because a packet has vanished.
