@@ -181,6 +181,7 @@ fn no_chip_drops_when_all_its_ports_send_the_smallest_frames_to_one() {
         ("tomahawk-3", "200Gbps"),
         ("tomahawk-4", "400Gbps"),
         ("tomahawk-5", "800Gbps"),
+        ("tomahawk-6", "800Gbps"),
         ("spectrum-2", "100Gbps"),
         ("spectrum-3", "200Gbps"),
         ("spectrum-4", "800Gbps"),
@@ -193,5 +194,23 @@ fn no_chip_drops_when_all_its_ports_send_the_smallest_frames_to_one() {
             .set("switch.xoff", "20kB")
             .set("switch.shared_headroom", "auto");
         assert_eq!(setup.deliver().summary().drops.overflow, 0, "{chip}");
+    }
+}
+
+/// Small frames in large cells need more headroom than this chip has memory, unless it has only one
+/// lossless priority or its priorities share the headroom.
+#[test]
+fn a_full_tomahawk_6_runs_with_one_lossless_priority_or_with_shared_headroom() {
+    let star = (Setup::star(128).set("switch.preset", "tomahawk-6"))
+        .set("topology.rate", "800Gbps")
+        .set("topology.length", "100m")
+        .set("switch.xoff", "20kB");
+    let shared = star.clone().set("priorities.lossless", "[3, 4]");
+    for (setup, priorities) in [(star, 1), (shared.set("switch.shared_headroom", "50%"), 2)] {
+        let incast =
+            (1..128u8).map(|src| flow(src.into(), 0, 500_000).priority(3 + src % priorities));
+        let results = setup.flows(incast).deliver();
+        assert!(results.summary().pause.frames > 0);
+        assert_eq!(results.summary().drops.overflow, 0);
     }
 }
