@@ -12,7 +12,7 @@ A copy was made only where the watchdog had acted on a cycle.
 
 ## Fix
 
-If no cycle was a deadlock, one more copy goes from the watchdog's first action to the end of the load. See [560](../560-a-copy-from-the-first-action.md).
+If no cycle was a deadlock, one more copy repeats the whole run without the watchdog. See [560](../560-a-copy-of-the-whole-run.md).
 
 ## Test
 

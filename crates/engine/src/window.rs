@@ -120,7 +120,8 @@ pub fn run_window(
     out.records.iter().for_each(|record| cycles.observe(record, fabric));
     on_event(WindowEvent::Records(out.records));
     let test = DeadlockTest { experiment, control, threads, work, progress: 1.0 };
-    let reports = test.judge_from(|| initial_states(fabric, start), &cycles.finish(fabric))?;
+    let reports =
+        test.judge_from(|| initial_states(fabric, start), start.now, &cycles.finish(fabric))?;
     let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
     Ok(WindowEnd {
         state,

@@ -21,10 +21,10 @@ const WORK_TO_COPY_A_PORT: u64 = 64;
 
 /// Whether a copy gets the faults that begin after its start.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum LaterFaults {
+enum LaterFaults {
     /// The copy tests one cycle. A later fault could flush a locked queue or lock another.
     Omitted,
-    /// The copy stands for all the rest of the run.
+    /// The copy stands for the whole run.
     Injected,
 }
 
@@ -55,18 +55,35 @@ impl Copier<'_> {
         &mut self,
         snapshots: Vec<Snapshot>,
         start: Time,
-        later_faults: LaterFaults,
         max_work: Work,
     ) -> Result<Outcome, Error> {
         let mut fabric = self.fabric.clone();
         fabric.settings.watchdog.is_passive = true;
-        if later_faults == LaterFaults::Omitted {
-            fabric.faults.retain(|fault| fault.from < start);
-        }
+        fabric.faults.retain(|fault| fault.from < start);
         let (states, transmissions) = self.restore(snapshots, &fabric, start);
         let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
         with_executor(&fabric, budget, states, |executor| {
-            self.coordinate(executor, &fabric, start, later_faults, transmissions, max_work)
+            self.coordinate(executor, &fabric, start, LaterFaults::Omitted, transmissions, max_work)
+        })
+    }
+
+    /// Repeats the whole run, whose nodes were in these `states` at `start`, within `max_work` of its own.
+    ///
+    /// Unless a node hangs, this copy has no watchdog at all. It is then the very run that a user gets
+    /// with `watchdog.action = "off"`.
+    pub fn repeat(
+        &mut self,
+        states: Vec<InitialState>,
+        start: Time,
+        max_work: Work,
+    ) -> Result<Outcome, Error> {
+        let mut fabric = self.fabric.clone();
+        fabric.settings.watchdog.is_passive = true;
+        let fabric = off_unless_a_node_hangs(fabric, start);
+        self.work = Work::default();
+        let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
+        with_executor(&fabric, budget, states, |executor| {
+            self.coordinate(executor, &fabric, start, LaterFaults::Injected, 0, max_work)
         })
     }
 
@@ -163,12 +180,16 @@ pub(super) fn next_fault(fabric: &Fabric, start: Time) -> Time {
 /// Returns how long a copy from `start` must stand still. A passive watchdog changes nothing then,
 /// unless it has a hung node to give up on. So there is otherwise no need to wait for its timers.
 fn quiet_periods(fabric: &Fabric, start: Time) -> QuietPeriods {
+    QuietPeriods::of(&off_unless_a_node_hangs(fabric.clone(), start))
+}
+
+/// Turns the watchdog of `fabric` off, unless a node is hung at `start` or later.
+fn off_unless_a_node_hangs(mut fabric: Fabric, start: Time) -> Fabric {
     let is_hung = |fault: &Fault| {
         matches!(fault.kind, FaultKind::Freeze | FaultKind::PauseStorm) && start <= fault.until
     };
-    let mut fabric = fabric.clone();
     if !fabric.faults.iter().any(is_hung) {
         fabric.settings.watchdog.action = WatchdogAction::Off;
     }
-    QuietPeriods::of(&fabric)
+    fabric
 }

@@ -42,7 +42,7 @@ impl Cycle {
 
 /// What a run's watchdog has done that may have hidden a deadlock.
 pub(crate) struct Interventions {
-    /// When it first released a peer, flushed a queue or broke a cycle, if the routes can form one.
+    /// When it first changed the course of the run, if the routes can form a cycle.
     pub first_at: Option<Time>,
     /// The cycles on which it acted, in order of time.
     pub cycles: Vec<Cycle>,
@@ -63,7 +63,7 @@ struct Pause {
 #[derive(Default)]
 pub(crate) struct CycleFinder {
     can_form_cycle: OnceCell<bool>,
-    /// When any node, even a host, first released a peer or flushed a queue.
+    /// When any node, even a host, first probed or released a peer, or flushed a queue.
     first_action: Option<Time>,
     /// When switches released a peer or flushed a queue, in order.
     actions: Vec<Time>,
@@ -75,6 +75,16 @@ impl CycleFinder {
     /// Takes note of a record. Records must come in order of time.
     pub fn observe(&mut self, &Record { at, node, ref event }: &Record, fabric: &Fabric) {
         let topology = &fabric.topology;
+        // A paused port first probes its peer after half of the detection time. That is not recorded, but
+        // the time that the probe takes on the link changes the run's course too.
+        if let Event::PauseEnded { since, .. } = *event
+            && let probed_at = since + fabric.settings.watchdog.detection().scaled(0.5)
+            && probed_at <= at
+            && fabric.settings.watchdog.is_on()
+            && *self.can_form_cycle.get_or_init(|| can_form_cycle(fabric))
+        {
+            self.first_action = Some(self.first_action.map_or(probed_at, |it| it.min(probed_at)));
+        }
         match *event {
             Event::WatchdogActed {
                 step:

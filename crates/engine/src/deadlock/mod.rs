@@ -6,8 +6,8 @@
 //! help. The cycle is a deadlock if the copy locks, and its `waits` then name the ports. The `work` of
 //! all copies is limited.
 //!
-//! A release or a flush may also keep a cycle from ever forming. So if no cycle was a deadlock, one more
-//! copy goes from the watchdog's first action to the end of the load.
+//! A release, a flush or even a probe may also keep a cycle from ever forming. So if no cycle was a deadlock, one
+//! more copy repeats the whole run without the watchdog.
 //!
 //! Runs are deterministic, so the answer depends on neither the placement nor a checkpoint. The run
 //! itself does no work for this, and is not simulated again if its watchdog never acted or its routes cannot
@@ -34,7 +34,7 @@ use crate::error::Error;
 use crate::executor::Executor;
 use crate::initial_state::InitialState;
 use crate::threads::{ThreadBudget, with_executor};
-use copy::{Copier, LaterFaults, Outcome, next_fault};
+use copy::{Copier, Outcome, next_fault};
 
 /// What is known of a cycle.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -76,50 +76,37 @@ pub(crate) struct DeadlockTest<'a> {
 impl DeadlockTest<'_> {
     /// Returns the reports of a run whose watchdog has made these `interventions`.
     pub fn judge(&self, interventions: &Interventions) -> Result<Reports, Error> {
-        self.judge_from(|| InitialState::of_all_nodes(self.experiment), interventions)
+        self.judge_from(|| InitialState::of_all_nodes(self.experiment), Time::ZERO, interventions)
     }
 
-    /// Does as [`Self::judge`], for a run whose nodes began in these `states`.
+    /// Does as [`Self::judge`], for a run whose nodes were in these `states` at `start`.
     pub fn judge_from(
         &self,
         states: impl Fn() -> Vec<InitialState>,
+        start: Time,
         interventions: &Interventions,
     ) -> Result<Reports, Error> {
         let Some(first_at) = interventions.first_at else { return Ok(Vec::new()) };
         self.on_barrier()?;
         let (fabric, on_barrier) = (&self.experiment.fabric, &|| self.on_barrier());
-        let budget = || ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
+        let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
         let mut copier =
             Copier { fabric, threads: self.threads, on_barrier, work: Work::default() };
         let (mut cycles, mut findings) = (interventions.cycles.clone(), Vec::new());
         if !cycles.is_empty() {
-            findings = with_executor(fabric, budget(), states(), |replay| {
+            findings = with_executor(fabric, budget, states(), |replay| {
                 self.find(replay, &mut copier, &mut cycles)
             })?;
         }
-        // The copy for the first cycle may have stood for all the rest of the run already.
-        let is_answered = cycles.first().is_some_and(|it| it.at == first_at)
-            && next_fault(fabric, first_at) == Time::NEVER;
         let mut averted = None;
-        if !is_answered && findings.iter().all(|&it| it == Finding::Harmless) {
-            let snapshots = with_executor(fabric, budget(), states(), |replay| {
-                let mut next_event = Time::ZERO;
-                self.replay_until(replay, &mut next_event, first_at)?;
-                replay.save()
-            })?;
-            let max_work = self.work.limit_to_find();
-            // This copy has a limit of its own, since the others may have used up nearly all of theirs.
-            copier.work = Work::default();
-            averted =
-                match copier.continue_from(snapshots, first_at, LaterFaults::Injected, max_work)? {
-                    Outcome::Free => None,
-                    Outcome::Locked(waits) => {
-                        waits.averted_cycle(first_at).zip(Some(Finding::Locked))
-                    }
-                    Outcome::Undecided(waits) => {
-                        waits.averted_cycle(first_at).zip(Some(Finding::Untested))
-                    }
-                };
+        if findings.iter().all(|&it| it == Finding::Harmless) {
+            averted = match copier.repeat(states(), start, self.work.limit_to_find())? {
+                Outcome::Free => None,
+                Outcome::Locked(waits) => waits.averted_cycle(first_at).zip(Some(Finding::Locked)),
+                Outcome::Undecided(waits) => {
+                    waits.averted_cycle(first_at).zip(Some(Finding::Untested))
+                }
+            };
         }
         Ok(reports(cycles.into_iter().zip(findings).chain(averted)))
     }
@@ -145,7 +132,7 @@ impl DeadlockTest<'_> {
             let (start, next_fault) = (cycle.at, next_fault(fabric, cycle.at));
             let end = cycles.partition_point(|it| it.at <= next_fault);
             let covered = &mut cycles[findings.len()..end];
-            match copier.continue_from(replay.save()?, start, LaterFaults::Omitted, max_work)? {
+            match copier.continue_from(replay.save()?, start, max_work)? {
                 Outcome::Free => findings.extend(covered.iter().map(|_| Finding::Harmless)),
                 Outcome::Locked(waits) => {
                     if locked_pauses.is_empty() {

@@ -122,9 +122,9 @@ fn a_deadlock_counts_although_an_early_release_keeps_its_cycle_from_forming() {
             .set("nic.slow_receivers", "[{ hosts = [2, 4], rate = '500Mbps' }]")
             .load("background", "hosts = 'all', duration = '600us', load = 0.5, bytes = '512KiB'");
     let setup = |seed| ring.clone().set("seed", seed);
-    // About one seed in a hundred locks only without the release.
-    for seed in if crate::PROFILE.is_some() { [88, 164] } else { [321, 422] } {
-        assert_reported_if_locked(setup, seed..seed + 3);
+    // About one seed in a hundred locks only without the watchdog.
+    for seed in if crate::PROFILE.is_some() { [88, 164] } else { [321, 725] } {
+        assert!(locks_unwatched(&setup(seed)), "seed {seed}");
         let rows = setup(seed).run().rows::<WatchdogRow>();
         let deadlock = rows.iter().find(|it| it.incident == Incident::Deadlock).unwrap();
         assert_eq!(deadlock.paused_since_ns, deadlock.at_ns, "seed {seed}");
