@@ -6,10 +6,9 @@ use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::fault::{Fault, FaultKind};
 use crate::ids::{NodeId, PortId};
-use crate::packet::{Arrival, Frame, Kind, Packet, QpProbe};
+use crate::packet::{Arrival, Frame, Kind, Packet};
 use crate::random::Random;
 use crate::record::DropCause;
-use crate::units::Bytes;
 
 /// What decides which of one node's arriving packets are corrupted.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -45,7 +44,7 @@ impl LinkErrors {
         let mut loss = cable.loss;
         for &(fault, port, ber) in &self.faults {
             if port == arrival.port && fault.is_in_force(cx.now) {
-                let bits = exposed_bytes(packet, cx.fabric).as_f64() * 8.0;
+                let bits = exposed_bytes(packet) * 8.0;
                 loss -= (1.0 - loss) * libm::expm1(bits * libm::log1p(-ber));
             }
         }
@@ -58,8 +57,9 @@ impl LinkErrors {
 }
 
 /// Returns how many bytes must cross without an error for `packet` to arrive. The keepalive of a work
-/// request stands for the request's data, so it must be lost as often as a full packet is.
-fn exposed_bytes(packet: &Packet, fabric: &Fabric) -> Bytes {
-    let is_keepalive = packet.kind == Kind::Data && packet.probe() == Some(QpProbe::Keepalive);
-    if is_keepalive && packet.is_urgent() { fabric.largest_frame() } else { packet.frame() }
+/// request stands for the request's data, so it must be lost as often. Its answer need not.
+fn exposed_bytes(packet: &Packet) -> f64 {
+    let urgent = packet.ext.as_ref().and_then(|ext| ext.urgent.as_ref());
+    let of_data = urgent.filter(|_| packet.kind == Kind::Data).map(|it| it.payload_of_data);
+    packet.frame().as_f64() + of_data.unwrap_or_default().as_f64()
 }

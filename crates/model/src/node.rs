@@ -91,6 +91,14 @@ impl Node {
         host.resume(workload, history, &mut Context { fabric, node: self.id, now, out })
     }
 
+    /// Gives each of a host's unfinished messages its whole time to give up again, from `now`. That is
+    /// for a clock which skips time in which the host could not have sent anything.
+    pub fn renew_deadlines(&mut self, now: Time) {
+        if let AnyDevice::Host(host) = &mut self.device {
+            host.nic.renew_deadlines(now);
+        }
+    }
+
     /// Gives a host the `runner` of its workload, which another engine has driven up to `now`. The
     /// node must have been made without a workload, and must have advanced to `now`.
     ///

@@ -147,6 +147,8 @@ pub(crate) struct Urgent {
     /// On a keepalive and its answer, the lossless priorities that the QP depends on. The packet is
     /// discarded where a fault has stopped one of them. See `nic/qp/keepalive.rs`.
     pub watched: PrioritySet,
+    /// On a keepalive, the payload of the packets that it stands for. Bit errors strike it as if it had that.
+    pub payload_of_data: Bytes,
     pub detour: Detour,
     /// The port by which it entered each switch of its detour, from the one where it left its path.
     pub trail: Vec<PortId>,

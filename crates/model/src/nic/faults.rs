@@ -13,6 +13,7 @@ use crate::fault::FaultEvent;
 use crate::ids::PortId;
 use crate::port::{PfcTimer, WatchdogRequest};
 use crate::record::DropCause;
+use crate::units::Time;
 
 impl Nic {
     pub(super) fn undergo(&mut self, change: FaultEvent, cx: &mut Context<'_>) {
@@ -65,6 +66,11 @@ impl Nic {
             }
         }
         self.sender.leave_dead_ports(&mut self.tx_ports, cx);
+    }
+
+    /// See [`crate::Node::renew_deadlines`].
+    pub fn renew_deadlines(&mut self, now: Time) {
+        self.sender.renew_deadlines(now);
     }
 
     /// Discards everything that a host does not keep on its disk.

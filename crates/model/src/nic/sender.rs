@@ -310,6 +310,11 @@ impl Sender {
         }
     }
 
+    /// See [`crate::Node::renew_deadlines`].
+    pub fn renew_deadlines(&mut self, now: Time) {
+        self.qps.iter_mut().flatten().for_each(|qp| qp.renew_deadline(now));
+    }
+
     /// Records the messages that are still unfinished at the end of the run, with what each waits
     /// for.
     pub fn finish(self, tx_ports: &[TxPort], cx: &mut Context<'_>) {

@@ -263,26 +263,50 @@ fn a_request_is_resent_soon_after_a_short_outage_however_long_the_rto_is() {
 }
 
 #[test]
-fn a_request_fails_in_the_end_if_only_empty_packets_ever_arrive() {
+fn a_request_fails_in_the_end_if_its_probes_show_that_every_try_is_lost() {
+    let mut pair = impatient_pair("dcqcn");
+    pair[0].fabric.settings.nic.timeout_action = TimeoutAction::Probe;
+    pair[0].fabric.settings.switch.buffer = PAYLOAD * 100;
+    post(&mut pair[0], 0, request(0));
+    let (at, is_acked) = end_of_request(&mut pair, |_, it| it.probe().is_some()).unwrap();
+    assert!(!is_acked && (34..=35).contains(&(at / GIVE_UP_AFTER_US)), "{at}");
+}
+
+/// Lets only keepalives through for 45 times the time to give up, as a strict priority can.
+fn is_not_starved(now: u64, packet: &Packet) -> bool {
+    now > 45 * GIVE_UP_AFTER_US || packet.probe() == Some(QpProbe::Keepalive)
+}
+
+#[test]
+fn a_request_that_is_only_starved_does_not_fail_however_often_it_is_resent() {
     for action in [TimeoutAction::Resend, TimeoutAction::Probe] {
         let mut pair = impatient_pair("dcqcn");
         pair[0].fabric.settings.nic.timeout_action = action;
         pair[0].fabric.settings.switch.buffer = PAYLOAD * 100;
         post(&mut pair[0], 0, request(0));
-        let (at, is_acked) = end_of_request(&mut pair, |_, it| it.probe().is_some()).unwrap();
-        assert!(!is_acked && (34..=35).contains(&(at / GIVE_UP_AFTER_US)), "{action:?}: {at}");
+        assert!(end_of_request(&mut pair, is_not_starved).unwrap().1, "{action:?}");
     }
 }
 
 #[test]
-fn a_request_fails_in_time_if_bit_errors_corrupt_every_full_packet() {
-    let mut pair = impatient_pair("dcqcn");
-    let NodeHarness { node, fabric, .. } = &mut pair[1];
-    let peer = fabric.topology.ports(NodeId(1))[0].peer;
-    let kind = FaultKind::BitErrors { peer, port: None, ber: 2.0 / PAYLOAD.as_f64() };
-    fabric.set_faults(vec![Fault { from: Time::ZERO, until: Time::NEVER, node: NodeId(1), kind }]);
-    *node = Node::new(fabric, NodeId(1), Workload::default());
-    post(&mut pair[0], 0, request(0));
-    let (at, is_acked) = end_of_request(&mut pair, |_, _| true).unwrap();
-    assert!(!is_acked && at < 2 * GIVE_UP_AFTER_US, "{at}");
+fn bit_errors_fail_a_request_in_time_but_not_one_whose_packet_is_small_enough_to_cross() {
+    for is_small in [false, true] {
+        let mut pair = impatient_pair("dcqcn");
+        let NodeHarness { node, fabric, .. } = &mut pair[1];
+        let peer = fabric.topology.ports(NodeId(1))[0].peer;
+        // One full packet in 3,000 gets through.
+        let kind = FaultKind::BitErrors { peer, port: None, ber: 1.0 / PAYLOAD.as_f64() };
+        fabric.set_faults(vec![Fault {
+            from: Time::ZERO,
+            until: Time::NEVER,
+            node: NodeId(1),
+            kind,
+        }]);
+        *node = Node::new(fabric, NodeId(1), Workload::default());
+        let payload = if is_small { vec![1] } else { request(0).payload };
+        post(&mut pair[0], 0, WorkRequest { payload, ..request(0) });
+        let waits_briefly = |now, it: &Packet| is_not_starved(now + 42 * GIVE_UP_AFTER_US, it);
+        let (at, is_acked) = end_of_request(&mut pair, waits_briefly).unwrap();
+        assert_eq!((is_acked, at > 2 * GIVE_UP_AFTER_US), (is_small, is_small), "{at}");
+    }
 }

@@ -67,7 +67,7 @@ impl Switch {
         if cx.fabric.settings.watchdog.is_on() || !packet.is_urgent() {
             return Some(egress);
         }
-        let Urgent { watched, detour, trail } = packet.ext.as_mut()?.urgent.as_mut()?;
+        let Urgent { watched, detour, trail, .. } = packet.ext.as_mut()?.urgent.as_mut()?;
         let ttl = &mut packet.ttl;
         // A detour that ends well uses up none of the TTL.
         let refund = |ttl: u8, hops: u8| (ttl + hops).min(Packet::INITIAL_TTL);

@@ -50,6 +50,11 @@ impl QueuePair {
                 || stalled_for < cx.fabric.time_to_drain_buffers().min(Duration::MAX_INPUT))
     }
 
+    /// Gives the QP's messages their whole time again, as the answer to a keepalive does.
+    pub fn renew_deadline(&mut self, now: Time) {
+        self.kept_alive_at = now;
+    }
+
     /// Sends a keepalive if the QP's time is running out and one is due, and returns when the next is.
     pub(super) fn ask_for_more_time(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> Time {
         let Some(running_out_at) = self.running_out_at(cx) else { return Time::NEVER };

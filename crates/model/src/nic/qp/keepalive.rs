@@ -9,9 +9,9 @@
 //! they name the lossless priorities that the QP depends on, and share their fate under a fault. They
 //! are discarded by a node that is frozen or sends a pause storm, by a port whose watchdog is dropping
 //! such a priority (`port/urgent.rs`), and by a switch whose pause of it is stuck (`switch/urgent.rs`).
-//! Bit errors strike a keepalive as often as a full packet (`link_errors.rs`). An answer therefore shows
-//! that the message can still get through, and counts as progress. But a packet that is lost at every try
-//! may never fit anywhere, so a QP that is resending waits no longer than in a measuring run.
+//! Bit errors strike a keepalive as often as the message's own packets (`link_errors.rs`). An answer
+//! therefore shows that the message can still get through, and counts as progress. But a packet that is known
+//! to be lost at every try may never fit anywhere, so its QP waits no longer than in a measuring run.
 
 use super::QueuePair;
 use super::congestion_wait::PATIENCE;
@@ -20,8 +20,8 @@ use crate::context::Context;
 use crate::ids::PrioritySet;
 use crate::nic::tx_port::TxPort;
 use crate::packet::QpProbe;
-use crate::settings::QpTimers;
-use crate::units::{Duration, Time};
+use crate::settings::{QpTimers, TimeoutAction};
+use crate::units::{Bytes, Duration, Time};
 
 /// The RTO of a work request is at most this share of `nic.give_up_after`.
 const MAX_RTO_SHARE: f64 = 0.25;
@@ -48,10 +48,16 @@ impl QueuePair {
     }
 
     /// Returns whether the oldest request has made no progress for so long that resending it is in vain.
+    ///
+    /// Only a QP that probes can know that, and only while the answers keep making it go back. Any other also
+    /// resends data that merely waits.
     pub(super) fn has_run_out_of_patience(&self, cx: &Context<'_>) -> bool {
         let Some(oldest) = self.send_queue.oldest() else { return false };
         let stalled_for = cx.now - oldest.posted_at.max(self.last_progress_at);
-        stalled_for.ratio(self.timers(cx).give_up_after) >= PATIENCE
+        let give_up_after = self.timers(cx).give_up_after;
+        cx.fabric.settings.nic.timeout_action == TimeoutAction::Probe
+            && cx.now - self.went_back_at < give_up_after
+            && stalled_for.ratio(give_up_after) >= PATIENCE
             && stalled_for >= cx.fabric.time_to_drain_buffers()
     }
 
@@ -78,6 +84,12 @@ impl QueuePair {
         tx_port.add_probe(self.make_probe(QpProbe::Keepalive, cx));
         self.keepalive_sent_at = cx.now;
         cx.now + period
+    }
+
+    /// Returns the payload of the oldest request's largest packet.
+    pub(super) fn payload_of_data(&self, cx: &Context<'_>) -> Bytes {
+        let bytes = self.send_queue.oldest().map_or(Bytes::ZERO, |oldest| oldest.message.bytes);
+        bytes.min(cx.fabric.settings.packet.payload)
     }
 
     /// Returns the lossless priorities among those of the QP's data, its ACKs and its grants.

@@ -130,7 +130,11 @@ impl QueuePair {
 
     pub(super) fn make_probe(&self, probe: QpProbe, cx: &mut Context<'_>) -> Box<Packet> {
         let urgent = if probe == QpProbe::Keepalive && self.keeps_requests_alive(cx) {
-            Some(Urgent { watched: self.lossless_priorities_in_use(cx), ..Urgent::default() })
+            Some(Urgent {
+                watched: self.lossless_priorities_in_use(cx),
+                payload_of_data: self.payload_of_data(cx),
+                ..Urgent::default()
+            })
         } else {
             self.attrs.is_urgent.then(Urgent::default)
         };
