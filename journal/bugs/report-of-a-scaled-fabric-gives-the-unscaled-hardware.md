@@ -12,14 +12,14 @@ The record's scenario had the scale only in a comment, which only the crate `liv
 
 ## Fix
 
-`--scale` sets the scenario's key `scale_down`, and `Scenario::build` applies it. So every reader of the record builds the fabric that was run. The comment in an earlier record is read as that key.
+The scaling has moved to the crate `scenario`, and whatever reads a run's folder for a report applies the scale in that comment. That mends earlier records too.
 
-Writing scaled values into the scenario would have meant rewriting topology and fault files, and would not have mended earlier records.
+We first made the scale a key of the scenario. A trial of the fix showed that `buffer` then named unscaled sizes, and that `config export` scaled rounded values twice. Writing scaled values into the scenario would have meant rewriting topology and fault files.
 
 ## Test
 
-`live::hardware::the_record_of_a_scaled_fabric_describes_the_hardware_that_was_run`, and `the_scale_that_an_earlier_live_fabric_gave_in_a_comment_applies` in the crate `scenario`.
+`live::hardware::the_record_of_a_scaled_fabric_describes_the_hardware_that_was_run`.
 
 ## Cost
 
-One more key.
+None. `run` on the record's `scenario.toml` still simulates the unscaled fabric.

@@ -103,6 +103,8 @@ impl Launcher<'_> {
     /// Kills a node if it runs, starts it again, and waits until it has rejoined, if it can.
     pub fn restart(&self, id: NodeId) -> Result<NodeStatus> {
         end(self.folder, &[id], &[Signal::KILL])?;
+        // Its folder may have come back from before an upgrade.
+        crate::upgrade(self.folder, self.build)?;
         let mut child = self.start(id)?;
         let mut deadline = Instant::now() + self.patience;
         loop {

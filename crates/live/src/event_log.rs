@@ -3,6 +3,7 @@
 //! The file begins with how much of it has been synced. A crash may tear the pages beyond that, in
 //! any order, and they are then dropped. Damage before that point is an error.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io;
 use std::os::unix::fs::FileExt;
@@ -134,6 +135,22 @@ impl EventLog {
             format!("cannot read {}. If its disk is lost, move its folder away", path.display())
         })?;
         exists.then(|| Ok(load(path)?.0)).transpose()
+    }
+
+    /// Returns the last row of each message that the event log in `dir` says was never posted.
+    pub fn unsent_messages(dir: &Path) -> Result<BTreeMap<MessageId, Event>> {
+        let mut unsent = BTreeMap::new();
+        for entry in Self::read(dir)?.unwrap_or_default() {
+            let Entry::Record(Record { event, .. }) = entry else { continue };
+            match event {
+                Event::Ended { message, posting: None, ending: Ending::Unfinished(_) } => {
+                    unsent.insert(message.id, event);
+                }
+                Event::Ended { message, .. } => _ = unsent.remove(&message.id),
+                _ => {}
+            }
+        }
+        Ok(unsent)
     }
 
     /// Returns a whole file that holds these `entries`.

@@ -131,6 +131,11 @@ impl Folder {
         self.lock(host).with_extension("started")
     }
 
+    /// The file in which the NIC of `host` notes what its leaves know. It is outside that node's disk.
+    pub(crate) fn leaf_cache(&self, host: NodeId) -> PathBuf {
+        self.lock(host).with_extension("leaves")
+    }
+
     /// Whether the fabric is known to have got past its start, whatever has become of the nodes' disks.
     pub(crate) fn is_under_way(&self) -> bool {
         self.path(UNDER_WAY).exists()

@@ -104,13 +104,20 @@ impl Plan {
         let mut options = asked.clone();
         let saved =
             folder.path(PLAN).exists().then(|| Self::read_to_start(folder, asked)).transpose()?;
+        if let Some((saved, given)) = saved.as_ref().and_then(Self::token).zip(asked.token.as_ref())
+        {
+            let dir = folder.root().display();
+            ensure!(saved == given, "the fabric in {dir} has another token; leave out --token");
+        }
         let (request, spread) = (&options.request, &options.spread);
         let is_bare = request.scenario.is_none()
             && request.profile.is_none()
             && [&request.schemes, &request.sets, &spread.machines].iter().all(|it| it.is_empty())
             && (options.scale, options.pace) == (None, None);
         let saved = match saved {
-            Some(saved) if is_bare && [&None, &saved.token].contains(&&options.token) => {
+            Some(saved)
+                if is_bare && options.silence.is_none_or(|it| it == saved.timing.silence) =>
+            {
                 return Ok(saved);
             }
             saved => saved,
@@ -136,10 +143,11 @@ impl Plan {
             plan.save(folder, &experiment, &origin, asked.build)?;
             return Ok(plan);
         };
-        let essence =
-            |plan: &Self| (plan.fingerprint, plan.layout.this_machine, plan.token.clone());
+        let essence = |plan: &Self| (plan.fingerprint, plan.layout.this_machine);
         ensure!(
-            essence(&saved) == essence(&plan),
+            essence(&saved) == essence(&plan)
+                && (options.spread.machines.is_empty()
+                    || saved.layout.machines == plan.layout.machines),
             "{} holds a different fabric; give the same options as before or only --dir, or else \
              another --dir",
             folder.root().display()
@@ -182,6 +190,11 @@ impl Plan {
             plan.id = found.unwrap_or(plan.id);
         }
         Ok(plan)
+    }
+
+    /// The fabric's token, unless it is from a version that needed none.
+    pub fn token(&self) -> Option<&str> {
+        self.token.as_deref()
     }
 
     /// Whether another build wrote its folder.
@@ -291,11 +304,10 @@ impl Plan {
     fn work_out(options: &Options) -> Result<(Self, Experiment, Origin)> {
         let Options { request, scale, pace, silence, token, spread, .. } = options;
         ensure!(*pace != Some(Duration::ZERO), "--pace must be above 0");
-        let mut request = request.clone();
-        request.sets.extend(scale.map(|scale| format!("scale_down={scale}")));
         let build = |defaults| {
             let scenario =
-                Scenario::load(&Request { defaults, allows_no_load: true, ..request.clone() })?;
+                Scenario::load(&Request { defaults, allows_no_load: true, ..request.clone() })?
+                    .run_live_at(scale.unwrap_or(1));
             let experiment = scenario.build(&scenario.labels()[0], scenario.seed())?;
             anyhow::ensure!(
                 experiment.fabric.settings.engine == fabric_model::settings::Engine::Packet,
@@ -468,7 +480,7 @@ impl Origin {
         let loader = Loader::stored(files.chain([(NAME.into(), self.toml.clone().into())]));
         let request =
             Request { scenario: Some(NAME.into()), allows_no_load: true, ..Request::default() };
-        let scenario = loader.load(&request)?;
+        let scenario = loader.load(&request)?.with_recorded_scale();
         let mut experiment = scenario.build(&self.label, scenario.seed())?;
         experiment.fabric.nics_can_restart = true;
         Ok(experiment)
@@ -517,6 +529,30 @@ mod tests {
             ));
             let (_, experiment, _) = Plan::work_out(&options).unwrap();
             assert!(experiment.fabric.settings.switch.trimming.enabled);
+        }
+    }
+
+    #[test]
+    fn another_address_or_silence_for_an_existing_fabric_is_refused_and_not_ignored() {
+        let dir = tempfile::tempdir().unwrap();
+        let folder = Folder::at(dir.path()).unwrap();
+        let with_second_at = |address: &str| Options {
+            token: Some("shared".into()),
+            spread: Spread {
+                machines: vec!["127.0.0.1".into(), address.into()],
+                ..Spread::default()
+            },
+            ..Options::default()
+        };
+        let silence = Plan::make(&folder, &with_second_at("127.0.0.2")).unwrap().timing.silence;
+        let with_silence = |silence| Options { silence: Some(silence), ..Options::default() };
+        for (same, other) in [
+            (with_second_at("127.0.0.2"), with_second_at("127.0.0.3")),
+            (with_silence(silence), with_silence(silence * 2)),
+        ] {
+            Plan::make(&folder, &same).unwrap();
+            let error = Plan::make(&folder, &other).unwrap_err().to_string();
+            assert!(error.contains("a different fabric"), "{error}");
         }
     }
 

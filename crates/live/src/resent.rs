@@ -55,6 +55,7 @@ impl Resent {
             Event::Delivered { id, .. } | Event::BackedOff { id, .. } => !id.is_clear_to_send(),
             _ => true,
         });
+        keep_last_counts_of_unlisted(records);
         self.drop_repeats(records);
         self.move_to_deliveries(records);
         self.close_gaps(records, &ended);
@@ -145,6 +146,33 @@ impl Resent {
     }
 }
 
+/// Each shutdown counts the unsent messages of a long load that get no row. This keeps the counts of each
+/// node's last shutdown, less the messages that have got their first row since.
+fn keep_last_counts_of_unlisted(records: &mut Vec<Record>) {
+    let (mut shut_down_at, mut first_rows) = (BTreeMap::new(), BTreeMap::new());
+    for &Record { at, node, ref event } in records.iter() {
+        match event {
+            Event::NodeTotals { .. } => _ = shut_down_at.insert(node, at),
+            Event::Ended { message, .. } => {
+                let (first_at, _) =
+                    first_rows.entry(message.id).or_insert((at, (node, message.tag)));
+                *first_at = at.min(*first_at);
+            }
+            _ => {}
+        }
+    }
+    let mut listed_since = BTreeMap::new();
+    for (at, (node, tag)) in first_rows.into_values() {
+        *listed_since.entry((node, tag)).or_insert(0) +=
+            u64::from(Some(&at) > shut_down_at.get(&node));
+    }
+    records.retain_mut(|Record { at, node, event }| {
+        let Event::Unlisted { tag, messages } = event else { return true };
+        *messages = messages.saturating_sub(listed_since.get(&(*node, *tag)).copied().unwrap_or(0));
+        *messages > 0 && shut_down_at.get(node) == Some(at)
+    });
+}
+
 /// The place of the message that `record` is about, and a time by which it had started.
 fn place_and_start(record: &Record) -> Option<(Place, Time)> {
     match record.event {
@@ -160,7 +188,7 @@ fn place_and_start(record: &Record) -> Option<(Place, Time)> {
 mod tests {
     use fabric_model::ids::{MessageId, Priority, TagId};
     use fabric_model::record::Ending;
-    use fabric_model::units::Bytes;
+    use fabric_model::units::{Bytes, Duration};
     use fabric_model::workload::Message;
 
     use super::*;
@@ -188,6 +216,26 @@ mod tests {
         let mut records = vec![delivered(10, 1, 0)];
         resent.merge(&mut records);
         assert_eq!(records.len(), 2);
+    }
+
+    #[test]
+    fn unsent_messages_without_a_row_are_counted_once_however_often_their_host_is_shut_down() {
+        let record = |micros, event| Record {
+            at: Time::ZERO + Duration::from_micros(micros),
+            node: SENDER,
+            event,
+        };
+        let unlisted =
+            |micros, messages| record(micros, Event::Unlisted { tag: TagId(0), messages });
+        let totals =
+            Event::NodeTotals { buffer: Bytes::ZERO, peak_buffer: Bytes::ZERO, resent_packets: 0 };
+        let row = |micros, id| record(micros, acked(id, 0, id).event);
+        // After its second shutdown, the host ends a message that had a row and one that had none.
+        let mut records = vec![unlisted(1, 100), row(2, 0), unlisted(2, 99), row(3, 0), row(3, 1)];
+        records.push(record(2, totals));
+        Resent::default().merge(&mut records);
+        records.retain(|it| matches!(it.event, Event::Unlisted { .. }));
+        assert_eq!(records, [unlisted(2, 98)]);
     }
 
     #[test]

@@ -14,7 +14,7 @@ use crate::folder::{self, Folder, WARNING_FILE};
 use crate::plan::Plan;
 use crate::wiring::neighbours;
 
-const STATUS_FILE: &str = "pulse";
+pub(crate) const STATUS_FILE: &str = "pulse";
 
 /// The state that a node's process keeps writing to a file, for `live status` and for its own
 /// restart.
@@ -23,7 +23,8 @@ pub(crate) struct StatusReport {
     pub pid: u32,
     pub now: Time,
     pub neighbours_up: usize,
-    /// Some link is up, and the node is either a switch or a NIC that has caught up.
+    /// Some link is up, and the node is either a switch or a NIC that has caught up. A node without any cable
+    /// always serves.
     pub is_serving: bool,
     pub awaited_backup: Option<NodeId>,
     /// A host that this NIC waits for, because it may know that the journal is not the latest.
@@ -41,12 +42,20 @@ impl StatusReport {
 
     /// In place and at one length, which costs far less than a new file.
     pub fn write(&self, file: &File) -> Result<()> {
-        let line = format!("{:247}\n", serde_json::to_string(self)?);
-        Ok(file.write_all_at(&checksum::append(line.as_bytes()), 0)?)
+        Ok(file.write_all_at(&self.encode()?, 0)?)
+    }
+
+    pub fn encode(&self) -> Result<Vec<u8>> {
+        Ok(checksum::append(format!("{:247}\n", serde_json::to_string(self)?).as_bytes()))
     }
 
     /// A damaged one is as good as none: a wrong clock would spread to the whole fabric.
     pub fn read(folder: &Folder, id: NodeId) -> Option<Self> {
+        serde_json::from_value(Self::read_fields(folder, id)?).ok()
+    }
+
+    /// Returns the report as it is stored, with the fields of the build that wrote it.
+    pub fn read_fields(folder: &Folder, id: NodeId) -> Option<serde_json::Value> {
         serde_json::from_slice(checksum::verify(
             &fs::read(folder.node(id).join(STATUS_FILE)).ok()?,
         )?)
@@ -142,7 +151,7 @@ impl NodeStatus {
     }
 
     pub(crate) fn is_ready(&self) -> bool {
-        self.neighbours_up == self.neighbours && (self.is_serving || self.neighbours == 0)
+        self.neighbours_up == self.neighbours && self.is_serving
     }
 }
 

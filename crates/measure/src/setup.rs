@@ -67,7 +67,7 @@ pub fn stated_requirements(run: &Run) -> Result<Option<Vec<Requirement>>, fabric
 pub fn load_scenario(run: &Run) -> Result<Scenario, Error> {
     let request =
         Request { scenario: Some(run.scenario()), allows_no_load: true, ..Request::default() };
-    Loader::within(&run.dir).load(&request)
+    Loader::within(&run.dir).load(&request).map(Scenario::with_recorded_scale)
 }
 
 /// Passes on what was `loaded` of a `run`'s scenario, or why that is not understood. A failed read is an error,

@@ -76,6 +76,11 @@ impl Endpoint {
         self.state_machine.state().latest_ns
     }
 
+    /// The LSN of the journal's last entry.
+    pub fn lsn(&self) -> u64 {
+        self.state_machine.state().lsn
+    }
+
     /// How far the journal is fsynced both here and at a quorum of backups. The NIC reports this to
     /// its leaves, which fsync it and echo it. There is none until the endpoint is about to serve.
     pub fn replicated(&self) -> Option<Progress> {

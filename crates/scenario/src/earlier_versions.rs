@@ -61,18 +61,6 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     Ok(needs_profile.then_some(location))
 }
 
-/// Adds `scale_down` to the resolved scenario of a live fabric whose version gave the scale only in a comment,
-/// with which the file's `text` begins.
-pub(crate) fn add_scale_of_live_fabric(file: &mut TomlNode, text: &str) -> Result<(), Error> {
-    let scale = text.strip_prefix("# Run live, at --scale ").and_then(|rest| rest.split_once('.'));
-    if let Some(scale) = scale.and_then(|(digits, _)| digits.parse().ok())
-        && file.get("scale_down").is_none()
-    {
-        file.merge(&TomlNode::new(&file.location, Value::Integer(scale)).under("scale_down"))?;
-    }
-    Ok(())
-}
-
 /// A resolved scenario gives `hosts_per_rank` for a GOAL schedule that names several NICs. One that
 /// lacks it is from a version in which a rank's NICs shared one host.
 fn keep_ranks_on_one_host(file: &mut TomlNode) {

@@ -1,7 +1,6 @@
 //! The scenario file as a whole: reading it from a tree, and writing it out in full.
 
 use std::collections::BTreeMap;
-use std::num::NonZeroU32;
 
 use fabric_model::settings::Settings;
 use schemars::JsonSchema;
@@ -63,10 +62,6 @@ pub(crate) struct ScenarioFile {
     /// more load. Background traffic keeps its sizes and sends more often, up to its whole link.
     #[serde(default, skip_serializing_if = "LoadScale::is_one")]
     pub load_scale: LoadScale,
-    /// Divides link rates, buffers and thresholds, so that a buffer fills in the same time with fewer bytes.
-    /// [`live up --scale`](live.md#time) sets this.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub scale_down: Option<NonZeroU32>,
     #[serde(flatten)]
     pub faults: Faults,
     /// What a scheme must achieve to pass. They judge a run, and do not change it. To limit one load
@@ -129,7 +124,6 @@ impl ScenarioFile {
             generators: read_part(root)?,
             flows: root.read("flows")?.unwrap_or_default(),
             load_scale: LoadScale::read(root)?,
-            scale_down: root.read("scale_down")?.flatten().filter(|&it| it > NonZeroU32::MIN),
             faults: read_part(root)?,
             requirements: requirements.unwrap_or_default(),
             stop_at_miss: root.read("stop_at_miss")?.unwrap_or_default(),

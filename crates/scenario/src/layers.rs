@@ -29,6 +29,8 @@ pub(crate) struct LayerStack {
     pub legacy_ecn: Option<LegacyThresholds>,
     /// Set if the scenario was put under the `ideal` profile because an earlier version resolved it.
     pub implied_profile: Option<Location>,
+    /// Set only for the resolved scenario of a live fabric.
+    pub recorded_scale: Option<u32>,
 }
 
 impl LayerStack {
@@ -39,6 +41,7 @@ impl LayerStack {
             has_profile: false,
             legacy_ecn: None,
             implied_profile: None,
+            recorded_scale: None,
         };
         let source = match (&request.text, &request.scenario) {
             (Some(text), _) => Some(Source::file(Path::new(TEXT_NAME), text.clone())),
@@ -49,7 +52,7 @@ impl LayerStack {
             let mut file = TomlNode::parse(&source)?;
             layers.legacy_ecn = LegacyThresholds::take_from(&mut file)?;
             layers.implied_profile = earlier_versions::add_implied_keys(&mut file)?;
-            earlier_versions::add_scale_of_live_fabric(&mut file, source.text())?;
+            layers.recorded_scale = crate::scale_down::recorded_scale(source.text());
             if earlier_versions::is_stored(&file) {
                 aliases::resolve_stored(&mut file)?;
             }

@@ -1,4 +1,7 @@
-//! The key `scale_down`, which divides a fabric's rates and buffers.
+//! What `live up --scale` does to a fabric's rates and buffers.
+//!
+//! The scale is no key of a scenario, because searches and exports would then have to tell scaled values from
+//! written ones. A live fabric's record has it in a comment, which only the readers of that record apply.
 
 use fabric_model::fault::FaultKind;
 use fabric_model::settings::SharedHeadroom;
@@ -8,7 +11,13 @@ use fabric_model::{Experiment, Fabric, SliceLayout};
 
 use crate::error::Error;
 
-const REMEDY: &str = "change that, or `scale_down`, which `live up --scale` sets";
+/// The first line of a live fabric's resolved scenario is this, its scale and a full stop.
+pub(crate) const SCALE_COMMENT: &str = "# Run live, at --scale ";
+
+/// Returns the scale that the `text` of a live fabric's resolved scenario gives.
+pub(crate) fn recorded_scale(text: &str) -> Option<u32> {
+    text.strip_prefix(SCALE_COMMENT)?.split_once('.')?.0.parse().ok().filter(|&scale| scale > 0)
+}
 
 /// Returns `switch.shared_headroom` with a size replaced by the share of "auto" that it gives the
 /// neediest slice. Frames are not scaled, so the headroom that ports need shrinks less than the
@@ -27,7 +36,8 @@ fn shared_headroom_as_share(fabric: &Fabric) -> Option<SharedHeadroom> {
 
 /// Divides rates and buffers by `scale`. A buffer then fills in the same time, with fewer bytes.
 pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experiment, Error> {
-    let refusal = |problem| Error::new(format!("scaled down by {scale}, {problem}"), REMEDY);
+    let refusal =
+        |problem| Error::new(format!("at --scale {scale}, {problem}"), "change that, or the scale");
     let Experiment { fabric, flows, steps, tags } = experiment;
     if let Some((_, name, _)) = fabric.settings.switch.tiers().next() {
         return Err(refusal(format!("a fabric has one kind of switch, and no `switch.{name}`")));
@@ -70,31 +80,15 @@ mod tests {
     use crate::{Request, Scenario};
 
     #[test]
-    fn the_scale_that_an_earlier_live_fabric_gave_in_a_comment_applies() {
-        let build = |first_line: &str| {
-            let text = format!(
-                "{first_line}
-                 topology = {{ kind = 'star', hosts = 8 }}
-                 reads = [{{ servers = 4, clients = 1, bytes = '1kB' }}]"
-            );
-            let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() });
-            scenario.unwrap().build("dcqcn", 1).unwrap()
-        };
-        assert!(build("# Run live, at --scale 4.") == build("scale_down = 4"));
-        assert!(build("# Run live, at --scale 4.") != build(""));
-    }
-
-    #[test]
     fn a_shared_headroom_that_cannot_run_out_cannot_at_any_scale_and_one_that_can_still_can() {
         let can_run_out = |size: &str, scale| {
             let text = format!(
-                "scale_down = {scale}
-                 topology = {{ kind = 'star', hosts = 8 }}
+                "topology = {{ kind = 'star', hosts = 8 }}
                  switch = {{ buffer = '256MB', slices = 2, shared_headroom = '{size}' }}
                  reads = [{{ servers = 4, clients = 1, bytes = '1kB' }}]"
             );
             let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() });
-            let scaled = scenario.unwrap().build("dcqcn", 1).unwrap();
+            let scaled = scenario.unwrap().run_live_at(scale).build("dcqcn", 1).unwrap();
             scaled.fabric.worst_headroom_shortfall(|port| port.pool).is_some()
         };
         for scale in [1, 20] {

@@ -21,7 +21,7 @@ use crate::loader::{Loader, StaticInputs};
 use crate::profiles::uet_htsim;
 use crate::request::Request;
 use crate::requirements::{Requirement, check_named_loads};
-use crate::scale_down::scaled_down;
+use crate::scale_down::{SCALE_COMMENT, scaled_down};
 use crate::seed_count::SeedCount;
 use crate::topology::reach;
 use crate::variant::Variant;
@@ -39,6 +39,10 @@ pub struct Scenario {
     faults: Vec<Fault>,
     files: Vec<(String, Bytes)>,
     warnings: Vec<String>,
+    /// The scale that its file gives, if that is from a live fabric's record.
+    recorded_scale: Option<u32>,
+    /// The scale at which it is built, if that is for a live fabric.
+    live_scale: Option<u32>,
 }
 
 /// Everything needed to repeat one run.
@@ -119,7 +123,21 @@ impl Scenario {
             faults,
             files: inputs.into_files(),
             warnings,
+            recorded_scale: layers.recorded_scale,
+            live_scale: None,
         })
+    }
+
+    /// Makes it the scenario of a live fabric, whose rates and buffers are divided by `scale`.
+    #[must_use]
+    pub fn run_live_at(self, scale: u32) -> Self {
+        Self { live_scale: Some(scale), ..self }
+    }
+
+    /// Makes it build the scaled hardware that was run, if it is from a live fabric's record.
+    #[must_use]
+    pub fn with_recorded_scale(self) -> Self {
+        Self { live_scale: self.recorded_scale, ..self }
     }
 
     /// What reports call it.
@@ -239,8 +257,8 @@ impl Scenario {
         let drawn = self.file.faults.draw(topology, seed);
         experiment.fabric.set_faults(self.faults.iter().copied().chain(drawn).collect());
         experiment.fabric.failures = self.file.faults.failures(topology, seed);
-        match self.file.scale_down {
-            Some(scale) => scaled_down(experiment, scale.get()),
+        match self.live_scale.filter(|&scale| scale > 1) {
+            Some(scale) => scaled_down(experiment, scale),
             None => Ok(experiment),
         }
     }
@@ -252,7 +270,8 @@ impl Scenario {
     pub fn resolved(&self, label: &str, seed: u64) -> Resolved {
         let variant = self.variant(label).expect("the label is one of the scenario's");
         let files = self.files.iter().cloned().chain(plugins::file_of(&variant.scheme)).collect();
-        Resolved { toml: self.file.write(variant, seed), files }
+        let comment = self.live_scale.map(|scale| format!("{SCALE_COMMENT}{scale}.\n"));
+        Resolved { toml: comment.unwrap_or_default() + &self.file.write(variant, seed), files }
     }
 
     fn variant(&self, label: &str) -> Result<&Variant, Error> {

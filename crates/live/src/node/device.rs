@@ -120,6 +120,11 @@ impl<'a> Device<'a> {
         checked.map_err(|problem| anyhow!("this node broke an invariant of the model: {problem}"))
     }
 
+    /// Gives each unfinished message its whole time to give up again, from `now`.
+    pub fn renew_deadlines(&mut self, now: Time) {
+        self.node.renew_deadlines(now);
+    }
+
     pub fn post(&mut self, now: Time, datagram: Datagram) -> Result<()> {
         let request = work_request_for(datagram, self.fabric)?;
         self.node.post_send(self.fabric, now, request, &mut self.out);

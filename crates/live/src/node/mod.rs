@@ -20,6 +20,7 @@ mod backups;
 mod credentials;
 mod device;
 mod founding;
+mod leaf_cache;
 mod leaves;
 mod links;
 mod neighbour;
@@ -73,6 +74,8 @@ const MAX_HEAD_START: WallTime = WallTime::from_secs(1);
 /// A NIC that has wrongly started from time zero hears the fabric's true time before its own clock
 /// has run for this long.
 const TIME_TO_HEAR_OF_FABRIC: WallTime = WallTime::from_secs(4);
+/// A NIC with a load leaps at once by at most this share of the time after which a message fails.
+const MAX_LEAP_SHARE: f64 = 0.125;
 const READ_BUFFER_BYTES: usize = 1 << 20;
 
 #[doc(hidden)]
@@ -263,10 +266,13 @@ impl<'a> Process<'a> {
         }
         self.resume_load_if_known()?;
         self.update_markers()?;
-        let until = self.next_stop();
         let is_catching_up = self.links.is_catching_up(self.now);
+        let until = if is_catching_up { self.next_stop_in_leap() } else { self.next_stop() };
         if let Some(device) = &mut self.device {
             if until > self.now && !self.is_load_in_doubt {
+                if is_catching_up {
+                    device.renew_deadlines(self.now);
+                }
                 device.advance((self.now, until), &mut self.links, &mut self.event_log)?;
                 self.now = until;
             }
@@ -491,6 +497,16 @@ impl<'a> Process<'a> {
         join_times.fold(limit.next_multiple(step) - step, Time::min)
     }
 
+    /// Time that the rest of the fabric has left far behind must not make the load's messages fail. A NIC
+    /// therefore crosses it in parts, and gives them their whole time again before each.
+    fn next_stop_in_leap(&self) -> Time {
+        if self.nic_adapter.is_none() || !self.plan.has_load {
+            return self.next_stop();
+        }
+        let part = self.plan.fabric.settings.earliest_give_up().scaled(MAX_LEAP_SHARE);
+        self.next_stop().min((self.now + part).next_multiple(self.plan.timing.step))
+    }
+
     /// Writes the status report, if one is due or if anything but the clock has changed.
     fn write_status(&mut self, is_last: bool) -> Result<()> {
         let neighbours_up = self.links.join_times().count();
@@ -498,8 +514,9 @@ impl<'a> Process<'a> {
             pid: std::process::id(),
             now: self.now,
             neighbours_up,
-            is_serving: neighbours_up > 0
-                && self.nic_adapter.as_ref().is_none_or(NicAdapter::is_serving),
+            is_serving: self.links.neighbours.is_empty()
+                || neighbours_up > 0
+                    && self.nic_adapter.as_ref().is_none_or(NicAdapter::is_serving),
             awaited_backup: self.nic_adapter.as_ref().and_then(NicAdapter::awaited_backup),
             unanswered_host: self.nic_adapter.as_ref().and_then(NicAdapter::unanswered_host),
             awaited_keeper: self.awaited_keeper(),
@@ -524,7 +541,14 @@ impl<'a> Process<'a> {
         if device.awaits_history {
             device.resume_load(self.folder, self.now, &mut self.event_log)?;
         }
-        log_records(device.finish(self.now), &mut self.event_log, &mut self.outcomes)?;
+        let mut records = device.finish(self.now);
+        // Each shutdown lists the whole of the load that is still to come, and most of that has not changed.
+        let listed = EventLog::unsent_messages(&self.folder.node(self.id))?;
+        records.retain(|record| match &record.event {
+            event @ Event::Ended { message, .. } => listed.get(&message.id) != Some(event),
+            _ => true,
+        });
+        log_records(records, &mut self.event_log, &mut self.outcomes)?;
         self.event_log.sync()
     }
 }

@@ -9,7 +9,7 @@ use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result};
 use fabric_messaging::{
-    Config, Endpoint, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Witness,
+    Config, Endpoint, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Progress, Witness,
 };
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
@@ -19,6 +19,7 @@ use super::acceptor::listen;
 use super::backups::dialer;
 use super::credentials::Key;
 use super::device::Device;
+use super::leaf_cache::LeafCache;
 use super::leaves::Leaves;
 use super::links::{LinkEvent, Links};
 use super::peer_check::{self, PeerCheck};
@@ -48,6 +49,7 @@ pub(super) struct NicAdapter<'a> {
     may_have_restarted: bool,
     peer_check: Option<PeerCheck>,
     leaves: Leaves,
+    leaf_cache: LeafCache,
     warning: RollbackWarning,
     /// The hosts that an operator has said are gone for good, and when to look for them again.
     gone_hosts: BTreeSet<NodeId>,
@@ -100,6 +102,7 @@ impl<'a> NicAdapter<'a> {
             may_have_restarted: had_journal,
             peer_check: None,
             leaves: Leaves::new(plan, host),
+            leaf_cache: LeafCache::open(folder, plan.id, host)?,
             warning,
             gone_hosts: BTreeSet::new(),
             read_gone_hosts_at: WallTime::ZERO,
@@ -218,6 +221,19 @@ impl<'a> NicAdapter<'a> {
         Ok(())
     }
 
+    /// Tells the endpoint what its leaves know. For one that is down, that is what the leaves last said.
+    fn handle_leaf_progress(&mut self, mut known: LeafProgress) -> Result<()> {
+        let cached = self.leaf_cache.progress();
+        if !self.leaves.have_all_answered() && !self.endpoint.has_caught_up() {
+            known.progress = known.progress.join(cached);
+        }
+        self.endpoint.handle_leaf_progress(known)?;
+        if self.is_serving() {
+            self.leaf_cache.set(known.progress.join(cached));
+        }
+        Ok(())
+    }
+
     /// Answers the clients of a host that has no cable at all. It can never send or receive, so it has nothing
     /// to lose, and stands in for its own leaf.
     pub fn serve_without_cables(&mut self, now: Time) -> Result<()> {
@@ -256,7 +272,7 @@ impl<'a> NicAdapter<'a> {
         let unlinked = plan.timing.in_simulated_time(links.uptime - self.linked_at);
         self.endpoint.set_unlinked_ns(unlinked.as_nanos());
         if let Some(leaf_progress) = self.leaves.progress(links.uptime) {
-            self.endpoint.handle_leaf_progress(leaf_progress)?;
+            self.handle_leaf_progress(leaf_progress)?;
             self.endpoint.set_is_a_leaf_down(!self.leaves.have_all_answered());
             self.endpoint.handle_any_leaf_pong(self.leaves.any_pong_round());
             if let Some(round) = self.leaves.pong_round() {
@@ -269,6 +285,10 @@ impl<'a> NicAdapter<'a> {
         }
         if let Some(freshness) = self.endpoint.freshness() {
             self.warning.assess(freshness, device.has_restarted).context(CANNOT_WARN)?;
+        }
+        if self.is_serving() && self.endpoint.lsn() < self.leaf_cache.progress().lsn {
+            self.warning.note_rollback().context(CANNOT_WARN)?;
+            self.leaf_cache.set(Progress::default());
         }
         // A dead plane must not stop a NIC, although its leaf may be the only one to know of a later journal.
         if !had_caught_up

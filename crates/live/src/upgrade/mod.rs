@@ -14,6 +14,7 @@ use std::fs;
 use anyhow::{Context, Result, ensure};
 use fabric_messaging::{BackupStore, Endpoint, latest_copy};
 use fabric_model::Experiment;
+use fabric_model::ids::NodeId;
 
 use crate::event_log::{Entry, EventLog};
 use crate::folder::{DIRECTORY, EVENT_LOG, Folder, LOAD_LEFT_OUT, RECORD, WORKLOADS};
@@ -26,39 +27,60 @@ pub(crate) use staging::is_unfinished;
 /// Where a record goes that has no list of its own files, so that `down` cannot tell them from a user's.
 const EARLIER_RECORD: &str = "record-before-upgrade";
 
-/// Upgrades the fabric in `folder` to this `build`, if another build wrote it.
+/// Upgrades the fabric in `folder` to this `build`, if another build wrote it. It also upgrades the folder of
+/// any node that is not running, if that has come from before an upgrade.
 pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
+    let is_needed = |plan: &Plan| plan.needs_upgrade() || !outdated_nodes(folder, plan).is_empty();
+    let plan = Plan::read(folder, build)?;
+    if !is_needed(&plan) {
+        return Ok(());
+    }
     let _lock = folder.lock_for_starting()?;
     if is_unfinished(folder) {
-        staging::finish(folder, &Plan::read(folder, build)?)?;
+        staging::finish(folder, &plan)?;
     }
-    let mut plan = Plan::read(folder, build)?;
-    let Some((format, experiment)) = plan.outdated.take() else { return Ok(()) };
+    let plan = Plan::read(folder, build)?;
+    if !is_needed(&plan) {
+        return Ok(());
+    }
     ensure!(
-        plan.local_nodes().all(|id| folder.process(id).is_none()),
+        !plan.needs_upgrade() || plan.local_nodes().all(|id| folder.process(id).is_none()),
         "the nodes in {} run another build of fabric-bench. Run `live down` on every machine, and then \
          `live up`, which keeps the fabric's messages",
         folder.root().display()
     );
     let staging = Staging::begin(folder, &plan, build)?;
-    // Other machines' folders may have been copied here, for the record.
     for id in plan.fabric.topology.nodes().filter(|&id| folder.node(id).exists()) {
         folder.make_node_dir(id)?;
+    }
+    for (id, format) in outdated_nodes(folder, &plan) {
         node_files::stage(&staging, format, id)?;
     }
-    if format != NodeFormat::Current {
-        mark_started(folder, &plan)?;
+    if let Some((format, experiment)) = &plan.outdated {
+        fill_new_backups(&staging)?;
+        if plan.has_load && !is_same_schedule(&staging, experiment)? {
+            staging.write(&folder.path(LOAD_LEFT_OUT), &[])?;
+        }
+        staging.write(&folder.path(WORKLOADS), &plan::encode_workloads(experiment)?)?;
+        if *format != NodeFormat::Current {
+            mark_started(folder, &plan)?;
+            set_record_aside(folder)?;
+        }
     }
-    fill_new_backups(&staging)?;
-    if plan.has_load && !is_same_schedule(&staging, &experiment)? {
-        staging.write(&folder.path(LOAD_LEFT_OUT), &[])?;
-    }
-    staging.write(&folder.path(WORKLOADS), &plan::encode_workloads(&experiment)?)?;
     staging.write(&folder.path(DIRECTORY), plan.directory().as_bytes())?;
-    if format != NodeFormat::Current {
-        set_record_aside(folder)?;
-    }
     staging.commit()
+}
+
+/// The nodes whose files have an earlier format. Other machines' may have been copied here, for the record.
+fn outdated_nodes(folder: &Folder, plan: &Plan) -> Vec<(NodeId, NodeFormat)> {
+    // The files would be stamped with an id that may yet change.
+    if !plan.is_id_agreed {
+        return Vec::new();
+    }
+    let of_plan = plan.outdated.as_ref().map_or(NodeFormat::Current, |(format, _)| *format);
+    let nodes = plan.fabric.topology.nodes();
+    let formats = nodes.map(|id| (id, node_files::format_of(folder, plan, id, of_plan)));
+    formats.filter(|&(id, it)| it != NodeFormat::Current && folder.process(id).is_none()).collect()
 }
 
 /// The first two releases had none of these markers, and ignore them.
@@ -73,8 +95,14 @@ fn mark_started(folder: &Folder, plan: &Plan) -> Result<()> {
 }
 
 fn set_record_aside(folder: &Folder) -> Result<()> {
-    let (record, aside) = (folder.path(RECORD), folder.path(EARLIER_RECORD));
-    if record.is_dir() && crate::record_folder::check_record(folder).is_err() && !aside.exists() {
+    let record = folder.path(RECORD);
+    if record.is_dir() && crate::record_folder::check_record(folder).is_err() {
+        // The earlier build may have written another since an upgrade that was cut short.
+        let numbered = (2..u32::MAX).map(|number| format!("{EARLIER_RECORD}-{number}"));
+        let mut paths =
+            [EARLIER_RECORD.to_owned()].into_iter().chain(numbered).map(|it| folder.path(&it));
+        let aside =
+            paths.find(|path| !path.exists()).context("no name is free for the earlier record")?;
         fabric_durable::rename(&record, &aside)
             .with_context(|| format!("cannot move {}", record.display()))?;
     }

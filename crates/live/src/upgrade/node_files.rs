@@ -4,7 +4,8 @@ use std::fs;
 
 use anyhow::{Context, Result};
 use fabric_messaging::{
-    Endpoint, Error, epoch_of_format_2, journal_with_history, latest_copy, upgraded_lsn,
+    BackupStore, Endpoint, Error, epoch_of_format_2, journal_with_history, latest_copy,
+    upgraded_lsn,
 };
 use fabric_model::ids::NodeId;
 use fabric_model::record::{Event, Incident, Record};
@@ -13,9 +14,44 @@ use super::first_event_log::{self, Converted};
 use super::staging::Staging;
 use crate::checksum;
 use crate::event_log::{Entry, EventLog};
-use crate::folder::{EVENT_LOG, GUARD_FILE, fabric_id_in};
+use crate::folder::{EVENT_LOG, Folder, GUARD_FILE, fabric_id_in};
+use crate::plan::Plan;
 use crate::plan_file::NodeFormat;
+use crate::status::{STATUS_FILE, StatusReport};
 use crate::wiring::neighbours;
+
+/// Returns the format of the files of `node`. They may have been copied from another machine or from a backup,
+/// so the format `of_plan` counts only if they do not show their own.
+///
+/// Each release has added a field to the status report. Their files have no id but in journals, and a folder
+/// of another fabric is left as it is, for its node to refuse.
+pub(super) fn format_of(
+    folder: &Folder,
+    plan: &Plan,
+    node: NodeId,
+    of_plan: NodeFormat,
+) -> NodeFormat {
+    let dir = folder.node(node);
+    let format = match StatusReport::read_fields(folder, node) {
+        Some(fields) if fields.get("awaited_keeper").is_some() => NodeFormat::Current,
+        Some(fields) if fields.get("awaited_backup").is_some() => NodeFormat::Second,
+        Some(_) => NodeFormat::First,
+        None if fabric_id_in(&dir) == Some(plan.id) => NodeFormat::Current,
+        None => of_plan,
+    };
+    let has_foreign_journal = |host: NodeId| {
+        let path = if host == node {
+            Endpoint::journal_path(&dir)
+        } else {
+            BackupStore::path(&dir, host.0)
+        };
+        matches!(latest_copy(&[path], plan.id, host.0), Err(Error::Foreign { .. }))
+    };
+    if format == NodeFormat::Current || plan.fabric.topology.hosts().any(has_foreign_journal) {
+        return NodeFormat::Current;
+    }
+    format
+}
 
 /// Stages the files of `node`, which have this `format`, and checks that they can be read back.
 pub(super) fn stage(staging: &Staging<'_>, format: NodeFormat, node: NodeId) -> Result<()> {
@@ -32,6 +68,9 @@ pub(super) fn stage(staging: &Staging<'_>, format: NodeFormat, node: NodeId) -> 
     if let Some(entries) = entries {
         staging.write(&path, &EventLog::encode(&entries)?)?;
         EventLog::read_file::<Entry>(&staging.latest(&path))?;
+    }
+    if let Some(report) = StatusReport::read(staging.folder, node) {
+        staging.write(&path.with_file_name(STATUS_FILE), &report.encode()?)?;
     }
     stage_marks(staging, format, node)
 }

@@ -37,7 +37,7 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     ),
     (KeyClass::Requirement, "", "requirements"),
     (KeyClass::Load, "", "failures faults fault_file load_scale random_faults until"),
-    (KeyClass::Assumption, "", "profile dependencies scale_down telemetry"),
+    (KeyClass::Assumption, "", "profile dependencies telemetry"),
     (SETTING, "", "schemes"),
     (KeyClass::Assumption, "scheme", "sends_cnps queues_repeatedly hyper_under_low_rtt"),
     (SETTING, "scheme", "*"),

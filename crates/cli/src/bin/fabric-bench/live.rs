@@ -10,6 +10,7 @@ use clap::Subcommand;
 use comfy_table::{Table, presets::NOTHING};
 use fabric_durable::OutputError;
 use fabric_live::{Folder, Launcher, NodeStatus, Options, Plan, Spread};
+use fabric_messaging::protocol::token_as_carried;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Duration;
 use fabric_scenario::Request;
@@ -96,9 +97,9 @@ struct UpArgs {
     /// The first of two ports for each node (default: 10000 on several machines, else any)
     #[arg(long, value_name = "PORT")]
     base_port: Option<u16>,
-    /// A secret that neighbours and clients must know (default: a new one, kept in DIR/fabric.json).
+    /// A secret that neighbours and clients must know (default: FABRIC_BENCH_TOKEN, or a new one). It is kept in DIR/fabric.json.
     /// Beyond loopback, give each machine the same. Prefer the variable, since other users can see a command's flags
-    #[arg(long, env = "FABRIC_BENCH_TOKEN", hide_env_values = true)]
+    #[arg(long)]
     token: Option<String>,
     /// How long to wait for links
     #[arg(long, value_name = "TIME", default_value = "180s", value_parser = wall_time)]
@@ -152,9 +153,7 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
                 return Err(record_failure(refusal.into(), "no node was ended, because the"));
             }
             fabric_live::down(folder, &plan).map_err(failed)?;
-            if plan.needs_upgrade() {
-                fabric_live::upgrade(folder, BUILD).map_err(failed)?;
-            }
+            fabric_live::upgrade(folder, BUILD).map_err(failed)?;
             // The nodes may have agreed on the fabric's id meanwhile.
             let record = fabric_live::gather(folder, &read_plan()?)
                 .map_err(|error| record_failure(error, "the fabric is down, but its"))?;
@@ -190,7 +189,7 @@ fn up(folder: &Folder, args: UpArgs) -> Outcome {
         scale: args.scale.map(NonZeroU32::get),
         pace,
         silence,
-        token,
+        token: token.or_else(|| token_of_variable(folder)),
         build: BUILD,
         spread: Spread { machines, machine: args.machine.unwrap_or(0), places, base_port },
     };
@@ -204,6 +203,19 @@ fn up(folder: &Folder, args: UpArgs) -> Outcome {
     let outcome = started.and_then(|()| print_line(state));
     print_warnings(folder, &plan);
     outcome
+}
+
+/// Returns `FABRIC_BENCH_TOKEN`, unless the fabric has a token already. The variable may be set for a cluster.
+fn token_of_variable(folder: &Folder) -> Option<String> {
+    let token = std::env::var("FABRIC_BENCH_TOKEN").ok()?;
+    let plan = Plan::read(folder, BUILD).ok();
+    let Some(own) = plan.as_ref().and_then(Plan::token) else { return Some(token) };
+    if token_as_carried(&token).ok() != Some(own) {
+        eprint_line(format_args!(
+            "warning: the fabric keeps its own token, and not that in FABRIC_BENCH_TOKEN"
+        ));
+    }
+    None
 }
 
 /// Names each NIC of this machine that cannot prove that it has all the data that it confirmed, and

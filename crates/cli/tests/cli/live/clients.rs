@@ -69,6 +69,8 @@ fn a_token_is_either_refused_at_the_start_or_lets_clients_in() {
         assert_eq!(live.call_with_token(token, &send).0, 0);
         let send = "send --dir machine-0 --host 0 --to 2 hello";
         assert_eq!(live.call_with_token("that of a cluster", send).0, 0);
+        assert_eq!(live.call_with_token("that of a cluster", UP).0, 0);
+        live.call("up --token other").exits(2).complains("has another token");
     }
 }
 

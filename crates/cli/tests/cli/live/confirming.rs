@@ -428,6 +428,38 @@ fn a_nic_warns_if_it_serves_without_proof_and_without_a_leaf_that_may_know_more(
 }
 
 #[test]
+fn a_nic_refuses_an_old_journal_although_the_only_leaf_that_knows_better_is_down() {
+    let live = Live::up(TWO_PLANES, "");
+    live.deliver((0, 2), 0..1);
+    let rolled_back = [&[2, 5], &live.backups(2)[..]].concat();
+    let old = Vec::from_iter(rolled_back.iter().map(|&id| live.copy_disk(id)));
+    // No other host learns of an acknowledgement.
+    live.expect(2, 0..1);
+    [7].iter().chain(&rolled_back).for_each(|&id| live.kill(id));
+    rolled_back.iter().zip(&old).for_each(|(&id, disk)| live.replace_disk(id, disk));
+    let restart = |id| live.test_dir.start(&format!("live restart {id} --dir machine-0"));
+    let _restarts = Vec::from_iter(rolled_back.iter().map(restart));
+    wait_for("its refusal", || {
+        let node = live.node(2);
+        assert_eq!(node["is_serving"], false);
+        node["error"].as_str()?.contains("its leaf has seen its journal reach").then_some(())
+    });
+}
+
+#[test]
+fn a_nic_warns_if_every_disk_of_the_fabric_has_been_rolled_back() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    let old = Vec::from_iter((0..8).map(|id| live.copy_disk(id)));
+    live.deliver((0, 2), 1..2);
+    live.call("down").exits(0);
+    (0..).zip(&old).for_each(|(id, disk)| live.replace_disk(id, disk));
+    live.call("up")
+        .exits(0)
+        .complains("host-2: This NIC, its leaves and its backups all came back");
+}
+
+#[test]
 fn a_backup_that_has_restarted_does_not_stand_in_for_the_one_on_a_dead_plane() {
     let live = Live::up(TWO_PLANES, "");
     let (first, second) = ([4, 5, 8], [6, 7, 9]);

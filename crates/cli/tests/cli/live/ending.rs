@@ -12,6 +12,8 @@ fn a_host_without_a_link_answers_its_clients_and_holds_up_no_other() {
     for round in 0..2 {
         live.call("up scenario.toml --wait 60s").exits(0);
         live.deliver((0, 1), round..round + 1);
+        live.call("restart 4").exits(0);
+        assert_eq!(live.node(4)["is_serving"], true);
         let send = live.test_dir.call("send --dir machine-0 --host 4 --to 0 hello");
         send.exits(2).complains("there is no host 0");
         live.call("down").exits(0);

@@ -47,7 +47,8 @@ fn the_record_of_a_scaled_fabric_describes_the_hardware_that_was_run() {
         switch.buffer = "4MB"
         reads = [{ servers = "1-4", clients = "0", bytes = "50kB" }]"#;
     let live = Live::up(scenario, &format!("{PATIENT} --scale 4"));
-    live.assert_same_as_measured("dcqcn", 200);
+    live.wait_for_simulated_time(200);
+    live.down_and_check();
     _ = live.test_dir.call("report machine-0/record");
     let page = std::fs::read_to_string(live.test_dir.path("machine-0/record/report.html")).unwrap();
     for fact in ["hosts at 25 Gb/s", "1 MB of buffer", "Kmin 100kB"] {

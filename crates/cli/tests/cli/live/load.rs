@@ -489,3 +489,21 @@ fn a_machine_that_has_lost_only_its_nodes_folders_carries_its_load_without_an_op
     let table = live.test_dir.call("export machine-1/record deliveries").exits(0).stdout;
     assert_eq!(table.lines().skip(1).count(), 1);
 }
+
+#[test]
+fn a_rack_that_restarts_at_its_old_time_does_not_fail_its_load_as_it_catches_up() {
+    let load =
+        "[[reads]]\nservers = '0-1'\nclients = '2'\nbytes = '10kB'\ncount = 60\nevery = '200us'";
+    let options = "--pace 1ms --set topology.delay=10us --set nic.give_up_after=30ms";
+    let live = Live::up(&format!("{TWO_RACKS}{load}"), options);
+    [0, 1, 4, 6, 7].into_iter().for_each(|id| live.kill(id));
+    let clock = |id| live.node(id)["fabric_time_ns"].as_u64().unwrap();
+    wait_for("a long outage", || (clock(2) > clock(0) + 31_000_000).then_some(()));
+    // Without a spine, the rack can only go on from the time of its disks.
+    let restart = |id| live.test_dir.start(&format!("live restart {id} --dir machine-0"));
+    let (old_time, _restarts) = (clock(0), [4, 0, 1].map(restart));
+    wait_for("the rack to run", || (clock(0) > old_time + 500_000).then_some(()));
+    live.call("up").exits(0);
+    live.wait_for_simulated_time(clock(2) / 1000);
+    live.expect_whole_load();
+}

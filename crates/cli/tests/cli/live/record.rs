@@ -95,3 +95,18 @@ fn a_copy_of_a_journal_that_cannot_be_read_is_not_passed_over() {
     std::fs::remove_dir(&journal).unwrap();
     live.down_and_check();
 }
+
+#[test]
+fn each_down_does_not_list_the_messages_that_are_still_to_come_again() {
+    let load =
+        "[[reads]]\nservers = '0'\nclients = '2'\ncount = 2000\nwithin = '100s'\nbytes = '1kB'\n";
+    let live = Live::up(&format!("{TWO_RACKS}{load}"), "");
+    let size_after_down = || {
+        live.call("down").exits(0);
+        assert_eq!(live.rows("messages").len(), 2000);
+        live.disk(0).join("diary").metadata().unwrap().len()
+    };
+    let first = size_after_down();
+    live.call("up").exits(0);
+    assert!(size_after_down() < first + first / 10);
+}

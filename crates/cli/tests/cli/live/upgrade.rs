@@ -206,3 +206,38 @@ fn a_load_that_is_now_planned_otherwise_is_left_out_on_every_machine() {
     live.wait_for_simulated_time(1000);
     assert!(live.nodes().iter().all(|node| node["state"] == "up"), "{:#?}", live.nodes());
 }
+
+#[test]
+fn a_nodes_folder_that_comes_back_from_before_the_upgrade_is_upgraded_too() {
+    for version in &VERSIONS[..2] {
+        let fabric = Earlier::of(version, &["machine-0"]);
+        let live = &fabric.live;
+        let image = |id| {
+            let files = fs::read_dir(live.disk(id)).unwrap().map(Result::unwrap);
+            (id, files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect())
+        };
+        // Leaf 8 has recorded the storm.
+        let old = [2, 7, 8].map(image);
+        live.call("up").exits(0);
+        for (id, disk) in &old {
+            live.kill(*id);
+            live.replace_disk(*id, disk);
+            live.call(&format!("restart {id}")).exits(0);
+        }
+        assert_eq!(fabric.receive(2, 1), "2 unread");
+        live.call("down").exits(0);
+        old.iter().for_each(|(id, disk)| live.replace_disk(*id, disk));
+        live.call("down").exits(0);
+        let summary = fs::read(live.test_dir.path("machine-0/record/summary.json")).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&summary).unwrap()["watchdog"]["storms"], 1);
+    }
+}
+
+#[test]
+fn a_record_is_set_aside_even_if_an_earlier_try_has_done_so_with_another() {
+    let fabric = Earlier::of("95afe40e", &["machine-0"]);
+    let path = |name| fabric.live.test_dir.path(&format!("machine-0/{name}"));
+    fs::create_dir(path("record-before-upgrade")).unwrap();
+    fabric.live.call("down").exits(0);
+    assert!(path("record-before-upgrade-2/summary.json").exists());
+}
