@@ -43,7 +43,8 @@ Three empty folders and the three files that `setup` wrote are exactly a new clu
 `add-server` and the servers therefore note each added server in the earlier servers' files. The note is only somebody to ask, and never the list.
 
 Always waiting for the noted servers was rejected, since a file that was made and never started would then block the cluster after a loss of power.
-A server waits for them if its folder is empty, or if the silent ones outnumber its own list.
+The first rule was to wait only with an empty folder, or if the silent ones outnumbered the list. A trial broke that with three old disks of six.
+So a server also notes when an added one has joined, and always waits for those. It waits for the rest if its folder is empty, or if they are as many as its own list.
 
 ## Costs
 

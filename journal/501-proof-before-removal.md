@@ -20,7 +20,7 @@ Servers can differ for a moment on each other's machines, so two could each give
 | **The list marks the server as leaving, and a second change removes it** | Chosen |
 
 Only the last was built. A leaving server refuses new copies, and names those that it has confirmed for records which are yet to be written.
-The first other server that is up then has every file checked and fsynced where it belongs. It asks every disk again at the end, since that may have taken hours, and then proposes the removal.
+The first server that works then has every file checked and fsynced where it belongs. It asks every disk again at the end, since that may have taken hours, and then proposes the removal.
 If the proof fails, it proposes that the server stays, with the runs at risk, and the command prints that.
 
 ## Costs

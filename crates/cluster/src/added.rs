@@ -15,7 +15,7 @@ use crate::ServerFile;
 use crate::error::{At, Result};
 use crate::members::Members;
 
-/// A server that `add-server` has made a file for. It may never have joined, or have been removed.
+/// A server that `add-server` has made a file for. It may have been removed since.
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct AddedServer {
@@ -24,17 +24,20 @@ pub(crate) struct AddedServer {
     pub url: String,
     /// Certificates of which one has signed its own, as PEM.
     pub authority: Option<String>,
+    /// Whether it is known to have joined. `add-server` cannot know, so servers add a second note.
+    #[serde(default)]
+    pub has_joined: bool,
 }
 
 impl ServerFile {
     /// The servers that this file names, and that `members` knows nothing of.
-    pub(crate) fn added_after<'a>(&'a self, members: &Members) -> Vec<&'a AddedServer> {
-        self.added.iter().filter(|it| !members.knows(it.number - 1)).collect()
+    pub(crate) fn added_after(&self, members: &Members) -> Vec<AddedServer> {
+        self.added.iter().filter(|it| !members.knows(it.number - 1)).cloned().collect()
     }
 }
 
 /// Has the server's file at `path` name every later server of `members`. The rest of its text stays.
-pub(crate) fn note_in(path: &Path, members: &Members) -> Result<()> {
+pub(crate) fn note_in(path: &Path, members: &Members, has_joined: bool) -> Result<()> {
     #[derive(Serialize)]
     struct Notes {
         added: Vec<AddedServer>,
@@ -46,9 +49,12 @@ pub(crate) fn note_in(path: &Path, members: &Members) -> Result<()> {
         number: index + 1,
         url: addresses.api.clone(),
         authority: authority.clone(),
+        has_joined,
     });
     let is_noted = |it: &AddedServer| {
-        file.added.iter().any(|noted| noted.number == it.number && noted.url == it.url)
+        file.added.iter().any(|noted| {
+            noted.number == it.number && noted.url == it.url && noted.has_joined >= has_joined
+        })
     };
     let added = Vec::from_iter(later.filter(|it| !is_noted(it)));
     if added.is_empty() {

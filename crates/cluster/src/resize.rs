@@ -80,7 +80,9 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
         return Err(Kind::Invalid.because(problem));
     }
     staged_toml(&path, &file)?.commit_new().at(&path)?;
-    known.iter().try_for_each(|&index| added::note_in(&server_file(dir, index), &members))?;
+    known
+        .iter()
+        .try_for_each(|&index| added::note_in(&server_file(dir, index), &members, false))?;
     cluster.servers.push(addresses.api);
     cluster.authority = cluster.authority.map(|all| all + authority.as_deref().unwrap_or(""));
     staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir)?;
@@ -104,7 +106,8 @@ pub fn remove_server(dir: &Path, name: &str) -> Result<()> {
         || Kind::Invalid.because(format!("`{name}` is not a server's name, such as server-2"));
     let index = (0..MAX_NUMBER).find(|&index| server_name(index) == name).ok_or_else(no_name)?;
     let (remote, path) = (Remote::open(dir)?, server_file(dir, index));
-    let begun = remote.call(&ChangeMembers(Change::Remove { index, has_file: path.exists() }))?;
+    let has_file = path.exists() || path.with_extension("removed").exists();
+    let begun = remote.call(&ChangeMembers(Change::Remove { index, has_file }))?;
     let members = wait_for_removal(&remote, dir, begun, index)?;
 
     let _lock = lock(dir)?;

@@ -209,8 +209,7 @@ impl Server {
     ) -> Result<Self> {
         *file.authorities() = members.authorities.clone();
         let membership = Membership::open(&file, members.clone(), dir)?;
-        let unknown = file.added_after(&members).into_iter().map(|it| it.number - 1);
-        let awaited = membership.awaited(unknown.collect());
+        let awaited = membership.awaited(&file.added_after(&members));
         let machine = file.own_machine();
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));
         let (pending_dir, version) = (dir.join("pending"), Version::read(dir)?);

@@ -9,7 +9,7 @@ mod removal;
 mod start;
 mod stored;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -20,12 +20,13 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Server;
+use crate::added::{self, AddedServer};
 use crate::api::{Call, GetPeerStatus, PeerStatus, ShareMembers};
 use crate::error::{Error, Kind, Result};
 use crate::members::{Members, removal_of};
 use crate::process::run_blocking;
 use crate::server_client::ServerClient;
-use crate::{ClusterFile, ServerFile, added};
+use crate::{ClusterFile, ServerFile};
 pub(super) use start::starting_members;
 use stored::Stored;
 
@@ -71,11 +72,12 @@ impl Membership {
     }
 
     /// Which of the added servers that are `silent`, and that the list lacks, must answer before its
-    /// own servers may go on alone. An empty folder says nothing of who has joined. Any other may be
-    /// old, which matters only if its servers could be a minority by now.
-    pub fn awaited(&self, silent: Vec<usize>) -> Vec<usize> {
-        let may_be_outnumbered = silent.len() > self.list.borrow().clients.len();
-        if self.began_empty || may_be_outnumbered { silent } else { Vec::new() }
+    /// own servers may go on alone. One that is not known to have joined may never be started, so it
+    /// is awaited only if the folder was empty, or if the list's own servers could be no majority by now.
+    pub fn awaited(&self, silent: &[AddedServer]) -> Vec<usize> {
+        let count = BTreeSet::from_iter(silent.iter().map(|it| it.number)).len();
+        let needs_all = self.began_empty || count >= self.list.borrow().clients.len();
+        silent.iter().filter(|it| needs_all || it.has_joined).map(|it| it.number - 1).collect()
     }
 
     pub fn stored_version(&self) -> u32 {
@@ -203,18 +205,18 @@ impl Server {
         if self.replica().standing().is_caught_up {
             return;
         }
-        let ask = |server: added::AddedServer| async move {
+        let ask = |server: AddedServer| async move {
             let (servers, token) = (vec![server.url], self.file.cluster.token.clone());
             let cluster = ClusterFile { servers, token, authority: server.authority };
             self.share_with(ServerClient::to_each(&cluster)?.remove(0))
                 .await
                 .map(|()| server.number)
         };
-        let unknown = || self.file.added_after(&self.list().members).into_iter().cloned();
+        let unknown = || self.file.added_after(&self.list().members).into_iter();
         let answers = join_all(Vec::from_iter(unknown().map(ask))).await;
         let silent =
             unknown().filter(|it| !answers.iter().flatten().any(|&heard| heard == it.number));
-        let awaited = self.membership.awaited(silent.map(|it| it.number - 1).collect());
+        let awaited = self.membership.awaited(&Vec::from_iter(silent));
         self.replica().await_only(awaited);
     }
 
@@ -232,7 +234,8 @@ impl Server {
         loop {
             let (path, list) = (own_file.to_owned(), lists.borrow_and_update().clone());
             if list.members.version > 0
-                && let Err(error) = run_blocking(move || added::note_in(&path, &list.members)).await
+                && let Err(error) =
+                    run_blocking(move || added::note_in(&path, &list.members, true)).await
             {
                 tracing::warn!(
                     "cannot note the added servers in this server's file, so replace it with the one \

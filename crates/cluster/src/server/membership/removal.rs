@@ -7,6 +7,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
+use futures_util::future::join_all;
 use tokio::time::sleep;
 
 use crate::Hash;
@@ -64,14 +65,12 @@ impl Server {
         Err(Kind::Unavailable.because(problem))
     }
 
-    /// The first server that is up and stays does the work. It does no harm if two believe that they are.
     pub(super) async fn finish_removals(&self) {
         let mut lists = self.lists();
         loop {
             let list = lists.borrow_and_update().clone();
             if let Some(leaver) = list.members.leaving
-                && self.check_health().is_ok()
-                && self.servers_up().into_iter().find(|&it| it != leaver) == Some(self.file.index())
+                && self.is_first_that_works().await
             {
                 tokio::select! {
                     () = self.finish_removal(&list.members, leaver) => {}
@@ -80,6 +79,13 @@ impl Server {
             }
             self.sleep_unless_the_list_changes(POLL_INTERVAL).await;
         }
+    }
+
+    /// Whether this server is the one to carry a removal through. It does no harm if two believe so.
+    async fn is_first_that_works(&self) -> bool {
+        let before = self.servers_up().into_iter().filter(|&it| it < self.file.index());
+        let probe = |index| async move { self.client_of(index)?.probe().await };
+        self.check_health().is_ok() && join_all(before.map(probe)).await.iter().all(Result::is_err)
     }
 
     async fn finish_removal(&self, members: &Members, leaver: usize) {

@@ -114,6 +114,40 @@ fn two_sound_servers_of_three_go_on_after_a_removal_that_the_third_cannot_store(
 }
 
 #[test]
+fn a_removal_ends_although_the_first_server_has_caught_up_and_cannot_run_etcd() {
+    let cluster = Cluster::new("--servers 4 --workers 0 --as-separate-machines");
+    let runs = cluster.save_runs(1, 3);
+    cluster.kill_server("server-1");
+    let _first = cluster.start_server_after("server-1", "exit 1", "");
+    cluster.wait_until_it_says(0, "etcd ended");
+    cluster.remove_server_in_the_end(4);
+    assert!(runs.iter().all(|run| cluster.holders(run, &[1, 2, 3]) == [1, 2, 3]));
+}
+
+#[test]
+fn three_servers_with_disks_from_before_an_addition_wait_only_for_a_server_that_has_joined() {
+    let cluster = Cluster::with_workers(0);
+    cluster.save_runs(1, 1);
+    cluster.add_server();
+    cluster.kill_all_servers();
+    (1..=3).for_each(|it| cluster.copy(&format!("c/server-{it}/store"), &format!("old-{it}")));
+    let mut servers = cluster.start_servers(1..=3);
+    cluster.wait_until_up_to_date(3);
+    servers.extend(cluster.start_servers([4]));
+    cluster.wait_until_up_to_date(4);
+    cluster.save_runs(2, 1);
+    servers.clear();
+
+    for number in 1..=3 {
+        let store = format!("c/server-{number}/store");
+        fs::remove_dir_all(cluster.test_dir.path(&store)).unwrap();
+        cluster.copy(&format!("old-{number}"), &store);
+    }
+    let _first = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| cluster.wait_until_it_says(index, "(server-4 must answer"));
+}
+
+#[test]
 fn a_lost_server_of_three_is_replaced_by_one_with_another_address() {
     let cluster = Cluster::with_workers(0);
     let runs = cluster.save_runs(1, 3);
