@@ -236,3 +236,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Reading a copy of the earlier ledger](511-reading-a-copy-of-the-ledger.md)
 - [Upgrading a live folder, all or nothing](520-upgrading-a-live-folder-all-or-nothing.md)
 - [One rule for passing, and one for a mark](540-one-rule-for-passing.md)
+- [Cuts for every load](541-cuts-for-every-load.md)

@@ -499,3 +499,39 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An upgrade dropped the ledger's last write](upgrade-drops-the-ledgers-last-write.md)
 - [An upgrade misread the plan and ruined the fabric](upgrade-misreads-the-plan-and-ruins-the-fabric.md)
 - [An upgrade replayed a load against another schedule](upgrade-replays-a-load-against-another-schedule.md)
+- [A user's `summary.json` hid every run below it](a-users-summary-json-hides-every-run-below-it.md)
+- [`advise` never gave KV caches their own priority](advise-never-gives-kv-caches-their-own-priority.md)
+- [`advise` said that it did not search the key that it changed](advise-says-it-did-not-search-the-key-that-it-changed.md)
+- [`advise` said that no change is needed after buying the one listed value](advise-says-no-change-is-needed-after-buying-the-one-listed-value.md)
+- [`advise` underpriced two purchases, and picked the dearer](advise-underprices-two-purchases-and-picks-the-dearer.md)
+- [The buffer search on a scaled fabric gave the unscaled size](buffer-search-on-a-scaled-fabric-gives-the-unscaled-size.md)
+- [A cluster gave each batch of automatic seeds a final verdict](cluster-gives-each-batch-of-automatic-seeds-a-final-verdict.md)
+- [A cluster's report named other causes than the command](clusters-report-names-other-causes-than-the-command.md)
+- [A death by the scenario's own fault was charged to a harmless failure](death-by-the-scenarios-own-fault-is-charged-to-a-harmless-failure.md)
+- [A design that its chip cannot build was the cheapest on sale](design-that-its-chip-cannot-build-is-the-cheapest-on-sale.md)
+- [Designs were said to differ in settings that they share](designs-are-said-to-differ-in-settings-that-they-share.md)
+- [Designs with the same load were refused as different](designs-with-the-same-load-are-refused-as-different.md)
+- [The example of `advise` showed an answer that it does not give](example-of-advise-shows-an-answer-that-it-does-not-give.md)
+- [Intervals of gaps reached impossible figures](intervals-of-gaps-reach-impossible-figures.md)
+- [A killed gate with automatic seeds passed when its folder was resumed](killed-gate-with-automatic-seeds-passes-when-its-folder-is-resumed.md)
+- [The links of the designs' page were broken under `serve`](links-of-the-designs-page-are-broken-under-serve.md)
+- [Lost KV caches were counted as GPU-hours gained](lost-kv-caches-are-counted-as-gpu-hours-gained.md)
+- [More seeds for a design left the old cheapest design standing](more-seeds-for-a-design-leave-the-old-cheapest-design-standing.md)
+- [One timeout was priced as the whole outage](one-timeout-is-priced-as-the-whole-outage.md)
+- [The pause map reached a hop before the hop that paused it](pause-map-reaches-a-hop-before-the-hop-that-paused-it.md)
+- [A refused comparison of designs removed its answer](refused-comparison-of-designs-removes-its-answer.md)
+- [Reruns of earlier code were compared with new figures](reruns-of-earlier-code-are-compared-with-new-figures.md)
+- [`run --resume` replaced a sweep's answer with a verdict on one point](resume-replaces-a-sweeps-answer-with-a-verdict-on-one-point.md)
+- [Resumed automatic seeds ended with another verdict](resumed-automatic-seeds-end-with-another-verdict.md)
+- [The run that was to show why `--survive link` fails passed](run-that-should-show-why-survive-link-fails-passes.md)
+- [A scheme with its own engine dropped out of the verdict](scheme-with-its-own-engine-drops-out-of-the-verdict.md)
+- [Some gap among many equal schemes was sure](some-gap-among-many-equal-schemes-is-sure.md)
+- [`stop_at_miss` turned a failing scheme into a passing one](stop-at-miss-turns-a-failing-scheme-into-a-passing-one.md)
+- [`--survive link` added NCCL's timeout where a read waits for the NIC's](survive-link-adds-nccls-timeout-where-a-read-waits-for-the-nics.md)
+- [`--survive link` added no timeout to a slowdown](survive-link-adds-no-timeout-to-a-slowdown.md)
+- [`--survive link` added no timeout to `iteration_p99`](survive-link-adds-no-timeout-to-iteration-p99.md)
+- [`--survive link` cut no link that the other loads use](survive-link-cuts-no-link-that-the-other-loads-use.md)
+- [A sweep page's median was the upper middle value](sweep-pages-median-is-the-upper-middle-value.md)
+- [`cluster up` on a copy of a folder used the original cluster](up-on-a-copy-of-a-folder-uses-the-original-cluster.md)
+- [`--verbose` and `report` left out the cost of failures](verbose-and-report-leave-out-the-cost-of-failures.md)
+- [One write as the second machine died stopped every read](write-as-the-second-machine-dies-stops-all-reads.md)
