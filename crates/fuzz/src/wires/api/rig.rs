@@ -79,7 +79,7 @@ impl TestServer {
         Setup { hosts, port, has_tls: false, copies: 2, as_separate_machines: false, team_etcd }
             .write(&dir)
             .unwrap();
-        let path = dir.join("server-1.toml");
+        let (path, store) = (dir.join("server-1.toml"), dir.join("server"));
         let file = ServerFile::read(&path).unwrap();
         let prefix = json!(file)["etcd"]["prefix"].as_str().unwrap().to_owned();
         let token = file.cluster.token.clone();
@@ -87,14 +87,7 @@ impl TestServer {
         let pages = fabric_web::routes(fabric_web::Cluster::new(&file.cluster).unwrap())
             .nest("/folder", folder);
         thread::spawn(move || {
-            serve(Options {
-                file,
-                path: &path,
-                dir: &dir.join("server"),
-                disk: Disk::Trusted,
-                pages,
-            })
-            .unwrap()
+            serve(Options { file, path: &path, dir: &store, disk: Disk::Trusted, pages }).unwrap()
         });
 
         let rig = Self {
