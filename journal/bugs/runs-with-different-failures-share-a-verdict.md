@@ -19,4 +19,4 @@ setting.
 
 ## Cost
 
-Schemes that ran on different engines now share a report, as they already did within one command. The verdict names the engines.
+None.

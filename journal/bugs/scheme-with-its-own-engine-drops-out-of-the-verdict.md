@@ -10,11 +10,11 @@ Every key that is no table was taken to be shared.
 
 ## Fix
 
-It is [the one hash of what a variant may not set](runs-with-different-failures-share-a-verdict.md).
+The runs of one command share a verdict whatever their engines are.
 
 ## Test
 
-`runs_are_comparable_if_they_differ_only_in_what_a_variant_may_set`, in `crates/cli/tests/cli/verdicts/passing.rs`.
+`engines_share_a_verdict_only_if_one_command_asked_for_both`, in `crates/cli/tests/cli/verdicts/passing.rs`.
 
 ## Cost
 

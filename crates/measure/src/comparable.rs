@@ -23,33 +23,64 @@ struct Group {
 impl Group {
     fn admits(&self, run: &Summary, inputs: Fingerprint) -> bool {
         let (first, own) = (&self.runs[0].summary, self.labels.get(&run.scheme));
-        (&first.version, &first.build) == (&run.version, &run.build)
+        // Estimates check less than packets do, so they stand beside those only if one command asked for both.
+        let is_asked_together = |other: &Run| {
+            run.asked_unix_micros.is_some()
+                && other.summary.asked_unix_micros == run.asked_unix_micros
+        };
+        let has_its_method = self.labels.values().any(|(theirs, _)| theirs.method == inputs.method);
+        (has_its_method || self.runs.iter().any(is_asked_together))
+            && (&first.version, &first.build) == (&run.version, &run.build)
             && self.labels.values().next().is_some_and(|(theirs, _)| theirs.shared == inputs.shared)
             && own.is_none_or(|(theirs, seeds)| *theirs == inputs && !seeds.contains(&run.seed))
+    }
+
+    fn add(&mut self, run: Run, inputs: Option<Fingerprint>) {
+        if let Some(inputs) = inputs {
+            let Summary { scheme, seed, .. } = &run.summary;
+            self.labels.entry(scheme.clone()).or_insert((inputs, BTreeSet::new())).1.insert(*seed);
+        }
+        self.runs.push(run);
     }
 }
 
 /// Sorts runs into groups that may be compared. Each joins the first that it fits.
 ///
-/// They must have the same version, build and [`Fingerprint::shared`]. A label must mean the same settings
+/// They must have the same version, build and [`Fingerprint::shared`], and the same [`Fingerprint::method`] unless one
+/// command asked for them. A label must mean the same settings
 /// on every seed, and have each seed once.
 ///
 /// # Errors
 /// If a read of a run's inputs fails. To leave that run out could turn a miss into a pass.
 pub fn comparable_groups(runs: impl IntoIterator<Item = Run>) -> Result<Vec<Vec<Run>>, Error> {
-    let mut groups: Vec<Group> = Vec::new();
+    sort_into(Vec::new(), runs)
+}
+
+/// Does as [`comparable_groups`], but the first group begins with all the `leading` runs, which one command
+/// asked for.
+pub fn comparable_groups_led_by(
+    leading: Vec<Run>,
+    others: Vec<Run>,
+) -> Result<Vec<Vec<Run>>, Error> {
+    let mut first = Group::default();
+    for run in leading {
+        let inputs = inputs(&run)?;
+        first.add(run, inputs);
+    }
+    sort_into(vec![first], others)
+}
+
+fn sort_into(
+    mut groups: Vec<Group>,
+    runs: impl IntoIterator<Item = Run>,
+) -> Result<Vec<Vec<Run>>, Error> {
     for run in runs {
-        let Some(inputs) = inputs(&run)? else {
-            groups.push(Group { runs: vec![run], ..Group::default() });
-            continue;
-        };
-        let Summary { scheme, seed, .. } = &run.summary;
-        let group = match groups.iter_mut().find(|group| group.admits(&run.summary, inputs)) {
-            Some(group) => group,
-            None => groups.push_mut(Group::default()),
-        };
-        group.labels.entry(scheme.clone()).or_insert((inputs, BTreeSet::new())).1.insert(*seed);
-        group.runs.push(run);
+        let inputs = inputs(&run)?;
+        let fits = |group: &&mut Group| inputs.is_some_and(|it| group.admits(&run.summary, it));
+        match groups.iter_mut().find(fits) {
+            Some(group) => group.add(run, inputs),
+            None => groups.push_mut(Group::default()).add(run, inputs),
+        }
     }
     Ok(groups.into_iter().map(|group| group.runs).collect())
 }

@@ -12,7 +12,10 @@ use crate::keys::keys_of;
 /// The keys in which the runs of one comparison differ, although no variant may set them.
 const PER_RUN: [&str; 3] = ["seed", "schemes", "requirements"];
 
-/// The hashes of the two parts of a resolved scenario. Neither has its seed or its requirements.
+/// The settings that say how a run is simulated, and not what.
+const METHOD: [&str; 4] = ["engine", "coverage", "fluid_steps", "until"];
+
+/// The hashes of the parts of a resolved scenario. None has its seed or its requirements.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Fingerprint {
     /// That of all that a variant may not set, with the files that this names. Runs are comparable only if
@@ -20,6 +23,8 @@ pub struct Fingerprint {
     pub shared: Hash,
     /// That of the variant's scheme and settings. A scheme names its plug-in by a hash.
     pub variant: Hash,
+    /// That of the variant's settings that say how it is simulated, such as its engine.
+    pub method: Hash,
 }
 
 impl Fingerprint {
@@ -46,7 +51,13 @@ impl Fingerprint {
                 hasher.update(name.as_bytes()).update(blake3::hash(contents.as_ref()).as_bytes());
             }
         }
-        Ok(Some(Self { shared: hasher.finalize(), variant: hasher_of(&variant).finalize() }))
+        let mut method = variant.clone();
+        method.retain(|key, _| METHOD.contains(&key));
+        Ok(Some(Self {
+            method: hasher_of(&method).finalize(),
+            shared: hasher.finalize(),
+            variant: hasher_of(&variant).finalize(),
+        }))
     }
 }
 

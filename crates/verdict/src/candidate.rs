@@ -41,9 +41,10 @@ impl<'a> Candidate<'a> {
         let unfinished = scope.missing.iter().filter(|run| run.scheme == scheme);
         let unfinished_seeds = Vec::from_iter(unfinished.map(|run| run.seed));
         let has = |termination| own().any(|run| run.termination == termination);
+        let was_stopped = has(Termination::Stopped) || has(Termination::StoppedAtMiss);
         let assess = |requirement| {
             let mut assessment = Assessment::of(requirement, &figures).with_diagnosis(&runs);
-            if has(Termination::Stopped) {
+            if was_stopped {
                 assessment.status = assessment.status.max(RequirementStatus::Unsure);
             }
             assessment
@@ -56,7 +57,7 @@ impl<'a> Candidate<'a> {
                 _ if has(Termination::Refused) => Grade::Refused,
                 _ if has(Termination::InvariantViolated) => Grade::InvariantViolated,
                 _ if runs.iter().any(|run| run.has_deadlocked()) => Grade::Deadlocked,
-                _ if runs.is_empty() || has(Termination::Stopped) => Grade::Interrupted,
+                _ if runs.is_empty() || was_stopped => Grade::Interrupted,
                 RequirementStatus::Fail | RequirementStatus::Unmeasured => Grade::Fails,
                 RequirementStatus::Unsure => Grade::Unsure,
                 RequirementStatus::Pass
@@ -80,6 +81,8 @@ impl<'a> Candidate<'a> {
             requirements,
             lead: None,
             may_be_unlucky: false,
+            has_failed: has(Termination::StoppedAtMiss)
+                || own().any(|run| run.has_failed(&scope.requirements)),
             typical: Metrics::default(),
             gaps: Vec::new(),
             broken_promises: runs.iter().flat_map(|it| &it.broken_promises).cloned().collect(),

@@ -11,7 +11,7 @@ use serde::Serialize;
 use thousands::Separable;
 
 use crate::scheme_words::caveats;
-use crate::{FailureCost, Grade, SchemeResult, Verdict};
+use crate::{FailureCost, SchemeResult, Verdict};
 
 /// One fabric, and how its schemes fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -84,9 +84,7 @@ impl Design {
 
     /// Whether it does not pass, although some scheme has failed nothing.
     fn is_unsure(&self) -> bool {
-        let may_pass =
-            |it: &SchemeResult| it.grade <= Grade::Unsure || it.grade == Grade::Interrupted;
-        !self.passes && self.verdict.schemes.iter().any(may_pass)
+        !self.passes && self.verdict.schemes.iter().any(|result| !result.has_failed)
     }
 
     fn cost(&self) -> Option<f64> {

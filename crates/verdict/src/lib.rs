@@ -58,7 +58,7 @@ pub use lead::Certainty;
 pub use pass::overall_status;
 pub use prediction::predicted_worst;
 pub use rank_key::{RankKey, lost_operations, unexcused_losses};
-pub use run_result::{RunResult, Termination};
+pub use run_result::{CERTAIN_MISS, RunResult, Termination};
 pub use scope::{NamedRun, RunIdentity, Scope, shortfall};
 pub use text::gap_word;
 pub use variant::{AnalysedRun, SetupOf, Variant};
@@ -157,6 +157,9 @@ pub struct SchemeResult {
     /// Whether it deadlocked where the leader did not, but on too few seeds to rule out luck.
     #[serde(skip)]
     may_be_unlucky: bool,
+    /// Whether some run of it is sure not to pass, whether or not it is ranked.
+    #[serde(skip)]
+    has_failed: bool,
     /// Its geometric means over the [verdict's seeds](Verdict::seeds). Empty if it is not ranked.
     pub typical: Metrics,
     /// Against the leader, on each metric that counts. Empty for the leader.

@@ -19,14 +19,14 @@ pub(crate) struct Mishaps {
 
 impl Mishaps {
     /// Counts the mishaps among the `rivals` runs on the seeds of the `leaders` runs. None counts if the
-    /// leader has one too.
+    /// leader has one too, or if its runs are estimates, which may have missed one.
     pub fn of(
         leaders: &[&RunResult],
         rivals: &[&RunResult],
         has_mishap: fn(&RunResult) -> bool,
     ) -> Self {
         let shared = || rivals.iter().filter(|run| leaders.iter().any(|it| it.seed == run.seed));
-        let count = match leaders.iter().any(|run| has_mishap(run)) {
+        let count = match leaders.iter().any(|run| has_mishap(run) || !run.basis.is_packet()) {
             true => 0,
             false => shared().filter(|run| has_mishap(run)).count(),
         };

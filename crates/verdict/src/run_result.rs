@@ -8,6 +8,9 @@ use fabric_scenario::{Metric, Requirement};
 
 use crate::watchdog::WatchdogActions;
 
+/// The reason in the summary of a run that `stop_at_miss` has stopped.
+pub const CERTAIN_MISS: &str = "certain miss";
+
 /// One run, as far as a verdict needs it.
 #[derive(Clone, Debug, PartialEq)]
 pub struct RunResult {
@@ -54,8 +57,10 @@ pub enum Termination {
     Refused,
     /// The model broke one of its own invariants, as it would again, so the run has no figures.
     InvariantViolated,
-    /// A setting such as `until` stopped it. That stops the slow seeds, so the others would flatter the scheme.
+    /// The setting `until` stopped it. That stops the slow seeds, so the others would flatter the scheme.
     Stopped,
+    /// The setting `stop_at_miss` stopped it, once it had certainly missed a requirement.
+    StoppedAtMiss,
     /// It was stopped from outside, which says nothing about the scheme.
     Interrupted,
 }
@@ -68,16 +73,15 @@ impl Termination {
             (Status::Incomplete, Some("deadlock" | "stalled")) => Self::Stuck,
             (Status::Incomplete, Some(Summary::BOUND_TOO_TIGHT)) => Self::Refused,
             (Status::Incomplete, Some(Summary::INVARIANT_VIOLATED)) => Self::InvariantViolated,
-            (Status::Incomplete, _) if summary.digest.is_some() && !summary.can_resume() => {
-                Self::Stopped
-            }
+            (Status::Incomplete, Some(Summary::TIME_LIMIT)) => Self::Stopped,
+            (Status::Incomplete, Some(CERTAIN_MISS)) => Self::StoppedAtMiss,
             (Status::Incomplete, _) => Self::Interrupted,
         }
     }
 
     /// Whether the run came to an end of its own, by which its scheme can be judged.
     pub fn is_result(self) -> bool {
-        !matches!(self, Self::Stopped | Self::Interrupted)
+        !matches!(self, Self::Stopped | Self::StoppedAtMiss | Self::Interrupted)
     }
 }
 

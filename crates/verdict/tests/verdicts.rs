@@ -794,3 +794,19 @@ fn the_interval_of_a_gap_stays_within_what_is_possible() {
         assert!(gap.interval.unwrap().iter().all(|end| end.0.abs() <= most), "{gap:?}");
     }
 }
+
+#[test]
+fn a_search_that_accounts_for_losses_itself_does_not_pass_an_estimate_that_may_have_some() {
+    let mut runs = with(reads("a", &[5.0]), Metric::Undelivered, 0.0);
+    runs[0].sources.entry(Metric::Undelivered.into()).or_default().interval =
+        Some([0.0, f64::INFINITY].map(Figure));
+    assert!(fabric_verdict::advice::Evaluation::of(&runs, &[], true).is_unsure());
+}
+
+#[test]
+fn more_rivals_need_more_evidence_for_a_gap_while_the_first_place_may_be_luck() {
+    let (best, next) = (reads("best", &[5.0; 4]), reads("next", &[5.4, 5.9, 5.5, 6.0]));
+    assert_eq!(judge([best.clone(), next.clone()], &[]).certainty, Certainty::Clear);
+    let near = (0..8).flat_map(|it| reads(&format!("near-{it}"), &[4.9, 5.3, 4.8, 5.4])).collect();
+    assert!(!result(&judge([best, next, near], &[]), "next").gaps[0].is_sure);
+}

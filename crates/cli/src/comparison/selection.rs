@@ -8,7 +8,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::path::{Path, PathBuf};
 
-use fabric_measure::{comparable_groups, latest_run};
+use fabric_measure::{comparable_groups_led_by, latest_run};
 use fabric_records::Run;
 use fabric_study::planned_beside;
 use fabric_verdict::{NamedRun, Scope};
@@ -131,7 +131,7 @@ fn join(mut leading: Vec<Run>, others: Vec<Run>) -> Result<(Vec<Run>, Vec<Run>)>
     let (others, mut left_out): (Vec<_>, Vec<_>) =
         others.into_iter().partition(|run| run.summary.build == leading[0].summary.build);
     if !others.is_empty() {
-        let groups = comparable_groups(leading.into_iter().chain(others));
+        let groups = comparable_groups_led_by(leading, others);
         let mut groups = groups.map_err(Error::incomplete)?;
         leading = groups.remove(0);
         left_out.extend(groups.into_iter().flatten());

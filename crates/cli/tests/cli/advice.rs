@@ -619,7 +619,9 @@ fn an_answers_losses_on_fresh_seeds_are_compared_with_those_of_every_scheme() {
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
     assert!(advice["trials"].to_string().contains(LOSES_MESSAGES), "{advice:#}");
 
-    // Nor are losses excused because neither scheme avoids them.
+    // Losses that neither scheme avoids are excused by a limit, and by nothing else.
+    let allowed = format!("--set faults.0.for=1s --set requirements.undelivered=1 {search}");
+    assert_eq!(advise(&test_dir, &allowed).0["outcome"], "meets");
     let (advice, _) = advise(&test_dir, &format!("--set faults.0.for=1s {search}"));
     assert_eq!(advice["outcome"], "not_found", "{advice:#}");
 }

@@ -871,9 +871,13 @@ fn a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_agains
     assert!(swept.contains("The nearest miss is dcqcn with nic.qps=4."), "{swept}");
     let tuned = call("tune", "--budget 8 --seeds 1 --fresh-seeds 2");
     assert!(tuned.contains("nic.qps=4") && !tuned.contains("nothing beat"), "{tuned}");
-    let flags = "--budget 12 --seeds 1 --fresh-seeds 2 --set requirements.undelivered=32";
-    let advice = call("advise", flags);
-    assert!(advice.contains("meets every requirement") && advice.contains("4 QPs"), "{advice}");
+    call(
+        "advise",
+        "--budget 12 --seeds 1 --fresh-seeds 2 --pin scheme,switch,priorities,nic,nccl,routing,placement",
+    );
+    let advice = std::fs::read_to_string(test_dir.path("advise/advice.json")).unwrap();
+    let best = &serde_json::from_str::<Value>(&advice).unwrap()["best"];
+    assert!(best["changes"].to_string().contains("nic.qps=4"), "{best}");
 }
 
 #[test]

@@ -101,7 +101,7 @@ impl Sweep {
         let groups = (0..self.runs.len())
             .into_group_map_by(|&index| (&self.runs[index].scheme, &self.runs[index].values));
         let mut points = Vec::from_iter(groups.into_values().map(|runs| self.point(runs)));
-        let order = |point: &Point| (!point.meets_requirements(), point.has_trouble, point.key);
+        let order = |point: &Point| (point.status, point.has_trouble, point.key);
         points.sort_by(|a, b| {
             order(a)
                 .cmp(&order(b))

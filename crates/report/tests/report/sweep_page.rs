@@ -234,6 +234,11 @@ fn a_run_whose_interval_holds_the_limit_is_shown_as_unsure() {
     estimate.requirements = vec![Requirement::parse(Metric::ReadP99, "under 5ms").unwrap()];
     estimate.sources.entry(Metric::ReadP99.into()).or_default().interval =
         Some([2e6, 8e6].map(fabric_measure::Figure));
+    let exact =
+        SweepRun { requirements: estimate.requirements.clone(), ..run("dcqcn", "16MB", 5.5, 0.0) };
+    let worse = SweepRun { metrics: run("", "", 6.0, 0.0).metrics, ..estimate.clone() };
+    assert!(sweep([exact, worse]).summary().unwrap().headline.contains("The likeliest is hpcc"));
+
     let browser = Browser::showing(&sweep([estimate]).html());
     browser.wait_for_plots();
     assert_eq!(browser.texts("#run-rows td:nth-child(-n+2)"), ["likeliest", "? unsure"]);

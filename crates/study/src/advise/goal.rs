@@ -1,6 +1,6 @@
 //! What a search aims for, and how close a candidate's runs come to it.
 
-use fabric_measure::{Better, MetricKey, Requirement};
+use fabric_measure::{Better, Metric, MetricKey, Requirement};
 use fabric_verdict::advice::Evaluation;
 use fabric_verdict::{Assessment, RankKey, RequirementStatus, unexcused_losses};
 
@@ -63,7 +63,9 @@ impl Goal {
     /// is worst for that requirement. One cut may delay a read, and another a collective.
     pub fn worst_of(&self, runs: &[&MeasuredRun]) -> MeasuredRun {
         let mut worst = first_greatest(runs, |run| self.score(&[run])).clone();
-        for (position, requirement) in self.requirements.iter().enumerate() {
+        // The losses of loads must add up to those of their run, and the score has put the most losses last.
+        let all = self.requirements.iter().enumerate();
+        for (position, requirement) in all.filter(|(_, it)| it.metric != Metric::Undelivered) {
             let harm = |run: &MeasuredRun| {
                 let assessment = &self.evaluate([run]).requirements[position];
                 (miss(assessment), sure_margin(assessment).map(|margin| -margin))
@@ -252,6 +254,20 @@ pub(crate) mod tests {
             |figures: [f64; 2]| run_with(1, asked.iter().map(|it| it.0).zip(figures).collect());
         let worst = goal.worst_of(&[&run([5e6, 10.0]), &run([7e6, 10.0]), &run([5e6, 9.1])]);
         assert_eq!(worst.metrics, run([7e6, 9.1]).metrics);
+    }
+
+    #[test]
+    fn a_loss_that_a_limit_allows_under_one_cut_excuses_none_under_another() {
+        let key = |tag: &str| MetricKey { load: Some(tag.into()), metric: Metric::Undelivered };
+        let limit = Requirement::parse(Metric::Undelivered, "9").unwrap();
+        let requirements = vec![Requirement { load: Some("spare".into()), ..limit }];
+        let goal = Goal { requirements, objective: None, allows_undelivered: false };
+        let run = |vital: f64, spare: f64| {
+            let figures =
+                [(Metric::Undelivered.into(), 1.0), (key("vital"), vital), (key("spare"), spare)];
+            run_with(1, figures.into_iter().collect())
+        };
+        assert!(!goal.evaluate([&goal.worst_of(&[&run(1.0, 0.0), &run(0.0, 1.0)])]).passes);
     }
 
     #[test]

@@ -17,8 +17,7 @@ use fabric_records::{Error, Records, Summary};
 
 use operation_times::{OperationTimes, Outlook};
 
-/// The reason in the summary of a run that was stopped.
-pub(crate) const CERTAIN_MISS: &str = "certain miss";
+pub(crate) use fabric_verdict::CERTAIN_MISS;
 
 /// The shares of its work at which a run may be stopped. A shorter run ranks candidates badly, and the
 /// rest of a longer one is worth its exact figures.

@@ -248,7 +248,9 @@ impl<'a> Repeater<'a> {
         };
         let summary = fabric_sampled::run(&simulation, output)?;
         let figures = match Termination::of(&summary) {
-            Termination::Stopped | Termination::Interrupted => return Ok(None),
+            Termination::Stopped | Termination::StoppedAtMiss | Termination::Interrupted => {
+                return Ok(None);
+            }
             Termination::Refused | Termination::InvariantViolated => None,
             Termination::Finished | Termination::Stuck => {
                 let records = Records::read(&Run::with_summary(&dir, summary.clone())?)?;

@@ -44,7 +44,8 @@ impl Evaluation {
         }
         let mut seeds = Vec::from_iter(runs.iter().map(|run| run.seed));
         seeds.sort_unstable();
-        let meets_all = result.requirements.iter().all(|it| it.status == RequirementStatus::Pass);
+        let meets_all = result.delivery != RequirementStatus::Unsure
+            && result.requirements.iter().all(|it| it.status == RequirementStatus::Pass);
         Self {
             passes: defects.is_empty()
                 && (result.grade == Grade::Passes || allows_undelivered && meets_all),

@@ -103,7 +103,7 @@ fn runs_are_comparable_if_they_differ_only_in_what_a_variant_may_set() {
         model = { parameters = 1e5, layers = 1, hidden = 64, sequence = 64 }\ncompute.forward = '10us'\n";
     let failures = "[failures]\nat = '100us'\nrestart = '1h'\n\
         rates = [{ kind = 'slow_link', of = 'host_links', rate = '25Gbps', per_year = 1, for = '1h' }]\n";
-    for (difference, schemes) in [(failures, 1), ("[scheme.dcqcn.set]\nengine = 'fluid'\n", 2)] {
+    for (difference, schemes) in [(failures, 1), ("[nic]\nqps = 2\n", 2)] {
         let test_dir = TestDir::with_scenario(job);
         test_dir.write("other.toml", format!("{job}{difference}"));
         run(&test_dir, "other.toml --set name=scenario --scheme dcqcn --out o", 0);
@@ -169,4 +169,33 @@ fn a_users_summary_hides_no_run_below_it() {
     test_dir.write("results/summary.json", printed.to_string());
     test_dir.call("check results").exits(0).prints("1 kept every promise");
     assert!(crate::site::Site::serve(&test_dir, "").get("/runs").contains("dcqcn"));
+}
+
+#[test]
+fn engines_share_a_verdict_only_if_one_command_asked_for_both() {
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_p99 = '1s'"));
+    run(&test_dir, "scenario.toml --engine fluid --out apart", 0);
+    let verdict = &run(&test_dir, "scenario.toml --scheme dcqcn --seed 4 --require --out apart", 0)
+        ["verdict"];
+    assert_eq!(verdict["scope"]["left_out"].as_array().unwrap().len(), 2);
+
+    let mixed = "--set scheme.hpcc.set.engine=fluid --set switch.headroom=5kB --seeds 3 --out o";
+    let verdict = &run(&test_dir, &format!("scenario.toml {mixed}"), 0)["verdict"];
+    assert!(verdict.to_string().contains("dropped lossless packets") && verdict["call"] != "clear");
+    assert_eq!(report(&test_dir, ""), *verdict);
+}
+
+#[test]
+fn a_design_that_has_failed_on_one_seed_is_not_unsure_because_another_was_stopped() {
+    let scenario = "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 3 }\n\
+        reads = [{ servers = 2, clients = 1, bytes = '1kB', within = '2ms' }]\n";
+    let test_dir = TestDir::with_scenario(scenario);
+    test_dir.write("other.toml", scenario);
+    let may_pass = |limit| {
+        let flags = format!("--seeds 8 --until 1ms --set requirements.last_delivery={limit}");
+        run(&test_dir, &format!("scenario.toml other.toml {flags}"), 0)["notes"]
+            .to_string()
+            .contains("may pass")
+    };
+    assert_eq!(["1us", "1s"].map(may_pass), [false, true]);
 }
