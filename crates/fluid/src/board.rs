@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use crate::bursts::Bursts;
 use crate::meter::Meter;
 use crate::shared::{Count, Flag, Real, Stamped};
 
@@ -12,6 +13,9 @@ pub(crate) type LinkId = u32;
 pub(crate) type Position = u64;
 
 pub(crate) const PLACES: u64 = 1 << 16;
+
+/// A flow file may have a tag for every message, so what is kept by tag has only so many entries.
+pub(crate) const TAG_BUCKETS: usize = 256;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Board {
@@ -24,6 +28,14 @@ pub(crate) struct Board {
     pub asked: Vec<Stamped>,
     /// Settle: the bytes in each shared pool.
     pub pools: Vec<Count>,
+    /// Serve: the most bytes that each pool has held.
+    pub pool_peaks: Vec<Count>,
+    /// Send: the short messages whose last link is each link.
+    pub bursts: Vec<Bursts>,
+    /// Settle: the longest round trip of any QP that came near its timeout, by tag modulo [`TAG_BUCKETS`].
+    pub late_round_trips: Vec<Count>,
+    /// Send: whether a QP has had messages while faults left its port no way to the receiver.
+    pub has_disconnected: Flag,
 }
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -47,8 +59,8 @@ pub(crate) struct QueueCell {
     pub head: Count,
     /// Serve: what `head` is expected to be in the next step.
     pub next_head: Count,
-    /// Serve: the bytes that the link can send in a step.
-    pub capacity: Count,
+    /// Serve: the most bytes of one QP and this step that stay together in the queue.
+    pub max_whole_batch: Count,
     /// Serve: the share of this step's arrivals that leaves at once.
     pub passing: Real,
     /// Serve: the share of the other arrivals that is dropped or trimmed.
@@ -116,6 +128,10 @@ impl Board {
             is_congested: vec![Flag::default(); links],
             asked: vec![Stamped::default(); links],
             pools: vec![Count::default(); pools],
+            pool_peaks: vec![Count::default(); pools],
+            bursts: vec![Bursts::default(); links],
+            late_round_trips: vec![Count::default(); TAG_BUCKETS],
+            has_disconnected: Flag::default(),
         }
     }
 

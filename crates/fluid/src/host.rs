@@ -10,12 +10,13 @@ use fabric_model::ids::QpId;
 use fabric_model::packet::Arrival;
 use fabric_model::record::{Ending, Event, Posting, Slices};
 use fabric_model::settings::QpCount;
-use fabric_model::{Fabric, WorkloadRunner, prefetch};
+use fabric_model::{WorkloadRunner, prefetch};
 use serde::{Deserialize, Serialize};
 
 use crate::clock::{NEVER, Picos, picos, time};
 use crate::completions::Completion;
 use crate::context::{Context, Delivery, Post};
+use crate::network::Network;
 use crate::nic::Nic;
 use crate::qp::Posted;
 
@@ -33,8 +34,9 @@ pub(crate) struct Host {
 }
 
 impl Host {
-    pub fn new(fabric: &Fabric, mut runner: WorkloadRunner) -> Self {
-        runner.use_coarse_units(fabric);
+    pub fn new(net: &Network<'_>, mut runner: WorkloadRunner) -> Self {
+        let fabric = net.fabric;
+        runner.use_coarse_units(fabric, net.dilates_rings);
         let (timer, nic) = (picos(runner.next_timer()), Nic::new(fabric, runner.host()));
         Self { clock: 0, timer, deliveries: VecDeque::new(), nic, runner }
     }
@@ -140,7 +142,7 @@ impl Host {
         let event = if message.id.is_clear_to_send() {
             None
         } else if completion.is_acked && cx.net.is_tallied(&ready) {
-            let began = ready.ready_at().unwrap_or(posting.start);
+            let began = ready.ready_at().or(ready.held_since()).unwrap_or(posting.start);
             let mut slices = Slices::one(message, posting, began, time(last_byte_at), now);
             slices.count = ready.slices().into();
             let at_once = ready

@@ -212,10 +212,10 @@ impl Lane {
             index -= count;
             self.turn += 1;
         }
-        self.entries.insert(
-            index,
-            Entry { wait: Wait { sends_at, ..Wait::NONE }, qp: qp.slot, is_visited: false },
-        );
+        // After a fault the QP may have bytes in queues, which must move on even if the lane is paused.
+        let wait = Wait { sends_at, watch: qp.watch() };
+        self.watching += u32::from(wait.watch.is_set());
+        self.entries.insert(index, Entry { wait, qp: qp.slot, is_visited: false });
     }
 
     /// Adds the QPs that send in this step to `senders`.

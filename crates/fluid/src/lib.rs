@@ -23,6 +23,7 @@
 
 mod arbiter;
 mod board;
+mod bursts;
 mod classes;
 mod clear_to_send;
 mod clock;
@@ -36,6 +37,7 @@ mod links;
 mod meter;
 mod network;
 mod nic;
+mod observations;
 mod qp;
 mod queue;
 mod round;
@@ -49,5 +51,6 @@ mod stepper;
 mod tally;
 mod totals;
 
+pub use observations::Observations;
 pub use run::{Fluid, State};
 pub use signals::Signals;

@@ -4,7 +4,8 @@ use fabric_model::ecn::PortEcn;
 use fabric_model::fault::FaultKind;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::invalid::Invalid;
-use fabric_model::settings::{Balance, PathSelection};
+use fabric_model::settings::{Balance, NicSettings, PathSelection};
+use fabric_model::topology::Topology;
 use fabric_model::units::{Duration, Rate};
 use fabric_model::{Fabric, SliceLayout};
 use rustc_hash::FxHashMap;
@@ -33,6 +34,12 @@ pub(crate) struct Link {
     /// The peer's XOFF threshold is `xoff`, plus `alpha` times what is free in one slice of its pool.
     pub xoff: f64,
     pub alpha: f64,
+    /// How far below that threshold the peer sends an XON.
+    pub xon_offset: f64,
+    /// The bytes that a busy port still delivers after its peer has sent an XOFF.
+    pub in_flight: f64,
+    /// The whole steps of a round trip in the cable. Bytes cross it at once, so a PFC frame takes all of that time.
+    pub steps_in_cable: u64,
     pub ecn: Option<PortEcn>,
     /// The depth at which a port trims lossy data.
     pub trims_at: f64,
@@ -43,6 +50,7 @@ pub(crate) struct Link {
 pub(crate) struct Pool {
     pub size: f64,
     pub slices: f64,
+    pub switches: u64,
     /// The lowest [`Link::xoff`] and [`Link::alpha`] of the links that lead to the group.
     pub least_xoff: f64,
     pub least_alpha: f64,
@@ -66,7 +74,13 @@ impl Links {
         let mut links = Self {
             all: Vec::new(),
             pools: vec![
-                Pool { size: 0.0, slices: 0.0, least_xoff: f64::MAX, least_alpha: f64::MAX };
+                Pool {
+                    size: 0.0,
+                    slices: 0.0,
+                    switches: 0,
+                    least_xoff: f64::MAX,
+                    least_alpha: f64::MAX
+                };
                 groups.len()
             ],
             of_ports: Vec::new(),
@@ -87,7 +101,7 @@ impl Links {
                 let new = links.all.len() as LinkId;
                 let link = if sprays { *between_groups.entry(ends).or_insert(new) } else { new };
                 if link == new {
-                    links.all.push(Link::at(node, port, ends, fabric));
+                    links.all.push(Link::at(node, port, ends, fabric, step));
                 }
                 links.all[link as usize].ports.push((node, port));
                 links.of_ports.push(link);
@@ -98,6 +112,7 @@ impl Links {
                 pool.size +=
                     slices.iter().map(SliceLayout::pool).map(|it| it.as_f64()).sum::<f64>();
                 pool.slices += slices.len() as f64;
+                pool.switches += 1;
             }
         }
         for index in 0..links.all.len() {
@@ -139,6 +154,18 @@ impl Links {
         self.of_ports[self.first_ports[node.index()] as usize + port.index()]
     }
 
+    /// Returns whether ports that act as one link differ in rate, or several links miss a switch of the group above.
+    pub fn are_uneven(&self, topology: &Topology) -> bool {
+        let rate = |&(node, port): &(NodeId, PortId)| topology.ports(node)[port.index()].cable.rate;
+        let merged = || self.all.iter().filter(|link| link.ports.len() > 1);
+        let misses_a_switch = |link: &&Link| {
+            let senders = link.ports.chunk_by(|a, b| a.0 == b.0).count() as u64;
+            !link.is_from_host && senders < self.pools[link.pool as usize].switches
+        };
+        merged().any(|link| link.ports.iter().any(|it| rate(it) != rate(&link.ports[0])))
+            || self.all.iter().filter(misses_a_switch).count() > 1
+    }
+
     /// Gives each link the capacity, at the time `now`, of those of its ports for which `works` is true.
     pub fn set_capacities(
         &mut self,
@@ -155,18 +182,30 @@ impl Links {
             matches!(it.kind, FaultKind::SlowLink { .. }) && it.is_in_force(time(now))
         }));
         for link in self.all.iter_mut().filter(|link| !link.ports.is_empty()) {
-            let working = link.ports.iter().filter(|&&(node, port)| works(node, port));
-            let each = working.map(|&(node, port)| {
-                let rate = fabric.topology.ports(node)[port.index()].cable.rate;
-                let share = fabric.share_of_rate(node, port, in_force.iter().copied());
-                (bytes_in(rate, step) * share).round()
-            });
-            link.width = each.clone().count().max(1) as f64;
-            // Every port gets an equal share of oblivious spraying, so the slowest sets the pace.
-            link.capacity = match each.clone().reduce(f64::min) {
-                Some(slowest) if is_oblivious && !link.is_from_host => slowest * link.width,
-                _ => each.sum(),
-            };
+            let (mut working_ports, mut shares, mut least_per_share) = (0, 0.0, f64::MAX);
+            for ports in link.ports.chunk_by(|a, b| a.0 == b.0) {
+                let working = ports.iter().filter(|&&(node, port)| works(node, port));
+                let each = working.map(|&(node, port)| {
+                    let rate = fabric.topology.ports(node)[port.index()].cable.rate;
+                    let share = fabric.share_of_rate(node, port, in_force.iter().copied());
+                    (bytes_in(rate, step) * share).round()
+                });
+                let Some(slowest) = each.clone().reduce(f64::min) else { continue };
+                let count = each.clone().count();
+                // Every port gets an equal share of oblivious spraying, so the slowest sets the pace.
+                let of_node = if is_oblivious && !link.is_from_host {
+                    slowest * count as f64
+                } else {
+                    each.sum()
+                };
+                working_ports += count;
+                shares += ports.len() as f64;
+                least_per_share = least_per_share.min(of_node / ports.len() as f64);
+            }
+            link.width = working_ports.max(1) as f64;
+            // Those who send to a group cannot see which of its switches is short of capacity further on. Each gets its
+            // usual share as long as it has any, so the slowest sets the pace here too.
+            link.capacity = (least_per_share * shares).round();
         }
     }
 }
@@ -177,7 +216,13 @@ fn bytes_in(rate: Rate, step: Picos) -> f64 {
 
 impl Link {
     /// Returns a link without ports, whose thresholds are those of this `port` of `node`.
-    fn at(node: NodeId, port: PortId, [pool, peer_pool]: [u32; 2], fabric: &Fabric) -> Self {
+    fn at(
+        node: NodeId,
+        port: PortId,
+        [pool, peer_pool]: [u32; 2],
+        fabric: &Fabric,
+        step: Picos,
+    ) -> Self {
         let (way, settings) = (fabric.topology.outgoing(node, port), &fabric.settings);
         let rate = way.cable.rate;
         let peer = fabric.switch_settings(NodeId(peer_pool));
@@ -186,6 +231,8 @@ impl Link {
             Some(xoff) => (xoff + peer.reserve, 0.0),
             None => (peer.reserve, peer.alpha_at(rate)),
         };
+        let [there, back] =
+            [way, way.reversed()].map(|it| fabric.latency().hop(it, fabric.largest_frame()));
         let trims_at = fabric.trimming_threshold(node, rate, way.to_host);
         Self {
             is_from_host: way.from_host,
@@ -193,6 +240,13 @@ impl Link {
             peer_pool,
             xoff: xoff.as_f64(),
             alpha,
+            xon_offset: if way.to_host {
+                xoff.as_f64() * (1.0 - NicSettings::XON_SHARE)
+            } else {
+                peer.xon_offset.as_f64()
+            },
+            in_flight: rate.bytes_in(there + back),
+            steps_in_cable: (way.cable.delay * 2 + settings.pfc.reaction).as_picos() / step,
             ecn: fabric
                 .ecn_at(node, rate)
                 .filter(|_| !(way.to_host && fabric.needs.skips_last_hop_marks)),

@@ -3,16 +3,18 @@
 use fabric_model::fault::FaultKind;
 use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
-use fabric_model::settings::{CnpScope, FluidSteps, WatchdogAction};
+use fabric_model::schemes::AnyScheme;
+use fabric_model::schemes::plugin::Handler;
+use fabric_model::settings::{CnpScope, CollectiveSchedule, FluidSteps, WatchdogAction};
 use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::{ReadyMessage, launch_of};
+use fabric_model::workload::{LoadKind, ReadyMessage, launch_of};
 use fabric_model::{Experiment, Fabric};
 
 use crate::board::{Board, LinkId};
 use crate::classes::{self, Class};
 use crate::clock::{NEVER, Picos, SLOT, picos};
 use crate::links::{Link, Links, Pool};
-use crate::routing::Routing;
+use crate::routing::{Routing, time_to_converge};
 
 /// How many steps a [`SLOT`] may have.
 const STEPS_IN_A_SLOT: [u64; 6] = [20, 25, 32, 40, 50, 100];
@@ -36,12 +38,20 @@ pub(crate) struct Network<'a> {
     pub max_stride: u8,
     /// Whether the slices of all collectives are recorded only as totals, as those of NCCL always are.
     is_condensed: bool,
+    /// Whether a long ring may move several slices at once. Such units have no window and take the ring's mean latency,
+    /// which is wrong if a long cable limits the ring.
+    pub dilates_rings: bool,
+    /// A pause is lifted for a step after this time. Without a watchdog that is done only if pauses could form a
+    /// cycle, which would keep the run from ending.
+    pub longest_pause: Picos,
     pub classes: Vec<Class>,
     pub links: Links,
     pub routing: Routing<'a>,
-    /// The starts of the steps in which faults begin or end, and how many of those have passed.
+    /// The starts of the steps in which faults begin or end or routes converge, and how many of those have passed.
     changes: Vec<Picos>,
     pub epoch: u32,
+    /// The least time without an ACK after which any QP resends or gives up.
+    pub shortest_timeout: Picos,
     /// The payload of a full packet, what a packet adds to that on the wire, and their sum.
     pub payload: u64,
     pub overhead: u64,
@@ -58,8 +68,9 @@ impl<'a> Network<'a> {
         refuse_what_is_not_modelled(fabric)?;
         let (step, sizes) = (step_of(experiment), &fabric.settings.packet);
         let times = fabric.faults.iter().flat_map(|fault| [fault.from, fault.until]).map(picos);
-        let mut changes =
-            Vec::from_iter(times.filter(|&at| at != NEVER).map(|at| at.next_multiple_of(step)));
+        let times =
+            times.filter(|&at| at != NEVER).flat_map(|at| [at, at + time_to_converge(fabric)]);
+        let mut changes = Vec::from_iter(times.map(|at| at.next_multiple_of(step)));
         changes.sort_unstable();
         changes.dedup();
         let mut links = Links::new(fabric, step)?;
@@ -71,16 +82,27 @@ impl<'a> Network<'a> {
         let (header, ack) = fabric.header_and_ack();
         let packet = sizes.payload + header + sizes.gap;
         let share = |bytes: Bytes| bytes.as_f64() / packet.as_f64();
+        let timers = [fabric.settings.plain_timers(), fabric.settings.job_timers()];
+        let watchdog = &fabric.settings.watchdog;
+        let lifts_pauses = watchdog.is_on()
+            || fabric.faults.iter().any(|it| !matches!(it.kind, FaultKind::SlowLink { .. }))
+            || fabric.topology.has_valley();
         Ok(Self {
             fabric,
             step,
             max_stride: (MAX_TIME_BETWEEN_TURNS / step) as u8,
             is_condensed: experiment.is_condensed(),
+            dilates_rings: fabric.topology.cables().all(|it| it.delay.as_picos() < LONG_STEP),
+            longest_pause: if lifts_pauses { watchdog.release_after().as_picos() } else { NEVER },
             classes: classes::of(experiment),
             links,
             routing: Routing::new(fabric),
             changes,
             epoch: 0,
+            shortest_timeout: timers
+                .map(|it| it.rto.min(it.give_up_after).as_picos())
+                .into_iter()
+                .fold(NEVER, Picos::min),
             payload: sizes.payload.0,
             overhead: (header + sizes.gap).0,
             packet: packet.0,
@@ -112,6 +134,12 @@ impl<'a> Network<'a> {
         &self.links.all[link as usize]
     }
 
+    /// Returns whether a `link` is the intake of a slow receiver, and several classes share it.
+    #[inline]
+    pub fn has_one_queue_for_classes(&self, link: &Link) -> bool {
+        link.ports.is_empty() && self.classes.len() > 1
+    }
+
     /// Returns whether a message is recorded only in totals.
     #[inline]
     pub fn is_tallied(&self, ready: &ReadyMessage) -> bool {
@@ -128,6 +156,18 @@ impl<'a> Network<'a> {
     #[inline]
     pub fn on_wire(&self, message: Bytes) -> u64 {
         message.0 + message.0.div_ceil(self.payload).max(1) * self.overhead
+    }
+
+    /// Returns how much buffer each switch of a `pool` uses, if they hold so many `bytes` together.
+    pub fn in_one_switch(&self, pool: u32, bytes: u64) -> Bytes {
+        let switches = self.links.pools[pool as usize].switches.max(1);
+        Bytes((bytes as f64 * self.buffer_share) as u64 / switches)
+    }
+
+    /// Returns whether the scheme is a plug-in that has this `handler`.
+    #[inline]
+    pub fn plugin_defines(&self, handler: Handler) -> bool {
+        matches!(&self.fabric.scheme, AnyScheme::Plugin(law) if law.defines(handler))
     }
 
     /// Returns what is free in one slice of a pool.
@@ -152,17 +192,31 @@ impl<'a> Network<'a> {
     }
 }
 
-/// Returns the longest step that is no longer than the shortest round trip, which is that between two
-/// hosts of one switch. Feedback about a step then never arrives within that step.
+/// Returns the round trip between two hosts of one switch.
+pub(crate) fn shortest_round_trip(fabric: &Fabric) -> Picos {
+    let (topology, latency) = (&fabric.topology, fabric.latency());
+    let of_hosts = topology.directed_links().filter(|link| link.from_host);
+    let across = |link| latency.hop(link, fabric.largest_frame()) + latency.fixed(link.reversed());
+    of_hosts.map(across).min().unwrap_or_default().as_picos() * 2
+}
+
+/// Returns whether a message can start as soon as another has been delivered. NCCL's own latencies come between its
+/// messages.
+pub(crate) fn has_chains(fabric: &Fabric) -> bool {
+    let mut kinds = fabric.loads.iter().map(|load| &load.kind);
+    fabric.has_dependencies
+        || (fabric.settings.nccl.schedule != CollectiveSchedule::Nccl
+            && kinds.any(|it| matches!(it, LoadKind::Collective(_) | LoadKind::Job(_))))
+}
+
+/// Returns the longest step that is no longer than the shortest round trip. Feedback about a step then never
+/// arrives within that step. A NIC sends once in each step, so with [chains](has_chains) the limit is one way.
 ///
 /// A very large run takes longer steps.
 fn step_of(experiment: &Experiment) -> Picos {
     let fabric = &experiment.fabric;
-
-    let (topology, latency) = (&fabric.topology, fabric.latency());
-    let of_hosts = topology.directed_links().filter(|link| link.from_host);
-    let across = |link| latency.hop(link, fabric.largest_frame()) + latency.fixed(link.reversed());
-    let round_trip = of_hosts.map(across).min().unwrap_or_default().as_picos() * 2;
+    let round_trip = shortest_round_trip(fabric);
+    let longest = if has_chains(fabric) { round_trip / 2 } else { round_trip };
     let steps = STEPS_IN_A_SLOT.map(|count| SLOT / count);
     let are_long = match fabric.settings.fluid_steps {
         FluidSteps::Auto => {
@@ -174,7 +228,7 @@ fn step_of(experiment: &Experiment) -> Picos {
     if are_long && round_trip * 5 >= LONG_STEP * 2 {
         return LONG_STEP;
     }
-    steps.into_iter().find(|&step| step <= round_trip).unwrap_or(steps[steps.len() - 1])
+    steps.into_iter().find(|&step| step <= longest).unwrap_or(steps[steps.len() - 1])
 }
 
 fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {

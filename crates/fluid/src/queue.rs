@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use fabric_model::ids::{NodeId, PortId};
-use fabric_model::record::{Event, Record};
+use fabric_model::record::{Event, Record, WatchdogStep};
 use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
 use smallvec::{SmallVec, smallvec};
@@ -20,6 +20,12 @@ use crate::links::Link;
 
 /// A queue is not calm if its link needs more steps than this for it.
 const MAX_CALM_STEPS: f64 = 2.0;
+
+/// A QP's bytes of one step stay together if a link sends at least this many times as much in a step.
+const MIN_WHOLE_BATCHES_IN_A_STEP: u64 = 3;
+
+/// A link has an incast if it is offered more than this many times what it can send.
+const MIN_INCAST_LOAD: u64 = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct BusyLink {
@@ -34,8 +40,6 @@ pub(crate) struct BusyLink {
 struct Queue {
     /// The bytes that have been passed on early, and that the link has yet to send.
     ahead: u64,
-    /// What `ahead` was when the step began.
-    was_ahead: u64,
     /// The number and the bytes of each step whose arrivals wait, and how many of the first have left.
     batches: VecDeque<(u64, u64)>,
     head_sent: u64,
@@ -43,7 +47,15 @@ struct Queue {
     waiting: u64,
     /// An estimate of the current step's batch, which the QPs have yet to report.
     joining: u64,
+    /// The part of `joining` that rounds have brought. No QP holds or reports it, but it takes its turn.
+    of_rounds: u64,
     paused_since: Option<Picos>,
+    /// Whether the last PFC frame that the far end has sent is an XOFF.
+    has_xoff: bool,
+    /// The most that the far end has held from this queue since then.
+    most_charged: u64,
+    /// The step in which each PFC frame takes effect that is still in a long cable.
+    pfc_frames: VecDeque<u64>,
     /// Whether an XON is on its way, which takes a step.
     is_resuming: bool,
     /// The greatest depth of a port since the last sample, and whether that sample was above the floor.
@@ -64,6 +76,21 @@ impl<'a> Place<'a> {
     fn of(id: LinkId, class: usize, cx: &Context<'a>) -> Self {
         let (link, cell) = (cx.net.link(id), cx.board.queue(id, class as u8));
         Self { id, link, class: cx.net.classes[class], cell }
+    }
+
+    /// Returns how many bytes of one QP stay together, in a step in which so many are `offered` in all.
+    ///
+    /// An incast puts many other packets between those of a QP, and each can then cause a CNP. If they left
+    /// together, the interval between CNPs would hide all but the first.
+    fn max_whole_batch(self, offered: u64, cx: &Context<'_>) -> u64 {
+        let capacity = self.link.capacity as u64;
+        let most = capacity / MIN_WHOLE_BATCHES_IN_A_STEP;
+        let is_incast = offered > MIN_INCAST_LOAD * capacity;
+        if is_incast && cx.net.fabric.needs.cnp_interval.is_some() {
+            most.min(cx.net.packet)
+        } else {
+            most
+        }
     }
 
     fn record(self, cx: &mut Context<'_>, event: impl Fn(PortId) -> Event) {
@@ -91,40 +118,76 @@ impl BusyLink {
             offered[class] =
                 if class == 0 { rest } else { place.cell.load.in_step(&cx.step).min(rest) };
             rest -= offered[class];
-            let passed = if class == 0 {
+            queue.collect(place, step);
+            queue.of_rounds = if class == 0 {
                 of_rounds
             } else {
                 place.cell.load.of_rounds(&cx.step).min(of_rounds)
             };
-            of_rounds -= passed;
-            offered[class] -= passed;
-            queue.collect(place, step);
-            queue.was_ahead = queue.ahead;
-            queue.ahead += passed;
+            of_rounds -= queue.of_rounds;
             if !queue.obey_pfc(place, cx) {
                 shares[class] = (queue.ahead + queue.waiting + offered[class]) as f64;
             }
         }
         let capacity = link.capacity - cx.acks_on(self.id).min(link.capacity / 2.0);
-        classes::share(&cx.net.classes, capacity, &mut shares);
+        if cx.net.has_one_queue_for_classes(link) {
+            shares = self.oldest_first(capacity, &offered, step);
+        } else {
+            classes::share(&cx.net.classes, capacity, &mut shares);
+        }
         let (mut all_sent, mut is_congested) = (0, false);
         for (class, queue) in self.queues.iter_mut().enumerate() {
             let (place, sent) = (Place::of(self.id, class, cx), shares[class] as u64);
-            let passed = queue.ahead - queue.was_ahead;
             queue.send(offered[class], sent, place, cx);
             queue.admit(place, cx);
             queue.observe(sent, self.since, place, cx);
             if class > 0 {
-                place.cell.load.correct(offered[class] + passed, sent);
+                place.cell.load.correct(offered[class], sent);
             }
             all_sent += sent;
-            is_congested |= queue.depth() > 0 || queue.paused_since.is_some();
+            is_congested |= queue.depth() > 0
+                || queue.paused_since.is_some()
+                || queue.has_xoff
+                || !queue.pfc_frames.is_empty();
         }
+        assert!(all_sent <= cell.capacity, "a link has sent more than its rate allows");
         cell.load.correct(total, all_sent);
+        let held = cx.board.pools[link.pool as usize].get();
+        cx.board.pool_peaks[link.pool as usize].raise_to(held);
+        cx.signals.fullest_buffer =
+            cx.signals.fullest_buffer.max(cx.net.in_one_switch(link.pool, held));
         let flag = &cx.board.is_congested[self.id as usize];
         if flag.get() != is_congested {
             flag.set(is_congested);
         }
+    }
+
+    /// Shares the `capacity` of a slow receiver, which has one queue for all classes, in the order in which their bytes came.
+    fn oldest_first(&self, mut capacity: f64, offered: &[u64], step: u64) -> ByClass {
+        let mut batches = Vec::new();
+        for (class, queue) in self.queues.iter().enumerate() {
+            let (mut sent, mut listed) = (queue.head_sent, 0);
+            for &(number, bytes) in &queue.batches {
+                if listed as f64 >= capacity {
+                    break;
+                }
+                let left = bytes - std::mem::take(&mut sent);
+                batches.push((number, class, left));
+                listed += left;
+            }
+            batches.push((step, class, offered[class]));
+        }
+        batches.sort_unstable();
+        let mut shares = ByClass::default();
+        for of_step in batches.chunk_by(|a, b| a.0 == b.0) {
+            let bytes = of_step.iter().map(|it| it.2).sum::<u64>() as f64;
+            let served = capacity.min(bytes);
+            for &(_, class, own) in of_step {
+                shares[class] += own as f64 * (served / bytes.max(1.0));
+            }
+            capacity -= served;
+        }
+        shares
     }
 
     /// Brings the pool up to date, and returns whether the link must still be served.
@@ -167,7 +230,7 @@ impl Queue {
 
     /// Takes in the bytes that QPs left waiting in the step before this one.
     fn collect(&mut self, place: Place<'_>, step: u64) {
-        let joined = place.cell.joined.get();
+        let joined = place.cell.joined.get() + self.of_rounds;
         if joined > 0 {
             place.cell.joined.set(0);
             self.batches.push_back((step - 1, joined));
@@ -175,29 +238,57 @@ impl Queue {
         }
         self.joining = 0;
         if place.link.capacity == 0.0 {
-            *self = Self { paused_since: self.paused_since, ..Self::default() };
+            // A dead link loses its bytes. Its pause must still come to an end.
+            (self.ahead, self.waiting, self.head_sent) = (0, 0, 0);
+            self.batches.clear();
         }
+    }
+
+    /// Returns whether the buffer at the far end asks for a pause.
+    fn is_peer_full(&mut self, place: Place<'_>, cx: &Context<'_>) -> bool {
+        let charged = place.cell.charged.get();
+        if charged == 0 {
+            return false;
+        }
+        let excess = cx.net.above_xoff(place.link, charged, cx.board);
+        let is_full = if self.has_xoff {
+            // The last packets before a pause go into the headroom, which must be empty for an XON. So a threshold
+            // that rises ends no pause, until that many of the priority group's own bytes have left.
+            self.most_charged = self.most_charged.max(charged);
+            ((self.most_charged - charged) as f64) < place.link.in_flight * place.link.width
+                || excess + place.link.xon_offset > 0.0
+        } else {
+            self.most_charged = if excess > 0.0 { charged } else { u64::MAX };
+            excess > 0.0
+        };
+        is_full || place.cell.forced_step.get() == cx.step.number
     }
 
     /// Pauses or resumes the queue as the buffer at the far end demands, and returns whether it is paused.
     fn obey_pfc(&mut self, place: Place<'_>, cx: &mut Context<'_>) -> bool {
-        let (settings, charged) = (&cx.net.fabric.settings, place.cell.charged.get());
-        if charged == 0 && self.paused_since.is_none() {
-            return false;
+        let is_full = self.is_peer_full(place, cx);
+        if std::mem::replace(&mut self.has_xoff, is_full) != is_full {
+            self.pfc_frames.push_back(cx.step.number + place.link.steps_in_cable);
         }
-        let peer = || cx.net.fabric.switch_settings(NodeId(place.link.peer_pool));
-        let margin = self.paused_since.map_or(0.0, |_| peer().xon_offset.as_f64());
-        let must_pause = place.cell.forced_step.get() == cx.step.number
-            || (charged > 0 && cx.net.above_xoff(place.link, charged, cx.board) + margin > 0.0);
+        self.pfc_frames.pop_front_if(|step| *step <= cx.step.number);
+        // XOFFs and XONs alternate, so the frames that are on their way tell which was the last to arrive.
+        let must_pause = is_full == self.pfc_frames.len().is_multiple_of(2);
         if self.is_resuming {
             self.resume(place, cx);
         } else if must_pause || self.paused_since.is_some() {
-            let length = cx.step.until - *self.paused_since.get_or_insert(cx.step.from);
+            let since = *self.paused_since.get_or_insert(cx.step.from);
+            let (length, watchdog) = (cx.step.until - since, &cx.net.fabric.settings.watchdog);
             cx.signals.longest_pause = cx.signals.longest_pause.max(Duration::from_picos(length));
 
-            // A pause that would outlast the watchdog's bound is lifted for a step, so no cycle of pauses locks.
-            self.is_resuming =
-                !must_pause || length + cx.net.step > settings.watchdog.bound.as_picos();
+            // A long pause is lifted for a step even without a watchdog, so no cycle of pauses locks.
+            let is_released = must_pause && length > cx.net.longest_pause;
+            if is_released && watchdog.is_lossless() {
+                let (step, priority, since) =
+                    (WatchdogStep::TimedXon, place.class.priority, time(since));
+                let peer = Place { link: cx.net.link(place.link.reverse), ..place };
+                peer.record(cx, |port| Event::WatchdogActed { step, port, priority, since });
+            }
+            self.is_resuming = !must_pause || is_released;
             place.cell.is_paused.set(!self.is_resuming);
             place.cell.was_paused.set(true);
         }
@@ -221,6 +312,8 @@ impl Queue {
         let depth = self.ahead + self.waiting + offered - sent;
         let most_ahead =
             sent.min(self.limit(place, cx) as u64).max(self.ahead.saturating_sub(sent));
+        // Bytes that were passed on early would keep their class's share of a slow receiver for ever.
+        let most_ahead = if cx.net.has_one_queue_for_classes(place.link) { 0 } else { most_ahead };
         let was_ahead = std::mem::replace(&mut self.ahead, depth.min(most_ahead));
         let mut leaving = sent + self.ahead - was_ahead;
         let (all_leaving, mut byte_steps) = (leaving, 0);
@@ -237,17 +330,18 @@ impl Queue {
             self.head_sent = 0;
         }
         self.joining = offered - leaving;
+        self.of_rounds = self.joining * self.of_rounds.min(offered) / offered.max(1);
 
         let ratio = |part: u64, whole: u64| (part as f32 / whole.max(1) as f32).min(1.0);
         let (head_step, head_bytes) = self.batches.front().copied().unwrap_or((step.number, 1));
         let position = |step, share: f32| step * PLACES + (share * PLACES as f32) as u64;
         let head = position(head_step, ratio(self.head_sent, head_bytes));
         cell.head.set(if sent == 0 && self.waiting > 0 { 0 } else { head });
-        cell.capacity.set(place.link.capacity as u64);
+        cell.max_whole_batch.set(place.max_whole_batch(offered, cx));
         let is_open = self.waiting + self.joining == 0 && self.paused_since.is_none();
         cell.passing.set(if is_open { 1.0 } else { ratio(leaving, offered) });
 
-        let mean_ahead = (self.was_ahead + self.ahead) / 2;
+        let mean_ahead = (was_ahead + self.ahead) / 2;
         let of_whole_link = mean_ahead as f32 / (place.link.capacity as f32).max(1.0);
         let ahead = ratio(mean_ahead, sent).max(of_whole_link) * step.length as f32;
         let steps_waited = match all_leaving {
@@ -297,9 +391,9 @@ impl Queue {
         let (cell, mut over_limit_step, mut room) = (place.cell, u64::MAX, u64::MAX);
         let mut is_near_limit = false;
         if !place.class.is_lossless {
-            let excess =
-                self.depth().saturating_sub(self.limit(place, cx) as u64).min(self.joining);
-            cell.losing.set(excess as f32 / self.joining.max(1) as f32);
+            let of_qps = self.joining - self.of_rounds;
+            let excess = self.depth().saturating_sub(self.limit(place, cx) as u64).min(of_qps);
+            cell.losing.set(excess as f32 / of_qps.max(1) as f32);
             self.joining -= excess;
         } else if let Some(limit) = cx.net.fabric.settings.switch.queue_limit {
             let limit = (limit.as_f64() * place.link.width / cx.net.buffer_share) as u64;

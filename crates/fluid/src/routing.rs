@@ -1,4 +1,5 @@
-//! The routes of QPs, around the links that are down. Routes converge as soon as a fault begins or ends.
+//! The routes of QPs, around the links that are down. A switch avoids its own dead ports at once, and
+//! learns of the others after [`time_to_converge`].
 
 use fabric_model::Fabric;
 use fabric_model::ecmp::Tracer;
@@ -9,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::board::LinkId;
-use crate::clock::{Picos, picos};
+use crate::clock::{Picos, time};
 use crate::links::Links;
 
 pub(crate) type Hops = SmallVec<[LinkId; 6]>;
@@ -52,43 +53,67 @@ pub(crate) fn by_hash(_: NodeId, ports: &[PortId], hash: u32) -> PortId {
     ports[hash as usize % ports.len()]
 }
 
+/// Returns how long switches keep their old routes. With packets, each takes between half of `routing.reconvergence`
+/// and all of it.
+pub(crate) fn time_to_converge(fabric: &Fabric) -> Picos {
+    let longest = fabric.settings.routing.reconvergence.as_picos();
+    longest.midpoint(longest / 2)
+}
+
+type Ports = FxHashSet<(NodeId, PortId)>;
+
 /// The forwarding tables at one time.
 pub(crate) struct Routing<'a> {
     pub healthy: Tracer<'a>,
-    /// Present while all the links between some two neighbours are down.
+    /// The tables that switches use, unless those are the healthy ones.
+    installed: Option<Tracer<'a>>,
+    /// The same for the tables that they will have once they know of every fault.
     converged: Option<Tracer<'a>>,
-    dead_ports: FxHashSet<(NodeId, PortId)>,
+    dead_ports: Ports,
+}
+
+/// Returns the ports whose links faults have cut `at` that time.
+fn dead_ports(fabric: &Fabric, at: Picos) -> Ports {
+    let (topology, mut dead) = (&fabric.topology, Ports::default());
+    for fault in fabric.faults.iter().filter(|it| it.is_in_force(time(at))) {
+        let ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
+        for (port, link) in ports.filter(|&(port, _)| fault.cuts(fault.node, port, topology)) {
+            dead.extend([(fault.node, port), (link.peer, link.peer_port)]);
+        }
+    }
+    dead
+}
+
+/// Returns the tables that avoid the `dead` ports, if all the links between some two neighbours are down.
+fn tables_around<'a>(dead: &Ports, fabric: &'a Fabric) -> Option<Tracer<'a>> {
+    let topology = &fabric.topology;
+    let peer_at = |node, port: PortId| topology.ports(node)[port.index()].peer;
+    let mut lost = Vec::from_iter(dead.iter().map(|&(node, port)| (node, peer_at(node, port))));
+    lost.retain(|&(node, peer)| {
+        topology.port_ids(node).all(|it| peer_at(node, it) != peer || dead.contains(&(node, it)))
+    });
+    (!lost.is_empty()).then(|| Tracer::of_single_hops(fabric, lost.into_iter()))
 }
 
 impl<'a> Routing<'a> {
     pub fn new(fabric: &'a Fabric) -> Self {
         let healthy = Tracer::of_single_hops(fabric, std::iter::empty());
-        Self { healthy, converged: None, dead_ports: FxHashSet::default() }
+        Self { healthy, installed: None, converged: None, dead_ports: Ports::default() }
     }
 
     /// Takes down the links that faults have cut at `now`, and no others.
     pub fn move_to(&mut self, now: Picos) {
         let fabric = self.healthy.fabric();
-        let topology = &fabric.topology;
-        self.dead_ports.clear();
-        for fault in
-            fabric.faults.iter().filter(|it| (picos(it.from)..picos(it.until)).contains(&now))
-        {
-            let ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
-            for (port, link) in ports.filter(|&(port, _)| fault.cuts(fault.node, port, topology)) {
-                self.dead_ports.extend([(fault.node, port), (link.peer, link.peer_port)]);
-            }
-        }
-        let peer_at = |node, port: PortId| topology.ports(node)[port.index()].peer;
-        let mut lost =
-            Vec::from_iter(self.dead_ports.iter().map(|&(node, port)| (node, peer_at(node, port))));
-        lost.retain(|&(node, peer)| {
-            !topology
-                .port_ids(node)
-                .any(|port| peer_at(node, port) == peer && self.works(node, port))
-        });
-        self.converged =
-            (!lost.is_empty()).then(|| Tracer::of_single_hops(fabric, lost.into_iter()));
+        self.dead_ports = dead_ports(fabric, now);
+        self.converged = tables_around(&self.dead_ports, fabric);
+        let known_at = now.checked_sub(time_to_converge(fabric));
+        self.installed = known_at.and_then(|at| tables_around(&dead_ports(fabric, at), fabric));
+    }
+
+    /// Returns whether a QP has a route from its port, or will have one once the routes have converged.
+    pub fn connects(&self, address: Address) -> bool {
+        let tracer = self.converged.as_ref().unwrap_or(&self.healthy);
+        self.follow_tables(tracer, address, true, &mut by_hash).is_some()
     }
 
     pub fn works(&self, node: NodeId, port: PortId) -> bool {
@@ -117,13 +142,25 @@ impl<'a> Routing<'a> {
     }
 
     /// Returns the egress ports of a packet, and the port at which it arrives.
+    ///
+    /// A switch that knows no way to the receiver uses its healthy table, which works again once a link has returned.
     fn follow(
         &self,
+        address: Address,
+        is_data: bool,
+        choose: Chooser<'_>,
+    ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
+        let mut tracers = self.installed.iter().chain([&self.healthy]);
+        tracers.find_map(|tracer| self.follow_tables(tracer, address, is_data, choose))
+    }
+
+    fn follow_tables(
+        &self,
+        tracer: &Tracer<'_>,
         Address { src, dst, port, entropy }: Address,
         is_data: bool,
         choose: Chooser<'_>,
     ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
-        let tracer = self.converged.as_ref().unwrap_or(&self.healthy);
         let topology = &tracer.fabric().topology;
         let mut hops = fabric_model::ecmp::Hops::new();
         let mut next = Some((src, port)).filter(|_| self.works(src, port))?;

@@ -20,6 +20,7 @@ use crate::context::{self, Context};
 use crate::domain::{self, Domain};
 use crate::host::Host;
 use crate::network::Network;
+use crate::observations::Observations;
 use crate::queue::BusyLink;
 use crate::shard::{Shard, Team};
 use crate::signals::Signals;
@@ -61,7 +62,7 @@ impl<'a> Fluid<'a> {
         let (net, builder) = (Network::new(experiment)?, experiment.workload_builder());
         let fabric = &experiment.fabric;
         let (members, _) = domain::layout(&fabric.topology);
-        let host = |&id| Host::new(fabric, WorkloadRunner::new(fabric, id, builder.workload(id)));
+        let host = |&id| Host::new(&net, WorkloadRunner::new(fabric, id, builder.workload(id)));
         let domains = Vec::from_iter(
             (0..)
                 .zip(&members)
@@ -226,7 +227,7 @@ impl<'a> Fluid<'a> {
                 let qps = domain.hosts.iter_mut().flat_map(|host| &mut host.nic.qps);
                 qps.for_each(|qp| qp.leave_queues(&cx));
                 let idle =
-                    |id| Host::new(fabric, WorkloadRunner::new(fabric, id, Workload::default()));
+                    |id| Host::new(&self.net, WorkloadRunner::new(fabric, id, Workload::default()));
                 *domain = Domain::new(number, ids.into_iter().map(idle).collect());
             } else {
                 let mut hosts = std::mem::take(&mut domain.hosts);
@@ -253,6 +254,11 @@ impl<'a> Fluid<'a> {
             ..ProgressCounters::default()
         };
         hosts.map(of_host).sum::<ProgressCounters>() + of_network
+    }
+
+    /// Returns the conditions that the run has met so far.
+    pub fn observations(&self) -> Observations {
+        Observations::of(&self.state.domains, &self.state.board, &self.net)
     }
 
     /// Returns the state of all hosts, for the packet engine to take over.
@@ -303,6 +309,13 @@ impl<'a> Fluid<'a> {
                     let (message, ending) =
                         (posted.ready.message, Ending::Unfinished(Waiting::ForAck));
                     cx.record(now, qp.address.src, Event::Ended { message, posting, ending });
+                    if let messages @ 1.. = u64::from(posted.ready.slices()).saturating_sub(1) {
+                        cx.record(
+                            now,
+                            qp.address.src,
+                            Event::Unlisted { tag: message.tag, messages },
+                        );
+                    }
                 }
             }
             host.runner.finish(self.net.fabric, time(now), &mut cx.out);

@@ -12,6 +12,8 @@ pub struct Signals {
     pub transmissions: u64,
     /// The greatest depth of a port's queue.
     pub deepest_queue: Bytes,
+    /// The most bytes that waited in one switch.
+    pub fullest_buffer: Bytes,
     /// The pauses that ended in the interval, or are under way at its end.
     pub pauses: u64,
     /// The length so far of the longest of those pauses.
@@ -20,6 +22,8 @@ pub struct Signals {
     pub largest_fan_in: u32,
     /// The packets that were dropped or trimmed.
     pub lost_packets: u64,
+    /// Those of them that were trimmed.
+    pub trimmed_packets: u64,
     /// Whether a fault began or ended.
     pub has_fault: bool,
 }
@@ -30,10 +34,12 @@ impl Signals {
         self.bytes += other.bytes;
         self.transmissions += other.transmissions;
         self.deepest_queue = self.deepest_queue.max(other.deepest_queue);
+        self.fullest_buffer = self.fullest_buffer.max(other.fullest_buffer);
         self.pauses += other.pauses;
         self.longest_pause = self.longest_pause.max(other.longest_pause);
         self.largest_fan_in = self.largest_fan_in.max(other.largest_fan_in);
         self.lost_packets += other.lost_packets;
+        self.trimmed_packets += other.trimmed_packets;
         self.has_fault |= other.has_fault;
     }
 }

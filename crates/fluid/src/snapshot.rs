@@ -82,7 +82,7 @@ fn state_of(qp: &Qp, arriving: &mut Arriving, net: &Network<'_>) -> QpState {
         limits: qp.control.limits,
         posted: qp.posted,
         acked: Bytes(qp.control.acked),
-        idle_until: qp.outage.as_ref().map_or(Time::ZERO, |outage| time(outage.retry_at)),
+        idle_until: qp.outage.as_ref().map_or(Time::ZERO, |outage| time(outage.silent_until())),
         messages: messages.collect(),
     }
 }

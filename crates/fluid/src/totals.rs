@@ -11,7 +11,10 @@ use crate::context::Context;
 pub(crate) fn record(cx: &mut Context<'_>) {
     let (fabric, now) = (cx.net.fabric, cx.step.from);
     for node in fabric.topology.nodes() {
-        let (mut peak_buffer, mut resent_packets) = (Bytes::ZERO, 0);
+        let first_link = fabric.topology.port_ids(node).next().map(|it| cx.net.links.at(node, it));
+        let pool = first_link.map_or(node.0, |it| cx.net.link(it).pool);
+        let held = cx.net.in_one_switch(pool, cx.board.pool_peaks[pool as usize].get());
+        let (mut peak_buffer, mut resent_packets) = (held, 0);
         for port in fabric.topology.port_ids(node) {
             let totals = Box::new(of_port(node, port, cx));
             peak_buffer = peak_buffer.max(totals.peak_queue);

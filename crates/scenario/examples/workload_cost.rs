@@ -142,7 +142,7 @@ fn main() {
     }));
     if arguments.any(|it| it == "coarse") {
         for host in &mut hosts {
-            host.runner.use_coarse_units(fabric);
+            host.runner.use_coarse_units(fabric, true);
         }
     }
     let next_events = hosts.iter().map(Host::next_event).collect();

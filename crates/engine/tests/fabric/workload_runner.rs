@@ -60,7 +60,7 @@ impl Network {
 
     fn coarse(mut self) -> Self {
         for runner in &mut self.runners {
-            runner.use_coarse_units(&self.fabric);
+            runner.use_coarse_units(&self.fabric, true);
         }
         self
     }

@@ -1,8 +1,9 @@
 //! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
 
 use super::control::{Acks, HopLoad};
-use super::transit::Passage;
+use super::transit::{Passage, Watch};
 use super::{Qp, Wait};
+use crate::board::TAG_BUCKETS;
 use crate::clock::{NEVER, Picos};
 use crate::completions::{Completion, Completions};
 use crate::context::{Context, Delivery};
@@ -32,6 +33,15 @@ impl Qp {
         if was_held || self.sent_in_step > 0 {
             let mut passage = Passage { arrived: self.sent_in_step, ..Passage::default() };
             self.transit.advance(&self.route.data, self.class, &mut passage, &mut self.random, cx);
+            if self.is_burst(cx) {
+                let (bursts, cell) =
+                    (&cx.board.bursts[last_link as usize], cx.board.link(last_link));
+                let more = (bursts.wait(self.sent_until, cell.capacity, &cx.step)
+                    - passage.wait_ahead)
+                    .max(0.0);
+                passage.wait += more;
+                passage.wait_ahead += more;
+            }
             self.meets_congestion = passage.marking > 0.0 || self.transit.held > 0;
             let is_intact = passage.loss.is_none() && self.recovery.is_none();
             let accepted = if is_intact { passage.arrived } else { self.accept(&passage, cx) };
@@ -64,7 +74,13 @@ impl Qp {
                 sends_at.min(self.pacer.held_until).min(self.control.next_change())
             };
         }
-        Wait { sends_at, watch: self.transit.watch(&self.route.data) }
+        Wait { sends_at, watch: self.watch() }
+    }
+
+    /// Returns when the QP's bytes in queues next move.
+    #[inline]
+    pub fn watch(&self) -> Watch {
+        self.transit.watch(&self.route.data)
     }
 
     /// Sends the CNPs for the marks of a `passage`. Packets that the receiver discards cause them too.
@@ -72,13 +88,20 @@ impl Qp {
         let (net, bytes) = (cx.net, u64::from(self.part_of_packet) + passage.arrived);
         self.part_of_packet = (bytes % net.packet) as u32;
         if bytes >= net.packet {
-            let unloaded = self.route.there(net.packet) + self.route.back;
+            // The marks follow from the depths at the end of the step, and a queue gets its bytes early from those
+            // before it. The CNPs must wait for both, or an incast would be cut too soon; see journal/314.
+            let lead = (passage.lead as u64).saturating_sub(net.step / 2);
+            let delay = self.route.there(net.packet) + self.route.back + lead;
             // The packets of one turn stand for a whole round. If their marks came together, the interval between
             // CNPs would hide most of them.
             let rest_of_round = u64::from(self.stride - 1) * net.step;
-            let times = (times.0 + unloaded, times.1 + unloaded + rest_of_round);
-            let marks = (bytes / net.packet, passage.marking);
-            self.control.expect_cnps(times, marks, &mut self.random, net);
+            let gap = (times.1 - times.0 + rest_of_round) * net.packet / passage.arrived;
+            // A packet arrives with its last byte, so a steady QP's packets are evenly spaced from step to step.
+            let missing = net.packet - (bytes - passage.arrived);
+            let (first, packets) =
+                (times.0 + delay + gap * missing / net.packet, bytes / net.packet);
+            let times = (first, first + gap * packets);
+            self.control.expect_cnps(times, (packets, passage.marking), &mut self.random, net);
         }
     }
 
@@ -97,9 +120,14 @@ impl Qp {
         let unloaded = self.route.there(net.packet) + self.route.back;
         let (from, until) = (times.0 + ahead + unloaded, times.1 + ahead + unloaded);
         self.arrived += bytes;
+        assert!(self.arrived <= self.sent, "a receiver has accepted more bytes than were sent");
         let ack_wait =
             self.ack_class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));
         self.queueing = passage.wait + ack_wait as i64 as f32;
+        let round_trip = unloaded + wait + ack_wait;
+        if 2 * round_trip > net.shortest_timeout {
+            self.note_if_late(round_trip, cx);
+        }
         if self.reads_acks {
             let switches = self.route.acks.len() - 1;
             let mut busiest = HopLoad::default();
@@ -119,7 +147,7 @@ impl Qp {
                 from: from + ack_wait,
                 until: until + ack_wait,
                 bytes,
-                rtt: unloaded + wait + ack_wait,
+                rtt: round_trip,
                 marking: passage.marking,
                 busiest,
                 switches: switches as u8,
@@ -127,6 +155,16 @@ impl Qp {
         }
         if self.arriving < self.sending {
             self.deliver(passage, ack_wait, completions, cx);
+        }
+    }
+
+    /// The model has no timeouts of packets that are only late, so it reports a `round_trip` that comes near one.
+    #[cold]
+    fn note_if_late(&self, round_trip: Picos, cx: &Context<'_>) {
+        let timers = cx.net.fabric.qp_timers(self.channel);
+        if 2 * round_trip > timers.rto.min(timers.give_up_after).as_picos() {
+            let tag = self.messages[self.arriving as usize].ready.message.tag;
+            cx.board.late_round_trips[tag.0 as usize % TAG_BUCKETS].raise_to(round_trip);
         }
     }
 

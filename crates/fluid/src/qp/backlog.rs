@@ -26,7 +26,9 @@ pub(super) struct Backlog {
 struct Batch {
     /// The position of the first byte that has not left, doubled, plus one if the batch is spread.
     place: u64,
-    bytes: u64,
+    bytes: u32,
+    /// The share of its packets that earlier queues have marked.
+    marking: f32,
 }
 
 impl Batch {
@@ -41,8 +43,8 @@ impl Batch {
         let length = if self.place % 2 == 1 { PLACES - self.position() % PLACES } else { 1 };
         match passed {
             0 => 0,
-            _ if passed >= length => self.bytes,
-            _ => self.bytes * passed / length,
+            _ if passed >= length => self.bytes.into(),
+            _ => u64::from(self.bytes) * passed / length,
         }
     }
 }
@@ -50,8 +52,9 @@ impl Batch {
 impl Backlog {
     /// Adds the `bytes` of a `step`, which have this `place` in it or else are spread.
     #[inline]
-    pub fn join(&mut self, step: u64, place: Option<u64>, bytes: u64) {
-        let batch = Batch { place: step * PLACES * 2 + place.map_or(1, |it| it * 2), bytes };
+    pub fn join(&mut self, step: u64, place: Option<u64>, bytes: u64, marking: f32) {
+        let place = step * PLACES * 2 + place.map_or(1, |it| it * 2);
+        let batch = Batch { place, bytes: bytes.try_into().expect("a step is short"), marking };
         if self.held == 0 {
             self.first = batch;
         } else {
@@ -83,20 +86,23 @@ impl Backlog {
         bytes
     }
 
-    /// Removes and returns the bytes that are before the `head` of the queue.
+    /// Removes the bytes that are before the `head` of the queue. Returns how many those are, and how many of them
+    /// had a mark when they joined.
     #[inline]
-    pub fn release(&mut self, head: Position) -> u64 {
-        let held = self.held;
+    pub fn release(&mut self, head: Position) -> (u64, f32) {
+        let (held, mut marked) = (self.held, 0.0);
         while self.position().is_some_and(|it| it < head) {
             let bytes = self.first.before(head);
             self.held -= bytes;
-            if bytes < self.first.bytes {
-                self.first = Batch { place: head * 2 + 1, bytes: self.first.bytes - bytes };
+            marked += bytes as u32 as f32 * self.first.marking;
+            if bytes < self.first.bytes.into() {
+                self.first.place = head * 2 + 1;
+                self.first.bytes -= bytes as u32;
             } else {
                 self.first = self.later.pop_front().unwrap_or_default();
             }
         }
-        held - self.held
+        (held - self.held, marked)
     }
 
     /// Returns whether the newest bytes are beyond the limit of their `queue`, at the start of a step.
@@ -129,5 +135,20 @@ impl Backlog {
             cx.list(before);
         }
         is_over_limit
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_batch_leaves_with_the_marks_with_which_it_joined() {
+        let mut backlog = Backlog::default();
+        backlog.join(1, None, 1000, 0.0);
+        backlog.join(2, None, 1000, 0.5);
+        assert_eq!(backlog.release(2 * PLACES), (1000, 0.0));
+        assert_eq!(backlog.release(2 * PLACES + PLACES / 2), (500, 250.0));
+        assert_eq!(backlog.release(Position::MAX), (500, 250.0));
     }
 }

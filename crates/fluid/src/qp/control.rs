@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 
 use fabric_model::prefetch;
 use fabric_model::random::Random;
-use fabric_model::schemes::{Ack, AnyState, CcEvent, Path, SendLimits};
+use fabric_model::schemes::plugin::Handler;
+use fabric_model::schemes::{Ack, AnyScheme, AnyState, CcEvent, Path, SendLimits};
 use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
@@ -45,6 +46,8 @@ pub(crate) struct Control {
     /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
     hop_sent: u64,
     hop_at: Picos,
+    /// The bytes that have been sent, and are too few for another call of a plug-in's `on_sent`.
+    unreported: u64,
     pub state: AnyState,
 }
 
@@ -76,7 +79,9 @@ impl Control {
         let (needs, (state, limits)) = (&net.fabric.needs, net.fabric.scheme.start(&path));
         let reads_acks = needs.depends_on_prompt_acks()
             || needs.reads_marks_from_acks()
-            || limits.window.is_finite();
+            || limits.window.is_finite()
+            // A law may read its rare ACKs, or set its first window later.
+            || matches!(net.fabric.scheme, AnyScheme::Plugin(_));
         Self {
             limits,
             clock: 0,
@@ -89,6 +94,7 @@ impl Control {
             acked: 0,
             hop_sent: 0,
             hop_at: 0,
+            unreported: 0,
             path,
             state,
         }
@@ -263,15 +269,25 @@ impl Control {
         }
         // A packet may start while any of the window is free.
         let packets = (self.limits.window / net.window_share - in_flight) / net.packet as f64;
-        if packets > 0.0 { ((packets as i64 + 1) * net.packet as i64) as f64 } else { 0.0 }
+        if packets > 0.0 { (packets as i64 as f64 + 1.0) * net.packet as f64 } else { 0.0 }
     }
 
+    /// Tells the scheme of the `bytes` of a step. `is_last` says that the QP has no more.
     #[inline]
-    pub(super) fn on_sent(&mut self, at: Picos, bytes: u64, net: &Network<'_>) {
+    pub(super) fn on_sent(&mut self, at: Picos, bytes: u64, is_last: bool, net: &Network<'_>) {
         if self.reads_acks {
             self.in_flight += bytes;
         }
-        self.signal(at, CcEvent::Sent(in_window(bytes, net)), net);
+        if !net.plugin_defines(Handler::Sent) {
+            return self.signal(at, CcEvent::Sent(in_window(bytes, net)), net);
+        }
+        // The built-in schemes count only bytes, but a law may count its calls.
+        self.unreported += bytes;
+        while self.unreported >= net.packet || (is_last && self.unreported > 0) {
+            let packet = self.unreported.min(net.packet);
+            self.unreported -= packet;
+            self.signal(at, CcEvent::Sent(in_window(packet, net)), net);
+        }
     }
 
     pub(super) fn expect_acks(&mut self, mut acks: Acks) {
@@ -286,7 +302,7 @@ impl Control {
     }
 
     /// Draws the marks of so many `packets`, and sends the CNPs that a receiver would. The CNP for the
-    /// first packet would arrive just after `from`, and that for the last at `until`.
+    /// first packet would arrive at `from`, and that for one after the last at `until`.
     pub(super) fn expect_cnps(
         &mut self,
         (from, until): (Picos, Picos),
@@ -303,8 +319,7 @@ impl Control {
         if draw < 1.0 - f64::from(marking) * packets as f64 {
             return;
         }
-        let first = from + (gap as f64 * random.unit()) as u64;
-        for at in (0..packets).map(|packet| first + gap * packet) {
+        for at in (0..packets).map(|packet| from + gap * packet) {
             if at + memory >= self.next_cnp {
                 chance *= unmarked;
                 if chance <= draw {

@@ -245,14 +245,20 @@ impl Qp {
         self.messages.pop_front().expect("a completion has its message")
     }
 
-    /// Fails every message that has not arrived.
-    fn give_up(&mut self, completions: &mut Completions, at: Picos) {
-        self.last_ack = self.last_ack.max(at);
-        for _ in self.arriving as usize..self.messages.len() {
+    /// Fails every message that has not arrived, and whose time is up. Nothing of the QP may be under way. Returns when
+    /// the time of the next message is up, if there is one.
+    fn give_up(&mut self, completions: &mut Completions, cx: &Context<'_>) -> Option<Picos> {
+        let patience = cx.net.fabric.qp_timers(self.channel).give_up_after.as_picos();
+        self.last_ack = self.last_ack.max(cx.step.until);
+        loop {
+            let oldest = self.messages.get(self.arriving as usize)?;
+            if oldest.posted_at + patience > cx.step.until {
+                return Some(oldest.posted_at + patience);
+            }
             completions.add(Completion { at: self.last_ack, qp: self.slot, is_acked: false });
+            (self.sent, self.arrived) = (oldest.end, oldest.end);
+            self.arriving += 1;
+            self.sending = self.arriving;
         }
-        (self.sent, self.arrived) = (self.end, self.end);
-        self.sending = self.messages.len() as u32;
-        self.arriving = self.sending;
     }
 }

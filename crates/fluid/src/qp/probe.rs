@@ -38,6 +38,15 @@ pub(super) struct Probe {
 }
 
 impl Probe {
+    /// Follows a QP from its `old` links to `new` ones. A link that both have keeps its reading. Any other has none yet,
+    /// and counts only by its queue until it has.
+    pub fn change_links(&mut self, old: &[LinkId], new: &[LinkId]) {
+        if !self.sent.is_empty() {
+            let reading = |link| old.iter().zip(&self.sent).find(|it| it.0 == link).map(|it| *it.1);
+            self.sent = new.iter().map(|link| reading(link).unwrap_or(u64::MAX)).collect();
+        }
+    }
+
     /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt`.
     pub fn read(
         &mut self,
@@ -55,6 +64,9 @@ impl Probe {
             self.step = step - 1;
         }
         let steps = (step - std::mem::replace(&mut self.step, step)) as i64 as f32;
+        // With packets, a queue grows for one round trip before its senders slow down. Here it has a step more,
+        // and would cut them too deeply if it were shown whole; see journal/316.
+        let shown_share = base_rtt / (base_rtt + cx.step.length as f32);
         let (mut busiest, mut highest, mut busiest_link) = (HopLoad::default(), 0.0, None);
         for (&link, earlier) in links.iter().zip(&mut self.sent) {
             let cell = cx.board.link(link);
@@ -63,8 +75,8 @@ impl Probe {
             let (sent, steps) =
                 if is_round { (cell.load.in_step(&cx.step), 1.0) } else { (since_last, steps) };
             let utilisation = (sent as i64 as f32 / (cell.capacity as i64 as f32 * steps)).min(1.0);
-            let drain_time =
-                cx.board.congested(link, class).map_or(0.0, |it| smooth_drain_time(it, cx));
+            let queue = cx.board.congested(link, class);
+            let drain_time = queue.map_or(0.0, |it| shown_share * smooth_drain_time(it, cx));
             let load = utilisation + drain_time / base_rtt;
             if load > highest {
                 busiest = HopLoad { utilisation, drain_time, pint_code: 0 };

@@ -7,7 +7,7 @@ use std::collections::VecDeque;
 
 use fabric_model::record::{DropCause, Event, Record, Trims};
 use fabric_model::schemes::{CcEvent, Trim};
-use fabric_model::settings::Recovery as Method;
+use fabric_model::settings::{QpTimers, Recovery as Method};
 use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
@@ -15,13 +15,14 @@ use super::Qp;
 use super::control::in_window;
 use super::transit::{Loss, Passage};
 use crate::clock::{NEVER, Picos, time};
+use crate::completions::Completions;
 use crate::context::Context;
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Recovery {
     /// When the sender hears of each loss, and of how many bytes.
     reports: VecDeque<(Picos, u64)>,
-    /// The lost bytes that no later packet has revealed yet, and when the timeout will.
+    /// The lost bytes that no later packet has revealed yet, and when a probe or the timeout will.
     unseen: u64,
     timeout_at: Picos,
     /// Under go-back-N, the offset at which the receiver stops accepting.
@@ -30,6 +31,11 @@ pub(super) struct Recovery {
     stale: u64,
     /// The scheme hears of one loss in a round trip, and the next counts from this time.
     next_round: Picos,
+    /// How often the sender has resent since the receiver last accepted a byte, and when it first did.
+    retries: u32,
+    stalled_since: Picos,
+    /// Under go-back-N, the end of the random wait before the next retry.
+    backoff_until: Picos,
 }
 
 impl Recovery {
@@ -47,11 +53,37 @@ impl Recovery {
 impl Qp {
     /// Accounts for the losses of a `passage`, and returns how many of its bytes the receiver accepts.
     pub(super) fn accept(&mut self, passage: &Passage, cx: &mut Context<'_>) -> u64 {
+        let accepted = self.sort_arrivals(passage, cx);
+        if let Some(recovery) = self.recovery.as_mut().filter(|_| accepted > 0) {
+            recovery.retries = 0;
+        }
+        accepted
+    }
+
+    /// Returns how long a tail loss probe takes to reveal a loss after so many `retries`, if the QP sends such probes.
+    pub(super) fn wait_for_probe(&self, retries: u32, cx: &Context<'_>) -> Option<Picos> {
+        let fabric = cx.net.fabric;
+        if fabric.settings.nic.recovery == Method::GoBackN {
+            return None;
+        }
+        let paths = fabric.unloaded_paths(self.address.src, self.address.dst);
+        let rtt = paths.base_rtt + Duration::from_picos(self.queueing as u64);
+        Some(
+            (fabric.wait_for_tail_loss_probe(self.priority, paths, rtt, retries)? + rtt).as_picos(),
+        )
+    }
+
+    fn sort_arrivals(&mut self, passage: &Passage, cx: &mut Context<'_>) -> u64 {
         let (settings, step) = (&cx.net.fabric.settings, cx.step);
         if let Some(loss) = passage.loss {
             self.record_loss(loss, cx);
         }
         let report_at = step.middle() + self.route.fixed + self.route.back;
+        let silence = passage.loss.map_or(0, |_| {
+            let rto = cx.net.fabric.qp_timers(self.channel).rto.as_picos();
+            let retries = self.recovery.as_ref().map_or(0, |it| it.retries);
+            self.wait_for_probe(retries, cx).map_or(rto, |it| it.min(rto))
+        });
         let recovery = self.recovery.get_or_insert_default();
         let stale = recovery.stale.min(passage.arrived);
         recovery.stale -= stale;
@@ -78,7 +110,7 @@ impl Qp {
                 return accepted;
             }
             recovery.unseen += bytes;
-            recovery.timeout_at = step.until + cx.net.fabric.qp_timers(self.channel).rto.as_picos();
+            recovery.timeout_at = step.until + silence;
             is_revealed = false;
         }
         if let Some(gap) = recovery.gap {
@@ -95,17 +127,43 @@ impl Qp {
         accepted
     }
 
-    /// Acts on the losses of which the sender has heard by the middle of the step.
-    pub(super) fn recover(&mut self, cx: &Context<'_>) {
+    /// Acts on the losses of which the sender has heard by the middle of the step. Returns a time before which it
+    /// does not resend.
+    pub(super) fn recover(&mut self, completions: &mut Completions, cx: &Context<'_>) -> Picos {
         let (net, now) = (cx.net, cx.step.middle());
         while let Some(recovery) = self.recovery.as_mut().filter(|it| it.next_event() <= now) {
             let report = recovery.reports.pop_front_if(|it| it.0 <= now);
             let (at, mut bytes) = report
                 .unwrap_or_else(|| (recovery.timeout_at, std::mem::take(&mut recovery.unseen)));
-            if recovery.gap.take().is_some() {
-                bytes = self.sent - self.arrived;
-                **recovery = Recovery { stale: self.transit.held, ..Recovery::default() };
+            if recovery.retries == 0 {
+                recovery.stalled_since = at;
             }
+            if at
+                > recovery.stalled_since
+                    + net.fabric.qp_timers(self.channel).give_up_after.as_picos()
+            {
+                self.lose_all_under_way(cx);
+                self.give_up(completions, cx);
+                break;
+            }
+            let goes_back = recovery.gap.take().is_some();
+            if goes_back {
+                bytes = self.sent - self.arrived;
+                let Recovery { retries, stalled_since, .. } = **recovery;
+                // Retries that all followed at once could keep a queue full for ever.
+                let longest = QpTimers::longest_backoff(self.control.path.base_rtt, retries);
+                let backoff =
+                    if retries > 0 { longest.scaled(self.random.unit()).as_picos() } else { 0 };
+                let (stale, backoff_until) = (self.transit.held, at + backoff);
+                **recovery = Recovery {
+                    stale,
+                    retries,
+                    stalled_since,
+                    backoff_until,
+                    ..Recovery::default()
+                };
+            }
+            recovery.retries += u32::from(goes_back || report.is_none());
             let round_trip = self.route.fixed + self.route.back;
             let mut is_first_in_round_trip = at >= recovery.next_round;
             if is_first_in_round_trip {
@@ -135,6 +193,7 @@ impl Qp {
             }
             self.rewind(bytes);
         }
+        self.recovery.as_ref().map_or(0, |it| it.backoff_until)
     }
 
     /// Makes the QP send its last `bytes` again.

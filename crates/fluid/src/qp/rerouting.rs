@@ -1,13 +1,14 @@
 //! Changes of a QP's route: after a fault, after a timeout, and at the start of a flowlet.
 
+use fabric_model::fault::FaultKind;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::schemes::CcEvent;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use super::Qp;
-use super::probe::Probe;
-use crate::clock::Picos;
+use crate::clock::{NEVER, Picos, time};
+use crate::completions::Completions;
 use crate::context::Context;
 use crate::routing::{Address, Route, by_hash};
 
@@ -16,6 +17,17 @@ use crate::routing::{Address, Route, by_hash};
 pub(crate) struct Outage {
     pub retry_at: Picos,
     gives_up_at: Picos,
+    /// A route that returns before this time is used at once, because a packet will take it and reveal any loss.
+    /// After that, only a timeout makes the QP send again.
+    sends_until: Picos,
+    timeouts: u32,
+}
+
+impl Outage {
+    /// Returns until when the QP waits for its timeout, or 0 if it waits only for a route.
+    pub fn silent_until(&self) -> Picos {
+        if self.sends_until == NEVER { 0 } else { self.retry_at }
+    }
 }
 
 impl Qp {
@@ -24,7 +36,7 @@ impl Qp {
     pub fn follow_routes(&mut self, cx: &Context<'_>) {
         let net = cx.net;
         self.epoch = net.epoch;
-        if self.outage.is_some() {
+        if self.outage.as_ref().is_some_and(|it| it.sends_until < cx.step.from) {
             return;
         }
         let mut route = net.routing.route(self.address, &net.links, &mut by_hash);
@@ -33,7 +45,15 @@ impl Qp {
         if route.is_none() && sees_it {
             route = self.route_from_any_port(cx);
         }
+        if route.is_some() {
+            self.outage = None;
+        } else if self.outage.is_none() && self.arrived < self.end {
+            self.begin_outage(cx);
+        }
         self.take_route(route.unwrap_or_default(), cx);
+        if self.route.data.is_empty() {
+            self.forget_if_crashed(cx);
+        }
     }
 
     /// Takes the QP's bytes out of all queues, as must be done before it is dropped.
@@ -41,14 +61,32 @@ impl Qp {
         self.transit.clear(&self.route.data, self.class, cx);
     }
 
+    /// Makes the QP go on from the last byte that has arrived.
+    pub(super) fn lose_all_under_way(&mut self, cx: &Context<'_>) {
+        self.leave_queues(cx);
+        let missing = self.sent - self.arrived;
+        self.control.in_flight = self.control.in_flight.saturating_sub(missing);
+        self.rewind(missing);
+        self.recovery = None;
+    }
+
+    /// If a crash has struck either host, the oldest message is sent again from its first byte.
+    fn forget_if_crashed(&mut self, cx: &Context<'_>) {
+        let mut crashes = cx.net.fabric.faults.iter().filter(|it| it.kind == FaultKind::Crash);
+        let Address { src, dst, .. } = self.address;
+        if let Some(oldest) = self.messages.get(self.arriving as usize)
+            && crashes.any(|it| [src, dst].contains(&it.node) && it.is_in_force(time(cx.step.from)))
+        {
+            self.arrived = oldest.end - cx.net.on_wire(oldest.ready.message.bytes);
+            self.rewind(self.sent - self.arrived);
+        }
+    }
+
     fn take_route(&mut self, route: Route, cx: &Context<'_>) {
         if route.data != self.route.data {
-            self.leave_queues(cx);
-            let missing = self.sent - self.arrived;
-            self.control.in_flight = self.control.in_flight.saturating_sub(missing);
-            self.rewind(missing);
-            self.recovery = None;
-            self.probe = Probe::default();
+            self.lose_all_under_way(cx);
+            let [old, new] = [&self.route, &route].map(|it| it.data.get(1..).unwrap_or_default());
+            self.probe.change_links(old, new);
         }
         self.route = route;
         self.link = cx.net.links.at(self.address.src, self.address.port);
@@ -66,26 +104,83 @@ impl Qp {
         })
     }
 
-    /// Runs the timers of a QP that has messages and no route. Returns whether the QP gives up.
-    pub(super) fn retry(&mut self, cx: &Context<'_>) -> bool {
+    fn begin_outage(&mut self, cx: &Context<'_>) -> Outage {
         let (timers, now) = (cx.net.fabric.qp_timers(self.channel), cx.step.from);
-        let (rto, patience) = (timers.rto.as_picos(), timers.give_up_after.as_picos());
-        let fresh = Outage { retry_at: now + rto.min(patience), gives_up_at: now + patience };
-        let Outage { retry_at, gives_up_at } = **self.outage.get_or_insert_with(|| Box::new(fresh));
-        if retry_at >= cx.step.until {
-            return false;
+        let gives_up_at = now + timers.give_up_after.as_picos();
+        let retry_at = gives_up_at.min(now + timers.rto.as_picos());
+        let outage = Outage {
+            retry_at,
+            gives_up_at,
+            sends_until: self.sends_blindly_until(cx),
+            timeouts: 0,
+        };
+        **self.outage.insert(Box::new(outage))
+    }
+
+    /// Returns [`Outage::sends_until`] for a QP that gets no more answers from now on.
+    fn sends_blindly_until(&self, cx: &Context<'_>) -> Picos {
+        let (routing, limits) = (&cx.net.routing, self.control.limits);
+        let unsent = self.end - self.sent;
+        let is_connected = routing.connects(self.address);
+        if !is_connected {
+            cx.board.has_disconnected.set(true);
+        }
+        // Switches pass lossless packets around until their routes have converged.
+        let is_held = is_connected && cx.net.classes[usize::from(self.class)].is_lossless;
+        let waits_for_link = unsent > 0 && !routing.works(self.address.src, self.address.port);
+        if is_held || waits_for_link || self.wait_for_probe(0, cx).is_some() {
+            return NEVER;
+        }
+        let bytes = (unsent as f64).min(limits.window);
+        cx.step.from.saturating_add((bytes * 8e12 / limits.rate.as_bps()) as Picos)
+    }
+
+    /// Runs the timers of a QP that has messages and no route.
+    pub(super) fn retry(&mut self, completions: &mut Completions, cx: &Context<'_>) {
+        let outage = self.outage.as_deref().copied().unwrap_or_else(|| self.begin_outage(cx));
+        if outage.retry_at >= cx.step.until {
+            return;
         }
         self.outage = None;
-        if let Some(route) = self.route_from_any_port(cx) {
-            self.control.signal(now, CcEvent::Loss, cx.net);
-            self.take_route(route, cx);
-            return false;
+        let (timers, is_over) =
+            (cx.net.fabric.qp_timers(self.channel), outage.retry_at >= outage.gives_up_at);
+        let route = match is_over {
+            true if timers.counts_tries => None,
+            // The last try uses all planes.
+            true => self.route_from_any_port(cx),
+            false => self.route_after_timeout(outage.timeouts, cx),
+        };
+        if let Some(route) = route {
+            self.control.signal(cx.step.from, CcEvent::Loss, cx.net);
+            return self.take_route(route, cx);
         }
-        if retry_at < gives_up_at {
-            self.outage =
-                Some(Box::new(Outage { retry_at: gives_up_at.min(retry_at + rto), gives_up_at }));
+        let next = if is_over { self.give_up(completions, cx) } else { Some(outage.gives_up_at) };
+        if let Some(gives_up_at) = next {
+            self.outage = Some(Box::new(Outage {
+                retry_at: gives_up_at.min(outage.retry_at + timers.rto.as_picos()),
+                sends_until: self.sends_blindly_until(cx),
+                timeouts: outage.timeouts + 1,
+                gives_up_at,
+            }));
         }
-        self.outage.is_none()
+    }
+
+    /// Moves the QP to the next plane, as a timeout does with packets. If there is none, a QP that has had `earlier`
+    /// timeouts takes another entropy value.
+    fn route_after_timeout(&mut self, earlier: u32, cx: &Context<'_>) -> Option<Route> {
+        let (net, Address { src, dst, port, .. }) = (cx.net, self.address);
+        let works = |port| net.routing.works(src, port);
+        if !works(port) || net.fabric.settings.nic.sprays_over_ports() {
+            return self.route_from_any_port(cx);
+        }
+        let ports = net.fabric.topology.ports_of_next_plane((src, port), dst, works);
+        if !ports.is_empty() {
+            self.address.port = ports[self.random.below(ports.len())];
+        } else if earlier > 0 {
+            self.address.entropy = self.random.bits() as u16;
+            return self.route_from_any_port(cx);
+        }
+        net.routing.route(self.address, &net.links, &mut by_hash)
     }
 
     /// Lets every switch choose anew for the QP, at random or among its least loaded ports.

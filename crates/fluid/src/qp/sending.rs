@@ -82,15 +82,19 @@ impl Qp {
         self.pacer.held_until = 0;
         self.stride = turns.stride;
         if self.route.data.is_empty() {
-            if self.sent < self.end && self.retry(cx) {
-                self.give_up(completions, step.until);
+            if self.sent < self.end {
+                self.retry(completions, cx);
             }
             return None;
         }
         self.control.catch_up(step, &mut self.random, net);
 
         if self.recovery.is_some() {
-            self.recover(cx);
+            let resends_at = self.recover(completions, cx);
+            if resends_at >= span.until {
+                self.pacer.held_until = resends_at;
+                return None;
+            }
         }
         if self.sent_until >= span.until {
             self.pacer.held_until = self.sent_until;
@@ -156,7 +160,7 @@ impl Qp {
 
         let rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
         self.pacer.on_sent(self.sent_in_step, rate);
-        self.control.on_sent(cx.step.middle(), self.sent_in_step, cx.net);
+        self.control.on_sent(cx.step.middle(), self.sent_in_step, self.sent == self.end, cx.net);
         self.control.probe_if_asked(|| {
             let waits =
                 [&self.route.data, &self.route.acks].map(|it| cx.board.wait_along(it, self.class));
@@ -179,6 +183,16 @@ impl Qp {
         }
     }
 
+    /// Returns whether all that the QP has under way was sent in this step, and counts among the
+    /// [bursts](crate::bursts). NCCL's slices do not, because clear-to-sends space them out.
+    #[inline]
+    pub(super) fn is_burst(&self, cx: &Context<'_>) -> bool {
+        self.end - self.arrived == self.sent_in_step
+            && self.sent_in_step > 0
+            && self.sent_until <= cx.step.until
+            && self.messages.back().is_some_and(|it| !it.ready.is_of_nccl())
+    }
+
     /// Tells the links of the route what to expect in this step.
     #[inline]
     pub fn offer(&mut self, round: Option<usize>, cx: &mut Context<'_>) {
@@ -186,6 +200,13 @@ impl Qp {
         let (route, sent) = (&self.route.data, self.sent_in_step);
         if self.stride > 1 && sent > 0 && cx.net.fabric.needs.telemetry {
             super::probe::note_burst(&route[1..], self.class, self.stride, cx);
+        }
+        if self.is_burst(cx) {
+            cx.board.bursts[last_link as usize].add(
+                sent,
+                (self.sent_from, self.sent_until),
+                &cx.step,
+            );
         }
         match round {
             Some(round) if sent > 0 => {

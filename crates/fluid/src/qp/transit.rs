@@ -13,9 +13,6 @@ use super::backlog::Backlog;
 use crate::board::{LinkId, PLACES, Position, QueueCell};
 use crate::context::Context;
 
-/// The bytes of one step stay together if a link sends at least this many times as much in a step.
-const MIN_WHOLE_BATCHES_IN_A_STEP: u64 = 3;
-
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Transit {
     /// The bytes in all queues.
@@ -75,7 +72,26 @@ pub(super) struct Passage {
     /// The time that the arriving bytes spend in queues, and the part of it that is still to come.
     pub wait: f32,
     pub wait_ahead: f32,
+    /// How early the queues pass on the last bytes of the step, together.
+    pub lead: f32,
     pub loss: Option<Loss>,
+}
+
+impl Passage {
+    /// Goes on with the bytes that leave a queue: those that are `passing` at once, and those that it has `released`.
+    #[inline]
+    fn leave(&mut self, passing: u64, (released, marked): (u64, f32)) {
+        self.arrived = passing + released;
+        if released > 0 {
+            let marked = marked + passing as i64 as f32 * self.marking;
+            self.marking = (marked / self.arrived as i64 as f32).min(1.0);
+        }
+    }
+
+    #[inline]
+    fn mark(&mut self, queue: &QueueCell) {
+        self.marking += (1.0 - self.marking) * queue.marking.get();
+    }
 }
 
 #[derive(Debug, Clone, Copy)]
@@ -171,9 +187,10 @@ impl Transit {
         let mut is_clear = self.held == 0;
         for queue in route[1..].iter().filter_map(|&link| cx.board.congested(link, class)) {
             is_clear &= queue.passing.get() >= 1.0;
-            passage.marking += (1.0 - passage.marking) * queue.marking.get();
+            passage.mark(queue);
             passage.wait += queue.wait.get();
             passage.wait_ahead += queue.wait_ahead.get();
+            passage.lead += queue.drain_time.get().min(cx.step.length as f32);
         }
         if !std::mem::take(&mut self.is_for_round) && !is_clear {
             self.advance_through_queues(route, class, passage, random, cx);
@@ -194,6 +211,8 @@ impl Transit {
         }
         let salt = u64::from(self.salt) << 32;
         let (sent, is_lossless) = (passage.arrived, cx.net.classes[usize::from(class)].is_lossless);
+        // A mark travels with its packet, so it reaches the receiver only after all later queues.
+        passage.marking = 0.0;
         for (index, hop) in self.hops.iter_mut().enumerate() {
             let (held, arriving) = (hop.held, passage.arrived);
             let offered = if self.is_uneven { std::mem::take(&mut hop.offered) } else { sent };
@@ -201,7 +220,7 @@ impl Transit {
                 continue;
             }
             if let Some(queue) = cx.board.congested(route[index + 1], class) {
-                let is_small = arriving * MIN_WHOLE_BATCHES_IN_A_STEP <= queue.capacity.get();
+                let is_small = arriving <= queue.max_whole_batch.get();
                 let place = (is_small && arriving > 0)
                     .then(|| mix(cx.step.number << 8 ^ index as u64 ^ salt) % PLACES);
                 let passing = match (queue.passing.get(), place) {
@@ -215,7 +234,9 @@ impl Transit {
                     }
                     (share, None) => part(offered, share).min(arriving),
                 };
-                passage.arrived = hop.release(queue.head.get()) + passing;
+                let earlier_marking = passage.marking;
+                passage.leave(passing, hop.release(queue.head.get()));
+                passage.mark(queue);
                 let mut staying = arriving - passing;
                 if !is_lossless && staying > 0 && queue.losing.get() > 0.0 {
                     let lost = draw_loss(staying, queue.losing.get(), cx.net.packet, random);
@@ -228,12 +249,12 @@ impl Transit {
                 }
                 if staying > 0 {
                     queue.joined.add(staying);
-                    hop.join(cx.step.number, place, staying);
+                    hop.join(cx.step.number, place, staying, earlier_marking);
                     self.may_pause |= queue.may_pause.get()
                         && (self.is_near_xoff || !self.is_uneven || queue.room.get() != u64::MAX);
                 }
             } else if held > 0 {
-                passage.arrived += hop.release(Position::MAX);
+                passage.leave(arriving, hop.release(Position::MAX));
             }
             if hop.held != held {
                 self.held = self.held + hop.held - held;

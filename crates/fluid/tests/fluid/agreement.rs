@@ -7,7 +7,7 @@ use crate::harness::{Figures, SPRAYED, TRIMMED, assert_near, experiment, fluid, 
 /// Asserts that the load with the tag `load` moves the same bytes in both engines, and ends within this
 /// `share` of the time.
 #[track_caller]
-fn assert_agree(text: &str, scheme: &str, sets: &[&str], share: f64) -> [Figures; 2] {
+pub fn assert_agree(text: &str, scheme: &str, sets: &[&str], share: f64) -> [Figures; 2] {
     let experiment = experiment(text, scheme, sets);
     let both = [fluid, packets].map(|run| Figures::of(&experiment, &run(&experiment)));
     println!("{scheme} {sets:?}: {both:?}");
@@ -140,4 +140,35 @@ fn a_flow_that_is_planned_in_rounds_shares_its_link_with_one_that_comes_later() 
         );
         assert_agree(&text, "pfc-only", &[], 0.04);
     }
+}
+
+#[test]
+fn a_ring_across_two_sites_is_as_slow_as_its_long_hops_make_it() {
+    let text = "switch.buffer = '256MB'
+        training = [{ tag = 'load', ranks = 128, bytes = '16MiB', algorithm = 'ring', placement = 'packed' }]
+        topology = { kind = 'clos', hosts_per_leaf = 64, leaves = 2, spines = 1, leaf_uplinks = 2, leaf_spine.length = '40km' }";
+    assert_agree(text, "dcqcn", &[], 0.1);
+}
+
+#[test]
+fn telemetry_shows_a_new_flowlet_that_its_links_were_idle() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '400Gbps', length = '3m' }
+        reads = [{ tag = 'load', servers = '14,6,23,0,30,12,21,24,25,5,3,1', clients = '9', count = 40, bytes = '64KiB', every = '300us' }]";
+    let [fluid, packets] = assert_agree(text, "hpcc", &["routing.balance=flowlet"], 0.01);
+    assert_near(fluid.loads["load"].longest, packets.loads["load"].longest, 0.2);
+}
+
+#[test]
+fn a_spine_that_is_short_of_capacity_still_gets_its_share_of_sprayed_packets() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 8 }
+        training = [{ tag = 'load', ranks = 'all', bytes = '8MiB', collective = 'all-to-all' }]
+        faults = [{ kind = 'slow_link', a = 'leaf-0', b = 'spine-0', at = '0us', rate = '10Gbps' }]";
+    assert_agree(text, "pfc-only", SPRAYED, 0.3);
+}
+
+#[test]
+fn a_chain_of_small_messages_takes_the_sum_of_their_times_one_way() {
+    let text = "topology = { kind = 'star', hosts = 32, length = '1m' }
+        training = [{ tag = 'load', ranks = 'all', bytes = '64KiB', algorithm = 'ring' }]";
+    assert_agree(text, "dcqcn", &["nccl.schedule=ideal"], 0.1);
 }

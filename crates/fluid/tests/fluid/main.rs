@@ -3,4 +3,6 @@
 mod agreement;
 mod closed_forms;
 mod harness;
+mod queues;
+mod recovery;
 mod repeatability;

@@ -52,6 +52,23 @@ pub(super) struct LossDetector {
     reported_until: Time,
 }
 
+impl Fabric {
+    /// Returns for how long a QP under selective repeat is silent before it sends a tail loss probe, or `None` if it
+    /// sends none. Its newest round trip took `rtt`, and so many probes have gone `unanswered`.
+    pub fn wait_for_tail_loss_probe(
+        &self,
+        priority: Priority,
+        paths: UnloadedPaths,
+        rtt: Duration,
+        unanswered: u32,
+    ) -> Option<Duration> {
+        let fresh = LossDetector::new(priority, paths, self);
+        let at =
+            LossDetector { newest_rtt: rtt, unanswered_probes: unanswered, ..fresh }.probe_at(self);
+        (at != Time::NEVER).then(|| at.elapsed())
+    }
+}
+
 impl LossDetector {
     pub fn new(priority: Priority, paths: UnloadedPaths, fabric: &Fabric) -> Self {
         let nic = &fabric.settings.nic;

@@ -6,9 +6,7 @@ use super::Nic;
 use crate::context::Context;
 use crate::ids::{PortId, Priority};
 use crate::record::WatchdogStep;
-
-/// A NIC sends an XON once its receive buffer has drained to this share of `nic.receive_buffer`.
-const XON_SHARE: f64 = 0.5;
+use crate::settings::NicSettings;
 
 impl Nic {
     /// Sends an XON if the receive buffer has drained far enough. Otherwise, answers the peer's
@@ -19,7 +17,7 @@ impl Nic {
         priority: Priority,
         cx: &mut Context<'_>,
     ) {
-        if self.may_resume(XON_SHARE, port, priority, cx) {
+        if self.may_resume(NicSettings::XON_SHARE, port, priority, cx) {
             self.tx_ports[port.index()].link.set_pausing(priority, false);
         } else {
             self.answer_link_credit_request(port, priority, cx);

@@ -26,18 +26,19 @@ impl WorkloadRunner {
     /// - All slices of one stripe of a send, or of a connection of an all-to-all, are one message. The
     ///   network should keep to its [`ReadyMessage::window`].
     /// - Several consecutive slices of a ring are one message, which must take its
-    ///   [`ReadyMessage::extra_latencies`]. No ring does this if a fault takes any GPU out of service.
+    ///   [`ReadyMessage::extra_latencies`]. That needs `may_dilate_rings`, and that no fault takes any GPU out of service.
     /// - One clear-to-send may stand for several.
     /// - Inside a scale-up domain, a slice is limited only by its sender's link, and a clear-to-send takes
     ///   only the latency. Such slices are recorded as totals.
     ///
     /// This does nothing if a fault ever takes a GPU of the host's domain out of service, or if receivers
     /// learn of messages only at their ACKs. [`crate::hand_over::HandOver::split_units`] undoes it.
-    pub fn use_coarse_units(&mut self, fabric: &Fabric) {
+    pub fn use_coarse_units(&mut self, fabric: &Fabric, may_dilate_rings: bool) {
         let has_outages = self.scale_up.as_ref().is_some_and(|link| link.has_outages());
         if !has_outages && !fabric.receivers_learn_at_ack() {
             // All ranks of a ring must agree, and one whose domain has outages sends single slices.
-            let dilates_rings = !fabric.faults.iter().any(|fault| stops_a_gpu(fault, fabric));
+            let dilates_rings =
+                may_dilate_rings && !fabric.faults.iter().any(|fault| stops_a_gpu(fault, fabric));
             self.set_granularity(Granularity::Coarse {
                 round_trip: fabric.base_rtt,
                 dilates_rings,

@@ -281,6 +281,9 @@ impl NicSettings {
     /// The least `efficiency`. A NIC that is slower still is better described by a slower link.
     pub const MIN_EFFICIENCY: f64 = 0.25;
 
+    /// A NIC sends an XON once its receive buffer has drained to this share of `receive_buffer`.
+    pub const XON_SHARE: f64 = 0.5;
+
     /// Returns whether each packet of a queue pair may take any port that leads to its receiver.
     #[inline(always)]
     pub fn sprays_over_ports(&self) -> bool {

@@ -19,6 +19,14 @@ pub struct QpTimers {
     pub counts_tries: bool,
 }
 
+impl QpTimers {
+    /// Returns the longest of the random waits before a retry, for a QP that has already made so many `retries` of
+    /// the same packet. It doubles with each, up to 256 base round trips.
+    pub fn longest_backoff(base_rtt: Duration, retries: u32) -> Duration {
+        base_rtt * (1 << retries.min(8))
+    }
+}
+
 impl Settings {
     /// Returns the timers of every QP that is not NCCL's.
     #[inline(always)]

@@ -110,7 +110,7 @@ impl WatchdogSettings {
 
     /// Returns the time within which the watchdog deals with any pause. That is the bound, or else
     /// the bound whose default detection time would be the given `detection_time`.
-    pub(crate) fn time_to_act(&self) -> Duration {
+    pub fn time_to_act(&self) -> Duration {
         self.detection_time.map_or(self.bound, |detection| detection.scaled(1.0 / 0.54))
     }
 
@@ -140,7 +140,7 @@ impl WatchdogSettings {
     /// Returns how long a port may pause its peer before it must release it, with a timed XON or a
     /// link credit. This is earlier than the peer's third PFC probe, so a port that answers that
     /// probe has already released the peer.
-    pub(crate) fn release_after(&self) -> Duration {
+    pub fn release_after(&self) -> Duration {
         self.bound.scaled(Self::RELEASE_SHARE)
     }
 

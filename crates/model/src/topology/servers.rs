@@ -175,6 +175,43 @@ impl Topology {
         })
     }
 
+    /// Returns the usable ports of host `src` that lead to `dst` in other planes than that of its `current` port.
+    pub fn ports_of_other_planes(
+        &self,
+        (src, current): (NodeId, PortId),
+        dst: NodeId,
+        is_usable: impl Fn(PortId) -> bool,
+    ) -> Vec<PortId> {
+        if !self.uses_all_planes() {
+            return Vec::new();
+        }
+        let ports = self.ports_towards(src, dst);
+        ports.filter(|&port| is_usable(port) && !self.share_plane(src, port, current)).collect()
+    }
+
+    /// Returns those of [`Self::ports_of_other_planes`] that are in the next plane that has any, taking the planes in
+    /// turn. A QP moves to one of them after a timeout.
+    pub fn ports_of_next_plane(
+        &self,
+        (src, current): (NodeId, PortId),
+        dst: NodeId,
+        is_usable: impl Fn(PortId) -> bool,
+    ) -> Vec<PortId> {
+        let mut ports = self.ports_of_other_planes((src, current), dst, is_usable);
+        let leaf_at = |port: PortId| self.ports(src)[port.index()].peer;
+        let in_turn = |port: &&PortId| (leaf_at(**port) < leaf_at(current), leaf_at(**port));
+        if let Some(&next) = ports.iter().min_by_key(in_turn) {
+            ports.retain(|&port| self.share_plane(src, port, next));
+        }
+        ports
+    }
+
+    /// Returns whether two ports of a `host` are in one plane.
+    pub(crate) fn share_plane(&self, host: NodeId, a: PortId, b: PortId) -> bool {
+        let [a, b] = [a, b].map(|port| self.ports(host)[port.index()].peer);
+        self.in_one_network(a, b)
+    }
+
     /// Returns how many separate networks, such as planes, the NICs of these `hosts` are linked to.
     pub fn networks_of(&self, hosts: &[NodeId]) -> usize {
         let mut firsts = Vec::new();

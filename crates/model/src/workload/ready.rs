@@ -112,6 +112,12 @@ impl ReadyMessage {
         }
     }
 
+    /// Returns since when the sender has had the data of a single slice that had to wait.
+    pub fn held_since(&self) -> Option<Time> {
+        let Role::Held { since } = self.role else { return None };
+        Some(since)
+    }
+
     pub(crate) fn outcome(&self, status: CompletionStatus) -> Outcome {
         Outcome { id: self.message.id, slices: self.slices(), status }
     }

@@ -82,7 +82,9 @@ impl QueuePair {
     ) {
         let old = self.attrs.port;
         let mut working = self.working_ports(tx_ports, cx);
-        working.retain(|&port| port == arrived || share_plane(port, arrived, cx));
+        working.retain(|&port| {
+            port == arrived || cx.fabric.topology.share_plane(cx.node, port, arrived)
+        });
         let mut preferred =
             self.port_searched_with(answer.entropy).into_iter().chain([old, arrived]);
         let port = preferred.find(|port| working.contains(port)).unwrap_or(old);
@@ -132,24 +134,23 @@ impl QueuePair {
 
     /// Returns those of the working ports that are in other planes than the QP's.
     fn ports_of_other_planes(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
-        if !cx.fabric.topology.uses_all_planes() {
-            return Vec::new();
-        }
-        let mut ports = self.working_ports(tx_ports, cx);
-        ports.retain(|&port| !share_plane(port, self.attrs.port, cx));
-        ports
+        let is_usable = |port: PortId| tx_ports[port.index()].link.is_usable();
+        cx.fabric.topology.ports_of_other_planes(
+            (cx.node, self.attrs.port),
+            self.attrs.dst,
+            is_usable,
+        )
     }
 
     /// Returns the host's working ports in the next plane that has any, taking the planes in turn.
     /// There are none if only the QP's own plane is left.
     fn ports_of_next_plane(&self, tx_ports: &[TxPort], cx: &Context<'_>) -> Vec<PortId> {
-        let mut ports = self.ports_of_other_planes(tx_ports, cx);
-        let own_leaf = leaf_at(self.attrs.port, cx);
-        let in_turn = |port: &&PortId| (leaf_at(**port, cx) < own_leaf, leaf_at(**port, cx));
-        if let Some(&next) = ports.iter().min_by_key(in_turn) {
-            ports.retain(|&port| share_plane(port, next, cx));
-        }
-        ports
+        let is_usable = |port: PortId| tx_ports[port.index()].link.is_usable();
+        cx.fabric.topology.ports_of_next_plane(
+            (cx.node, self.attrs.port),
+            self.attrs.dst,
+            is_usable,
+        )
     }
 
     /// Gives the QP a new UDP source port and one of the host's ports that works, as an application does
@@ -176,8 +177,4 @@ impl QueuePair {
 /// Returns the switch that a port of this host leads to.
 fn leaf_at(port: PortId, cx: &Context<'_>) -> NodeId {
     cx.fabric.topology.ports(cx.node)[port.index()].peer
-}
-
-fn share_plane(a: PortId, b: PortId, cx: &Context<'_>) -> bool {
-    cx.fabric.topology.in_one_network(leaf_at(a, cx), leaf_at(b, cx))
 }

@@ -8,12 +8,10 @@ use crate::nic::send_queue::Wqe;
 use crate::nic::tx_port::TxPort;
 use crate::packet::{Kind, OutOfBandEvent, Packet};
 use crate::random::Random;
+use crate::settings::QpTimers;
 use crate::units::{Bytes, Duration, Time};
 use crate::workload::CompletionStatus;
 
-/// A QP that keeps losing the same packet waits a random time before each retry. The longest wait
-/// is 2 to this power base round trips.
-const MAX_BACKOFF_DOUBLINGS: u32 = 8;
 /// A QP makes its last try when the time of this many base round trips is left.
 const LAST_TRY_ROUND_TRIPS: u64 = 6;
 /// That time is at least the first of these shares of `nic.give_up_after`, and at most the second.
@@ -218,9 +216,8 @@ impl QueuePair {
         // waits for a random time whose range doubles, like Ethernet's binary exponential back-off.
         // Starved QPs spread their tries over a whole RTO, so that they no longer time out together.
         if self.retry_count > 0 {
-            let round_trips = 1 << self.retry_count.min(MAX_BACKOFF_DOUBLINGS);
-            let max_backoff =
-                if self.is_starved(cx) { self.rto(cx) } else { self.base_rtt() * round_trips };
+            let usual = QpTimers::longest_backoff(self.base_rtt(), self.retry_count);
+            let max_backoff = if self.is_starved(cx) { self.rto(cx) } else { usual };
             self.back_off_randomly(self.limit_backoff(max_backoff, cx), cx);
         }
         self.check_ports_before_resending(cx);

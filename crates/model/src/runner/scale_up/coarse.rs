@@ -191,10 +191,13 @@ impl Units {
     /// Records the totals so far, and the units that are still unfinished at the end of the run.
     pub fn finish(mut self, cx: &mut Context<'_>) {
         self.record_totals(cx);
-        for (index, Unit { message, .. }) in (0..).zip(self.units) {
+        for (index, Unit { message, slices, stripes, .. }) in (0..).zip(self.units) {
             if !self.free_indexes.contains(&index) {
                 let ending = Ending::Unfinished(Waiting::ForScaleUp);
                 cx.record(Event::Ended { message, posting: None, ending });
+                if let messages @ 1.. = (u64::from(slices) * u64::from(stripes)).saturating_sub(1) {
+                    cx.record(Event::Unlisted { tag: message.tag, messages });
+                }
             }
         }
     }

@@ -34,21 +34,42 @@ pub(super) struct Law {
 
 /// The functions that a law may define to hear of events.
 #[derive(Clone, Copy)]
-pub(super) enum Handler {
+pub enum Handler {
+    /// A QP is opened.
     Start,
+    /// An ACK arrives.
     Ack,
+    /// A CNP arrives.
     Cnp,
+    /// A data packet leaves.
     Sent,
+    /// A loss is detected.
     Loss,
+    /// The NACK of a trimmed packet arrives.
     Trim,
+    /// The law's timer fires.
     Timer,
+    /// An RTT probe is answered.
     Rtt,
 }
 
 impl Handler {
+    /// Every handler.
+    pub const ALL: [Self; Self::NAMES.len()] = [
+        Self::Start,
+        Self::Ack,
+        Self::Cnp,
+        Self::Sent,
+        Self::Loss,
+        Self::Trim,
+        Self::Timer,
+        Self::Rtt,
+    ];
+
     const NAMES: [&str; 8] =
         ["on_start", "on_ack", "on_cnp", "on_sent", "on_loss", "on_trim", "on_timer", "on_rtt"];
 
+    /// Returns its name in a law's source.
     pub fn name(self) -> &'static str {
         Self::NAMES[self as usize]
     }

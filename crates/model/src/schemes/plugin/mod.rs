@@ -22,7 +22,8 @@ use super::{CcEvent, Needs, Path, SendLimits};
 use crate::invalid::{Invalid, require};
 use crate::units::Time;
 use abi::Decision;
-use law::{Handler, Law};
+pub use law::Handler;
+use law::Law;
 
 /// How the message of a law's failure begins.
 pub const FAILURE: &str = "the plug-in's ";
@@ -72,6 +73,11 @@ impl Plugin {
     /// Returns the module as it was loaded.
     pub fn wasm(&self) -> &[u8] {
         &self.law.wasm
+    }
+
+    /// Returns whether the law has this `handler`.
+    pub fn defines(&self, handler: Handler) -> bool {
+        self.law.defines(handler)
     }
 
     pub(super) fn with_defaults(&self) -> Self {

@@ -1,0 +1,61 @@
+//! What a caller needs to know of a run, beyond its records, to tell how far its figures can be trusted.
+
+use fabric_model::ids::{NodeId, Priority};
+use fabric_model::settings::QpTimers;
+use fabric_model::units::Duration;
+use rustc_hash::FxHashMap;
+
+use crate::board::{Board, TAG_BUCKETS};
+use crate::domain::Domain;
+use crate::network::{Network, has_chains, shortest_round_trip};
+
+/// The conditions that a run has met.
+#[derive(Debug, Clone)]
+pub struct Observations {
+    /// The length of a step.
+    pub step: Duration,
+    /// Whether messages wait for each other, and one can cross the fabric in less than a step.
+    pub slows_chains: bool,
+    /// The priorities that carry data.
+    pub priorities: Vec<Priority>,
+    /// The timers of the QPs, each kind once.
+    pub timers: Vec<QpTimers>,
+    /// Whether a QP has had messages while faults left its port no way to the receiver.
+    pub has_disconnected: bool,
+    /// The most QPs that the hosts of one switch have opened.
+    pub most_qps_at_a_leaf: usize,
+    /// Whether packets are sprayed over cables that differ in rate, or over a Clos that lacks several cables.
+    pub sprays_unevenly: bool,
+    late_round_trips: Vec<Duration>,
+}
+
+impl Observations {
+    pub(crate) fn of(domains: &[Domain], board: &Board, net: &Network<'_>) -> Self {
+        let (mut qps, mut timers) = (FxHashMap::<NodeId, usize>::default(), Vec::new());
+        for qp in domains.iter().flat_map(|it| &it.hosts).flat_map(|it| &it.nic.qps) {
+            let leaf = net.fabric.topology.ports(qp.address.src)[qp.address.port.index()].peer;
+            *qps.entry(leaf).or_default() += 1;
+            let own = net.fabric.qp_timers(qp.channel);
+            if !timers.contains(&own) {
+                timers.push(own);
+            }
+        }
+        let late = board.late_round_trips.iter().map(|it| Duration::from_picos(it.get()));
+        Self {
+            step: Duration::from_picos(net.step),
+            slows_chains: has_chains(net.fabric) && 2 * net.step > shortest_round_trip(net.fabric),
+            priorities: net.classes.iter().map(|it| it.priority).collect(),
+            timers,
+            has_disconnected: board.has_disconnected.get(),
+            most_qps_at_a_leaf: qps.into_values().max().unwrap_or(0),
+            sprays_unevenly: net.links.are_uneven(&net.fabric.topology),
+            late_round_trips: late.collect(),
+        }
+    }
+
+    /// Returns the longest round trip that took over half of its QP's timeout, among the messages whose tag has this
+    /// id. It is zero if there was none.
+    pub fn late_round_trip(&self, tag: usize) -> Duration {
+        self.late_round_trips[tag % TAG_BUCKETS]
+    }
+}
