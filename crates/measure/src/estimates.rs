@@ -1,20 +1,27 @@
 //! Marks the figures of a run that did not simulate every packet, and gives each an interval.
 //!
 //! A figure that windows have corrected has both in the run's summary. Any other is the fluid model's,
-//! and its interval is the error that `validate fluid` has shown for its kind.
+//! and its interval is the error that `validate fluid` has shown for its kind. Both hold only for what the
+//! fluid model simulates, so the run's `gaps` then widen them or take their ends away.
 
-use fabric_records::{Engine, Summary};
+mod gaps;
 
-use crate::{Figure, Metric, MetricKey, Metrics, Provenance, Provenances};
+use std::collections::BTreeMap;
+
+use fabric_records::{Engine, LoadKind, Summary};
+
+pub use gaps::Stall;
+
+use crate::{Better, Figure, Metric, MetricKey, Metrics, Provenance, Provenances, Unit};
 
 /// The factor by which the fluid model may be off in the time that a large transfer takes.
 pub const FLUID_TRANSFER_ERROR: f64 = 1.35;
 
 /// The same for a tail, which a few messages decide.
-const FLUID_TAIL_ERROR: f64 = 2.0;
+pub const FLUID_TAIL_ERROR: f64 = 2.0;
 
 /// The same for peaks and counts of the fabric.
-const FLUID_FABRIC_ERROR: f64 = 4.0;
+pub const FLUID_FABRIC_ERROR: f64 = 4.0;
 
 /// By how much the fluid model may be off in a share or an index.
 const FLUID_SHARE_ERROR: f64 = 0.3;
@@ -25,22 +32,95 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
     if run.basis() == Engine::Packet {
         return measured;
     }
-    let estimated = measured.iter().map(|(key, fluid)| {
-        let sampled = run.sampling.as_ref().and_then(|it| it.estimates.get(&key.to_string()));
-        // Whether a load finishes can depend on single packets, and no window is long enough to show it.
-        let is_unfinished = sources.get(key).is_some_and(|it| it.never_finished.is_some());
-        let (basis, figure, interval) = match sampled {
-            Some(it) => (Engine::Sampled, it.figure, [it.low, it.high.unwrap_or(f64::INFINITY)]),
-            None if is_unfinished => (Engine::Fluid, fluid, [0.0, f64::INFINITY]),
-            None => (Engine::Fluid, fluid, fluid_interval(key, fluid, &measured, run)),
-        };
+    let sampled = |key: &MetricKey| run.sampling.as_ref()?.estimates.get(&key.to_string());
+    let mut intervals = BTreeMap::new();
+    for (key, fluid) in measured.iter() {
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
         let source = sources.entry(key.clone()).or_insert_with(of_load);
-        source.basis = basis;
-        source.interval = Some(interval.map(Figure));
-        (key.clone(), figure)
-    });
-    estimated.collect()
+        let ends = match sampled(key) {
+            Some(it) => [it.low, it.high.unwrap_or(f64::INFINITY)],
+            // Whether a load finishes can depend on single packets, and no window is long enough to show it.
+            None if source.never_finished.is_some() => [0.0, f64::INFINITY],
+            None => fluid_interval(key, fluid, &measured, run),
+        };
+        source.basis = if sampled(key).is_some() { Engine::Sampled } else { Engine::Fluid };
+        let ends =
+            within_a_step(on_any_critical_path(ends, key.metric, &measured), key.metric, run);
+        intervals.insert(key, gaps::widen(ends, key, source, &measured, run));
+    }
+    for (key, time) in measured.iter().filter(|it| it.0.metric == Metric::IterationTime) {
+        let more = error_of_checkpoint(time, &sources[key], &intervals, &measured, run);
+        if let Some((own, [less, more])) = intervals.get_mut(key).zip(more) {
+            own.ends = [(own.ends[0] - less).max(0.0), own.ends[1] + more];
+        }
+    }
+    for (key, own) in &intervals {
+        let Interval { ends, reason } = with_other_loads(key, own.clone(), &intervals);
+        let source = sources.get_mut(key).expect("every estimate has been given a source");
+        (source.interval, source.unbounded) = (Some(ends.map(Figure)), reason.map(str::to_owned));
+    }
+    let figure = |key, fluid| sampled(key).map_or(fluid, |it| it.figure);
+    measured.iter().map(|(key, fluid)| (key.clone(), figure(key, fluid))).collect()
+}
+
+/// The least and the most that a packet run is expected to give, with the gap that has widened them, if one has.
+#[derive(Clone)]
+struct Interval<'a> {
+    ends: [f64; 2],
+    reason: Option<&'a str>,
+}
+
+/// The fluid model knows no time more exactly than a step, and windows begin in its state.
+fn within_a_step([low, high]: [f64; 2], metric: Metric, run: &Summary) -> [f64; 2] {
+    let is_time = metric.unit() == Unit::Nanoseconds && high > 0.0;
+    let step = run.estimation.as_ref().filter(|_| is_time).map_or(0.0, |it| it.step_ns as f64);
+    [(low - step).max(0.0), high + step]
+}
+
+/// Where several kinds of traffic overlap, a microsecond can move the critical path from one to another. So one kind can
+/// have none of that path, or the part of the others too.
+fn on_any_critical_path([low, high]: [f64; 2], metric: Metric, all: &Metrics) -> [f64; 2] {
+    if metric != Metric::CriticalCollectiveTime {
+        return [low, high];
+    }
+    let of_loads = all.iter().filter(|(key, _)| key.metric == metric && key.load.is_some());
+    match &Vec::from_iter(of_loads.map(|it| it.1))[..] {
+        [] | [_] => [low, high],
+        times => [0.0, high.max(times.iter().sum())],
+    }
+}
+
+/// Returns by how much less and how much more than its `time` an iteration of `[[training]]` can take, because a part of
+/// it may be a blocking checkpoint. Other jobs count their checkpoints among their exposed communication.
+fn error_of_checkpoint(
+    time: f64,
+    source: &Provenance,
+    all: &BTreeMap<&MetricKey, Interval<'_>>,
+    figures: &Metrics,
+    run: &Summary,
+) -> Option<[f64; 2]> {
+    let mut jobs = run.loads.iter().filter(|it| matches!(it.kind, LoadKind::Collective { .. }));
+    let job = jobs.find(|it| Some(&it.tag) == source.load.as_ref())?;
+    let key = MetricKey::of_load(&format!("{}-checkpoint", job.tag), Metric::WriteMax);
+    let ([low, high], whole) = (all.get(&key)?.ends, figures.get(key).filter(|it| it.is_normal())?);
+    Some([whole - low, high - whole].map(|error| error.max(0.0) * (time / whole).min(1.0)))
+}
+
+/// A figure of the whole run is that of its worst load, and packets may make another load the worst.
+fn with_other_loads<'a>(
+    key: &MetricKey,
+    own: Interval<'a>,
+    all: &BTreeMap<&MetricKey, Interval<'a>>,
+) -> Interval<'a> {
+    let better = key.metric.better();
+    let end = usize::from(better == Better::Lower);
+    let of_loads = all.iter().filter(|(it, _)| key.load.is_none() && it.metric == key.metric);
+    of_loads.fold(own, |mut worst, (_, other)| {
+        if better.lead(other.ends[end], worst.ends[end]) < 0.0 {
+            (worst.ends[end], worst.reason) = (other.ends[end], other.reason.or(worst.reason));
+        }
+        worst
+    })
 }
 
 /// Returns the least and the most that a packet run is expected to give for a fluid `figure`.
@@ -70,7 +150,11 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
         {
             [0.0; 2]
         }
-        Fairness | FairnessMin | VictimShare | PausedShare | PausedShareMax => [
+        // The fluid model shares a link evenly among equal QPs. With packets, their phases can favour a few.
+        Fairness | FairnessMin | VictimShare => {
+            [0.0, (figure + FLUID_SHARE_ERROR).min(figure.max(1.0))]
+        }
+        PausedShare | PausedShareMax => [
             (figure - FLUID_SHARE_ERROR).max(0.0),
             (figure + FLUID_SHARE_ERROR).min(figure.max(1.0)),
         ],
@@ -78,9 +162,59 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
         Undelivered if figure == 0.0 && run.drops.total() == 0 => [0.0; 2],
         // Only packets show whether headroom is enough, and whether a cycle of pauses locks.
         Overflow | Drops | TrimmedPackets | Undelivered | Deadlocks => [0.0, f64::INFINITY],
-        PauseFrames | LongestPause | PeakQueue | PeakBuffer if figure == 0.0 => {
-            [0.0, f64::INFINITY]
+        // A pause of the fluid model lasts whole steps, and packets can have many pauses in one step.
+        PauseFrames => [0.0, f64::INFINITY],
+        LongestPause if figure == 0.0 => [0.0, f64::INFINITY],
+        // A queue that only just reaches XOFF need not reach it with packets.
+        LongestPause => [0.0, figure * FLUID_FABRIC_ERROR],
+        PeakQueue | PeakBuffer => {
+            let in_step = run.estimation.as_ref().map_or(0.0, |it| it.step_bytes as f64);
+            // The bursts in which NICs send add to every queue, so only the deepest is sure to be in a buffer.
+            let deepest = all.get(PeakQueue).unwrap_or_default();
+            [
+                (deepest - in_step).max(0.0) / FLUID_FABRIC_ERROR,
+                figure * FLUID_FABRIC_ERROR + in_step,
+            ]
         }
-        PauseFrames | LongestPause | PeakQueue | PeakBuffer => within(FLUID_FABRIC_ERROR),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use fabric_records::{Estimate, Estimation, Sampling};
+
+    use super::*;
+
+    /// Returns the interval of the whole run, if windows have had only the slower of two loads.
+    fn interval(estimation: Option<Estimation>) -> [f64; 2] {
+        let [steady, burst] = ["steady", "burst"].map(|it| MetricKey::of_load(it, Metric::ReadP99));
+        let (whole, seen) = (
+            MetricKey::from(Metric::ReadP99),
+            Estimate { fluid: 10.0, figure: 10.0, low: 9.0, high: Some(11.0) },
+        );
+        let estimates = [&whole, &steady].map(|key| (key.to_string(), seen)).into();
+        let run = Summary {
+            engine: Some(Engine::Sampled),
+            sampling: Some(Box::new(Sampling { estimates, ..Sampling::default() })),
+            estimation: estimation.map(Box::new),
+            ..Summary::default()
+        };
+        let mut sources = Provenances::new();
+        apply(
+            &run,
+            Metrics::from_iter([(whole.clone(), 10.0), (steady, 10.0), (burst, 8.0)]),
+            &mut sources,
+        );
+        sources[&whole].interval.unwrap().map(|it| it.0)
+    }
+
+    #[test]
+    fn the_interval_of_the_whole_run_reaches_as_far_as_that_of_a_load_that_had_no_window() {
+        assert_eq!(interval(Some(Estimation::default())), [9.0, 16.0]);
+    }
+
+    #[test]
+    fn an_estimate_whose_gaps_were_not_recorded_has_no_bounds() {
+        assert_eq!(interval(None), [0.0, f64::INFINITY]);
     }
 }

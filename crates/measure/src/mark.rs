@@ -42,7 +42,9 @@ impl Metrics {
         let is_unsure =
             sources.get(&requirement.key()).is_some_and(|source| match source.interval {
                 None => false,
-                Some(_) if source.fails_every_limit() => source.basis == Engine::Fluid,
+                Some(_) if source.fails_every_limit() => {
+                    source.basis == Engine::Fluid || source.unbounded.is_some()
+                }
                 Some(ends) => {
                     ends.iter().any(|end| end.0.is_nan() || requirement.is_met_by(end.0) != is_met)
                 }

@@ -21,6 +21,10 @@ pub struct Provenance {
     /// If the figure is an estimate, the least and the most that a packet run is expected to give.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub interval: Option<[Figure; 2]>,
+    /// If something that the estimate leaves out has widened that interval, what it is, in words that can
+    /// follow "because".
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub unbounded: Option<String>,
     /// The tag of the load that has this figure.
     pub load: Option<String>,
     /// If the figure is the worst of several, the job, load or port that has it, in words.

@@ -20,6 +20,9 @@ pub struct Summary {
     /// sampled engine then simulates all of it with packets.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sampling: Option<Box<Sampling>>,
+    /// What the figures of a fluid or sampled run leave open. Earlier versions recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub estimation: Option<Box<crate::Estimation>>,
     /// Whether the result is on two machines.
     pub saved: bool,
     /// How many machines it is on.

@@ -14,11 +14,33 @@ use crate::span::Span;
 use crate::survey::Operation;
 use crate::window::warm_up;
 
+/// The purpose of a window around the beginning or the end of a fault.
+pub(crate) const OF_A_FAULT: &str = "a fault";
+
 /// The most times in one list, other than that of the faults.
 const MAX_CANDIDATES: usize = 48;
 
 /// A receiver still counts as busy after a break of so many warm-ups, since its senders have yet to recover.
 const MAX_BREAK_IN_WARM_UPS: u64 = 2;
+
+/// The metrics that depend on how fast some traffic moves.
+const OF_SPEED: &[Metric] = &[
+    Metric::IterationTime,
+    Metric::IterationP99,
+    Metric::ExposedCommunication,
+    Metric::CriticalCollectiveTime,
+    Metric::CollectiveTime,
+    Metric::BusBandwidth,
+    Metric::BusBandwidthMin,
+    Metric::SlowdownP50,
+    Metric::SlowdownP99,
+    Metric::LastDelivery,
+    Metric::Throughput,
+    Metric::VictimShare,
+    Metric::WriteP50,
+    Metric::WriteP99,
+    Metric::WriteMax,
+];
 
 /// The times that are worth packets for one reason, with the most useful first.
 pub(crate) struct Candidates {
@@ -53,7 +75,7 @@ pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
         is_of_worst: false,
         targets: spans.into_iter().map(|span| Target { span, busy_since: None }).collect(),
     };
-    let mut lists = vec![Candidates { is_of_worst: true, ..list("a fault", true, faults(run)) }];
+    let mut lists = vec![Candidates { is_of_worst: true, ..list(OF_A_FAULT, true, faults(run)) }];
     for load in &run.summary.loads {
         let (noun, [median, tails @ ..]) = match load.kind {
             LoadKind::Reads => ("read", [ReadP50, ReadP99, ReadMax]),
@@ -76,33 +98,21 @@ pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
         let spans = vec![Span::of_nanos(from_ns, until_ns)];
         lists.push(Candidates { is_of_worst: true, ..list(&purpose, is_decisive, spans) });
     }
-    let of_speed = [
-        IterationTime,
-        IterationP99,
-        ExposedCommunication,
-        CriticalCollectiveTime,
-        CollectiveTime,
-        BusBandwidth,
-        BusBandwidthMin,
-        SlowdownP50,
-        SlowdownP99,
-        LastDelivery,
-        Throughput,
-        VictimShare,
-        WriteP50,
-        WriteP99,
-        WriteMax,
-    ];
     for (tag, busy) in run.experiment.tags.iter().zip(&run.survey.busy_times) {
         let mut spans = Vec::from_iter(busy.times.iter().copied().map(Span::at));
         random.shuffle(&mut spans);
         spans.truncate(MAX_CANDIDATES);
-        lists.push(list(&format!("traffic of {tag}"), asks(&of_speed, Some(tag)), spans));
+        lists.push(list(&format!("traffic of {tag}"), asks(OF_SPEED, Some(tag)), spans));
     }
-    let of_buffers = asks(&[Overflow, Drops, TrimmedPackets, PeakQueue, PeakBuffer], None);
+    let of_buffers = asks(&[Overflow, Drops, TrimmedPackets, PeakQueue], None);
     let of_pauses =
         asks(&[PausedShare, PausedShareMax, PauseFrames, LongestPause, Deadlocks], None);
     lists.extend([
+        list(
+            "a full buffer",
+            asks(&[PeakBuffer], None),
+            worst_slots(run, |it| it.fullest_buffer.max(it.deepest_queue).0),
+        ),
         list("a deep queue", of_buffers, worst_slots(run, |it| it.deepest_queue.0)),
         list("a long pause", of_pauses, worst_slots(run, |it| it.longest_pause.as_picos())),
         list("many pauses", of_pauses, worst_slots(run, |it| it.pauses)),

@@ -8,7 +8,7 @@ use fabric_model::random::Random;
 use fabric_model::units::{Duration, Time};
 use itertools::Itertools;
 
-use crate::candidates::{Candidates, Target};
+use crate::candidates::{Candidates, OF_A_FAULT, Target};
 use crate::sample::Window;
 use crate::span::Span;
 use crate::survey::Survey;
@@ -72,7 +72,7 @@ impl<'a> Chooser<'a> {
         Self { done: early.clone(), early, ..self }
     }
 
-    /// Returns new windows with about `budget` transmissions in all. The first round has at least one.
+    /// Returns new windows with about `budget` transmissions in all. A run has at least one, and so does its first fault.
     pub fn choose(&mut self, mut lists: Vec<Candidates>, budget: f64) -> Vec<Window> {
         lists.sort_by_key(|list| !list.is_decisive);
         let turns = lists.iter().flat_map(|list| {
@@ -83,6 +83,9 @@ impl<'a> Chooser<'a> {
             let span = self.window_for(target);
             let may_overlap =
                 list.is_decisive && list.is_of_worst && budget < self.survey.transmissions();
+            let is_first = self.chosen.is_empty() && self.done.len() == self.early.len();
+            let is_owed = is_first && (self.early.is_empty() || list.purpose == OF_A_FAULT);
+            let budget = if is_owed { f64::INFINITY } else { budget };
             self.add_if_affordable(span, &list.purpose, may_overlap, budget);
         }
         let (mut tiles, mut spent) = (self.tiles(), self.spent());
@@ -126,6 +129,8 @@ impl<'a> Chooser<'a> {
         let affordable = self.survey.time_of(before.max(0.0));
         let from = self
             .at_step(affordable.clamp(busy_since.unwrap_or(span.from) - lead, span.from - lead));
+        // The start of the run needs no warm-up, and inherits no error.
+        let from = if from.elapsed() < self.warm_up { Time::ZERO } else { from };
         let most = match self.end_after(from, self.max_cost) {
             end if end >= self.survey.end() => Time::NEVER,
             end => end,
@@ -155,10 +160,9 @@ impl<'a> Chooser<'a> {
             Vec::from_iter(self.chosen.iter().map(|it| it.span).filter(|&it| overlaps(it)));
         let joined = others.iter().copied().fold(span, Span::joined);
         let added = cost(joined) - others.iter().copied().map(cost).sum::<f64>();
-        let is_first = self.chosen.is_empty() && self.done.is_empty();
         if self.done.iter().any(|it| overlaps(*it) && !(may_overlap && self.early.contains(it)))
             || (!others.is_empty() && cost(joined) > self.max_cost)
-            || (!is_first && spent + added > budget)
+            || spent + added > budget
         {
             return;
         }

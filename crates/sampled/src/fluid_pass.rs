@@ -15,11 +15,12 @@ use fabric_records::{LoadKind, Summary};
 use crate::Error;
 use crate::budget::Budget;
 use crate::early::EarlyWindows;
+use crate::gaps::Usage;
 use crate::restart_points::RestartPoints;
 use crate::sample::{Sample, Window};
 use crate::sampler::Sampler;
 use crate::span::Span;
-use crate::survey::Survey;
+use crate::survey::{MAX_TAGS, Survey};
 use crate::task::WindowTask;
 
 /// The model is advanced by slots, which are the resolution of the survey. Each takes a barrier of all threads,
@@ -27,9 +28,6 @@ use crate::task::WindowTask;
 const SHORT_SLOT: Duration = Duration::from_micros(100);
 const LONG_SLOT: Duration = Duration::from_micros(500);
 const SHORT_SLOTS_UNTIL: Duration = Duration::from_millis(50);
-
-/// A flow file may have a tag for every message. Only so many can have windows of their own.
-const MAX_TAGS: u32 = 256;
 
 const NOT_FINISHED: &str = "nothing follows the end of a run";
 
@@ -111,6 +109,8 @@ pub(crate) struct FluidPass<'scope, 'a> {
     max_threads: usize,
     /// It is `None` once the run has ended.
     fluid: Option<Fluid<'a>>,
+    /// It is known once the run has ended.
+    pub usage: Option<Usage>,
     pub notes: Option<Notes<'a>>,
     /// The share of the network's traffic that is behind it, which only a sampled run knows.
     pub traffic_done: Rc<Cell<Option<f64>>>,
@@ -125,13 +125,18 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
     pub fn new(
         experiment: &'a Experiment,
         sampler: Sampler<'scope, 'a>,
-        notes: Option<Notes<'a>>,
+        mut notes: Option<Notes<'a>>,
     ) -> Result<Self, Error> {
         let max_threads = fabric_engine::useful_threads(&experiment.fabric.topology);
+        let fluid = Fluid::new(experiment)?;
+        if let Some(notes) = &mut notes {
+            notes.survey.step = fluid.step();
+        }
         Ok(Self {
             experiment,
             max_threads,
-            fluid: Some(Fluid::new(experiment)?),
+            fluid: Some(fluid),
+            usage: None,
             notes,
             traffic_done: Rc::default(),
             sampler,
@@ -162,7 +167,6 @@ impl NetworkModel for FluidPass<'_, '_> {
             return !fluid.is_idle();
         };
         let Notes { loads, budget, survey, restart_points, early, .. } = notes;
-        survey.step = fluid.step();
         if early.open(survey, fluid, until, self.experiment) {
             restart_points.take(fluid, threads);
         } else if budget.can_look_back || budget.asked >= 1.0 {
@@ -225,7 +229,11 @@ impl NetworkModel for FluidPass<'_, '_> {
             notes.start_early_windows(Time::NEVER, &mut self.sampler);
             self.sampler.poll();
         }
-        self.fluid.take().expect(NOT_FINISHED).finish(records);
+        let (fluid, first_total) = (self.fluid.take().expect(NOT_FINISHED), records.len());
+        let (observed, end) = (fluid.observations(), fluid.now());
+        fluid.finish(records);
+        self.usage =
+            Some(Usage::of(observed, &records[first_total..], end, &self.experiment.fabric));
         // The totals of each QP's last slices come only now.
         if let Some(Notes { loads, survey, .. }) = &mut self.notes {
             survey.add_records(records, loads, &self.experiment.fabric.topology);

@@ -4,16 +4,18 @@ use std::time::Instant;
 
 use fabric_engine::{Checkpoints, ModelRun, Placement, RunControl, RunOutput, SpareCores};
 use fabric_fluid::Fluid;
-use fabric_measure::{Loads, MetricKey, Metrics, Requirement};
+use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement};
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
+use fabric_model::units::Duration;
 use fabric_records::{Records, Run, Sampling, Summary};
 
 use crate::budget::Budget;
 use crate::choice::Chooser;
-use crate::combine::{FluidRun, combine};
+use crate::combine::{Combined, FluidRun, combine};
 use crate::cores::Cores;
 use crate::fluid_pass::{FluidPass, Notes};
+use crate::gaps::{self, Usage};
 use crate::sample::Window;
 use crate::sampler::{Means, Sampler};
 use crate::task::{WindowExecutor, WindowTask};
@@ -144,16 +146,20 @@ impl Simulation<'_> {
         let threads = pass.sampler.cores.all;
         let recording = ModelRun { experiment, threads, control, checkpoints: *checkpoints };
         let summary = recording.record(&mut pass, &mut output)?;
-        let FluidPass { notes, sampler, .. } = &mut pass;
+        let FluidPass { notes, sampler, usage, .. } = &mut pass;
         sampler.end_pass();
         output.writer.finish_with(summary, |run| {
-            let mut summary = match notes.as_ref().filter(|_| run.summary.digest.is_some()) {
-                Some(notes) => {
-                    let sampling = self.sample(run.clone(), notes, &solos, sampler);
-                    with_sampling(run.summary, sampling)?
+            let mut summary = run.summary.clone();
+            if let Some(usage) = usage.as_mut().filter(|_| summary.digest.is_some()) {
+                usage.longest_pause = Duration::from_nanos(summary.pause.longest_ns);
+                summary.estimation = Some(Box::new(gaps::of_pass(experiment, usage)));
+                if let Some(notes) = notes {
+                    let mut run = run;
+                    run.summary = summary.clone();
+                    summary =
+                        with_windows(summary, self.sample(run, (notes, usage), &solos, sampler))?;
                 }
-                None => run.summary,
-            };
+            }
             summary.wall_seconds += started.elapsed().as_secs_f64();
             summary.placement =
                 fabric_measure::phrases::counted(sampler.cores.all as u64, "thread");
@@ -165,19 +171,30 @@ impl Simulation<'_> {
     fn sample(
         &self,
         mut run: Run,
-        notes: &Notes<'_>,
+        (notes, usage): (&Notes<'_>, &Usage),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
-    ) -> Result<Sampling, Error> {
+    ) -> Result<Combined, Error> {
         let Self { experiment, requirements, control, .. } = *self;
         let Notes { budget, survey, early, .. } = notes;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
+        // More windows close no gap, so the intervals by which they are chosen leave the gaps out.
+        run.summary.estimation.get_or_insert_default().gaps.clear();
+        let stalls = &gaps::stalls(&experiment.fabric, usage);
         let (summary, records) = (&run.summary, &Records::read(&run)?);
         let setup = setup_of(experiment, requirements.to_vec());
         let (metrics, sources) = &Metrics::of(summary, records, Some(&setup))?;
         let can_look_back = budget.can_look_back;
-        let fluid =
-            FluidRun { experiment, survey, summary, records, metrics, sources, can_look_back };
+        let fluid = FluidRun {
+            experiment,
+            survey,
+            summary,
+            records,
+            metrics,
+            sources,
+            stalls,
+            can_look_back,
+        };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();
         let mut windows = early.windows.clone();
         let spent: f64 = windows.iter().map(|it| survey.transmissions_in(it.span)).sum();
@@ -202,10 +219,10 @@ impl Simulation<'_> {
         );
         // If all the traffic is to have packets, no rounding may leave any out.
         let left = if budget.asked < 1.0 { (all - spent).max(all * MIN_LATE_SHARE) } else { all };
-        let sampling = round(candidates::of(&fluid, &keys), left, [pass, first])?;
-        let unsure = unsure_keys(requirements, &sampling);
+        let combined = round(candidates::of(&fluid, &keys), left, [pass, first])?;
+        let unsure = unsure_keys(requirements, &combined.sampling, sources);
         if unsure.is_empty() {
-            return Ok(sampling);
+            return Ok(combined);
         }
         let mut lists = candidates::of(&fluid, &unsure);
         lists.retain(|list| list.is_decisive);
@@ -221,21 +238,40 @@ fn stages(budget: Budget) -> [f64; 2] {
     [pass, pass + 0.7 * (1.0 - pass)]
 }
 
-/// Returns the keys of the `requirements` whose limits are within the intervals of their estimates.
-fn unsure_keys(requirements: &[Requirement], sampling: &Sampling) -> Vec<MetricKey> {
-    let is_unsure = |requirement: &&Requirement| {
-        sampling.estimates.get(&requirement.key().to_string()).is_some_and(|it| {
-            requirement.is_met_by(it.low) != requirement.is_met_by(it.high.unwrap_or(f64::INFINITY))
-        })
-    };
-    requirements.iter().filter(is_unsure).map(Requirement::key).collect()
+/// Returns the keys of the figures whose intervals hold the limit of one of the `requirements`, and that windows can
+/// correct. A requirement on the whole run applies to the figure of each load, which is `fluid` until it has had a window.
+fn unsure_keys(
+    requirements: &[Requirement],
+    sampling: &Sampling,
+    fluid: &Provenances,
+) -> Vec<MetricKey> {
+    use Metric::{Fairness, FairnessMin, SlowdownP50, SlowdownP99};
+    let unsure = fluid.iter().filter(|(key, source)| {
+        let sampled = sampling
+            .estimates
+            .get(&key.to_string())
+            .map(|it| [it.low, it.high.unwrap_or(f64::INFINITY)]);
+        let Some([low, high]) = sampled.or(source.interval.map(|it| it.map(|end| end.0))) else {
+            return false;
+        };
+        let mut own = requirements
+            .iter()
+            .filter(|it| it.metric == key.metric && (it.load.is_none() || it.load == key.load));
+        source.never_finished.is_none()
+            && !matches!(key.metric, SlowdownP50 | SlowdownP99 | Fairness | FairnessMin)
+            && own.any(|it| it.is_met_by(low) != it.is_met_by(high))
+    });
+    unsure.map(|(key, _)| key.clone()).collect()
 }
 
 /// Returns the final summary of a run whose fluid pass has this `summary`.
-fn with_sampling(summary: Summary, sampling: Result<Sampling, Error>) -> Result<Summary, Error> {
+fn with_windows(mut summary: Summary, windows: Result<Combined, Error>) -> Result<Summary, Error> {
     use fabric_engine::Error::{InvariantViolated, StoppedInWindow, StoppedWhileTestingCycles};
-    let (reason, problem) = match sampling {
-        Ok(sampling) => {
+    let (reason, problem) = match windows {
+        Ok(Combined { sampling, gaps, watchdog: [releases, escapes] }) => {
+            summary.estimation.get_or_insert_default().gaps.extend(gaps);
+            summary.watchdog.releases = summary.watchdog.releases.max(releases);
+            summary.watchdog.escapes = escapes;
             let hashed =
                 postcard::to_stdvec(&(&summary.digest, &sampling)).expect("it is plain data");
             let digest = Some(blake3::hash(&hashed).to_string());

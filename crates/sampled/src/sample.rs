@@ -1,5 +1,6 @@
 //! A window, and what both engines did in it.
 
+use fabric_fluid::Signals;
 use fabric_measure::Metrics;
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
@@ -34,7 +35,16 @@ pub struct Sample {
     /// The share of the window's traffic that both engines had. It is below 1 if the window was [thinned](crate::thinning).
     pub(crate) share: f64,
     pub(crate) fluid: ProgressByPart,
+    /// What the fluid model had after the warm-up.
+    pub(crate) fluid_signals: Signals,
     /// The figures of the fluid model, which only a solo has.
     pub(crate) fluid_figures: Metrics,
     pub(crate) packets: WindowResult,
+}
+
+impl Sample {
+    /// Returns whether its packets are those of a packet run, because it has all the traffic from the start on.
+    pub(crate) fn is_exact(&self) -> bool {
+        self.window.span.from == Time::ZERO && self.share >= 1.0
+    }
 }

@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use fabric_engine::{
     Placement, RunControl, RunOutput, WindowThreads, initial_summary, write_records,
 };
-use fabric_fluid::Fluid;
+use fabric_fluid::{Fluid, Signals};
 use fabric_measure::Metrics;
 use fabric_model::settings::Engine;
 use fabric_model::units::Duration;
@@ -84,8 +84,9 @@ pub(crate) fn run(
     should_stop: &AtomicBool,
 ) -> Result<Sample, Error> {
     let (experiment, scratch) = (&alone(experiment, tag), scratch_folder()?);
+    let mut fluid_signals = Signals::default();
     let (_, fluid_figures) = measured(experiment, &scratch.path().join("fluid"), |output| {
-        without_packets(experiment, output, should_stop)
+        without_packets(experiment, output, &mut fluid_signals, should_stop)
     })?;
     let (summary, figures) = measured(experiment, &scratch.path().join("packets"), |output| {
         let (max_threads, spare) = (threads.most(&experiment.fabric), threads.spare.clone());
@@ -99,11 +100,17 @@ pub(crate) fn run(
         )?;
         ensure_wanted(should_stop)
     })?;
-    let transmissions = summary.link_transmissions;
-    let packets = WindowResult { figures, transmissions, ..WindowResult::default() };
+    let packets = WindowResult {
+        figures,
+        transmissions: summary.link_transmissions,
+        failed_messages: summary.messages.failed,
+        watchdog: [summary.watchdog.releases, summary.watchdog.escapes],
+        ..WindowResult::default()
+    };
     Ok(Sample {
         window: Window::solo(tag),
         fluid: Default::default(),
+        fluid_signals,
         fluid_figures,
         share: 0.0,
         packets,
@@ -126,6 +133,7 @@ fn measured(
 fn without_packets(
     experiment: &Experiment,
     mut output: RunOutput,
+    signals: &mut Signals,
     should_stop: &AtomicBool,
 ) -> Result<(), Error> {
     let (mut fluid, mut records) = (Fluid::new(experiment)?, Vec::new());
@@ -133,7 +141,7 @@ fn without_packets(
     while !fluid.is_idle() && fluid.now() < stop_time {
         ensure_wanted(should_stop)?;
         let next = fluid.next_event().max(fluid.now()).next_multiple(STRIDE);
-        fluid.advance(next.min(stop_time), 1, &mut records);
+        signals.add(fluid.advance(next.min(stop_time), 1, &mut records));
     }
     output.summary.status = Status::Finished;
     output.summary.simulated_time_ns = fluid.now().as_nanos();

@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use crate::parts::{Part, PartKind, Transfer};
 use crate::span::Span;
 
-/// A flow file may have a tag for every message. Only so many have their busy times sampled.
-const MAX_TAGS: u32 = 256;
+/// A flow file may have a tag for every message. Only so many have their busy times sampled, and windows of their own.
+pub(crate) const MAX_TAGS: u32 = 256;
 
 /// The most times that are kept for one tag.
 const MAX_BUSY_TIMES: usize = 128;
@@ -36,7 +36,8 @@ pub(crate) struct Survey {
 pub(crate) struct Operation {
     pub part: Part,
     pub span: Span,
-    /// The host that its first message went to, and how much of it went there.
+    /// The hosts of its first message, and how much of it went to that receiver.
+    pub sender: NodeId,
     pub receiver: NodeId,
     pub bytes: Bytes,
 }
@@ -88,12 +89,18 @@ impl Survey {
     }
 
     pub fn add_records(&mut self, records: &[Record], loads: &Loads<'_>, topology: &Topology) {
-        for Transfer { message, span, .. } in
+        for Transfer { src, message, span } in
             records.iter().filter_map(|it| Transfer::of(it, topology))
         {
             let part = Part::of(message, loads);
             if matches!(part.kind, PartKind::Operation { .. }) {
-                let first = Operation { part, span, receiver: message.dst, bytes: Bytes::ZERO };
+                let first = Operation {
+                    part,
+                    span,
+                    sender: src,
+                    receiver: message.dst,
+                    bytes: Bytes::ZERO,
+                };
                 let operation = self.operations.entry(part).or_insert(first);
                 operation.span = operation.span.joined(span);
                 if operation.receiver == message.dst {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{SpareCores, WindowThreads};
-use fabric_fluid::{Fluid, State};
+use fabric_fluid::{Fluid, Signals, State};
 use fabric_measure::Loads;
 use fabric_model::hand_over::HandOver;
 use fabric_model::ids::NodeId;
@@ -116,7 +116,14 @@ impl WindowTask {
         let packets = PacketWindow { experiment, summary, until, required_tags, ranks_under_way };
         let packets = packets.run(side.start, threads, should_stop)?;
         let (window, fluid_figures) = (self.window.clone(), Default::default());
-        Ok(Sample { window, fluid: side.progress, fluid_figures, share, packets })
+        Ok(Sample {
+            window,
+            fluid: side.progress,
+            fluid_signals: side.signals,
+            fluid_figures,
+            share,
+            packets,
+        })
     }
 
     /// Returns the smallest part of a `whole` window that is no less than can be afforded, and that the fluid model
@@ -158,6 +165,7 @@ struct FluidSide {
     /// The state from which packets are to do the same.
     start: HandOver,
     progress: ProgressByPart,
+    signals: Signals,
     ranks_under_way: Vec<Stream>,
     traffic: Traffic,
 }
@@ -192,7 +200,7 @@ impl Replay<'_> {
             add_pairs(records);
             meter.add(records);
         };
-        self.advance(span.until, &mut on_records)?;
+        let signals = self.advance(span.until, &mut on_records)?;
         on_records(&self.fluid.pending_records());
         let (end, ranks_under_way) = (self.fluid.snapshot_of_busy_qps(), meter.ranks_under_way());
         traffic.add_under_way(&end);
@@ -206,21 +214,25 @@ impl Replay<'_> {
             host.qps.retain(|qp| used.contains(&(host.runner.host(), qp.dst)));
             host.qps.shrink_to_fit();
         }
-        Ok(FluidSide { start, progress, ranks_under_way, traffic })
+        Ok(FluidSide { start, progress, signals, ranks_under_way, traffic })
     }
 
-    fn advance(&mut self, until: Time, mut on_records: impl FnMut(&[Record])) -> Result<(), Error> {
-        let (fluid, mut records) = (&mut self.fluid, Vec::new());
+    fn advance(
+        &mut self,
+        until: Time,
+        mut on_records: impl FnMut(&[Record]),
+    ) -> Result<Signals, Error> {
+        let (fluid, mut records, mut signals) = (&mut self.fluid, Vec::new(), Signals::default());
         while fluid.now() < until && !fluid.is_idle() {
             if self.should_stop.load(Ordering::Relaxed) {
                 return Err(fabric_engine::Error::StoppedInWindow.into());
             }
             let next = fluid.next_event().max(fluid.now()).next_multiple(REPLAY_STRIDE);
-            fluid.advance(next.min(until), self.threads, &mut records);
+            signals.add(fluid.advance(next.min(until), self.threads, &mut records));
             on_records(&records);
             records.clear();
         }
-        Ok(())
+        Ok(signals)
     }
 }
 

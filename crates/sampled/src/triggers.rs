@@ -14,6 +14,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::budget::Budget;
+use crate::candidates::OF_A_FAULT;
 
 /// The default budget has windows for so many faults, and for so many reads of each load.
 const FAULTS: f64 = 3.0;
@@ -77,7 +78,7 @@ impl Triggers {
         let changes =
             faults().map(|it| it.from).sorted().chain(faults().map(|it| it.until).sorted());
         let changes = changes.filter(|&time| time != Time::NEVER).dedup().take(scaled(FAULTS));
-        let mut scheduled = Vec::from_iter(changes.map(|time| (time, "a fault".to_owned())));
+        let mut scheduled = Vec::from_iter(changes.map(|time| (time, OF_A_FAULT.to_owned())));
         let reads = fabric.loads.iter().filter_map(|load| match &load.kind {
             LoadKind::Reads(reads) if tags.contains(&load.tag.0) => Some((load.tag.0, reads)),
             _ => None,

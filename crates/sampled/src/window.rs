@@ -51,6 +51,9 @@ pub(crate) struct WindowResult {
     /// As [`Summary::losses_at_full_queues`] has them.
     pub(crate) losses: [u64; 3],
     pub(crate) failed_messages: u64,
+    pub(crate) resent_packets: u64,
+    /// How often the lossless watchdog released a port, and how many queues it moved to the escape class.
+    pub(crate) watchdog: [u64; 2],
     pub(crate) deadlocks: u64,
     pub(crate) untested_cycles: u64,
     /// The number of each promise that was broken, with one way in which it was.
@@ -147,6 +150,8 @@ impl PacketWindow<'_> {
             lossless_queues_at_limit: measures.congestion.lossless_queues_at_limit,
             losses: run.summary.losses_at_full_queues(),
             failed_messages: run.summary.messages.failed,
+            resent_packets: measures.congestion.resent_packets,
+            watchdog: [run.summary.watchdog.releases, run.summary.watchdog.escapes],
             deadlocks: 0,
             untested_cycles: 0,
             broken_promises: broken.collect(),

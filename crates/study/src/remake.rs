@@ -33,7 +33,8 @@ impl RemadeFolder {
 
     /// Does as [`remake`] into this folder, and gives every message a row. A folder takes one run.
     pub fn fill(&self, run: &Run, threads: usize) -> Result<Run, Error> {
-        if let Some(engine) = run.summary.engine.filter(|_| run.summary.sampling.is_some()) {
+        let engine = run.summary.basis();
+        if !engine.is_packet() {
             return Err(Error::Refused(format!(
                 "{} has no rows of single slices, because the {engine} engine does not simulate them; \
                  run its scenario.toml with --engine packet",

@@ -115,11 +115,14 @@ impl Assessment {
     pub fn basis_in_words(&self) -> Option<String> {
         let ([Figure(low), Figure(high)], basis) = (self.source.interval?, self.source.basis);
         let [least, most] = [low, high].map(|it| show(self.requirement.metric.unit(), it));
-        Some(match high.is_finite() {
+        let words = match high.is_finite() {
             _ if least == most => basis.to_string(),
             true => format!("{basis}, {least} to {most}"),
             false => format!("{basis}, {least} or more"),
-        })
+        };
+        let reason =
+            self.source.unbounded.as_ref().filter(|_| self.status == RequirementStatus::Unsure);
+        Some(reason.map_or(words.clone(), |reason| format!("{words}, because {reason}")))
     }
 
     /// The main reason why it does not pass.

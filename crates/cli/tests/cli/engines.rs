@@ -122,3 +122,23 @@ fn the_validation_compares_both_ways_of_sampling_with_packets() {
         .prints("sampled as if large")
         .prints("one more packet run");
 }
+
+#[test]
+fn the_export_of_a_fluid_run_says_that_its_slices_have_no_rows() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         topology = { kind = 'star', hosts = 4 }
+         training = [{ ranks = 4, bytes = '1MiB' }]",
+    );
+    test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
+    test_dir.call("export o/dcqcn/seed-1 messages").exits(3).complains("the fluid engine");
+}
+
+#[test]
+fn the_verdict_names_the_setting_that_makes_an_estimate_unsure() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    let flags = "--coverage 30% --set nic.repace=false --verbose";
+    let ended = test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0);
+    ended.prints("nic.repace`").prints("--engine packet");
+    assert_eq!(judged(&test_dir, "read_p99"), ["unsure", "sampled"]);
+}

@@ -164,6 +164,30 @@ fn a_law_that_misbehaves_ends_only_its_own_run_under_the_other_engines_too() {
 }
 
 #[test]
+fn the_fluid_engine_gives_a_law_its_packets_its_rare_acks_and_any_window() {
+    let start = "void declare_needs(struct fb_needs *needs) { needs->ack_every = 256; }
+                 void on_start(QP) { qp->rate = qp->line_rate / 8; }";
+    let gain = |bps: &str| format!("if (qp->rate < qp->line_rate * 0.9) qp->rate += {bps};");
+    for functions in [
+        format!("{start} void on_sent(QP, uint64_t bytes) {{ {} }}", gain("40e6")),
+        format!("{start} {}", on_ack(&gain("5e3 * ack->newly_acked"))),
+        on_ack("qp->window = __DBL_MAX__;"),
+    ] {
+        let test_dir = TestDir::with_scenario(
+            "topology = { kind = 'star', hosts = 2 }\nreads = [{ servers = 1, clients = 1, bytes = '100MB' }]",
+        );
+        build_mine(&test_dir, &functions);
+        let [fluid, packet] = ["fluid", "packet"].map(|it| {
+            test_dir
+                .call(&format!("run scenario.toml --scheme mine.wasm --engine {it} --out {it}"))
+                .exits(0);
+            test_dir.run_folder(it, "mine", 1).summary()["fabric_time_ns"].as_f64().unwrap()
+        });
+        assert!((fluid / packet - 1.0).abs() < 0.1, "{fluid} for {packet} with {functions}");
+    }
+}
+
+#[test]
 fn a_call_finds_nothing_that_an_earlier_one_left_in_memory() {
     let test_dir = TestDir::with_scenario(INCAST);
     build_mine(

@@ -2,8 +2,10 @@
 //!
 //! They come from the packets. The fluid model's tables say how much of each the windows have left out.
 
-use fabric_measure::{Metric, MetricKey, lossless_queues_at_limit};
-use fabric_records::{DropCause, LoadKind};
+use fabric_fluid::Signals;
+use fabric_measure::{Metric, MetricKey};
+use fabric_model::units::Time;
+use fabric_records::LoadKind;
 
 use super::fluid_run::FluidRun;
 use super::range::Range;
@@ -31,7 +33,7 @@ struct FluidInWindows {
     pauses: f64,
     longest_pause_ns: f64,
     deepest_queue: f64,
-    overflow: f64,
+    fullest_buffer: f64,
     drops: f64,
     trims: f64,
 }
@@ -42,8 +44,6 @@ pub(super) struct FabricEvidence<'a> {
     samples: &'a [Sample],
     coverage: f64,
     fluid: FluidInWindows,
-    /// Whether a lossless queue of the fluid model reached `switch.queue_limit`.
-    is_fluid_at_limit: bool,
 }
 
 impl<'a> FabricEvidence<'a> {
@@ -58,7 +58,6 @@ impl<'a> FabricEvidence<'a> {
                 ..spans.partition_point(|it| it.from <= span.until);
             near.filter(move |&index| span.from < spans[index].until)
         };
-        let windows_at = |at_ns| touched_by(Span::of_nanos(at_ns, at_ns)).count() as f64;
         let mut fluid = FluidInWindows::default();
         let mut paused = Vec::from_iter(spans.iter().map(|_| PausedTimes::default()));
         run.records.pauses.for_each(|pause| {
@@ -71,20 +70,17 @@ impl<'a> FabricEvidence<'a> {
             }
         })?;
         fluid.paused = paused.into_iter().map(|it| it.of_worst_queues().as_picos() as f64).sum();
-        run.records.drops.for_each(|drop| {
-            let windows = windows_at(drop.at_ns);
-            fluid.drops += windows;
-            if matches!(drop.cause, DropCause::Overflow | DropCause::Lossy) {
-                fluid.overflow += windows;
-            }
-        })?;
-        run.records.trims.for_each(|trims| {
-            fluid.trims += windows_at(trims.from_ns) * f64::from(trims.packets);
-        })?;
-        let slots = samples.iter().flat_map(|it| run.survey.slots_in(it.window.span));
-        fluid.deepest_queue = slots.map(|it| it.signals.deepest_queue.as_f64()).fold(0.0, f64::max);
-        let is_fluid_at_limit = lossless_queues_at_limit(run.summary, run.records)? > 0;
-        Ok(Self { run, samples, coverage, fluid, is_fluid_at_limit })
+        for signals in samples.iter().filter(|it| it.share >= 1.0).map(|it| it.fluid_signals) {
+            fluid.drops += (signals.lost_packets - signals.trimmed_packets) as f64;
+            fluid.trims += signals.trimmed_packets as f64;
+        }
+        for slot in samples.iter().flat_map(|it| run.survey.slots_in(it.window.span)) {
+            let Signals { deepest_queue, fullest_buffer, .. } = slot.signals;
+            fluid.deepest_queue = fluid.deepest_queue.max(deepest_queue.as_f64());
+            fluid.fullest_buffer =
+                fluid.fullest_buffer.max(fullest_buffer.max(deepest_queue).as_f64());
+        }
+        Ok(Self { run, samples, coverage, fluid })
     }
 
     /// Returns the estimate of a figure that the fluid model has as `fluid`, if it is one of the fabric.
@@ -94,23 +90,19 @@ impl<'a> FabricEvidence<'a> {
             Metric::PausedShare | Metric::PausedShareMax => self.paused_share(key, fluid),
             Metric::LongestPause => self.peak(key, fluid, self.fluid.longest_pause_ns).for_a_tail(),
             Metric::PeakQueue => self.peak(key, fluid, self.fluid.deepest_queue),
-            Metric::PeakBuffer => {
-                let seen = self.most(key);
-                Range::exactly(seen.max(fluid)).including(seen).widened(NOISE_OF_PEAKS)
-            }
+            Metric::PeakBuffer => self.peak(key, fluid, self.fluid.fullest_buffer),
             Metric::PauseFrames => {
                 let share_seen = self.fluid.pauses / self.run.records.pauses.len().max(1) as f64;
                 self.count(key, fluid, fluid * share_seen)
             }
-            Metric::Overflow => self.losses(key, fluid, self.fluid.overflow),
-            Metric::Drops => self.losses(key, fluid, self.fluid.drops),
+            Metric::Overflow | Metric::Drops => self.count(key, fluid, self.fluid.drops),
             Metric::TrimmedPackets => self.count(key, fluid, self.fluid.trims),
             Metric::Deadlocks => {
                 let found = self.sum(|it| it.deadlocks as f64);
                 Range::exactly(found)
                     .including(found + fluid + self.sum(|it| it.untested_cycles as f64))
             }
-            Metric::Undelivered => self.undelivered(fluid),
+            Metric::Undelivered => self.undelivered(key, fluid),
             _ => return None,
         })
     }
@@ -130,12 +122,22 @@ impl<'a> FabricEvidence<'a> {
     }
 
     /// The packets' peak is raised by as much as the `fluid` peak is above that `in_windows`.
+    ///
+    /// A peak can come at any time, and only the fluid model has seen the times that had no window. So the interval
+    /// reaches as high as that model's. A window may also have been handed its peak, unless it begins with the run.
     fn peak(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
         let seen = self.most(key);
-        let figure = seen + (fluid - in_windows).max(0.0);
-        let range = Range::exactly(figure).including(seen);
-        // A window may have been handed a peak, or have missed one that the fluid model rightly has.
-        range.including(figure + (fluid - figure) * (1.0 - self.coverage)).widened(NOISE_OF_PEAKS)
+        let surely = self
+            .samples
+            .iter()
+            .filter(|it| it.is_exact())
+            .filter_map(|it| it.packets.figures.get(key));
+        let surely = surely.fold(0.0, f64::max);
+        let range = Range::exactly(seen + (fluid - in_windows).max(0.0))
+            .including(seen)
+            .widened(NOISE_OF_PEAKS);
+        let range = self.run.with_fluid_interval(range, key);
+        Range { low: range.low.max(surely / NOISE_OF_PEAKS), ..range }
     }
 
     /// The packets' count is scaled by the share of the `fluid` count that was `in_windows`.
@@ -147,27 +149,26 @@ impl<'a> FabricEvidence<'a> {
         let figure = seen.max(in_whole + unseen * scale);
         // If the fluid model misses these events, the windows are only as likely to have them as any time is.
         let at_most = (seen + unseen).max(seen + (seen - in_windows) * (1.0 / self.coverage - 1.0));
-        Range::exactly(figure).including(seen).including(at_most).widened(NOISE_OF_COUNTS)
-    }
-
-    fn losses(&self, key: &MetricKey, fluid: f64, in_windows: f64) -> Range {
-        let count = self.count(key, fluid, in_windows);
-        if self.is_fluid_at_limit { count.including(f64::INFINITY) } else { count }
-    }
-
-    /// A sender gives up only after far longer than a window, so the figure stays the fluid model's. It is
-    /// certain unless the packets have shown a way to lose messages that the fluid model lacks.
-    fn undelivered(&self, fluid: f64) -> Range {
-        let has_faults = !self.run.experiment.fabric.faults.is_empty();
-        let doubts = self.sum(|it| (it.untested_cycles + it.deadlocks + it.losses[0]) as f64);
-        let failed = self.sum(|it| it.failed_messages as f64);
-        let range = Range::exactly(fluid).widened(NOISE_OF_COUNTS);
-        match fluid > 0.0 {
-            true if has_faults => range,
-            true => range.including(0.0),
-            false if doubts + failed > 0.0 => range.including(f64::INFINITY),
-            false => range,
+        let range =
+            Range::exactly(figure).including(seen).including(at_most).widened(NOISE_OF_COUNTS);
+        if matches!(key.metric, Metric::Overflow | Metric::Drops) {
+            return Range { low: range.low.max(seen.min(1.0)), ..range };
         }
+        // A window may have been handed the queue that pauses or trims.
+        let exact = self.samples.iter().filter(|it| it.is_exact());
+        range.including(exact.filter_map(|it| it.packets.figures.get(key)).fold(0.0, f64::max))
+    }
+
+    /// A sender gives up only after far longer than a window, so the figure stays the fluid model's. How many
+    /// messages fail depends on single packets, and that any does is sure only if a window or a lasting fault shows it.
+    fn undelivered(&self, key: &MetricKey, fluid: f64) -> Range {
+        let faults = &self.run.experiment.fabric.faults;
+        let is_cut_for_good = !faults.is_empty() && faults.iter().all(|it| it.until == Time::NEVER);
+        let failed =
+            if key.load.is_none() { self.sum(|it| it.failed_messages as f64) } else { 0.0 };
+        let is_sure =
+            failed > 0.0 || (fluid > 0.0 && is_cut_for_good && self.run.summary.drops.total() == 0);
+        Range::exactly(fluid.max(failed)).including(f64::from(u8::from(is_sure)))
     }
 
     /// The share is that of one operation. If a window held it, the figure is the largest share in any window, or halfway

@@ -6,6 +6,8 @@ use fabric_model::settings::PathSelection;
 use fabric_records::{LoadKind, Records, Summary};
 use itertools::Itertools;
 
+use super::range::Range;
+use crate::gaps::Stall;
 use crate::survey::Survey;
 
 /// Traffic with less than this share of an iteration's critical path cannot decide the iteration's time.
@@ -19,6 +21,7 @@ pub(crate) struct FluidRun<'a> {
     pub records: &'a Records,
     pub metrics: &'a Metrics,
     pub sources: &'a Provenances,
+    pub stalls: &'a [Stall],
     /// Whether windows are chosen for the worst cases of this pass, after it has ended.
     pub can_look_back: bool,
 }
@@ -27,6 +30,13 @@ impl FluidRun<'_> {
     /// Returns the tag of the load that has the figure with this `key`.
     pub fn tag_of<'k>(&'k self, key: &'k MetricKey) -> Option<&'k str> {
         key.load.as_deref().or_else(|| self.sources.get(key)?.load.as_deref())
+    }
+
+    /// Widens a `range` to the fluid model's own interval for the figure with this `key`.
+    pub(super) fn with_fluid_interval(&self, range: Range, key: &MetricKey) -> Range {
+        let source = self.sources.get(key).or(self.sources.get(&key.metric.into()));
+        let ends = source.and_then(|it| it.interval).into_iter().flatten();
+        ends.map(|it| it.0).filter(|it| it.is_finite()).fold(range, Range::including)
     }
 
     /// Returns `tag` and, if it is that of a job of programs, the tags of that job's traffic.
@@ -73,12 +83,6 @@ impl FluidRun<'_> {
         let settings = &self.experiment.fabric.settings;
         settings.routing.balance.is_per_packet()
             || settings.nic.path_selection != PathSelection::Fixed
-    }
-
-    /// Returns the fewest iterations of any job that has the traffic with this `tag`.
-    pub fn iterations_of(&self, tag: &str) -> f64 {
-        let own = self.summary.loads.iter().filter(|it| self.names_under(&it.tag).contains(&tag));
-        own.map(|load| load.operations).min().unwrap_or(1).max(1) as f64
     }
 
     /// Returns whether the messages with this `tag` can decide the figure with this `key`.

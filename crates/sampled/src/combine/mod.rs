@@ -20,7 +20,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_measure::{Better, Metric, MetricKey};
 use fabric_model::units::Time;
-use fabric_records::{Estimate, SampledWindow, Sampling};
+use fabric_records::{Estimate, Gap, Load, LoadKind, MessageCounts, SampledWindow, Sampling};
 
 pub(crate) use fluid_run::FluidRun;
 
@@ -30,12 +30,20 @@ use crate::span::Span;
 use fabric::FabricEvidence;
 use range::Range;
 
+/// What the windows and solos add to the summary of a run.
+pub(crate) struct Combined {
+    pub sampling: Sampling,
+    pub gaps: Vec<Gap>,
+    /// The sums of [`crate::window::WindowResult::watchdog`].
+    pub watchdog: [u64; 2],
+}
+
 /// Returns what the summary says of a `run` with these `samples`, which are in order of time and may overlap.
 pub(crate) fn combine(
     run: &FluidRun<'_>,
     samples: &[Sample],
     solos: &[&Sample],
-) -> Result<Sampling, Error> {
+) -> Result<Combined, Error> {
     let (mut covered, mut covered_until) = (0.0, Time::ZERO);
     for sample in samples {
         let Span { from, until } = sample.window.span;
@@ -46,8 +54,9 @@ pub(crate) fn combine(
     let coverage = (covered / run.survey.transmissions().max(1.0)).min(1.0);
     let fabric = FabricEvidence::of(run, samples, coverage)?;
     let of_key = |(key, fluid): (&MetricKey, f64)| {
-        let range =
-            fabric.estimate(key, fluid).or_else(|| estimate(run, samples, solos, key, fluid))?;
+        let range = of_whole_run(run, samples, key)
+            .or_else(|| fabric.estimate(key, fluid))
+            .or_else(|| estimate(run, samples, solos, key, fluid))?;
         Some((key.clone(), range))
     };
     let finished = run.metrics.iter().filter(|(key, fluid)| {
@@ -66,7 +75,7 @@ pub(crate) fn combine(
     }
     let [overflow, lossy_drops, trimmed_packets] =
         std::array::from_fn(|kind| packets().map(|it| it.losses[kind]).sum());
-    Ok(Sampling {
+    let sampling = Sampling {
         coverage,
         windows: samples.iter().map(listed).collect(),
         solos: solos.iter().map(|it| it.window.purpose.clone()).collect(),
@@ -79,6 +88,13 @@ pub(crate) fn combine(
         lossy_drops,
         trimmed_packets,
         estimates: estimates.collect(),
+    };
+    let all = Vec::from_iter(samples.iter().chain(solos.iter().copied()));
+    let watchdog = std::array::from_fn(|kind| all.iter().map(|it| it.packets.watchdog[kind]).sum());
+    Ok(Combined {
+        sampling,
+        gaps: crate::gaps::windows::find(&all, !run.stalls.is_empty()),
+        watchdog,
     })
 }
 
@@ -96,6 +112,24 @@ fn worst_of_loads(key: &MetricKey, own: Range, all: &BTreeMap<MetricKey, Range>)
     let of_loads = all.iter().filter(|(it, _)| key.load.is_none() && it.metric == key.metric);
     let worse = if key.metric.better() == Better::Lower { f64::max } else { f64::min };
     of_loads.fold(own, |worst, (_, &range)| worst.zip(range, worse))
+}
+
+/// Returns the exact figure, if one window has had all the network's traffic from start to end. A window measures neither
+/// the operations of jobs nor the messages inside scale-up domains, so with those it knows only the fabric's figures.
+fn of_whole_run(run: &FluidRun<'_>, samples: &[Sample], key: &MetricKey) -> Option<Range> {
+    use Metric::*;
+    let sample =
+        samples.iter().find(|it| it.is_exact() && it.window.span.until >= run.survey.end())?;
+    let [fluid, packets] = [&sample.fluid, &sample.packets.progress]
+        .map(|it| it.values().map(|it| it.bytes).sum::<i64>());
+    let is_job =
+        |load: &Load| matches!(load.kind, LoadKind::Collective { .. } | LoadKind::Job { .. });
+    let MessageCounts { total, delivered, delivered_bytes, .. } = run.summary.messages;
+    let is_measured =
+        matches!(key.metric, PauseFrames | LongestPause | PeakQueue | PeakBuffer | TrimmedPackets)
+            || (packets as u64 == delivered_bytes && !run.summary.loads.iter().any(is_job));
+    let figure = sample.packets.figures.get(key)?;
+    (packets == fluid && delivered == total && is_measured).then(|| Range::exactly(figure))
 }
 
 /// Returns the estimate of a figure of the load, unless no window has had any of that load.
@@ -116,8 +150,11 @@ fn estimate(
     let range = match key.metric {
         ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax => {
             // The checkpoint of a job is far longer than a window.
-            let as_traffic = || Some(stretch_of(tag)?.for_a_tail().map(|it| fluid * it));
-            tails::estimate((tag, key.metric), fluid, run, samples, solos).or_else(as_traffic)?
+            let as_traffic =
+                || Some(run.with_fluid_interval(stretch_of(tag)?.map(|it| fluid * it), key));
+            let range = tails::estimate((tag, key.metric), fluid, run, samples, solos)
+                .or_else(as_traffic)?;
+            return tails::with_stalls(range, (tag, key.metric), run);
         }
         IterationP99 => stretch_of(tag)?.for_a_tail().map(|it| fluid * it),
         IterationTime | LastDelivery => {

@@ -8,15 +8,17 @@
 
 use std::collections::BTreeMap;
 
+use fabric_measure::estimates::FLUID_TAIL_ERROR;
 use fabric_measure::samples::nearest_rank;
 use fabric_measure::{Metric, MetricKey};
-use fabric_model::units::Time;
+use fabric_model::units::{Duration, Rate, Time};
 use fabric_records::LoadKind;
 use itertools::Itertools;
 
 use super::fluid_run::FluidRun;
 use super::range::Range;
 use super::stretch::{self, Measured, SHARE_OF_CORRECTION};
+use crate::gaps::Stall;
 use crate::parts::Part;
 use crate::progress::Progress;
 use crate::sample::Sample;
@@ -62,22 +64,17 @@ pub(super) fn estimate(
     samples: &[Sample],
     solos: &[&Sample],
 ) -> Option<Range> {
-    let (kind, percent) = match metric {
-        Metric::ReadP50 => (LoadKind::Reads, 50.0),
-        Metric::ReadP99 => (LoadKind::Reads, 99.0),
-        Metric::ReadMax => (LoadKind::Reads, 100.0),
-        Metric::WriteP50 => (LoadKind::Writes, 50.0),
-        Metric::WriteP99 => (LoadKind::Writes, 99.0),
-        _ => (LoadKind::Writes, 100.0),
-    };
-    let loads = run.summary.loads.iter().filter(|it| it.tag == tag && it.kind == kind);
-    let loads = Vec::from_iter(loads.map(|it| run.survey.operations_of(it.first_id)));
+    let (loads, percent) = operations_of((tag, metric), run);
     let worst = |of: &dyn Fn(&[Operation]) -> Option<f64>| {
         loads.iter().filter_map(|it| of(it)).reduce(f64::max)
     };
     let uncorrected = worst(&|all| percentile(all.iter().map(time), percent))?;
     let seen = seen(samples);
-    let of_windows = worst(&|all| corrected(all, percent, &seen, run)).map(|it| it / uncorrected);
+    // A tag may have several loads, and one that had no window keeps its fluid figure.
+    let of_load = |all: &[Operation]| corrected(all, percent, &seen, run);
+    let of_windows = worst(&of_load)
+        .and_then(|_| worst(&|all| of_load(all).or(percentile(all.iter().map(time), percent))))
+        .map(|it| it / uncorrected);
     let solo = solo(&MetricKey::of_load(tag, metric), fluid, solos);
     let Measured { stretch, weight } =
         solo.or(of_windows.map(|stretch| Measured { stretch, weight: 0.0 }))?;
@@ -95,8 +92,31 @@ pub(super) fn estimate(
         false => 1.0,
     };
     let stalled = weight + (1.0 - weight) * unseen_cuts;
-    let timed_out = worst(&|all| with_timeouts(all, percent, samples))? - uncorrected;
-    Some(range.including(figure * stalled + timed_out).widened(NOISE))
+    let range = range.including(figure * stalled).widened(NOISE);
+    // Parts of operations, or operations that are faster than the percentile, do not test it.
+    let tests_it = |it: &Operation| {
+        time(it) * NOISE >= uncorrected && stretch_of(it, &seen).is_some_and(|it| it.1 >= WHOLE)
+    };
+    let is_tested = weight * NOISE >= 1.0 || loads.iter().flatten().any(tests_it);
+    Some(if is_tested {
+        range
+    } else {
+        run.with_fluid_interval(range, &MetricKey::of_load(tag, metric))
+    })
+}
+
+/// Returns the operations of each load with this `tag` that the `metric` is about, and which percentile it is.
+fn operations_of((tag, metric): (&str, Metric), run: &FluidRun<'_>) -> (Vec<Vec<Operation>>, f64) {
+    let (kind, percent) = match metric {
+        Metric::ReadP50 => (LoadKind::Reads, 50.0),
+        Metric::ReadP99 => (LoadKind::Reads, 99.0),
+        Metric::ReadMax => (LoadKind::Reads, 100.0),
+        Metric::WriteP50 => (LoadKind::Writes, 50.0),
+        Metric::WriteP99 => (LoadKind::Writes, 99.0),
+        _ => (LoadKind::Writes, 100.0),
+    };
+    let loads = run.summary.loads.iter().filter(|it| it.tag == tag && it.kind == kind);
+    (loads.map(|it| run.survey.operations_of(it.first_id)).collect(), percent)
 }
 
 /// Returns how much longer packets took than the fluid model when the load was alone, if it had a solo. The weight
@@ -180,7 +200,12 @@ fn at_line_rate(operations: &[Operation], percent: f64, run: &FluidRun<'_>) -> O
     let packet = &fabric.settings.packet;
     let on_wire = (fabric.largest_frame() + packet.gap).as_f64() / packet.payload.as_f64();
     let times = operations.iter().sorted_by_key(|it| it.span).map(|it| {
-        let length = fabric.topology.nic_rate(it.receiver).byte_time().times(it.bytes);
+        let (topology, receiver) = (&fabric.topology, it.receiver);
+        let rates = topology
+            .ports_towards(receiver, it.sender)
+            .map(|port| topology.outgoing(receiver, port).cable.rate);
+        let length =
+            rates.fold(Rate::default(), |sum, rate| sum + rate).byte_time().times(it.bytes);
         let until = busy_until.entry(it.receiver).or_insert(Time::ZERO);
         *until = it.span.from.max(*until) + length.scaled(on_wire);
         (*until - it.span.from + fabric.base_rtt.scaled(0.5)).as_nanos() as f64
@@ -188,11 +213,29 @@ fn at_line_rate(operations: &[Operation], percent: f64, run: &FluidRun<'_>) -> O
     percentile(times, percent)
 }
 
-/// Returns a percentile of the fluid times of the `operations`, with the timeouts that windows have found.
-fn with_timeouts(operations: &[Operation], percent: f64, samples: &[Sample]) -> Option<f64> {
-    let timeouts = BTreeMap::from_iter(samples.iter().flat_map(|it| &it.packets.timeouts));
-    let timeout = |it: &Operation| timeouts.get(&it.part).map_or(0.0, |it| it.as_nanos() as f64);
-    percentile(operations.iter().map(|it| time(it) + timeout(it)), percent)
+/// Widens the `range` of the `metric` of `tag` by what the stalls after faults can do to the operations that meet them.
+pub(super) fn with_stalls(range: Range, of: (&str, Metric), run: &FluidRun<'_>) -> Option<Range> {
+    let ((loads, percent), rto) = (operations_of(of, run), run.experiment.fabric.settings.nic.rto);
+    let with = |change: &dyn Fn(&Stall) -> f64| {
+        let changed = |operation: &Operation| {
+            // With packets the operation may last longer, and one stall may keep it until the next.
+            let mut span = operation.span;
+            span.until = span.from + span.length().scaled(FLUID_TAIL_ERROR);
+            let met = run.stalls.iter().filter(|stall| {
+                let is_met = stall.span(rto).overlap(span) > Duration::ZERO;
+                if is_met {
+                    span.until = span.until + stall.span(rto).length();
+                }
+                is_met
+            });
+            time(operation) + met.map(change).sum::<f64>()
+        };
+        loads.iter().filter_map(|all| percentile(all.iter().map(changed), percent)).reduce(f64::max)
+    };
+    let fluid = with(&|_| 0.0)?;
+    let shorter = fluid - with(&|it| -(it.stale.as_nanos() as f64))?;
+    let longer = with(&|it| it.span(rto).length().as_nanos() as f64)? - fluid;
+    Some(Range { low: (range.low - shorter).max(0.0), high: range.high + longer, ..range })
 }
 
 fn percentile(times: impl Iterator<Item = f64>, percent: f64) -> Option<f64> {

@@ -8,13 +8,14 @@ use fabric_measure::{Metric, Metrics, Provenances, Setup};
 use fabric_model::Experiment;
 use fabric_records::{Engine, Records, Run, RunWriter, Sampling, Summary};
 use fabric_sampled::{Error, Sample, Simulation, WindowExecutor, WindowTask};
+use fabric_scenario::Scenario;
 
 use crate::{experiment, scenario};
 
 const SAMPLED: [&str; 2] = ["engine=sampled", "coverage=30%"];
 
 #[derive(Default)]
-struct Means<'a> {
+pub struct Means<'a> {
     further_threads: usize,
     checkpoints: Option<Checkpoints<'a>>,
     executor: Option<&'a dyn WindowExecutor>,
@@ -22,10 +23,10 @@ struct Means<'a> {
     stop_at: Option<f64>,
 }
 
-struct Outcome {
-    summary: Summary,
-    metrics: Metrics,
-    sources: Provenances,
+pub struct Outcome {
+    pub summary: Summary,
+    pub metrics: Metrics,
+    pub sources: Provenances,
     broken_promises: Vec<String>,
 }
 
@@ -36,7 +37,11 @@ impl Outcome {
 }
 
 fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
-    let (scenario, folder) = (scenario("dcqcn", sets), tempfile::tempdir().unwrap());
+    run_scenario(&scenario("dcqcn", sets), means)
+}
+
+pub fn run_scenario(scenario: &Scenario, means: &Means<'_>) -> Outcome {
+    let folder = tempfile::tempdir().unwrap();
     let (experiment, dir) = (scenario.build("dcqcn", 1).unwrap(), folder.path().join("run"));
     let summary = fabric_engine::initial_summary(&experiment, "test", "dcqcn");
     let output = RunOutput { writer: RunWriter::create(&dir, &summary, "").unwrap(), summary };
@@ -55,7 +60,7 @@ fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
     let summary = fabric_sampled::run(&simulation, output).unwrap();
     let run = Run::open(&dir).unwrap();
     assert_eq!(run.summary, summary);
-    let setup = Setup::given(&scenario, &run).unwrap();
+    let setup = Setup::given(scenario, &run).unwrap();
     let (metrics, sources) = match summary.can_resume() {
         true => Default::default(),
         false => Metrics::of(&summary, &Records::read(&run).unwrap(), Some(&setup)).unwrap(),

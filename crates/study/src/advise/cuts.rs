@@ -109,6 +109,9 @@ impl Cut {
     /// once, unless the scenario has faults of its own, which must take as long as the user says.
     pub fn added_to(self, job: Job, fabric: &Fabric) -> Result<Job, String> {
         edited(job, |scenario| {
+            // Single packets decide what a cut costs, and no coverage narrows an estimate of that. With the default
+            // coverage, a small run has packets throughout.
+            scenario.remove("coverage");
             if self.at_ns == 0
                 && fabric.faults.is_empty()
                 && let Some(Value::Table(routing)) = scenario.get_mut("routing")

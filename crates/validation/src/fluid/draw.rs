@@ -4,6 +4,7 @@
 //! sampled run leaves most of the time to the fluid model, as it does on a large fabric.
 
 use fabric_model::random::Random;
+use fabric_scenario::{Request, Scenario};
 use serde::Serialize;
 
 /// What a scenario is about.
@@ -23,6 +24,8 @@ pub enum Theme {
     /// A hall of GPU servers, cut down: a dense model, experts, rings, hot readers and a failed link. As in a large
     /// run, its reads are so small a share of the traffic that they get a solo.
     Hall,
+    /// A collective and reads on 32 hosts, under any scheme, with drawn settings and faults.
+    Varied,
 }
 
 const THEMES: [Theme; 5] =
@@ -62,7 +65,7 @@ impl Dice {
 }
 
 impl Drawn {
-    /// Any 20 consecutive numbers have each theme but the hall under each scheme.
+    /// Any 20 consecutive numbers have each theme but the last two under each scheme.
     pub fn new(number: u64) -> Self {
         Self::of_theme(number, THEMES[(number % THEMES.len() as u64) as usize])
     }
@@ -79,6 +82,7 @@ impl Drawn {
                 let loads = reads(sizes, dice) + &background(sizes, dice);
                 (vec![OF_READS, OF_BACKGROUND], clos(sizes, dice) + &loads)
             }
+            Theme::Varied => return Self::varied(number, &mut dice.0),
             Theme::Experts => (vec![OF_EXPERTS], experts(sizes, dice)),
             Theme::Hall => {
                 (vec![OF_HALL], hall_fabric(dice) + &hall_jobs(dice) + &hall_storage(dice))
@@ -107,6 +111,20 @@ impl Drawn {
             requirements.join("\n"),
         );
         Self { number, theme, scheme, toml }
+    }
+
+    /// Draws again for as long as the scenario is refused.
+    fn varied(number: u64, random: &mut Random) -> Self {
+        loop {
+            let (scheme, text) = super::varied::draw(random);
+            let toml = format!(
+                "name = 'varied-{number}'\nschemes = ['{scheme}']\nseed = {number}\n{text}"
+            );
+            let request = Request { text: Some(toml.clone()), ..Request::default() };
+            if Scenario::load(&request).is_ok_and(|it| it.build(scheme, number).is_ok()) {
+                return Self { number, theme: Theme::Varied, scheme, toml };
+            }
+        }
     }
 }
 

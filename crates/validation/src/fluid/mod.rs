@@ -5,6 +5,7 @@
 
 mod draw;
 pub mod render;
+mod varied;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -32,6 +33,8 @@ pub struct Plan {
     pub numbers: Range<u64>,
     /// How many of those numbers, from the first on, are also drawn as a [hall](Theme::Hall).
     pub halls: usize,
+    /// The numbers from which [varied](Theme::Varied) scenarios are drawn.
+    pub varied: Range<u64>,
     /// How many packet runs each scenario has. It must be at least 1.
     pub packet_runs: u64,
     /// The setting `coverage` of the sampled runs.
@@ -123,9 +126,11 @@ impl Comparison {
         self.limits().into_iter().filter(|limit| (low.0..=high.0).contains(limit)).count()
     }
 
-    /// Returns whether every packet run contradicts a pass or a fail of either sampled run.
+    /// Returns whether every packet run contradicts a pass or a fail of any estimate.
     pub fn is_contradicted(&self) -> bool {
-        self.contradictions(self.sampled) + self.contradictions(self.sampled_as_large) > 0
+        [self.fluid, self.sampled, self.sampled_as_large]
+            .into_iter()
+            .any(|it| self.contradictions(it) > 0)
     }
 
     /// Returns for how many of the limits an `estimate` is sure of what every packet run contradicts.
@@ -140,7 +145,8 @@ impl Comparison {
 /// Runs the scenarios of a `plan`. `on_progress` gets the share of the runs that are done.
 pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<Case>, Error> {
     let halls = plan.numbers.clone().take(plan.halls).map(|it| Drawn::of_theme(it, Theme::Hall));
-    let drawn = Vec::from_iter(halls.chain(plan.numbers.clone().map(Drawn::new)));
+    let varied = plan.varied.clone().map(|it| Drawn::of_theme(it, Theme::Varied));
+    let drawn = Vec::from_iter(halls.chain(plan.numbers.clone().map(Drawn::new)).chain(varied));
     let all = drawn.len() as u64 * (plan.packet_runs + 2);
     let done = AtomicUsize::new(0);
     let on_run = || on_progress((done.fetch_add(1, Ordering::Relaxed) + 1) as f64 / all as f64);

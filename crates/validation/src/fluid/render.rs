@@ -6,12 +6,15 @@ use fabric_measure::{Metric, Unit, show};
 use super::{Case, Comparison, Estimate};
 
 /// The kinds of figure whose errors are summed up together.
-const KINDS: [(&str, Metric); 5] = [
+const KINDS: [(&str, Metric); 8] = [
     ("iteration time", Metric::IterationTime),
     ("bus bandwidth", Metric::BusBandwidth),
     ("read p99", Metric::ReadP99),
     ("time paused", Metric::PausedShare),
     ("overflow", Metric::Overflow),
+    ("drops", Metric::Drops),
+    ("undelivered", Metric::Undelivered),
+    ("deadlocks", Metric::Deadlocks),
 ];
 
 /// Returns every scenario with its figures.

@@ -153,7 +153,14 @@ fn against_packets(args: FluidArgs) -> Outcome {
     let FluidArgs { scenarios, halls, seed, packet_runs, coverage, threads, json } = args;
     let numbers = u64::from(seed)..u64::from(seed) + u64::from(scenarios);
     let threads = threads.map_or(0, NonZeroUsize::get);
-    let plan = fluid::Plan { numbers, halls, packet_runs, coverage: coverage.to_string(), threads };
+    let plan = fluid::Plan {
+        varied: numbers.clone(),
+        numbers,
+        halls,
+        packet_runs,
+        coverage: coverage.to_string(),
+        threads,
+    };
     let bar = Bars::default().add("validating".to_owned());
     let cases = fluid::validate(&plan, &|share| bar.set(share))?;
     drop(bar);

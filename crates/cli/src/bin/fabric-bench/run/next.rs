@@ -97,7 +97,7 @@ impl NextStep {
             return Self::new(purpose, again("run", schemes, more));
         }
         if chosen.grade == Grade::Unsure {
-            return Self::with_more_packets(again("run", schemes, seeds(args.seeds)), own);
+            return Self::with_more_packets(again("run", schemes, seeds(args.seeds)), own, chosen);
         }
         if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
@@ -129,11 +129,16 @@ impl NextStep {
         Self::new(&format!("to find the cheapest change that meets the requirements{limit}"), words)
     }
 
-    /// The command with these `words`, but with more coverage than its `own` runs had.
-    fn with_more_packets(mut words: Vec<String>, own: &[Run]) -> Self {
+    /// The command with these `words`, but with more coverage than its `own` runs had. No coverage closes a gap of
+    /// the fluid model, so if one makes the `chosen` scheme unsure, the command has the packet engine.
+    fn with_more_packets(mut words: Vec<String>, own: &[Run], chosen: &SchemeResult) -> Self {
+        let mut unsure =
+            chosen.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
+        let has_gap = chosen.delivery == RequirementStatus::Unsure
+            || unsure.any(|it| it.source.unbounded.is_some());
         let coverage = own.iter().map(|run| run.summary.coverage()).fold(0.0, f64::max);
         words.retain(|word| !["engine=", "coverage="].iter().any(|key| word.contains(key)));
-        words.push(more_packets(coverage));
+        words.push(more_packets(if has_gap { 1.0 } else { coverage }));
         Self::new("to decide what is unsure, with more packets", words)
     }
 

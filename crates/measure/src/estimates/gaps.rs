@@ -1,0 +1,151 @@
+//! What the [gaps](fabric_records::Gap) of a run do to the intervals of its figures.
+
+use fabric_records::{Effect, Engine, LoadKind, Summary};
+
+use super::Interval;
+use crate::{Better, Metric, MetricKey, Metrics, Provenance};
+
+/// The ranks that a stall spares begin the next collective early and wait in it, so up to two are slow.
+const MAX_SLOWED_COLLECTIVES: f64 = 2.0;
+
+const OF_EARLIER_VERSION: &str =
+    "an earlier version made the estimate, and did not record what it left out";
+
+/// Returns the interval with these `ends`, widened by every gap of the `run` that can move its figure.
+pub(super) fn widen<'a>(
+    mut ends: [f64; 2],
+    key: &MetricKey,
+    source: &Provenance,
+    figures: &Metrics,
+    run: &'a Summary,
+) -> Interval<'a> {
+    let Some(estimation) = &run.estimation else {
+        return Interval { ends: [0.0, f64::INFINITY], reason: Some(OF_EARLIER_VERSION) };
+    };
+    let mut reason = None;
+    for gap in estimation
+        .gaps
+        .iter()
+        .filter(|it| it.load.is_none() || key.load.is_none() || it.load == key.load)
+    {
+        let before = ends;
+        for &effect in &gap.effects {
+            let [low, high] = reach(effect, ends, key.metric, source, figures, run);
+            ends = [ends[0].min(low), ends[1].max(high)];
+        }
+        if ends != before
+            || (reason.is_none() && gap.effects.iter().any(|&it| counts(key.metric, it)))
+        {
+            reason = Some(gap.reason.as_str());
+        }
+    }
+    // A queue at its limit fails every requirement on drops, and that is sure once a window has shown it.
+    let has_failed = run.sampling.as_ref().is_some_and(|it| it.lossless_queues_at_limit > 0);
+    Interval { ends, reason: reason.filter(|_| !(has_failed && source.queues_at_limit.is_some())) }
+}
+
+/// Returns whether a `metric` counts the events that an `effect` allows.
+fn counts(metric: Metric, effect: Effect) -> bool {
+    match effect {
+        Effect::Trims => metric == Metric::TrimmedPackets,
+        Effect::Overflow => matches!(metric, Metric::Overflow | Metric::Drops),
+        Effect::Drops => metric == Metric::Drops,
+        Effect::Undelivered => metric == Metric::Undelivered,
+        Effect::Deadlocks => metric == Metric::Deadlocks,
+        Effect::Pauses => metric == Metric::PauseFrames,
+        Effect::Stall { .. } | Effect::Worse | Effect::Better => false,
+    }
+}
+
+/// Returns how far an `effect` can move the `ends` of an interval.
+fn reach(
+    effect: Effect,
+    ends @ [low, high]: [f64; 2],
+    metric: Metric,
+    source: &Provenance,
+    figures: &Metrics,
+    run: &Summary,
+) -> [f64; 2] {
+    use Metric::*;
+    let is_of_pauses = matches!(metric, PausedShare | PausedShareMax | PauseFrames | LongestPause);
+    let is_at_most_one = matches!(metric, PausedShare | PausedShareMax | Fairness | FairnessMin);
+    let most = if is_at_most_one { 1.0 } else { f64::INFINITY };
+    let (up, down) = ([low, most], [0.0, high]);
+    let (worse, better) = if metric.better() == Better::Lower { (up, down) } else { (down, up) };
+    match (effect, metric) {
+        _ if counts(metric, effect) => up,
+        (Effect::Better, TrimmedPackets) => down,
+        (_, Overflow | Drops | TrimmedPackets | Undelivered | Deadlocks) => ends,
+        _ if is_of_pauses && run.lossless_priorities.is_empty() => ends,
+        (Effect::Worse, _) => worse,
+        (Effect::Better, _) => better,
+        (Effect::Pauses, LongestPause) if high == 0.0 => up,
+        // The sampled engine has delayed only the reads and writes that meet the stall.
+        (Effect::Stall { .. }, ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax)
+            if source.basis == Engine::Sampled =>
+        {
+            ends
+        }
+        (Effect::Stall { .. }, PeakQueue | PeakBuffer) => worse,
+        (Effect::Stall { .. }, _) if is_of_pauses => worse,
+        (Effect::Stall { longer_ns, shorter_ns }, _) => {
+            let [best, worst] = if metric.better() == Better::Lower { ends } else { [high, low] };
+            let after = |figure, ns| {
+                let stall = Stall { ns, slowed_collectives: MAX_SLOWED_COLLECTIVES };
+                stall.applied_to(figure, (source.load.as_deref(), metric), figures, run)
+            };
+            match after(best, -(shorter_ns as f64)).zip(after(worst, longer_ns as f64)) {
+                Some((a, b)) => [a.min(b).max(0.0), a.max(b)],
+                None => [0.0, most],
+            }
+        }
+        _ => ends,
+    }
+}
+
+/// A time for which the traffic of a load stands still once.
+#[derive(Clone, Copy)]
+pub struct Stall {
+    /// Its length. It is negative for a stall that is to be taken out of a figure.
+    pub ns: f64,
+    /// How many of the load's collectives it makes longer.
+    pub slowed_collectives: f64,
+}
+
+impl Stall {
+    /// Returns what the stall makes of a `figure` for the `metric` of the load with this `tag`, if that can be told from
+    /// the other `figures` of its `run`.
+    pub fn applied_to(
+        self,
+        figure: f64,
+        (tag, metric): (Option<&str>, Metric),
+        figures: &Metrics,
+        run: &Summary,
+    ) -> Option<f64> {
+        use Metric::*;
+        let own = run.loads.iter().filter(|load| match (&load.kind, tag) {
+            (LoadKind::Job { tags, .. }, Some(tag)) if tags.iter().any(|it| it == tag) => true,
+            _ => tag.is_none_or(|tag| load.tag == tag),
+        });
+        let iterations = own.map(|load| load.operations).min().unwrap_or(1).max(1) as f64;
+        let slowed_share = (self.slowed_collectives / iterations).min(1.0);
+        // A mean bandwidth, if this share of the collectives has the stall.
+        let bandwidth = |share: f64| {
+            let time =
+                figures.get(MetricKey { load: tag.map(str::to_owned), metric: CollectiveTime })?;
+            Some(figure * (1.0 - share + share * time / (time + self.ns).max(0.0)))
+                .filter(|it| !it.is_nan())
+        };
+        match metric {
+            ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | LastDelivery
+            | IterationP99 => Some(figure + self.ns),
+            IterationTime | ExposedCommunication | CriticalCollectiveTime => {
+                Some(figure + self.ns / iterations)
+            }
+            CollectiveTime => Some(figure + self.ns * slowed_share),
+            BusBandwidth => bandwidth(slowed_share),
+            BusBandwidthMin => bandwidth(1.0),
+            _ => None,
+        }
+    }
+}

@@ -1,0 +1,67 @@
+//! What the figures of a fluid or sampled run leave open.
+
+use serde::{Deserialize, Serialize};
+
+/// The resolution of the fluid model in one run, and what that model has left out of the run.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Estimation {
+    /// The length of a step. No time is known more exactly.
+    pub step_ns: u64,
+    /// The most bytes that can reach one switch in a step. No queue is known more exactly.
+    pub step_bytes: u64,
+    /// What packets can do in this run, and the estimates do not show.
+    pub gaps: Vec<Gap>,
+}
+
+/// Something that packets can do in a run, and that its estimates do not show.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gap {
+    /// What it is, in words that can follow "because".
+    pub reason: String,
+    /// What it can do to the figures.
+    pub effects: Vec<Effect>,
+    /// The tag of the only load that it affects, besides the whole run.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub load: Option<String>,
+}
+
+/// What a [`Gap`] can do to the figures.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Effect {
+    /// Traffic can stand still for a limited time.
+    Stall {
+        /// By how much that time can be longer than in the fluid model.
+        longer_ns: u64,
+        /// By how much it can be shorter.
+        shorter_ns: u64,
+    },
+    /// Times, bandwidths, queues and pauses can be worse by any amount.
+    Worse,
+    /// They can be better by any amount.
+    Better,
+    /// Ports can be paused, even if no pause was seen.
+    Pauses,
+    /// Any number of packets can be trimmed.
+    Trims,
+    /// Any number of packets can be dropped for want of room.
+    Overflow,
+    /// Any number of packets can be dropped for another cause.
+    Drops,
+    /// Any number of messages can fail.
+    Undelivered,
+    /// Any number of cycles of pauses can lock.
+    Deadlocks,
+}
+
+impl Gap {
+    /// Returns a gap that affects every load.
+    pub fn new(reason: impl Into<String>, effects: &[Effect]) -> Self {
+        Self { reason: reason.into(), effects: effects.to_vec(), load: None }
+    }
+
+    /// Returns whether packets can take longer than the estimates show.
+    pub fn can_delay(&self) -> bool {
+        self.effects.iter().any(|it| matches!(it, Effect::Stall { .. } | Effect::Worse))
+    }
+}

@@ -1,0 +1,105 @@
+//! The ways in which a switch can pause, trim, drop or lock up, and what rules each of them out.
+
+use fabric_model::{Fabric, SliceLayout};
+use fabric_records::Effect;
+
+use super::usage::{SwitchUsage, Usage};
+use super::{ANY_OVERFLOW, Gaps};
+
+pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+    let (settings, priorities) = (&fabric.settings, &usage.observed.priorities);
+    let at_any_switch = |test: &dyn Fn(&SwitchUsage) -> bool| usage.switches.iter().any(test);
+    let pauses = at_any_switch(&|it| may_pause(it, fabric));
+    gaps.add_if(pauses, "ports can be paused at times that had no packets", &[Effect::Pauses]);
+    gaps.add_if(
+        priorities.iter().any(|&it| settings.trims(it)),
+        "switches can trim at times that had no packets",
+        &[Effect::Trims],
+    );
+    gaps.add_if(
+        pauses && fabric.topology.has_valley(),
+        "the routes allow a cycle of pauses, which never locks in the fluid model",
+        &[Effect::Worse, Effect::Deadlocks, Effect::Drops, Effect::Undelivered],
+    );
+    let lacks_headroom = |switch: &SwitchUsage| {
+        let ports = fabric.headroom_shortfalls(switch.node);
+        may_pause(switch, fabric) && ports.iter().any(|it| it.own.or(it.pool).is_some())
+    };
+    gaps.add_if(
+        at_any_switch(&lacks_headroom),
+        "some ports have less headroom than their worst case, and it never runs out in the fluid model",
+        ANY_OVERFLOW,
+    );
+    gaps.add_if(
+        pauses && settings.nic.acks_ignore_pause,
+        "`nic.acks_ignore_pause` lets ACKs overflow the headroom",
+        ANY_OVERFLOW,
+    );
+    let may_reach_limit = |switch: &SwitchUsage| {
+        let limit = fabric.switch_settings(switch.node).queue_limit;
+        limit.is_some_and(|it| deepest_queue(switch, fabric, usage) >= it.as_f64())
+    };
+    gaps.add_if(
+        at_any_switch(&may_reach_limit),
+        "a queue can reach `switch.queue_limit`, and single packets decide what is lost there",
+        ANY_OVERFLOW,
+    );
+    gaps.add_if(
+        at_any_switch(&|it| may_drop_lossy_packets(it, fabric, usage)),
+        "a lossy queue can fill, and single packets decide what is lost there",
+        ANY_OVERFLOW,
+    );
+    gaps.add_if(
+        priorities.iter().any(|&it| !settings.priorities.lossless.contains(it))
+            && usage.busy_nodes.iter().any(|&it| settings.nic.receive_rate(it).is_some()),
+        "a slow receiver drops the lossy packets for which it has no room",
+        ANY_OVERFLOW,
+    );
+}
+
+/// Returns the shared pool of the smallest slice of a switch, and the number of slices.
+fn pool_of(switch: &SwitchUsage, fabric: &Fabric) -> (f64, f64) {
+    let slices = fabric.buffer_layout(switch.node);
+    (slices.iter().map(SliceLayout::pool).min().unwrap_or_default().as_f64(), slices.len() as f64)
+}
+
+fn may_pause(switch: &SwitchUsage, fabric: &Fabric) -> bool {
+    let (settings, held) = (fabric.switch_settings(switch.node), switch.fullest_group());
+    let free = pool_of(switch, fabric).0 - held;
+    let threshold =
+        |rate| settings.xoff.map_or(settings.alpha_at(rate) * free, |it| it.as_f64().min(free));
+    !fabric.settings.priorities.lossless.is_empty()
+        && fabric.topology.ports(switch.node).iter().any(|port| held >= threshold(port.cable.rate))
+}
+
+/// Returns the most that a queue of data is expected to hold. Trimming keeps a queue to its threshold.
+fn deepest_queue(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> f64 {
+    if !usage.observed.priorities.iter().all(|&it| fabric.settings.trims(it)) {
+        return switch.deepest_queue();
+    }
+    let links =
+        fabric.topology.port_ids(switch.node).map(|it| fabric.topology.outgoing(switch.node, it));
+    let thresholds =
+        links.filter_map(|it| fabric.trimming_threshold(switch.node, it.cable.rate, it.to_host));
+    switch
+        .deepest_queue()
+        .min((thresholds.max().unwrap_or_default() + fabric.largest_frame()).as_f64())
+}
+
+/// A lossy queue may take a share of the free pool. Even if all data is lossless, CNPs and grants need some of it.
+fn may_drop_lossy_packets(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> bool {
+    let (settings, (pool, slices)) = (&fabric.settings, pool_of(switch, fabric));
+    let is_lossy = |priority| !settings.priorities.lossless.contains(priority);
+    let has_feedback = fabric.needs.cnp_interval.is_some() || fabric.needs.granting.is_some();
+    let queue = if usage.observed.priorities.iter().copied().any(is_lossy) {
+        deepest_queue(switch, fabric, usage)
+    } else if (has_feedback && is_lossy(settings.nic.cnp_priority))
+        || settings.nic.ack_priority.is_some_and(is_lossy)
+    {
+        fabric.largest_frame().as_f64()
+    } else {
+        return false;
+    };
+    let free = pool - (switch.peak_buffer / slices).max(queue);
+    queue >= fabric.switch_settings(switch.node).lossy_alpha * free
+}

@@ -1,0 +1,273 @@
+//! Classes every setting as modelled by the fluid model, irrelevant to its figures, or not modelled.
+//!
+//! The patterns here have no `..`, so a new setting does not compile until it has been classed. One that is not modelled
+//! is bound to a name, and makes a gap when it is in use.
+
+use fabric_measure::estimates::{FLUID_FABRIC_ERROR, FLUID_TAIL_ERROR};
+use fabric_model::schemes::AnyScheme;
+use fabric_model::schemes::plugin::Handler;
+use fabric_model::settings::*;
+use fabric_model::units::Duration;
+use fabric_model::{Experiment, Fabric};
+use fabric_records::{Effect, Gap};
+use itertools::Itertools;
+
+use super::usage::Usage;
+use super::{ANY_OVERFLOW, ANY_SPEED, Gaps};
+use crate::survey::MAX_TAGS;
+
+/// Ultra Ethernet recommends at least so many entropy values. With fewer, a QP's packets do not spread evenly.
+const MIN_ENTROPY_VALUES: u32 = 64;
+
+pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
+    let fabric = &experiment.fabric;
+    let Settings {
+        // Irrelevant: these choose how the run is simulated and recorded.
+        engine: _,
+        coverage: _,
+        fluid_steps: _,
+        until: _,
+        records: _,
+        // Modelled: both engines run the same workloads. NCCL's timers are among those of `timeouts`.
+        nccl: _,
+        dependencies: _,
+        // Modelled.
+        priorities: PrioritySettings { lossless: _, strict: _, weights: _ },
+        // `reaction` is modelled. The others are irrelevant, since a port repeats its XOFF in time.
+        pfc: PfcSettings { reaction: _, quanta: _, expires: _ },
+        // The sizes are modelled, but for those of CNPs and pause frames, which are too rare to load a link.
+        packet:
+            PacketSettings {
+                payload: _,
+                header: _,
+                timestamp: _,
+                gap: _,
+                ack: _,
+                cnp: _,
+                pause: _,
+                clock_tick,
+            },
+        telemetry: TelemetrySettings { header: _, sent_unit, queue_unit },
+        // The lossless watchdog's releases are modelled. The dropping watchdog, which has the timers, is refused.
+        watchdog:
+            WatchdogSettings {
+                bound: _,
+                action: _,
+                detection_time: _,
+                restoration_time: _,
+                is_passive: _,
+            },
+        switch,
+        routing,
+        nic,
+    } = &fabric.settings;
+    gaps.ignored_if(clock_tick.is_some_and(|it| it > Duration::from_nanos(1)), "packet.clock_tick");
+    let (usual, has_telemetry) =
+        (TelemetrySettings::default(), fabric.needs.has_per_hop_telemetry());
+    gaps.ignored_if(has_telemetry && *sent_unit > usual.sent_unit, "telemetry.sent_unit");
+    gaps.ignored_if(has_telemetry && *queue_unit > usual.queue_unit, "telemetry.queue_unit");
+    gaps.add_if(
+        usage.observed.slows_chains,
+        "a chain of messages takes a step of the fluid model for each, and these links are faster than that",
+        ANY_SPEED,
+    );
+    of_switch(switch, usage, fabric, gaps);
+    of_routing(routing, usage, fabric, gaps);
+    of_nic(nic, usage, fabric, gaps);
+    timeouts(experiment, usage, gaps);
+    of_scheme(&fabric.scheme, usage, gaps);
+}
+
+fn of_switch(switch: &SwitchSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
+    let SwitchSettings {
+        // Irrelevant: these only supply other settings, or cause a warning.
+        preset: _,
+        capacity: _,
+        leaf: _,
+        spine: _,
+        core: _,
+        // Modelled.
+        latency: _,
+        buffer: _,
+        slices: _,
+        reserve: _,
+        alpha: _,
+        alpha_scales_with_rate: _,
+        xoff: _,
+        xon_offset: _,
+        cell: _,
+        ecn: _,
+        // Irrelevant: it changes how many pauses there are, and that count has no bound anyway.
+        xon_offset_counts: _,
+        // Not modelled packet by packet. `buffers` finds out whether these limits can be reached.
+        queue_limit: _,
+        headroom: _,
+        shared_headroom: _,
+        lossy_alpha: _,
+        trimming,
+    } = switch;
+    let TrimmingSettings {
+        // Modelled.
+        enabled: _,
+        threshold: _,
+        threshold_bdps: _,
+        base_rtt: _,
+        last_hop_factor: _,
+        // Irrelevant: the fluid model trims all QPs alike, which either choice comes near.
+        selection: _,
+        // Not modelled: trimmed packets take neither time nor room.
+        size,
+        priority,
+        queue_limit,
+        link_share,
+    } = trimming;
+    if usage.observed.priorities.iter().any(|&it| fabric.settings.trims(it)) {
+        let usual = TrimmingSettings::default();
+        gaps.ignored_if(*size > usual.size, "switch.trimming.size");
+        gaps.ignored_if(*link_share < usual.link_share, "switch.trimming.link_share");
+        gaps.ignored_if(usage.observed.priorities.contains(priority), "switch.trimming.priority");
+        gaps.add_if(
+            queue_limit.is_some(),
+            "the fluid model ignores `switch.trimming.queue_limit`",
+            ANY_OVERFLOW,
+        );
+    }
+}
+
+fn of_routing(routing: &RoutingSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
+    // `balance`, `hash` and `reconvergence` are modelled.
+    let RoutingSettings {
+        balance,
+        hash: _,
+        reconvergence: _,
+        flowlet_gap,
+        flowlet_entries,
+        adaptive,
+    } = routing;
+    gaps.ignored_if(
+        balance.is_adaptive() && *adaptive != AdaptiveSettings::default(),
+        "routing.adaptive",
+    );
+    if !balance.has_flowlets() {
+        return;
+    }
+    // A QP's data and its ACKs each take an entry.
+    let flows = 2 * usage.observed.most_qps_at_a_leaf;
+    gaps.ignored_if(flows > *flowlet_entries as usize, "routing.flowlet_entries");
+    let waits = usage.switches.iter().map(|switch| {
+        switch.longest_drain
+            + if switch.was_paused_by_switch { usage.longest_pause } else { Duration::ZERO }
+    });
+    let links = fabric.topology.directed_links().filter(|it| !it.from_host && !it.to_host);
+    let Some((shortest, longest)) = links.map(|it| it.cable.delay).minmax().into_option() else {
+        return;
+    };
+    let skew =
+        waits.max().unwrap_or_default() + usage.observed.step + longest.saturating_sub(shortest);
+    gaps.add_if(
+        fabric.settings.nic.recovery == Recovery::GoBackN && skew.scaled(FLUID_FABRIC_ERROR) > *flowlet_gap,
+        "paths can differ by more than `routing.flowlet_gap`, and go-back-N discards a flowlet that overtakes another",
+        ANY_SPEED,
+    );
+}
+
+fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
+    let NicSettings {
+        // Modelled.
+        qps: _,
+        send_latency: _,
+        receive_latency: _,
+        efficiency: _,
+        reaction: _,
+        ack_priority: _,
+        window_counts: _,
+        base_rtt: _,
+        base_rtt_per_qp: _,
+        base_rtt_counts: _,
+        path_selection,
+        sprays_over_planes: _,
+        recovery: _,
+        receive_buffer: _,
+        slow_receivers: _,
+        // One interval for a whole port is refused.
+        cnp_interval_scope: _,
+        // Modelled for packets that are lost. `timeouts` finds out whether late ones can time out too.
+        rto: _,
+        timeout_action: _,
+        give_up_after: _,
+        waits_while_answered: _,
+        // Not modelled. `buffers` has the gap of the first.
+        acks_ignore_pause: _,
+        ack_every,
+        cnp_priority,
+        repace,
+        entropy_values,
+        reorder_window,
+    } = nic;
+    let (settings, needs) = (&fabric.settings, &fabric.needs);
+    let is_coalesced = *ack_every != AckEvery::Auto && fabric.ack_interval > 1;
+    gaps.ignored_if(is_coalesced && needs.depends_on_prompt_acks(), "nic.ack_every");
+    let has_feedback = needs.cnp_interval.is_some() || needs.granting.is_some();
+    let rank = |priority| (settings.priorities.strict.contains(priority), priority);
+    let holds_feedback_up =
+        |&data: &_| data == *cnp_priority || (rank(data).0 && rank(data) > rank(*cnp_priority));
+    gaps.ignored_if(
+        has_feedback && usage.observed.priorities.iter().any(holds_feedback_up),
+        "nic.cnp_priority",
+    );
+    gaps.ignored_if(!repace, "nic.repace");
+    let are_hashed =
+        *path_selection != PathSelection::Fixed && !settings.routing.balance.is_per_packet();
+    gaps.ignored_if(are_hashed && *entropy_values < MIN_ENTROPY_VALUES, "nic.entropy_values");
+    gaps.ignored_if(
+        reorder_window.is_some() && !settings.has_one_path_per_qp(),
+        "nic.reorder_window",
+    );
+}
+
+/// In the fluid model, a packet that only waits causes no timeout and fails no message.
+fn timeouts(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
+    let mut longest = usage.longest_pause;
+    for (id, tag) in experiment.tags.iter().enumerate().take(MAX_TAGS as usize) {
+        let round_trip = usage.observed.late_round_trip(id);
+        longest = longest.max(round_trip);
+        if round_trip > Duration::ZERO {
+            let reason =
+                format!("packets of {tag} can wait in queues until their retransmission timeout");
+            gaps.0.push(Gap { load: Some(tag.clone()), ..Gap::new(reason, ANY_SPEED) });
+        }
+    }
+    gaps.add_if(
+        usage.observed.timers.iter().any(|it| longest.scaled(FLUID_TAIL_ERROR) > it.give_up_after),
+        "packets can wait in queues until their senders give up",
+        &[Effect::Worse, Effect::Better, Effect::Undelivered],
+    );
+}
+
+fn of_scheme(scheme: &AnyScheme, usage: &Usage, gaps: &mut Gaps) {
+    gaps.add_if(
+        matches!(scheme, AnyScheme::Timely(_))
+            && usage.switches.iter().any(|it| it.peak_queue > it.step_bytes_of_port),
+        "TIMELY follows the differences between single round trips, which the fluid model averages",
+        ANY_SPEED,
+    );
+    let AnyScheme::Plugin(law) = scheme else { return };
+    for handler in Handler::ALL.into_iter().filter(|&it| law.defines(it)) {
+        let is_modelled = match handler {
+            Handler::Start
+            | Handler::Cnp
+            | Handler::Sent
+            | Handler::Loss
+            | Handler::Trim
+            | Handler::Timer
+            | Handler::Rtt => true,
+            // One call stands for all the ACKs of a step, and a law may count its calls.
+            Handler::Ack => false,
+        };
+        let reason = format!(
+            "the fluid model does not call the plug-in's `{}` as often as packets do",
+            handler.name()
+        );
+        gaps.add_if(!is_modelled, &reason, ANY_SPEED);
+    }
+}

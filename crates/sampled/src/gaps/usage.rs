@@ -1,0 +1,91 @@
+//! The most that packets are expected to ask of each switch, going by the totals of the fluid pass.
+
+use fabric_fluid::Observations;
+use fabric_measure::estimates::FLUID_FABRIC_ERROR;
+use fabric_model::Fabric;
+use fabric_model::ids::NodeId;
+use fabric_model::record::{Event, Record};
+use fabric_model::units::{Duration, Time};
+use rustc_hash::FxHashSet;
+
+/// How a fluid pass has used the fabric.
+pub(crate) struct Usage {
+    pub observed: Observations,
+    /// When the pass ended.
+    pub end: Time,
+    pub longest_pause: Duration,
+    /// The nodes that sent or received any data.
+    pub(super) busy_nodes: FxHashSet<NodeId>,
+    /// The switches among those.
+    pub(super) switches: Vec<SwitchUsage>,
+}
+
+pub(super) struct SwitchUsage {
+    pub node: NodeId,
+    /// The most bytes that the fluid model held in the switch, and in one of its queues.
+    pub peak_buffer: f64,
+    pub peak_queue: f64,
+    /// The most bytes that can reach the switch in a step, and one of its ports.
+    pub step_bytes: f64,
+    pub step_bytes_of_port: f64,
+    /// The longest that a port to another switch needed for its queue, and whether such a port was paused.
+    pub longest_drain: Duration,
+    pub was_paused_by_switch: bool,
+}
+
+impl SwitchUsage {
+    /// Returns the upper end of the interval of the switch's deepest queue.
+    pub fn deepest_queue(&self) -> f64 {
+        self.peak_queue * FLUID_FABRIC_ERROR + self.step_bytes
+    }
+
+    /// Returns the same for the bytes that one priority group holds.
+    pub fn fullest_group(&self) -> f64 {
+        (self.peak_buffer + self.step_bytes_of_port) * FLUID_FABRIC_ERROR
+    }
+}
+
+impl Usage {
+    /// Reads the `totals` with which a pass has ended at the time `end`. They are in order of node, and do not show the
+    /// longest pause.
+    pub fn of(observed: Observations, totals: &[Record], end: Time, fabric: &Fabric) -> Self {
+        let (mut busy_nodes, mut switches) = (FxHashSet::default(), Vec::new());
+        for records in totals.chunk_by(|a, b| a.node == b.node) {
+            let mut switch = SwitchUsage {
+                node: records[0].node,
+                peak_buffer: 0.0,
+                peak_queue: 0.0,
+                step_bytes: 0.0,
+                step_bytes_of_port: 0.0,
+                longest_drain: Duration::ZERO,
+                was_paused_by_switch: false,
+            };
+            for record in records {
+                match &record.event {
+                    Event::NodeTotals { peak_buffer, .. } => {
+                        switch.peak_buffer = peak_buffer.as_f64()
+                    }
+                    Event::PortTotals { port, totals } if !totals.by_priority.is_empty() => {
+                        busy_nodes.insert(switch.node);
+                        let link = fabric.topology.outgoing(switch.node, *port);
+                        let in_step = link.cable.rate.bytes_in(observed.step)
+                            + fabric.largest_frame().as_f64();
+                        switch.step_bytes += in_step;
+                        switch.step_bytes_of_port = switch.step_bytes_of_port.max(in_step);
+                        switch.peak_queue = switch.peak_queue.max(totals.peak_queue.as_f64());
+                        if !link.to_host {
+                            let drain = link.cable.rate.byte_time().times(totals.peak_queue);
+                            switch.longest_drain = switch.longest_drain.max(drain);
+                            switch.was_paused_by_switch |= totals.paused > Duration::ZERO;
+                        }
+                    }
+                    _ => {}
+                }
+            }
+            if busy_nodes.contains(&switch.node) && !fabric.topology.is_host(switch.node) {
+                switches.push(switch);
+            }
+        }
+        Self { observed, end, longest_pause: Duration::ZERO, busy_nodes, switches }
+    }
+}

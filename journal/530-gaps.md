@@ -1,0 +1,32 @@
+# Gaps: what an estimate does not show
+
+## The problem
+
+Packets contradicted 9.0% of the fluid engine's sure marks and 2.5% of the sampled engine's, on 300 small scenarios with drawn settings and faults.
+The fluid model accepted every setting that nobody had refused, and the intervals had been fitted to scenarios that vary few settings. What no window had seen was taken not to happen.
+
+## Options
+
+| Option | Why, or why not |
+|---|---|
+| Widen the intervals again | The errors were factors of 100 to 1,500, where a timeout was missed. No width covers those and stays useful |
+| Refuse what is not modelled | A search or a sweep would lose the figures that rank its candidates, and the halls have a failed link |
+| Model everything | Whether a fault takes a last packet is luck, so even an exact model would differ from the packet run |
+| **List the gaps of each run, and take the ends off the intervals that they can move** | Chosen. The model also took over the packet model's rules wherever a rule, and not luck, decides |
+
+## How gaps are found
+
+`sampled/gaps/` takes the settings apart in patterns without `..`, so a new setting does not compile until it is classed. Faults and a plug-in's handlers are matched in the same way.
+
+A gap must be ruled out, and is not merely looked for. Some are ruled out by a proof: the worst case of headroom on every port, or routes without a valley.
+Others are ruled out by the upper end of a fluid interval, as when four times the deepest queue and a step's arrivals stay under a limit. That is evidence and no proof.
+
+The gaps are stored in the summary, because they need the fluid model's state. `measure` applies them, so a fluid and a sampled run share one rule.
+
+A failed link between switches does not leave times unbounded, since that would make every verdict on a hall unsure. Each change can stall traffic for `routing.reconvergence`, `watchdog.bound` and one timeout.
+With the 4 ms timeout of `hall-16k` that is 30 ms, in an iteration of seconds.
+
+## Wrong guesses
+
+- We took the sum of a switch's queues for a better figure everywhere. In an all-to-all of 64 hosts it adds up the bursts of the NICs' turns, and gives 8 MB for 57 kB.
+- A slow receiver that was shared in proportion to its queues still starved a priority, and so did one that served the oldest bytes first. Bytes that had been passed on early kept their share from step to step.

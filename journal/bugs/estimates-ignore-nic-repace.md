@@ -1,0 +1,21 @@
+# Estimates ignored `nic.repace`
+
+## How it showed
+
+An outside trial of the estimates found it. Without repacing, a read surely passed at 2.1 ms where packets take 34 ms.
+
+## Cause
+
+The fluid model's pacer always uses the newest rate. The result depends on the rate at which one QP sends one packet, which steps do not resolve.
+
+## Fix
+
+`nic.repace = false` is a [gap](../530-gaps.md).
+
+## Test
+
+`gaps::a_setting_that_is_not_modelled_is_named_and_leaves_times_open` in the tests of `fabric-sampled`.
+
+## Cost
+
+The figure is as far off as before. Marks on it are unsure.
