@@ -10,11 +10,11 @@ It gave the value that it had set, which the scenario then divides.
 
 ## Fix
 
-All its sizes are those that are simulated, and its heading names the scale.
+The key `scale_down` is gone again, and was in no release. `config export` had scaled rounded thresholds twice for the same reason. See [the bug for which the key was made](report-of-a-scaled-fabric-gives-the-unscaled-hardware.md).
 
 ## Test
 
-`the_buffer_of_a_fabric_that_is_scaled_down_is_the_one_that_was_simulated`, in `crates/cli/tests/cli/searches.rs`.
+None is left, since no scenario can have the key. The tests of the schema pin the list of keys.
 
 ## Cost
 

@@ -170,20 +170,3 @@ fn advice_finds_a_value_that_lies_between_the_steps_of_a_range() {
         assert_eq!(json(&test_dir, "out/advice.json")["outcome"], outcome, "{values}");
     }
 }
-
-#[test]
-fn the_buffer_of_a_fabric_that_is_scaled_down_is_the_one_that_was_simulated() {
-    let size = |hardware: &str| {
-        let test_dir = TestDir::with_scenario(&format!(
-            "schemes = ['pfc-only']\ntopology.kind = 'star'\ntopology.hosts = 5\n{hardware}\n\
-             reads = [{{ servers = '1-4', clients = '0', bytes = '500kB' }}]\nrequirements.pause_frames = 'none'"
-        ));
-        test_dir.call("buffer scenario.toml --seeds 1 --fresh-seeds 1 --out o").exits(0);
-        let sizes = std::fs::read(test_dir.path("o/buffer.json")).unwrap();
-        serde_json::from_slice::<serde_json::Value>(&sizes).unwrap()[0]["bytes"].as_u64().unwrap()
-    };
-    assert_eq!(
-        size("scale_down = 4\ntopology.rate = '100Gbps'\nswitch.buffer = '16MB'"),
-        size("topology.rate = '25Gbps'\nswitch.buffer = '4MB'")
-    );
-}

@@ -14,8 +14,6 @@ pub(super) struct Ladder {
     pub scheme: usize,
     pub smallest: Bytes,
     pub largest: Bytes,
-    /// The scenario's `scale_down`. The sizes are those that are simulated, after that has divided them.
-    pub scale_down: u64,
     /// The scenario's switch, if its limits are to keep their share of the buffer.
     pub scaled: Option<SwitchSettings>,
 }
@@ -61,11 +59,8 @@ impl Ladder {
             sizes.push(("switch.xoff", switch.xoff.map(|it| it.scaled(share))));
         }
         let catalogue = &trials.catalogues[self.scheme];
-        let change = |(key, size): (_, Option<Bytes>)| {
-            Some(
-                catalogue.on_axis(key, &Bytes(size?.0.saturating_mul(self.scale_down)).to_string()),
-            )
-        };
+        let change =
+            |(key, size): (_, Option<Bytes>)| Some(catalogue.on_axis(key, &size?.to_string()));
         let changes = sizes.into_iter().filter_map(change).collect();
         trials.prepare(self.scheme, changes)
     }

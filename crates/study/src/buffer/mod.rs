@@ -58,8 +58,6 @@ pub struct Sizer {
 pub struct BufferSizes {
     /// The tiers that have a buffer of their own, which is not searched.
     pub fixed_tiers: BTreeSet<&'static str>,
-    /// The scenario's `scale_down`. The sizes are those that were simulated, after that had divided them.
-    pub scale_down: u64,
     /// The seeds that were searched.
     pub seeds: Range<u64>,
     /// The seeds on which each answer was checked.
@@ -127,12 +125,8 @@ impl Sizing {
             // The scheme's own table wins over whatever else the scenario says.
             let table = format!("scheme.{label}.set");
             catalogues.push(Catalogue::of_axes(&planner, label, table, Vec::new())?);
-            let scale_down = catalogues[scheme]
-                .present_value("scale_down")
-                .and_then(|it| it.parse().ok())
-                .unwrap_or(1);
             let scaled = self.scales_limits.then_some(switch);
-            ladders.push(Ladder { scheme, smallest: self.smallest, largest, scale_down, scaled });
+            ladders.push(Ladder { scheme, smallest: self.smallest, largest, scaled });
         }
         // Losses that no size avoids rule out none, but they keep the answer from being confirmed.
         let goal = Goal { requirements, objective: None, allows_undelivered: true };
@@ -207,7 +201,6 @@ impl Sizer {
         let note_on_domains = trials.note_on_domains(found, fresh_seeds.end);
         let requirements = trials.goal.requirements;
         Ok(BufferSizes {
-            scale_down: ladders[0].scale_down,
             fixed_tiers,
             seeds,
             fresh_seeds,

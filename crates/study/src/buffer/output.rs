@@ -16,9 +16,7 @@ impl BufferSizes {
         let asked = self.requirements.iter().map(|it| format!("{} = {}", it.key(), it.written));
         let (asked, seeds) = (asked.collect::<Vec<_>>().join(", "), name_seeds(&self.seeds));
         let fixed = listed(&self.fixed_tiers).map(|it| format!(", other than the {it} switches,"));
-        let scaled = (self.scale_down > 1)
-            .then(|| format!(", after `scale_down` has divided it by {},", self.scale_down));
-        let fixed = fixed.or(scaled).unwrap_or_default();
+        let fixed = fixed.unwrap_or_default();
         let heading =
             format!("The smallest buffer for each switch{fixed} that gives {asked}, on {seeds}:");
         let fresh_seeds = name_seeds(&self.fresh_seeds);
