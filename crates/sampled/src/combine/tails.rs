@@ -97,12 +97,11 @@ pub(super) fn estimate(
     let tests_it = |it: &Operation| {
         time(it) * NOISE >= uncorrected && stretch_of(it, &seen).is_some_and(|it| it.1 >= WHOLE)
     };
-    let is_tested = weight * NOISE >= 1.0 || loads.iter().flatten().any(tests_it);
-    Some(if is_tested {
-        range
-    } else {
-        run.with_fluid_interval(range, &MetricKey::of_load(tag, metric))
-    })
+    let untested_share = if loads.iter().flatten().any(tests_it) { 0.0 } else { 1.0 - weight };
+    let untested =
+        run.with_fluid_interval(Range::exactly(figure), &MetricKey::of_load(tag, metric));
+    let Range { low, high, .. } = untested.map(|end| figure + untested_share * (end - figure));
+    Some(range.including(low).including(high))
 }
 
 /// Returns the operations of each load with this `tag` that the `metric` is about, and which percentile it is.

@@ -91,15 +91,29 @@ fn may_drop_lossy_packets(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) 
     let (settings, (pool, slices)) = (&fabric.settings, pool_of(switch, fabric));
     let is_lossy = |priority| !settings.priorities.lossless.contains(priority);
     let has_feedback = fabric.needs.cnp_interval.is_some() || fabric.needs.granting.is_some();
-    let queue = if usage.observed.priorities.iter().copied().any(is_lossy) {
-        deepest_queue(switch, fabric, usage)
+    let left_by = |queue: f64| pool - (switch.peak_buffer / slices).max(queue);
+    let (queue, free) = if usage.observed.priorities.iter().copied().any(is_lossy) {
+        let queue = deepest_queue(switch, fabric, usage);
+        (queue, left_by(queue))
     } else if (has_feedback && is_lossy(settings.nic.cnp_priority))
         || settings.nic.ack_priority.is_some_and(is_lossy)
     {
-        fabric.largest_frame().as_f64()
+        (fabric.largest_frame().as_f64(), left_by(0.0).max(left_by_pfc(switch, fabric, usage)))
     } else {
         return false;
     };
-    let free = pool - (switch.peak_buffer / slices).max(queue);
     queue >= fabric.switch_settings(switch.node).lossy_alpha * free
+}
+
+/// Returns the part of a slice's pool that lossless data cannot take, because each priority group is paused first. With a
+/// dynamic threshold, they take most if they fill one after another.
+fn left_by_pfc(switch: &SwitchUsage, fabric: &Fabric, usage: &Usage) -> f64 {
+    let (settings, ports) =
+        (fabric.switch_settings(switch.node), fabric.topology.ports(switch.node));
+    let (pool, slices) = pool_of(switch, fabric);
+    let groups = (ports.len() as f64 / slices).ceil() * usage.observed.priorities.len() as f64;
+    let alpha = ports.iter().map(|it| settings.alpha_at(it.cable.rate)).fold(0.0, f64::max);
+    settings
+        .xoff
+        .map_or(pool / libm::pow(1.0 + alpha, groups), |xoff| pool - groups * xoff.as_f64())
 }

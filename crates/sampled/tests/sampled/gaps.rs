@@ -247,3 +247,16 @@ fn a_stopped_run_counts_every_slice_that_is_under_way() {
         assert_eq!(total(&["engine=fluid", until]), total(&[]));
     }
 }
+
+#[test]
+fn a_dynamic_threshold_leaves_room_for_cnps_although_the_fluid_model_fills_the_pool() {
+    let text = "topology = { kind = 'star', hosts = 32, rate = '400Gbps' }
+        reads = [{ servers = '1-31', clients = '0', bytes = '1MiB', count = 8, every = '20ms' }]
+        switch.buffer = '16MB'
+        fluid_steps = 'long'";
+    assert_eq!(interval(&run(text, SAMPLED), Overflow), [0.0; 2]);
+    assert_eq!(
+        interval(&run(&format!("{text}\nswitch.alpha = 8"), SAMPLED), Overflow)[1],
+        f64::INFINITY
+    );
+}
