@@ -141,7 +141,7 @@ impl Fault {
     }
 
     /// Returns whether this fault strikes the link at `port` of `node`, or a node at either of its ends.
-    pub(crate) fn strikes(&self, node: NodeId, port: PortId, topology: &Topology) -> bool {
+    pub fn strikes(&self, node: NodeId, port: PortId, topology: &Topology) -> bool {
         let link = topology.ports(node)[port.index()];
         let ends = [(node, port, link.peer), (link.peer, link.peer_port, node)];
         ends.into_iter().any(|(near, near_port, far)| {

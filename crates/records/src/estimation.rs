@@ -54,14 +54,20 @@ pub enum Effect {
     Deadlocks,
 }
 
+impl Estimation {
+    /// Returns by how much the [stalls](Effect::Stall) of the run can be longer than in the fluid model, together.
+    pub fn longest_stall_ns(&self) -> u64 {
+        let of_effect = |effect: &Effect| match *effect {
+            Effect::Stall { longer_ns, .. } => longer_ns,
+            _ => 0,
+        };
+        self.gaps.iter().flat_map(|gap| &gap.effects).map(of_effect).fold(0, u64::saturating_add)
+    }
+}
+
 impl Gap {
     /// Returns a gap that affects every load.
     pub fn new(reason: impl Into<String>, effects: &[Effect]) -> Self {
         Self { reason: reason.into(), effects: effects.to_vec(), load: None }
-    }
-
-    /// Returns whether packets can take longer than the estimates show.
-    pub fn can_delay(&self) -> bool {
-        self.effects.iter().any(|it| matches!(it, Effect::Stall { .. } | Effect::Worse))
     }
 }

@@ -43,6 +43,12 @@ pub(crate) fn unsure_titles(result: &SchemeResult) -> Option<String> {
     listed_briefly(unsure.map(|it| it.requirement.key().title())).or(delivery)
 }
 
+/// Returns what the estimates leave out, for the first of those requirements that is unsure for such a reason.
+pub(crate) fn gap_of(result: &SchemeResult) -> Option<&str> {
+    let mut unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
+    unsure.find_map(|it| it.source.unbounded.as_deref())
+}
+
 /// Gives those requirements in full, with their intervals.
 pub(crate) fn why_unsure(result: &SchemeResult) -> Option<String> {
     let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);

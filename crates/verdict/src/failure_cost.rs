@@ -3,7 +3,7 @@
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::units::Plain;
 use fabric_model::Fabric;
-use fabric_model::fault::{FailureKind, FailurePlan, FaultKind};
+use fabric_model::fault::{FailureKind, FailurePlan};
 use serde::Serialize;
 
 use crate::{AnalysedRun, Termination, Variant};
@@ -12,8 +12,6 @@ const NANOS_IN_AN_HOUR: f64 = 3.6e12;
 const HOURS_IN_A_YEAR: f64 = 8760.0;
 /// With more failures than this in force on average, counting each in full can overstate the loss by a tenth.
 const MAX_MEAN_IN_FORCE: f64 = 0.2;
-/// One timeout can outweigh all that a shorter run shows, so bit errors must be watched for as long as this many.
-const MIN_TIMEOUTS_WATCHED: u64 = 3;
 
 /// What the failures of a scenario's `[failures]` table cost under one scheme.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -29,6 +27,9 @@ pub struct FailureCost {
     /// Whether some run has yet to be repeated without its failure.
     #[serde(skip)]
     lacks_controls: bool,
+    /// Whether an estimate may lack most of the cost.
+    #[serde(skip)]
+    needs_packets: bool,
     /// Whether some job dies even without its failure.
     #[serde(skip)]
     dies_in_control: bool,
@@ -52,8 +53,6 @@ pub struct KindCost {
     pub gpu_hours_per_year: Option<f64>,
     /// How many such failures, or the restarts after them, are under way at an average moment.
     pub mean_in_force: f64,
-    /// Whether it loses packets, and the runs were too short to show how often that ends in a timeout.
-    pub may_miss_timeouts: bool,
 }
 
 /// A run that has a result, with the failure that was drawn for it.
@@ -84,6 +83,7 @@ impl FailureCost {
             gpus,
             kinds,
             lacks_controls: variant.seeds.iter().any(lacks_control),
+            needs_packets: runs.iter().any(StruckRun::needs_packets),
             dies_in_control: runs
                 .iter()
                 .any(|it| it.run.control.iter().flatten().any(Vec::is_empty)),
@@ -99,6 +99,8 @@ impl FailureCost {
                 &format!("each kind needs a seed, so run at least {} seeds", kinds.len())
             } else if self.dies_in_control {
                 "a job dies even without them"
+            } else if self.needs_packets {
+                "only `--engine packet` shows the timeouts that a failed link causes"
             } else if self.lacks_controls {
                 "`fabric-bench explain DIR --causes` repeats the runs without them, to compare"
             } else {
@@ -120,10 +122,6 @@ impl FailureCost {
             counted(kinds.iter().map(|it| it.runs).sum(), "simulated failure"),
             listed(parts).map(|it| format!(": {it}")).unwrap_or_default(),
         );
-        if kinds.iter().any(|it| it.may_miss_timeouts) {
-            text += " Bit errors may cost far more, as the runs were too short to show how often a \
-                     lost packet waits for a timeout.";
-        }
         if self.loses_other_work {
             text += " That leaves out the work behind lost messages that no job waited for, such as KV caches.";
         }
@@ -151,12 +149,6 @@ impl KindCost {
             true => it.plan.restart.as_nanos() as f64,
             false => kind.lasts.as_nanos() as f64,
         });
-        let watched_ns: u64 = runs.iter().map(|it| it.watched_ns()).sum();
-        let may_miss_timeouts = runs.iter().any(|it| {
-            it.has_bit_errors()
-                && !it.is_fatal()
-                && watched_ns / MIN_TIMEOUTS_WATCHED < it.longest_timeout_ns()
-        });
         Self {
             kind: kind.name.clone(),
             per_year: kind.per_year,
@@ -164,7 +156,6 @@ impl KindCost {
             fatal_runs: runs.iter().filter(|it| it.is_fatal()).count() as u64,
             gpu_hours_per_year: total_ns.filter(|_| !runs.is_empty()).map(hours_per_year),
             mean_in_force: hours_per_year(harm_ns.sum()) / HOURS_IN_A_YEAR,
-            may_miss_timeouts,
         }
     }
 }
@@ -186,19 +177,21 @@ impl<'a> StruckRun<'a> {
         self.is_fatal() || messages.delivered < messages.total
     }
 
-    /// A scenario puts the drawn failure after all its other faults.
-    fn has_bit_errors(&self) -> bool {
-        self.fabric.faults.last().is_some_and(|it| matches!(it.kind, FaultKind::BitErrors { .. }))
+    /// Returns by how much longer than the run shows the failure can stall a job. An estimate does not show whether the
+    /// packets on a link that is cut cost a timeout.
+    fn unseen_stall_ns(&self) -> f64 {
+        let summary = &self.run.summary;
+        match &summary.estimation {
+            Some(estimation) => estimation.longest_stall_ns() as f64,
+            None if summary.basis().is_packet() => 0.0,
+            None => f64::INFINITY,
+        }
     }
 
-    fn longest_timeout_ns(&self) -> u64 {
-        (0..=u8::MAX).map(|channel| self.fabric.qp_timers(channel).rto.as_nanos()).fold(0, u64::max)
-    }
-
-    /// Returns for how long jobs ran under the failure.
-    fn watched_ns(&self) -> u64 {
-        let ends = self.run.jobs.iter().filter_map(|job| Some(job.spans_ns.last()?.1));
-        ends.fold(0, u64::max).min(self.until_ns()).saturating_sub(self.plan.at.as_nanos())
+    /// Whether the run is an estimate that may lack most of what the failure costs a job that survives it.
+    fn needs_packets(&self) -> bool {
+        let survivors = (0..self.run.jobs.len()).filter(|&it| self.run.jobs[it].unfinished == 0);
+        survivors.filter_map(|it| self.delay_ns(it)).any(|it| it.max(0.0) < self.unseen_stall_ns())
     }
 
     fn until_ns(&self) -> u64 {
@@ -208,40 +201,88 @@ impl<'a> StruckRun<'a> {
     /// Returns the time that the failure costs, summed over the GPUs of all jobs, if the run shows that.
     fn lost_gpu_ns(&self) -> Option<f64> {
         let each = self.run.jobs.iter().enumerate().map(|(index, job)| {
-            let healthy = self.run.control.as_ref()?.get(index).filter(|ends| !ends.is_empty())?;
+            self.run.control.as_ref()?.get(index).filter(|ends| !ends.is_empty())?;
             let lost_ns = match job.unfinished {
-                0 if self.has_lost_work() => self.delay_ns(&job.spans_ns, healthy)?.max(0.0),
-                0 => self.delay_ns(&job.spans_ns, healthy)?,
+                0 if self.has_lost_work() => self.delay_ns(index)?.max(0.0),
+                0 => self.delay_ns(index)?,
                 _ => self.plan.restart.as_nanos() as f64,
             };
             Some(lost_ns * f64::from(job.ranks))
         });
-        each.sum()
+        each.sum::<Option<f64>>().filter(|_| !self.needs_packets())
     }
 
-    /// Returns by how much the whole failure delays a job that survives it, given the `spans` of the
-    /// job's iterations and their `healthy` ends in the control.
-    fn delay_ns(&self, spans: &[(u64, u64)], healthy: &[u64]) -> Option<f64> {
+    /// Returns by how much the whole failure delays the `job` with this index, which survives it.
+    fn delay_ns(&self, job: usize) -> Option<f64> {
+        let (spans, healthy) = (&self.run.jobs[job].spans_ns, self.run.control.as_ref()?.get(job)?);
         let struck = spans.partition_point(|&(_, end_ns)| end_ns <= self.plan.at.as_nanos());
         if struck == 0 || struck + 2 > spans.len() || healthy.len() != spans.len() {
             return None;
         }
+        if let Some(timeouts) = &self.run.timeouts {
+            let healthy = healthy[struck - 1..].array_windows().map(|[from, until]| until - from);
+            let times = spans[struck..].iter().map(|(from, until)| until - from).zip(healthy);
+            return Some(self.delay_by_bit_errors_ns(
+                times,
+                timeouts.simulated,
+                timeouts.per_iteration[job],
+            ));
+        }
         let late_ns = |iteration: usize| spans[iteration].1 as f64 - healthy[iteration] as f64;
         // The rest of the failure is taken to be like the iterations after `settled`. Most failures begin with
-        // a timeout or a change of routes that does not recur, but bit errors strike all iterations alike.
+        // a timeout or a change of routes that does not recur.
         let last = spans.len() - 1;
         // If the struck iteration had done its communication, the next is the one that waits for a timeout.
         let timeout_ns = self.fabric.settings.job_timers().rto.as_nanos() as f64;
         let has_waited = |iteration| late_ns(iteration) - late_ns(iteration - 1) > timeout_ns / 2.0;
         let is_put_off = self.run.summary.drops.total() > 0 && has_waited(struck + 1);
         let onset = struck + usize::from(is_put_off);
-        let settled =
-            if self.has_bit_errors() { struck - 1 } else { struck.midpoint(last).max(onset) };
+        let settled = struck.midpoint(last).max(onset);
         if settled == last && self.until_ns() > spans[last].1 {
             return None;
         }
         let steady_ns = (spans[last].1 - spans[settled].1).max(1) as f64;
         let wasted_share = (late_ns(last) - late_ns(settled)) / steady_ns;
         Some(late_ns(last) + self.until_ns().saturating_sub(spans[last].1) as f64 * wasted_share)
+    }
+
+    /// Does the same for bit errors, given the `times` of the iterations since those began, each with that of the control.
+    ///
+    /// How many timeouts a run has `simulated` is luck. So those are taken out of its iterations, and each iteration
+    /// gets the `expected` number instead.
+    fn delay_by_bit_errors_ns(
+        &self,
+        times: impl Iterator<Item = (u64, u64)>,
+        mut simulated: u64,
+        expected: f64,
+    ) -> f64 {
+        let timeout_ns = self.fabric.settings.job_timers().rto.as_nanos().max(1);
+        let lasts_ns = self.plan.kinds[self.plan.drawn].lasts.as_nanos();
+        let (mut elapsed_ns, mut working_ns, mut waiting_ns, mut healthy_ns) = (0, 0.0, 0.0, 0.0);
+        for (own_ns, control_ns) in times {
+            let stalls =
+                simulated.min((own_ns.saturating_sub(control_ns) + timeout_ns / 2) / timeout_ns);
+            simulated -= stalls;
+            // Computation may have hidden a part of a timeout.
+            let least_ns = own_ns.min(control_ns);
+            working_ns += own_ns.saturating_sub(stalls * timeout_ns).max(least_ns) as f64;
+            waiting_ns += expected * timeout_ns as f64;
+            healthy_ns += control_ns as f64;
+            elapsed_ns += own_ns;
+            if elapsed_ns >= lasts_ns {
+                break;
+            }
+        }
+        let (lasts_ns, timeout_ns, working_ns) =
+            (lasts_ns as f64, timeout_ns as f64, f64::max(working_ns, 1.0));
+        // A timeout runs to its end even if the link is repaired. A failure that is shorter causes at most one.
+        if lasts_ns < timeout_ns {
+            let chance = -(-waiting_ns / working_ns * lasts_ns / timeout_ns).exp_m1();
+            return chance * timeout_ns
+                + (1.0 - chance) * lasts_ns * (1.0 - healthy_ns / working_ns);
+        }
+        let all_ns = working_ns + waiting_ns;
+        let after_repair_ns = (waiting_ns / all_ns).powi(2) * timeout_ns / 2.0;
+        lasts_ns * (1.0 - healthy_ns / all_ns) + after_repair_ns
     }
 }

@@ -10,6 +10,7 @@ mod candidate;
 mod comparison;
 mod designs;
 mod drawback;
+mod expected_timeouts;
 mod failure_cost;
 mod gap;
 mod identity;

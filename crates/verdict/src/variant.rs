@@ -12,6 +12,8 @@ use fabric_measure::{
 };
 use fabric_records::{Error, Records, Run, Summary, parallel};
 
+use crate::expected_timeouts::Timeouts;
+
 /// Finds a run's setup.
 pub type SetupOf<'a> = dyn Fn(&Run) -> Result<Setup, fabric_scenario::Error> + Sync + 'a;
 
@@ -48,6 +50,8 @@ pub struct AnalysedRun {
     pub jobs: Vec<JobIterations>,
     /// How they went without the failure that `[failures]` drew, if that has been simulated.
     pub(crate) control: Option<IterationEnds>,
+    /// Its retransmission timeouts, if that failure is bit errors.
+    pub(crate) timeouts: Option<Timeouts>,
     /// Why it missed each requirement that it missed.
     pub diagnoses: Diagnoses,
     /// What its own records say about each of those misses.
@@ -90,6 +94,7 @@ impl AnalysedRun {
                 sources: Provenances::new(),
                 jobs: Vec::new(),
                 control: None,
+                timeouts: None,
                 diagnoses: Diagnoses::new(),
                 inquiries: Vec::new(),
                 promises,
@@ -109,9 +114,11 @@ impl AnalysedRun {
             || parallel::join(explain, counters),
             || parallel::join(timeline, check),
         );
-        rayon::spawn(|| drop(owned));
         let (explanation, Measures { metrics, sources, traffic, congestion, jobs }, inquiries) =
             explained?;
+        let timeouts =
+            setup.as_ref().map_or(Ok(None), |it| Timeouts::of(&it.fabric, &jobs, records))?;
+        rayon::spawn(|| drop(owned));
         let has_failure = setup.as_ref().is_ok_and(|it| it.fabric.failures.is_some());
         let uses_reruns = has_failure || !inquiries.is_empty();
         let reruns =
@@ -124,6 +131,7 @@ impl AnalysedRun {
             sources,
             jobs,
             control: reruns.control().cloned(),
+            timeouts,
             diagnoses: Inquiry::diagnoses(&inquiries, &reruns),
             inquiries,
             promises: promises?,

@@ -113,7 +113,8 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
         (None, _) if leader.grade == Grade::Unsure => {
             let unsure = basis::unsure_titles(leader).unwrap_or_default();
             let place = if is_alone { String::new() } else { format!(" {first} and") };
-            format!("{scheme}{place} fails no requirement, but is unsure on {unsure}")
+            let why = basis::gap_of(leader).map(|it| format!(", because {it}")).unwrap_or_default();
+            format!("{scheme}{place} fails no requirement, but is unsure on {unsure}{why}")
         }
         (None, _) if leader.grade == Grade::Unconfirmed && is_alone => {
             format!("{scheme} has failed nothing so far, but {}", lacks(leader))

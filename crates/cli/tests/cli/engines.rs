@@ -137,7 +137,7 @@ fn the_export_of_a_fluid_run_says_that_its_slices_have_no_rows() {
 #[test]
 fn the_verdict_names_the_setting_that_makes_an_estimate_unsure() {
     let test_dir = TestDir::with_scenario(SCENARIO);
-    let flags = "--coverage 30% --set nic.repace=false --verbose";
+    let flags = "--coverage 30% --set nic.repace=false";
     let ended = test_dir.call(&format!("run scenario.toml {flags} --out o")).exits(0);
     ended.prints("nic.repace`").prints("--engine packet");
     assert_eq!(judged(&test_dir, "read_p99"), ["unsure", "sampled"]);

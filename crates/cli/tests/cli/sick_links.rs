@@ -183,15 +183,48 @@ fn a_harmless_failure_costs_nothing_though_the_last_iteration_writes_a_checkpoin
 }
 
 #[test]
-fn bit_errors_cost_their_timeouts_and_a_short_run_says_that_it_may_miss_those() {
+fn bit_errors_cost_their_timeouts_however_short_the_run_is() {
     let test_dir = TestDir::with_scenario(&with_one_rate("kind = 'bit_errors', ber = 3e-7"));
     test_dir.call("run scenario.toml --set jobs.0.iterations=30 --out o").exits(0);
     // A timeout lasts for thousands of iterations, so each of 16 links stops all 16 GPUs for nearly its day.
     assert_near(gpu_hours(&test_dir).unwrap(), 16.0 * 16.0 * 24.0, 0.02);
 
-    let test_dir = TestDir::with_scenario(&with_one_rate("kind = 'bit_errors', ber = 1e-9"));
-    test_dir.call("run scenario.toml --out o").exits(0).prints("timeout");
-    assert_eq!(report(&test_dir, "")["failures"][0]["kinds"][0]["may_miss_timeouts"], true);
+    // Four iterations seldom meet a timeout, and many take about 50 times as long as on a healthy link.
+    let test_dir = TestDir::with_scenario(&with_one_rate("kind = 'bit_errors', ber = 1e-7"));
+    test_dir.call("run scenario.toml --out o").exits(0);
+    assert_near(gpu_hours(&test_dir).unwrap(), 16.0 * 16.0 * 24.0 * 49.0 / 50.0, 0.02);
+}
+
+#[test]
+fn a_short_run_prices_rare_timeouts_as_a_long_run_meets_them() {
+    let scenario = |iterations: u32, failure: &str| {
+        TestDir::with_scenario(&format!(
+            "schemes = ['pfc-only']\ntopology = {{ kind = 'star', hosts = 2 }}
+             nccl = {{ schedule = 'nccl', algo = 'ring', proto = 'simple', rto = '100ms' }}
+             jobs = [{{ ranks = 2, iterations = {iterations}, compute.forward = '1ms', \
+                        model = {{ parameters = 16384, layers = 1, hidden = 8, sequence = 8 }} }}]
+             {failure}"
+        ))
+    };
+    let rates = "failures = { at = '4ms', restart = '1h', rates = \
+                 [{ kind = 'bit_errors', of = 'host_links', ber = 1e-6, per_year = 1, for = '24h' }] }";
+    let fault = "faults = [{ kind = 'bit_errors', a = 0, b = 2, ber = 1e-6, at = '0s' }]";
+    let short = scenario(3, rates);
+    short.call("run scenario.toml --out o").exits(0);
+    let priced_share = gpu_hours(&short).unwrap() / (2.0 * 2.0 * 24.0);
+    let [healthy, sick] =
+        [scenario(3, ""), scenario(3000, fault)].map(|it| figure(&it, "iteration_time", ""));
+    // The long run meets about 200 timeouts, so chance gives it a standard deviation of 7%.
+    assert_near(healthy / (1.0 - priced_share) - healthy, sick - healthy, 0.25);
+}
+
+#[test]
+fn an_estimate_puts_no_price_on_a_flap_whose_timeout_it_cannot_show() {
+    let scenario = with_one_rate("kind = 'link_down'").replace("host_links", "switch_links");
+    let test_dir = TestDir::with_scenario(&scenario);
+    let command = "run scenario.toml --set failures.rates.0.for=1ms --coverage 10% --out o";
+    test_dir.call(command).exits(0).prints("timeouts");
+    assert_eq!(gpu_hours(&test_dir), None);
 }
 
 #[test]

@@ -34,8 +34,8 @@ pub use background::{Background, Sizes};
 pub use builder::WorkloadBuilder;
 pub(crate) use collective::RingPlace;
 pub use collective::{
-    Algorithm, CLEAR_TO_SEND_BYTES, Call, Collective, Communicator, Launch, Operation, Plan,
-    SliceRoute, Stragglers, Volume, nic_of,
+    Algorithm, CLEAR_TO_SEND_BYTES, Call, Collective, Communicator, Crossing, Launch, Operation,
+    Plan, SliceRoute, Stragglers, Volume, nic_of,
 };
 pub use flow_list::{FlowList, FlowTotals};
 pub use host_index::HostIndex;

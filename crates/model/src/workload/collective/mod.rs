@@ -7,6 +7,7 @@
 mod binary_tree;
 mod call;
 mod communicator;
+mod crossings;
 mod ideal;
 mod nccl;
 mod network_hops;
@@ -21,6 +22,7 @@ use serde::{Deserialize, Serialize};
 pub use call::{Algorithm, Call, Operation};
 pub use communicator::Communicator;
 pub use communicator::nic_of;
+pub use crossings::Crossing;
 pub use nccl::CLEAR_TO_SEND_BYTES;
 pub(crate) use nccl::RingPlace;
 pub(crate) use participant::{Completion, CompletionKind, Participant};

@@ -14,7 +14,7 @@ use crate::ids::{MessageId, NodeId};
 use crate::message::{ChannelKind, Message};
 use crate::units::{Bytes, Time};
 use crate::workload::collective::communicator::Route;
-use crate::workload::collective::{Completion, CompletionKind, Launch, SliceRoute, plan};
+use crate::workload::collective::{Completion, CompletionKind, Crossing, Launch, SliceRoute, plan};
 use crate::workload::{CompletionStatus, ReadyMessage, Role};
 
 /// The size of a clear-to-send, which is an entry that a receiver writes into its sender's queue of
@@ -97,6 +97,29 @@ impl<'a> Transport<'a> {
                 .schedule
                 .clear_to_send_priority
                 .unwrap_or(self.launch.priority),
+        })
+    }
+
+    /// See [`Launch::crossings`].
+    pub fn crossings(&self) -> impl Iterator<Item = Crossing> {
+        let (schedule, communicator) = (self.schedule, self.launch.communicator);
+        let numbers = 0..self.pattern().connections_per_rank();
+        let ids = (0..communicator.ranks())
+            .flat_map(move |rank| numbers.clone().map(move |it| ConnectionId::new(rank, it)));
+        ids.filter_map(move |id| {
+            let Connection { receiver, channel, slices, bytes, slicing } =
+                self.pattern().connection(id)?;
+            let (src, dst) = communicator.network_hop(id.sender(), receiver, schedule.uses_pxn)?;
+            let stripes = u64::from(schedule.stripes);
+            Some(Crossing {
+                src,
+                dst,
+                channel: ChannelKind::NcclData.channel(channel),
+                messages: u64::from(slices) * stripes,
+                bytes,
+                last: part(schedule.with_flags(slicing.bytes(slices.checked_sub(1)?)), 0, stripes),
+                window: Some(u64::from(schedule.window) * stripes),
+            })
         })
     }
 

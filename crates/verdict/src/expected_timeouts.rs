@@ -1,0 +1,135 @@
+//! How often bit errors make a job wait for a retransmission timeout, worked out from the job's collectives.
+//!
+//! One such timeout can outweigh thousands of iterations, so a run of a few iterations cannot measure their cost.
+//! Under go-back-N a timeout follows when no later packet of the QP reveals a loss, or when the NAK is lost too.
+//! Selective repeat probes for both. journal/532 compares this with long runs.
+
+use std::collections::HashMap;
+
+use fabric_measure::JobIterations;
+use fabric_model::Fabric;
+use fabric_model::ecmp::Tracer;
+use fabric_model::fault::{Fault, FaultKind};
+use fabric_model::ids::NodeId;
+use fabric_model::settings::Recovery;
+use fabric_model::units::Bytes;
+use fabric_model::workload::job::PlannedCall;
+use fabric_model::workload::{CLEAR_TO_SEND_BYTES, Crossing, Launch, Load, LoadKind};
+use fabric_records::{Error, Records};
+
+/// The most shares that are remembered at once, which bounds the memory that a large fabric takes.
+const MAX_KNOWN_SHARES: usize = 4_000_000;
+
+/// The timeouts of a run for which `[failures]` has drawn bit errors.
+#[derive(Clone, Debug)]
+pub(crate) struct Timeouts {
+    /// How many its NICs had.
+    pub simulated: u64,
+    /// For each job, how many collectives and sends of one iteration wait for one, on average.
+    pub per_iteration: Vec<f64>,
+}
+
+impl Timeouts {
+    /// Returns `None` for any other run.
+    pub fn of(
+        fabric: &Fabric,
+        jobs: &[JobIterations],
+        records: &Records,
+    ) -> Result<Option<Self>, Error> {
+        // A scenario puts the drawn failure after all its other faults.
+        let drawn = fabric.faults.last().filter(|_| fabric.failures.is_some());
+        let Some(mut links) = drawn.and_then(|it| BadLinks::of(it, fabric)) else {
+            return Ok(None);
+        };
+        let mut simulated = 0;
+        records.port_priorities.for_each(|row| simulated += row.timeouts)?;
+        let of_job = |job: &JobIterations| {
+            let load = fabric.loads.iter().find(|it| it.first_id.0 == job.load.first_id);
+            load.map_or(0.0, |it| links.timeouts_per_iteration(it))
+        };
+        Ok(Some(Self { simulated, per_iteration: jobs.iter().map(of_job).collect() }))
+    }
+}
+
+/// The links of one fault of the kind `bit_errors`.
+struct BadLinks<'a> {
+    fault: &'a Fault,
+    ber: f64,
+    tracer: Tracer<'a>,
+    /// The results of [`Self::share_from`] for switches.
+    known_shares: HashMap<(NodeId, NodeId), f64>,
+}
+
+impl<'a> BadLinks<'a> {
+    /// Returns `None` if the `fault` is of another kind.
+    fn of(fault: &'a Fault, fabric: &'a Fabric) -> Option<Self> {
+        let FaultKind::BitErrors { ber, .. } = fault.kind else { return None };
+        let tracer = Tracer::of_single_hops(fabric, std::iter::empty());
+        Some(Self { fault, ber, tracer, known_shares: HashMap::new() })
+    }
+
+    /// Returns how many collectives and sends of one iteration of a job wait for a timeout, on average.
+    fn timeouts_per_iteration(&mut self, load: &Load) -> f64 {
+        let fabric = self.tracer.fabric();
+        let (LoadKind::Job(job), Recovery::GoBackN) = (&load.kind, fabric.settings.nic.recovery)
+        else {
+            return 0.0;
+        };
+        let Load { first_id, priority, tag, .. } = *load;
+        let of_call = |PlannedCall { communicator, plan, count, .. }| {
+            let launch = Launch { communicator, plan, first_id, priority, tag };
+            let crossings = launch.crossings(&fabric.topology);
+            let losses: f64 = crossings.iter().map(|it| self.unrevealed_losses(it)).sum();
+            // The timeouts of one collective run at the same time, so several cost no more than one.
+            f64::from(count) * -(-losses).exp_m1()
+        };
+        job.planned_calls().map(of_call).sum()
+    }
+
+    /// Returns the mean number of losses on a connection that only a timeout repairs.
+    fn unrevealed_losses(&mut self, crossing: &Crossing) -> f64 {
+        let Crossing { src, dst, channel, messages, bytes, last, window } = *crossing;
+        let (fabric, ber) = (self.tracer.fabric(), self.ber);
+        let (there, back) = (self.share_from(src, dst), self.share_from(dst, src));
+        let ((header, ack), payload) = (fabric.header_and_ack(), fabric.settings.packet.payload);
+        let chance = |frame: Bytes| -(8.0 * frame.as_f64() * (-ber).ln_1p()).exp_m1();
+
+        // Messages take their connection's QPs in turn. So the last on each QP has no successor, and no message has
+        // one if the window closes before its QP's next turn.
+        let qps =
+            fabric.pool_size((src, dst), channel).filter(|&it| window.is_none_or(|max| it < max));
+        let without_successor = qps.map_or(messages, |it| it.min(messages));
+        let last_payload = Bytes(last.0.checked_sub(1).map_or(0, |it| it % payload.0 + 1));
+        let of_ends = there * chance(last_payload + header) + back * chance(ack);
+        let of_clear_to_send = window.map_or(0.0, |_| back * chance(CLEAR_TO_SEND_BYTES + header));
+        let naks = bytes / payload.as_f64() * there * chance(payload + header);
+        without_successor as f64 * of_ends + of_clear_to_send + naks * back * chance(ack)
+    }
+
+    /// Returns the share of the packets from `node` to the host `dst` that cross a bad link, over all hashes.
+    fn share_from(&mut self, node: NodeId, dst: NodeId) -> f64 {
+        if node == dst {
+            return 0.0;
+        }
+        if let Some(&share) = self.known_shares.get(&(node, dst)) {
+            return share;
+        }
+        let topology = &self.tracer.fabric().topology;
+        let ports = match topology.is_host(node) {
+            true => Vec::from_iter(topology.ports_towards(node, dst)),
+            false => self.tracer.next_hops(node, (node, dst), 0, true).0.to_vec(),
+        };
+        let of_ports = ports.iter().map(|&port| match self.fault.strikes(node, port, topology) {
+            true => 1.0,
+            false => self.share_from(topology.ports(node)[port.index()].peer, dst),
+        });
+        let share = of_ports.sum::<f64>() / ports.len().max(1) as f64;
+        if self.known_shares.len() == MAX_KNOWN_SHARES {
+            self.known_shares.clear();
+        }
+        if !topology.is_host(node) {
+            self.known_shares.insert((node, dst), share);
+        }
+        share
+    }
+}
