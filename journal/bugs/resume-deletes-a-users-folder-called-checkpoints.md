@@ -10,7 +10,7 @@ The folder was removed whole, by its name. A reading of the other removals found
 
 ## Fix
 
-A blob is removed only if its name is the hash of its contents, and `latest` only if it is a list of hashes. `processes/` is removed only if it holds nothing but a run's own files. Anything else that is in the way is renamed.
+A blob is removed only if its name is the hash of its contents, and `latest` only if it lists blobs that are there. `processes/` is removed only if it holds nothing but a run's own files. Anything else that is in the way is renamed.
 
 ## Test
 

@@ -203,10 +203,10 @@ fn discard(folder: &Path, job: &Job) -> Result<(), Error> {
 /// Whether this entry of a run folder is one that running the job makes again.
 fn is_made_by_run(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    ["summary.json", progress_file::NAME].contains(&&*name)
+    let is_table = name.strip_suffix(".parquet").is_some_and(|table| TABLES.contains(&table));
+    (is_table || ["summary.json", progress_file::NAME].contains(&&*name)) && !path.is_dir()
         || name == "processes" && is_left_by_subprocesses(path)
         || Reruns::are_in(path)
-        || name.strip_suffix(".parquet").is_some_and(|table| TABLES.contains(&table))
         || Run::is_staged(path)
 }
 

@@ -389,7 +389,8 @@ fn a_sweep_that_does_a_run_again_keeps_what_a_user_wrote_in_its_folder() {
 /// A user's files in the folders that a run makes too. Training jobs write the first two.
 fn names_like_a_runs() -> [String; 4] {
     let by_hash = format!("checkpoints/{}", "ab".repeat(32));
-    ["checkpoints/latest", &by_hash, "checkpoints/times.txt", "processes/0/log"].map(str::to_owned)
+    ["checkpoints/latest", &by_hash, "checkpoints/times.txt", "processes/0/nodes"]
+        .map(str::to_owned)
 }
 
 #[test]
@@ -405,6 +406,10 @@ fn resuming_keeps_a_users_files_in_folders_that_a_run_makes_too() {
     test_dir.call("run --resume o --processes 2 --checkpoint-every 0s").exits(0);
     let kept = test_dir.contents().into_values().flatten().filter(|it| it == MINE.as_bytes());
     assert_eq!(kept.count(), names.len());
+
+    test_dir.write(&names[0], "cd".repeat(32));
+    test_dir.call("run scenario.toml --seeds 1 --out o --resume").exits(0);
+    assert_eq!(read(&test_dir, &names[0]), "cd".repeat(32));
 }
 
 #[test]
@@ -412,7 +417,12 @@ fn a_sweep_that_discards_a_run_keeps_a_users_files_in_folders_that_a_run_makes_t
     let test_dir = with_inputs();
     test_dir.call("sweep scenario.toml --out o").exits(0);
     let run = format!("o/runs/{}", names_in(&test_dir.path("o/runs")).first().unwrap());
-    let names = Vec::from_iter(names_like_a_runs().into_iter().chain(["reruns.json".into()]));
+    let names = Vec::from_iter(
+        names_like_a_runs()
+            .into_iter()
+            .chain(["reruns.json".into(), "messages.parquet/part".into()]),
+    );
+    fs::remove_file(test_dir.path(&format!("{run}/messages.parquet"))).unwrap();
     names.iter().for_each(|name| plant(&test_dir, &format!("{run}/{name}")));
     fs::remove_file(test_dir.path(&format!("{run}.json"))).unwrap();
     test_dir.call("sweep scenario.toml --out o --metrics-only").exits(0);

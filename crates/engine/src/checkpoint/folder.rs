@@ -56,10 +56,12 @@ impl CheckpointFolder {
         Ok(())
     }
 
-    /// Returns whether `latest` is a list of checkpoints. Training jobs write a file of that name too.
+    /// Returns whether `latest` lists checkpoints that are here. Training jobs write a file of that name too.
     fn has_own_list(&self) -> bool {
         let list = self.read(LIST).ok().and_then(|bytes| String::from_utf8(bytes).ok());
-        list.is_some_and(|list| list.lines().all(|line| Hash::from_hex(line).is_ok()))
+        list.is_some_and(|list| {
+            list.is_empty() || list.lines().flat_map(Hash::from_hex).any(|hash| self.has(hash))
+        })
     }
 
     /// Returns whether a file exists for the blob `hash`. Its contents are not verified.

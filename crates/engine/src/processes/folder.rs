@@ -15,11 +15,11 @@ pub fn is_left_by_subprocesses(dir: &Path) -> bool {
 
 fn is_of_one_subprocess(dir: &Path) -> bool {
     let has = |name: &str| dir.join(name).exists();
-    // The assignment is written before the log, so a log that is alone is somebody else's.
-    (!has("log") || has(ASSIGNMENT_FILE) || has("pid"))
-        && holds_only(dir, |it| {
-            is_file_of(it, &[ASSIGNMENT_FILE, SOCKET_FILE, "log", "pid", "nodes"])
-        })
+    // The assignment is written first, and the process id by the time that it has gone.
+    let is_begun = has(ASSIGNMENT_FILE) || has("pid") && has("log");
+    holds_only(dir, |it| {
+        is_begun && is_file_of(it, &[ASSIGNMENT_FILE, SOCKET_FILE, "log", "pid", "nodes"])
+    })
 }
 
 fn holds_only(dir: &Path, is_ours: impl Fn(&DirEntry) -> bool) -> bool {
