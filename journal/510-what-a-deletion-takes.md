@@ -12,7 +12,7 @@ In each, the deletion took something that a user had reason to think was there.
 | The time of submission, as before | It does not change when a run gets a result |
 | The cluster's revision from before the listing | A record can settle after a listing and still have an earlier Lamport time, and a renewal has the earliest time that it can |
 | A version in every answer | A result's record would then seem to change whenever it is reused, and callers compare records |
-| **A version that the caller asks for** | Chosen. It is a hash of the ids of the run's live results, and of whether the run is queued |
+| **A version that the caller asks for** | Chosen. It is a hash of the ids of the run's live results, of the submissions that name it, and of whether the run is queued |
 
 A server takes the version before it reads the record. A change between the two therefore keeps the run.
 Two tries of one save have one id, so a late try does not defeat a deletion.
@@ -37,4 +37,6 @@ A deletion takes an unseen result of a submission that it has answered, so that 
 Marking each confirmed result with a second record would double the writes of every commit. The deletion now has its wall-clock time, and spares a result that ended later. The clock can only make it take less.
 If the clocks went back with the snapshot and were not set again, that result can still be taken. If one server's clock is far ahead, its unconfirmed result can return.
 
-None of the losing options was built, and the cost of the renewals was not measured.
+## Cost
+
+In an outside trial on a busy machine, repeating a sweep of 3,000 finished runs took 6 to 8 s, and 2.1 s with c35146c9. The new program may not have been a release build. None of the losing options was built.

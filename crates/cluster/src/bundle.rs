@@ -54,12 +54,8 @@ pub(crate) fn pack(
 ) -> Result<Hash> {
     let pack = || -> io::Result<Hash> {
         let mut tar = tar::Builder::new(BufWriter::new(File::create(to)?));
-        let mut add = |name: &str, size, contents: &mut dyn io::Read| {
-            let mut header = tar::Header::new_gnu();
-            header.set_mode(0o644);
-            header.set_size(size);
-            tar.append_data(&mut header, name, contents)
-        };
+        let mut add =
+            |name: &str, size, contents: &mut dyn io::Read| append(&mut tar, name, size, contents);
         let mut unsaved = run.clone();
         (unsaved.summary.saved, unsaved.summary.copies) = (false, 1);
         unsaved.summary.asked_unix_micros = None;
@@ -84,6 +80,24 @@ pub(crate) fn pack(
     let bundle = pack().at(&run.dir)?;
     run.verify_again()?;
     Ok(bundle)
+}
+
+/// Adds exactly the first `size` bytes of a file, since the next header's place depends on that. Another
+/// program may still be writing the file.
+fn append(
+    tar: &mut tar::Builder<impl Write>,
+    name: &str,
+    size: u64,
+    contents: impl io::Read,
+) -> io::Result<()> {
+    let (mut header, mut contents) = (tar::Header::new_gnu(), contents.take(size));
+    header.set_mode(0o644);
+    header.set_size(size);
+    tar.append_data(&mut header, name, &mut contents)?;
+    match contents.limit() {
+        0 => Ok(()),
+        _ => Err(io::Error::other(format!("{name} became shorter while it was being read"))),
+    }
 }
 
 /// Unpacks plain files only, whatever the bundle holds.
@@ -130,6 +144,17 @@ fn unpack_from(contents: impl io::Read, bundle: &Path, dir: &Path) -> Result<()>
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_file_that_grows_is_packed_as_it_was_and_one_that_shrinks_is_refused() {
+        let (dir, mut tar) = (tempfile::tempdir().unwrap(), tar::Builder::new(Vec::new()));
+        for name in ["grown", "next"] {
+            append(&mut tar, name, 3, &[7; 2000][..]).unwrap();
+        }
+        unpack_from(&tar.get_ref()[..], dir.path(), dir.path()).unwrap();
+        assert_eq!(fs::read(dir.path().join("next")).unwrap(), [7; 3]);
+        append(&mut tar, "shrunk", 3, &[7; 2][..]).unwrap_err();
+    }
 
     #[test]
     fn a_bundle_cannot_write_outside_its_folder() {

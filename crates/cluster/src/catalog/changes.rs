@@ -9,6 +9,7 @@ use super::record::{given_up, renewal};
 use super::{Body, Boots, Catalog, Listing, Origin, Record, Sealed, Submission};
 use crate::api::{RequestId, RunVersion, Sweep};
 use crate::error::{Kind, Result};
+use crate::run::check_may_delete;
 use crate::{Hash, RunRecord, State};
 
 /// The catalog's time when a request was sent, if it says. A request that is held up may arrive
@@ -78,6 +79,14 @@ impl Catalog {
         record.seal_with(&json(run))
     }
 
+    /// Records that the tables of a result, which is `run`, could not be made. The result stays, and the
+    /// sweeps that needed them ask no more.
+    pub fn give_up_tables(&self, id: RequestId, run: &RunRecord) -> Sealed {
+        let mut record = Record::clone(&self.end(id, run).record);
+        record.seen.extend(self.submissions_of(run.key));
+        record.seal_with(&json(run))
+    }
+
     /// Records that a lost result has a sound copy after all, unless the run has gone on since.
     pub fn restore(&self, id: RequestId, run: &RunRecord) -> Option<Sealed> {
         self.last_ending(run.key).filter(|(_, it)| it.is_lost_result()).map(|_| self.end(id, run))
@@ -89,9 +98,11 @@ impl Catalog {
         let results = self.subjects.live(run).map(|(_, record)| record).filter(|record| {
             record.is_lost_result() || record.listing().is_some_and(|it| it.state.has_result())
         });
-        let is_pending = self.run(run).is_some_and(|it| it.listing.state.is_pending());
+        let is_pending = self.run(run).is_some_and(|it| !it.wanted_by.is_empty());
         let ids = BTreeSet::from_iter(results.map(|record| record.id));
-        RunVersion(Hash::of(json(&(ids, is_pending)).as_bytes()))
+        let sweeps = self.sweeps_of(run).filter_map(|sweep| self.sweep(sweep));
+        let submissions = BTreeSet::from_iter(sweeps.map(|submission| submission.id));
+        RunVersion(Hash::of(json(&(ids, submissions, is_pending)).as_bytes()))
     }
 
     /// Deletes a run, unless it is not there or has another time of submission than the caller saw.
@@ -110,7 +121,7 @@ impl Catalog {
         }
         let body = Body::Deletion(entry.listing.state.has_result());
         let mut record = self.successor(run, id, body, as_of)?;
-        entry.listing.state.check_may_delete(run)?;
+        check_may_delete(run, &entry.wanted_by)?;
         record.seen.extend(self.submissions_of(run));
         if entry.listing.state.has_result() {
             let Boots { heard, recent, earlier } = &self.boots;
@@ -129,12 +140,13 @@ impl Catalog {
     }
 
     /// Records a sweep, if `parts` hold all of its runs. A sweep that is there already keeps its
-    /// time of submission, and its owner unless it was cancelled.
+    /// time of submission, its owner unless it was cancelled, and its jobs if it still waits for
+    /// tables that the new ones leave out.
     pub fn submit(
         &self,
         id: RequestId,
         mut sweep: Sweep,
-        parts: Vec<Hash>,
+        mut parts: Vec<Hash>,
         as_of: AsOf,
     ) -> Result<Sealed> {
         if let Some(part) = parts.iter().find(|&&part| self.part(part).is_none()) {
@@ -153,7 +165,16 @@ impl Catalog {
         }
         let at = sweep.submitted;
         sweep.is_cancelled = false;
-        if let Some(Submission { sweep: before, .. }) = self.sweep(sweep.id) {
+        if let Some(earlier @ Submission { sweep: before, .. }) = self.sweep(sweep.id) {
+            let mut planned =
+                parts.iter().filter_map(|&it| self.part(it)?.part()).flat_map(|it| &it.runs);
+            if planned.any(|run| {
+                !run.needs_tables
+                    && self.needs_tables(sweep.id, run.key)
+                    && self.state_in(earlier, run.key).is_pending()
+            }) {
+                parts.clone_from(&earlier.parts);
+            }
             sweep.submitted = before.submitted;
             if !before.is_cancelled {
                 sweep.owner.clone_from(&before.owner);

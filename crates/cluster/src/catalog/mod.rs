@@ -61,11 +61,11 @@ pub(crate) struct Boots {
 
 /// A run that is not deleted.
 pub(crate) struct Entry {
-    /// Its state is `queued` for as long as a sweep waits for it.
+    /// Its state is `queued` for as long as it has no result and a sweep waits for it.
     pub listing: Listing,
     /// The record of how it last ended, if it has.
     pub record: Option<Name>,
-    /// Oldest sweep first.
+    /// Oldest sweep first. A result without its tables is wanted by the sweeps that need them.
     pub wanted_by: Vec<SweepRequest>,
 }
 
@@ -77,13 +77,20 @@ struct Place {
     index: usize,
 }
 
+impl Place {
+    fn needs_tables(&self) -> bool {
+        self.part.part().is_some_and(|part| part.runs[self.index].needs_tables)
+    }
+}
+
 /// Where to find the job of a run that is wanted.
 pub(crate) struct Wanted {
     /// The part's file of jobs, and the index in it.
     pub job: Option<(Hash, usize)>,
     pub sweep: Hash,
     pub submission: RequestId,
-    pub submitted_at: i64,
+    /// No sweep had asked for the run before this time.
+    pub first_asked_at: i64,
 }
 
 impl Catalog {
@@ -189,16 +196,30 @@ impl Catalog {
         })
     }
 
+    /// The job is that of the oldest waiting sweep that needs tables, or else of the oldest.
     pub fn wanted(&self, run: Hash) -> Option<Wanted> {
-        let sweep = self.run(run)?.wanted_by.first()?.sweep;
-        let place = self.places.get(&run)?.iter().find(|place| place.sweep == sweep)?;
-        let record = self.sweeps.get(&sweep)?;
+        let waiting = self.run(run)?.wanted_by.iter().filter_map(|it| self.place(run, it.sweep));
+        let place = waiting.min_by_key(|place| !place.needs_tables())?;
+        // A sweep that has been submitted again does not say when it first was.
+        let records = self.sweeps_of(run).filter_map(|sweep| self.sweeps.get(&sweep));
+        let times = records.map(|record| if record.seen.is_empty() { record.time } else { 0 });
         Some(Wanted {
             job: place.part.part()?.jobs.map(|file| (file, place.index)),
-            sweep,
-            submission: record.submission()?.id,
-            submitted_at: record.time,
+            sweep: place.sweep,
+            submission: self.sweep(place.sweep)?.id,
+            first_asked_at: times.min()?,
         })
+    }
+
+    /// Whether `sweep` has this run, and needs its tables.
+    pub fn needs_tables(&self, sweep: Hash, run: Hash) -> bool {
+        self.place(run, sweep).is_some_and(Place::needs_tables)
+    }
+
+    /// Whether a run is listed only because its deletion had not seen this result.
+    pub fn has_outlived_deletion(&self, run: Hash) -> bool {
+        self.run(run).is_some_and(|entry| entry.listing.state.has_result())
+            && self.subjects.live(run).any(|(_, record)| record.body == Body::Deletion(true))
     }
 
     pub fn sweep(&self, sweep: Hash) -> Option<&Submission> {
@@ -234,9 +255,11 @@ impl Catalog {
 
     /// What has become of a run, for one sweep. A run that is under way counts as queued.
     pub fn state_in(&self, submission: &Submission, run: Hash) -> State {
-        let ended = self.last_ending(run).and_then(|(_, it)| it.listing()).map(|it| it.state);
-        match (ended, self.knows(run, submission.id)) {
-            (Some(state), _) if state.has_result() => state,
+        let ended = self.last_ending(run).and_then(|(_, it)| it.listing());
+        let lacks_tables =
+            ended.is_some_and(|it| it.lacks_tables) && self.needs_tables(submission.sweep.id, run);
+        match (ended.map(|it| it.state), self.knows(run, submission.id)) {
+            (Some(state), _) if state.has_result() && !lacks_tables => state,
             (_, false) if submission.sweep.is_cancelled => State::Cancelled,
             (_, false) => State::Queued,
             (Some(State::Cancelled), true) => State::Cancelled,
@@ -284,16 +307,22 @@ impl Catalog {
         records.flat_map(|record| record.released.iter().copied()).collect()
     }
 
+    fn place(&self, run: Hash, sweep: Hash) -> Option<&Place> {
+        self.places.get(&run)?.iter().find(|place| place.sweep == sweep)
+    }
+
     fn part(&self, subject: Hash) -> Option<&Arc<Record>> {
         self.subjects.all(subject).find(|record| record.part().is_some())
     }
 
-    /// Of records that did not know of each other, a result goes before any other, and then the
-    /// later one. A run is done again only if its first result was never confirmed.
+    /// Of records that did not know of each other, a result goes before any other, then one with
+    /// its tables, and then the later one, since the earlier was never confirmed.
     fn last_ending(&self, run: Hash) -> Option<&(Name, Arc<Record>)> {
         let endings = self.subjects.live(run).filter(|(_, record)| record.listing().is_some());
         endings.max_by_key(|(name, record)| {
-            record.listing().map(|it| (it.state.has_result(), record.time, it.ended, *name))
+            record
+                .listing()
+                .map(|it| (it.state.has_result(), !it.lacks_tables, record.time, it.ended, *name))
         })
     }
 
@@ -367,19 +396,19 @@ impl Catalog {
             None => Listing::of(&self.planned(run)?),
         };
         let mut wanted_by = Vec::new();
-        if !listing.state.has_result() {
-            for &Place { sweep, position, .. } in self.unanswered(run) {
-                let Sweep { ref owner, is_cancelled, is_interactive, .. } =
-                    self.sweep(sweep)?.sweep;
-                if !is_cancelled {
-                    wanted_by.push(SweepRequest {
-                        sweep,
-                        owner: owner.clone(),
-                        position,
-                        is_interactive,
-                    });
-                }
+        for place @ &Place { sweep, position, .. } in self.unanswered(run) {
+            let Sweep { ref owner, is_cancelled, is_interactive, .. } = self.sweep(sweep)?.sweep;
+            let lacks_tables = listing.lacks_tables && place.needs_tables();
+            if !is_cancelled && (!listing.state.has_result() || lacks_tables) {
+                wanted_by.push(SweepRequest {
+                    sweep,
+                    owner: owner.clone(),
+                    position,
+                    is_interactive,
+                });
             }
+        }
+        if !listing.state.has_result() {
             let is_unanswered = self.unanswered(run).next().is_some();
             listing.state = match listing.state {
                 _ if !wanted_by.is_empty() => State::Queued,

@@ -53,6 +53,9 @@ pub(crate) struct Listing {
     /// In a record, `queued` means that the result has no sound copy, and is to be made again.
     pub state: State,
     pub files: BTreeSet<Hash>,
+    /// Whether its result was stored without its tables.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub lacks_tables: bool,
     /// When the attempt that ended it did so.
     pub ended: Option<Timestamp>,
     /// The submission that it was simulated for, or that has reused it.
@@ -101,6 +104,9 @@ pub(crate) struct PlannedRun {
     pub seed: u64,
     pub varied: String,
     pub inputs: BTreeMap<String, Hash>,
+    /// Whether only a result with its tables will do.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub needs_tables: bool,
 }
 
 /// A record's subject, its time, and the checksum of its text.
@@ -216,6 +222,7 @@ impl Listing {
             submitted: run.submitted,
             state: run.state,
             files: run.files(),
+            lacks_tables: run.result.as_ref().is_some_and(|it| it.is_metrics_only),
             ended: endings.map(|ending| ending.at).max(),
             asked_by: None,
             origin: Origin::default(),

@@ -14,7 +14,8 @@ fn hash(name: &str) -> Hash {
 
 fn part(run: &str) -> Sealed {
     let (scheme, varied, inputs) = Default::default();
-    let runs = vec![PlannedRun { key: hash(run), scheme, seed: 1, varied, inputs }];
+    let runs =
+        vec![PlannedRun { key: hash(run), scheme, seed: 1, varied, inputs, needs_tables: true }];
     Part { jobs: None, runs }.seal(hash(&format!("the part of {run}")))
 }
 
@@ -319,4 +320,25 @@ fn any_order_of_the_records_of_parted_histories_gives_one_catalog() {
         };
         assert_eq!(view(&History::of(shuffled)), view(&all), "seed {seed}");
     }
+}
+
+#[test]
+fn asking_for_a_run_again_does_not_make_it_look_new() {
+    for again in ["s", "another"] {
+        let mut history = History::default();
+        history.submit("s", &["a"]);
+        let first = history.catalog.time();
+        history.cancel("s");
+        history.submit(again, &["a"]);
+        assert!(history.catalog.wanted(hash("a")).unwrap().first_asked_at <= first);
+    }
+}
+
+#[test]
+fn a_run_has_another_version_as_soon_as_a_sweep_has_asked_for_it() {
+    let mut history = History::default();
+    history.end("a", State::Finished);
+    let before = history.catalog.version(hash("a"));
+    history.submit("s", &["a"]);
+    assert_ne!(history.catalog.version(hash("a")), before);
 }

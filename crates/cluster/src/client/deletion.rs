@@ -4,6 +4,7 @@
 use super::Client;
 use crate::api::{DeleteRuns, Deleted, FindRun, ForgetSweep, ListRuns, MAX_RUNS, Versioned};
 use crate::error::{Kind, Result};
+use crate::run::check_may_delete;
 use crate::{Hash, RunRecord};
 
 impl Client {
@@ -33,7 +34,7 @@ impl Client {
     }
 
     async fn delete(&self, records: &[RunRecord]) -> Result<Deleted> {
-        records.iter().try_for_each(|run| run.state.check_may_delete(run.key))?;
+        records.iter().try_for_each(|run| check_may_delete(run.key, &run.wanted_by))?;
         let mut kept = Vec::new();
         for delete in records.chunks(MAX_RUNS).map(DeleteRuns::of) {
             // The count leaves out what an earlier try has deleted, if its answer was lost.

@@ -271,8 +271,16 @@ impl Client {
 
 fn outcome(state: State, record: Option<RunRecord>) -> Outcome {
     match record {
-        Some(RunRecord { result: Some(result), .. }) => Outcome::Done(result.measured.into()),
+        Some(RunRecord { result: Some(result), .. })
+            if state.has_result() || !result.is_metrics_only =>
+        {
+            Outcome::Done(result.measured.into())
+        }
         _ if state == State::Cancelled => Outcome::Pending,
+        Some(RunRecord { result: Some(_), key, .. }) => Outcome::Failed(format!(
+            "the cluster has its figures, but not its tables; see `runs show {}`",
+            key.short()
+        )),
         Some(record) => Outcome::Failed(record.reason.unwrap_or("it is being tried again".into())),
         None => Outcome::Failed("it has been deleted".into()),
     }

@@ -57,7 +57,7 @@ pub(super) fn varied(outline: &BatchManifest, job: &JobEntry) -> String {
     Vec::from_iter(set.map(|(key, value)| format!("{key}={value}"))).join(" ")
 }
 
-fn is_tar(path: &Path) -> bool {
+pub(crate) fn is_tar(path: &Path) -> bool {
     let mut header = [0; 262];
     File::open(path).and_then(|mut file| file.read_exact(&mut header)).is_ok()
         && header.ends_with(b"ustar")

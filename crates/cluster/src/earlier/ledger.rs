@@ -149,6 +149,7 @@ impl EarlierLedger {
             seed,
             varied,
             inputs: BTreeMap::new(),
+            needs_tables: false,
         };
         let Some(outline) = outline else {
             let members =

@@ -37,7 +37,7 @@ pub(crate) struct Version {
     /// The end of that ledger's log, if it was the server's own.
     #[serde(default)]
     pub log_end: Option<wal::LogEnd>,
-    /// The server has an earlier ledger that it could not read. It tries again at each start.
+    /// The server has an earlier ledger that it could not read, or compare with enough others. It tries again at each start.
     #[serde(default)]
     pub has_unread_ledger: bool,
     /// The store is from version 0, and its files have yet to be looked through.

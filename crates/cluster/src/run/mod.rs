@@ -18,6 +18,9 @@ const MAX_CRASHES: usize = 3;
 const MAX_CRASHES_AND_LOSSES: usize = 6;
 /// A run that is too large for the disks or the memory of a few workers must not be tried for ever.
 const MAX_WORKER_FAULTS: usize = 50;
+/// A run's entry must fit in one of etcd's requests. So it lists only this many ended attempts that do
+/// not count against it. The limits above bound the others.
+const MAX_UNCOUNTED_ATTEMPTS: usize = 32;
 /// A result with more than this keeps its figures in the store. It leaves room for the bundle's name.
 const MAX_FIGURES_BYTES: usize = crate::api::MAX_TEXT_BYTES - 1024;
 /// One run.
@@ -52,16 +55,23 @@ pub struct RunRecord {
     pub inputs: BTreeMap<String, Hash>,
     /// The sweeps that wait for it.
     pub wanted_by: Vec<SweepRequest>,
-    /// Every time that a worker took it.
+    /// The times that a worker took it, but for those that have been dropped.
     pub attempts: Vec<Attempt>,
     /// How many of those no longer count against it: it has since been asked for again, or got
     /// further.
     pub attempts_forgiven: usize,
-    /// Set once, by the commit.
+    /// How many early attempts are no longer listed. None of them counted against it.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub attempts_dropped: usize,
+    /// Set by the commit. Only one without its tables is ever replaced, by one that has them.
     pub result: Option<RunResult>,
     /// Names it for a deletion. A server adds it if it is [asked to](crate::api::Versioned).
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub version: Option<RunVersion>,
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 /// How far a run has come.
@@ -160,6 +170,9 @@ pub struct Ending {
     pub cause: Cause,
     /// Why it is incomplete.
     pub reason: Option<String>,
+    /// Whether an older attempt was still under way.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_backup: bool,
 }
 
 /// What ends an attempt.
@@ -182,6 +195,9 @@ pub enum Cause {
     Crowded,
     /// It needs more memory than its worker has.
     OutOfMemory,
+    /// No server that is up has one of its inputs. A server records this as a crash if every server
+    /// is up, and otherwise releases the attempt.
+    MissingInput,
     /// It was stopped for a reason that says nothing against the run.
     Released,
 }
@@ -192,15 +208,15 @@ impl State {
         matches!(self, Self::Queued | Self::Running)
     }
 
-    /// Refuses the deletion of `run`, which is in this state, unless it has ended.
-    pub(crate) fn check_may_delete(self, run: Hash) -> Result<()> {
-        let problem = format!("run {} is queued or running; cancel its sweep first", run.short());
-        if self.is_pending() { Err(Kind::Invalid.because(problem)) } else { Ok(()) }
-    }
-
     pub(crate) fn has_result(self) -> bool {
         matches!(self, Self::Finished | Self::Incomplete)
     }
+}
+
+/// Refuses the deletion of a `run` that any sweep waits for.
+pub(crate) fn check_may_delete(run: Hash, wanted_by: &[SweepRequest]) -> Result<()> {
+    let problem = format!("run {} is queued or running; cancel its sweep first", run.short());
+    if wanted_by.is_empty() { Ok(()) } else { Err(Kind::Invalid.because(problem)) }
 }
 
 impl std::fmt::Display for State {
@@ -228,6 +244,7 @@ impl RunRecord {
             wanted_by: Vec::new(),
             attempts: Vec::new(),
             attempts_forgiven: 0,
+            attempts_dropped: 0,
             result: None,
             version: None,
         }
@@ -293,6 +310,16 @@ impl RunRecord {
     pub(crate) fn begin(&mut self, id: AttemptId, worker: &str, started: Timestamp) {
         self.attempts.push(Attempt { id, worker: worker.to_owned(), started, ending: None });
         self.state = State::Running;
+        let is_spare = |&at: &usize| {
+            self.attempts[at].cause().is_some_and(|cause| cause != Cause::Committed)
+                && (at < self.attempts_forgiven || self.attempts[at].fault().is_none())
+        };
+        let spare = Vec::from_iter((0..self.attempts.len()).rev().filter(is_spare));
+        for at in spare.into_iter().skip(MAX_UNCOUNTED_ATTEMPTS) {
+            self.attempts.remove(at);
+            self.attempts_forgiven -= usize::from(at < self.attempts_forgiven);
+            self.attempts_dropped += 1;
+        }
     }
 
     /// Records an attempt as incomplete, and queues the run again or gives up on it.
@@ -323,11 +350,10 @@ impl RunRecord {
     /// reached.
     fn failures_if_over_limit(&self) -> Option<usize> {
         let counted = &self.attempts[self.attempts_forgiven..];
-        let count = |cause| counted.iter().filter(|it| it.cause() == Some(cause)).count();
+        let count = |cause| counted.iter().filter(|it| it.fault() == Some(cause)).count();
         let [crashes, losses] = [Cause::Crashed, Cause::Lost].map(count);
-        let worker_faults: usize =
-            [Cause::WorkerFault, Cause::Crowded, Cause::OutOfMemory].map(count).iter().sum();
-        let faulted_attempts = counted.iter().filter(|it| it.cause() == Some(Cause::WorkerFault));
+        let worker_faults = count(Cause::WorkerFault) + count(Cause::OutOfMemory);
+        let faulted_attempts = counted.iter().filter(|it| it.fault() == Some(Cause::WorkerFault));
         let faulty_workers = BTreeSet::from_iter(faulted_attempts.map(|it| it.id.worker)).len();
         let is_over_limit = crashes >= MAX_CRASHES
             || crashes + losses + faulty_workers >= MAX_CRASHES_AND_LOSSES
@@ -344,7 +370,7 @@ impl RunRecord {
         if !self.end(id, summary.status, Cause::Committed, summary.reason.as_deref()) {
             return Err(Kind::Gone.because("the attempt has ended"));
         }
-        summary.attempts = self.attempts.len() as u32;
+        summary.attempts = (self.attempts.len() + self.attempts_dropped) as u32;
         self.keep(result);
         Ok(())
     }
@@ -369,8 +395,15 @@ impl RunRecord {
 
     /// Whether the attempt was open.
     fn end(&mut self, id: AttemptId, status: Status, cause: Cause, reason: Option<&str>) -> bool {
+        let was_backup = self.open_attempts().first() != Some(&id);
         let open = self.attempts.iter_mut().find(|it| it.id == id && it.ending.is_none());
-        let ending = Ending { at: Timestamp::now(), status, cause, reason: reason.map(Into::into) };
+        let ending = Ending {
+            at: Timestamp::now(),
+            status,
+            cause,
+            reason: reason.map(Into::into),
+            was_backup,
+        };
         open.map(|attempt| attempt.ending = Some(ending)).is_some()
     }
 }
@@ -408,6 +441,18 @@ impl Attempt {
             Some(None) => "finished".into(),
             Some(Some(reason)) => format!("incomplete: {reason}"),
         }
+    }
+
+    /// What ended it, if that may be the run's own fault. A run that takes its workers with it also
+    /// takes that of its oldest attempt, so the workers of backup attempts need not count.
+    fn fault(&self) -> Option<Cause> {
+        let Ending { cause, was_backup, .. } = *self.ending.as_ref()?;
+        let counts = match cause {
+            Cause::InvalidScenario | Cause::Crashed | Cause::OutOfMemory => true,
+            Cause::Lost | Cause::WorkerFault => !was_backup,
+            Cause::Committed | Cause::Crowded | Cause::MissingInput | Cause::Released => false,
+        };
+        counts.then_some(cause)
     }
 
     fn cause(&self) -> Option<Cause> {

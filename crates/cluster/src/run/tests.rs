@@ -116,3 +116,26 @@ fn a_result_whose_summary_has_numbers_for_keys_is_read_as_it_was_written() {
     let json = serde_json::to_string(&result).unwrap();
     assert_eq!(serde_json::from_str::<RunResult>(&json).unwrap(), result);
 }
+
+#[test]
+fn lost_backup_attempts_and_busy_workers_do_not_count_against_a_run() {
+    let mut record = queued();
+    let first = begin(&mut record);
+    (0..10).for_each(|_| _ = end_an_attempt(&mut record, Cause::Lost));
+    record.interrupt(first, Cause::Released, "its worker was told to stop");
+    assert_eq!(record.state, State::Queued);
+    assert!((0..100).all(|_| end_an_attempt(&mut record, Cause::Crowded) == State::Queued));
+}
+
+#[test]
+fn a_run_lists_a_bounded_number_of_attempts_and_forgets_none_that_count() {
+    let mut record = queued();
+    (0..3).for_each(|_| _ = end_an_attempt(&mut record, Cause::Crashed));
+    record.queue();
+    for expected in [State::Queued, State::Queued, State::Failed] {
+        (0..1000).for_each(|_| _ = end_an_attempt(&mut record, Cause::Released));
+        assert_eq!(end_an_attempt(&mut record, Cause::Crashed), expected);
+    }
+    assert_eq!(record.attempts.len(), MAX_UNCOUNTED_ATTEMPTS + 3);
+    assert_eq!(record.attempts.len() + record.attempts_dropped, 3006);
+}

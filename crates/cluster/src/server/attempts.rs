@@ -34,9 +34,12 @@ impl Server {
             Some(run) => run,
             None => {
                 let run = self.catalogued(&[id.run]).await?.pop().flatten();
-                let Some(mut run) = run.filter(|run| run.state.is_pending()) else {
-                    return Ok(None);
-                };
+                let Some(mut run) = run else { return Ok(None) };
+                if run.result.as_ref().is_some_and(|it| it.is_metrics_only)
+                    && self.replica().catalog.needs_tables(wanted.sweep, id.run)
+                {
+                    run.queue();
+                }
                 run.wanted_by.clear();
                 run
             }
@@ -52,7 +55,10 @@ impl Server {
                 return self.put(&ledger, &slot, run, &[]).await.map(|_| None);
             }
         };
-        // Another sweep may have planned the run, and shared another text.
+        // Another sweep may have planned the run, and shared a text that goes when it is forgotten.
+        if open_attempt_count == 0 {
+            run.inputs.clear();
+        }
         run.inputs.extend(job.stored_files());
         let (mut fences, mut ops) = (vec![Fence::leased(id.worker)], Vec::new());
         let followers = job.job_options.followers;
@@ -66,7 +72,7 @@ impl Server {
             ops.push(open);
         }
         // An earlier ledger may have had attempts at a run that was submitted before this one.
-        let is_first = run.attempts.len() == 1 && wanted.submitted_at > self.mirror().began_at;
+        let is_first = run.attempts.len() == 1 && wanted.first_asked_at > self.mirror().began_at;
         let role = if is_first { Role::First } else { Role::Successor };
         Ok(ledger.put(&slot, run, &fences, ops).await?.map(|_| (job, role)))
     }
@@ -163,7 +169,9 @@ impl Server {
             let slot = ledger.slot(key).await?;
             self.read().await?;
             let Some(mut run) = slot.run.clone() else { return Ok(slot) };
-            let state = self.replica().catalog.run(key).map(|entry| entry.listing.state);
+            let state = self.replica().catalog.run(key).map(|entry| {
+                if entry.wanted_by.is_empty() { entry.listing.state } else { State::Queued }
+            });
             match state {
                 _ if !run.state.is_pending() => {
                     let ending = ledger.ending(key).await?;
@@ -196,7 +204,17 @@ impl Server {
             return Ok(ledger.put(slot, run, fences, Vec::new()).await?.is_some());
         }
         let id = run.committed_by().map_or_else(RequestId::default, |it| RequestId::of(&it));
-        let ending = self.replica().catalog.end(id, &run);
+        let before = match run.result {
+            None => self.catalogued(&[run.key]).await?.pop().flatten(),
+            Some(_) => None,
+        };
+        let ending = match before.filter(|it| it.result.is_some()) {
+            Some(before) => {
+                let run = RunRecord { attempts: run.attempts.clone(), ..before };
+                self.replica().catalog.give_up_tables(id, &run)
+            }
+            None => self.replica().catalog.end(id, &run),
+        };
         let hold = Op::put(keys::ending(run.key), &ending.text);
         run.result = None;
         let Some(slot) = ledger.put(slot, run, fences, vec![hold]).await? else { return Ok(false) };

@@ -89,7 +89,14 @@ impl Server {
         }
         let reason: String = interrupt.reason.chars().take(MAX_REASON_CHARS).collect();
         self.ledger()?.close_rendezvous(interrupt.attempt).await?;
-        let Interrupt { attempt, cause, .. } = interrupt;
+        let Interrupt { attempt, mut cause, .. } = interrupt;
+        if cause == Cause::MissingInput {
+            let probes = join_all(Vec::from_iter(
+                self.other_servers().map(|it| async move { it.probe().await }),
+            ));
+            let are_all_up = probes.await.iter().all(Result::is_ok);
+            cause = if are_all_up { Cause::Crashed } else { Cause::Released };
+        }
         if cause == Cause::OutOfMemory && !self.mirror().has_larger_worker_than(attempt.worker) {
             return self
                 .end_run(attempt, cause, &format!("{reason}, and no worker has more"))

@@ -5,6 +5,7 @@
 
 use std::collections::BTreeSet;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 
@@ -14,7 +15,8 @@ use crate::error::{At, Kind, Result};
 use crate::process::single_threaded_runtime;
 use crate::{Hash, ServerFile};
 
-const MARKS: [&str; 2] = ["cluster-id", "store/cluster-id"];
+pub(super) const MARK_IN_STORE: &str = "store/cluster-id";
+const MARKS: [&str; 2] = ["cluster-id", MARK_IN_STORE];
 const RETRY_AFTER: Duration = Duration::from_secs(2);
 
 /// Marks `dir` as this cluster's, and closes it to other users. It refuses another cluster's folder, and
@@ -33,12 +35,14 @@ pub(super) fn claim(dir: &Path, file: &ServerFile, disk: Disk) -> Result<()> {
         check_unmarked(dir, file, disk)?;
     }
     let text = format!("{prefix}\n{}\n", Hash::of(prefix.as_bytes()));
-    for (path, owner) in paths.iter().zip(owners) {
-        let folder = fabric_durable::folder_of(path);
-        fabric_durable::create_private_dir(folder).at(folder)?;
-        if owner.is_none() {
-            fabric_durable::write(path, text.as_bytes()).at(path)?;
-        }
+    // A mounted volume may belong to root, and then only the folders in it can be closed.
+    let is_owner = dir.metadata().at(dir)?.uid() == rustix::process::geteuid().as_raw();
+    let folders = ["store", "etcd", "pending"].map(|name| dir.join(name));
+    for folder in is_owner.then(|| dir.to_owned()).into_iter().chain(folders) {
+        fabric_durable::create_private_dir(&folder).at(&folder)?;
+    }
+    for (path, _) in paths.iter().zip(owners).filter(|(_, owner)| owner.is_none()) {
+        fabric_durable::write(path, text.as_bytes()).at(path)?;
     }
     Ok(())
 }

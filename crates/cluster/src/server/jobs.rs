@@ -136,6 +136,7 @@ fn planned(job: &JobSpec, base: &[u8]) -> Result<PlannedRun> {
         seed: job.seed,
         varied: job.varied.chars().take(MAX_VARIED_CHARS).collect(),
         inputs: job.stored_files(),
+        needs_tables: !job.job_options.is_metrics_only,
     })
 }
 

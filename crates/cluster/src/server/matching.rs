@@ -59,6 +59,8 @@ impl Mirror {
                 (fresh, Some(0))
             }
             (_, Some(windows)) => (windows, None),
+            // Waiting work pre-empts backup attempts, even if it does not suit their workers.
+            (None, None) if self.has_work(false) => return None,
             (None, None) => {
                 let (run, count) = self.run_for_backup_attempt(worker)?;
                 let turn = self.queue.turn_of(run, Duration::ZERO);
@@ -190,4 +192,37 @@ fn has_more_memory(one: &WorkerStatus, other: &WorkerStatus) -> bool {
 
 fn may_suspend(turn: &Turn<'_>) -> bool {
     turn.is_interactive && turn.waited >= WAIT_FOR_A_FREE_CORE
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::SweepRequest;
+    use crate::server::queue::PendingRun;
+
+    #[test]
+    fn no_backup_attempt_begins_while_a_run_waits_for_a_larger_worker() {
+        let (mut mirror, [first, second]) =
+            (Mirror::default(), [b"1", b"2"].map(|it| Hash::of(it)));
+        let [large, small] = [2, 1].map(|size| {
+            let (machine, memory_bytes) = (size.to_string(), size as u64);
+            let status = WorkerStatus { machine, memory_bytes, ..WorkerStatus::default() };
+            mirror.workers.insert(WorkerId(size), status);
+            WorkerId(size)
+        });
+        let pending = |position| {
+            let request =
+                SweepRequest { sweep: first, owner: "ann".into(), position, is_interactive: false };
+            PendingRun { wanted_by: vec![request], ..PendingRun::default() }
+        };
+        let open = vec![AttemptId { worker: large, claim: 0, run: first }];
+        mirror.queue.set(first, Some(PendingRun { open, ..pending(0) }));
+        mirror.queue.set(second, Some(PendingRun { too_large_for: vec![small], ..pending(1) }));
+        std::thread::sleep(BACKUP_ATTEMPT_AFTER);
+
+        let small = mirror.workers[&small].clone();
+        assert!(mirror.find_work((0, 1), &small, &Room::default()).is_none());
+        mirror.queue.set(second, None);
+        assert!(mirror.find_work((0, 1), &small, &Room::default()).is_some());
+    }
 }

@@ -119,6 +119,7 @@ impl Server {
     /// Fails unless this server has caught up, is in touch with most stores, and follows a ledger. A
     /// heartbeat that comes back shows that etcd has a quorum, and takes writes.
     pub(super) fn check_health(&self) -> Result<()> {
+        self.check_store()?;
         let mirror = self.mirror();
         let replica = self.replica();
         let is_followed = mirror.boot == Some(replica.standing().boot)

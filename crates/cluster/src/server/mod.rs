@@ -28,6 +28,7 @@ mod routes;
 mod runs;
 mod scrub;
 mod status;
+mod store_health;
 mod sweeps;
 mod upgrade;
 
@@ -76,6 +77,7 @@ pub(crate) struct Server {
     folder: Option<FolderId>,
     started: Instant,
     store: Store,
+    store_health: store_health::StoreHealth,
     /// `None` until an earlier version's ledger has been read, if there is one.
     version: Mutex<Option<Version>>,
     /// The results in that ledger, if it has been read since this server started.
@@ -230,6 +232,7 @@ impl Server {
             folder: FolderId::of(dir),
             started: Instant::now(),
             store,
+            store_health: store_health::StoreHealth::default(),
             version: Mutex::new(version),
             earlier_results: Mutex::default(),
             member: Mutex::default(),
@@ -259,6 +262,7 @@ impl Server {
             self.tidy_ledger(),
             self.carry_over_sweeps(),
             self.scrub(),
+            self.probe_store(),
             self.clear_checkpoints()
         );
     }

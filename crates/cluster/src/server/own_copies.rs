@@ -13,6 +13,7 @@ use crate::Hash;
 use crate::api::{
     Blob, Call, CollectGarbage, CopyLocation, FindFiles, MAX_RUNS, RequestId, StoreCopies,
 };
+use crate::earlier::bundles::is_tar;
 use crate::error::{Kind, Result};
 use crate::members::server_name;
 use crate::placement::ranked_for;
@@ -140,9 +141,12 @@ impl Server {
                 unused = &(&files & &catalog.released_files()) - &catalog.files_in_use();
             }
         }
+        let has_unread_ledger = super::lock(&self.version).is_some_and(|it| it.has_unread_ledger);
         // No file is pinned until this has ended, even if the caller hangs up.
         run_blocking(move || {
             unused.retain(|file| pins.iter().all(|pin| !pin.files.contains(file)));
+            // Runs share their inputs, and only that ledger says which of them its results need.
+            unused.retain(|&file| !has_unread_ledger || is_tar(&store.path(file)));
             unused.into_iter().for_each(|file| store.remove(file));
             Ok(())
         })

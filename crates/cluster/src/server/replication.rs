@@ -375,7 +375,9 @@ impl Server {
             }
             let records = self.admit(records);
             is_whole &= records.len() == read.names.len();
-            self.store_records(records, None).await?;
+            self.store_records(records, None).await.inspect_err(|error| {
+                self.store_health.note_failure(error);
+            })?;
         }
         if !is_whole {
             return Err(Kind::Unavailable.because(

@@ -18,6 +18,8 @@ use crate::process::run_blocking;
 use crate::replica::Reading;
 use crate::{Hash, RunRecord, State};
 
+/// A deletion needs room for its record before it frees any, so full stores take only so many at once.
+const DELETIONS_ON_A_FULL_DISK: usize = 16;
 const MAX_SEARCH_BYTES: usize = 1000;
 
 impl Server {
@@ -36,7 +38,17 @@ impl Server {
             // A result whose files are lost must still be there to see, and to delete.
             _ = self.load_figures(run).await;
         }
-        Ok(RunPage { runs, next, warnings: self.warnings_of_doubt() })
+        let mut warnings = self.warnings_of_doubt();
+        let returned =
+            runs.iter().filter(|run| self.replica().catalog.has_outlived_deletion(run.key));
+        warnings.extend(returned.map(|run| {
+            format!(
+                "run {} was deleted, but has a result that the deletion had not seen. That may be the \
+                 later one, so it is kept until you delete it again",
+                run.key.short()
+            )
+        }));
+        Ok(RunPage { runs, next, warnings })
     }
 
     pub(super) async fn find_run(
@@ -113,7 +125,7 @@ impl Server {
             return Err(Kind::Invalid.because("`submitted` needs a time for each run"));
         }
         self.check_may_deny_absent(&self.read().await?, &runs).await?;
-        let (mut deletions, mut files) = (BTreeMap::new(), BTreeSet::new());
+        let mut deletions = BTreeMap::new();
         {
             let catalog = &self.replica().catalog;
             for (at, &run) in runs.iter().enumerate() {
@@ -124,15 +136,19 @@ impl Server {
                 if let Some(deletion) =
                     catalog.delete(RequestId::default(), run, submitted, as_of)?
                 {
-                    files.extend(&deletion.record.released);
                     deletions.insert(run, deletion);
                 }
             }
         }
-        let count = deletions.len();
-        self.write(deletions.into_values().collect()).await?;
-        self.collect_garbage_everywhere(files).await;
-        Ok(count)
+        let is_full = self.mirror().servers.values().any(|server| server.is_full);
+        let deletions = Vec::from_iter(deletions.into_values());
+        for deletions in deletions.chunks(if is_full { DELETIONS_ON_A_FULL_DISK } else { MAX_RUNS })
+        {
+            self.write(deletions.to_vec()).await?;
+            let files = deletions.iter().flat_map(|it| &it.record.released).copied().collect();
+            self.collect_garbage_everywhere(files).await;
+        }
+        Ok(deletions.len())
     }
 
     /// Lets those of `runs` be simulated again whose result no server has a sound copy of. Each keeps
@@ -262,10 +278,14 @@ impl Server {
                 run.state = entry.state;
                 run.attempts.clone_from(&entry.attempts);
                 run.attempts_forgiven = entry.attempts_forgiven;
+                run.attempts_dropped = entry.attempts_dropped;
             }
         }
         let catalog = &self.replica().catalog;
         for run in runs.iter_mut().flatten() {
+            if let Some(entry) = catalog.run(run.key).filter(|it| it.listing.lacks_tables) {
+                run.wanted_by.clone_from(&entry.wanted_by);
+            }
             let sweeps = catalog.sweeps_of(run.key).filter_map(|sweep| catalog.sweep(sweep));
             let owners = sweeps.map(|it| &it.sweep.owner).filter(|&owner| *owner != run.owner);
             run.also_asked_by = owners.cloned().collect();

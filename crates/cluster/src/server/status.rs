@@ -42,7 +42,7 @@ impl Server {
         for (&&index, answer) in &answers {
             if matches!(answer, Ok(Ok(((), peer))) if peer.has_unread_ledger) {
                 warnings.push(format!(
-                    "{} cannot read its ledger from before the upgrade, so sweeps and owners may be \
+                    "{} has not taken in its ledger from before the upgrade, so sweeps and owners may be \
                      missing; see its log, and restart it to try again",
                     server_name(index)
                 ));

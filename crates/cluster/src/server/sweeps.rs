@@ -41,7 +41,11 @@ impl Server {
         self.renew_results(&runs, request).await?;
         let catalog = &self.replica().catalog;
         let entries = BTreeSet::from_iter(runs).into_iter().filter_map(|run| catalog.run(run));
-        Ok(Submitted { reused: entries.filter(|it| it.listing.state.has_result()).count() })
+        Ok(Submitted {
+            reused: entries
+                .filter(|it| it.listing.state.has_result() && it.wanted_by.is_empty())
+                .count(),
+        })
     }
 
     /// A revision is a tag for this reading of this server's store, and a count of its changes.

@@ -63,17 +63,30 @@ impl Server {
     }
 
     /// Only the latest of the servers' ledgers counts, since another may have results that were deleted.
+    /// While most servers cannot read theirs, none is known to be that one.
     async fn take_in_earlier_records(
         &self,
         ledger: Option<EarlierLedger>,
         disk: Disk,
     ) -> Result<Version> {
-        let version = Version::of_earlier(&self.store, ledger.as_ref());
+        let mut version = Version::of_earlier(&self.store, ledger.as_ref());
         let (store, ledger) = (self.store.clone(), ledger.unwrap_or_default());
         *lock(&self.earlier_results) = ledger.results.clone();
         *lock(&self.version) = Some(version);
+        let others =
+            if ledger.revision > 0 { self.versions_of_others(disk).await } else { Vec::new() };
+        let unreadable = others.iter().filter(|it| it.has_unread_ledger && it.earlier_ledger == 0);
+        if disk == Disk::Unverified && unreadable.count() >= majority(self.list().clients.len()) {
+            tracing::warn!(
+                "the earlier ledger is left for a later start, since most servers cannot read theirs. \
+                 If those are lost for good, start this server once with --trust-this-disk"
+            );
+            version.has_unread_ledger = true;
+            *lock(&self.version) = Some(version);
+        }
         let is_latest = ledger.revision > 0
-            && !self.versions_of_others(disk).await.iter().any(|it| version.is_behind(it));
+            && !version.has_unread_ledger
+            && !others.iter().any(|it| version.is_behind(it));
         let votes = self.vote_on_results(&ledger.results).await;
         let records = run_blocking(move || {
             let mut records = earlier::records_in(&store)?;

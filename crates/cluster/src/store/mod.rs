@@ -20,6 +20,8 @@ pub(crate) use records::{Contents, Records};
 
 /// What is left for etcd, unless the disk is small or the operator says otherwise.
 const KEEP_FREE_BYTES: u64 = 1 << 30;
+/// So many inodes are left for records and for etcd, unless that is over a tenth of the disk's.
+const KEEP_FREE_INODES: u64 = 20_000;
 /// A store with less room than this is nearly full, unless that is over a tenth of its disk.
 const LITTLE_ROOM_BYTES: u64 = 4 << 30;
 const COUNT_AS_FULL_FOR: Duration = Duration::from_secs(5);
@@ -61,8 +63,12 @@ impl Store {
         self.dir.join(&hex[..2]).join(hex)
     }
 
+    /// It is 0 if the disk has few inodes left, whatever its free bytes.
     pub fn room_bytes(&self) -> Result<u64> {
         let disk = rustix::fs::statvfs(&self.dir).at(&self.dir)?;
+        if disk.f_favail < inodes_to_keep_free(&disk) {
+            return Ok(0);
+        }
         let a_tenth = disk.f_blocks * disk.f_frsize / 10;
         let keep_free = self.keep_free_bytes.unwrap_or(KEEP_FREE_BYTES.min(a_tenth));
         Ok((disk.f_bavail * disk.f_frsize).saturating_sub(keep_free))
@@ -76,8 +82,11 @@ impl Store {
     }
 
     pub fn is_nearly_full(&self) -> bool {
-        let size = rustix::fs::statvfs(&self.dir).map_or(0, |disk| disk.f_blocks * disk.f_frsize);
-        self.room_bytes().is_ok_and(|room| is_little_room(room, size))
+        let Ok(disk) = rustix::fs::statvfs(&self.dir) else { return false };
+        disk.f_favail < 2 * inodes_to_keep_free(&disk)
+            || self
+                .room_bytes()
+                .is_ok_and(|room| is_little_room(room, disk.f_blocks * disk.f_frsize))
     }
 
     /// Checks and fsyncs a file, and only then gives it its name, in place of any damaged copy.
@@ -192,6 +201,11 @@ fn subdirectories(dir: &Path) -> impl Iterator<Item = PathBuf> {
 
 fn sync(path: &Path) -> Result<()> {
     fabric_durable::sync(path).at(path)
+}
+
+/// A file system that makes inodes as it needs them says that it has none, so none are kept.
+fn inodes_to_keep_free(disk: &rustix::fs::StatVfs) -> u64 {
+    KEEP_FREE_INODES.min(disk.f_files / 10)
 }
 
 fn is_little_room(room_bytes: u64, disk_bytes: u64) -> bool {

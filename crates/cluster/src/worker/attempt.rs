@@ -3,19 +3,23 @@
 use std::fs;
 use std::io::Write;
 use std::os::unix::fs::OpenOptionsExt;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU8, Ordering::Relaxed};
+use std::time::Duration;
 
 use tempfile::TempDir;
 
 use super::Worker;
 use super::supervision::{AttemptState, Cores};
 use super::task::{AttemptFailure, BUNDLE, TASK, Task};
-use crate::api::{Assignment, Blob, Commit, Deliver, Interrupt, JobSpec, MAX_INLINE_BYTES, Role};
+use crate::api::{Assignment, Blob, Commit, Deliver, Interrupt, MAX_INLINE_BYTES, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};
 use crate::{AttemptId, Cause, RunResult};
+
+/// A run whose input cannot be had is held this long, without a core, since it would be handed out again at once.
+const WAIT_FOR_INPUT: Duration = Duration::from_secs(1);
 
 impl Worker {
     pub(super) async fn make_attempt(
@@ -40,6 +44,9 @@ impl Worker {
                 tracing::warn!("run {}: {reason}", attempt.run.short());
                 let may_be_at_fault = matches!(cause, Cause::Crashed | Cause::WorkerFault);
                 self.crashes_in_a_row.fetch_add(may_be_at_fault.into(), Relaxed);
+                if cause == Cause::MissingInput {
+                    tokio::time::sleep(WAIT_FOR_INPUT).await;
+                }
                 _ = self.client.call(&Interrupt { attempt, cause, reason }).await;
             }
         }
@@ -104,33 +111,6 @@ impl Worker {
                 committed.map_err(|it| if may_retry(&it) { upload_again(it) } else { it })
             })
             .await
-    }
-
-    /// The runs of a sweep share their inputs, so these stay until the worker is idle.
-    async fn get_inputs(&self, job: &JobSpec) -> Result<()> {
-        let dir = self.inputs_dir();
-        for file in job.stored_files().into_values() {
-            let path = dir.join(file.to_string());
-            if !path.exists() {
-                fs::create_dir_all(&dir).at(&dir)?;
-                let staged = tempfile::NamedTempFile::new_in(&dir).at(&dir)?.into_temp_path();
-                self.client.download(file, &staged).await?;
-                staged.persist(&path).at(&path)?;
-            }
-        }
-        Ok(())
-    }
-
-    /// Gives up what was kept for further runs.
-    pub(super) fn clear_unused(&self) {
-        self.idle_processes().end_all();
-        if self.attempts().is_empty() {
-            _ = fs::remove_dir_all(self.inputs_dir());
-        }
-    }
-
-    fn inputs_dir(&self) -> PathBuf {
-        self.scratch.join("inputs")
     }
 }
 

@@ -7,7 +7,8 @@ use std::sync::mpsc::{Sender, channel};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
-use fabric_engine::{Mesh, Placement, RunControl, SpareCores, serve_as_follower};
+use fabric_engine::{MemoryNeeds, Mesh, Placement, RunControl, SpareCores, serve_as_follower};
+use fabric_model::Census;
 use fabric_records::Run;
 use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
 
@@ -84,12 +85,19 @@ fn no_thread() -> Report {
     Report::Failed(Cause::WorkerFault, reason.to_owned())
 }
 
-fn cause_of(error: &fabric_study::Error) -> Cause {
+/// Whether the job's estimate of its memory is more than this process may have.
+fn is_too_large(job: &Job) -> bool {
+    let experiment = job.load().ok().and_then(|it| it.build(&job.label, job.seed).ok());
+    experiment.is_some_and(|it| MemoryNeeds::of(&it, &Census::of(&it)).reserve().is_err())
+}
+
+fn cause_of(error: &fabric_study::Error, job: &Job) -> Cause {
     use fabric_engine::Error::{MachineLost, NoThread, Records as EnginesRecords};
     use fabric_records::Error::Write;
-    use fabric_study::Error::{Engine, Folder, Records, Scenario};
+    use fabric_study::Error::{Engine, Folder, Records, Refused, Scenario};
     match error {
         Scenario(_) => Cause::InvalidScenario,
+        Refused(_) if is_too_large(job) => Cause::OutOfMemory,
         Engine(MachineLost(_)) => Cause::Lost,
         Folder(_) | Records(Write(..)) | Engine(EnginesRecords(Write(..)) | NoThread(_)) => {
             Cause::WorkerFault
@@ -137,7 +145,7 @@ impl Task {
         let earlier = job.files.remove(&bundle::to_measure_again());
         let earlier =
             earlier.and_then(|it| bundle::open(it.contents(), &job, &dir.join("earlier")));
-        let failed = |error| Report::Failed(cause_of(&error), error.to_string());
+        let failed = |error| Report::Failed(cause_of(&error, &job), error.to_string());
         let run = match earlier.map_or_else(|| self.run(&job, mesh, dir, cores), Ok) {
             Ok(run) => run,
             Err(error) => return Ok(failed(error)),

@@ -5,6 +5,7 @@
 mod attempt;
 mod checkpoints;
 mod child;
+mod inputs;
 mod memory;
 mod processes;
 mod pulling;
@@ -78,6 +79,7 @@ struct Worker {
 struct RunningAttempt {
     task: AbortHandle,
     state: Arc<AttemptState>,
+    inputs: Vec<Hash>,
 }
 
 /// Works until SIGTERM or SIGINT, or until the cluster refuses it. It outwaits any other trouble.

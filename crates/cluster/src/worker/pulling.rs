@@ -167,12 +167,13 @@ impl Worker {
         let (state, this) = (Arc::new(AttemptState::of(&assignment, &cores)), self.clone());
         // A helper has no result to wait with.
         let (shared, slot) = (state.clone(), slot.filter(|_| !state.is_helper));
+        let inputs = assignment.job.stored_files().into_values().collect();
         let task = tokio::spawn(async move {
             this.make_attempt(assignment, cores, &shared).await;
             this.attempts().remove(&id);
             drop(slot);
         });
-        self.attempts().insert(id, RunningAttempt { task: task.abort_handle(), state });
+        self.attempts().insert(id, RunningAttempt { task: task.abort_handle(), state, inputs });
         self.attempt_begun.notify_one();
     }
 }

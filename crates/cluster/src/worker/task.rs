@@ -67,6 +67,7 @@ impl From<Error> for AttemptFailure {
             Kind::Unauthorized | Kind::OtherBuild => Cause::Released,
             kind if kind.is_client_error() => Cause::InvalidScenario,
             Kind::DiskFull | Kind::Local => Cause::WorkerFault,
+            Kind::MissingFile => Cause::MissingInput,
             _ => Cause::Crashed,
         };
         Self(cause, error.message)

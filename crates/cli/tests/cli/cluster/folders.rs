@@ -10,10 +10,10 @@ use fabric_cluster::{Kind, Remote};
 use super::{Cluster, SERVERS, THERE, own_addresses};
 use crate::harness::{INCAST, Running, TestDir, say_skipped, wait_for};
 
-const UNSHARE: &str = "unshare --map-root-user --mount";
+pub(super) const UNSHARE: &str = "unshare --map-root-user --mount";
 
 /// Whether this user can run `script` in a mount namespace. If not, the test says that it is skipped.
-fn can_mount(test_dir: &TestDir, script: &str) -> bool {
+pub(super) fn can_mount(test_dir: &TestDir, script: &str) -> bool {
     let trial = format!("{UNSHARE} sh {script} true");
     let trial = Command::new("sh").args(["-c", &trial]).current_dir(test_dir.path("")).output();
     let can_mount = trial.unwrap().status.success();
@@ -205,4 +205,20 @@ fn the_folders_and_logs_of_servers_and_workers_are_private_whatever_the_umask() 
             "{name}"
         );
     }
+}
+
+#[test]
+fn a_server_closes_only_its_own_folders_in_one_that_another_user_owns() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.kill_server("server-1");
+    let dir = cluster.test_dir.path("c/server-1");
+    fs::set_permissions(&dir, fs::Permissions::from_mode(0o770)).unwrap();
+    if chown(&dir, Some(rustix::process::geteuid().as_raw() + 1), None).is_err() {
+        return say_skipped("this user cannot give a folder away");
+    }
+    cluster.up(0);
+    let mode = |name| dir.join(name).metadata().unwrap().permissions().mode() & 0o077;
+    assert_eq!(["", "store", "etcd", "pending"].map(mode), [0o070, 0, 0, 0]);
 }

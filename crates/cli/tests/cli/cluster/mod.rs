@@ -19,6 +19,7 @@ mod searches;
 mod security;
 mod servers;
 mod slurm;
+mod small_disks;
 mod splits;
 mod storage;
 mod stores;

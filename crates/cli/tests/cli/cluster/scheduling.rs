@@ -90,3 +90,36 @@ fn a_worker_does_one_run_after_another_if_its_memory_is_too_small_for_all_of_the
     assert!(runs.iter().any(|run| causes(run).contains(&Cause::Crowded)), "{runs:?}");
     sweep.exits(0);
 }
+
+#[test]
+fn a_run_that_a_worker_refuses_by_its_estimate_of_memory_has_not_crashed() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("large.toml", LARGE);
+    let worker = format!("{WORKER} {}", super::THERE);
+    let _worker = cluster.test_dir.start_under("env FABRIC_BENCH_MEMORY=1kB", &worker);
+    cluster.call("sweep large.toml --out o").exits(3);
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::OutOfMemory]);
+}
+
+#[test]
+fn a_missing_input_counts_against_a_run_only_if_every_server_is_up() {
+    use fabric_cluster::api::{Claim, Interrupt, Join};
+
+    let (cluster, build) = (Cluster::with_workers(0), || fabric_study::BUILD.to_owned());
+    cluster.queue_run();
+    let try_once = || {
+        let worker =
+            cluster.remote.call(&Join { build: build(), status: Default::default() }).ok()?;
+        let claim = Claim { build: build(), worker, claim: 0, room: Default::default() };
+        let (attempt, reason) = (cluster.remote.call(&claim).ok()??.attempt, String::new());
+        cluster.remote.call(&Interrupt { attempt, cause: Cause::MissingInput, reason }).ok()
+    };
+    cluster.kill_server("server-3");
+    (0..3).for_each(|_| wait_for("an attempt", try_once));
+    assert!(cluster.runs()[0].state.is_pending());
+    cluster.up(0);
+    wait_for("its failure", || {
+        try_once();
+        (!cluster.runs()[0].state.is_pending()).then_some(())
+    });
+}

@@ -2,11 +2,15 @@
 
 use std::fs;
 
+use fabric_cluster::api::{Claim, GetRevision, Interrupt, Join, WorkerStatus};
+use fabric_cluster::{Cause, RunRecord};
 use fabric_study::{BUILD, MEASURING};
+use rustix::process::Signal;
 
 use super::servers::kill;
 use super::upgrades::WORKER;
 use super::{Cluster, bundle};
+use crate::harness::{signal, wait_for};
 
 impl Cluster {
     /// How much the first server's store holds.
@@ -50,9 +54,7 @@ fn tables_that_were_not_stored_are_made_again_but_only_by_their_own_build() {
     fetch.wait().exits(2).complains(&format!("only build {BUILD}"));
 }
 
-#[test]
-fn a_scenario_that_is_longer_than_a_request_allows_is_stored_once_for_its_sweep() {
-    let cluster = Cluster::new("--servers 1 --workers 1");
+fn long_scenario() -> String {
     let mut scenario =
         "reads = [{ servers = 2, clients = 1, bytes = '9B' }]\n[topology]\nkind = 'cables'\n"
             .to_owned();
@@ -66,7 +68,25 @@ fn a_scenario_that_is_longer_than_a_request_allows_is_stored_once_for_its_sweep(
         add("switch", &rack, Some("spine"));
         (0..64).for_each(|host| add("host", &format!("{rack}-host-{host}"), Some(&rack)));
     }
-    cluster.test_dir.write("long.toml", scenario);
+    scenario
+}
+
+#[test]
+fn a_run_does_not_need_the_shared_scenario_of_a_cancelled_sweep() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("long.toml", long_scenario());
+    let sweep = "sweep long.toml --scheme hpcc --metrics-only";
+    let _cancelled = cluster.start(&format!("{sweep} --vary nic.qps=1,2 --out first"));
+    cluster.call(&format!("sweeps cancel {}", cluster.sweep_of(2))).exits(0);
+    cluster.up(1);
+    cluster.call(&format!("{sweep} --vary nic.qps=2 --out second")).exits(0);
+    assert_eq!(cluster.run_where("its result", |run| run.result.is_some()).inputs.len(), 1);
+}
+
+#[test]
+fn a_scenario_that_is_longer_than_a_request_allows_is_stored_once_for_its_sweep() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.test_dir.write("long.toml", long_scenario());
     cluster.call("sweep long.toml --scheme hpcc --seeds 6 --metrics-only --out o").exits(0);
 
     cluster.assert_fetches_as_made_here("long.toml", 4);
@@ -102,4 +122,65 @@ fn other_measuring_takes_the_figures_again_and_simulates_only_runs_without_table
         assert_eq!(is_same_simulation, earlier.seed == 1);
     }
     assert_eq!(cluster.runs()[2..], before);
+}
+
+const SWEEP: &str = "sweep scenario.toml --scheme hpcc";
+
+impl Cluster {
+    fn holds_tables_of(&self, run: &RunRecord) -> bool {
+        fs::read(self.stored("server-1", bundle(run))).unwrap().windows(4).any(|it| it == b"PAR1")
+    }
+}
+
+#[test]
+fn a_run_keeps_its_tables_if_any_sweep_that_waits_for_it_needs_them() {
+    // With the same seeds, the two commands submit one sweep.
+    for flags in [["", "--metrics-only"], ["--metrics-only --seeds 2", ""]] {
+        let cluster = Cluster::new("--servers 1 --workers 0");
+        let revision = || cluster.remote.call(&GetRevision {}).unwrap();
+        let commands = [0, 1].map(|turn| {
+            let before = revision();
+            let command = cluster.start(&format!("{SWEEP} {} --out o{turn}", flags[turn]));
+            wait_for("its submission", || (revision() > before).then_some(()));
+            command
+        });
+        cluster.up(1);
+        commands.into_iter().for_each(|command| _ = command.wait().exits(0));
+        let run = cluster.run_where("its record", |run| run.seed == 1);
+        assert!(cluster.holds_tables_of(&run) && run.attempts.len() == 1);
+    }
+}
+
+#[test]
+fn a_result_without_tables_is_served_until_a_sweep_that_needs_them_has_replaced_it() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let worker = cluster.start(WORKER);
+    cluster.call(&format!("{SWEEP} --seeds 2 --metrics-only --out figures")).exits(0);
+    signal(worker.child.id(), Signal::TERM);
+    worker.wait();
+    let first = cluster.run_where("its record", |run| run.seed == 1);
+    let now = || cluster.run_where("its record", |run| run.seed == 1);
+
+    let cancelled = cluster.start(&format!("{SWEEP} --out cancelled"));
+    let sweep = cluster.sweep_of(1);
+    cluster.call(&format!("runs delete {}", first.key)).exits(2);
+    cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
+    cancelled.wait().exits(3);
+    assert_eq!(now(), first);
+
+    let failed = cluster.start(&format!("{SWEEP} --out failed"));
+    cluster.run_where("its submission", |run| !run.wanted_by.is_empty());
+    let join = Join { build: BUILD.into(), status: WorkerStatus::default() };
+    let worker = cluster.remote.call(&join).unwrap();
+    let claim = Claim { build: BUILD.into(), worker, claim: 0, room: Default::default() };
+    let attempt = wait_for("the run", || cluster.remote.call(&claim).unwrap()).attempt;
+    let (cause, reason) = (Cause::InvalidScenario, String::new());
+    cluster.remote.call(&Interrupt { attempt, cause, reason }).unwrap();
+    failed.wait().exits(3);
+    assert_eq!(now().result, first.result);
+
+    cluster.up(1);
+    let second = cluster.finish_run(1);
+    assert!(cluster.holds_tables_of(&second));
+    assert_eq!(second.result.unwrap().measured.metrics, first.result.unwrap().measured.metrics);
 }

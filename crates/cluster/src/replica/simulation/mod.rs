@@ -143,8 +143,11 @@ fn parts(subject: usize, change: u64) -> [Sealed; 2] {
     [0, 1].map(|part| {
         let key = Hash::of(format!("{subject} {change} {part}").as_bytes());
         let (scheme, varied, inputs) = Default::default();
-        Part { jobs: None, runs: vec![PlannedRun { key, scheme, seed: 1, varied, inputs }] }
-            .seal(key)
+        Part {
+            jobs: None,
+            runs: vec![PlannedRun { key, scheme, seed: 1, varied, inputs, needs_tables: true }],
+        }
+        .seal(key)
     })
 }
 

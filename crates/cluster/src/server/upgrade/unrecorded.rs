@@ -102,7 +102,9 @@ impl Server {
         for names in doubled.chunks(MAX_RUNS) {
             let mut records = Vec::new();
             for run in self.stored_runs(names.to_vec()).await? {
-                records.extend(merge(&self.replica().catalog, &run)?);
+                let provisional = Vec::from_iter(own_record(&self.replica().catalog, run.key));
+                let provisional = self.stored_runs(provisional).await?.pop();
+                records.extend(merge(&self.replica().catalog, &run, provisional)?);
             }
             self.write(records).await?;
         }
@@ -133,20 +135,36 @@ fn doubled_results(catalog: &Catalog) -> Vec<Name> {
     doubled.map(|&(name, _)| name).collect()
 }
 
+/// A record of this version that counts for `key`, such as a provisional one.
+fn own_record(catalog: &Catalog, key: Hash) -> Option<Name> {
+    let mut live = catalog.live_records_of(key);
+    live.find(|(_, record)| record.origin().is_some_and(|it| !it.boots.is_empty())).map(|it| it.0)
+}
+
 /// The records after which the ledger's `run` is listed once, or not at all if its provisional record
 /// was deleted. The run's own comes last, so a merge that is interrupted is done again.
-fn merge(catalog: &Catalog, run: &RunRecord) -> Result<Vec<Sealed>> {
+///
+/// A run that was both submitted and saved has two bundles, and the `provisional` record under its key may
+/// have the other one. That stays if the ledger's bundle was deleted.
+fn merge(
+    catalog: &Catalog,
+    run: &RunRecord,
+    provisional: Option<RunRecord>,
+) -> Result<Vec<Sealed>> {
     let Some(bundle) = run.result.as_ref().map(|it| it.bundle) else { return Ok(Vec::new()) };
     let id = RequestId::of(&("merge", run.key, bundle));
     if catalog.run(run.key).is_none() || catalog.knows(run.key, id) {
         return Ok(Vec::new());
     }
     let was_deleted = |&key: &Hash| {
-        let live = Vec::from_iter(catalog.live_records_of(key).map(|(_, record)| record));
-        live.iter().any(|record| record.is_deletion() && record.id != id)
-            && live.iter().filter_map(|record| record.origin()).all(|it| it.boots.is_empty())
+        catalog.live_records_of(key).any(|(_, record)| record.is_deletion() && record.id != id)
+            && own_record(catalog, key).is_none()
     };
     if provisional_keys(catalog, run.key, bundle).iter().all(was_deleted) {
+        if own_record(catalog, run.key).is_some() {
+            let kept = provisional.map(|it| RunRecord { owner: run.owner.clone(), ..it });
+            return kept.iter().map(|kept| catalog.save(id, kept, AsOf::NOW)).collect();
+        }
         let deletion = catalog.delete(RequestId::default(), run.key, None, AsOf::NOW)?;
         return Ok(Vec::from_iter(deletion));
     }

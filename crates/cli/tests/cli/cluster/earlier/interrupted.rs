@@ -4,9 +4,9 @@ use std::fs;
 use std::net::TcpListener;
 use std::path::Path;
 
-use super::{BEFORE_RECORDS, Cluster, ListSweeps, SERVERS, WITH_RECORDS, wait_for};
+use super::{BEFORE_RECORDS, Cluster, Hash, ListSweeps, OLDEST, SERVERS, WITH_RECORDS, wait_for};
 use crate::cluster::servers::kill;
-use crate::harness::names_in;
+use crate::harness::{Running, names_in};
 
 /// Without its ledger, this build's runs are taken in under other ids, and only if they have no input files.
 const WITHOUT_INPUTS: &[u8] = include_bytes!("9a084fb-reads.tar.gz");
@@ -20,6 +20,15 @@ impl Cluster {
 
     fn owners_of_results(&self) -> Vec<String> {
         self.runs().into_iter().filter(|run| run.result.is_some()).map(|run| run.owner).collect()
+    }
+
+    /// Starts the servers with an etcd that cannot read the ledgers whose paths match this `pattern`.
+    fn start_with_unreadable_ledgers(&self, pattern: &str) -> [Running; 3] {
+        let fail = format!("case \"$*\" in {pattern}/etcd/earlier*) exit 1;; esac");
+        let first = self.start_server_after("server-1", &fail, "");
+        let [second, third] = ["server-2", "server-3"].map(|it| self.start_server_likewise(it, ""));
+        self.wait_for_servers(3);
+        [first, second, third]
     }
 
     fn wait_for_each(&self, name: &str) {
@@ -103,18 +112,19 @@ fn a_ledger_that_is_read_at_a_later_start_doubles_no_result_and_brings_back_no_d
         [WITHOUT_INPUTS, BEFORE_RECORDS].into_iter().flat_map(|it| [(it, 1), (it, 3)])
     {
         let cluster = Cluster::unpacked(archive, "");
-        let fail = "case \"$*\" in *force-new-cluster*) exit 1;; esac";
-        let first = cluster.start_server_after("server-1", fail, "");
-        let others = ["server-2", "server-3"].map(|name| cluster.start_server_likewise(name, ""));
-        cluster.wait_for_servers(3);
+        let servers = cluster.start_with_unreadable_ledgers("*");
         assert_eq!(cluster.owners_of_results(), ["unknown"; 3]);
         wait_for("a warning", || {
-            cluster.status().warnings.into_iter().find(|it| it.contains("cannot read its ledger"))
+            cluster
+                .status()
+                .warnings
+                .into_iter()
+                .find(|it| it.contains("has not taken in its ledger"))
         });
         for run in cluster.runs().iter().filter(|run| [2, deleted_seed].contains(&run.seed)) {
             cluster.call(&format!("runs delete {}", run.key)).exits(0);
         }
-        others.into_iter().chain([first]).for_each(kill);
+        servers.into_iter().for_each(kill);
 
         cluster.up(0);
         let old = cluster.listed().into_iter().find(|run| run["seed"] == 4 - deleted_seed).unwrap();
@@ -123,4 +133,48 @@ fn a_ledger_that_is_read_at_a_later_start_doubles_no_result_and_brings_back_no_d
         assert_eq!(cluster.owners_of_results(), ["ann"]);
         cluster.call(&format!("runs fetch {key} --out back")).exits(0);
     }
+}
+
+#[test]
+fn a_stale_ledger_is_not_taken_for_the_latest_while_most_are_unread() {
+    let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+    cluster.start_with_unreadable_ledgers("*/server-[12]").into_iter().for_each(kill);
+    cluster.up(0);
+    cluster.assert_is_upgraded_whole();
+}
+
+#[test]
+fn a_deletion_leaves_the_inputs_that_an_unread_ledger_may_name() {
+    let cluster = Cluster::unpacked(OLDEST, "");
+    let servers = cluster.start_with_unreadable_ledgers("*");
+    cluster.test_dir.write("flows.csv", "src,dst,bytes,start_ns\n0,1,3000,0\n");
+    let scenario = "topology = { kind = 'star', hosts = 2 }\nflows = [{ file = 'flows.csv' }]";
+    cluster.test_dir.write("scenario.toml", scenario);
+    cluster.queue_run();
+    let sweep = cluster.sweep_of(1);
+    cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
+    cluster.call(&format!("runs delete --sweep {sweep}")).exits(0);
+    servers.into_iter().for_each(kill);
+    cluster.up(0);
+    cluster.assert_is_upgraded_whole();
+}
+
+#[test]
+fn a_run_whose_doubles_were_deleted_stays_when_its_ledger_is_read() {
+    let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+    let old = cluster.listed().into_iter().find(|run| run["seed"] == 1).unwrap();
+    let [key, bundle] =
+        [&old["key"], &old["result"]["bundle"]].map(|it| it.as_str().unwrap().parse().unwrap());
+    // Of two bundles of one run, the one with the lower hash is taken in under the run's key.
+    let mut other = fs::read(cluster.stored("server-1", bundle)).unwrap();
+    while Hash::of(&other) >= bundle {
+        other.push(0);
+    }
+    SERVERS.iter().for_each(|it| fs::write(cluster.stored(it, Hash::of(&other)), &other).unwrap());
+    let servers = cluster.start_with_unreadable_ledgers("*");
+    cluster.call(&format!("runs delete {bundle} {}", Hash::of(&other))).exits(0);
+    servers.into_iter().for_each(kill);
+
+    cluster.up(0);
+    cluster.call(&format!("runs fetch {key} --out back")).exits(0);
 }

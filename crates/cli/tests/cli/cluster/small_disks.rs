@@ -1,0 +1,97 @@
+//! Servers and workers whose disks run out of bytes or of inodes.
+
+use std::fs;
+
+use fabric_cluster::api::{Claim, GetStatus, Join, WorkerStatus};
+use fabric_study::BUILD;
+
+use super::folders::{UNSHARE, can_mount};
+use super::{Cluster, THERE};
+use crate::harness::{Running, wait_for};
+
+impl Cluster {
+    /// Starts a command for which `disk` is a tmpfs with these `options`. etcd is kept off it.
+    fn start_with_disk(&self, options: &str, command: &str) -> Option<Running> {
+        let mount = format!("mkdir -p disk etcd && mount -t tmpfs -o {options} small disk");
+        self.test_dir.write("small", format!("{mount} && ln -s ../etcd disk && exec \"$@\""));
+        can_mount(&self.test_dir, "small")
+            .then(|| self.test_dir.start_under(&format!("{UNSHARE} sh small"), command))
+    }
+
+    fn move_server_1_to_disk(&self, options: &str) -> Option<Running> {
+        self.kill_server("server-1");
+        self.start_with_disk(options, "cluster server c/server-1.toml --dir disk")
+    }
+}
+
+#[test]
+fn a_store_that_has_used_up_its_inodes_says_so_and_can_delete_a_whole_sweep() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let Some(_server) = cluster.move_server_1_to_disk("size=100m,nr_inodes=450") else { return };
+    cluster.wait_for_servers(1);
+    let _command =
+        cluster.start("sweep scenario.toml --scheme hpcc --seeds 100 --metrics-only --out o");
+    let sweep = cluster.sweep_of(100);
+    wait_for("a warning", || {
+        let warnings = cluster.remote.call(&GetStatus {}).ok()?.warnings;
+        warnings.into_iter().find(|it| it.contains("the disk is full"))
+    });
+    cluster.call(&format!("sweeps cancel {sweep}")).exits(0);
+    cluster.call(&format!("runs delete --sweep {sweep}")).exits(0);
+    cluster.finish_run(1);
+}
+
+#[test]
+fn a_server_that_can_store_no_record_sends_its_workers_to_another() {
+    let cluster = Cluster::with_workers(0);
+    let Some(server) = cluster.move_server_1_to_disk("size=4m") else { return };
+    wait_for("server 1", || cluster.runs_at(0));
+    let ballast = format!("/proc/{}/cwd/disk/ballast", server.child.id());
+    fs::write(&ballast, vec![0; 4 << 20]).unwrap_err();
+    let _command = cluster.start("run scenario.toml --scheme hpcc --out o");
+
+    let full = cluster.client_of(0);
+    let claim = || {
+        let join = Join { build: BUILD.into(), status: WorkerStatus::default() };
+        let worker = cluster.remote.call(&join)?;
+        let claim = Claim { build: BUILD.into(), worker, claim: 0, room: Default::default() };
+        cluster.remote.wait(full.call(&claim))
+    };
+    wait_for("a refusal", || claim().err().filter(|it| it.message.contains("cannot store")));
+    fs::remove_file(ballast).unwrap();
+    wait_for("the run", || claim().ok().flatten());
+}
+
+#[test]
+fn a_worker_does_not_fill_its_disk_with_the_inputs_of_earlier_runs() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let scenario = "topology = { kind = 'star', hosts = 2 }\nflows = [{ file = '0.csv' }]";
+    cluster.test_dir.write("flows.toml", scenario);
+    let names = Vec::from_iter((0..12).map(|number| format!("{number}.csv")));
+    for (number, name) in names.iter().enumerate() {
+        let flows = format!("src,dst,bytes,start_ns\n0,1,1000,{number}");
+        cluster.test_dir.write(name, flows + &"\n".repeat(3 << 20));
+    }
+    let vary = format!("--vary flows.0.file={}", names.join(","));
+    let command =
+        cluster.start(&format!("sweep flows.toml --scheme hpcc {vary} --metrics-only --out o"));
+    cluster.sweep_of(12);
+    let worker = format!("cluster worker --threads 1 --scratch disk {THERE}");
+    let Some(worker) = cluster.start_with_disk("size=40m", &worker) else { return };
+    command.wait().exits(0);
+    assert!(!worker.complained().contains("taking no runs"));
+}
+
+#[test]
+fn a_server_whose_disk_hangs_sends_its_callers_to_another() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    // Opening a pipe waits, as any call does on a disk that hangs.
+    let mark = cluster.test_dir.path("c/server-1/store/cluster-id");
+    fs::remove_file(&mark).unwrap();
+    assert!(std::process::Command::new("mkfifo").arg(&mark).status().unwrap().success());
+    let client = cluster.client_of(0);
+    let status = || cluster.remote.wait(client.call(&GetStatus {}));
+    wait_for("a refusal", || status().err().filter(|it| it.message.contains("its disk hangs")));
+    let _writer = fs::File::options().write(true).open(mark).unwrap();
+    wait_for("an answer", || status().ok());
+}
