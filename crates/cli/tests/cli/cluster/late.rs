@@ -38,6 +38,10 @@ impl Relay {
         meanwhile: impl FnOnce(),
     ) -> Ended {
         let relay = Self::new(cluster, path, false);
+        // A command tries every server once, however long `meanwhile` has taken. So the relay is listed again.
+        let file = ClusterFile::read(&cluster.test_dir.path("relayed.toml")).unwrap();
+        let (servers, token) = ([&file.servers[0]; 3], &file.token);
+        cluster.test_dir.write("relayed.toml", format!("servers = {servers:?}\ntoken = {token:?}"));
         let command = cluster.test_dir.start(&format!("{command} {RELAYED}"));
         let request = wait_for("the request", || relay.held.try_recv().ok());
         // Otherwise the command could tire of waiting, and try again too soon.
