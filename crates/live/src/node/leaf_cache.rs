@@ -24,7 +24,9 @@ pub(super) struct LeafCache {
 
 impl LeafCache {
     pub fn open(folder: &Folder, fabric_id: u128, host: NodeId) -> Result<Self> {
-        let (mut file, mut bytes) = (folder::open(&folder.leaf_cache(host))?, Vec::new());
+        let path = folder.leaf_cache(host);
+        fabric_durable::create_dir_all(fabric_durable::folder_of(&path))?;
+        let (mut file, mut bytes) = (folder::open(&path)?, Vec::new());
         file.read_to_end(&mut bytes)?;
         let numbers = bytes.chunks(checksum::NUMBER_BYTES).map_while(checksum::read_number);
         let fabric_id = fabric_id as u64;
