@@ -320,6 +320,7 @@ impl Replica {
         }
         self.learn_boots(peer, standing);
         self.own.memory.machines.insert(peer, standing.machine.clone());
+        self.assume_machines(&standing.memory.machines);
         if standing.is_caught_up {
             self.own.memory.high_water_marks.insert(peer, standing.high_water_mark);
         }

@@ -1,21 +1,47 @@
-//! Two of three servers share a machine, and the other machine dies.
+//! Servers that share a machine, while another server is dead.
 
 use super::*;
 
+/// Servers that have caught up, each on the machine that its letter names.
+fn started_on(machines: &str) -> World {
+    let mut world = World::new(0, machines.len());
+    world.is_calm = true;
+    machines.chars().enumerate().for_each(|(server, machine)| put_on(&mut world, server, machine));
+    run(&mut world);
+    world
+}
+
+fn put_on(world: &mut World, server: usize, machine: char) {
+    let own = &mut world.replica(server).own;
+    own.machine = machine.into();
+    own.memory.machines.insert(server, machine.into());
+}
+
+/// Runs for long enough that a dead server counts as away.
+fn run(world: &mut World) {
+    for _ in 0..2 * SILENCE.as_millis() / STEP.as_millis() {
+        world.step += 1;
+        world.run_some_tasks();
+    }
+}
+
+#[test]
+fn a_server_with_an_empty_disk_learns_from_the_others_where_a_lost_one_was() {
+    for (machines, is_one) in [("aaaaa", true), ("aaaab", false)] {
+        let mut world = started_on(machines);
+        world.machines[4].replica = None;
+        world.machines[0] = Machine::default();
+        world.start(0);
+        put_on(&mut world, 0, 'a');
+        run(&mut world);
+        assert!(world.replica(0).own.is_caught_up);
+        assert_eq!(world.replica(0).is_one_machine(), is_one, "on {machines}");
+    }
+}
+
 #[test]
 fn a_record_that_is_on_one_machine_is_shown_to_queries_and_confirmed_only_on_two() {
-    let mut world = World::new(0, 3);
-    world.is_calm = true;
-    let own = &mut world.replica(1).own;
-    own.machine = "0".into();
-    own.memory.machines.insert(1, "0".into());
-    let run = |world: &mut World| {
-        for _ in 0..2 * SILENCE.as_millis() / STEP.as_millis() {
-            world.step += 1;
-            world.run_some_tasks();
-        }
-    };
-    run(&mut world);
+    let mut world = started_on("aab");
     world.machines[2].replica = None;
     let date = world.replica(0).catalog.time();
     let record = record_of(&world.replica(0).catalog, 0, 1, date).unwrap().unwrap();
