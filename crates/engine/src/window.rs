@@ -121,7 +121,7 @@ pub fn run_window(
     on_event(WindowEvent::Records(out.records));
     let test = DeadlockTest { experiment, control, threads, work, progress: 1.0 };
     let reports =
-        test.judge_from(|| initial_states(fabric, start), start.now, &cycles.finish(fabric))?;
+        test.judge_cycles(|| initial_states(fabric, start), &cycles.finish(fabric).cycles)?;
     let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
     Ok(WindowEnd {
         state,

@@ -67,23 +67,17 @@ impl Copier<'_> {
         })
     }
 
-    /// Repeats the whole run, whose nodes were in these `states` at `start`, within `max_work` of its own.
+    /// Repeats the whole run, whose nodes began in these `states`, within `max_work`.
     ///
     /// Unless a node hangs, this copy has no watchdog at all. It is then the very run that a user gets
     /// with `watchdog.action = "off"`.
-    pub fn repeat(
-        &mut self,
-        states: Vec<InitialState>,
-        start: Time,
-        max_work: Work,
-    ) -> Result<Outcome, Error> {
+    pub fn repeat(&mut self, states: Vec<InitialState>, max_work: Work) -> Result<Outcome, Error> {
         let mut fabric = self.fabric.clone();
         fabric.settings.watchdog.is_passive = true;
-        let fabric = off_unless_a_node_hangs(fabric, start);
-        self.work = Work::default();
+        let fabric = off_unless_a_node_hangs(fabric, Time::ZERO);
         let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
         with_executor(&fabric, budget, states, |executor| {
-            self.coordinate(executor, &fabric, start, LaterFaults::Injected, 0, max_work)
+            self.coordinate(executor, &fabric, Time::ZERO, LaterFaults::Injected, 0, max_work)
         })
     }
 

@@ -14,7 +14,7 @@ use fabric_model::record::{Event, PausedPort, Record, WatchdogStep};
 use fabric_model::units::Time;
 use rustc_hash::FxHashMap;
 
-use crate::wait_for::Queue;
+use crate::wait_for::{Queue, WaitForGraph};
 
 /// Paused ports, each of which leads to the switch of the next.
 #[derive(Debug, Clone)]
@@ -42,7 +42,8 @@ impl Cycle {
 
 /// What a run's watchdog has done that may have hidden a deadlock.
 pub(crate) struct Interventions {
-    /// When it first changed the course of the run, if the routes can form a cycle.
+    /// When it first changed the course of the run, if the routes can form a cycle. If the run ended
+    /// with a cycle before the watchdog had done anything, this is the time of that end.
     pub first_at: Option<Time>,
     /// The cycles on which it acted, in order of time.
     pub cycles: Vec<Cycle>,
@@ -69,6 +70,8 @@ pub(crate) struct CycleFinder {
     actions: Vec<Time>,
     pauses: Vec<Pause>,
     probed: Vec<Cycle>,
+    /// When the run ended, and what its paused queues then waited for.
+    last_waits: Option<(Time, WaitForGraph)>,
 }
 
 impl CycleFinder {
@@ -111,6 +114,14 @@ impl CycleFinder {
                     self.pauses.push(Pause { port, priority, peer, first_action, until: at });
                 }
             }
+            // A run ends when its senders have given up, which may be before the watchdog's first probe.
+            Event::Blocked { ingress, egress, priority }
+                if fabric.settings.watchdog.is_on()
+                    && *self.can_form_cycle.get_or_init(|| can_form_cycle(fabric)) =>
+            {
+                let (_, waits) = self.last_waits.get_or_insert((at, WaitForGraph::default()));
+                waits.add(ingress, (node, egress, priority), topology);
+            }
             _ => {}
         }
     }
@@ -141,7 +152,8 @@ impl CycleFinder {
         }
         cycles.sort_by_key(|cycle| cycle.at);
         let first_at = self.first_action.into_iter().chain(cycles.first().map(|it| it.at)).min();
-        Interventions { first_at, cycles }
+        let ends_in_cycle = self.last_waits.filter(|(_, waits)| waits.find_cycle().is_some());
+        Interventions { first_at: first_at.or(ends_in_cycle.map(|(at, _)| at)), cycles }
     }
 }
 

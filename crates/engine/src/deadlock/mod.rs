@@ -76,39 +76,46 @@ pub(crate) struct DeadlockTest<'a> {
 impl DeadlockTest<'_> {
     /// Returns the reports of a run whose watchdog has made these `interventions`.
     pub fn judge(&self, interventions: &Interventions) -> Result<Reports, Error> {
-        self.judge_from(|| InitialState::of_all_nodes(self.experiment), Time::ZERO, interventions)
+        let Some(first_at) = interventions.first_at else { return Ok(Vec::new()) };
+        let states = || InitialState::of_all_nodes(self.experiment);
+        let mut found = self.judge_cycles(states, &interventions.cycles)?;
+        if found.iter().all(|(incident, _)| *incident == Incident::SlowCycle) {
+            self.on_barrier()?;
+            let (incident, waits) = match self
+                .copier(&|| self.on_barrier())
+                .repeat(states(), self.work.limit_to_find())?
+            {
+                Outcome::Free => return Ok(found),
+                Outcome::Locked(waits) => (Incident::Deadlock, waits),
+                Outcome::Undecided(waits) => (Incident::UntestedCycle, waits),
+            };
+            found.extend(waits.averted_cycle(first_at).map(|cycle| (incident, cycle)));
+        }
+        Ok(found)
     }
 
-    /// Does as [`Self::judge`], for a run whose nodes were in these `states` at `start`.
-    pub fn judge_from(
+    /// Returns the reports for the `cycles` of a run, or of a part of one, whose nodes began in these
+    /// `states`. The cycles must be in order of time.
+    pub fn judge_cycles(
         &self,
-        states: impl Fn() -> Vec<InitialState>,
-        start: Time,
-        interventions: &Interventions,
+        states: impl FnOnce() -> Vec<InitialState>,
+        cycles: &[Cycle],
     ) -> Result<Reports, Error> {
-        let Some(first_at) = interventions.first_at else { return Ok(Vec::new()) };
+        if cycles.is_empty() {
+            return Ok(Vec::new());
+        }
         self.on_barrier()?;
-        let (fabric, on_barrier) = (&self.experiment.fabric, &|| self.on_barrier());
         let budget = ThreadBudget { threads: self.threads, ..ThreadBudget::default() };
-        let mut copier =
-            Copier { fabric, threads: self.threads, on_barrier, work: Work::default() };
-        let (mut cycles, mut findings) = (interventions.cycles.clone(), Vec::new());
-        if !cycles.is_empty() {
-            findings = with_executor(fabric, budget, states(), |replay| {
-                self.find(replay, &mut copier, &mut cycles)
-            })?;
-        }
-        let mut averted = None;
-        if findings.iter().all(|&it| it == Finding::Harmless) {
-            averted = match copier.repeat(states(), start, self.work.limit_to_find())? {
-                Outcome::Free => None,
-                Outcome::Locked(waits) => waits.averted_cycle(first_at).zip(Some(Finding::Locked)),
-                Outcome::Undecided(waits) => {
-                    waits.averted_cycle(first_at).zip(Some(Finding::Untested))
-                }
-            };
-        }
-        Ok(reports(cycles.into_iter().zip(findings).chain(averted)))
+        let mut cycles = cycles.to_vec();
+        let findings = with_executor(&self.experiment.fabric, budget, states(), |replay| {
+            self.find(replay, &mut self.copier(&|| self.on_barrier()), &mut cycles)
+        })?;
+        Ok(reports(cycles.into_iter().zip(findings)))
+    }
+
+    fn copier<'a>(&'a self, on_barrier: &'a dyn Fn() -> Result<(), Error>) -> Copier<'a> {
+        let fabric = &self.experiment.fabric;
+        Copier { fabric, threads: self.threads, on_barrier, work: Work::default() }
     }
 
     fn find(

@@ -132,6 +132,15 @@ fn a_deadlock_counts_although_an_early_release_keeps_its_cycle_from_forming() {
 }
 
 #[test]
+fn a_deadlock_counts_although_its_senders_give_up_before_the_first_probe() {
+    let impatient = ring().set("nic.give_up_after", "20ms").set("nic.waits_while_answered", false);
+    let dropping = impatient.set("watchdog.action", "drop");
+    let results = dropping.set("watchdog.detection_time", "200ms").run();
+    assert_within(results.summary().simulated_time_ns, ..50_000_000);
+    assert_eq!(results.summary().watchdog.deadlocks, 1);
+}
+
+#[test]
 fn a_deadlock_counts_although_a_later_fault_would_have_flushed_it() {
     // The lossy traffic keeps the fabric from standing still until after the cut.
     let elsewhere = "hosts = '0-1', bytes = '64B', load = 0.001, duration = '30ms', priority = 1";
