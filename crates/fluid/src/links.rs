@@ -154,16 +154,22 @@ impl Links {
         self.of_ports[self.first_ports[node.index()] as usize + port.index()]
     }
 
-    /// Returns whether ports that act as one link differ in rate, or several links miss a switch of the group above.
-    pub fn are_uneven(&self, topology: &Topology) -> bool {
-        let rate = |&(node, port): &(NodeId, PortId)| topology.ports(node)[port.index()].cable.rate;
+    /// Returns whether ports that act as one link differ in rate or by over half a `step` in delay, or whether several links
+    /// miss a switch of the group above.
+    pub fn are_uneven(&self, topology: &Topology, step: Picos) -> bool {
+        let differs = |link: &Link| {
+            let cables =
+                || link.ports.iter().map(|&(node, port)| topology.ports(node)[port.index()].cable);
+            let delays = || cables().map(|it| it.delay.as_picos());
+            cables().zip(cables().skip(1)).any(|(a, b)| a.rate != b.rate)
+                || delays().max() > delays().min().map(|it| it + step / 2)
+        };
         let merged = || self.all.iter().filter(|link| link.ports.len() > 1);
         let misses_a_switch = |link: &&Link| {
             let senders = link.ports.chunk_by(|a, b| a.0 == b.0).count() as u64;
             !link.is_from_host && senders < self.pools[link.pool as usize].switches
         };
-        merged().any(|link| link.ports.iter().any(|it| rate(it) != rate(&link.ports[0])))
-            || self.all.iter().filter(misses_a_switch).count() > 1
+        merged().any(differs) || self.all.iter().filter(misses_a_switch).count() > 1
     }
 
     /// Gives each link the capacity, at the time `now`, of those of its ports for which `works` is true.

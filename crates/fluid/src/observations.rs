@@ -24,7 +24,7 @@ pub struct Observations {
     pub has_disconnected: bool,
     /// The most QPs that the hosts of one switch have opened.
     pub most_qps_at_a_leaf: usize,
-    /// Whether packets are sprayed over cables that differ in rate, or over a Clos that lacks several cables.
+    /// Whether packets are sprayed over cables that differ in rate or delay, or over a Clos that lacks several cables.
     pub sprays_unevenly: bool,
     late_round_trips: Vec<Duration>,
 }
@@ -48,7 +48,7 @@ impl Observations {
             timers,
             has_disconnected: board.has_disconnected.get(),
             most_qps_at_a_leaf: qps.into_values().max().unwrap_or(0),
-            sprays_unevenly: net.links.are_uneven(&net.fabric.topology),
+            sprays_unevenly: net.links.are_uneven(&net.fabric.topology, net.step),
             late_round_trips: late.collect(),
         }
     }

@@ -142,3 +142,10 @@ fn the_verdict_names_the_setting_that_makes_an_estimate_unsure() {
     ended.prints("nic.repace`").prints("--engine packet");
     assert_eq!(judged(&test_dir, "read_p99"), ["unsure", "sampled"]);
 }
+
+#[test]
+fn an_estimate_has_no_counters_to_export() {
+    let test_dir = TestDir::with_scenario(SCENARIO);
+    test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
+    test_dir.call("export o/dcqcn/seed-1 counters").exits(2).complains("fluid engine");
+}

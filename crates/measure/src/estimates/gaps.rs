@@ -86,8 +86,6 @@ fn reach(
         {
             ends
         }
-        (Effect::Stall { .. }, PeakQueue | PeakBuffer) => worse,
-        (Effect::Stall { .. }, _) if is_of_pauses => worse,
         (Effect::Stall { longer_ns, shorter_ns }, _) => {
             let [best, worst] = if metric.better() == Better::Lower { ends } else { [high, low] };
             let after = |figure, ns| {

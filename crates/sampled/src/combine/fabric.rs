@@ -151,12 +151,15 @@ impl<'a> FabricEvidence<'a> {
         let at_most = (seen + unseen).max(seen + (seen - in_windows) * (1.0 / self.coverage - 1.0));
         let range =
             Range::exactly(figure).including(seen).including(at_most).widened(NOISE_OF_COUNTS);
-        if matches!(key.metric, Metric::Overflow | Metric::Drops) {
-            return Range { low: range.low.max(seen.min(1.0)), ..range };
-        }
-        // A window may have been handed the queue that pauses or trims.
+        // A window inherits its queues and what is in flight, so its count is sure only if it begins with the run. But any
+        // overflow shows that the fabric can overflow.
+        let is_of_drops = matches!(key.metric, Metric::Overflow | Metric::Drops);
+        let overflow = if is_of_drops { self.most(&Metric::Overflow.into()).min(1.0) } else { 0.0 };
         let exact = self.samples.iter().filter(|it| it.is_exact());
-        range.including(exact.filter_map(|it| it.packets.figures.get(key)).fold(0.0, f64::max))
+        Range {
+            low: exact.filter_map(|it| it.packets.figures.get(key)).fold(overflow, f64::max),
+            ..range
+        }
     }
 
     /// A sender gives up only after far longer than a window, so the figure stays the fluid model's. How many

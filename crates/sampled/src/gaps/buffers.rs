@@ -58,7 +58,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
 }
 
 /// Returns the shared pool of the smallest slice of a switch, and the number of slices.
-fn pool_of(switch: &SwitchUsage, fabric: &Fabric) -> (f64, f64) {
+pub(super) fn pool_of(switch: &SwitchUsage, fabric: &Fabric) -> (f64, f64) {
     let slices = fabric.buffer_layout(switch.node);
     (slices.iter().map(SliceLayout::pool).min().unwrap_or_default().as_f64(), slices.len() as f64)
 }

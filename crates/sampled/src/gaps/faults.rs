@@ -88,7 +88,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let (settings, stalls) = (&fabric.settings, stalls_by_fault(fabric, usage));
     gaps.add_if(
         settings.max_paths_at_once() > 1.0 && sprays_unevenly(fabric, usage),
-        "packets are sprayed over paths of unequal capacity, which the fluid model merges",
+        "packets are sprayed over paths of unequal capacity or delay, which the fluid model merges",
         ANY_SPEED,
     );
     let strikes_hosts = |fault: &Fault| {

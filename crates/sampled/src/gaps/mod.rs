@@ -8,12 +8,14 @@
 //! | `settings` | Every setting, and a plug-in's handlers |
 //! | `faults` | Every fault |
 //! | `buffers` | Whether a switch can run out of room |
+//! | `resolution` | What happens in less than a step |
 //! | `windows` | What packets did in the windows, and the fluid model did not |
 //!
 //! See `journal/530-gaps.md`.
 
 mod buffers;
 mod faults;
+mod resolution;
 mod settings;
 mod usage;
 pub(crate) mod windows;
@@ -37,6 +39,7 @@ pub(crate) fn of_pass(experiment: &Experiment, usage: &Usage) -> Estimation {
     faults::find(&experiment.fabric, usage, &mut gaps);
     buffers::find(&experiment.fabric, usage, &mut gaps);
     settings::find(experiment, usage, &mut gaps);
+    resolution::find(&experiment.fabric, usage, &mut gaps);
     Estimation {
         step_ns: usage.observed.step.as_nanos(),
         step_bytes: usage.switches.iter().map(|it| it.step_bytes as u64).max().unwrap_or(0),

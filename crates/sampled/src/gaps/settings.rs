@@ -4,6 +4,7 @@
 //! is bound to a name, and makes a gap when it is in use.
 
 use fabric_measure::estimates::{FLUID_FABRIC_ERROR, FLUID_TAIL_ERROR};
+use fabric_model::ids::Priority;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::schemes::plugin::Handler;
 use fabric_model::settings::*;
@@ -35,18 +36,6 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
         priorities: PrioritySettings { lossless: _, strict: _, weights: _ },
         // `reaction` is modelled. The others are irrelevant, since a port repeats its XOFF in time.
         pfc: PfcSettings { reaction: _, quanta: _, expires: _ },
-        // The sizes are modelled, but for those of CNPs and pause frames, which are too rare to load a link.
-        packet:
-            PacketSettings {
-                payload: _,
-                header: _,
-                timestamp: _,
-                gap: _,
-                ack: _,
-                cnp: _,
-                pause: _,
-                clock_tick,
-            },
         telemetry: TelemetrySettings { header: _, sent_unit, queue_unit },
         // The lossless watchdog's releases are modelled. The dropping watchdog, which has the timers, is refused.
         watchdog:
@@ -57,11 +46,11 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
                 restoration_time: _,
                 is_passive: _,
             },
+        packet,
         switch,
         routing,
         nic,
     } = &fabric.settings;
-    gaps.ignored_if(clock_tick.is_some_and(|it| it > Duration::from_nanos(1)), "packet.clock_tick");
     let (usual, has_telemetry) =
         (TelemetrySettings::default(), fabric.needs.has_per_hop_telemetry());
     gaps.ignored_if(has_telemetry && *sent_unit > usual.sent_unit, "telemetry.sent_unit");
@@ -71,6 +60,7 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
         "a chain of messages takes a step of the fluid model for each, and these links are faster than that",
         ANY_SPEED,
     );
+    of_packets(packet, usage, fabric, gaps);
     of_switch(switch, usage, fabric, gaps);
     of_routing(routing, usage, fabric, gaps);
     of_nic(nic, usage, fabric, gaps);
@@ -179,7 +169,6 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
         receive_latency: _,
         efficiency: _,
         reaction: _,
-        ack_priority: _,
         window_counts: _,
         base_rtt: _,
         base_rtt_per_qp: _,
@@ -199,6 +188,7 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
         // Not modelled. `buffers` has the gap of the first.
         acks_ignore_pause: _,
         ack_every,
+        ack_priority,
         cnp_priority,
         repace,
         entropy_values,
@@ -208,12 +198,16 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
     let is_coalesced = *ack_every != AckEvery::Auto && fabric.ack_interval > 1;
     gaps.ignored_if(is_coalesced && needs.depends_on_prompt_acks(), "nic.ack_every");
     let has_feedback = needs.cnp_interval.is_some() || needs.granting.is_some();
-    let rank = |priority| (settings.priorities.strict.contains(priority), priority);
-    let holds_feedback_up =
-        |&data: &_| data == *cnp_priority || (rank(data).0 && rank(data) > rank(*cnp_priority));
+    let data = &usage.observed.priorities;
+    let yields = |own| data.iter().any(|&other| yields_to(own, other, &settings.priorities));
     gaps.ignored_if(
-        has_feedback && usage.observed.priorities.iter().any(holds_feedback_up),
+        has_feedback && (data.contains(cnp_priority) || yields(*cnp_priority)),
         "nic.cnp_priority",
+    );
+    // ACKs wait in the fluid model's queues only if they share a priority with some data.
+    gaps.ignored_if(
+        ack_priority.is_some_and(|it| !data.contains(&it) && yields(it)),
+        "nic.ack_priority",
     );
     gaps.ignored_if(!repace, "nic.repace");
     let are_hashed =
@@ -222,6 +216,41 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
     gaps.ignored_if(
         reorder_window.is_some() && !settings.has_one_path_per_qp(),
         "nic.reorder_window",
+    );
+}
+
+/// Returns whether a port serves the `other` priority before its `own`, or gives it a larger share.
+fn yields_to(own: Priority, other: Priority, settings: &PrioritySettings) -> bool {
+    let rank = |priority: Priority| match settings.strict.contains(priority) {
+        true => (true, priority.index()),
+        false => (false, settings.weights[priority.index()].into()),
+    };
+    rank(other) > rank(own)
+}
+
+fn of_packets(packet: &PacketSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
+    // The sizes of data and ACKs are modelled. Pause frames are too rare to load a link, and so are CNPs, but requests and
+    // grants of credit have the size of a CNP.
+    let PacketSettings {
+        payload,
+        header: _,
+        timestamp: _,
+        gap: _,
+        ack: _,
+        pause: _,
+        cnp,
+        clock_tick,
+    } = packet;
+    gaps.ignored_if(clock_tick.is_some_and(|it| it > Duration::from_nanos(1)), "packet.clock_tick");
+    let usual = PacketSettings::default();
+    let are_large = cnp.as_f64() / payload.as_f64() > usual.cnp.as_f64() / usual.payload.as_f64();
+    gaps.ignored_if(fabric.needs.granting.is_some() && are_large, "packet.cnp");
+    let mut frames =
+        fabric.topology.cables().map(|it| it.rate.byte_time().times(fabric.largest_frame()));
+    gaps.add_if(
+        usage.observed.priorities.len() > 1 && frames.any(|it| it > usage.observed.step),
+        "a frame takes longer than a step, and no priority waits for another's frame in the fluid model",
+        ANY_SPEED,
     );
 }
 

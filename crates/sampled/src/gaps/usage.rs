@@ -31,6 +31,8 @@ pub(super) struct SwitchUsage {
     /// The longest that a port to another switch needed for its queue, and whether such a port was paused.
     pub longest_drain: Duration,
     pub was_paused_by_switch: bool,
+    /// Whether the switch paused any of its peers.
+    pub has_paused: bool,
 }
 
 impl SwitchUsage {
@@ -59,6 +61,7 @@ impl Usage {
                 step_bytes_of_port: 0.0,
                 longest_drain: Duration::ZERO,
                 was_paused_by_switch: false,
+                has_paused: false,
             };
             for record in records {
                 match &record.event {
@@ -70,6 +73,7 @@ impl Usage {
                         let link = fabric.topology.outgoing(switch.node, *port);
                         let in_step = link.cable.rate.bytes_in(observed.step)
                             + fabric.largest_frame().as_f64();
+                        switch.has_paused |= totals.pause_frames_sent > 0;
                         switch.step_bytes += in_step;
                         switch.step_bytes_of_port = switch.step_bytes_of_port.max(in_step);
                         switch.peak_queue = switch.peak_queue.max(totals.peak_queue.as_f64());

@@ -10,14 +10,18 @@ const FLUID: &[&str] = &["engine=fluid"];
 const SAMPLED: &[&str] = &["engine=sampled", "coverage=10%"];
 
 fn run(text: &str, sets: &[&str]) -> Outcome {
+    run_under("dcqcn", text, sets)
+}
+
+fn run_under(scheme: &str, text: &str, sets: &[&str]) -> Outcome {
     let sets = sets.iter().map(|&set| set.to_owned()).collect();
     let request = Request {
         text: Some(text.to_owned()),
-        schemes: vec!["dcqcn".into()],
+        schemes: vec![scheme.into()],
         sets,
         ..Request::default()
     };
-    run_scenario(&Scenario::load(&request).unwrap(), &Means::default())
+    run_scenario(&Scenario::load(&request).unwrap(), scheme, &Means::default())
 }
 
 fn interval(outcome: &Outcome, key: impl Into<MetricKey>) -> [f64; 2] {
@@ -78,7 +82,7 @@ fn routes_that_can_loop_leave_deadlocks_open() {
 
 #[test]
 fn a_fault_of_an_idle_host_changes_no_figure_and_no_interval() {
-    let healthy = format!("{CLOS}{READS}switch.xoff = '100kB'\n");
+    let healthy = format!("{CLOS}{READS}switch.xoff = '300kB'\n");
     let faulty = format!("{healthy}faults = [{{ kind = 'crash', a = 1, at = '2ms' }}]");
     let [healthy, faulty] = [healthy, faulty].map(|it| interval(&run(&it, FLUID), ReadP99)[1]);
     assert!((faulty / healthy - 1.0).abs() < 0.05, "{faulty} for {healthy}");
@@ -259,4 +263,60 @@ fn a_dynamic_threshold_leaves_room_for_cnps_although_the_fluid_model_fills_the_p
         interval(&run(&format!("{text}\nswitch.alpha = 8"), SAMPLED), Overflow)[1],
         f64::INFINITY
     );
+}
+
+#[test]
+fn feedback_that_data_can_hold_up_or_that_loads_a_link_leaves_times_open() {
+    let large_grants = run_under("rccc", &format!("{CLOS}{READS}packet.cnp = '1KiB'"), FLUID);
+    assert_eq!(interval(&large_grants, ReadP99)[1], f64::INFINITY);
+    for (settings, key) in [
+        ("nic.ack_priority = 0\npriorities.strict = [3, 6]", "nic.ack_priority"),
+        ("priorities = { strict = [], weights = [1, 1, 1, 99, 1, 1, 1, 1] }", "nic.cnp_priority"),
+    ] {
+        assert_held(&format!("{CLOS}{READS}{settings}"), &[ReadP99], key);
+    }
+}
+
+#[test]
+fn spraying_over_one_long_path_leaves_times_open() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 2, spines = 4, links = [{ a = 'leaf-0', b = 'spine-0', length = '10km' }] }
+        reads = [{ servers = '4', clients = '0', bytes = '64KiB', count = 20, every = '20ms' }]
+        routing.balance = 'spray'
+        nic.recovery = 'selective-repeat'";
+    assert_held(text, &[ReadP50], "or delay");
+}
+
+#[test]
+fn frames_that_take_longer_than_a_step_leave_the_times_of_other_priorities_open() {
+    let text = "topology = { kind = 'star', hosts = 3, rate = '1Gbps' }
+        packet.payload = '9000B'
+        priorities = { lossless = [3, 4], strict = [4, 6] }
+        writes = [{ servers = '0', clients = '1', bytes = '4MiB' }]
+        reads = [{ servers = '1', clients = '0', bytes = '256B', count = 20, every = '1ms', priority = 4 }]";
+    assert_held(text, &[ReadP50], "frame");
+}
+
+#[test]
+fn what_is_shorter_than_a_step_leaves_times_and_queues_open() {
+    let star = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ clients = '0', servers = '4-11', bytes = '256KiB', count = 10, every = '5ms' }]\n";
+    for (settings, words) in [
+        (
+            "faults = [{ kind = 'slow_link', a = 16, b = 0, at = '100ns', rate = '7Gbps', for = '4800ns', times = 200, every = '5us' }]",
+            "few steps",
+        ),
+        (
+            "watchdog.bound = '200us'\nnic.slow_receivers = [{ hosts = '0', rate = '7Gbps' }]\nswitch.xoff = '20kB'",
+            "watchdog",
+        ),
+        ("switch.xoff = '20kB'", "XOFF"),
+    ] {
+        assert_held(&format!("{star}{settings}"), &[ReadP99, PeakQueue], words);
+    }
+}
+
+#[test]
+fn nothing_that_a_window_inherits_at_a_fault_is_a_lower_bound() {
+    let outcome = run(FLAP, SAMPLED);
+    assert_eq!([Drops, PeakQueue].map(|it| interval(&outcome, it)[0]), [0.0; 2]);
 }

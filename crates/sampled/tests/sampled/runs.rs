@@ -37,13 +37,13 @@ impl Outcome {
 }
 
 fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
-    run_scenario(&scenario("dcqcn", sets), means)
+    run_scenario(&scenario("dcqcn", sets), "dcqcn", means)
 }
 
-pub fn run_scenario(scenario: &Scenario, means: &Means<'_>) -> Outcome {
+pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Outcome {
     let folder = tempfile::tempdir().unwrap();
-    let (experiment, dir) = (scenario.build("dcqcn", 1).unwrap(), folder.path().join("run"));
-    let summary = fabric_engine::initial_summary(&experiment, "test", "dcqcn");
+    let (experiment, dir) = (scenario.build(scheme, 1).unwrap(), folder.path().join("run"));
+    let summary = fabric_engine::initial_summary(&experiment, "test", scheme);
     let output = RunOutput { writer: RunWriter::create(&dir, &summary, "").unwrap(), summary };
     let should_stop = &AtomicBool::new(false);
     let on_progress = &|share| {

@@ -180,6 +180,14 @@ fn print_table(run: &Run, table: &str) -> Outcome {
 }
 
 fn counters(run: &Run) -> Outcome {
+    let engine = run.summary.basis();
+    if !engine.is_packet() {
+        return Err(Failure::bad_input(format!(
+            "the {engine} engine does not count packets as switches and NICs do; run the \
+             scenario.toml of {} with --engine packet",
+            run.dir.display()
+        )));
+    }
     let records = Tables::read(run).map_err(Failure::bad_input)?;
     if run.predates_table::<PortPriorityRow>() {
         return Err(Failure::bad_input(format!(

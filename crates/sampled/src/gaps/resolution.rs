@@ -1,0 +1,38 @@
+//! What happens in less than a step of the fluid model, and so cannot be resolved by it.
+
+use fabric_measure::estimates::FLUID_FABRIC_ERROR;
+use fabric_model::Fabric;
+use fabric_model::fault::FaultKind;
+
+use super::buffers::pool_of;
+use super::usage::{SwitchUsage, Usage};
+use super::{ANY_SPEED, Gaps};
+
+pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
+    let (step, watchdog) = (usage.observed.step, &fabric.settings.watchdog);
+    let mut slowdowns =
+        fabric.faults.iter().filter(|it| matches!(it.kind, FaultKind::SlowLink { .. }));
+    gaps.add_if(
+        slowdowns.any(|it| it.until < it.from + step.scaled(FLUID_FABRIC_ERROR)),
+        "a link is slow for only a few steps, and the fluid model rounds that time to whole ones",
+        ANY_SPEED,
+    );
+    gaps.add_if(
+        watchdog.is_on() && usage.longest_pause >= watchdog.release_after(),
+        "a release by the watchdog lets in a whole step of bytes in the fluid model",
+        ANY_SPEED,
+    );
+    gaps.add_if(
+        usage.switches.iter().any(|it| it.has_paused && swings_past_xoff(it, fabric)),
+        "an XOFF threshold is too low for the steps of the fluid model",
+        ANY_SPEED,
+    );
+}
+
+/// A pause begins up to a step late, and ends a step late. Returns whether the bytes of those two steps exceed all that one
+/// priority group of a `switch` may hold.
+fn swings_past_xoff(switch: &SwitchUsage, fabric: &Fabric) -> bool {
+    let settings = fabric.switch_settings(switch.node);
+    let dynamic = pool_of(switch, fabric).0 * settings.alpha / (1.0 + settings.alpha);
+    2.0 * switch.step_bytes_of_port > settings.xoff.map_or(dynamic, |it| it.as_f64())
+}
