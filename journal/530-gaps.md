@@ -26,6 +26,35 @@ The gaps are stored in the summary, because they need the fluid model's state. `
 A failed link between switches does not leave times unbounded, since that would make every verdict on a hall unsure. Each change can stall traffic for `routing.reconvergence`, `watchdog.bound` and one timeout.
 With the 4 ms timeout of `hall-16k` that is 30 ms, in an iteration of seconds.
 
+## Results
+
+Each scenario has about 32 hosts and three packet runs. Every metric gets a limit 20% above and 20% below their range, and the sampled runs have 10% coverage.
+
+| Scenarios | Rules | Fluid: contradicted | Unsure | Sampled: contradicted | Unsure |
+|---|---|--:|--:|--:|--:|
+| 1 to 300 | Before | 63 of 700 | 90% | 117 of 4,662 | 36% |
+| 1 to 300 | The first gaps | 5 of 471 | 94% | 10 of 3,045 | 58% |
+| 1001 to 1500, held out | After studying 1 to 1000 | 0 of 712 | 94% | 0 of 5,480 | 54% |
+| 1 to 200, with default settings and no faults | The same | 0 of 295 | 94% | 0 of 2,738 | 47.5% |
+
+On the held-out scenarios, 19 of 7,918 sampled intervals still missed the packets' range, so a limit nearer than 20% can get a wrong mark.
+An outside trial then had contradictions in 4 of 282 further scenarios, and found eleven cases in all. Each is now a gap or has lost its lower bound. The table was not measured again after those changes, which make more marks unsure.
+
+The default scenarios of `validate fluid` had one contradicted mark before those changes, a drop in a run that was sampled as if large. They were not run again either.
+
+## The cost on `llama-70b`
+
+At first all three marks became unsure. The fluid model counts its headroom with the shared pool, so the pool seemed to have no room for CNPs. But a dynamic threshold always leaves a part of the pool free, and the rule now uses that.
+The tail also kept the whole fluid interval, although a solo had tested most of it. Those unsure marks bought more windows, and took the run from 24.8 s to 31.7 s on 32 idle cores.
+
+| | Marks | Coverage | CPU time on a busy machine, one run |
+|---|---|--:|--:|
+| Before | 3 pass | 6.2% | 391 s |
+| The first gaps | 3 unsure | 9.1% | 495 s |
+| With those two rules | 3 pass | 6.1% | 392 s |
+
+`hall-16k` was not run. It has a failed link, so its mark on time paused is now unsure in a lossless fabric.
+
 ## Wrong guesses
 
 - We took the sum of a switch's queues for a better figure everywhere. In an all-to-all of 64 hosts it adds up the bursts of the NICs' turns, and gives 8 MB for 57 kB.
