@@ -38,7 +38,7 @@ Each scenario has about 32 hosts and three packet runs. Every metric gets a limi
 | 1 to 200, with default settings and no faults | The same | 0 of 295 | 94% | 0 of 2,738 | 47.5% |
 
 On the held-out scenarios, 19 of 7,918 sampled intervals still missed the packets' range, so a limit nearer than 20% can get a wrong mark.
-An outside trial then had contradictions in 4 of 282 further scenarios, and found eleven cases in all. Each is now a gap or has lost its lower bound. The table was not measured again after those changes, which make more marks unsure.
+An outside trial then had contradictions in 4 of 282 further scenarios, and found eleven cases in all. Ten are now gaps or have lost their lower bounds, and [one is open](bugs/sampled-run-is-sure-of-drops-that-packets-do-not-have.md). The table was not measured again after those changes, which make more marks unsure.
 
 The default scenarios of `validate fluid` had one contradicted mark before those changes, a drop in a run that was sampled as if large. They were not run again either.
 

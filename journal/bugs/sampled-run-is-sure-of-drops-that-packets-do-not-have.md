@@ -12,6 +12,8 @@ Every window's count was trusted to a factor of 1.5, although a window inherits 
 
 Only a window that begins with the run sets the lower end of a count. An overflow in any window still makes it at least 1.
 
+That is only a part of the fix, and the case with the crash still shows. Its window begins with the run, but goes on after a packet run has ended. The drop probably falls in that extra time.
+
 ## Test
 
 `gaps::nothing_that_a_window_inherits_at_a_fault_is_a_lower_bound` in the tests of `fabric-sampled`.
