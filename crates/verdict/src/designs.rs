@@ -18,7 +18,7 @@ use crate::{FailureCost, SchemeResult, Verdict};
 pub struct Design {
     /// Its name, which is also that of its folder.
     pub name: String,
-    /// Whether some scheme [passes](Grade::Passes).
+    /// Whether some scheme [passes](crate::Grade::Passes).
     pub passes: bool,
     /// The cheapest scheme that does, or else the best. Among equally cheap ones, those on sale come first.
     pub scheme: String,

@@ -89,3 +89,13 @@ fn bash_completes_commands_and_their_flags() {
     assert_eq!(complete("ini"), "init");
     assert_eq!(complete("run --thr"), "--threads");
 }
+
+#[test]
+fn the_commands_that_are_offered_quote_their_paths() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("init a$b.toml").exits(0).prints("run 'a$b.toml'");
+    let advise = "advise scenario.toml --scheme dcqcn --set requirements.read_p99=1s --fresh-seeds 2 --out a$b";
+    test_dir.call(advise).exits(0).prints("export 'a$b/advised.toml' --out 'a$b/config'");
+    test_dir.call("sweep scenario.toml --detach --out c$d").exits(0).prints("--cancel 'c$d'");
+    test_dir.call("sweep --watch c$d").exits(0);
+}

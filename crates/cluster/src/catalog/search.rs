@@ -44,6 +44,18 @@ impl<'a> Search<'a> {
             crate::api::has_word(&listing.words, text)
                 || keys.as_ref().is_some_and(|keys| keys.contains(&run))
                 || !sweeps.is_empty() && self.catalog.sweeps_of(run).any(|it| sweeps.contains(&it))
+                || self
+                    .catalog
+                    .varied(run)
+                    .any(|(_, it)| crate::api::has_word(&it.to_lowercase(), text))
         })
+    }
+}
+
+impl Catalog {
+    /// Each sweep that names a run, with the values that it varied there. The run's record has only the first.
+    pub fn varied(&self, run: Hash) -> impl Iterator<Item = (Hash, &str)> {
+        let places = self.places.get(&run).into_iter().flatten();
+        places.filter_map(|it| Some((it.sweep, it.part.part()?.runs[it.index].varied.as_str())))
     }
 }

@@ -35,6 +35,11 @@ impl Server {
         let mut runs = self.present_runs(&keys, with_versions).await?;
         runs.retain(|run| query.state.is_none_or(|state| state == run.state));
         for run in &mut runs {
+            if let Some((_, varied)) =
+                self.replica().catalog.varied(run.key).find(|it| Some(it.0) == query.sweep)
+            {
+                varied.clone_into(&mut run.varied);
+            }
             // A result whose files are lost must still be there to see, and to delete.
             _ = self.load_figures(run).await;
         }

@@ -38,7 +38,11 @@ pub fn init(Args { file, from }: &Args) -> Outcome {
     let by_name = files.iter().filter_map(|(path, contents)| Some((path.file_name()?, contents)));
     outputs.write(&Vec::from_iter(by_name))?;
     let names: Vec<_> = files.iter().map(|(path, _)| path.to_string_lossy()).collect();
-    print_line(format_args!("Wrote {}. Next:\n\n  fabric-bench run {}", names.join(", "), names[0]))
+    print_line(format_args!(
+        "Wrote {}. Next:\n\n  fabric-bench run {}",
+        names.join(", "),
+        crate::run::quoted(&names[0])
+    ))
 }
 
 fn refuse_to_replace(path: &Path, contents: &[u8]) -> Result<(), Failure> {

@@ -162,3 +162,23 @@ fn a_clusters_last_verdict_on_automatic_seeds_has_all_of_them() {
     let site = Site::at(&file.servers[0], &file.token);
     wait_for("the verdict", || site.get("/").contains("That is on seeds 1 to 15.").then_some(()));
 }
+
+#[test]
+fn a_run_that_two_sweeps_share_has_the_values_of_each() {
+    let cluster = Cluster::with_workers(1);
+    for varied in ["nic.qps=1,2", "switch.buffer=16MB,32MB"] {
+        cluster.call(&format!("sweep scenario.toml --scheme dcqcn --vary {varied}")).exits(0);
+    }
+    let listed = |words: &str| {
+        let json = cluster.call(&format!("runs list {words} --json")).exits(0).stdout;
+        serde_json::from_str::<serde_json::Value>(&json).unwrap()["runs"]
+            .as_array()
+            .unwrap()
+            .clone()
+    };
+    assert_eq!(["", "buffer=32MB"].map(|words| listed(words).len()), [3, 1]);
+    let sweeps = cluster.call("sweeps list --json").exits(0).stdout;
+    let newest = &serde_json::from_str::<serde_json::Value>(&sweeps).unwrap()[0]["id"];
+    let runs = listed(&format!("--sweep {}", newest.as_str().unwrap()));
+    assert_eq!(runs.iter().filter(|run| run["varied"].to_string().contains("buffer=")).count(), 2);
+}

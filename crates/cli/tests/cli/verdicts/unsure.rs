@@ -29,10 +29,13 @@ fn a_report_on_estimates_names_their_engine_and_does_not_say_that_they_pass_or_f
     let test_dir = near_the_limit();
     test_dir.call("run scenario.toml --out o").exits(0);
     let page = read(&test_dir, "o/report.html");
-    for words in ["estimated by the fluid engine", "best, but unsure", "<td>not known</td>"] {
+    for words in ["estimated by the fluid engine", "best, but unsure"] {
         assert!(page.contains(words), "{words}");
     }
     assert!(!page.contains("packet by packet"));
+    let tight = "--set switch.headroom=5kB --set switch.buffer=1MB";
+    test_dir.call(&format!("run scenario.toml {tight} --out tight")).exits(0);
+    assert!(read(&test_dir, "tight/report.html").contains("<td>not known</td>"));
     let verdict: Value = serde_json::from_str(&read(&test_dir, "o/verdict.json")).unwrap();
     let run = &verdict["scope"]["runs"][0];
     assert!(run["met"] == 0 && run["mark"] == "unsure", "{run}");

@@ -192,12 +192,14 @@ fn row((result, variant): (&SchemeResult, &Variant)) -> [String; 5] {
 
 /// What full queues dropped or trimmed, over all seeds.
 pub fn overflow_cell(variant: &Variant) -> String {
+    let may_overflow = |run: &fabric_verdict::AnalysedRun| {
+        let source = run.sources.get(&fabric_measure::Metric::Overflow.into());
+        source.and_then(|it| it.interval).is_some_and(|[_, most]| most.0 > 0.0)
+    };
     match losses(variant) {
         _ if variant.measured().next().is_none() => "-".to_owned(),
         [0, 0, _] if queues_at_limit(variant) > 0 => "at limit".to_owned(),
-        [0, 0, 0] if variant.measured().any(|(run, _)| !run.basis().is_packet()) => {
-            "not known".to_owned()
-        }
+        [0, 0, 0] if variant.seeds.iter().any(may_overflow) => "not known".to_owned(),
         [0, 0, 0] => "none".to_owned(),
         [0, 0, trimmed] => counted(trimmed, "trim"),
         [lossless, lossy, _] => counted(lossless + lossy, "drop"),

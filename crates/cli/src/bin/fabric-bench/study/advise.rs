@@ -102,16 +102,16 @@ pub fn advise(args: &Args) -> Outcome {
     if args.json {
         return print_line(format_args!("{}", advice.json().trim_end()));
     }
+    let [advised, config] =
+        ["advised.toml", "config"].map(|name| quoted(&dir.join(name).to_string_lossy()));
     let dir = dir.display();
     let next = match advice.outcome {
         advice::Outcome::Meets => {
-            format!("\nNext: fabric-bench config export {dir}/advised.toml --out {dir}/config")
+            format!("\nNext: fabric-bench config export {advised} --out {config}")
         }
         advice::Outcome::NotFound if advice.best.as_ref().is_some_and(|it| it.result.passes) => {
             let seed = advice.first_unused_seed;
-            format!(
-                "\nNext, to confirm it: fabric-bench run {dir}/advised.toml --seed {seed} --seeds 20"
-            )
+            format!("\nNext, to confirm it: fabric-bench run {advised} --seed {seed} --seeds 20")
         }
         advice::Outcome::NotFound => {
             match advice.best.as_ref().and_then(|it| it.failing_run.as_ref()) {
@@ -119,7 +119,7 @@ pub fn advise(args: &Args) -> Outcome {
                     let sets =
                         String::from_iter(sets.iter().map(|set| format!(" --set {}", quoted(set))));
                     format!(
-                        "\nNext, to see why it fails: fabric-bench run {dir}/advised.toml --seed {seed}{sets}"
+                        "\nNext, to see why it fails: fabric-bench run {advised} --seed {seed}{sets}"
                     )
                 }
                 None => String::new(),

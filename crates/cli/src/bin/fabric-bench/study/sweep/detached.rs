@@ -59,7 +59,7 @@ pub fn start(sweep: &SweepHandle) -> Outcome {
         // Until the new process publishes its own, the state may be that of a search.
         let status = sweep.status().ok().flatten();
         if status.is_some_and(|status| status.process == child.id() && status.counts.is_some()) {
-            let dir = sweep.dir().display();
+            let dir = crate::run::quoted(&sweep.dir().to_string_lossy());
             return print_line(format_args!(
                 "The sweep is under way.\nFollow it: fabric-bench sweep --watch {dir}\n\
                  Cancel it: fabric-bench sweep --cancel {dir}"
