@@ -19,3 +19,5 @@ An operation's span was cut only if the last rank began before it ended.
 ## Cost
 
 A stored condensed run holds the old totals, and should be run again.
+
+The outside campaign's own formula counts such a send in full, as the bug did, so it reports `metric.exposed_communication` for these jobs.

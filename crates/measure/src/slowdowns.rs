@@ -87,15 +87,7 @@ impl Slowdowns {
         let mut groups = groups.all;
         let failures = summary.condensed.iter().flat_map(|it| &it.unlisted_failures);
         for (tag, &unlisted) in summary.unlisted_messages.iter().chain(failures) {
-            // Only their tag is known, so they count with those of its messages that fared worst.
-            let of_tag = groups.iter_mut().filter(|(group, _)| *group.part.tag == **tag);
-            if let Some((_, counts)) = of_tag.max_by_key(|(_, counts)| counts.undelivered) {
-                counts.add(DeliveryCounts {
-                    on_network: unlisted,
-                    undelivered: unlisted,
-                    last_delivery_ns: None,
-                });
-            }
+            add_unlisted(&mut groups, tag, unlisted, summary);
         }
         Ok(Self { groups, of_rows: of_rows.sort(), counted })
     }
@@ -116,6 +108,27 @@ impl Slowdowns {
             }
         }
     }
+}
+
+/// Counts so many `undelivered` messages of a `tag` that have no rows.
+fn add_unlisted(
+    groups: &mut Vec<(Group, DeliveryCounts)>,
+    tag: &str,
+    undelivered: u64,
+    summary: &Summary,
+) {
+    // Only their tag is known, so they count with those of its messages that fared worst on the network.
+    let of_tag = groups.iter_mut().filter(|(group, _)| *group.part.tag == *tag);
+    let counts = DeliveryCounts { undelivered, ..DeliveryCounts::default() };
+    if let Some((_, worst)) = of_tag.max_by_key(|(_, it)| (it.on_network > 0, it.undelivered)) {
+        return worst.add(DeliveryCounts { on_network: undelivered, ..counts });
+    }
+    // A job may have been stopped before its first message of this kind.
+    let job = summary.loads.iter().find(|load| {
+        matches!(&load.kind, fabric_records::LoadKind::Job { tags, .. } if tags.iter().any(|it| it == tag))
+    });
+    let part = Part { tag: tag.into(), first_id: job.map(|it| it.first_id), host_group: None };
+    groups.push((Group { part, class: SizeClass::of(0) }, counts));
 }
 
 type Survey = (Vec<(Group, DeliveryCounts)>, Vec<(usize, u64)>);

@@ -6,10 +6,11 @@ use crate::harness::TestDir;
 
 fn summary(test_dir: &TestDir, scheme: &str, flags: &str) -> Value {
     _ = std::fs::remove_dir_all(test_dir.path("o"));
-    test_dir
-        .call(&format!("run scenario.toml --scheme {scheme} --out o --threads 2 {flags}"))
-        .exits(0);
-    test_dir.run_folder("o", scheme, 1).summary()
+    let run = format!("run scenario.toml --scheme {scheme} --out o --threads 2 --json {flags}");
+    let printed: Value = serde_json::from_str(&test_dir.call(&run).exits(0).stdout).unwrap();
+    let mut summary = test_dir.run_folder("o", scheme, 1).summary();
+    summary["metrics"] = printed["runs"][0]["metrics"].clone();
+    summary
 }
 
 #[track_caller]
@@ -22,6 +23,11 @@ fn assert_same_total_at_any_time(load: &str) {
         let until_ns = whole["fabric_time_ns"].as_u64().unwrap() * percent / 100;
         let stopped = summary(&test_dir, "dcqcn", &format!("--until {until_ns}ns"));
         assert_eq!(stopped["reason"], "time_limit");
+        let count = |key: &str| stopped["messages"][key].as_f64().unwrap();
+        assert_eq!(
+            stopped["metrics"]["undelivered"].as_f64(),
+            Some(count("total") - count("delivered"))
+        );
         assert_eq!(stopped["messages"]["total"], whole["messages"]["total"], "at {percent}%");
     }
 }

@@ -58,3 +58,16 @@ fn the_ecn_thresholds_that_are_shown_are_those_of_each_tier() {
         "describe scenario.toml --set switch.leaf.ecn.kmin=1GB --set switch.leaf.ecn.kmax=2GB";
     test_dir.call(too_deep).complains("`switch.leaf.ecn.kmin`");
 }
+
+#[test]
+fn a_slow_receiver_takes_nothing_from_cells_that_no_switch_has() {
+    let [shared, own] = ["cell = '256B'", "cell = '1B', leaf.cell = '256B'"].map(|cells| {
+        let scenario = format!(
+            "topology = {{ kind = 'star', hosts = 4, delay = '2us' }}\nwatchdog.bound = '100us'
+             nic.slow_receivers = [{{ hosts = [0], rate = '1Gbps' }}]\nswitch = {{ {cells} }}
+             reads = [{{ clients = '0', servers = '1-3', bytes = '4MB' }}]"
+        );
+        digest(&scenario, "pfc-only")
+    });
+    assert_eq!(shared, own);
+}

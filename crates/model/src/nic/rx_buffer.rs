@@ -59,7 +59,7 @@ impl RxBuffer {
         let ports = fabric.topology.port_ids(id).map(|port| PortOccupancy {
             headroom: Headroom::Auto.on(
                 fabric.topology.incoming(id, port),
-                &fabric.settings,
+                &fabric.settings_like(fabric.topology.ports(id)[port.index()].peer),
                 fabric.largest_frame(),
             ),
             watchdog_memory: LinkCreditSizes::at(id, port, fabric).watchdog_memory(),
