@@ -237,3 +237,5 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Upgrading a live folder, all or nothing](520-upgrading-a-live-folder-all-or-nothing.md)
 - [One rule for passing, and one for a mark](540-one-rule-for-passing.md)
 - [Cuts for every load](541-cuts-for-every-load.md)
+- [A copy of the whole run finds the deadlocks that a watchdog averts](560-a-copy-of-the-whole-run.md)
+- [A dead plane is not congestion](561-a-dead-plane-is-not-congestion.md)

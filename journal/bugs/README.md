@@ -535,3 +535,27 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`cluster up` on a copy of a folder used the original cluster](up-on-a-copy-of-a-folder-uses-the-original-cluster.md)
 - [`--verbose` and `report` left out the cost of failures](verbose-and-report-leave-out-the-cost-of-failures.md)
 - [One write as the second machine died stopped every read](write-as-the-second-machine-dies-stops-all-reads.md)
+- [`buffer` confirmed a size whose delivery was unsure](buffer-confirms-a-size-whose-delivery-is-unsure.md)
+- [A QP that was still sending never left a dead path](busy-queue-pair-never-leaves-a-dead-path.md)
+- [A design that had failed was said to be unsure if `--until` stopped another seed](design-that-failed-a-seed-may-pass-if-another-was-stopped.md)
+- [A job on hosts with two leaves died when one leaf lost its uplinks](dual-homed-job-dies-beside-a-working-leaf.md)
+- [Each `live down` counted a long load's unsent messages again](each-down-counts-a-long-loads-unsent-messages-again.md)
+- [Each `live down` listed the whole load again](each-live-down-lists-the-whole-load-again.md)
+- [Earlier fluid runs failed a gate whose own runs passed](earlier-fluid-runs-fail-a-gate-whose-own-runs-pass.md)
+- [An early release hid a deadlock from the gate](early-release-hides-a-deadlock-from-the-gate.md)
+- [A fluid run was the clear choice, for promises that nobody had checked](fluid-run-in-the-folder-is-chosen-for-promises-that-nobody-checked.md)
+- [Half of the servers, with old disks, denied saved results](half-of-the-servers-with-old-disks-deny-saved-results.md)
+- [`live up` ignored a changed address or silence](live-up-ignores-a-changed-address-or-silence.md)
+- [`live up` took a node that was being killed for running](live-up-takes-a-node-that-is-being-killed-for-running.md)
+- [A NIC's headroom took cells that no switch had](nic-headroom-takes-cells-that-no-switch-has.md)
+- [A node's folder from before an upgrade was misread](node-folder-from-before-an-upgrade-is-misread.md)
+- [One dead port of eight tripled a transfer under Swift](one-dead-port-of-eight-triples-a-transfer-under-swift.md)
+- [A removal never ended while the first server could not run etcd](removal-never-ends-while-the-first-server-is-full.md)
+- [A restarted rack failed its load as its clock leapt](restarted-rack-fails-its-load-as-its-clock-leaps.md)
+- [A rolled-back NIC served while the leaf that knew better was down](rolled-back-nic-serves-while-its-leaf-is-down.md)
+- [A stopped job's metrics lost messages that had no rows](stopped-jobs-metrics-lose-messages-without-rows.md)
+- [`--survive link` excused the loss under one cut by an allowed loss under another](survive-link-excuses-one-cuts-loss-by-another-cuts.md)
+- [A sweep called a point that surely fails the likeliest](sweep-calls-a-point-that-surely-fails-the-likeliest.md)
+- [Swift stood still for minutes after its receiver froze](swift-stalls-for-minutes-after-a-receiver-freezes.md)
+- [A full Tomahawk 6 has no room for the headroom of two priorities](tomahawk-6-has-no-room-for-its-headroom.md)
+- [A message that only waited failed, if CNPs had the priority of its data](waiting-message-fails-if-cnps-share-its-priority.md)
