@@ -239,3 +239,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Cuts for every load](541-cuts-for-every-load.md)
 - [A copy of the whole run finds the deadlocks that a watchdog averts](560-a-copy-of-the-whole-run.md)
 - [A dead plane is not congestion](561-a-dead-plane-is-not-congestion.md)
+- [Results without tables](512-results-without-tables.md)
+- [Gaps: what an estimate does not show](530-gaps.md)
+- [Order and timing in the fluid model's queues](531-order-and-timing-in-queues.md)
+- [The cost of bit errors](532-the-cost-of-bit-errors.md)
+- [Room for the tests](551-room-for-the-tests.md)

@@ -559,3 +559,75 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Swift stood still for minutes after its receiver froze](swift-stalls-for-minutes-after-a-receiver-freezes.md)
 - [A full Tomahawk 6 has no room for the headroom of two priorities](tomahawk-6-has-no-room-for-its-headroom.md)
 - [A message that only waited failed, if CNPs had the priority of its data](waiting-message-fails-if-cnps-share-its-priority.md)
+- [Any fault froze the paused NICs of the fluid model](any-fault-freezes-paused-nics-in-the-fluid-model.md)
+- [Backup attempts piled up until a run could not be committed](backup-attempts-pile-up-until-a-run-cannot-be-committed.md)
+- [A command stayed with a server whose disk hung](command-waits-for-ever-at-a-server-whose-disk-hangs.md)
+- [A deleted run returns after its witnesses have restarted](deleted-run-returns-after-its-witnesses-restart.md)
+- [A deletion took the inputs of results in an unread ledger](deletion-before-a-late-ledger-takes-earlier-results-inputs.md)
+- [A deletion took results that a confirmed sweep had yet to renew](deletion-takes-results-that-a-confirmed-sweep-has-yet-to-renew.md)
+- [Estimates called a fabric standard that needs the lossless watchdog](estimates-call-a-fabric-standard-that-needs-the-lossless-watchdog.md)
+- [Estimates charged a whole timeout for a short outage](estimates-charge-a-whole-timeout-for-a-short-outage.md)
+- [Estimates delivered small reads faster than the link](estimates-deliver-small-reads-faster-than-the-link.md)
+- [Estimates failed every message of a QP at once](estimates-fail-every-message-of-a-queue-pair-at-once.md)
+- [Estimates found a working plane after one timeout](estimates-find-a-working-plane-after-one-timeout.md)
+- [Estimates gave NCCL a ninth try](estimates-give-nccl-a-ninth-try.md)
+- [Estimates ignored `nic.entropy_values`](estimates-ignore-entropy-values.md)
+- [Estimates ignored `routing.flowlet_entries`](estimates-ignore-flowlet-entries.md)
+- [Estimates ignored `nic.repace`](estimates-ignore-nic-repace.md)
+- [Estimates ignored the priority of CNPs](estimates-ignore-the-priority-of-cnps.md)
+- [Estimates kept what a crashed receiver had lost](estimates-keep-what-a-crashed-receiver-has-lost.md)
+- [Estimates lost the start of collectives if receivers learn at the ACK](estimates-lose-the-start-of-collectives-if-receivers-learn-at-ack.md)
+- [Estimates missed the reordering of flowlets](estimates-miss-the-reordering-of-flowlets.md)
+- [The export of a fluid run left out messages in silence](export-of-a-fluid-run-leaves-out-messages-in-silence.md)
+- [A chain of small messages took a step for each hop in the fluid model](fluid-chain-of-small-messages-takes-a-step-for-each-hop.md)
+- [The fluid engine called `on_sent` once for many packets](fluid-engine-calls-on-sent-once-for-many-packets.md)
+- [The fluid engine never called a plug-in's `on_ack`](fluid-engine-never-calls-a-plug-ins-on-ack.md)
+- [The fluid engine stalled under a plug-in's very large window](fluid-engine-stalls-under-a-plug-ins-very-large-window.md)
+- [The fluid engine passed a peak buffer that was 26 times too low](fluid-gate-passes-a-peak-buffer-26-times-too-low.md)
+- [HPCC slowed down in the fluid model whenever a flowlet moved](fluid-hpcc-slows-down-whenever-a-flowlet-moves.md)
+- [A fluid interval missed the packets on a lossy fabric](fluid-interval-misses-packets-on-a-lossy-fabric.md)
+- [The fluid model had no tail loss probe](fluid-model-has-no-tail-loss-probe.md)
+- [Pauses crossed a long cable at once in the fluid model](fluid-pauses-cross-a-long-cable-at-once.md)
+- [Fluid pauses kept the bound of a watchdog that is off](fluid-pauses-keep-the-bound-of-a-watchdog-that-is-off.md)
+- [A ring across two sites was five times too fast in the fluid model](fluid-ring-across-two-sites-is-five-times-too-fast.md)
+- [A fluid run never ended under go-back-N](fluid-run-never-ends-under-go-back-n.md)
+- [A fluid run passed a flap that costs a timeout](fluid-run-passes-a-flap-that-costs-a-timeout.md)
+- [A slow receiver starved the lower priority in the fluid model](fluid-slow-receiver-starves-the-lower-priority.md)
+- [Forgetting a sweep ruined a run that another wanted](forgetting-a-sweep-ruins-a-run-that-another-wants.md)
+- [The interval of an iteration took its checkpoint for computation](interval-of-an-iteration-takes-its-checkpoint-for-computation.md)
+- [A ledger that was read late deleted a run whose double had been deleted](late-ledger-deletes-a-run-whose-double-was-deleted.md)
+- [Lost backup attempts failed a run that was handed back](lost-backups-fail-a-run-that-is-handed-back.md)
+- [On one machine, a lost server could not be removed once another had an empty disk](lost-server-on-one-machine-stays-once-the-first-has-an-empty-disk.md)
+- [A `--metrics-only` sweep dropped the tables of an earlier sweep](metrics-only-sweep-drops-the-tables-of-an-earlier-sweep.md)
+- [Other users could list a server's folder](other-users-can-list-a-servers-folder.md)
+- [Repeating the command discarded the checkpoints](repeating-the-command-discards-the-checkpoints.md)
+- [A run was called saved although the cluster held no tables](run-is-called-saved-though-the-cluster-holds-no-tables.md)
+- [A run that fitted failed on fifty busy workers](run-that-fits-fails-on-fifty-busy-workers.md)
+- [A run that was too large for small workers never reached the large one](run-too-large-for-small-workers-never-reaches-the-large-one.md)
+- [Runs failed while the holders of their input were away](runs-fail-while-the-holders-of-their-input-are-away.md)
+- [Runs still removed a user's files that looked like their own](runs-still-remove-a-users-files-that-look-like-their-own.md)
+- [A sampled `advise` never ended its own stress test](sampled-advise-never-ends-its-own-stress-test.md)
+- [A sampled interval left out loads that had no window](sampled-interval-leaves-out-loads-that-had-no-window.md)
+- [A sampled interval missed every packet run](sampled-interval-misses-every-packet-run.md)
+- [A sampled peak buffer missed queues that fill together](sampled-peak-buffer-misses-queues-that-fill-together.md)
+- [A sampled run panicked if its seed drew no message](sampled-run-panics-if-its-seed-draws-no-message.md)
+- [A sampled run panicked on reads to a GPU without a NIC](sampled-run-panics-on-reads-to-a-gpu-without-a-nic.md)
+- [A sampled run passed a flap that costs a timeout](sampled-run-passes-a-flap-that-costs-a-timeout.md)
+- [A sampled run passed a time limit although its windows overflowed](sampled-run-passes-a-time-limit-though-its-windows-overflow.md)
+- [A sampled run passed `drops = "none"` although its messages failed](sampled-run-passes-no-drops-although-its-messages-fail.md)
+- [A sampled run passed `overflow = "none"` although packets are dropped](sampled-run-passes-no-overflow-although-packets-are-dropped.md)
+- [A sampled run passed the shipped deadlock](sampled-run-passes-the-shipped-deadlock.md)
+- [A sampled run underpriced flaps of uplinks](sampled-run-underprices-flaps-of-uplinks.md)
+- [Sampled trims were inflated once their table was thinned](sampled-trims-are-inflated-once-their-table-is-thinned.md)
+- [Sampled windows invented queues in an all-to-all](sampled-windows-invent-queues-in-an-all-to-all.md)
+- [`save` stored a broken bundle if a file grew meanwhile](save-stores-a-broken-bundle-if-a-file-grows-meanwhile.md)
+- [A short run underpriced bit errors](short-run-underprices-bit-errors.md)
+- [A slow link was invisible under adaptive routing](slow-link-is-invisible-under-adaptive-routing.md)
+- [Slow reconvergence got a sure pass from the estimates](slow-reconvergence-gets-a-sure-pass-from-estimates.md)
+- [Sprayed estimates used spines that cannot reach the receiver](sprayed-estimates-use-spines-that-cannot-reach-the-receiver.md)
+- [A stale ledger counted as the latest while the others were unread](stale-ledger-counts-as-latest-while-the-others-are-unread.md)
+- [A stopped fluid run counted several slices under way as one](stopped-fluid-run-counts-several-slices-under-way-as-one.md)
+- [Stores that ran out of inodes could delete nothing](stores-that-run-out-of-inodes-can-delete-nothing.md)
+- [A sweep deleted a user's files by their names](sweep-deletes-a-users-files-by-their-names-when-it-redoes-a-run.md)
+- [A worker filled its disk with old inputs and stalled](worker-fills-its-disk-with-old-inputs-and-stalls.md)
+- [The workers of a full server never got a run](workers-of-a-full-server-never-get-a-run.md)
