@@ -99,7 +99,11 @@ impl Fabric {
     /// Returns the hardware that the scheme and the settings need, and what of that the switch
     /// preset is not known to offer.
     pub fn hardware(&self) -> Hardware {
-        Hardware::of(self.scheme.hardware(), &self.settings).held_to_chip(self)
+        Hardware::of(self.scheme.hardware(), &self.settings).held_to_chip(
+            &self.settings,
+            &self.topology,
+            self.excess_capacity(),
+        )
     }
 
     /// Says which switches, if any, have more or faster ports than their chips.

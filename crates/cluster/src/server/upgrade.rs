@@ -43,17 +43,19 @@ impl Server {
         let known = *lock(&self.version);
         let version = match known {
             Some(version) => version,
-            None => {
+            None => loop {
                 let has_files = crate::store::has_files(&self.store.dir);
-                let ledger = match data {
-                    Some(data) => self.read_own_earlier_ledger(&data).await?,
+                let ledger = match &data {
+                    Some(data) => self.read_own_earlier_ledger(data).await?,
                     None if !self.file.runs_etcd() && has_files => {
                         Some(self.read_teams_ledger().await?)
                     }
                     None => Some(EarlierLedger::default()),
                 };
-                self.take_in_earlier_records(ledger, disk).await?
-            }
+                if let Some(version) = self.take_in_earlier_records(ledger, disk).await? {
+                    break version;
+                }
+            },
         };
         if !version.has_unrecorded_results {
             self.replica().note_results_recorded();
@@ -63,12 +65,13 @@ impl Server {
     }
 
     /// Only the latest of the servers' ledgers counts, since another may have results that were deleted.
-    /// While most servers cannot read theirs, none is known to be that one.
+    /// While most servers cannot read theirs, none is known to be that one. Returns `None` if the server
+    /// with the latest was lost before this one had its records, so that the choice must be made again.
     async fn take_in_earlier_records(
         &self,
         ledger: Option<EarlierLedger>,
         disk: Disk,
-    ) -> Result<Version> {
+    ) -> Result<Option<Version>> {
         let mut version = Version::of_earlier(&self.store, ledger.as_ref());
         let (store, ledger) = (self.store.clone(), ledger.unwrap_or_default());
         *lock(&self.earlier_results) = ledger.results.clone();
@@ -84,9 +87,8 @@ impl Server {
             version.has_unread_ledger = true;
             *lock(&self.version) = Some(version);
         }
-        let is_latest = ledger.revision > 0
-            && !version.has_unread_ledger
-            && !others.iter().any(|it| version.is_behind(it));
+        let ledger_counts = ledger.revision > 0 && !version.has_unread_ledger;
+        let is_latest = ledger_counts && !others.iter().any(|it| version.is_behind(it));
         let votes = self.vote_on_results(&ledger.results).await;
         let records = run_blocking(move || {
             let mut records = earlier::records_in(&store)?;
@@ -95,7 +97,28 @@ impl Server {
             Ok(records)
         });
         self.store_records(records.await?, None).await?;
-        version.write(&self.dir).map(|()| version)
+        let is_behind = ledger_counts && !is_latest;
+        if is_behind && disk == Disk::Unverified && !self.copy_a_later_ledger(version).await {
+            return Ok(None);
+        }
+        version.write(&self.dir).map(|()| Some(version))
+    }
+
+    /// Waits until this store has the records of every other, and returns whether one of them still has a
+    /// later ledger than this server's `own`.
+    async fn copy_a_later_ledger(&self, own: Version) -> bool {
+        let wait = async {
+            loop {
+                let has_all = self.read().await.is_ok() && self.replica().never_heard().is_empty();
+                let others = self.versions_of_others(Disk::Unverified).await;
+                let is_behind = others.iter().any(|it| own.is_behind(it));
+                if has_all || !is_behind {
+                    return is_behind;
+                }
+                sleep(RETRY_AFTER).await;
+            }
+        };
+        tokio::select! { is_behind = wait => is_behind, () = self.replicate_records() => false }
     }
 
     pub(super) async fn find_earlier_results(

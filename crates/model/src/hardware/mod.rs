@@ -11,8 +11,8 @@ pub mod features;
 use derive_more::Display;
 use serde::{Deserialize, Serialize};
 
-use crate::Fabric;
 use crate::settings::Settings;
+use crate::topology::Topology;
 pub use chips::ChipSupport;
 
 /// Whether hardware can be bought, from the easiest to the hardest.
@@ -137,16 +137,20 @@ impl Hardware {
         Self { availability: hardest, needs, sources, beyond_chip: Vec::new() }
     }
 
-    /// Adds what a `fabric` needs that its switch preset is not known to offer.
-    pub(crate) fn held_to_chip(mut self, fabric: &Fabric) -> Self {
-        let Fabric { settings, topology, .. } = fabric;
+    /// Adds what a fabric needs that its switch preset is not known to offer, such as `excess_capacity`.
+    pub(crate) fn held_to_chip(
+        mut self,
+        settings: &Settings,
+        topology: &Topology,
+        excess_capacity: impl IntoIterator<Item = String>,
+    ) -> Self {
         for need in features::of(settings) {
             if let ChipSupport::NotKnown(clause) = ChipSupport::of(need, settings, topology) {
                 self.beyond_chip.push(clause);
             }
         }
         self.beyond_chip.extend(chips::excess_buffer(settings, topology));
-        self.beyond_chip.extend(fabric.excess_capacity());
+        self.beyond_chip.extend(excess_capacity);
         if !self.beyond_chip.is_empty() {
             self.availability = self.availability.max(Availability::OtherSwitches);
         }

@@ -54,7 +54,9 @@ impl QueuePair {
             }
             // An outage can leave a scheme with a gap of minutes between packets, which only the ACK of the
             // next packet could correct. An RTO may be shorter than a gap that congestion calls for.
-            let max_delay = cx.fabric.settings.nic.give_up_after.scaled(MAX_PACING_SHARE);
+            // A client waits in wall time, so its message sends a packet at every RTO.
+            let share = if self.oldest_work_request().is_some() { 0.0 } else { MAX_PACING_SHARE };
+            let max_delay = cx.fabric.settings.nic.give_up_after.scaled(share);
             self.rate_limiter.end_pacing_delay_after(max_delay, cx.now);
             // A receiver that is holding back its ACK is not late.
             let is_held_back = self.send_queue.in_flight() > Bytes::ZERO

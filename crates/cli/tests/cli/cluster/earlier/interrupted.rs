@@ -66,21 +66,7 @@ fn an_earlier_ledger_is_read_without_etcds_ports_and_is_left_as_it_was() {
 #[test]
 fn the_last_write_of_an_earlier_ledger_is_read_although_no_log_calls_it_committed() {
     let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
-    let saved = cluster.listed().into_iter().find(|run| run["seed"] == 3).unwrap();
-    let key = format!("run/{}", saved["key"].as_str().unwrap());
-    for server in &SERVERS[..2] {
-        // etcd makes its database again from the log, which is cut after the entry that saves the run.
-        let member = cluster.test_dir.path(&format!("c/{server}/etcd/data/member"));
-        fs::remove_file(member.join("snap/db")).unwrap();
-        let path = member.join("wal").join(names_in(&member.join("wal")).first().unwrap());
-        let (log, mut end) = (fs::read(&path).unwrap(), 0);
-        let entry = log.windows(key.len()).position(|it| it == key.as_bytes()).unwrap();
-        while end < entry {
-            let length = u32::from_le_bytes(*log[end..].first_chunk().unwrap());
-            end += 8 + (length as usize).next_multiple_of(8);
-        }
-        fs::write(path, &log[..end]).unwrap();
-    }
+    cut_logs_after_the_last_save(&cluster, &SERVERS[..2]);
     cluster.up(0);
     cluster.assert_has_the_results();
     assert_eq!(cluster.owners_of_results(), ["ann"; 2]);
@@ -177,4 +163,45 @@ fn a_run_whose_doubles_were_deleted_stays_when_its_ledger_is_read() {
 
     cluster.up(0);
     cluster.call(&format!("runs fetch {key} --out back")).exits(0);
+}
+
+fn cut_logs_after_the_last_save(cluster: &Cluster, servers: &[&str]) {
+    let saved = cluster.listed().into_iter().find(|run| run["seed"] == 3).unwrap();
+    let key = format!("run/{}", saved["key"].as_str().unwrap());
+    for server in servers {
+        // etcd makes its database again from the log, which is cut after the entry that saves the run.
+        let member = cluster.test_dir.path(&format!("c/{server}/etcd/data/member"));
+        fs::remove_file(member.join("snap/db")).unwrap();
+        let path = member.join("wal").join(names_in(&member.join("wal")).first().unwrap());
+        let (log, mut end) = (fs::read(&path).unwrap(), 0);
+        let entry = log.windows(key.len()).position(|it| it == key.as_bytes()).unwrap();
+        while end < entry {
+            let length = u32::from_le_bytes(*log[end..].first_chunk().unwrap());
+            end += 8 + (length as usize).next_multiple_of(8);
+        }
+        fs::write(path, &log[..end]).unwrap();
+    }
+}
+
+#[test]
+fn a_sound_ledger_counts_if_the_disk_with_a_later_one_is_lost_during_the_upgrade() {
+    let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+    cut_logs_after_the_last_save(&cluster, &["server-2"]);
+    // Reading this pipe stands for a disk that hangs once its ledger has been read.
+    let records = cluster.test_dir.path("c/server-1/store/records");
+    fs::create_dir_all(&records).unwrap();
+    let pipe = std::process::Command::new("mkfifo").arg(records.join("hangs.damaged")).status();
+    assert!(pipe.unwrap().success());
+    let [first, second, third] = SERVERS.map(|name| cluster.start_server(name));
+    for server in [&second, &third] {
+        let has_chosen = || server.complained().contains("cannot exchange records with server-1");
+        wait_for("its choice of a ledger", || has_chosen().then_some(()));
+    }
+    kill(first);
+    fs::remove_dir_all(cluster.test_dir.path("c/server-1")).unwrap();
+
+    let _first = cluster.start_server("server-1");
+    cluster.wait_for_servers(3);
+    cluster.assert_has_the_results();
+    assert_eq!(cluster.owners_of_results(), ["ann"; 2]);
 }
