@@ -631,3 +631,18 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sweep deleted a user's files by their names](sweep-deletes-a-users-files-by-their-names-when-it-redoes-a-run.md)
 - [A worker filled its disk with old inputs and stalled](worker-fills-its-disk-with-old-inputs-and-stalls.md)
 - [The workers of a full server never got a run](workers-of-a-full-server-never-get-a-run.md)
+- [The counters of an estimate said that no CNP was sent](counters-of-an-estimate-say-that-no-cnp-was-sent.md)
+- [Each window of a sampled run counted the same later deadlock](each-window-counts-the-same-later-deadlock.md)
+- [Estimates ignored the size of grants](estimates-ignore-the-size-of-grants.md)
+- [Estimates ignored the weight of grants](estimates-ignore-the-weight-of-grants.md)
+- [Estimates kept the low end of a peak after flaps](estimates-keep-the-low-end-of-a-peak-after-flaps.md)
+- [Estimates let a message overtake the frame on the wire](estimates-let-a-message-overtake-the-frame-on-the-wire.md)
+- [Estimates missed ACKs that strict data starves](estimates-miss-acks-that-strict-data-starves.md)
+- [Estimates surely failed a tree beside a checkpoint](estimates-surely-fail-a-tree-beside-a-checkpoint.md)
+- [Estimates surely failed collectives with slow receivers](estimates-surely-fail-collectives-with-slow-receivers.md)
+- [The fluid model rounded short slowdowns of a link to steps](fluid-model-rounds-short-slowdowns-of-a-link-to-steps.md)
+- [The fluid model's releases inflated the peak queue](fluid-watchdog-releases-inflate-the-peak-queue.md)
+- [A run that ended locked had no deadlock, if its senders gave up first](locked-run-has-no-deadlock-if-its-senders-give-up-first.md)
+- [One disk that was lost during an upgrade dropped two sound ledgers](one-disk-lost-during-an-upgrade-drops-two-sound-ledgers.md)
+- [A sampled run was sure of drops that packets do not have](sampled-run-is-sure-of-drops-that-packets-do-not-have.md)
+- [Sprayed estimates missed the longest path](sprayed-estimates-miss-the-longest-path.md)
