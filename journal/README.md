@@ -244,3 +244,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Order and timing in the fluid model's queues](531-order-and-timing-in-queues.md)
 - [The cost of bit errors](532-the-cost-of-bit-errors.md)
 - [Room for the tests](551-room-for-the-tests.md)
+- [What the fixes after c35146c9 cost](552-what-the-fixes-cost.md)

@@ -646,3 +646,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [One disk that was lost during an upgrade dropped two sound ledgers](one-disk-lost-during-an-upgrade-drops-two-sound-ledgers.md)
 - [A sampled run was sure of drops that packets do not have](sampled-run-is-sure-of-drops-that-packets-do-not-have.md)
 - [Sprayed estimates missed the longest path](sprayed-estimates-miss-the-longest-path.md)
+- [A sweep's listing showed another sweep's values](a-sweeps-listing-shows-another-sweeps-values.md)
+- [A client's message was paced below one packet in each RTO](clients-message-is-paced-below-one-packet-in-each-rto.md)
+- [A very large sampled run could give a wrong pass or fail](long-steps-contradict-packets.md)
+- [Suggested commands did not quote their paths](suggested-commands-do-not-quote-their-paths.md)

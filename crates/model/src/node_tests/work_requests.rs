@@ -194,6 +194,12 @@ fn a_payload_arrives_whole_although_its_last_packets_wait_for_many_times_the_tim
 
 #[test]
 fn a_request_is_delivered_soon_after_an_outage_has_shrunk_the_window_to_its_minimum() {
+    deliver_after_an_outage(Duration::from_micros(400));
+    deliver_after_an_outage(Duration::from_millis(10_000));
+}
+
+/// The request that follows the outage has this time to `give_up_after`.
+fn deliver_after_an_outage(give_up_after: Duration) {
     let [mut sender, mut receiver] = [0, 1].map(|id| {
         let mut host = host(id, true).with_scheme("swift");
         host.fabric.nics_can_restart = true;
@@ -211,6 +217,7 @@ fn a_request_is_delivered_soon_after_an_outage_has_shrunk_the_window_to_its_mini
     assert!(sender.out.completions.contains(&Completion::Sent { id: id(0), is_acked: false }));
 
     // The second has three packets, and none may wait for more than one RTO.
+    sender.fabric.settings.nic.give_up_after = give_up_after;
     post(&mut sender, 500, request(1));
     for now in 501..600 {
         carry(sender.at(now).packets(0), receiver.at(now));

@@ -25,7 +25,7 @@ fn windows_do_not_count_the_deadlock_of_a_later_fault() {
         sets: vec!["engine=sampled".into(), "coverage=10%".into()],
         ..Request::default()
     };
-    let outcome = run_scenario(&Scenario::load(&request).unwrap(), &Means::default());
+    let outcome = run_scenario(&Scenario::load(&request).unwrap(), "dcqcn", &Means::default());
     let [low, high] = outcome.sources[&Metric::Deadlocks.into()].interval.unwrap().map(|it| it.0);
     assert!((low..=high).contains(&1.0), "{low} to {high}");
 }
