@@ -10,7 +10,9 @@ A server that was behind committed its upgrade on another's word, before that on
 
 ## Fix
 
-Such a server first copies the records of every other, and commits only if one of them still has a later ledger. Otherwise it makes its choice again.
+Such a server commits only after one with a later ledger has ended its upgrade, and its records have been copied since. If that server is lost, it makes its choice again.
+
+The first try did not wait for the other's end. Its test then failed once, with a result whose owner was unknown. By the code, a third server could copy the second before that had taken its own ledger in.
 
 ## Test
 

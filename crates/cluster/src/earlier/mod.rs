@@ -43,6 +43,9 @@ pub(crate) struct Version {
     /// The store is from version 0, and its files have yet to be looked through.
     #[serde(default)]
     pub has_unrecorded_results: bool,
+    /// The server has read its ledger, but its store may still lack records. No file says so.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_under_way: bool,
 }
 
 impl Version {
@@ -67,6 +70,7 @@ impl Version {
             log_end: ledger.filter(|it| it.revision > 0).and_then(|it| it.log_end),
             has_unread_ledger: ledger.is_none(),
             has_unrecorded_results: !store.dir.join("recorded").exists() && has_files(&store.dir),
+            is_under_way: true,
         }
     }
 

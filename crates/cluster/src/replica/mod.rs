@@ -412,6 +412,11 @@ impl Replica {
         self.others().filter(|peer| !heard.contains(peer)).collect()
     }
 
+    /// Whether this store has been compared with every other since the `reading` began.
+    pub fn has_heard_all(&self, reading: &Reading) -> bool {
+        self.heard_since(reading.round).count() == self.others().count()
+    }
+
     /// The servers whose stores this one has not been compared with since either of them started.
     pub fn never_heard(&self) -> Vec<usize> {
         self.others().filter(|&peer| self.peers[peer].heard.is_none()).collect()

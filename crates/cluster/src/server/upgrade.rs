@@ -101,19 +101,29 @@ impl Server {
         if is_behind && disk == Disk::Unverified && !self.copy_a_later_ledger(version).await {
             return Ok(None);
         }
-        version.write(&self.dir).map(|()| Some(version))
+        version.is_under_way = false;
+        version.write(&self.dir)?;
+        *lock(&self.version) = Some(version);
+        Ok(Some(version))
     }
 
-    /// Waits until this store has the records of every other, and returns whether one of them still has a
-    /// later ledger than this server's `own`.
+    /// Waits until a server with a later ledger than this one's `own` has ended its upgrade, and its records
+    /// have been copied since. Returns false if there is no longer such a server.
     async fn copy_a_later_ledger(&self, own: Version) -> bool {
         let wait = async {
+            let mut reading = None;
             loop {
-                let has_all = self.read().await.is_ok() && self.replica().never_heard().is_empty();
-                let others = self.versions_of_others(Disk::Unverified).await;
-                let is_behind = others.iter().any(|it| own.is_behind(it));
-                if has_all || !is_behind {
-                    return is_behind;
+                let has_all = reading.as_ref().is_some_and(|it| self.replica().has_heard_all(it));
+                let mut later = self.versions_of_others(Disk::Unverified).await;
+                later.retain(|it| own.is_behind(it));
+                if later.is_empty() {
+                    return false;
+                } else if later.iter().all(|it| it.is_under_way) {
+                    reading = None;
+                } else if has_all {
+                    return true;
+                } else if reading.is_none() {
+                    reading = self.read().await.ok();
                 }
                 sleep(RETRY_AFTER).await;
             }
