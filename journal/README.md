@@ -245,3 +245,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The cost of bit errors](532-the-cost-of-bit-errors.md)
 - [Room for the tests](551-room-for-the-tests.md)
 - [What the fixes after c35146c9 cost](552-what-the-fixes-cost.md)
+- [What the fixes after c35146c9 left to check](553-left-to-check.md)
