@@ -21,6 +21,7 @@ It found a cut on Kestrel that an answer confirmed by `--survive link` fails, wi
 
 ## Leads
 
+- The start of a fault disturbs a fluid run by itself, and the cause is not traced. Under `ideal`, a `slow_link` at the link's own rate cost 45 GPU-hours, where c35146c9 gave none. Such a fault is now no event, but a slight one probably still has that noise.
 - A server that cannot write its own file can forget added servers once its disk is emptied.
 - After a rollback with memory and with clocks left behind, a later disk's deletion can take the result of a run that was queued at the snapshot.
 - The proof before a removal ignores an unread earlier ledger on the leaving server.

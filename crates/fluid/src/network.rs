@@ -62,12 +62,19 @@ pub(crate) struct Network<'a> {
     pub buffer_share: f64,
 }
 
+/// Returns false for a `slow_link` that leaves its links their own rate.
+fn changes_anything(fault: &fabric_model::fault::Fault, fabric: &Fabric) -> bool {
+    let FaultKind::SlowLink { peer, rate, .. } = fault.kind else { return true };
+    fabric.topology.ports(fault.node).iter().any(|it| it.peer == peer && rate < it.cable.rate)
+}
+
 impl<'a> Network<'a> {
     pub fn new(experiment: &'a Experiment) -> Result<Self, Invalid> {
         let fabric = &experiment.fabric;
         refuse_what_is_not_modelled(fabric)?;
         let (step, sizes) = (step_of(experiment), &fabric.settings.packet);
-        let times = fabric.faults.iter().flat_map(|fault| [fault.from, fault.until]).map(picos);
+        let faults = fabric.faults.iter().filter(|fault| changes_anything(fault, fabric));
+        let times = faults.flat_map(|fault| [fault.from, fault.until]).map(picos);
         let times =
             times.filter(|&at| at != NEVER).flat_map(|at| [at, at + time_to_converge(fabric)]);
         let mut changes = Vec::from_iter(times.map(|at| at.next_multiple_of(step)));

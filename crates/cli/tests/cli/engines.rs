@@ -127,6 +127,7 @@ fn the_validation_compares_both_ways_of_sampling_with_packets() {
 fn the_export_of_a_fluid_run_says_that_its_slices_have_no_rows() {
     let test_dir = TestDir::with_scenario(
         "schemes = ['dcqcn']
+         nccl.schedule = 'nccl'
          topology = { kind = 'star', hosts = 4 }
          training = [{ ranks = 4, bytes = '1MiB' }]",
     );
