@@ -160,7 +160,7 @@ impl Host {
             qp.has_backed_off = false;
             cx.record(self.clock, src, event);
         }
-        if fabric.settings.nic.qps == QpCount::PerMessage && !qp.is_active {
+        if fabric.qps_between(src, message.dst) == QpCount::PerMessage && !qp.is_active {
             if let Some(slices) = qp.tally.open {
                 cx.record(self.clock, src, Event::SlicesEnded(Box::new(slices)));
             }

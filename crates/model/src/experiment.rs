@@ -74,7 +74,7 @@ impl Experiment {
         let out_of_band_delay =
             out_of_band_delay.unwrap_or(via_a_switch.max(Duration::from_nanos(1)));
 
-        let Traffic { tags, loads, flows, steps } = traffic;
+        let Traffic { tags, loads, flows, steps, connected_pairs } = traffic;
         let metered_host = crate::workload::largest_incast(&loads, &flows);
         let mut fabric = Fabric {
             promised_bound: settings.watchdog.bound,
@@ -102,6 +102,7 @@ impl Experiment {
             has_link_loss,
             has_bit_errors: false,
             leaf_distances,
+            connected_pairs,
             has_dependencies: !steps.is_empty() || flows.totals().has_dependencies,
         };
         fabric.apply_tier_settings()?;

@@ -4,6 +4,8 @@ mod in_force;
 mod mixed_switches;
 mod slowest_link;
 
+use std::collections::BTreeSet;
+
 use serde::{Deserialize, Serialize};
 
 pub use in_force::{InForce, PortGroup, describe_ecn};
@@ -18,7 +20,9 @@ use crate::path_lengths::LeafDistances;
 use crate::record::PathRecords;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
-use crate::settings::{PathSelection, ReceiverLearns, RecordSettings, Settings, SwitchSettings};
+use crate::settings::{
+    PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings, SwitchSettings,
+};
 use crate::topology::{DirectedLink, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
 use crate::workload::{Load, LoadKind, TracedPair};
@@ -81,6 +85,8 @@ pub struct Fabric {
     pub(crate) leaf_distances: Option<LeafDistances>,
     /// Whether any message or step of a flow file waits for another.
     pub has_dependencies: bool,
+    /// The senders and receivers between which a flow file keeps a connection for several messages.
+    pub connected_pairs: BTreeSet<(NodeId, NodeId)>,
     /// The receiver of the largest incast, if there is an incast. This host records the throughput
     /// of each of its senders, so that the report can show how fairly they share its link.
     pub metered_host: Option<NodeId>,
@@ -89,6 +95,18 @@ pub struct Fabric {
 }
 
 impl Fabric {
+    /// Returns `nic.qps` as it holds from `src` to `dst`. A connection that a flow file keeps is never
+    /// split into a QP for each message.
+    #[inline]
+    pub fn qps_between(&self, src: NodeId, dst: NodeId) -> QpCount {
+        match self.settings.nic.qps {
+            QpCount::PerMessage if self.connected_pairs.contains(&(src, dst)) => {
+                QpCount::PerPair(1)
+            }
+            qps => qps,
+        }
+    }
+
     /// Replaces the faults that are injected.
     pub fn set_faults(&mut self, faults: Vec<Fault>) {
         self.has_bit_errors =

@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 use std::str::FromStr;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use csv::StringRecord;
 
@@ -26,6 +26,12 @@ pub(crate) struct CsvTable<'a, const N: usize> {
     widths: Range<usize>,
     /// The part of the file that holds the rows.
     pub body: Range<usize>,
+    /// Whether a stored run was simulated with the file. It must still open, so what is doubtful is not refused.
+    is_stored: bool,
+    /// Whether the point in a number such as `250.000` is known to mark decimals.
+    has_decimal_points: OnceLock<bool>,
+    /// The positions of the columns of sizes and times.
+    quantities: Vec<usize>,
 }
 
 /// The rows in part of a file, but for the empty ones.
@@ -61,6 +67,7 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         source: &'a Arc<Source>,
         columns: [&str; N],
         required: &[&str],
+        is_stored: bool,
         warnings: &mut Vec<String>,
     ) -> Result<Self, Error> {
         let (start, separator) = find_header(source, &columns).unwrap_or((0, b','));
@@ -91,7 +98,24 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         warnings.extend(warning_of_unknown(&names[..named], &positions, &location));
         let (widths, body) = (named..names.len(), rows.offset()..end);
-        Ok(Self { source, separator, positions, widths, body })
+        let is_quantity = |column: &str| column == "bytes" || column.ends_with("_ns");
+        let quantities = columns.into_iter().zip(positions).filter(|it| is_quantity(it.0));
+        let quantities = quantities.filter_map(|(_, position)| position).collect();
+        let has_decimal_points = OnceLock::new();
+        let table = Self {
+            source,
+            separator,
+            positions,
+            widths,
+            body,
+            is_stored,
+            has_decimal_points,
+            quantities,
+        };
+        table
+            .check_quotes(&header, start..table.body.start)
+            .map_err(|error| error.at(&location))?;
+        Ok(table)
     }
 
     /// Calls `read` with the known fields and the offset of each row in a `span` of the body. A column
@@ -106,6 +130,7 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         let Range { start: least, end: width } = self.widths;
         while let Some(offset) = rows.read(&mut row)? {
             let here = |error: Error| error.at(&self.source.line_at(offset));
+            self.check_quotes(&row, offset..rows.offset()).map_err(here)?;
             if row.len() < least || (width..row.len()).any(|at| !row[at].trim().is_empty()) {
                 let problem =
                     format!("this row has {} fields, but the header has {width}", row.len());
@@ -117,36 +142,88 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         Ok(())
     }
 
+    /// Refuses a `row`, which was read from `span`, if a stray quote has made later rows part of it.
+    fn check_quotes(&self, row: &StringRecord, span: Range<usize>) -> Result<(), Error> {
+        let text = &self.source.text()[span];
+        if self.is_stored || !text.contains('"') {
+            return Ok(());
+        }
+        let mut long_fields = row.iter().filter(|field| field.contains(['\r', '\n']));
+        let closed = long_fields.try_fold(text, |rest, field| {
+            Some(rest.split_once(&format!("\"{}\"", field.replace('"', "\"\"")))?.1)
+        });
+        closed.map(drop).ok_or_else(|| {
+            Error::new("this row opens a quote that is not closed", "close the quote, or remove it")
+        })
+    }
+
     /// Returns a field that holds a number with a decimal point, and without marks between thousands.
     ///
-    /// Spreadsheets separate with semicolons where the decimal mark is a comma, but other programs do so
-    /// anywhere. In such a file `1,000` and `1.000` therefore have two meanings each, and are refused.
+    /// `1,000` has two meanings unless commas separate the fields, and `1.000` has two unless the file
+    /// shows that it has decimal points. Such a number is refused.
     pub fn number<'t>(&self, text: &'t str) -> Result<Cow<'t, str>, Error> {
-        let Some(mark) = text.chars().find(|it| !it.is_ascii_digit()) else {
-            return Ok(text.into());
-        };
-        let (first, rest) = text.split_once(mark).expect("the mark is in the text");
+        let has_decimal_points =
+            || *self.has_decimal_points.get_or_init(|| self.shows_decimal_points());
+        match (Mark::first_in(text), self.separator) {
+            (Some(Mark::Either('.')), _) if self.is_stored || has_decimal_points() => {
+                Ok(text.into())
+            }
+            (Some(Mark::Thousands(mark)), _) | (Some(Mark::Either(mark @ ',')), b',') => {
+                Ok(text.replace(mark, "").replace(',', ".").into())
+            }
+            (Some(Mark::Either(mark)), _) => Err(Error::new(
+                format!("the `{mark}` in `{text}` may mark thousands or decimals"),
+                "save the numbers without marks between thousands, and not with three decimals",
+            )),
+            (Some(Mark::Decimals(',')), b';' | b'\t' | b'|') => Ok(text.replace(',', ".").into()),
+            _ => Ok(text.into()),
+        }
+    }
+
+    /// Whether the separator or some size or time speaks for decimal points, and none speaks against them.
+    fn shows_decimal_points(&self) -> bool {
+        let mut rows = Rows::of(self.source, self.separator, self.body.clone());
+        let (mut row, mut is_shown) = (StringRecord::new(), self.separator == b',');
+        while let Ok(Some(_)) = rows.read(&mut row) {
+            for field in self.quantities.iter().filter_map(|&at| row.get(at)) {
+                match Mark::first_in(field.trim()) {
+                    Some(Mark::Thousands('.') | Mark::Decimals(',')) => return false,
+                    Some(Mark::Thousands(',') | Mark::Decimals('.')) => is_shown = true,
+                    _ => {}
+                }
+            }
+        }
+        is_shown
+    }
+
+    /// Reads a field that holds a whole number, which stands for `what`.
+    pub fn whole<T: FromStr>(&self, text: &str, what: &str) -> Result<T, Error> {
+        text.parse().or_else(|_| whole_in_any_form(&self.number(text)?, what))
+    }
+}
+
+/// What a character between a number's digits marks, as far as that number alone shows.
+enum Mark {
+    Thousands(char),
+    Decimals(char),
+    Either(char),
+}
+
+impl Mark {
+    fn first_in(text: &str) -> Option<Self> {
+        let mark = text.chars().find(|it| !it.is_ascii_digit())?;
+        let (first, rest) = text.split_once(mark)?;
         let groups = rest.split(if mark == '.' { ',' } else { '.' }).next().unwrap_or(rest);
         let is_group = |it: &str| it.len() == 3 && it.bytes().all(|byte| byte.is_ascii_digit());
         let is_grouped = (",.'’".contains(mark) || mark.is_whitespace())
             && (1..=3).contains(&first.len())
             && !first.starts_with('0')
             && groups.split(mark).all(is_group);
-        match (self.separator, mark, is_grouped, rest.contains(mark)) {
-            (b';', '.', true, false) | (b';' | b'\t' | b'|', ',', true, false) => Err(Error::new(
-                format!("the `{mark}` in `{text}` may mark thousands or decimals"),
-                "save the numbers without marks between thousands, and not with three decimals",
-            )),
-            (_, '.', true, false) => Ok(text.into()),
-            (_, _, true, _) => Ok(text.replace(mark, "").replace(',', ".").into()),
-            (b';' | b'\t' | b'|', ',', false, false) => Ok(text.replace(',', ".").into()),
-            _ => Ok(text.into()),
+        match is_grouped {
+            true if ",.".contains(mark) && is_group(rest) => Some(Self::Either(mark)),
+            true => Some(Self::Thousands(mark)),
+            false => (!rest.contains(mark)).then_some(Self::Decimals(mark)),
         }
-    }
-
-    /// Reads a field that holds a whole number, which stands for `what`.
-    pub fn whole<T: FromStr>(&self, text: &str, what: &str) -> Result<T, Error> {
-        text.parse().or_else(|_| whole_in_any_form(&self.number(text)?, what))
     }
 }
 

@@ -43,8 +43,17 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
         return Err(refusal(format!("a fabric has one kind of switch, and no `switch.{name}`")));
     }
     let shared_headroom = shared_headroom_as_share(&fabric);
-    let Fabric { mut topology, mut settings, scheme, loads, mut faults, failures, seed, .. } =
-        fabric;
+    let Fabric {
+        mut topology,
+        mut settings,
+        scheme,
+        loads,
+        mut faults,
+        failures,
+        seed,
+        connected_pairs,
+        ..
+    } = fabric;
     settings.switch.shared_headroom = shared_headroom;
     let factor = 1.0 / f64::from(scale);
     topology.scale_rates(factor);
@@ -62,7 +71,7 @@ pub(crate) fn scaled_down(experiment: Experiment, scale: u32) -> Result<Experime
         *size = Bytes(size.0 / u64::from(scale));
     }
     switch.ecn = switch.ecn.scaled(factor);
-    let traffic = Traffic { tags, loads, flows, steps };
+    let traffic = Traffic { tags, loads, flows, steps, connected_pairs };
     let mut scaled = Experiment::new(topology, settings, scheme, traffic, seed)
         .map_err(|invalid| refusal(invalid.to_string()))?;
     for fault in &mut faults {

@@ -52,7 +52,7 @@ impl Fabric {
     /// `dst`, or `None` if every message gets a QP of its own.
     pub fn pool_size(&self, (src, dst): (NodeId, NodeId), channel: u8) -> Option<u64> {
         let Self { settings, topology, .. } = self;
-        let QpCount::PerPair(count) = settings.nic.qps else { return None };
+        let QpCount::PerPair(count) = self.qps_between(src, dst) else { return None };
         Some(match ChannelKind::of(channel) {
             ChannelKind::Plain => count.into(),
             ChannelKind::NcclData => {

@@ -98,12 +98,12 @@ impl<'a> Tracer<'a> {
         priority: Priority,
         first: MessageId,
     ) -> Option<Trace> {
-        let Fabric { topology, settings, .. } = self.fabric;
+        let topology = &self.fabric.topology;
         if [src, dst].iter().any(|&it| it.index() >= topology.node_count() || !topology.is_host(it))
         {
             return None;
         }
-        let identity = match settings.nic.qps {
+        let identity = match self.fabric.qps_between(src, dst) {
             QpCount::PerMessage => QpIdentity::Message(first),
             QpCount::PerPair(_) => {
                 let channel = self.channel_of(first);

@@ -347,7 +347,7 @@ impl Sender {
             return qp.schedule(tx_ports, &mut self.pacing_timers, cx);
         }
         self.busy_qps -= usize::from(was_busy);
-        if cx.fabric.settings.nic.qps == QpCount::PerMessage {
+        if cx.fabric.qps_between(cx.node, qp.attrs.dst) == QpCount::PerMessage {
             qp.end_trace(cx);
             self.qps[id.index_from(self.first_id)] = None;
         }
@@ -359,7 +359,7 @@ impl Sender {
         let dst = message.dst;
         let priority = message.priority;
         let mut identity = QpIdentity::Message(message.id);
-        if let QpCount::PerPair(count) = cx.fabric.settings.nic.qps {
+        if let QpCount::PerPair(count) = cx.fabric.qps_between(cx.node, dst) {
             let size = || match ChannelKind::of(channel) {
                 ChannelKind::Plain => u64::from(count),
                 ChannelKind::NcclData => {
@@ -397,7 +397,7 @@ impl Sender {
         if let Some(id) = used.filter(|&id| self.is_open(id)) {
             return id;
         }
-        let identity = match cx.fabric.settings.nic.qps {
+        let identity = match cx.fabric.qps_between(cx.node, message.dst) {
             QpCount::PerMessage => QpIdentity::Message(message.id),
             QpCount::PerPair(_) => {
                 QpIdentity::Pool { turn: 0, priority: message.priority, channel }

@@ -1,5 +1,6 @@
 //! The description of a run's traffic, from which hosts generate their messages as the run goes on.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
@@ -26,6 +27,8 @@ pub struct Traffic {
     pub flows: Arc<FlowList>,
     /// The operations of flow files that send nothing.
     pub steps: Vec<Step>,
+    /// The senders and receivers between which a flow file keeps a connection for several messages.
+    pub connected_pairs: BTreeSet<(NodeId, NodeId)>,
 }
 
 impl Traffic {

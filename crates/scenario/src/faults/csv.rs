@@ -21,9 +21,10 @@ const REQUIRED: [&str; 4] = ["at_ns", "kind", "a", "for_ns"];
 pub(super) fn read(
     source: &Arc<Source>,
     topology: &Topology,
+    is_stored: bool,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<Fault>, Error> {
-    let table = CsvTable::open(source, COLUMNS, &REQUIRED, warnings)?;
+    let table = CsvTable::open(source, COLUMNS, &REQUIRED, is_stored, warnings)?;
     let mut faults = Vec::new();
     table.for_each_row(table.body.clone(), |fields, _| {
         let listed = listed(fields.map(Option::unwrap_or_default), &table, topology)?;

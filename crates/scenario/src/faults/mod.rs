@@ -104,7 +104,7 @@ impl Faults {
         }
         if let Some(name) = &mut self.fault_file {
             let source = inputs.import(name, root.location_of("fault_file"))?;
-            faults.extend(csv::read(&source, topology, warnings)?);
+            faults.extend(csv::read(&source, topology, inputs.are_of_stored_run(), warnings)?);
             warnings.extend(source.warning_if_cut());
         }
         Ok(faults)

@@ -55,9 +55,10 @@ pub(super) fn recognises(source: &Arc<Source>) -> bool {
 pub(super) fn read(
     source: &Arc<Source>,
     file: &FlowFile,
+    is_stored: bool,
     collector: &mut FlowCollector,
 ) -> Result<(), Error> {
-    let table = Table::open(source, COLUMNS, &REQUIRED, collector.warnings)?;
+    let table = Table::open(source, COLUMNS, &REQUIRED, is_stored, collector.warnings)?;
     let spans = split(source.text(), table.body.start);
     let sizes: Vec<_> = spans.par_iter().map(|it| max_rows(&source.text()[it.clone()])).collect();
     let (first, topology) = (collector.flows.len(), collector.topology);

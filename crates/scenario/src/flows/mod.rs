@@ -8,14 +8,16 @@ mod goal;
 mod hpcc;
 mod htsim;
 mod jobs;
+mod matching;
 mod ranks;
 mod simai;
 mod steps;
 
+use std::collections::BTreeSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
 
-use fabric_model::ids::{MessageId, Priority};
+use fabric_model::ids::{MessageId, NodeId, Priority};
 use fabric_model::settings::HostList;
 use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration};
@@ -91,6 +93,7 @@ struct FlowCollector<'a> {
     tags: Tags,
     flows: Vec<Flow>,
     steps: Steps,
+    connected_pairs: BTreeSet<(NodeId, NodeId)>,
     /// Each file, after the position of its first flow.
     sources: Vec<(usize, Arc<Source>)>,
     /// For each flow, the offset of its line.
@@ -118,6 +121,7 @@ pub(crate) fn import<'a>(
         tags,
         flows,
         steps,
+        connected_pairs: BTreeSet::new(),
         sources,
         offsets,
         next_id: MessageId(0),
@@ -161,9 +165,9 @@ pub(crate) fn import<'a>(
     let flows = FlowList::from(std::mem::take(&mut collector.flows));
     let check = || dependencies::check(&flows, |position| collector.location_of(position));
     rayon::join(check, || rayon::join(|| flows.totals(), || flows.index())).0?;
-    let steps = collector.steps.finish(&flows)?;
-    let tags = collector.tags.into();
-    Ok((Traffic { tags, loads: Vec::new(), flows: flows.into(), steps }, jobs))
+    let steps = collector.steps.finish(&flows, inputs.are_of_stored_run())?;
+    let (tags, connected_pairs) = (collector.tags.into(), collector.connected_pairs);
+    Ok((Traffic { tags, loads: Vec::new(), flows: flows.into(), steps, connected_pairs }, jobs))
 }
 
 /// Opens the files that a table names, and changes their names to those of their copies.
@@ -217,7 +221,7 @@ fn read(
     let formats = "connection matrices, GOAL schedules, SimAI workloads and Chakra traces";
     refuse_key(file.hosts.is_some(), "hosts", formats, table)?;
     if csv::recognises(source) {
-        csv::read(source, file, collector)
+        csv::read(source, file, inputs.are_of_stored_run(), collector)
     } else {
         hpcc::read(source, file, inputs.are_of_stored_run(), collector)
     }

@@ -5,6 +5,7 @@ use fabric_model::units::Duration;
 use fabric_model::workload::{Action, Dependency, Flow, MatchKey, Step, StepId};
 use rustc_hash::FxHashMap;
 
+use super::matching::first_without_a_token;
 use crate::error::Error;
 use crate::source::Location;
 use crate::token::Token;
@@ -45,8 +46,8 @@ impl Steps {
         &mut self.steps[id.0 as usize]
     }
 
-    /// Refuses steps that could not be done however the `flows` were timed.
-    pub fn finish(mut self, flows: &[Flow]) -> Result<Vec<Step>, Error> {
+    /// Refuses steps that could not be done however the `flows` were timed. Those of a stored run may lack a send.
+    pub fn finish(mut self, flows: &[Flow], is_stored: bool) -> Result<Vec<Step>, Error> {
         let mut total = Duration::ZERO;
         for (step, location) in self.steps.iter_mut().zip(&self.locations) {
             step.after.sort_unstable();
@@ -57,7 +58,7 @@ impl Steps {
                 return Err(Error::new(problem, "`calc` is in nanoseconds").at(location));
             }
         }
-        if let Some(position) = first_without_a_token(&self.steps) {
+        if !is_stored && let Some(position) = first_without_a_token(&self.steps) {
             let remedy = "add a send with its source and tag, or remove it";
             let error = Error::new("no send is left to match this receive", remedy);
             return Err(error.at(&self.locations[position]));
@@ -75,19 +76,6 @@ impl Steps {
 enum Event {
     Dependency(Dependency),
     Letter(NodeId, MatchKey),
-}
-
-/// The first taker that asks for more tokens of some kind than are ever put.
-fn first_without_a_token(steps: &[Step]) -> Option<usize> {
-    let mut supply = FxHashMap::<_, usize>::default();
-    for token in steps.iter().flat_map(tokens) {
-        *supply.entry(token).or_default() += 1;
-    }
-    steps.iter().position(|step| {
-        let Action::Take(wish) = step.action else { return false };
-        let left = supply.entry(Event::Letter(step.host, wish)).or_default();
-        std::mem::replace(left, left.saturating_sub(1)) == 0
-    })
 }
 
 /// The wishes that `step` can grant.

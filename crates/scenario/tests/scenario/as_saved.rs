@@ -118,3 +118,35 @@ fn a_misplaced_key_is_not_offered_as_its_own_correction() {
     let misplaced = format!("{SMALL}[pfc]\ntopology = 4\n");
     assert_refused(load(&misplaced, &[]), "s.toml:9", "at the top of the scenario");
 }
+
+#[test]
+fn a_point_before_three_digits_marks_decimals_only_if_the_file_shows_so() {
+    let file = |separator: &str, first_row: &str| {
+        format!("src dst bytes start_ns\n{first_row}\n1 2 64 250.000\n").replace(' ', separator)
+    };
+    let clean = flows_of("src,dst,bytes,start_ns\n0,1,1000000,0\n1,2,64,250\n");
+    for separator in [",", ";", "\t", "|"] {
+        assert_eq!(flows_of(file(separator, "0 1 1000000 0.000")), clean);
+        for row in ["0 1 1.000.000 0", "0 1 64 1.250.000", "0 1 1.000.000 0.5"] {
+            assert_refused(with("flows", file(separator, row)), "f:3", "thousands or decimals");
+        }
+    }
+    assert_eq!(flows_of(file(",", "0 1 1000000 0")), clean);
+    assert_refused(with("flows", file("\t", "0 1 1000000 0")), "f:3", "thousands or decimals");
+    let faults = "at_ns\tkind\ta\tfor_ns\n250.000\tfreeze\t0\t1.000.000\n";
+    assert_refused(with("faults", faults), "f:2", "thousands or decimals");
+}
+
+#[test]
+fn a_stray_quote_is_refused_and_swallows_no_row() {
+    let file = |[title, first, second]: [&str; 3]| {
+        format!("src,dst,bytes,start_ns,{title}\r\n0,1,64,0,{first}\r\n1,2,64,0,{second}\r\n")
+    };
+    for second in ["", "\"cool-down", "\"closed\""] {
+        assert_refused(with("flows", file(["note", "\"warm-up", second])), "f:2", "not closed");
+    }
+    assert_refused(with("flows", file(["\"note", "", ""])), "f:1", "not closed");
+    let faults = "at_ns,kind,a,for_ns,note\n0,freeze,0,9,\"one\n0,freeze,1,9,\n";
+    assert_refused(with("faults", faults), "f:2", "not closed");
+    assert_eq!(flows_of(file(["note", "\"two\r\n\"\"lines\"\"\"", "19\" rack"])).len(), 2);
+}

@@ -168,3 +168,21 @@ fn a_resolved_scenario_without_hosts_per_rank_keeps_each_rank_on_one_host() {
     let earlier = resolved.toml.replace("hosts_per_rank = 2\n", "");
     assert_eq!(ends_of_flows(folder.load(&earlier, &[]))[1], (0, 1));
 }
+
+#[test]
+fn receives_are_refused_only_if_no_order_of_matching_serves_them_all() {
+    let schedule = |receives: &[&str]| {
+        let senders = "rank 0 { a: send 8b to 2 tag 1 }\nrank 1 { a: send 8b to 2 tag 2 }";
+        let lines =
+            receives.iter().enumerate().map(|(at, it)| format!("r{at}: recv 8b from {it}\n"));
+        import(&format!("num_ranks 3\n{senders}\nrank 2 {{\n{}}}\n", String::from_iter(lines)), &[])
+    };
+    for receives in [["-1 tag -1", "0 tag 1"], ["-1 tag -1", "-1 tag 1"], ["0 tag -1", "-1 tag 2"]]
+    {
+        schedule(&receives).unwrap();
+    }
+    assert_refused(schedule(&["0 tag 1", "-1 tag 1"]), "f:6", "no send is left");
+    for receives in [&["0 tag -1", "-1 tag 1"][..], &["0 tag -1", "-1 tag 2", "-1 tag -1"]] {
+        assert!(schedule(receives).unwrap_err().to_string().contains("no send is left"));
+    }
+}

@@ -25,7 +25,13 @@ pub(super) fn apply(
     has_overflowed: bool,
 ) -> Option<Experiment> {
     let Experiment { fabric, flows, steps, tags } = original.clone();
-    let mut traffic = Traffic { tags, loads: fabric.loads, flows, steps };
+    let mut traffic = Traffic {
+        tags,
+        loads: fabric.loads,
+        flows,
+        steps,
+        connected_pairs: fabric.connected_pairs,
+    };
     let (mut topology, mut settings, mut faults) =
         (fabric.topology, fabric.settings, fabric.faults);
     settings.watchdog.bound = fabric.promised_bound;

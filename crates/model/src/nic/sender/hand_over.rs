@@ -18,7 +18,7 @@ impl Sender {
     pub fn adopt(&mut self, state: QpState, tx_ports: &mut [TxPort], cx: &mut Context<'_>) {
         let QpState { id, dst, priority, channel, .. } = state;
         let mut identity = QpIdentity::Message(MessageId(0));
-        if cx.fabric.settings.nic.qps != QpCount::PerMessage {
+        if cx.fabric.qps_between(cx.node, dst) != QpCount::PerMessage {
             let pool = self.pools.entry((dst, priority, channel)).or_default();
             identity = QpIdentity::Pool { turn: pool.qps.len() as u64, priority, channel };
             pool.qps.push(id);

@@ -78,6 +78,9 @@ pub(super) fn read(
         let [.., trigger, send_done, recv_done, _] = connection.values;
         connection.line.read(|_| {
             let flow = connection.flow(file, (ranks, nodes), collector)?;
+            if connection.is_message {
+                collector.connected_pairs.insert((flow.src, flow.message.dst));
+            }
             triggers.join(collector.flows.len(), [trigger, send_done, recv_done])?;
             collector.add(flow, connection.line.offset())
         })?;

@@ -1,0 +1,17 @@
+# A GOAL receive without a send was run if it took any source
+
+## How it showed
+
+An outside trial of the imports found it. A rank with two receives and one send was accepted, and every run stalled.
+
+## Cause
+
+The check counted a send once for each pattern that it fits.
+
+## Fix
+
+Exact receives take their sends first, and a maximum flow shares the rest out among the wildcards. Counting by nested patterns would have missed a receive from any source that competes with one for any tag.
+
+## Test
+
+`receives_are_refused_only_if_no_order_of_matching_serves_them_all`.
