@@ -8,7 +8,7 @@ use fabric_model::ecmp::{address, destination_port, source_port};
 use fabric_model::ids::NodeId;
 use fabric_model::topology::{LinkProperties, Paths};
 use fabric_model::units::Bytes;
-use fabric_records::{MessageRow, NodeRow, PauseRow, Run, Tier};
+use fabric_records::{MessageRow, NodeRow, PauseRow, PortPriorityRow, Run, Tier};
 use fabric_scenario::{Loader, Request};
 
 use crate::Error;
@@ -105,10 +105,21 @@ fn ideal_ns(path: &[LinkProperties], bytes: Bytes, fabric: &Fabric) -> u64 {
 fn write_pauses(run: &Run, out: &mut impl Write) -> Result<(), Error> {
     let tiers = run.rows::<NodeRow>()?.map(|row| row.map(|row| (row.node, row.tier)));
     let tiers = tiers.collect::<Result<BTreeMap<_, _>, _>>()?;
+    let mut resumes_left = BTreeMap::new();
+    for row in run.rows::<PortPriorityRow>()? {
+        let PortPriorityRow { node, port, priority, resumes, .. } = row?;
+        resumes_left.insert((node, port, priority), resumes);
+    }
     let mut frames = Vec::new();
     for pause in run.rows::<PauseRow>()? {
-        let PauseRow { node, port, from_ns, until_ns, .. } = pause?;
-        frames.extend([(from_ns, node, port, 1), (until_ns, node, port, 0)]);
+        let PauseRow { node, port, priority, from_ns, until_ns } = pause?;
+        frames.push((from_ns, node, port, 1));
+        // The row of a pause that never ended lasts to the run's end. So does that of one which ended just then.
+        let left = resumes_left.entry((node, port, priority)).or_default();
+        if until_ns < run.summary.simulated_time_ns || *left > 0 {
+            frames.push((until_ns, node, port, 0));
+        }
+        *left = left.saturating_sub(1);
     }
     // Stable, so that a port's frames of one nanosecond keep their order.
     frames.sort_by_key(|&(at_ns, node, port, _)| (at_ns, node, port));

@@ -41,3 +41,25 @@ fn a_run_without_collectives_has_none_to_print() {
     );
     test_dir.call("export o/hpcc/seed-1 nccl-tests").exits(2).complains("has no collectives");
 }
+
+#[test]
+fn a_jobs_collective_that_failed_has_no_time() {
+    let job = "servers = { count = 4, gpus = 2 }\nnccl.rto = '200us'\n\
+        topology = { kind = 'rail-optimised', servers_per_leaf = 2, rate = '100Gbps' }\n\
+        [[jobs]]\nranks = 8\niterations = 3\n\
+        model = { layers = 4, hidden = 512, sequence = 256, parameters = 10e6 }\n\
+        parallelism = { tensor = 2, pipeline = 2, micro_batches = 2 }\n";
+    let rows = |faults: &str| {
+        let test_dir = TestDir::with_scenario(&format!("{faults}\n{job}"));
+        test_dir.call("run scenario.toml --scheme dcqcn --out o").exits(0);
+        let exported = test_dir.run_folder("o", "dcqcn", 1).export("nccl-tests");
+        let rows = exported.lines().filter(|line| line.contains(" float "));
+        Vec::from_iter(rows.map(|row| row.split_whitespace().nth(5) == Some("N/A")))
+    };
+    let healthy = rows("");
+    assert!(!healthy.is_empty() && !healthy.contains(&true));
+    assert_eq!(
+        rows("faults = [{ kind = 'crash', a = 2, at = '900us' }]"),
+        vec![true; healthy.len()]
+    );
+}

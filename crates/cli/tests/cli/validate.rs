@@ -175,3 +175,39 @@ fn hardware_needs_no_files_and_fails_when_a_setting_makes_a_gate_miss() {
     test_dir.call("validate hardware --set nic.rtto=1ms").exits(2).complains("rtto");
     test_dir.call("validate").exits(2);
 }
+
+#[test]
+fn a_pause_that_never_ended_is_exported_without_a_resume() {
+    for (length, unended) in [("", 9), (", for = '100us'", 0)] {
+        let test_dir = TestDir::with_scenario(&format!(
+            "topology = {{ kind = 'star', hosts = 9 }}\nwatchdog.action = 'off'\nswitch.buffer = '4MB'\n\
+             reads = [{{ servers = '0-7', clients = '8', bytes = '4MiB' }}]\n\
+             faults = [{{ kind = 'pause_storm', a = 8, at = '20us'{length} }}]"
+        ));
+        test_dir.call("run scenario.toml --scheme dcqcn --out o");
+        let run = test_dir.run_folder("o", "dcqcn", 1);
+        let exported = run.export("hpcc-pfc");
+        let [pauses, resumes] = [" 1\n", " 0\n"].map(|end| exported.matches(end).count() as u64);
+        assert_eq!(resumes, run.column("port_priorities", "resumes").iter().sum::<u64>());
+        assert_eq!(pauses, resumes + unended);
+    }
+}
+
+#[test]
+fn the_messages_of_one_htsim_connection_share_a_qp_under_its_profile() {
+    let test_dir = TestDir::with_scenario("topology = { kind = 'star', hosts = 3 }");
+    let lines = "0->2 id 1 msg 1 start 0 size 90000\n0->2 id 1 msg 2 start 0 size 90000\n\
+        0->2 id 1 msg 3 start 900 size 90000\n1->2 id 2 start 0 size 90000\n1->2 id 3 start 0 size 90000\n";
+    test_dir.write("m.cm", format!("Nodes 3\nConnections 5\n{lines}"));
+    for engine in ["packet", "fluid"] {
+        let flags =
+            format!("--scheme nscc --set profile=uet-htsim --engine {engine} --out {engine}");
+        test_dir.call(&format!("run scenario.toml --flows m.cm {flags}")).exits(0);
+        let rows = test_dir.run_folder(engine, "nscc", 1).rows("messages");
+        let connections = ["0", "1"].map(|src| {
+            let own = rows.iter().filter(|row| row["src"] == src);
+            std::collections::BTreeSet::from_iter(own.map(|row| &row["connection"])).len()
+        });
+        assert_eq!(connections, [1, 2], "{engine}");
+    }
+}

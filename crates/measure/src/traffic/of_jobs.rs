@@ -10,7 +10,7 @@ use serde::de::value::{self, StrDeserializer};
 
 use crate::units::Nanos;
 
-/// One collective that all its ranks finished.
+/// One collective of a job.
 pub(super) struct JobCollective {
     pub tag: Arc<str>,
     pub operation: Operation,
@@ -19,6 +19,8 @@ pub(super) struct JobCollective {
     /// When the last rank began it, and when the last rank ended it.
     began_ns: u64,
     ended_ns: u64,
+    /// Whether it failed on some rank, or the run ended first.
+    is_unfinished: bool,
     /// The job and the communicator.
     group: (u32, Option<u32>),
 }
@@ -31,16 +33,19 @@ impl JobCollective {
         records.operations.for_each(|row| {
             let Some((first_id, new)) = row.first_id.zip(Self::of(row)) else { return };
             members.entry(new.group).or_default().insert(row.rank);
-            let span = row.began_ns.zip(row.ended_ns).filter(|_| row.outcome == Outcome::Delivered);
-            if let Some((began_ns, ended_ns)) = span {
-                let whole = by_first_id.entry(first_id).or_insert(new);
+            let whole = by_first_id.entry(first_id).or_insert(new);
+            whole.is_unfinished |= row.outcome != Outcome::Delivered;
+            if let Some((began_ns, ended_ns)) = row.began_ns.zip(row.ended_ns) {
                 whole.ranks += 1;
                 whole.began_ns = whole.began_ns.max(began_ns);
                 whole.ended_ns = whole.ended_ns.max(ended_ns);
             }
         })?;
-        let is_whole = |it: &Self| it.ranks as usize == members[&it.group].len();
-        Ok(by_first_id.into_values().filter(is_whole).collect())
+        let with_all_ranks = |it: Self| {
+            let ranks = members[&it.group].len() as u32;
+            (it.is_unfinished || it.ranks == ranks).then_some(Self { ranks, ..it })
+        };
+        Ok(by_first_id.into_values().filter_map(with_all_ranks).collect())
     }
 
     fn of(row: &OperationRow) -> Option<Self> {
@@ -52,11 +57,15 @@ impl JobCollective {
             bytes: row.bytes,
             began_ns: 0,
             ended_ns: 0,
+            is_unfinished: false,
             group: (row.job, row.communicator),
         })
     }
 
     pub fn time(&self) -> Nanos {
+        if self.is_unfinished {
+            return Nanos::NEVER;
+        }
         Nanos::from(self.ended_ns.saturating_sub(self.began_ns))
     }
 }
