@@ -79,6 +79,20 @@ impl Kind {
     }
 }
 
+impl Error {
+    /// Returns the error in an answer that has this `status`, whether its `body` is JSON or plain text.
+    pub(crate) fn of_answer(status: StatusCode, body: &str) -> Self {
+        serde_json::from_str(body).unwrap_or_else(|_| {
+            let kind = match status {
+                StatusCode::PAYLOAD_TOO_LARGE => Kind::TooLarge,
+                _ if status.is_client_error() => Kind::Invalid,
+                _ => Kind::Unavailable,
+            };
+            kind.because(format!("{status}: {body}").trim_end_matches([':', ' ']))
+        })
+    }
+}
+
 impl From<reqwest::Error> for Error {
     fn from(error: reqwest::Error) -> Self {
         let place = error.url().map(|url| format!("{}: ", url.authority())).unwrap_or_default();

@@ -7,7 +7,7 @@ use std::time::Duration;
 use axum::body::Bytes;
 use fabric_study::MEASURING;
 use futures_util::{Stream, TryStreamExt};
-use reqwest::{Method, RequestBuilder, Response, StatusCode};
+use reqwest::{Method, RequestBuilder, Response};
 use tokio::time::{Instant, sleep_until};
 
 use crate::api::{
@@ -149,14 +149,7 @@ async fn send(request: RequestBuilder) -> Result<Response> {
         return Ok(response);
     }
     let text = response.text().await?;
-    let mut error = serde_json::from_str(&text).unwrap_or_else(|_| {
-        let kind = match status {
-            StatusCode::PAYLOAD_TOO_LARGE => Kind::TooLarge,
-            _ if status.is_client_error() => Kind::Invalid,
-            _ => Kind::Unavailable,
-        };
-        kind.because(format!("{status}: {text}"))
-    });
+    let mut error = Error::of_answer(status, &text);
     // One server's own trouble is a reason to ask another.
     if error.kind == Kind::Local {
         error.kind = Kind::Unavailable;

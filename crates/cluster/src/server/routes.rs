@@ -83,6 +83,27 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .with_state(server.clone())
         .merge(pages)
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
+        .layer(from_fn(with_errors_as_json))
+}
+
+/// Gives axum's own refusals, such as that of a body which it cannot read, the form of the API's errors.
+async fn with_errors_as_json(request: Request, next: Next) -> Response {
+    let is_of_api = request.uri().path().starts_with("/api/");
+    let response = next.run(request).await;
+    let is_json =
+        response.headers().get(header::CONTENT_TYPE).is_some_and(|it| it == "application/json");
+    if !is_of_api || is_json || response.status().is_success() {
+        return response;
+    }
+    let (mut parts, body) = response.into_parts();
+    let is_page = parts
+        .headers
+        .remove(header::CONTENT_TYPE)
+        .is_some_and(|it| it.as_bytes().starts_with(b"text/html"));
+    parts.headers.remove(header::CONTENT_LENGTH);
+    let text = axum::body::to_bytes(body, MAX_REQUEST_BYTES).await.ok().filter(|_| !is_page);
+    let error = Error::of_answer(parts.status, &String::from_utf8_lossy(&text.unwrap_or_default()));
+    (parts, Json(error)).into_response()
 }
 
 /// The requests that lead to results, which must all be simulated and measured alike.

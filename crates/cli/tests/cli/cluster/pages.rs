@@ -182,3 +182,28 @@ fn a_run_that_two_sweeps_share_has_the_values_of_each() {
     let runs = listed(&format!("--sweep {}", newest.as_str().unwrap()));
     assert_eq!(runs.iter().filter(|run| run["varied"].to_string().contains("buffer=")).count(), 2);
 }
+
+#[test]
+fn a_request_that_the_api_cannot_read_gets_an_error_in_json() {
+    let cluster = Cluster::with_workers(0);
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[1], &file.token);
+    for (request, kind, body) in [
+        ("POST /api/runs/list", "application/json", "{\"limit\": -1}"),
+        ("POST /api/runs/list", "application/json", "{"),
+        ("POST /api/runs/list", "text/plain", "{}"),
+        ("GET /api/runs/list", "text/plain", ""),
+        ("GET /api/files/abc", "text/plain", ""),
+        ("POST /api/nothing", "application/json", "{}"),
+    ] {
+        let (token, length) = (site.authorization_header(), body.len());
+        let rest = format!("{token}Content-Type: {kind}\r\nContent-Length: {length}\r\n\r\n{body}");
+        let answer = wait_for("an answer", || {
+            Some(site.ask(request, &rest)).filter(|it| !it.contains(" 503 "))
+        });
+        let error: serde_json::Value =
+            serde_json::from_str(answer.split_once("\r\n\r\n").unwrap().1).expect(&answer);
+        assert_eq!(error["kind"], "invalid", "{answer}");
+        assert!(error["message"].is_string());
+    }
+}
