@@ -21,6 +21,8 @@ use crate::sync;
 use crate::syncing::sync_open;
 
 pub(crate) const FILE: &str = ".fabric-bench-outputs";
+/// A larger file would hold half a million receipts, so it is taken for damaged and passed over.
+const MAX_BYTES: u64 = 64 << 20;
 
 /// Whether a file with this `name` holds a folder's receipts.
 pub fn is_receipts(name: &OsStr) -> bool {
@@ -36,19 +38,19 @@ impl Receipts {
     /// Reads the receipts in `dir`. One that cannot be read only makes a command refuse to replace
     /// its file, so it is passed over.
     pub fn read(dir: &Path) -> Self {
-        Self::parse(&Vec::from_iter(contents(dir).flatten()).concat())
+        let mut receipts = Self(HashMap::new());
+        contents(dir).flatten().for_each(|bytes| receipts.parse(&bytes));
+        receipts
     }
 
-    fn parse(bytes: &[u8]) -> Self {
-        let mut receipts = HashMap::<_, Vec<_>>::new();
+    fn parse(&mut self, bytes: &[u8]) {
         for line in String::from_utf8_lossy(bytes).lines() {
             if let [hash, owner, name] = Vec::from_iter(line.split('\t'))[..]
                 && let Ok(hash) = Hash::from_hex(hash)
             {
-                receipts.entry(name.to_owned()).or_default().push((hash, owner.to_owned()));
+                self.0.entry(name.to_owned()).or_default().push((hash, owner.to_owned()));
             }
         }
-        Self(receipts)
     }
 
     /// Whether anything has been written under this name.
@@ -75,7 +77,9 @@ impl Receipts {
             let present = path.symlink_metadata().ok();
             match &present {
                 Some(present) if !present.is_file() => break,
-                Some(present) if present.permissions().readonly() => continue,
+                Some(present) if present.permissions().readonly() || present.len() > MAX_BYTES => {
+                    continue;
+                }
                 _ => {}
             }
             match File::options().append(true).create(true).open(path) {
@@ -102,12 +106,14 @@ pub struct WriteTimes {
 impl WriteTimes {
     /// Reads those that were recorded in `dir`. A read that fails is an error, unless it is not permitted.
     pub fn read(dir: &Path) -> io::Result<Self> {
-        let (private, others): (Vec<_>, Vec<_>) = contents(dir).partition(|read| {
-            read.as_ref().is_err_and(|error| error.kind() == ErrorKind::PermissionDenied)
-        });
-        let receipts =
-            Receipts::parse(&others.into_iter().collect::<io::Result<Vec<_>>>()?.concat());
-        Ok(Self { dir: dir.to_owned(), receipts, has_private: !private.is_empty() })
+        let (mut receipts, mut has_private) = (Receipts(HashMap::new()), false);
+        for read in contents(dir) {
+            match read {
+                Err(error) if error.kind() == ErrorKind::PermissionDenied => has_private = true,
+                read => receipts.parse(&read?),
+            }
+        }
+        Ok(Self { dir: dir.to_owned(), receipts, has_private })
     }
 
     /// Whether a file without a time may have one in receipts that we may not read.
@@ -131,6 +137,7 @@ fn contents(dir: &Path) -> impl Iterator<Item = io::Result<Vec<u8>>> {
     let mut has_failed = false;
     paths(dir).map_while(move |path| match path.symlink_metadata() {
         _ if has_failed => None,
+        Ok(found) if found.len() > MAX_BYTES => Some(Ok(Vec::new())),
         Ok(found) => found.is_file().then(|| fs::read(path)),
         Err(error) => {
             has_failed = true;

@@ -9,6 +9,7 @@ use fabric_model::settings::Engine;
 use fabric_model::units::Bytes;
 use fabric_model::{Census, Experiment};
 use rustix::process::{Resource, getrlimit};
+use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate};
 
 use crate::recorder::{planned_operations, thins_operations};
 
@@ -43,19 +44,32 @@ const BYTES_PER_THINNED_OPERATION: f64 = 10.0;
 const MAX_BYTES_OF_PATH: f64 = 50e3;
 /// How many switches a path has in a fabric of three tiers.
 const SWITCHES_PER_PATH: f64 = 5.0;
+/// The address space that the stacks of a run's threads take, for each core.
+const STACK_BYTES_PER_CORE: u64 = 4 << 20;
+/// A list that grows by doubling takes up to twice the address space of what it holds.
+const ADDRESSES_PER_BYTE: u64 = 2;
 
 /// The bytes that all [`Reservation`]s of this process hold.
 static RESERVED: Mutex<u64> = Mutex::new(0);
 static RELEASED: Condvar = Condvar::new();
 
-/// The least of the machine's memory with its swap, the limit of this process's cgroup, and that of its
-/// address space.
+/// The least of the machine's memory with its swap, the limit of this process's cgroup, and what is left of its
+/// address space when it first asks.
 static SYSTEM_LIMIT: LazyLock<u64> = LazyLock::new(|| {
     let mut limits = [getrlimit(Resource::As).current, None, None];
     if let Ok(mut system) = sysinfo::System::new() {
         system.refresh_memory();
         limits[1] = Some(system.total_memory() + system.total_swap());
-        limits[2] = system.cgroup_limits().map(|it| it.total_memory + it.free_swap);
+        let own = Pid::from_u32(std::process::id());
+        let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
+        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), true, memory);
+        if let Some(own) = system.process(own) {
+            let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
+            let taken = own.virtual_memory() + cores * STACK_BYTES_PER_CORE;
+            limits[0] =
+                limits[0].map(|bytes| (bytes.saturating_sub(taken) / ADDRESSES_PER_BYTE).max(1));
+            limits[2] = own.cgroup_limits().map(|it| it.total_memory + it.free_swap);
+        }
     }
     limits.into_iter().flatten().filter(|&bytes| bytes > 0).min().unwrap_or(u64::MAX)
 });
@@ -137,7 +151,7 @@ impl MemoryNeeds {
         let (bytes, limit) = (self.bytes as u64, limit()?);
         if bytes > limit {
             return Err(format!(
-                "this run needs about {:.1} GB of memory, but only {:.1} GB can be had; use a smaller fabric \
+                "this run needs about {:.2} GB of memory, but only {:.2} GB can be had; use a smaller fabric \
                  or load, or a larger machine, or set {LIMIT_VARIABLE} to a larger size to try all the same",
                 self.bytes / 1e9,
                 limit as f64 / 1e9

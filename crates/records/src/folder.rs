@@ -56,10 +56,17 @@ pub fn open_plain(path: &Path) -> io::Result<File> {
     Ok(file)
 }
 
-/// Reads a file of a run, unless it is a link, a pipe or a device.
+/// Reads a file of a run, unless it is a link, a pipe or a device, or is larger than any input may be.
 pub fn read_plain(path: &Path) -> io::Result<Vec<u8>> {
+    const MAX_BYTES: u64 = 1 << 30;
+    let file = open_plain(path)?;
+    let length = file.metadata()?.len();
+    if length > MAX_BYTES {
+        return Err(io::Error::new(io::ErrorKind::FileTooLarge, "it holds more than 1 GiB"));
+    }
     let mut bytes = Vec::new();
-    open_plain(path)?.read_to_end(&mut bytes)?;
+    bytes.try_reserve_exact(length as usize)?;
+    file.take(MAX_BYTES).read_to_end(&mut bytes)?;
     Ok(bytes)
 }
 

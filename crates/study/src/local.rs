@@ -71,10 +71,9 @@ impl LocalRunner {
 
     /// What set a run apart in the batch that asked for it, given its folder or its result's file.
     pub fn varied(run: &Path) -> Option<String> {
-        let note = run.with_extension(VARIED);
-        note.symlink_metadata().ok().filter(fs::Metadata::is_file)?;
+        let note = read_plain(&run.with_extension(VARIED)).ok()?;
         // A power loss can leave the note empty, or full of zeros.
-        fs::read_to_string(note).ok().filter(|it| !it.is_empty() && !it.contains('\0'))
+        String::from_utf8(note).ok().filter(|it| !it.is_empty() && !it.contains('\0'))
     }
 
     /// Only listings use this note, so it is not synced, and a failure to write it is ignored.

@@ -87,8 +87,10 @@ impl Question {
         let mut names = outputs.written()?;
         // A user's file that already held what a copy should was used as it is, and has no receipt.
         let is_copy = |name: &PathBuf| name.to_string_lossy().starts_with("input-");
-        let scenario = self.kind().files().get(1).map(|name| fs::read_to_string(dir.join(name)));
+        let scenario =
+            self.kind().files().get(1).map(|name| fabric_records::read_plain(&dir.join(name)));
         let scenario = scenario.and_then(Result::ok).unwrap_or_default();
+        let scenario = String::from_utf8_lossy(&scenario);
         let is_named = |name: &PathBuf| scenario.contains(&format!("\"{}\"", name.display()));
         names.retain(|name| !is_copy(name));
         names.extend(outputs.names()?.into_iter().filter(|it| is_copy(it) && is_named(it)));

@@ -48,6 +48,7 @@ mod library;
 mod link_order;
 #[cfg(target_os = "linux")]
 mod live;
+mod memory_limits;
 mod mistakes;
 mod mixed_switches;
 #[cfg(target_os = "linux")]

@@ -4,14 +4,13 @@ mod index;
 mod measurer;
 mod verdict;
 
-use std::fs::File;
 use std::io::Read;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
 use fabric_cluster::api::ClusterStatus;
-use fabric_records::{Run, ensure_plain_folder};
+use fabric_records::{Run, ensure_plain_folder, open_plain, read_plain};
 use fabric_report::{best_run_of_page, headline_of_page};
 use fabric_study::MeasuredRun;
 use maud::{PreEscaped, html};
@@ -173,7 +172,7 @@ impl Source for Folder {
     fn headline(&self, sweep: &SweepEntry) -> Option<Headline> {
         // The list of sweeps has just renewed the index, and doing so for each of its rows is slow.
         let index = self.latest().index.clone();
-        let report = File::open(self.report_path(&index, &sweep.id)?).ok()?;
+        let report = open_plain(&self.report_path(&index, &sweep.id)?).ok()?;
         let mut start = Vec::new();
         report.take(REPORT_START_BYTES).read_to_end(&mut start).ok()?;
         let start = String::from_utf8_lossy(&start);
@@ -203,7 +202,8 @@ impl Source for Folder {
     fn sweep_report(&self, id: &str) -> Result<String> {
         let index = self.index();
         let path = self.report_path(&index, id).ok_or(Error::NotFound("report"))?;
-        let mut page = std::fs::read_to_string(path).map_err(Error::unavailable)?;
+        let page = read_plain(&path).map_err(Error::unavailable)?;
+        let mut page = String::from_utf8(page).map_err(Error::unavailable)?;
         // The page on several designs links to the files of their own reports.
         for inner in index.sweeps.keys() {
             if let Some(name) = inner.strip_prefix(&prefix_of(id)).filter(|it| !it.contains('/')) {

@@ -46,7 +46,7 @@ pub fn init(Args { file, from }: &Args) -> Outcome {
 }
 
 fn refuse_to_replace(path: &Path, contents: &[u8]) -> Result<(), Failure> {
-    let problem = match fs::read(path) {
+    let problem = match fs::canonicalize(path).and_then(|it| fabric_records::read_plain(&it)) {
         Ok(present) if present == contents => return Ok(()),
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(()),
         Ok(_) => "it exists; remove it, or name a file elsewhere".to_owned(),

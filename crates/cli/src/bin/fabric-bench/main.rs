@@ -65,6 +65,7 @@ pub(crate) fn execute() -> Exit {
         _ => Pages::Small,
     });
     raise_file_limit();
+    memory::spare_address_space();
     if let Err(failure) = global_pool::start_for(&command) {
         return failure.print();
     }

@@ -45,6 +45,19 @@ pub fn configure_children(pages: Pages) {
     }
 }
 
+/// Keeps glibc's allocator, which only C libraries use, to one arena if the address space is limited. It would
+/// reserve 64 MiB for each thread. This must be called before there is a second thread.
+pub fn spare_address_space() {
+    #[cfg(target_env = "gnu")]
+    if rustix::process::getrlimit(rustix::process::Resource::As).current.is_some() {
+        #[expect(unsafe_code, reason = "no crate has a safe way to give this order")]
+        // SAFETY: it takes no pointer, and only changes a setting.
+        unsafe {
+            libc::mallopt(libc::M_ARENA_MAX, 1);
+        }
+    }
+}
+
 /// Starts giving the system back all that has been freed.
 ///
 /// What a simulation frees is in pieces too small for a report's tables. Without this the report

@@ -69,8 +69,9 @@ pub fn export(args: &Args) -> Outcome {
 /// Warns if an earlier export left files in `dir` that disagree with the `current` ones of every format.
 /// Loading a mixture of the two would give a fabric that was never simulated.
 fn warn_of_stale_files(dir: &Path, current: &[File]) {
-    let is_outdated =
-        |file: &&File| fs::read(dir.join(&file.path)).is_ok_and(|it| it != file.contents);
+    let is_outdated = |file: &&File| {
+        fabric_records::read_plain(&dir.join(&file.path)).is_ok_and(|it| it != file.contents)
+    };
     let outdated = current.iter().filter(is_outdated).map(|file| dir.join(&file.path));
     let entries = ["sonic", "nvue"].into_iter().flat_map(|name| fs::read_dir(dir.join(name)));
     let is_of_a_load = |entry: &fs::DirEntry| {
