@@ -25,7 +25,7 @@ pub struct ConformanceCheck {
 }
 
 /// Runs the conformance suite on a `scheme`, which is a name or the path of a plug-in. The
-/// `assignments` are as for [`ScenarioBuilder::assignments`].
+/// `assignments` are as for [`ScenarioBuilder::assignments`]. Each run has a folder of its own in [`Options::out`].
 pub fn check_conformance(
     scheme: &str,
     assignments: &[String],
@@ -33,8 +33,10 @@ pub fn check_conformance(
 ) -> Result<Vec<ConformanceCheck>> {
     let load =
         |toml| ScenarioBuilder::from_toml(toml).schemes([scheme]).assignments(assignments).load();
-    let on_fabric = |toml, judge: fn(&RunResult) -> Result<Option<String>>| {
-        let results = load(toml)?.compare(options)?;
+    let on_fabric = |name, toml, judge: fn(&RunResult) -> Result<Option<String>>| {
+        let mut options = options.clone();
+        options.out = options.out.map(|out| out.join(name));
+        let results = load(toml)?.compare(&options)?;
         let run = &results.runs()[0];
         match run.summary().status {
             Status::Finished => judge(run),
@@ -50,9 +52,15 @@ pub fn check_conformance(
             "random events keep its limits in range, and its timer stops",
             check_events(&fabric.scheme).err(),
         ),
-        ("a lone flow through one switch fills the link", on_fabric(ONE_SWITCH, fills_the_link)?),
-        ("a lone flow through three tiers fills the link", on_fabric(THREE_TIERS, fills_the_link)?),
-        ("a 256-to-1 incast drains without loss", on_fabric(INCAST, delivers_all)?),
+        (
+            "a lone flow through one switch fills the link",
+            on_fabric("one-switch", ONE_SWITCH, fills_the_link)?,
+        ),
+        (
+            "a lone flow through three tiers fills the link",
+            on_fabric("three-tiers", THREE_TIERS, fills_the_link)?,
+        ),
+        ("a 256-to-1 incast drains without loss", on_fabric("incast", INCAST, delivers_all)?),
     ];
     Ok(checks.map(|(title, failure)| ConformanceCheck { title, failure }).into())
 }

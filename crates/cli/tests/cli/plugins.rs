@@ -3,6 +3,10 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+use fabric_model::schemes::AnyScheme;
+use fabric_model::schemes::conformance::check_events;
+use fabric_model::schemes::plugin::Plugin;
+
 use crate::harness::{INCAST, TestDir, wait_for};
 
 /// Mixed traffic and an incast on two tiers, with marks and pauses.
@@ -263,4 +267,24 @@ fn the_conformance_suite_passes_the_examples_and_names_what_a_law_does_wrong() {
     );
     let ended = test_dir.call("conformance mine.wasm").exits(1);
     ended.prints("its timer never stops").prints("times its ideal time").prints("pass  a 256-to-1");
+}
+
+#[test]
+fn conformance_fails_a_slow_timer_that_never_stops_and_gives_no_round_trip_of_zero() {
+    let test_dir = TestDir::new();
+    let check = |functions: &str| {
+        build_mine(&test_dir, functions);
+        let law = Plugin::load(&std::fs::read(test_dir.path("mine.wasm")).unwrap()).unwrap();
+        check_events(&AnyScheme::Plugin(law))
+    };
+    let ticks = |condition: &str, seconds: u32| {
+        let set = format!("qp->timer = qp->now + {seconds} * FB_US * 1000000;");
+        format!("void on_timer(QP) {{ if ({condition}) {set} }}")
+            + &on_ack(&format!("s->count = 0; {set}"))
+    };
+    for seconds in [1, 7200] {
+        assert!(check(&ticks("1", seconds)).unwrap_err().contains("its timer never stops"));
+    }
+    assert_eq!(check(&ticks("++s->count < 9", 1)), Ok(()));
+    assert_eq!(check(&on_ack("s->count = qp->base_rtt / ack->rtt;")), Ok(()));
 }

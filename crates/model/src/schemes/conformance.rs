@@ -14,19 +14,23 @@ const MAX_STEPS: usize = 300;
 /// Ticks are run when a QP is next used, so a timer that never stops would make an idle
 /// hour cost millions of them.
 const MAX_TICKS_IN_A_GAP: u32 = 100_000;
+/// No timer may be set any more when a QP has been idle for this long.
+const IDLE_HOUR: Duration = Duration::from_millis(3_600_000);
 
 /// Gives `scheme` random sequences of events on random paths, which are the same every time.
 ///
 /// # Errors
 /// Says what the scheme did wrong first, and on which path and event.
 pub fn check_events(scheme: &AnyScheme) -> Result<(), String> {
+    // No fabric has a round trip of zero, so a plug-in may divide by it. Built-in schemes get it all the same.
+    let least_rtt = Duration::from_nanos(matches!(scheme, AnyScheme::Plugin(_)).into());
     (0..SEQUENCES).try_for_each(|sequence| {
         let random = &mut Random::new(0, "conformance", sequence);
         let (path, mut last) = (draw_path(random), None);
         let outcome = catch_unwind(AssertUnwindSafe(|| {
             let mut qp = Qp::new(scheme.clone(), path);
             for _ in 0..random.below(MAX_STEPS) {
-                qp.take(last.insert(draw_step(random)));
+                qp.take(last.insert(draw_step(random, least_rtt)));
             }
         }));
         outcome.map_err(|failure| {
@@ -133,6 +137,9 @@ impl Qp {
         let until = self.now + gap;
         for _ in 0..MAX_TICKS_IN_A_GAP {
             if self.send_limits.next_tick > until {
+                if gap >= IDLE_HOUR && self.send_limits.next_tick != Time::NEVER {
+                    break;
+                }
                 return self.now = until;
             }
             self.now = self.send_limits.next_tick;
@@ -191,11 +198,11 @@ fn magnitude(random: &mut Random, bits: usize) -> u64 {
     if random.below(5) == 0 { 0 } else { (least + random.below(least)) as u64 }
 }
 
-fn draw_step(random: &mut Random) -> Step {
-    let rtt = Duration::from_nanos(magnitude(random, 27));
+fn draw_step(random: &mut Random, least_rtt: Duration) -> Step {
+    let rtt = Duration::from_nanos(magnitude(random, 27)).max(least_rtt);
     match random.below(108) {
         0..20 => Step::Wait(Duration::from_picos(magnitude(random, 28))),
-        20 => Step::Wait(Duration::from_millis(3_600_000)),
+        20 => Step::Wait(IDLE_HOUR),
         21..51 => Step::Send,
         51..81 => Step::Ack(Echo {
             packets: random.below(4) as u64,
