@@ -288,3 +288,49 @@ fn conformance_fails_a_slow_timer_that_never_stops_and_gives_no_round_trip_of_ze
     assert_eq!(check(&ticks("++s->count < 9", 1)), Ok(()));
     assert_eq!(check(&on_ack("s->count = qp->base_rtt / ack->rtt;")), Ok(()));
 }
+
+#[test]
+fn only_the_instructions_that_a_call_runs_count_against_it() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    let rare = "*count = *count * 3 + 1;".repeat(300);
+    for (turns, flag, code) in [(1000, 0, 0), (1000, 1, 3), (200_000, 0, 3)] {
+        let body =
+            format!("for (int i = 0; i < {turns}; i++) {{ ++*count; if (flag) {{ {rare} }} }}");
+        let locals = format!("volatile int flag = {flag}, *count = &s->count;");
+        build_mine(&test_dir, &format!("void on_start(QP) {{ {locals} {body} }}"));
+        let command = format!("run scenario.toml --scheme mine.wasm --out {turns}-{flag}");
+        let ended = test_dir.call(&command).exits(code);
+        if code != 0 {
+            ended.complains("did not return within 1000000 instructions");
+        }
+    }
+}
+
+#[test]
+fn a_changed_static_is_reported_whatever_the_linker_exports_and_wherever_the_stack_is() {
+    let test_dir = TestDir::new();
+    let on_stack = "__attribute__((noinline)) static void leaf(volatile int *to) { volatile int near[9]; near[*to & 7] = 1; }
+        void on_cnp(QP) { volatile int far[200]; far[0] = 5; far[s->count++ & 127] = 1; leaf(far); }";
+    for layout in ["-Wl,--no-entry", "-Wl,--no-entry,--stack-first"] {
+        for variable in ["volatile int n = 0", "static volatile int n", "static volatile int n = 7"]
+        {
+            build_mine(&test_dir, &(on_ack(&format!("{variable}; n++;")) + on_stack));
+            let flags = ["--target=wasm32", "-O2", "-ffreestanding", "-nostdlib", layout];
+            let mut clang = Command::new("clang");
+            clang
+                .args(flags)
+                .args(["-Wl,-z,stack-size=2048,--export=__heap_base", "-I"])
+                .arg(example(""));
+            clang.args(["mine.c", "-o", "bare.wasm"]).current_dir(test_dir.path(""));
+            assert!(clang.status().unwrap().success());
+            let law = Plugin::load(&std::fs::read(test_dir.path("bare.wasm")).unwrap()).unwrap();
+            let failure = check_events(&AnyScheme::Plugin(law)).err();
+            let is_reported = failure.map(|it| it.contains("`on_ack` changed a global or static"));
+            assert_eq!(
+                is_reported,
+                variable.starts_with("static").then_some(true),
+                "{layout} {variable}"
+            );
+        }
+    }
+}

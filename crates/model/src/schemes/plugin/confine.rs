@@ -9,8 +9,14 @@ use std::ops::Range;
 
 use wasmparser::{BinaryReaderError, ExternalKind, Operator, Parser, Payload};
 
+use super::instrument::{Instruments, code, put, put_constant};
+
 /// The name under which the rewritten module exports its memory.
 pub(super) const MEMORY: &str = "fabric-bench: memory";
+/// The name of its global that counts a call's instructions.
+pub(super) const COUNTER: &str = "fabric-bench: instructions";
+/// How the name of each global begins that keeps the lowest value of a stack pointer.
+pub(super) const STACK: &str = "fabric-bench: stack";
 /// Memory is restored for every call, so much more than this would make a run take days.
 const MAX_MEMORY: u64 = 256 << 10;
 const PAGE: u64 = 64 << 10;
@@ -21,9 +27,14 @@ const HEADER_BYTES: usize = 8;
 pub(super) struct Footprint {
     /// The bytes of memory that its stack and its data take.
     pub memory: usize,
-    /// The addresses of its static variables, if the linker has named them.
+    /// The addresses of its static variables. If the linker has not named them, they are all of its
+    /// memory but what a call uses as its stack.
     pub statics: Range<usize>,
     mutable_globals: Vec<usize>,
+    /// The globals that may point into a stack among the `statics`, with their initial values.
+    stack_pointers: Vec<(usize, u64)>,
+    /// How many globals it has, and where in its file they are defined.
+    globals: (usize, Range<usize>),
 }
 
 /// Why a module is refused, as words that follow its name.
@@ -55,6 +66,8 @@ impl Footprint {
                     declared = memories.into_iter().next().transpose()?.map(|it| it.initial * PAGE);
                 }
                 Payload::GlobalSection(globals) => {
+                    let definitions = globals.original_position()..globals.range().end;
+                    found.globals = (globals.count() as usize, definitions);
                     for (index, global) in globals.into_iter().enumerate() {
                         let global = global?;
                         found.mutable_globals.extend(global.ty.mutable.then_some(index));
@@ -87,43 +100,92 @@ impl Footprint {
         }
         if let Some((start, end)) = address("__global_base").zip(address("__data_end")) {
             found.statics = start.min(end).min(used) as usize..end.min(used) as usize;
+        } else {
+            found.statics = 0..used as usize;
+            let pointers =
+                found.mutable_globals.iter().filter_map(|&it| Some((it, constants[it]?)));
+            found.stack_pointers = pointers.collect();
         }
         Ok(Self { memory: used.next_multiple_of(16) as usize, ..found })
     }
 
-    /// Returns `wasm` with a memory of exactly `bytes`, and with that and its mutable globals exported.
+    /// Returns `wasm` with a memory of exactly `bytes` and with [`Instruments`]. That memory and its
+    /// mutable globals are exported.
     pub fn rewrite(&self, wasm: &[u8], bytes: usize) -> Result<Vec<u8>, Refusal> {
         const HAS_MAXIMUM_AND_PAGE_SIZE: usize = 0b1001;
-        const KIND_MEMORY: usize = 2;
-        const KIND_GLOBAL: usize = 3;
-        let mut rewritten = wasm[..HEADER_BYTES].to_vec();
+        const GLOBAL_SECTION: u8 = 6;
+        let counter = self.globals.0;
+        let stacks = self.stack_pointers.iter().map(|it| it.0).zip(counter + 2..).collect();
+        let instruments = Instruments { counter, scratch: counter + 1, stacks };
+        let mut sections = Vec::<(u8, Vec<u8>)>::new();
         for payload in Parser::new(0).parse_all(wasm) {
             let payload = payload?;
+            if let Payload::CodeSectionEntry(body) = &payload {
+                let (_, section) = sections.last_mut().expect("the code section has begun");
+                let body = instruments.add_to(body)?;
+                put(section, &[body.len()]);
+                section.extend(body);
+            }
             let Some((id, range)) = payload.as_section() else { continue };
-            let mut section = Vec::new();
+            let (_, section) = sections.push_mut((id, Vec::new()));
             match payload {
-                // One memory, whose pages have 2⁰ bytes.
+                // One memory, whose pages have 2⁰ bytes. Globals come next, also if the module has none.
                 Payload::MemorySection(_) => {
-                    put(&mut section, &[1, HAS_MAXIMUM_AND_PAGE_SIZE, bytes, bytes, 0]);
+                    put(section, &[1, HAS_MAXIMUM_AND_PAGE_SIZE, bytes, bytes, 0]);
+                    sections.push((GLOBAL_SECTION, self.global_section(wasm)));
                 }
+                Payload::GlobalSection(_) => _ = sections.pop(),
                 Payload::ExportSection(exports) => {
-                    let global = |&index| (format!("fabric-bench: {index}"), KIND_GLOBAL, index);
-                    let mut added = Vec::from_iter(self.mutable_globals.iter().map(global));
-                    added.push((MEMORY.to_owned(), KIND_MEMORY, 0));
-                    put(&mut section, &[exports.count() as usize + added.len()]);
+                    let added = self.added_exports(&instruments);
+                    put(section, &[exports.count() as usize + added.len()]);
                     section.extend(&wasm[exports.original_position()..range.end]);
                     for (name, kind, index) in added {
-                        put(&mut section, &[name.len()]);
+                        put(section, &[name.len()]);
                         section.extend(name.bytes());
-                        put(&mut section, &[kind, index]);
+                        put(section, &[kind, index]);
                     }
                 }
+                Payload::CodeSectionStart { count, .. } => put(section, &[count as usize]),
                 _ => section.extend(&wasm[range]),
             }
+        }
+        let mut rewritten = wasm[..HEADER_BYTES].to_vec();
+        for (id, section) in sections {
             put(&mut rewritten, &[id.into(), section.len()]);
             rewritten.extend(section);
         }
         Ok(rewritten)
+    }
+
+    /// Returns the module's own globals, and after them those of the [`Instruments`].
+    fn global_section(&self, wasm: &[u8]) -> Vec<u8> {
+        let (count, definitions) = self.globals.clone();
+        let narrow = |value: u64| (code::I32, code::I32_CONST, i64::from(value as i32));
+        let mut added = vec![(code::I64, code::I64_CONST, 0), narrow(0)];
+        added.extend(self.stack_pointers.iter().map(|it| narrow(it.1)));
+        let mut section = Vec::new();
+        put(&mut section, &[count + added.len()]);
+        section.extend(&wasm[definitions]);
+        for (kind, constant, value) in added {
+            section.extend([kind, code::MUTABLE]);
+            put_constant(&mut section, constant, value);
+            section.push(code::END);
+        }
+        section
+    }
+
+    /// Returns the name, the kind and the index of each.
+    fn added_exports(&self, instruments: &Instruments) -> Vec<(String, usize, usize)> {
+        const KIND_MEMORY: usize = 2;
+        const KIND_GLOBAL: usize = 3;
+        let global = |prefix, index| (format!("{prefix} {index}"), KIND_GLOBAL, index);
+        let mut added = vec![
+            (MEMORY.to_owned(), KIND_MEMORY, 0),
+            (COUNTER.to_owned(), KIND_GLOBAL, instruments.counter),
+        ];
+        added.extend(self.mutable_globals.iter().map(|&it| global("fabric-bench:", it)));
+        added.extend(instruments.stacks.iter().map(|it| global(STACK, it.1)));
+        added
     }
 }
 
@@ -143,16 +205,5 @@ fn check(instruction: &Operator<'_>) -> Result<(), Refusal> {
             Err(Refusal("uses a heap, and a law has none".into()))
         }
         _ => Ok(()),
-    }
-}
-
-/// Appends numbers in LEB128.
-fn put(out: &mut Vec<u8>, numbers: &[usize]) {
-    for mut number in numbers.iter().copied() {
-        while number >= 0x80 {
-            out.push(number as u8 | 0x80);
-            number >>= 7;
-        }
-        out.push(number as u8);
     }
 }

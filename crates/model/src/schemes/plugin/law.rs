@@ -155,7 +155,7 @@ impl Law {
             state.fill(0);
             let address = image.len() - ARGUMENT_BYTES;
             sandbox.call(function, address as u32)?;
-            self.check_statics(sandbox.memory(), image)?;
+            self.check_statics(sandbox, image)?;
             abi::read_needs(&sandbox.memory()[address..])
         })
     }
@@ -193,8 +193,8 @@ impl Law {
                 Function::WithAddress(it) => sandbox.call(it, (first, second, argument_at as u32)),
                 Function::WithNumber(it) => sandbox.call(it, (first, second, number)),
             }?;
+            self.check_statics(sandbox, image)?;
             let memory = sandbox.memory();
-            self.check_statics(memory, image)?;
             state.copy_from_slice(&memory[state_at..]);
             *decision = Decision::read(&memory[qp_at..]);
             decision.check(path, now, event)
@@ -203,8 +203,8 @@ impl Law {
 
     /// A change to a static variable would be lost at the next call, which its author cannot have meant.
     #[inline]
-    fn check_statics(&self, memory: &[u8], image: &[u8]) -> Result<(), String> {
-        if memory[self.statics.clone()] == image[self.statics.clone()] {
+    fn check_statics(&self, sandbox: &mut Sandbox, image: &[u8]) -> Result<(), String> {
+        if !sandbox.has_changed(self.statics.clone(), image) {
             return Ok(());
         }
         Err("changed a global or static variable, and a law may keep only its `struct state`"

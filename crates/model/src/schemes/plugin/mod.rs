@@ -9,11 +9,13 @@
 mod abi;
 mod confine;
 mod declaration;
+mod instrument;
 mod law;
 mod parameter;
 mod sandbox;
 
 use std::fmt;
+use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
@@ -78,6 +80,12 @@ impl Plugin {
     /// Returns whether the law has this `handler`.
     pub fn defines(&self, handler: Handler) -> bool {
         self.law.defines(handler)
+    }
+
+    /// Returns the values that the parameter of this `name` may have, if there is one.
+    pub fn allowed(&self, name: &str) -> Option<RangeInclusive<f64>> {
+        let mut parameters = self.law.declaration.parameters.iter();
+        parameters.find(|it| it.name == name).map(|it| it.allowed.clone())
     }
 
     pub(super) fn with_defaults(&self) -> Self {

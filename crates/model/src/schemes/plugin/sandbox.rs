@@ -1,15 +1,17 @@
 //! One instance of a law's module, in the interpreter wasmi. journal/250 compares runtimes.
 
+use std::ops::Range;
+
 use wasmi::{
     CompilationMode, Config, Engine, Global, Instance, Memory, Module, Store, StoreLimits,
     StoreLimitsBuilder, TrapCode, TypedFunc, Val, WasmParams, WasmResults,
 };
 
-use super::confine::{MEMORY, Refusal};
+use super::confine::{COUNTER, MEMORY, Refusal, STACK};
+use super::instrument::MAX_INSTRUCTIONS;
 
-/// The instructions that one call may take. They are counted and not timed, so a law that loops for
-/// ever fails at the same event on every machine.
-const FUEL: u64 = 1_000_000;
+/// LLVM lets a function that calls no other use this much below the stack pointer, without moving it.
+const RED_ZONE_BYTES: usize = 128;
 const MAX_TABLE_ELEMENTS: usize = 10_000;
 
 /// An instance of a module that `confine` has rewritten.
@@ -17,16 +19,19 @@ pub(super) struct Sandbox {
     store: Store<StoreLimits>,
     instance: Instance,
     memory: Memory,
-    /// Each mutable global, with its initial value.
+    /// Each of the law's own mutable globals, with its initial value.
     globals: Vec<(Global, Val)>,
+    /// Each global that keeps the lowest value of a stack pointer, with its initial value.
+    stacks: Vec<(Global, Val)>,
+    counter: Global,
 }
 
 /// Each instance has an engine of its own, because every call takes a lock in its engine.
 fn engine(has_small_pages: bool) -> Engine {
     let mut config = Config::default();
     config.wasm_custom_page_sizes(has_small_pages).wasm_multi_memory(false).allow_start_fn(false);
-    // Lazy compilation would take fuel from whichever call came first on a thread.
-    config.consume_fuel(true).compilation_mode(CompilationMode::Eager);
+    // A function that cannot be compiled must refuse the file, and not end a run.
+    config.compilation_mode(CompilationMode::Eager);
     Engine::new(&config)
 }
 
@@ -49,10 +54,14 @@ impl Sandbox {
         let instance = Instance::new(&mut store, &module, &[]).map_err(refuse)?;
         let memory = instance.get_memory(&store, MEMORY);
         let memory = memory.ok_or_else(|| Refusal("exports nothing".into()))?;
-        let globals = instance.exports(&store).filter_map(|export| export.into_global());
-        let globals = globals.filter(|global| global.ty(&store).mutability().is_mut());
-        let globals = globals.map(|global| (global, global.get(&store))).collect();
-        Ok(Self { store, instance, memory, globals })
+        let counter = instance.get_global(&store, COUNTER).expect("it is exported with the memory");
+        let (mut globals, mut stacks) = (Vec::new(), Vec::new());
+        for export in instance.exports(&store).filter(|it| it.name() != COUNTER) {
+            let list = if export.name().starts_with(STACK) { &mut stacks } else { &mut globals };
+            let global = export.into_global().filter(|it| it.ty(&store).mutability().is_mut());
+            list.extend(global.map(|global| (global, global.get(&store))));
+        }
+        Ok(Self { store, instance, memory, globals, stacks, counter })
     }
 
     pub fn memory(&mut self) -> &mut [u8] {
@@ -80,16 +89,45 @@ impl Sandbox {
         function: TypedFunc<In, Out>,
         arguments: In,
     ) -> Result<Out, String> {
-        for (global, initial) in &self.globals {
+        for (global, initial) in self.globals.iter().chain(&self.stacks) {
             global.set(&mut self.store, initial.clone()).expect("the global is mutable");
         }
-        self.store.set_fuel(FUEL).expect("the engine counts fuel");
-        function.call(&mut self.store, arguments).map_err(|error| match error.as_trap_code() {
-            Some(TrapCode::OutOfFuel) => format!("did not return within {FUEL} instructions"),
+        self.counter.set(&mut self.store, Val::I64(0)).expect("the global is mutable");
+        let outcome = function.call(&mut self.store, arguments);
+        if self.counter.get(&self.store).i64() > Some(MAX_INSTRUCTIONS) {
+            return Err(format!("did not return within {MAX_INSTRUCTIONS} instructions"));
+        }
+        outcome.map_err(|error| match error.as_trap_code() {
             Some(TrapCode::MemoryOutOfBounds) => {
                 "trapped: it used an address outside its memory, or overflowed its stack".to_owned()
             }
             _ => format!("trapped: {error}"),
         })
+    }
+
+    /// Returns whether the last call changed a global, or these `statics` of the `image` with which it
+    /// began. What it used as its stack is restored first.
+    #[inline]
+    pub fn has_changed(&mut self, statics: Range<usize>, image: &[u8]) -> bool {
+        for (lowest, top) in &self.stacks {
+            let address = |value| (bits(value) as usize).min(image.len());
+            let lowest = lowest.get(&self.store);
+            let end = address(top);
+            let stack = address(&lowest).min(end).saturating_sub(RED_ZONE_BYTES)..end;
+            self.memory.data_mut(&mut self.store)[stack.clone()].copy_from_slice(&image[stack]);
+        }
+        self.globals.iter().any(|(global, initial)| bits(&global.get(&self.store)) != bits(initial))
+            || self.memory()[statics.clone()] != image[statics]
+    }
+}
+
+/// Returns the bits of a number, or 0 for a reference.
+fn bits(value: &Val) -> u64 {
+    match *value {
+        Val::I32(number) => u64::from(number as u32),
+        Val::I64(number) => number as u64,
+        Val::F32(number) => number.to_bits().into(),
+        Val::F64(number) => number.to_bits(),
+        _ => 0,
     }
 }
