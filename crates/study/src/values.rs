@@ -1,8 +1,9 @@
 //! The values that one key may take: `8MB,16MB`, `4MB..64MB`, `4MB..64MB:5:log`.
 
+use std::ops::RangeInclusive;
 use std::str::FromStr;
 
-use fabric_model::units::{Bytes, Duration, Length, Rate};
+use fabric_model::units::{Length, Quantity, Rate};
 
 /// A key of a scenario, and the values to try for it.
 #[derive(Debug, Clone, PartialEq)]
@@ -61,9 +62,12 @@ impl FromStr for Values {
         if items.iter().any(String::is_empty) {
             return Err(format!("`{text}` has an empty value; write values such as 8MB,16MB"));
         }
-        // A path may have two dots too, but hardly starts with a digit.
-        let is_range =
-            |item: &String| item.starts_with(|c: char| c.is_ascii_digit()) && item.contains("..");
+        // A path may have two dots too, but hardly starts with a number.
+        let is_range = |item: &String| {
+            let unsigned = item.strip_prefix(['-', '+']).unwrap_or(item);
+            let digits = unsigned.strip_prefix('.').unwrap_or(unsigned);
+            digits.starts_with(|c: char| c.is_ascii_digit()) && item.contains("..")
+        };
         match &items[..] {
             [only] if is_range(only) => Self::range(only),
             _ => Ok(Self::List(items)),
@@ -108,11 +112,18 @@ impl Values {
     }
 
     /// The same values times `factor` if they are rates, and otherwise unchanged. NICs take whole
-    /// Mb/s, so the items of a list are rounded up to those.
-    pub(crate) fn with_rates_scaled(self, factor: f64) -> Self {
-        let scaled = |item: String| match item.parse::<Rate>() {
-            Ok(rate) => Rate::from_mbps((rate.as_bps() * factor / 1e6).ceil()).to_string(),
-            Err(_) => item,
+    /// Mb/s, so the items of a list are rounded up to those. None leaves the `allowed` bits a second.
+    pub(crate) fn with_rates_scaled(
+        self,
+        factor: f64,
+        allowed: Option<RangeInclusive<f64>>,
+    ) -> Self {
+        let within = |bps: f64| {
+            allowed.as_ref().map_or(bps, |it| bps.max(it.start().ceil()).min(it.end().floor()))
+        };
+        let scaled = |item: String| match Quantity::Rate.parse(&item) {
+            Ok(bps) if bps != 0.0 => Quantity::Rate.text(within((bps * factor / 1e6).ceil() * 1e6)),
+            _ => item,
         };
         match self {
             Self::List(list) => {
@@ -120,10 +131,17 @@ impl Values {
                 list.dedup();
                 Self::List(list)
             }
-            Self::Range(range) if format!("1{}", range.unit).parse::<Rate>().is_ok() => {
-                Self::Range(Range { low: range.low * factor, high: range.high * factor, ..range })
+            Self::Range(range) => {
+                let Ok(unit) = format!("1{}", range.unit).parse().map(Rate::as_bps) else {
+                    return Self::Range(range);
+                };
+                let [low, high] = [range.low, range.high].map(|end| {
+                    let bps = end * factor * unit;
+                    if within(bps) == bps { end * factor } else { within(bps) / unit }
+                });
+                let range = Range { low, high, ..range };
+                if low < high { Self::Range(range) } else { Self::List(vec![range.at(1.0)]) }
             }
-            other => other,
         }
     }
 
@@ -157,7 +175,7 @@ impl Range {
         if from >= to || (is_logarithmic && from <= 0.0) {
             return Err(format!("{low}..{high} must rise, and with `log` must start above 0"));
         }
-        let is_whole = low.parse::<u64>().is_ok() && high.parse::<u64>().is_ok();
+        let is_whole = low.parse::<i128>().is_ok() && high.parse::<i128>().is_ok();
         Ok(Self { low: from, high: to, unit, is_whole, is_logarithmic })
     }
 
@@ -169,7 +187,8 @@ impl Range {
             false => low + (high - low) * share,
         };
         if self.is_whole {
-            return exact.round().to_string();
+            // The sum turns -0 into 0.
+            return (exact.round() + 0.0).to_string();
         }
         let number = if exact == *low || exact == *high { exact } else { self.rounded(exact) };
         if unit.is_empty() {
@@ -181,10 +200,14 @@ impl Range {
 
     /// To three digits, or more in a narrow range. A whole number, such as 1024, is left alone.
     fn rounded(&self, exact: f64) -> f64 {
-        if (exact - exact.round()).abs() < 1e-9 * exact {
+        // Only a range that begins below zero can miss zero by a rounding error.
+        if exact.abs() < -1e-9 * self.low && self.high > 0.0 {
+            return 0.0;
+        }
+        if (exact - exact.round()).abs() < 1e-9 * exact.abs() {
             return exact.round();
         }
-        let digits = 3 + libm::log10(self.high / (self.high - self.low)) as usize;
+        let digits = 3 + libm::log10(self.high.max(-self.low) / (self.high - self.low)) as usize;
         rounded(exact, digits).clamp(self.low, self.high)
     }
 }
@@ -197,10 +220,15 @@ pub(crate) fn rounded(number: f64, digits: usize) -> f64 {
 /// Reads one kind of quantity as a number of its smallest unit, and as text in its natural one.
 type Reader = fn(&str) -> Option<(f64, String)>;
 
+fn read_as(quantity: Quantity, text: &str) -> Option<(f64, String)> {
+    let value = quantity.parse(text).ok().filter(|value| value.is_finite())?;
+    Some((value, quantity.text(value)))
+}
+
 const KINDS: [Reader; 4] = [
-    |text| text.parse().ok().map(|size: Bytes| (size.as_f64(), size.to_string())),
-    |text| text.parse().ok().map(|time: Duration| (time.as_picos() as f64, time.to_string())),
-    |text| text.parse().ok().map(|rate: Rate| (rate.ratio(Rate::REFERENCE), rate.to_string())),
+    |text| read_as(Quantity::Size, text),
+    |text| read_as(Quantity::Time, text),
+    |text| read_as(Quantity::Rate, text),
     |text| text.parse().ok().map(|length: Length| (length.as_metres(), length.to_string())),
 ];
 
@@ -223,6 +251,27 @@ mod tests {
         assert_eq!(listed("200G..1.6T:log:4"), "200Gbps 400Gbps 800Gbps 1.6Tbps");
         assert_eq!(listed("1m..1km:log:4"), "1m 10m 100m 1km");
         assert_eq!(listed("0.95..0.951:3"), "0.95 0.9505 0.951");
+    }
+
+    #[test]
+    fn a_range_may_lie_below_zero() {
+        assert_eq!(listed("-1..1:9"), "-1 0 1");
+        assert_eq!(listed("-0.1..0.2:4"), "-0.1 0.0 0.1 0.2");
+        assert_eq!(listed("-0.951..-0.95:3"), "-0.951 -0.9505 -0.95");
+        assert_eq!(listed("-1ms..500us:4"), "-1ms -500us 0ps 500us");
+        assert_eq!(listed("-2Gbps..0:3"), "-2Gbps -1Gbps 0bps");
+    }
+
+    #[test]
+    fn scaled_rates_stay_within_what_is_allowed() {
+        let ends = |text: &str| {
+            let values = text.parse::<Values>().unwrap().with_rates_scaled(16.0, Some(0.0..=1e11));
+            [values.at(0.0), values.at(1.0)]
+        };
+        assert_eq!(ends("1Gbps..50Gbps:log"), ["16Gbps", "100Gbps"]);
+        assert_eq!(ends("10Gbps..50Gbps"), ["100Gbps", "100Gbps"]);
+        assert_eq!(ends("1Gbps,50Gbps"), ["16Gbps", "100Gbps"]);
+        assert_eq!(ends("0,1"), ["0", "1"]);
     }
 
     #[test]

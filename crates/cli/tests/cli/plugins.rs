@@ -334,3 +334,33 @@ fn a_changed_static_is_reported_whatever_the_linker_exports_and_wherever_the_sta
         }
     }
 }
+
+#[test]
+fn whatever_a_law_declares_is_read_back_swept_and_tuned() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    build_mine(
+        &test_dir,
+        r#"FB_PARAMETER(period, FB_TIME, FB_NEVER, 0, FB_NEVER, "")
+        FB_PARAMETER(cap, FB_SIZE, FB_NO_WINDOW, 0, FB_NO_WINDOW, "1MB..1GB:log")
+        FB_PARAMETER(most, FB_RATE, 1e30, 0, 1e30, "")
+        FB_PARAMETER(ratio, FB_NUMBER, FB_NO_WINDOW, 0, FB_NO_WINDOW, "")
+        FB_PARAMETER(lead, FB_TIME, -1e6, -1e7, 1e7, "-5us..-1us")
+        FB_PARAMETER(bias, FB_NUMBER, 0.5, -1, 1, "-1.0..1.0")
+        void on_start(QP) {
+            if (period != (double)FB_NEVER || most != 1e30 || ratio != FB_NO_WINDOW) __builtin_trap();
+            if (lead >= 0 || (cap > 1e9 && cap != FB_NO_WINDOW)) __builtin_trap();
+            qp->rate = qp->line_rate * (2 - bias) / 100;
+        }"#,
+    );
+    let law = "scenario.toml --scheme mine.wasm";
+    test_dir.call(&format!("run {law} --out o")).exits(0);
+    test_dir.call("run o/mine/seed-1/scenario.toml --out again").exits(0);
+    let [first, again] = ["o", "again"].map(|out| test_dir.run_folder(out, "mine", 1).digest());
+    assert_eq!(first, again);
+    let sweep = format!("sweep {law} --vary scheme.mine.bias=-1..1:3 --out s");
+    test_dir.call(&sweep).exits(0).prints("3 of 3 runs done");
+    let tune =
+        format!("tune {law} --objective read_p99 --budget 12 --seeds 1 --fresh-seeds 2 --out t");
+    test_dir.call(&tune).exits(0).prints("bias=").prints("lead=-");
+    test_dir.call("run t/tuned.toml --out tuned").exits(0);
+}

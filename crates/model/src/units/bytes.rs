@@ -54,7 +54,7 @@ impl ops::Mul<u64> for Bytes {
     }
 }
 
-const UNITS: Units = Units {
+pub(super) const UNITS: Units = Units {
     quantity: "size",
     example: "2MB",
     scales: &[

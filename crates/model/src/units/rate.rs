@@ -102,7 +102,7 @@ impl ops::Mul<f64> for Rate {
     }
 }
 
-const UNITS: Units = Units {
+pub(super) const UNITS: Units = Units {
     quantity: "rate",
     example: "100Gbps",
     scales: &[

@@ -136,7 +136,7 @@ impl ops::Mul<u64> for Duration {
     }
 }
 
-const UNITS: Units = Units {
+pub(super) const UNITS: Units = Units {
     quantity: "duration",
     example: "1us",
     scales: &[

@@ -2,6 +2,7 @@
 
 use fabric_model::Fabric;
 use fabric_model::ecn::PortEcn;
+use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::EcnSettings;
 use fabric_model::units::{Bytes, Rate};
 use fabric_scenario::{Scenario, canonical_key};
@@ -85,7 +86,11 @@ fn scheme_axes(fabric: &Fabric) -> Vec<Axis> {
     let speed = speeds.get(speeds.len() / 2).copied().unwrap_or(1.0);
     let axis = |&(key, values): &(&str, &str)| {
         let values: Values = values.parse().ok()?;
-        Some(Axis { key: key.to_owned(), values: values.with_rates_scaled(speed) })
+        let allowed = match &fabric.scheme {
+            AnyScheme::Plugin(plugin) => plugin.allowed(key),
+            _ => None,
+        };
+        Some(Axis { key: key.to_owned(), values: values.with_rates_scaled(speed, allowed) })
     };
     fabric.scheme.tunable().iter().filter_map(axis).collect()
 }

@@ -100,8 +100,8 @@ impl<'a> Structure<'a> {
         }
         let (allowed, address) = (self.double(0)?..=self.double(8)?, self.integer(16)?);
         let kind = *Kind::ALL.get(self.integer(20)?).ok_or_else(malformed)?;
-        let default = kind.of(Self { address, ..*self }.double(0)?).as_double();
-        if !default.is_finite() || !allowed.contains(&default) {
+        let default = kind.rounded(Self { address, ..*self }.double(0)?);
+        if !allowed.contains(&default) {
             return Err(Refusal(format!("gives `{name}` a default outside its own range")));
         }
         Ok(Parameter {

@@ -3,10 +3,10 @@
 use std::fmt;
 use std::ops::RangeInclusive;
 
-use serde::de::{DeserializeSeed, Error, MapAccess, Visitor};
+use serde::de::{DeserializeSeed, Error, MapAccess, Unexpected, Visitor};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use crate::units::{Bytes, Duration, Rate};
+use crate::units::Quantity;
 
 /// What `FB_PARAMETER` declares.
 #[derive(Debug)]
@@ -26,47 +26,85 @@ pub(super) struct Parameter {
 pub(super) enum Kind {
     Number,
     Flag,
-    Rate,
-    Time,
-    Size,
+    Of(Quantity),
 }
 
 impl Kind {
-    pub const ALL: [Self; 5] = [Self::Number, Self::Flag, Self::Rate, Self::Time, Self::Size];
+    pub const ALL: [Self; 5] = [
+        Self::Number,
+        Self::Flag,
+        Self::Of(Quantity::Rate),
+        Self::Of(Quantity::Time),
+        Self::Of(Quantity::Size),
+    ];
 
-    /// Returns `value` as a scenario holds it. A quantity is rounded to a whole number of its unit.
+    /// Returns the nearest value that a scenario can hold. A quantity is a whole number of its unit.
+    pub fn rounded(self, value: f64) -> f64 {
+        match self {
+            Self::Number => value,
+            Self::Flag => (value != 0.0).into(),
+            Self::Of(_) => value.round(),
+        }
+    }
+
+    /// Returns `value` as a scenario holds it.
     pub fn of(self, value: f64) -> Value {
         match self {
-            Self::Number => Value::Number(value),
+            Self::Number if value.is_finite() => Value::Number(value),
+            Self::Number => Value::Text(value.to_string()),
             Self::Flag => Value::Flag(value != 0.0),
-            Self::Rate => Value::Rate(Rate::from_bps(value.round() as u64 as f64)),
-            Self::Time => Value::Time(Duration::from_picos(value.round() as u64)),
-            Self::Size => Value::Size(Bytes(value.round() as u64)),
+            Self::Of(quantity) => Value::Text(quantity.text(value.round())),
         }
     }
 }
 
 /// A parameter's value, as a scenario holds it.
-#[derive(Clone, Copy, Serialize, derive_more::Display)]
+#[derive(Serialize, derive_more::Display)]
 #[serde(untagged)]
 pub(super) enum Value {
     Number(f64),
     Flag(bool),
-    Rate(Rate),
-    Time(Duration),
-    Size(Bytes),
+    Text(String),
 }
 
-impl Value {
-    /// Returns the value as the law sees it.
-    pub fn as_double(self) -> f64 {
+/// Reads a value of this kind as the law sees it.
+impl<'de> DeserializeSeed<'de> for Kind {
+    type Value = f64;
+
+    fn deserialize<D: Deserializer<'de>>(self, from: D) -> Result<f64, D::Error> {
         match self {
-            Self::Number(number) => number,
-            Self::Flag(flag) => flag.into(),
-            Self::Rate(rate) => rate.as_bps(),
-            Self::Time(time) => time.as_picos() as f64,
-            Self::Size(size) => size.as_f64(),
+            Self::Flag => bool::deserialize(from).map(f64::from),
+            Self::Number | Self::Of(_) => from.deserialize_any(self),
         }
+    }
+}
+
+impl Visitor<'_> for Kind {
+    type Value = f64;
+
+    fn expecting(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(if let Self::Of(_) = self { "a number and a unit, in quotes" } else { "f64" })
+    }
+
+    fn visit_str<E: Error>(self, text: &str) -> Result<f64, E> {
+        match (self, text) {
+            (Self::Of(quantity), _) => quantity.parse(text).map_err(E::custom),
+            (_, "inf") => Ok(f64::INFINITY),
+            (_, "-inf") => Ok(f64::NEG_INFINITY),
+            _ => Err(E::invalid_type(Unexpected::Str(text), &self)),
+        }
+    }
+
+    fn visit_f64<E: Error>(self, number: f64) -> Result<f64, E> {
+        if let Self::Of(_) = self { self.visit_str(&number.to_string()) } else { Ok(number) }
+    }
+
+    fn visit_i64<E: Error>(self, number: i64) -> Result<f64, E> {
+        self.visit_f64(number as f64)
+    }
+
+    fn visit_u64<E: Error>(self, number: u64) -> Result<f64, E> {
+        self.visit_f64(number as f64)
     }
 }
 
@@ -92,14 +130,7 @@ impl<'de> Visitor<'de> for TableReader<'_> {
     fn visit_map<A: MapAccess<'de>>(self, mut table: A) -> Result<Vec<f64>, A::Error> {
         let mut values = Vec::from_iter(self.0.iter().map(|it| it.default));
         while let Some(index) = table.next_key_seed(NameReader(self.0))? {
-            let value = match self.0[index].kind {
-                Kind::Number => Value::Number(table.next_value()?),
-                Kind::Flag => Value::Flag(table.next_value()?),
-                Kind::Rate => Value::Rate(table.next_value()?),
-                Kind::Time => Value::Time(table.next_value()?),
-                Kind::Size => Value::Size(table.next_value()?),
-            };
-            values[index] = value.as_double();
+            values[index] = table.next_value_seed(self.0[index].kind)?;
         }
         Ok(values)
     }
