@@ -44,6 +44,7 @@ pub struct Search<Answer> {
     options: Options,
     strategy: Strategy<Answer>,
     write_answer: fn(&Answer, &Path) -> StudyResult<()>,
+    warnings_of: fn(&mut Answer) -> &mut Vec<String>,
 }
 
 impl Search<Advised> {
@@ -59,6 +60,7 @@ impl Search<Advised> {
             options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| adviser.run(runs)),
             write_answer: Advised::write,
+            warnings_of: |answer| &mut answer.warnings,
         })
     }
 }
@@ -103,6 +105,7 @@ impl Search<Tuned> {
             options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| tuner.run(runs)),
             write_answer: Tuned::write,
+            warnings_of: |answer| &mut answer.warnings,
         })
     }
 }
@@ -120,6 +123,7 @@ impl Search<BufferSizes> {
             options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| sizer.run(runs)),
             write_answer: BufferSizes::write,
+            warnings_of: |answer| &mut answer.warnings,
         })
     }
 }
@@ -133,7 +137,7 @@ impl<Answer> Search<Answer> {
     /// inputs, or a file that it did not write or that has been changed since. A search that
     /// ends before a cluster has accepted any of its runs leaves the earlier table and answer.
     pub fn run(self) -> Result<Answer> {
-        let Self { name, question, options, strategy, write_answer } = self;
+        let Self { name, question, options, strategy, write_answer, warnings_of } = self;
         let out = OutputDir::of(&options)?;
         let dir = out.path();
         question.check(dir)?;
@@ -155,6 +159,10 @@ impl<Answer> Search<Answer> {
             WatchedRunner { runner: &*runner, lock: &lock, on_poll: &|| (), takeover, cluster };
         let mut runs = SearchRuns::new(name, &runner, &control);
         let answer = strategy(&mut runs);
+        let answer = runs.with_failures(answer).map(|(mut answer, failures)| {
+            warnings_of(&mut answer).extend(failures);
+            answer
+        });
         let is_turned_away = answer.is_err() && !takeover.is_done();
         if !out.is_kept() || is_turned_away {
             return Ok(answer?);

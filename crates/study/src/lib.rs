@@ -55,7 +55,7 @@ pub use fabric_verdict::{BUILD, MEASURING};
 pub use files::{read_small_text, read_small_toml};
 pub use job::{InputFile, Job, JobFactory, Key};
 pub use local::{LocalRunner, Retention};
-pub use outcome::Outcome;
+pub use outcome::{Outcome, failed_schemes};
 pub use plan_file::{Plan, PlanFile, planned_beside};
 pub use planner::{Overrides, Planner, Seeds};
 pub use progress::{BatchControl, Progress, RunCounts, RunProgress, RunStage, SearchProgress};

@@ -1,5 +1,8 @@
 //! How one run of a batch ended.
 
+use std::collections::BTreeSet;
+
+use fabric_records::Summary;
 use serde::{Deserialize, Serialize};
 
 use crate::MeasuredRun;
@@ -23,4 +26,29 @@ impl Outcome {
             Self::Failed(_) | Self::Pending => None,
         }
     }
+
+    /// Why the run has no figures, if it could not be carried through, or if its plug-in or the model failed.
+    pub fn failure(&self) -> Option<&str> {
+        match self {
+            Self::Done(measured) => diagnosis_of_bug(&measured.summary),
+            Self::Failed(why) => Some(why),
+            Self::Pending => None,
+        }
+    }
+}
+
+/// What ended the run with this `summary`, if that was a bug of its plug-in or of the model.
+fn diagnosis_of_bug(summary: &Summary) -> Option<&str> {
+    let reason = summary.reason.as_deref().filter(|&it| it == Summary::INVARIANT_VIOLATED)?;
+    Some(summary.diagnosis.first().map_or(reason, String::as_str))
+}
+
+/// A line for each scheme whose plug-in or model failed in some of these `runs`, about the first such run.
+pub fn failed_schemes<'a>(runs: impl IntoIterator<Item = &'a Summary>) -> Vec<String> {
+    let mut named = BTreeSet::new();
+    let line = |summary @ Summary { scheme, seed, .. }: &'a Summary| {
+        let why = diagnosis_of_bug(summary).filter(|_| named.insert(scheme))?;
+        Some(format!("{scheme}, seed {seed}: {why}").replace(char::is_control, " "))
+    };
+    runs.into_iter().filter_map(line).collect()
 }

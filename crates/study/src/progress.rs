@@ -97,8 +97,8 @@ pub struct RunCounts {
 impl RunCounts {
     /// Counts the outcomes of a batch that is no longer being waited for.
     pub fn of(outcomes: &[Outcome]) -> Self {
-        let done = outcomes.iter().filter_map(Outcome::measured).count();
-        let failed = outcomes.iter().filter(|it| matches!(it, Outcome::Failed(_))).count();
+        let failed = outcomes.iter().filter_map(Outcome::failure).count();
+        let done = outcomes.iter().filter(|it| !matches!(it, Outcome::Pending)).count() - failed;
         Self { total: outcomes.len(), done, failed, ..Self::default() }
     }
 }

@@ -8,7 +8,7 @@ use fabric_verdict::advice::Advice;
 use crate::sweep::Table;
 use crate::{
     Batch, BatchControl, Error, Job, MeasuredRun, Outcome, Overrides, Progress, RunCounts, Runner,
-    SearchProgress,
+    SearchProgress, failed_schemes,
 };
 
 /// All the runs of one search.
@@ -53,6 +53,20 @@ impl<'a> SearchRuns<'a> {
     /// How many of the runs so far were found among the runner's stored results.
     pub(crate) fn reused(&self) -> u64 {
         self.reused
+    }
+
+    /// Returns the search's `answer`, with a line for each scheme whose plug-in or model failed in some run.
+    /// If every run failed so, those lines are the error, because no answer can rest on such runs.
+    pub fn with_failures<Answer>(
+        &self,
+        answer: Result<Answer, Error>,
+    ) -> Result<(Answer, Vec<String>), Error> {
+        let lines =
+            failed_schemes(self.outcomes.iter().filter_map(|it| Some(&it.measured()?.summary)));
+        if !lines.is_empty() && self.outcomes.iter().all(|it| it.failure().is_some()) {
+            return Err(Error::Runner(lines.join("\n").into()));
+        }
+        Ok((answer?, lines))
     }
 
     /// Writes all the runs so far into `dir`, as a sweep's are written, with this name for the `page`.

@@ -39,7 +39,8 @@ impl SweepResults {
         status: SweepStatus,
         out: OutputDir,
     ) -> Self {
-        let counts = RunCounts { reused, ..RunCounts::of(&outcomes) };
+        let mut counts = RunCounts::of(&outcomes);
+        counts.reused = reused.min(counts.done);
         let manifest = plan.jobs.batch.manifest();
         let mut results = Self { plan, manifest, outcomes, counts, status, out };
         results.status.counts = Some(counts);
@@ -183,12 +184,9 @@ impl<'a> SweepRun<'a> {
         Some(self.outcome.measured()?.sources.get(&key.into())?.interval?.map(|end| end.0))
     }
 
-    /// Why the run could not be carried through, if it could not.
+    /// Why the run could not be carried through, or how its plug-in or the model failed.
     pub fn failure(self) -> Option<&'a str> {
-        match self.outcome {
-            Outcome::Failed(why) => Some(why),
-            Outcome::Done(_) | Outcome::Pending => None,
-        }
+        self.outcome.failure()
     }
 
     /// Opens the run's folder, to read its tables. There is none after

@@ -364,3 +364,24 @@ fn whatever_a_law_declares_is_read_back_swept_and_tuned() {
     test_dir.call(&tune).exits(0).prints("bias=").prints("lead=-");
     test_dir.call("run t/tuned.toml --out tuned").exits(0);
 }
+
+#[test]
+fn every_command_says_how_a_law_failed() {
+    let scenario = format!("{INCAST}[requirements]\nread_p99 = \"1s\"\n");
+    let test_dir = TestDir::with_scenario(&scenario);
+    test_dir.write("other.toml", scenario);
+    build_mine(&test_dir, &on_ack("qp->window = 0;"));
+    let mistake = "mine, seed 1: the plug-in's `on_ack` set the window to 0";
+    let call = |command: &str, schemes: &str, out: &str| {
+        test_dir.call(&format!("{command} scenario.toml --scheme {schemes} --out {out}"))
+    };
+    let ended = call("sweep --vary nic.qps=1,2 --metrics-only", "mine.wasm,dctcp", "s");
+    ended.exits(3).prints(mistake).prints("2 of 4 runs done, 2 failed");
+    let table = std::fs::read_to_string(test_dir.path("s/sweep.csv")).unwrap();
+    assert_eq!(table.matches("failed: the plug-in's `on_ack`").count(), 2, "{table}");
+    let advise = "advise --budget 8 --fresh-seeds 2";
+    for command in [advise, "tune --objective read_p99 --budget 4", "buffer", "run other.toml"] {
+        call(command, "mine.wasm", &command[..3]).exits(3).complains(mistake);
+    }
+    call(advise, "mine.wasm,dctcp", "both").exits(0).complains(mistake);
+}

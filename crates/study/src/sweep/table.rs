@@ -11,7 +11,7 @@ use super::parquet;
 use super::parquet::Cells;
 use crate::error::{At, Error};
 use crate::text::describe_ecn;
-use crate::{BatchManifest, JobEntry, Outcome, reports, text_table};
+use crate::{BatchManifest, JobEntry, Outcome, failed_schemes, reports, text_table};
 
 /// What the terminal shows unless it is told otherwise, if the runs have them.
 const HEADLINE: [Metric; 11] = [
@@ -62,10 +62,10 @@ impl Row<'_> {
 
     /// Why it did not finish, if it did not.
     fn unfinished_reason(&self) -> Option<String> {
-        match self.outcome {
-            Outcome::Done(measured) => measured.summary.reason.clone(),
-            Outcome::Failed(reason) => Some(format!("failed: {reason}")),
-            Outcome::Pending => Some("not done".into()),
+        match (self.outcome.failure(), self.outcome.measured()) {
+            (Some(why), _) => Some(format!("failed: {why}")),
+            (None, Some(measured)) => measured.summary.reason.clone(),
+            (None, None) => Some("not done".into()),
         }
     }
 
@@ -128,6 +128,10 @@ impl Table<'_> {
     pub fn text(&self, metrics: &[MetricKey]) -> String {
         let page = self.page();
         let mut table = self.runs_text(metrics);
+        let summaries = self.outcomes.iter().filter_map(|it| Some(&it.measured()?.summary));
+        for failure in failed_schemes(summaries) {
+            table += &format!("\n\nerror: {failure}");
+        }
         for note in page.hardware_notes() {
             table += &format!("\n\n{note}");
         }
@@ -158,7 +162,11 @@ impl Table<'_> {
             .chain(titles);
         let rows = self.rows().map(|row| {
             let shown = |key: &MetricKey| row.figure(key).map(|it| show(key.metric.unit(), it));
-            let status = row.warning().unwrap_or_else(|| row.status());
+            let status = match row.outcome {
+                // The diagnosis follows the table, once for each scheme.
+                Outcome::Done(_) if row.outcome.failure().is_some() => "failed".to_owned(),
+                _ => row.warning().unwrap_or_else(|| row.status()),
+            };
             let run = [row.job.label.clone(), row.job.seed.to_string(), status];
             let figures = metrics.iter().map(shown).map(Option::unwrap_or_default);
             let mark = has_requirements.then(|| row.mark().unwrap_or_default());

@@ -30,7 +30,9 @@ impl Evaluation {
         let result = Verdict::of(runs, requirements).schemes.swap_remove(0);
         let mut defects = Vec::from_iter(match result.grade {
             Grade::Passes | Grade::Unconfirmed | Grade::Unsure | Grade::Fails => None,
-            Grade::InvariantViolated => Some("breaks an invariant of the model".to_owned()),
+            Grade::InvariantViolated => {
+                Some("fails through a bug of its plug-in or of the simulator".to_owned())
+            }
             Grade::Deadlocked => Some("deadlocks".to_owned()),
             Grade::Refused => Some("cannot keep `watchdog.bound`".to_owned()),
             Grade::Interrupted => Some("does not run to its end".to_owned()),

@@ -8,7 +8,7 @@ use fabric_study::{DesignPlan, reports};
 
 use super::Args;
 use super::gate::Ending;
-use super::output::Output;
+use super::output::{Output, name_failed_plugins};
 use crate::cluster::choice;
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 use crate::folders::folder_name;
@@ -57,6 +57,7 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
             return Ok(Exit::Incomplete);
         }
         let results = simulated.judge()?;
+        name_failed_plugins(&results);
         endings.push(Ending::of(&simulated, Some(&results), false));
         designs.extend(Design::new(name, results.verdict(), bills));
         if output == Output::Verbose {

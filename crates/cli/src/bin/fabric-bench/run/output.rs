@@ -2,7 +2,6 @@
 
 use fabric_bench::{MissingRun, Results};
 use fabric_measure::text::{WIDTH as TERMINAL_WIDTH, clipped};
-use fabric_model::schemes::plugin;
 use serde_json::{Value, json};
 
 use super::args::Args;
@@ -71,15 +70,9 @@ impl Output {
 }
 
 /// Says what each plug-in that ended a run did wrong, on the first such seed.
-fn name_failed_plugins(results: &Results) {
-    let mut named = std::collections::BTreeSet::new();
-    for run in results.runs() {
-        if let Some(failure) =
-            run.summary().diagnosis.iter().find(|it| it.starts_with(plugin::FAILURE))
-            && named.insert(run.scheme())
-        {
-            eprint_line(format_args!("error: {}, seed {}: {failure}", run.scheme(), run.seed()));
-        }
+pub fn name_failed_plugins(results: &Results) {
+    for failure in fabric_study::failed_schemes(results.runs().iter().map(|run| run.summary())) {
+        eprint_line(format_args!("error: {failure}"));
     }
 }
 
