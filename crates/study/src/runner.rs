@@ -11,8 +11,13 @@ pub trait Runner {
     /// each job, in order. Several jobs may have the same key.
     ///
     /// A runner that outlives this process goes on without it, even after `should_stop`. Running
-    /// the same batch again, which has the same [`Batch::id`], then attaches to it.
+    /// the same batch again, which has the same [id](Self::id_of), then attaches to it.
     fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error>;
+
+    /// The id by which it knows a batch.
+    fn id_of(&self, batch: &Batch) -> Key {
+        batch.id()
+    }
 
     /// Ends whatever of a batch would go on without this process. Results so far are kept.
     fn cancel(&self, batch: Key) -> Result<(), Error>;
@@ -79,5 +84,11 @@ impl Batch {
             hasher.update(job.key().as_bytes());
         }
         hasher.finalize()
+    }
+
+    /// Its id on a cluster that is asked for the figures alone. That request ends at another time than
+    /// one for the tables, so the two are separate sweeps that share their runs.
+    pub fn id_without_tables(&self) -> Key {
+        blake3::keyed_hash(self.id().as_bytes(), b"without tables")
     }
 }

@@ -24,13 +24,14 @@ impl SweepPlan {
         let folder = SweepFolder(out.path().to_owned());
         let lock = folder.lock()?;
         let runner = Backend::open(&self.options)?.into_runner(out.path(), self.sweep.retention)?;
-        let status = SweepStatus::at_start(&self.jobs.batch, &self.options)?;
+        let batch = &self.jobs.batch;
+        let status = SweepStatus::at_start(batch, runner.id_of(batch), &self.options)?;
         let earlier = folder.state::<SweepStatus>().ok().flatten();
         // A sweep that was never accepted has left the reports of the one before it, and
         // `sweeps attach` can have put another's there since.
-        let has_own_reports = earlier
-            .is_some_and(|it| it.batch == status.batch && it.counts.is_some())
-            && lock.has_table_of(&self.jobs.batch);
+        let has_own_reports = earlier.is_some_and(|it| {
+            it.counts.is_some() && (it.batch == batch.id() || it.batch == batch.id_without_tables())
+        }) && lock.has_table_of(batch);
         lock.publish(&status)?;
         let (outcomes, reused) =
             self.run_and_publish(&*runner, &lock, status.clone(), has_own_reports)?;

@@ -40,10 +40,10 @@ struct RunnerLocation {
 }
 
 impl SweepStatus {
-    pub(super) fn at_start(batch: &Batch, options: &Options) -> Result<Self> {
+    pub(super) fn at_start(batch: &Batch, id: Key, options: &Options) -> Result<Self> {
         Ok(Self {
             process: std::process::id(),
-            batch: batch.id(),
+            batch: id,
             runner: RunnerLocation { cluster: options.cluster.clone() },
             working_dir: std::env::current_dir().map_err(Error::incomplete)?,
             counts: None,

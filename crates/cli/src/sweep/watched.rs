@@ -53,7 +53,7 @@ impl Runner for WatchedRunner<'_> {
     fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
         let &Self { runner, lock, on_poll, takeover, cluster } = self;
         let dir = lock.dir();
-        let submission = cluster.map(|cluster| Submission::new(batch.id(), cluster));
+        let submission = cluster.map(|cluster| Submission::new(runner.id_of(batch), cluster));
         let was_submitted = submission.as_ref().is_some_and(|it| it.path(dir).exists());
         let forget_submission = || submission.iter().for_each(|it| it.forget(dir));
         let should_stop = control.should_stop;
@@ -96,7 +96,7 @@ impl Runner for WatchedRunner<'_> {
         }
         let outcomes = outcomes?;
         if lock.is_cancelled() {
-            runner.cancel(batch.id())?;
+            runner.cancel(runner.id_of(batch))?;
             forget_submission();
         } else if !outcomes.iter().any(|it| matches!(it, Outcome::Pending)) {
             forget_submission();
@@ -107,6 +107,10 @@ impl Runner for WatchedRunner<'_> {
             return Err(Error::Stopped(0));
         }
         takeover.ensure().map(|()| outcomes)
+    }
+
+    fn id_of(&self, batch: &Batch) -> Key {
+        self.runner.id_of(batch)
     }
 
     fn cancel(&self, batch: Key) -> Result<(), Error> {

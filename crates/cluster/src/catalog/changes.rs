@@ -140,13 +140,12 @@ impl Catalog {
     }
 
     /// Records a sweep, if `parts` hold all of its runs. A sweep that is there already keeps its
-    /// time of submission, its owner unless it was cancelled, and its jobs if it still waits for
-    /// tables that the new ones leave out.
+    /// time of submission, and its owner unless it was cancelled.
     pub fn submit(
         &self,
         id: RequestId,
         mut sweep: Sweep,
-        mut parts: Vec<Hash>,
+        parts: Vec<Hash>,
         as_of: AsOf,
     ) -> Result<Sealed> {
         if let Some(part) = parts.iter().find(|&&part| self.part(part).is_none()) {
@@ -165,16 +164,7 @@ impl Catalog {
         }
         let at = sweep.submitted;
         sweep.is_cancelled = false;
-        if let Some(earlier @ Submission { sweep: before, .. }) = self.sweep(sweep.id) {
-            let mut planned =
-                parts.iter().filter_map(|&it| self.part(it)?.part()).flat_map(|it| &it.runs);
-            if planned.any(|run| {
-                !run.needs_tables
-                    && self.needs_tables(sweep.id, run.key)
-                    && self.state_in(earlier, run.key).is_pending()
-            }) {
-                parts.clone_from(&earlier.parts);
-            }
+        if let Some(Submission { sweep: before, .. }) = self.sweep(sweep.id) {
             sweep.submitted = before.submitted;
             if !before.is_cancelled {
                 sweep.owner.clone_from(&before.owner);

@@ -140,10 +140,14 @@ impl Runner for Remote {
         batch: &Batch,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
-        let submission = Submission::of(batch, self.client.job_options);
+        let submission = Submission::of(batch, self.id_of(batch).into(), self.client.job_options);
         let mut outcomes = self.wait(self.submit_and_follow(&submission, watch))?;
         self.wait(self.measure_again(&submission, &mut outcomes, watch))?;
         Ok(outcomes)
+    }
+
+    fn id_of(&self, batch: &Batch) -> Key {
+        if self.client.job_options.is_metrics_only { batch.id_without_tables() } else { batch.id() }
     }
 
     fn cancel(&self, batch: Key) -> Result<(), fabric_study::Error> {

@@ -34,7 +34,7 @@ pub(super) struct Submission<'a> {
 }
 
 impl<'a> Submission<'a> {
-    pub fn of(batch: &'a Batch, job_options: JobOptions) -> Self {
+    pub fn of(batch: &'a Batch, id: Hash, job_options: JobOptions) -> Self {
         let (outline, mut seen, mut bases) = (batch.manifest(), HashSet::new(), Vec::new());
         let (mut jobs, mut files) = (Vec::new(), BTreeMap::new());
         for ((job, values), entry) in batch.jobs.iter().zip(&outline.jobs) {
@@ -50,7 +50,7 @@ impl<'a> Submission<'a> {
             files.extend(job.files.values().map(|it| (Hash::from(it.hash()), it.contents())));
             jobs.push((entry.key.into(), spec));
         }
-        Self { id: batch.id().into(), outline, jobs, files }
+        Self { id, outline, jobs, files }
     }
 
     /// A batch that has the workers measure these of its runs again, given the bundle of each. Its

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_cluster::api::{Claim, GetRevision, Interrupt, Join, WorkerStatus};
+use fabric_cluster::api::{Claim, GetRevision, Interrupt, Join, ListSweeps, WorkerStatus};
 use fabric_cluster::{Cause, RunRecord};
 use fabric_study::{BUILD, MEASURING};
 use rustix::process::Signal;
@@ -134,7 +134,6 @@ impl Cluster {
 
 #[test]
 fn a_run_keeps_its_tables_if_any_sweep_that_waits_for_it_needs_them() {
-    // With the same seeds, the two commands submit one sweep.
     for flags in [["", "--metrics-only"], ["--metrics-only --seeds 2", ""]] {
         let cluster = Cluster::new("--servers 1 --workers 0");
         let revision = || cluster.remote.call(&GetRevision {}).unwrap();
@@ -183,4 +182,26 @@ fn a_result_without_tables_is_served_until_a_sweep_that_needs_them_has_replaced_
     let second = cluster.finish_run(1);
     assert!(cluster.holds_tables_of(&second));
     assert_eq!(second.result.unwrap().measured.metrics, first.result.unwrap().measured.metrics);
+}
+
+#[test]
+fn the_same_runs_with_and_without_tables_are_sweeps_that_end_and_are_cancelled_apart() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let sweeps = || cluster.remote.call(&ListSweeps { limit: 9 }).unwrap();
+    let worker = cluster.start(WORKER);
+    cluster.call(&format!("{SWEEP} --metrics-only --out figures")).exits(0);
+    signal(worker.child.id(), Signal::TERM);
+    worker.wait();
+    let _tables = cluster.start(&format!("{SWEEP} --out tables"));
+    cluster.run_where("its submission", |run| !run.wanted_by.is_empty());
+    assert_eq!(sweeps().len(), 2);
+    cluster.call(&format!("{SWEEP} --metrics-only --out again")).exits(0);
+
+    let commands = ["--out kept", "--metrics-only --out cancelled"];
+    let _commands = commands.map(|flags| cluster.start(&format!("{SWEEP} --seeds 2 {flags}")));
+    wait_for("both sweeps", || (sweeps().len() == 4).then_some(()));
+    fabric_bench::SweepHandle::new(cluster.test_dir.path("cancelled")).cancel().unwrap();
+    let wanted_by = cluster.run_where("its record", |run| run.seed == 2).wanted_by;
+    assert_eq!(wanted_by.len(), 1);
+    assert_eq!(cluster.run_where("its record", |run| run.seed == 1).wanted_by.len(), 2);
 }
