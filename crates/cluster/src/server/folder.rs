@@ -35,11 +35,12 @@ pub(super) fn claim(dir: &Path, file: &ServerFile, disk: Disk) -> Result<()> {
         check_unmarked(dir, file, disk)?;
     }
     let text = format!("{prefix}\n{}\n", Hash::of(prefix.as_bytes()));
-    // A mounted volume may belong to root, and then only the folders in it can be closed.
-    let is_owner = dir.metadata().at(dir)?.uid() == rustix::process::geteuid().as_raw();
-    let folders = ["store", "etcd", "pending"].map(|name| dir.join(name));
-    for folder in is_owner.then(|| dir.to_owned()).into_iter().chain(folders) {
-        fabric_durable::create_private_dir(&folder).at(&folder)?;
+    // Any of these may be a mounted volume that belongs to root, and only its owner can close it.
+    let user = rustix::process::geteuid().as_raw();
+    for folder in ["", "store", "etcd", "pending"].map(|name| dir.join(name)) {
+        if !folder.metadata().is_ok_and(|it| it.uid() != user) {
+            fabric_durable::create_private_dir(&folder).at(&folder)?;
+        }
     }
     for (path, _) in paths.iter().zip(owners).filter(|(_, owner)| owner.is_none()) {
         fabric_durable::write(path, text.as_bytes()).at(path)?;

@@ -222,3 +222,22 @@ fn a_server_closes_only_its_own_folders_in_one_that_another_user_owns() {
     let mode = |name| dir.join(name).metadata().unwrap().permissions().mode() & 0o077;
     assert_eq!(["", "store", "etcd", "pending"].map(mode), [0o070, 0, 0, 0]);
 }
+
+#[test]
+fn a_server_leaves_the_modes_of_volumes_that_another_user_owns_in_its_folder() {
+    use std::os::unix::fs::{PermissionsExt, chown};
+
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.kill_server("server-1");
+    let folders =
+        ["", "store", "etcd", "pending"].map(|it| cluster.test_dir.path("c/server-1").join(it));
+    for volume in &folders[1..] {
+        fs::set_permissions(volume, fs::Permissions::from_mode(0o770)).unwrap();
+        if chown(volume, Some(rustix::process::geteuid().as_raw() + 1), None).is_err() {
+            return say_skipped("this user cannot give a folder away");
+        }
+    }
+    cluster.up(0);
+    let modes = folders.map(|it| it.metadata().unwrap().permissions().mode() & 0o077);
+    assert_eq!(modes, [0, 0o070, 0o070, 0o070]);
+}
