@@ -76,6 +76,9 @@ pub(crate) struct PeerStatus {
     /// It has an earlier version's ledger that it could not read.
     #[serde(default)]
     pub has_unread_ledger: bool,
+    /// Why its disk keeps it from answering, if it does.
+    #[serde(default)]
+    pub store_trouble: Option<String>,
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
     pub member: MemberState,

@@ -394,7 +394,8 @@ impl Replica {
         }
         let Some(found) = reading.found else { return Ok(false) };
         if reading.is_query {
-            return Ok(self.unsettled.range(..found).all(|(_, it)| it.is_shown));
+            return Ok(self.unsettled.range(..found).all(|(_, it)| it.is_shown)
+                || self.shows_all_of_most_others(reading));
         }
         let is_settled = self.unsettled.range(..found.max(self.shown_before)).next().is_none();
         if !is_settled && self.lacks_second_machine {
@@ -427,7 +428,7 @@ impl Replica {
         if !self.own.is_caught_up {
             return Err(self.obstacle(now).unwrap_or("it is copying the others' records".into()));
         }
-        if 1 + self.partners(now).count() >= self.majority() || self.is_alone() {
+        if self.has_majority_with(|_| true, now) {
             return Ok(());
         }
         let mut others = self.answering(now).map(|(_, standing)| &standing.build);
@@ -435,6 +436,12 @@ impl Replica {
             Some(build) => describe_refusal(self.index, &self.own.build, build),
             None => "most of the other servers are silent, or have not caught up".into(),
         })
+    }
+
+    /// Whether this server and those of its partners that `count` are enough for a reading.
+    pub fn has_majority_with(&self, count: impl Fn(usize) -> bool, now: Duration) -> bool {
+        1 + self.partners(now).filter(|&peer| count(peer)).count() >= self.majority()
+            || self.is_alone()
     }
 
     /// Fails unless the servers that are in touch could settle a record.
@@ -505,6 +512,16 @@ impl Replica {
     fn has_heard_most_since(&self, round: u64) -> bool {
         let heard = self.heard_since(round).filter(|(_, standing)| self.counts(standing));
         1 + heard.count() >= self.majority() || self.is_alone()
+    }
+
+    /// Whether the catalog has every record of a majority that leaves this server out. Its own unsettled
+    /// records were then in too few stores to have been shown when the `reading` began.
+    fn shows_all_of_most_others(&self, reading: &Reading) -> bool {
+        let is_shown =
+            |peer| self.unsettled.values().all(|it| it.is_shown || !it.holders.contains(&peer));
+        let heard = self.heard_since(reading.round.max(self.list_since));
+        heard.filter(|&(peer, standing)| self.counts(standing) && is_shown(peer)).count()
+            >= self.majority()
     }
 
     fn obstacle(&self, now: Duration) -> Option<String> {

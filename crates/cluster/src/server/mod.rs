@@ -302,11 +302,13 @@ impl Server {
         let Standing { is_caught_up, high_water_mark, .. } = *self.replica().standing();
         let has_unread_ledger = lock(&self.version).is_some_and(|it| it.has_unread_ledger);
         let members_version = self.members_version();
+        let store_trouble = self.check_store().err().map(|error| error.message);
         let member = lock(&self.member);
         PeerStatus {
             is_caught_up,
             high_water_mark,
             has_unread_ledger,
+            store_trouble,
             etcd_pid: member.pid,
             member: member.state,
             members_version,

@@ -12,6 +12,7 @@ use tokio::sync::{RwLock, watch};
 use tokio::time::{sleep, timeout};
 
 use super::limits::{check_limit, identity};
+use super::store_health::Failure;
 use super::{Server, lock};
 use crate::api::{Call, GetPeerStatus, MAX_REQUEST_BYTES, RequestId};
 use crate::batcher::{Batcher, pause};
@@ -376,7 +377,7 @@ impl Server {
             let records = self.admit(records);
             is_whole &= records.len() == read.names.len();
             self.store_records(records, None).await.inspect_err(|error| {
-                self.store_health.note_failure(error);
+                self.store_health.note(Failure::RecordsOf(peer), error);
             })?;
         }
         if !is_whole {

@@ -22,25 +22,24 @@ impl Server {
     /// A lease outlasts its server by seconds, and a new leader starts it afresh. Operators wait for
     /// a server to show here before they restart the next, so each one is asked.
     pub(super) async fn status(self: Arc<Self>, _: GetStatus) -> Result<ClusterStatus> {
-        let ask = |server_client: ServerClient| async move {
-            tokio::try_join!(server_client.probe(), server_client.call(&GetPeerStatus {}))
+        let ask = |(index, client): (usize, ServerClient)| async move {
+            let both = async { tokio::join!(client.probe(), client.call(&GetPeerStatus {})) };
+            let (health, peer) = timeout(TIME_TO_ANSWER, both).await.ok()?;
+            Some((index, (health.is_ok(), peer.ok()?)))
         };
         let list = self.list();
-        let questions = list
-            .clients
-            .values()
-            .map(|server_client| timeout(TIME_TO_ANSWER, ask(server_client.clone())));
-        let answers = join_all(questions.collect::<Vec<_>>()).await;
-        let answers = BTreeMap::from_iter(list.clients.keys().zip(answers));
+        let answers = join_all(list.clients.clone().into_iter().map(ask)).await;
+        let answers = BTreeMap::from_iter(answers.into_iter().flatten());
         let mut servers = self.mirror().servers.clone();
         // The mirror may still have what a server said before it was restarted.
         servers.retain(|index, said| {
-            matches!(answers.get(index), Some(Ok(Ok(((), now)))) if now.etcd_pid == said.etcd_pid)
+            matches!(answers.get(index), Some((true, now)) if now.etcd_pid == said.etcd_pid)
         });
 
-        let mut warnings = [self.warnings(&servers), self.warnings_of_doubt()].concat();
-        for (&&index, answer) in &answers {
-            if matches!(answer, Ok(Ok(((), peer))) if peer.has_unread_ledger) {
+        let trouble_of = |index| answers.get(&index)?.1.store_trouble.clone();
+        let mut warnings = [self.warnings(&servers, trouble_of), self.warnings_of_doubt()].concat();
+        for (&index, (is_healthy, peer)) in &answers {
+            if *is_healthy && peer.has_unread_ledger {
                 warnings.push(format!(
                     "{} has not taken in its ledger from before the upgrade, so sweeps and owners may be \
                      missing; see its log, and restart it to try again",
@@ -94,7 +93,12 @@ impl Server {
         Vec::from_iter((!unheard.is_empty()).then_some(warning))
     }
 
-    pub(super) fn warnings(&self, up: &BTreeMap<usize, ServerStatus>) -> Vec<String> {
+    /// `trouble_of` says why a server is not `up`, if that is known.
+    pub(super) fn warnings(
+        &self,
+        up: &BTreeMap<usize, ServerStatus>,
+        trouble_of: impl Fn(usize) -> Option<String>,
+    ) -> Vec<String> {
         let (mut warnings, list) = (Vec::new(), self.list());
         for (index, name) in list.clients.keys().map(|&index| (index, server_name(index))) {
             if let Some(refusal) = self.replica().refusal_of(index, self.uptime()) {
@@ -102,7 +106,8 @@ impl Server {
                 continue;
             }
             let Some(server) = up.get(&index) else {
-                warnings.push(format!("{name} is down, or catching up"));
+                warnings
+                    .push(trouble_of(index).unwrap_or(format!("{name} is down, or catching up")));
                 continue;
             };
             if server.members_version < list.members.version {

@@ -1,5 +1,6 @@
 //! Whether a server's store takes writes. etcd may be on another disk, so its heartbeats do not show that.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -16,26 +17,44 @@ const INTERVALS_TO_HANG: usize = 7;
 /// Much longer than the pause between two tries at storing a peer's records.
 const COUNT_AS_FAILING_FOR: Duration = Duration::from_secs(2);
 
-/// When and why the store last failed.
+/// When and why the store last failed at each thing.
 #[derive(Default)]
-pub(super) struct StoreHealth(Mutex<Option<(Instant, Error)>>);
+pub(super) struct StoreHealth(Mutex<BTreeMap<Failure, (Instant, Error)>>);
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Failure {
+    Hang,
+    /// It could not take the records of this peer, which it therefore cannot hear.
+    RecordsOf(usize),
+}
 
 impl StoreHealth {
-    pub fn note_failure(&self, error: &Error) {
-        *lock(&self.0) = Some((Instant::now(), error.clone()));
+    pub fn note(&self, failure: Failure, error: &Error) {
+        lock(&self.0).insert(failure, (Instant::now(), error.clone()));
+    }
+
+    fn failures(&self) -> BTreeMap<Failure, Error> {
+        let mut failures = lock(&self.0);
+        failures.retain(|_, (at, _)| at.elapsed() < COUNT_AS_FAILING_FOR);
+        failures.iter().map(|(&failure, (_, error))| (failure, error.clone())).collect()
     }
 }
 
 impl Server {
-    /// Fails while the disk hangs, or cannot take the others' records. Callers then go to another server.
+    /// Fails while the disk hangs, or refuses records that this server needs in order to hear most stores.
+    /// Callers then go to another server. One that can still read goes on, and only its writes fail.
     pub(super) fn check_store(&self) -> Result<()> {
-        match &*lock(&self.store_health.0) {
-            Some((at, error)) if at.elapsed() < COUNT_AS_FAILING_FOR => {
-                let name = server_name(self.file.index());
-                Err(Kind::Unavailable.because(format!("{name} cannot store records: {error}")))
-            }
-            _ => Ok(()),
+        let failures = self.store_health.failures();
+        let Some((&worst, error)) = failures.first_key_value() else { return Ok(()) };
+        let is_heard = |peer| !failures.contains_key(&Failure::RecordsOf(peer));
+        if worst != Failure::Hang && self.replica().has_majority_with(is_heard, self.uptime()) {
+            return Ok(());
         }
+        let name = server_name(self.file.index());
+        Err(Kind::Unavailable.because(match error.kind {
+            Kind::DiskFull => format!("the disk is full on {name}, so it cannot store records"),
+            _ => format!("{name} cannot store records: {error}"),
+        }))
     }
 
     /// A probe only touches a file. An fsync would wait for large uploads, and so end them on a slow disk.
@@ -48,7 +67,7 @@ impl Server {
             while timeout(PROBE_INTERVAL, &mut probe).await.is_err() {
                 intervals += 1;
                 if intervals >= INTERVALS_TO_HANG {
-                    self.store_health.note_failure(&Kind::Local.because("its disk hangs"));
+                    self.store_health.note(Failure::Hang, &Kind::Local.because("its disk hangs"));
                 }
             }
             sleep(PROBE_INTERVAL).await;

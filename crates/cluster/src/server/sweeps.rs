@@ -72,7 +72,7 @@ impl Server {
         };
         self.refresh_queue();
         let (status, leased) = (self.sweep_status(sweep), self.mirror().servers.clone());
-        let mut warnings = self.warnings(&leased);
+        let mut warnings = self.warnings(&leased, |_| None);
         warnings.extend(self.reason_for_waiting(id));
         Ok(SweepUpdate { revision, changed, status, warnings })
     }

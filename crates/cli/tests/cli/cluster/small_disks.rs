@@ -6,7 +6,7 @@ use fabric_cluster::api::{Claim, GetStatus, Join, WorkerStatus};
 use fabric_study::BUILD;
 
 use super::folders::{UNSHARE, can_mount};
-use super::{Cluster, THERE};
+use super::{Cluster, SERVERS, THERE};
 use crate::harness::{Running, wait_for};
 
 impl Cluster {
@@ -58,6 +58,10 @@ fn a_server_that_can_store_no_record_sends_its_workers_to_another() {
         cluster.remote.wait(full.call(&claim))
     };
     wait_for("a refusal", || claim().err().filter(|it| it.message.contains("cannot store")));
+    wait_for("a warning", || {
+        let warnings = cluster.remote.call(&GetStatus {}).ok()?.warnings;
+        warnings.into_iter().find(|it| it.contains("full on server-1, so it cannot store"))
+    });
     fs::remove_file(ballast).unwrap();
     wait_for("the run", || claim().ok().flatten());
 }
@@ -94,4 +98,39 @@ fn a_server_whose_disk_hangs_sends_its_callers_to_another() {
     wait_for("a refusal", || status().err().filter(|it| it.message.contains("its disk hangs")));
     let _writer = fs::File::options().write(true).open(mark).unwrap();
     wait_for("an answer", || status().ok());
+}
+
+#[test]
+fn every_server_serves_results_while_two_full_disks_hold_up_a_deletion() {
+    let cluster = Cluster::with_workers(1);
+    let [unwanted, kept] = [1, 2].map(|seed| cluster.finish_run(seed).key);
+    let test_dir = &cluster.test_dir;
+    let mount = "mkdir -p disk $1 && mount -t tmpfs -o size=4m small disk && ln -s ../$1 disk/etcd";
+    test_dir.write("small", format!("{mount} && shift && exec \"$@\""));
+    if !can_mount(test_dir, "small trial") {
+        return;
+    }
+    let fetch = |index: usize, out: &str| {
+        let (client, out) = (cluster.client_of(index), test_dir.path(&format!("{out}-{index}")));
+        wait_for("a fetch", || cluster.remote.wait(client.fetch(kept, &out)).ok());
+    };
+    let servers = [0, 1].map(|index| {
+        let name = SERVERS[index];
+        cluster.kill_server(name);
+        let server = format!("cluster server c/{name}.toml --dir disk");
+        let server = test_dir.start_under(&format!("{UNSHARE} sh small {name}"), &server);
+        fetch(index, "before");
+        server
+    });
+    let ballasts = servers.each_ref().map(|it| format!("/proc/{}/cwd/disk/ballast", it.child.id()));
+    ballasts.iter().for_each(|it| _ = fs::write(it, vec![0; 4 << 20]).unwrap_err());
+    let records = || fs::read_dir(test_dir.path("c/server-3/store/records")).unwrap().flatten();
+    let _deletion = cluster.start(&format!("runs delete {unwanted}"));
+    wait_for("its record", || {
+        records().find(|it| fs::read_to_string(it.path()).is_ok_and(|it| it.contains("deleted_at")))
+    });
+
+    (0..3).for_each(|index| fetch(index, "after"));
+    ballasts.iter().for_each(|it| fs::remove_file(it).unwrap());
+    wait_for("the deletion", || cluster.runs_at(0).filter(|runs| runs.len() == 1));
 }

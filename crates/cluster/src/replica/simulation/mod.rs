@@ -121,6 +121,8 @@ struct World {
     rng: Rng,
     step: usize,
     is_calm: bool,
+    /// How a reader begins.
+    begin_read: fn(&mut Replica) -> Reading,
     /// How many of the first machines the cluster began with.
     founders: usize,
     machines: Vec<Machine>,
@@ -207,6 +209,7 @@ impl World {
             rng: Rng::with_seed(seed),
             step: 0,
             is_calm: false,
+            begin_read: Replica::begin_reading,
             founders: servers,
             machines: (0..servers).map(|_| Machine::default()).collect(),
             clients: Default::default(),
@@ -279,7 +282,7 @@ impl World {
         }
         let (change, at_least) = (client.asked, client.shown);
         let work = if is_read || client.confirmed == change {
-            Work::Read { subject, at_least, reading: self.replica(server).begin_reading() }
+            Work::Read { subject, at_least, reading: (self.begin_read)(self.replica(server)) }
         } else {
             if cycle(subject) == 3 && change % 3 == 1 {
                 self.store(server, parts(subject, change).into(), None);
@@ -519,6 +522,17 @@ fn three_servers_answer_linearizably_under_crashes_old_disks_and_partitions() {
 #[test]
 fn five_servers_answer_linearizably_under_crashes_old_disks_and_partitions() {
     simulate(5);
+}
+
+#[test]
+fn queries_are_linearizable_although_they_pass_over_records_that_most_stores_lack() {
+    for seed in 0..SEEDS / 3 {
+        let (_witness, mut world) = (Witness(seed), World::new(seed, 3 + seed as usize % 3));
+        world.begin_read = Replica::begin_query;
+        (0..STEPS).for_each(|_| world.advance());
+        world.heal();
+        assert!(world.reads > 0);
+    }
 }
 
 #[test]
