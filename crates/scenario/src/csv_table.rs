@@ -213,7 +213,7 @@ impl Mark {
     fn first_in(text: &str) -> Option<Self> {
         let mark = text.chars().find(|it| !it.is_ascii_digit())?;
         let (first, rest) = text.split_once(mark)?;
-        let groups = rest.split(if mark == '.' { ',' } else { '.' }).next().unwrap_or(rest);
+        let groups = rest.split(|it| it != mark && ",.".contains(it)).next().unwrap_or(rest);
         let is_group = |it: &str| it.len() == 3 && it.bytes().all(|byte| byte.is_ascii_digit());
         let is_grouped = (",.'’".contains(mark) || mark.is_whitespace())
             && (1..=3).contains(&first.len())

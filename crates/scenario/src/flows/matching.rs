@@ -1,63 +1,88 @@
 //! Checks that some order of matching gives every receive a send of its own.
+//!
+//! This is the bipartite matching of Pothen and Fan, in which the takers of one pattern share a vertex.
 
-use std::collections::BTreeMap;
-
-use fabric_model::ids::NodeId;
-use fabric_model::workload::{Action, MatchKey, Step};
-use petgraph::algo::dinics;
-use petgraph::graph::DiGraph;
+use fabric_model::workload::{Action, Step};
 use rustc_hash::FxHashMap;
 
-/// A token's key or a taker's pattern, with the host of its mailbox.
-type Key = (NodeId, MatchKey);
+/// The takers that ask for the same thing at one mailbox.
+#[derive(Default)]
+struct Pattern {
+    /// The positions of those that have no token yet, the first one last.
+    waiting: Vec<usize>,
+    /// The positions of the tokens that fit.
+    tokens: Vec<usize>,
+    /// So many of the first `tokens` are known to be taken.
+    taken: usize,
+    /// So many of the first `tokens` have been asked for in this round.
+    asked: usize,
+}
 
 /// Returns the position of a taker that gets no token when as many as possible get one.
 pub(super) fn first_without_a_token(steps: &[Step]) -> Option<usize> {
-    let mut tokens = FxHashMap::<Key, u32>::default();
-    for step in steps {
-        if let Action::Put(token) = step.action {
-            *tokens.entry((step.host, token)).or_default() += 1;
+    let mut patterns = patterns_of(steps);
+    let mut holders = vec![None; steps.len()];
+    let mut has_gained = true;
+    while std::mem::take(&mut has_gained) {
+        let mut is_asked_for = vec![false; steps.len()];
+        patterns.iter_mut().for_each(|pattern| pattern.asked = 0);
+        for index in 0..patterns.len() {
+            while !patterns[index].waiting.is_empty()
+                && augment(index, &mut patterns, &mut holders, &mut is_asked_for)
+            {
+                patterns[index].waiting.pop();
+                has_gained = true;
+            }
         }
     }
-    // No other taker has less choice than one whose pattern is a token's very key, so those go first.
-    let mut waiting = BTreeMap::<Key, Vec<usize>>::new();
-    for (position, step) in steps.iter().enumerate() {
-        let Action::Take(pattern) = step.action else { continue };
-        match tokens.get_mut(&(step.host, pattern)) {
-            Some(left @ 1..) => *left -= 1,
-            _ => waiting.entry((step.host, pattern)).or_default().push(position),
-        }
-    }
-    tokens.retain(|_, left| *left > 0);
-    first_unserved(&tokens, &waiting)
+    patterns.iter().filter_map(|pattern| pattern.waiting.last()).min().copied()
 }
 
-/// Shares the `tokens` out among the patterns of the `waiting` takers, as a maximum flow.
-fn first_unserved(
-    tokens: &FxHashMap<Key, u32>,
-    waiting: &BTreeMap<Key, Vec<usize>>,
-) -> Option<usize> {
-    let mut graph = DiGraph::<(), u32>::new();
-    let (source, sink) = (graph.add_node(()), graph.add_node(()));
-    let mut patterns = FxHashMap::default();
-    for (pattern, takers) in waiting {
-        let node = graph.add_node(());
-        graph.add_edge(node, sink, takers.len() as u32);
-        patterns.insert(pattern, node);
+fn patterns_of(steps: &[Step]) -> Vec<Pattern> {
+    let (mut patterns, mut indexes) = (Vec::new(), FxHashMap::default());
+    for (position, step) in steps.iter().enumerate() {
+        let Action::Take(key) = step.action else { continue };
+        let index = *indexes.entry((step.host, key)).or_insert(patterns.len());
+        patterns.resize_with(indexes.len(), Pattern::default);
+        patterns[index].waiting.push(position);
     }
-    for (&(host, token), &count) in tokens {
-        let node = graph.add_node(());
-        graph.add_edge(source, node, count);
-        for &pattern in token.patterns().iter().filter_map(|&it| patterns.get(&(host, it))) {
-            graph.add_edge(node, pattern, count);
+    for (position, step) in steps.iter().enumerate() {
+        let Action::Put(key) = step.action else { continue };
+        for &index in key.patterns().iter().filter_map(|&it| indexes.get(&(step.host, it))) {
+            patterns[index].tokens.push(position);
         }
     }
-    // The edges to the sink were added first, in the order of `waiting`.
-    let (_, served) = dinics(&graph, source, sink);
-    waiting
-        .values()
-        .zip(served)
-        .filter_map(|(takers, served)| takers.get(served as usize))
-        .min()
-        .copied()
+    patterns.iter_mut().for_each(|pattern| pattern.waiting.reverse());
+    patterns
+}
+
+/// Finds one more token for the pattern `first`, if need be by having other patterns take others than they hold.
+fn augment(
+    first: usize,
+    patterns: &mut [Pattern],
+    holders: &mut [Option<usize>],
+    is_asked_for: &mut [bool],
+) -> bool {
+    // Each pattern on the path asks the next one for a token.
+    let (mut path, mut index) = (Vec::new(), first);
+    loop {
+        let Pattern { tokens, taken, asked, .. } = &mut patterns[index];
+        *taken += tokens[*taken..].iter().take_while(|&&it| holders[it].is_some()).count();
+        if let Some(&free) = tokens.get(*taken) {
+            for (pattern, token) in path.into_iter().chain([(index, free)]) {
+                holders[token] = Some(pattern);
+            }
+            return true;
+        }
+        *asked += tokens[*asked..].iter().take_while(|&&it| is_asked_for[it]).count();
+        if let Some(&token) = tokens.get(*asked) {
+            is_asked_for[token] = true;
+            path.push((index, token));
+            index = holders[token].expect("all of this pattern's tokens are taken");
+        } else if let Some((earlier, _)) = path.pop() {
+            index = earlier;
+        } else {
+            return false;
+        }
+    }
 }

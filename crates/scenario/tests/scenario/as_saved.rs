@@ -132,6 +132,7 @@ fn a_point_before_three_digits_marks_decimals_only_if_the_file_shows_so() {
         }
     }
     assert_eq!(flows_of(file(",", "0 1 1000000 0")), clean);
+    assert_eq!(flows_of("src;dst;bytes;start_ns\n0;1;1 000 000,0;0\n1;2;64;250\n"), clean);
     assert_refused(with("flows", file("\t", "0 1 1000000 0")), "f:3", "thousands or decimals");
     let faults = "at_ns\tkind\ta\tfor_ns\n250.000\tfreeze\t0\t1.000.000\n";
     assert_refused(with("faults", faults), "f:2", "thousands or decimals");
