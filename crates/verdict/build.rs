@@ -18,7 +18,7 @@ const INPUTS: [&str; 3] = ["scenario/presets", "scenario/profiles", "study/src/c
 const FIGURES: [&str; 4] = [
     "study/src/execute.rs",
     "study/src/busiest_link.rs",
-    "study/src/weak_points.rs",
+    "study/src/weak_points",
     "study/src/reruns",
 ];
 

@@ -4,14 +4,14 @@
 //! Under go-back-N a timeout follows when no later packet of the QP reveals a loss, or when the NAK is lost too.
 //! Selective repeat probes for both. journal/532 compares this with long runs.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 
 use fabric_measure::JobIterations;
 use fabric_model::Fabric;
 use fabric_model::ecmp::Tracer;
 use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::NodeId;
-use fabric_model::settings::Recovery;
+use fabric_model::settings::{PathSelection, Recovery, TimeoutAction};
 use fabric_model::units::Bytes;
 use fabric_model::workload::job::PlannedCall;
 use fabric_model::workload::{CLEAR_TO_SEND_BYTES, Crossing, Launch, Load, LoadKind};
@@ -25,8 +25,19 @@ const MAX_KNOWN_SHARES: usize = 4_000_000;
 pub(crate) struct Timeouts {
     /// How many its NICs had.
     pub simulated: u64,
-    /// For each job, how many collectives and sends of one iteration wait for one, on average.
-    pub per_iteration: Vec<f64>,
+    /// What each job must expect.
+    pub by_job: Vec<Exposure>,
+}
+
+/// How one job's traffic meets the bad links.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Exposure {
+    /// How many collectives and sends of one iteration wait for a timeout, on average, until any QP has moved.
+    pub per_iteration: f64,
+    /// How many QPs use those links, if a timeout moves each of them to another plane for good.
+    pub movable_qps: Option<f64>,
+    /// For how long one iteration keeps the busiest bad link of a host busy. Another of its links gets that on top.
+    pub displaced_ns: f64,
 }
 
 impl Timeouts {
@@ -45,9 +56,9 @@ impl Timeouts {
         records.port_priorities.for_each(|row| simulated += row.timeouts)?;
         let of_job = |job: &JobIterations| {
             let load = fabric.loads.iter().find(|it| it.first_id.0 == job.load.first_id);
-            load.map_or(0.0, |it| links.timeouts_per_iteration(it))
+            load.map(|it| links.exposure(it)).unwrap_or_default()
         };
-        Ok(Some(Self { simulated, per_iteration: jobs.iter().map(of_job).collect() }))
+        Ok(Some(Self { simulated, by_job: jobs.iter().map(of_job).collect() }))
     }
 }
 
@@ -68,22 +79,62 @@ impl<'a> BadLinks<'a> {
         Some(Self { fault, ber, tracer, known_shares: HashMap::new() })
     }
 
-    /// Returns how many collectives and sends of one iteration of a job wait for a timeout, on average.
-    fn timeouts_per_iteration(&mut self, load: &Load) -> f64 {
+    fn exposure(&mut self, load: &Load) -> Exposure {
         let fabric = self.tracer.fabric();
         let (LoadKind::Job(job), Recovery::GoBackN) = (&load.kind, fabric.settings.nic.recovery)
         else {
-            return 0.0;
+            return Exposure::default();
         };
         let Load { first_id, priority, tag, .. } = *load;
-        let of_call = |PlannedCall { communicator, plan, count, .. }| {
+        let (mut per_iteration, mut qps, mut busy_ns) = (0.0, BTreeMap::new(), BTreeMap::new());
+        for PlannedCall { communicator, plan, count, .. } in job.planned_calls() {
             let launch = Launch { communicator, plan, first_id, priority, tag };
-            let crossings = launch.crossings(&fabric.topology);
-            let losses: f64 = crossings.iter().map(|it| self.unrevealed_losses(it)).sum();
+            let mut losses = 0.0;
+            for crossing @ &Crossing { src, dst, channel, bytes, .. } in
+                &launch.crossings(&fabric.topology)
+            {
+                let share = self.share_from(src, dst).max(self.share_from(dst, src));
+                if share == 0.0 {
+                    continue;
+                }
+                losses += self.unrevealed_losses(crossing);
+                qps.insert((src, dst, channel), self.movable_qps(crossing).map(|it| it * share));
+                for (host, peer) in [(src, dst), (dst, src)] {
+                    *busy_ns.entry((host, host == src)).or_insert(0.0) +=
+                        f64::from(count) * bytes * self.nanos_per_byte(host, peer);
+                }
+            }
             // The timeouts of one collective run at the same time, so several cost no more than one.
-            f64::from(count) * -(-losses).exp_m1()
-        };
-        job.planned_calls().map(of_call).sum()
+            per_iteration += f64::from(count) * -(-losses).exp_m1();
+        }
+        let displaced_ns = busy_ns.into_values().fold(0.0, f64::max);
+        let movable_qps = qps.into_values().sum::<Option<f64>>().filter(|&it| it > 0.0);
+        Exposure { per_iteration, movable_qps, displaced_ns }
+    }
+
+    /// Returns how many QPs a connection has, if they outlast its messages and have another plane to move to.
+    fn movable_qps(&self, &Crossing { src, dst, channel, window, .. }: &Crossing) -> Option<f64> {
+        let fabric = self.tracer.fabric();
+        // A QP that probes finds its path alive and stays, and one that sprays goes on using every plane.
+        let nic = &fabric.settings.nic;
+        if nic.timeout_action != TimeoutAction::Resend || nic.path_selection != PathSelection::Fixed
+        {
+            return None;
+        }
+        let port = fabric.topology.ports_towards(src, dst).next()?;
+        fabric.topology.ports_of_other_planes((src, port), dst, |_| true).first()?;
+        // Clear-to-sends have a QP of their own.
+        Some((fabric.pool_size((src, dst), channel)? + u64::from(window.is_some())) as f64)
+    }
+
+    /// Returns for how long an average byte between a `host` and a `peer` occupies a bad link of that host.
+    fn nanos_per_byte(&self, host: NodeId, peer: NodeId) -> f64 {
+        let topology = &self.tracer.fabric().topology;
+        let ports = || topology.ports_towards(host, peer);
+        let bad = ports().filter(|&port| self.fault.strikes(host, port, topology));
+        let each =
+            bad.map(|port| 8e9 / topology.ports(host)[port.index()].cable.rate.as_bps() as f64);
+        each.sum::<f64>() / ports().count() as f64
     }
 
     /// Returns the mean number of losses on a connection that only a timeout repairs.

@@ -6,6 +6,7 @@ use fabric_model::Fabric;
 use fabric_model::fault::{FailureKind, FailurePlan};
 use serde::Serialize;
 
+use crate::expected_timeouts::Exposure;
 use crate::{AnalysedRun, Termination, Variant};
 
 const NANOS_IN_AN_HOUR: f64 = 3.6e12;
@@ -225,7 +226,7 @@ impl<'a> StruckRun<'a> {
             return Some(self.delay_by_bit_errors_ns(
                 times,
                 timeouts.simulated,
-                timeouts.per_iteration[job],
+                timeouts.by_job[job],
             ));
         }
         let late_ns = |iteration: usize| spans[iteration].1 as f64 - healthy[iteration] as f64;
@@ -254,19 +255,21 @@ impl<'a> StruckRun<'a> {
         &self,
         times: impl Iterator<Item = (u64, u64)>,
         mut simulated: u64,
-        expected: f64,
+        expected: Exposure,
     ) -> f64 {
         let timeout_ns = self.fabric.settings.job_timers().rto.as_nanos().max(1);
         let lasts_ns = self.plan.kinds[self.plan.drawn].lasts.as_nanos();
         let (mut elapsed_ns, mut working_ns, mut waiting_ns, mut healthy_ns) = (0, 0.0, 0.0, 0.0);
+        let mut iterations = 0.0;
         for (own_ns, control_ns) in times {
+            iterations += 1.0;
             let stalls =
                 simulated.min((own_ns.saturating_sub(control_ns) + timeout_ns / 2) / timeout_ns);
             simulated -= stalls;
             // Computation may have hidden a part of a timeout.
             let least_ns = own_ns.min(control_ns);
             working_ns += own_ns.saturating_sub(stalls * timeout_ns).max(least_ns) as f64;
-            waiting_ns += expected * timeout_ns as f64;
+            waiting_ns += expected.per_iteration * timeout_ns as f64;
             healthy_ns += control_ns as f64;
             elapsed_ns += own_ns;
             if elapsed_ns >= lasts_ns {
@@ -283,6 +286,15 @@ impl<'a> StruckRun<'a> {
         }
         let all_ns = working_ns + waiting_ns;
         let after_repair_ns = (waiting_ns / all_ns).powi(2) * timeout_ns / 2.0;
-        lasts_ns * (1.0 - healthy_ns / all_ns) + after_repair_ns
+        let staying_ns = lasts_ns * (1.0 - healthy_ns / all_ns) + after_repair_ns;
+        let Some(qps) = expected.movable_qps else { return staying_ns };
+        // Once each QP has had its timeout, the job only lacks that link.
+        let moving_ns = qps * timeout_ns * all_ns / waiting_ns;
+        if moving_ns >= lasts_ns {
+            return staying_ns;
+        }
+        let displaced_ns = iterations * expected.displaced_ns;
+        moving_ns * (1.0 - healthy_ns / all_ns)
+            + (lasts_ns - moving_ns) * displaced_ns / (healthy_ns + displaced_ns)
     }
 }

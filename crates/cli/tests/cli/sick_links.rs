@@ -364,3 +364,38 @@ fn lost_kv_caches_take_nothing_off_the_cost_of_restarts() {
     let fatal = report(&test_dir, "")["failures"][0]["kinds"][0]["fatal_runs"].as_f64().unwrap();
     assert!(fatal > 0.0 && gpu_hours(&test_dir).unwrap() > 0.999 * 16.0 * fatal / 6.0 * 0.5 * 8.0);
 }
+
+#[test]
+fn bit_errors_on_one_of_two_planes_cost_what_a_long_run_loses() {
+    for (parameters, iterations, action) in
+        [(16_384, 2000, "resend"), (16_384, 2000, "probe"), (2_000_000, 400, "resend")]
+    {
+        let run = |iterations: u32, rest: &str| {
+            let test_dir = TestDir::with_scenario(&format!(
+                "schemes = ['pfc-only']\nservers = {{ count = 4, gpus = 1 }}\ntopology.kind = 'multi-plane'\n\
+                 nccl = {{ schedule = 'nccl', algo = 'ring', proto = 'simple', rto = '5ms' }}\n\
+                 nic.timeout_action = '{action}'\n{rest}\n\
+                 [[jobs]]\nranks = 4\niterations = {iterations}\ncompute.forward = '100us'\n\
+                 model = {{ parameters = {parameters}, layers = 2, hidden = 8, sequence = 8 }}"
+            ));
+            test_dir.call("run scenario.toml --threads 1 --out o").exits(0);
+            let summary = test_dir.run_folder("o", "pfc-only", 1).summary();
+            (summary["fabric_time_ns"].as_f64().unwrap(), test_dir)
+        };
+        let fault =
+            "faults = [{ kind = 'bit_errors', a = 0, b = 'leaf-0', ber = 1e-6, at = '2ms' }]";
+        let long_ns = run(iterations, fault).0;
+        let lost_ns = long_ns - run(iterations, "").0;
+        let rate = format!(
+            "{{ kind = 'bit_errors', of = 'host_links', ber = 1e-6, per_year = 1, for = '{long_ns}ns' }}"
+        );
+        let (_, short) =
+            run(12, &format!("failures = {{ at = '2ms', restart = '1h', rates = [{rate}] }}"));
+        // Each of the 8 links fails once a year, and holds up 4 GPUs.
+        let priced_ns = gpu_hours(&short).unwrap() * 3.6e12 / 32.0;
+        assert!(
+            (0.5..2.0).contains(&(priced_ns / lost_ns)),
+            "{parameters}, {action}: {priced_ns} for {lost_ns}"
+        );
+    }
+}

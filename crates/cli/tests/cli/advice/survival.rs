@@ -149,3 +149,45 @@ fn the_run_that_is_offered_to_show_a_failure_has_the_cut_that_caused_it() {
     test_dir.call(&command).exits(0);
     test_dir.call(&format!("{command} --set {}", set.replace(' ', ""))).exits(1);
 }
+
+const PINNED: &str = "--survive link --pin scheme,switch,priorities,nic,routing --fresh-seeds 2";
+
+#[test]
+fn a_load_without_a_limit_must_be_delivered_without_any_one_link() {
+    for (spines, meets) in [(1, false), (2, true)] {
+        let test_dir = TestDir::with_scenario(&format!(
+            "schemes = ['pfc-only']\nrequirements = {{ overflow = 'none', logs.undelivered = 5 }}\n\
+             topology = {{ kind = 'clos', leaves = 4, hosts_per_leaf = 2, spines = {spines}, leaf_uplinks = {spines} }}\n\
+             reads = [{{ servers = '0', clients = '2', bytes = '2MB', tag = 'logs' }}, \
+                      {{ servers = '4', clients = '6', bytes = '200kB', tag = 'vital' }}]"
+        ));
+        let (advice, ended) = advise(&test_dir, PINNED);
+        assert_eq!(advice["outcome"] == "meets", meets, "{}", ended.stdout);
+    }
+}
+
+#[test]
+fn the_only_uplink_of_a_quiet_sender_is_cut() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\ntopology = { kind = 'file', file = 't' }\nrequirements.read_max = '1s'\n\
+         reads = [{ servers = '1', clients = '2', bytes = '2MB' }, { servers = '0', clients = '2', bytes = '1kB' }]",
+    );
+    let links = ["0 3", "1 4", "2 5", "3 6", "4 6", "4 7", "5 6", "5 7"];
+    test_dir.write(
+        "t",
+        format!("8 5 8\n3 4 5 6 7\n{}", links.map(|it| format!("{it} 100Gbps 1us 0\n")).concat()),
+    );
+    let (advice, ended) = advise(&test_dir, PINNED);
+    assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
+}
+
+#[test]
+fn a_percentile_gets_a_cut_that_holds_up_many_operations() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'clos', leaves = 2, hosts_per_leaf = 2, spines = 2 }\n\
+         reads = [{ servers = '2', clients = '1', bytes = '1kB', count = 200, every = '100us' }]\n\
+         requirements.read_p99 = '200us'",
+    );
+    let (advice, ended) = advise(&test_dir, PINNED);
+    assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
+}

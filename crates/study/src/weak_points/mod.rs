@@ -4,7 +4,9 @@
 //! losses, but the last packet of a message has nothing behind it and waits for a whole timeout.
 //! That costs most at the end of the operation that decides a requirement.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+mod sole_links;
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::Fabric;
@@ -12,6 +14,8 @@ use fabric_model::ids::NodeId;
 use fabric_records::{Engine, Error, MessageRow, PathRecords, PortRow, Records, Summary, Tier};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
+
+use sole_links::SoleLinks;
 
 /// The most weak points of a run at which a link is cut. It has more only if more last packets matter.
 pub(crate) const MAX_WEAK_POINTS: usize = 4;
@@ -38,6 +42,8 @@ pub struct WeakPoint {
 enum Target {
     Longest,
     Last,
+    /// A failure during this one can hold up all the others.
+    First,
     /// The one whose last message would take the least time alone.
     Smallest,
 }
@@ -78,6 +84,7 @@ impl Target {
         let size = match self {
             Self::Longest => end_ns.saturating_sub(*start_ns),
             Self::Last => *end_ns,
+            Self::First => u64::MAX - end_ns,
             Self::Smallest => u64::MAX - last.ideal_ns,
         };
         (size, last.id)
@@ -108,15 +115,22 @@ impl WeakPoint {
         let targets = targets(summary, records, &setup.fabric)?;
         let covered = setup.requirements.iter().flat_map(|it| covered(it, metrics, &targets));
         let tightest_first = covered.sorted_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, it)| it);
-        let operations = Vec::from_iter(tightest_first.unique_by(|it| it.last.id));
+        let mut operations = Vec::from_iter(tightest_first.unique_by(|it| it.last.id));
+        // A load without a limit must deliver everything.
+        if operations.iter().all(|it| may_lose(setup, &it.last.tag)) {
+            let vital = targets.iter().filter(|(tag, _)| !may_lose(setup, tag));
+            let longest = vital.map(|(_, it)| &it.operations[&Target::Longest]);
+            operations.extend(longest.max_by_key(|it| Target::Longest.rank(it)));
+        }
+        let fatal = fatal_link(records, setup)?;
         if summary.basis() != Engine::Packet {
             // A failure costs about the same time in any operation, so it hurts the shortest most.
             let shortest =
                 operations.iter().sorted_by_key(|it| it.end_ns.saturating_sub(it.start_ns));
             let points = shortest.filter_map(|it| halfway(records, &setup.fabric, it));
-            return Ok(points.take(MAX_ESTIMATED_POINTS).collect());
+            return Ok(fatal.into_iter().chain(points).take(MAX_ESTIMATED_POINTS).collect());
         }
-        let (mut tails, mut queued) = (Vec::new(), Vec::new());
+        let (mut tails, mut queued) = (Vec::from_iter(fatal), Vec::new());
         // Beyond those that are cut, the smallest message stands for all, since a timeout harms it most.
         let (first, rest) = operations.split_at(operations.len().min(MAX_WEAK_POINTS));
         for operation in first.iter().chain(rest.iter().min_by_key(|it| it.last.ideal_ns)) {
@@ -135,8 +149,46 @@ impl WeakPoint {
     }
 }
 
-/// For each tag whose traffic crosses a link between switches, the operation that is each [`Target`].
-type Targets = BTreeMap<String, HashMap<Target, Operation>>;
+/// Whether the requirements allow the load with this `tag` to lose a message.
+fn may_lose(setup: &Setup, tag: &str) -> bool {
+    let limits = setup.requirements.iter().filter(|it| it.metric == Metric::Undelivered);
+    let mut own = limits.filter(|it| it.load.as_deref().is_none_or(|load| load == tag)).peekable();
+    own.peek().is_some() && own.all(|it| it.is_met_by(1.0))
+}
+
+/// Returns a link without which some message that must be delivered has no path, at the run's start.
+fn fatal_link(records: &Records, setup: &Setup) -> Result<Option<WeakPoint>, Error> {
+    let Some(sole_links) = SoleLinks::of(&setup.fabric) else { return Ok(None) };
+    let topology = &setup.fabric.topology;
+    let is_host = |node: NodeId| node.index() < topology.node_count() && topology.is_host(node);
+    let (mut found, mut tried) = (None, HashSet::new());
+    let mut add = |message: &MessageRow| {
+        let (src, dst, ideal_ns) = (NodeId(message.src), NodeId(message.dst), message.ideal_ns);
+        if found.is_none()
+            && message.uses_network()
+            && is_host(src)
+            && is_host(dst)
+            && !may_lose(setup, &message.tag)
+            && tried.insert((src, dst))
+            && let Some((node, port)) = sole_links.between(src, dst)
+        {
+            found = Some(WeakPoint { node: node.0, port: port.number(), at_ns: 0, ideal_ns });
+        }
+    };
+    records.messages.for_each(&mut add)?;
+    records.transfers.for_each(|transfer| add(&transfer.as_message()))?;
+    Ok(found)
+}
+
+/// Those of each tag whose traffic crosses a link between switches.
+type Targets = BTreeMap<String, TargetsOfTag>;
+
+#[derive(Default)]
+struct TargetsOfTag {
+    operations: HashMap<Target, Operation>,
+    /// How many operations they were chosen from.
+    count: u64,
+}
 
 /// Returns the target of each load that a `requirement` covers, after the room that the load leaves under it.
 fn covered<'a>(
@@ -151,13 +203,28 @@ fn covered<'a>(
     let named = targets.iter().filter(|(tag, _)| load.as_ref().is_none_or(|load| load == *tag));
     // Any cut loses packets, so one is enough for a count of losses.
     if matches!(metric, Metric::Undelivered | Metric::Drops) {
-        let longest = named.map(|(_, it)| &it[&target]).max_by_key(|it| target.rank(it));
+        let longest = named.map(|(_, it)| &it.operations[&target]).max_by_key(|it| target.rank(it));
         return Vec::from_iter(longest.map(|operation| (f64::INFINITY, operation)));
     }
     // If a run has many tags, its loads have no figures of their own.
     let figure =
         |tag| if by_tag.is_empty() { metrics.get(*metric) } else { by_tag.get(tag).copied() };
-    named.filter_map(|(tag, it)| Some((requirement.margin(figure(tag)?), &it[&target]))).collect()
+    // From so many operations on, the percentile ignores one that is late.
+    let min_count = match metric {
+        Metric::ReadP50 | Metric::WriteP50 | Metric::SlowdownP50 => 2,
+        Metric::ReadP99 | Metric::WriteP99 | Metric::SlowdownP99 | Metric::IterationP99 => 100,
+        _ => u64::MAX,
+    };
+    let mut found = Vec::new();
+    for (tag, TargetsOfTag { operations, count }) in named {
+        let Some(margin) = figure(tag).map(|it| requirement.margin(it)) else { continue };
+        if *count >= min_count {
+            found.extend([(margin, &operations[&Target::First]), (f64::MAX, &operations[&target])]);
+        } else {
+            found.push((margin, &operations[&target]));
+        }
+    }
+    found
 }
 
 fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targets, Error> {
@@ -165,8 +232,9 @@ fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targ
     let leaf = |host: u32| fabric.topology.ports(NodeId(host)).first().map(|it| it.peer);
     let mut targets = Targets::new();
     let mut offer = |tag: &str, new: Operation| {
-        let of_tag = targets.entry(tag.to_owned()).or_default();
-        for target in [Target::Longest, Target::Last, Target::Smallest] {
+        let TargetsOfTag { operations: of_tag, count } = targets.entry(tag.to_owned()).or_default();
+        *count += 1;
+        for target in [Target::Longest, Target::Last, Target::First, Target::Smallest] {
             if of_tag.get(&target).is_none_or(|kept| target.rank(kept) < target.rank(&new)) {
                 of_tag.insert(target, new.clone());
             }
