@@ -2,7 +2,7 @@
 //! cut off.
 
 use fabric_records::{
-    DropCause, DropRow, ESCAPE_PRIORITY, Error, Incident, NodeNames, Records, Summary, TrimRow,
+    DropCause, ESCAPE_PRIORITY, Error, Incident, LossTotalRow, NodeNames, Records, Summary,
     WatchdogRow,
 };
 
@@ -19,29 +19,32 @@ pub(crate) fn check(
 ) -> Result<Finding, Error> {
     let mut finding = Finding::new(Promise::NoDrops);
     let (mut excused, mut unexcused, mut lossy) = (0_u64, 0_u64, 0_u64);
-    records.drops.for_each(|drop| {
-        let is_lossless = drop.priority == ESCAPE_PRIORITY
-            || summary.lossless_priorities.contains(&drop.priority);
-        if is_lossless || matches!(drop.cause, DropCause::Lossy | DropCause::LinkError) {
-            *totals.drops.entry(drop.cause).or_default() += 1;
+    let add = |total: &mut u64, loss: &LossTotalRow| *total = total.saturating_add(loss.packets);
+    totals.drop_coverage = records.for_each_drop(|drops, cause| {
+        let is_lossless = drops.priority == ESCAPE_PRIORITY
+            || summary.lossless_priorities.contains(&drops.priority);
+        if is_lossless || matches!(cause, DropCause::Lossy | DropCause::LinkError) {
+            add(totals.drops.entry(cause).or_default(), drops);
         } else {
-            totals.lossy_to_faults += 1;
+            add(&mut totals.lossy_to_faults, drops);
         }
         if !is_lossless {
-            lossy += 1;
-            return;
+            return add(&mut lossy, drops);
         }
-        match violation(drop, wiring, &mut outages) {
+        // No fault begins or ends within a total, so its first and last packets stand for all.
+        let last_ns = Some(drops.until_ns).filter(|&it| it != drops.from_ns);
+        let mut times = [drops.from_ns].into_iter().chain(last_ns);
+        match times.find_map(|at_ns| violation(drops, cause, at_ns, wiring, &mut outages)) {
             Some(violation) => {
-                unexcused += 1;
-                finding.add_violation(violation, || describe(drop, &wiring.names));
+                add(&mut unexcused, drops);
+                finding.add_violations(violation, drops.packets, || describe(drops, &wiring.names));
             }
-            None => excused += 1,
+            None => add(&mut excused, drops),
         }
     })?;
-    records.trims.for_each(|trims| {
-        let TrimRow { from_ns, node, port, priority, packets, .. } = *trims;
-        totals.trimmed_packets = totals.trimmed_packets.saturating_add(packets.into());
+    let trim_coverage = records.for_each_trim(|trims| {
+        let LossTotalRow { from_ns, node, port, priority, .. } = *trims;
+        add(&mut totals.trimmed_packets, trims);
         if summary.lossless_priorities.contains(&priority) {
             finding.add_violation("lossless packets trimmed", || {
                 let node = wiring.names.of(node);
@@ -60,6 +63,10 @@ pub(crate) fn check(
     }
     finding.evidence =
         format!("{unexcused} lossless packets dropped without excuse, {excused} with one");
+    let condensed = summary.condensed.clone().unwrap_or_default();
+    if !trim_coverage.is_whole() {
+        totals.trimmed_packets = totals.trimmed_packets.saturating_add(condensed.unlisted_trims);
+    }
     let trimmed = totals.trimmed_packets;
     if summary.lossless_priorities.is_empty() {
         finding.evidence = format!(
@@ -69,8 +76,8 @@ pub(crate) fn check(
     } else if trimmed > 0 {
         finding.evidence += &format!("; {lossy} lossy packets dropped, {trimmed} trimmed");
     }
-    let unlisted = summary.condensed.as_ref().map_or(0, |it| it.unlisted_drops.total());
-    if unlisted > 0 {
+    let unlisted = condensed.unlisted_drops.total();
+    if !totals.drop_coverage.is_whole() {
         finding.evidence += &format!("; {unlisted} later drops have no rows, and were not judged");
     }
     finding.evidence += Gaps::of(summary).caveat();
@@ -78,28 +85,34 @@ pub(crate) fn check(
 }
 
 /// What is wrong with the drop of a lossless packet, unless it is excused.
-fn violation(drop: &DropRow, wiring: &Wiring, outages: &mut Outages<'_>) -> Option<&'static str> {
+fn violation(
+    drop: &LossTotalRow,
+    cause: DropCause,
+    at_ns: u64,
+    wiring: &Wiring,
+    outages: &mut Outages<'_>,
+) -> Option<&'static str> {
     let end = (drop.node, drop.port);
-    match drop.cause {
+    match cause {
         DropCause::Overflow => Some("overflow drops"),
         DropCause::Watchdog => Some("watchdog drops"),
         DropCause::Ttl => Some("ttl drops"),
         DropCause::Lossy => Some("lossless packets dropped as lossy"),
         DropCause::LinkError => {
             let is_excused = wiring.link(end).is_some_and(|link| link.is_lossy)
-                || outages.has_bit_errors(end, drop.at_ns);
+                || outages.has_bit_errors(end, at_ns);
             (!is_excused).then_some("errors on a link that has no loss")
         }
         DropCause::CrashedOrCut => {
-            let is_excused = outages.is_down(end, drop.at_ns)
-                || outages.are_partitioned(drop.node, drop.dst, drop.at_ns);
+            let is_excused =
+                outages.is_down(end, at_ns) || outages.are_partitioned(drop.node, drop.dst, at_ns);
             (!is_excused).then_some("drops that no fault explains")
         }
     }
 }
 
 fn describe(
-    DropRow { at_ns, node, port, priority, src, dst, .. }: &DropRow,
+    LossTotalRow { from_ns: at_ns, node, port, priority, src, dst, .. }: &LossTotalRow,
     names: &NodeNames,
 ) -> String {
     let [node, src, dst] = [node, src, dst].map(|&node| names.of(node));

@@ -15,6 +15,7 @@ pub(crate) struct Totals {
     pub messages: MessageCounts,
     pub drops: BTreeMap<DropCause, u64>,
     pub lossy_to_faults: u64,
+    pub drop_coverage: fabric_records::Coverage,
     pub trimmed_packets: u64,
     pub watchdog: WatchdogCounts,
     /// The slices that have totals in place of rows.
@@ -96,23 +97,21 @@ pub(crate) fn check_totals(run: &Run, totals: &Totals) -> Finding {
     compare("messages.delivered_bytes", messages.delivered_bytes, totals.messages.delivered_bytes);
     let condensed = summary.condensed.clone().unwrap_or_default();
     compare("condensed.slices", condensed.slices, totals.slices);
+    let unlisted = Some(condensed.unlisted_drops).filter(|_| !totals.drop_coverage.is_whole());
+    let unlisted = unlisted.unwrap_or_default();
     for &cause in DropCause::ALL {
         let listed = totals.drops.get(&cause).copied().unwrap_or(0);
-        let counted = listed + condensed.unlisted_drops.of(cause);
+        let counted = listed.saturating_add(unlisted.of(cause));
         compare(&format!("drops.{cause}"), drops.of(cause), counted);
     }
     if let Some(claimed) = drops.lossy_to_faults {
         compare(
             "drops.lossy_to_faults",
             claimed,
-            totals.lossy_to_faults + condensed.unlisted_drops.lossy_to_faults.unwrap_or(0),
+            totals.lossy_to_faults.saturating_add(unlisted.lossy_to_faults.unwrap_or(0)),
         );
     }
-    compare(
-        "trimmed_packets",
-        summary.trimmed_packets,
-        totals.trimmed_packets.saturating_add(condensed.unlisted_trims),
-    );
+    compare("trimmed_packets", summary.trimmed_packets, totals.trimmed_packets);
     compare("pause.total_ns", pause.total_ns, totals.paused_ns);
     compare("pause.longest_ns", pause.longest_ns, totals.longest_pause_ns);
     compare("watchdog.deadlocks", watchdog.deadlocks, totals.watchdog.deadlocks);

@@ -70,8 +70,17 @@ impl Finding {
     }
 
     pub(crate) fn add_violation(&mut self, name: &'static str, example: impl FnOnce() -> String) {
+        self.add_violations(name, 1, example);
+    }
+
+    pub(crate) fn add_violations(
+        &mut self,
+        name: &'static str,
+        count: u64,
+        example: impl FnOnce() -> String,
+    ) {
         let violation = self.violations.entry(name).or_default();
-        violation.count += 1;
+        violation.count = violation.count.saturating_add(count);
         if violation.examples.len() < MAX_EXAMPLES {
             violation.examples.push(example());
         }

@@ -2,10 +2,11 @@
 
 use fabric_measure::delivered_ns;
 use fabric_model::workload::Load;
-use fabric_records::{DropCause, DropRow, Error, FaultKind, FaultRow, NodeNames};
+use fabric_records::{DropCause, Error, FaultKind, FaultRow, LossTotalRow, NodeNames};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
+use super::LossCount;
 use super::run_index::{Link, RunIndex, Span};
 
 /// What failed during a run, and what that cost.
@@ -15,7 +16,7 @@ pub struct FaultEffects {
     #[serde(skip)]
     pub faults: Vec<FaultRow>,
     /// The packets that were lost on failed links or nodes, or in the loops that followed.
-    pub lost_packets: u64,
+    pub lost_packets: LossCount,
     /// The messages that were not delivered, for whatever reason.
     pub undelivered: u64,
     /// The longest wait for a clear-to-send during which its two hosts lost a packet to a fault.
@@ -51,23 +52,28 @@ impl FaultEffects {
             return Ok(None);
         }
         // For each source and destination, the time from its first loss to its last.
-        let (mut lost_packets, mut losing) = (0, FxHashMap::<_, Span>::default());
-        run_index.records.drops.for_each(|drop| {
-            let is_of_a_fault = match drop.cause {
+        let mut losing = FxHashMap::<_, Span>::default();
+        let mut lost_packets = LossCount::default();
+        let coverage = run_index.records.for_each_drop(|drop, cause| {
+            let is_of_a_fault = match cause {
                 DropCause::CrashedOrCut | DropCause::Ttl => true,
                 DropCause::LinkError => faults.iter().any(|it| corrupts(it, drop, run_index)),
                 DropCause::Overflow | DropCause::Watchdog | DropCause::Lossy => false,
             };
             if is_of_a_fault {
-                lost_packets += 1;
-                let at = Span::at(drop.at_ns);
+                let at = Span { from_ns: drop.from_ns, until_ns: drop.until_ns };
+                lost_packets.add(drop, at);
                 let span = losing.entry((drop.src, drop.dst)).or_insert(at);
                 *span = span.hull(at);
             }
         })?;
-        let (mut undelivered, mut clear_to_send_wait) = (0, None);
+        lost_packets.finish(coverage, run);
+        let unlisted =
+            run_index.summary.condensed.iter().flat_map(|it| it.unlisted_failures.values());
+        let mut undelivered = unlisted.copied().fold(0, u64::saturating_add);
+        let mut clear_to_send_wait = None;
         run_index.records.messages.for_each(|row| {
-            undelivered += u64::from(delivered_ns(row).is_none());
+            undelivered = undelivered.saturating_add(delivered_ns(row).is_none().into());
             if let Some((from_ns, until_ns)) = row.cleared_ns.zip(row.start_ns)
                 && let Some(losses) = losing.get(&(row.dst, row.src))
                 && losses.touches(Span { from_ns, until_ns })
@@ -97,12 +103,12 @@ impl FaultEffects {
 }
 
 /// Returns whether `fault` gave the link of `drop` bit errors at that time.
-fn corrupts(fault: &FaultRow, drop: &DropRow, run_index: &RunIndex) -> bool {
+fn corrupts(fault: &FaultRow, drop: &LossTotalRow, run_index: &RunIndex) -> bool {
     let is_named = |node, port, peer| {
         fault.a == node && fault.b == Some(peer) && fault.port.is_none_or(|it| it == port)
     };
     fault.kind == FaultKind::BitErrors
-        && (fault.from_ns..=fault.until_ns.unwrap_or(u64::MAX)).contains(&drop.at_ns)
+        && (fault.from_ns..=fault.until_ns.unwrap_or(u64::MAX)).contains(&drop.from_ns)
         && run_index.link((drop.node, drop.port)).is_some_and(|Link { row, .. }| {
             is_named(row.node, row.port, row.peer) || is_named(row.peer, row.peer_port, row.node)
         })

@@ -11,7 +11,7 @@ use fabric_measure::phrases::counted;
 use fabric_measure::units::Bytes;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::{Fabric, PortShortfalls, Shortfall};
-use fabric_records::{DropCause, DropRow, Error};
+use fabric_records::{DropCause, Error, LossTotalRow};
 
 use super::run_index::{Port, RunIndex, Span};
 
@@ -40,9 +40,9 @@ impl<'a> HeadroomShortfalls<'a> {
 
     /// The shortfall that explains `drop`, if one does. The record of an overflow names the port
     /// that the packet came in by.
-    pub fn behind(&self, drop: &DropRow) -> Option<HeadroomShortfall> {
-        if drop.cause != DropCause::Overflow
-            || self.run_index.hang_of(drop.node, Span::at(drop.at_ns)).is_some()
+    pub fn behind(&self, drop: &LossTotalRow) -> Option<HeadroomShortfall> {
+        if drop.cause != Some(DropCause::Overflow)
+            || self.run_index.hang_of(drop.node, Span::at(drop.from_ns)).is_some()
         {
             return None;
         }
@@ -73,14 +73,16 @@ impl<'a> HeadroomShortfalls<'a> {
             return Ok(None);
         }
         let mut by_port = BTreeMap::new();
-        self.run_index.records.drops.for_each(|drop| {
+        let coverage = self.run_index.records.for_each_drop(|drop, _| {
             if let Some(shortfall) = self.behind(drop) {
-                by_port.entry((drop.node, drop.port)).or_insert((0, shortfall)).0 += 1;
+                let (count, _) = by_port.entry((drop.node, drop.port)).or_insert((0, shortfall));
+                *count = drop.packets.saturating_add(*count);
             }
         })?;
+        let hedge = if coverage.is_whole() { "" } else { "no fewer than " };
         let ports = counted(by_port.len() as u64, "ingress port");
         let worst = by_port.into_values().rev().max_by_key(|&(drops, _)| drops);
-        Ok(worst.map(|(_, shortfall)| format!("Headroom ran out at {ports}. {shortfall}")))
+        Ok(worst.map(|(_, shortfall)| format!("Headroom ran out at {hedge}{ports}. {shortfall}")))
     }
 }
 

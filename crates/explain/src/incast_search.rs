@@ -228,15 +228,15 @@ fn note_drops_and_trims(
         run_index.network_to(dst, at_host.map_or(port_key.0, |link| link.port.peer))
     };
     let (mut drops, mut trims) = (FirstLosses::default(), FirstLosses::default());
-    records.drops.for_each(|drop| {
-        if matches!(drop.cause, DropCause::Overflow | DropCause::Lossy)
+    let of_drops = records.for_each_drop(|drop, cause| {
+        if matches!(cause, DropCause::Overflow | DropCause::Lossy)
             && let Some(positions) = by_receiver.get(&drop.dst)
         {
             let network = network_at((drop.node, drop.port), drop.dst);
-            drops.note(incasts, positions, (network, drop.priority), drop.at_ns);
+            drops.note(incasts, positions, (network, drop.priority), drop.from_ns);
         }
     })?;
-    records.trims.for_each(|row| {
+    let of_trims = records.for_each_trim(|row| {
         if let Some(positions) = by_receiver.get(&row.dst) {
             // An incast may have started between the first and the last trim of a row.
             let class = (network_at((row.node, row.port), row.dst), row.priority);
@@ -249,6 +249,13 @@ fn note_drops_and_trims(
             incasts[position].first_drop_after_ns = drops.after_ns(incasts, &positions[index..]);
             incasts[position].first_trim_after_ns = trims.after_ns(incasts, &positions[index..]);
         }
+    }
+    let unlisted = run_index.summary.condensed.as_ref().map(|it| it.unlisted_drops);
+    let lists_overflows = unlisted.is_none_or(|it| it.overflow == 0 && it.lossy == 0);
+    for incast in incasts {
+        let until_ns = |first: Option<u64>| incast.start_ns + first.unwrap_or(incast.duration_ns);
+        let has_drops = lists_overflows || of_drops.reaches(until_ns(incast.first_drop_after_ns));
+        incast.lacks_losses = !has_drops || !of_trims.reaches(until_ns(incast.first_trim_after_ns));
     }
     Ok(())
 }

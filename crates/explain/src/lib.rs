@@ -20,6 +20,7 @@ mod incast_pauses;
 mod incast_search;
 mod incast_share;
 mod inquiry;
+mod loss_count;
 mod message_trace;
 mod pause_trees;
 mod qps;
@@ -56,6 +57,7 @@ pub use episode::{ContributingTraffic, Episode, PauseTrigger, Victim, VictimMess
 pub use fault_effects::{ClearToSendWait, FaultEffects};
 pub use incast::{BackoffTiming, Incast};
 pub use inquiry::Inquiry;
+pub use loss_count::LossCount;
 pub use message_trace::{Hop, LateAck, MessageTrace};
 pub use reordering::Reordering;
 pub use reruns::{IterationEnds, Removal, Rerun, RerunFigures, Reruns};

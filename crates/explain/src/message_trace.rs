@@ -3,19 +3,19 @@
 use std::cmp::Reverse;
 
 use fabric_measure::delivered_ns;
-use fabric_records::{Error, MessageRow, NodeName, Tier};
+use fabric_records::{Error, MessageRow, NodeName, Records, Tier};
 use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::Analysis;
 use super::pause_trees::{PauseRoot, PauseTree};
 use super::qps::{QpTraffic, span_of};
 use super::reordering::{Reordering, find_reordering};
 use super::row_source::IndexedRows;
 use super::run_index::{EgressQueue, Port, PortKey, Span};
 use super::shortest_paths::ports_between;
+use super::{Analysis, LossCount};
 
 /// A message that changed its path a few times has all its ports listed, up to this many.
 const MAX_HOPS_LISTED: usize = 16;
@@ -41,9 +41,9 @@ pub struct MessageTrace {
     /// When its QP backed off meanwhile: once at most for each message on it.
     pub backoffs_ns: Vec<u64>,
     /// Packets between its two hosts that were dropped meanwhile, either way.
-    pub drops: u64,
+    pub drops: LossCount,
     /// Packets from its source to its destination that were trimmed meanwhile, give or take 50 µs.
-    pub trimmed_packets: u64,
+    pub trimmed_packets: LossCount,
     /// What its QP sent again because its flowlets overtook each other, if anything.
     pub reordering: Option<Reordering>,
     /// The way back of its last ACK, if that took longer than a whole round trip should.
@@ -108,8 +108,8 @@ impl MessageTrace {
             is_path_certain: false,
             behind_earlier_ns: 0,
             backoffs_ns: Vec::new(),
-            drops: 0,
-            trimmed_packets: 0,
+            drops: LossCount::default(),
+            trimmed_packets: LossCount::default(),
             reordering: None,
             late_ack: None,
             worst_ack_hop: None,
@@ -151,23 +151,35 @@ impl MessageTrace {
         })?;
         message_trace.backoffs_ns.sort_unstable();
         message_trace.backoffs_ns.dedup();
-        let hosts = [(message.src, message.dst), (message.dst, message.src)];
-        run_index.records.drops.for_each(|drop| {
-            message_trace.drops +=
-                u64::from(hosts.contains(&(drop.src, drop.dst)) && is_within(drop.at_ns));
-        })?;
-        run_index.records.trims.for_each(|trims| {
-            let during = Span { from_ns: trims.from_ns, until_ns: trims.until_ns };
-            if (trims.src, trims.dst) == hosts[0] && span.touches(during) {
-                message_trace.trimmed_packets += u64::from(trims.packets);
-            }
-        })?;
+        message_trace.count_losses(run_index.records, span, until_acked)?;
         message_trace.reordering = find_reordering(run_index, &[(message, until_acked)])?[0];
         message_trace.late_ack = LateAck::of(message, analysis, indexed);
         if run_index.fabric.is_some_and(|fabric| fabric.needs.depends_on_prompt_acks()) {
             message_trace.worst_ack_hop = worst_ack_hop(message, span, analysis, indexed);
         }
         Ok(message_trace)
+    }
+
+    fn count_losses(
+        &mut self,
+        records: &Records,
+        until_delivered: Span,
+        until_acked: Span,
+    ) -> Result<(), Error> {
+        let MessageRow { src, dst, .. } = self.message;
+        let coverage = records.for_each_drop(|drops, _| {
+            if [(src, dst), (dst, src)].contains(&(drops.src, drops.dst)) {
+                self.drops.add(drops, until_acked);
+            }
+        })?;
+        self.drops.finish(coverage, until_acked);
+        let coverage = records.for_each_trim(|trims| {
+            if (trims.src, trims.dst) == (src, dst) {
+                self.trimmed_packets.add(trims, until_delivered);
+            }
+        })?;
+        self.trimmed_packets.finish(coverage, until_delivered);
+        Ok(())
     }
 }
 

@@ -87,7 +87,8 @@ impl Disruptions {
         records.pauses.for_each(|it| _ = paused.insert(((it.node, it.port), it.priority)))?;
         let faults = records.faults.iter().map(|fault| fault.from_ns);
         let mut first_reroute_ns = faults.min().unwrap_or(u64::MAX);
-        records.drops.for_each(|drop| first_reroute_ns = first_reroute_ns.min(drop.at_ns))?;
+        // Every run has a row for its first drop.
+        _ = records.for_each_drop(|it, _| first_reroute_ns = first_reroute_ns.min(it.from_ns))?;
         records.moves.for_each(|it| first_reroute_ns = first_reroute_ns.min(it.at_ns))?;
         let thinned = summary.condensed.as_ref().and_then(|it| it.thinned_from_ns.get("paths"));
         Ok(Self { paused, first_reroute_ns, thinned_from_ns: thinned.copied().unwrap_or(u64::MAX) })

@@ -90,15 +90,23 @@ pub(super) fn find_reordering(
         histories.get(&message.connection?)?.reordering(run_index, fabric, message, span)
     }));
     // After a drop, the same resends would have been needed on a single path.
-    records.drops.for_each(|drop| {
+    let coverage = records.for_each_drop(|drop, _| {
+        let during = Span { from_ns: drop.from_ns, until_ns: drop.until_ns };
         for (answer, (message, _)) in found.iter_mut().zip(questions) {
             let hosts = [(message.src, message.dst), (message.dst, message.src)];
             answer.take_if(|(period, _)| {
-                hosts.contains(&(drop.src, drop.dst)) && period.touches(Span::at(drop.at_ns))
+                hosts.contains(&(drop.src, drop.dst)) && period.touches(during)
             });
         }
     })?;
-    Ok(found.into_iter().map(|it| it.map(|(_, reordering)| reordering)).collect())
+    // Thinned records of paths lack most of a QP's bytes, and their gaps would be taken for timeouts.
+    let condensed = run_index.summary.condensed.as_ref();
+    let thinned_from_ns = condensed.and_then(|it| it.thinned_from_ns.get("paths"));
+    let if_known = |(period, reordering): (Span, _)| {
+        let has_paths = thinned_from_ns.is_none_or(|&from_ns| period.until_ns < from_ns);
+        (has_paths && coverage.reaches(period.until_ns)).then_some(reordering)
+    };
+    Ok(found.into_iter().map(|it| it.and_then(if_known)).collect())
 }
 
 /// Whether flowlets meet go-back-N, something was sent again, and no packet can have waited so long

@@ -100,7 +100,7 @@ const COUNTERS: &[Counter] = {
     &[
         ethtool("rx_prio#_bytes", Bytes, |it| it.get(|row| row.received_bytes)),
         ethtool("rx_prio#_packets", Packets, |it| it.get(|row| row.received_packets)),
-        ethtool("rx_prio#_discards", Packets, |it| it.overflow_drops + it.lossy_drops),
+        ethtool("rx_prio#_discards", Packets, |it| it.overflow_drops.saturating_add(it.lossy_drops)),
         ethtool("tx_prio#_bytes", Bytes, |it| it.get(|row| row.sent_bytes)),
         ethtool("tx_prio#_packets", Packets, |it| it.get(|row| row.sent_packets)),
         ethtool("rx_prio#_pause", Frames, |it| it.get(|row| row.pfc_frames_received)),
@@ -142,6 +142,9 @@ pub struct Counters {
     /// The priorities that any port used. No hardware has the escape class, so it is left out.
     priorities: BTreeSet<u8>,
     names: NodeNames,
+    /// Whether the counters of drops are whole. A condensed run of an earlier version does not say where its
+    /// later drops were.
+    pub has_all_drops: bool,
 }
 
 /// One counter over all the ports that have it.
@@ -155,6 +158,8 @@ pub struct CounterTotal {
     pub unit: &'static str,
     /// The sum over all ports, or for a watermark the greatest.
     pub total: u64,
+    /// Whether the run counted more than its folder has a record of.
+    pub is_lower_bound: bool,
     /// The port with the greatest value, and that value.
     pub highest: (NodeName, u16, u64),
 }
@@ -181,14 +186,15 @@ impl Counters {
             }
         })?;
         priorities.retain(|&priority| priority < ESCAPE_PRIORITY);
-        records.drops.for_each(|row| {
+        let coverage = records.for_each_drop(|row, cause| {
             let activity = activities.entry(((row.node, row.port), row.priority)).or_default();
-            match row.cause {
-                DropCause::Overflow => activity.overflow_drops += 1,
-                DropCause::Lossy => activity.lossy_drops += 1,
-                DropCause::Watchdog => activity.watchdog_drops += 1,
-                DropCause::Ttl | DropCause::CrashedOrCut | DropCause::LinkError => {}
-            }
+            let count = match cause {
+                DropCause::Overflow => &mut activity.overflow_drops,
+                DropCause::Lossy => &mut activity.lossy_drops,
+                DropCause::Watchdog => &mut activity.watchdog_drops,
+                DropCause::Ttl | DropCause::CrashedOrCut | DropCause::LinkError => return,
+            };
+            *count = count.saturating_add(row.packets);
         })?;
         for row in &records.watchdog {
             let activity = activities.entry(((row.node, row.port), row.priority)).or_default();
@@ -206,7 +212,8 @@ impl Counters {
         let device =
             |(node, _): Port| if hosts.contains(&node) { Device::Nic } else { Device::Switch };
         let ports = peers.into_iter().map(|(port, _)| (port, device(port))).collect();
-        Ok(Self { ports, activities, priorities, names: NodeNames::from_rows(&records.nodes) })
+        let names = NodeNames::from_rows(&records.nodes);
+        Ok(Self { ports, activities, priorities, names, has_all_drops: coverage.is_whole() })
     }
 
     /// Calls `visit` with each counter of one `port`: its index in [`COUNTERS`], its priority if it
@@ -267,6 +274,7 @@ impl Counters {
                 name: counter.name_for(priority),
                 unit: counter.unit.label(),
                 total: if counter.unit == Unit::PeakBytes { highest } else { sum },
+                is_lower_bound: !self.has_all_drops && counter.counts_drops(),
                 highest: (self.names.of(node), port, highest),
             };
             (key, total)
@@ -276,6 +284,16 @@ impl Counters {
 }
 
 impl Counter {
+    fn counts_drops(&self) -> bool {
+        let only_drops = Activity {
+            overflow_drops: 1,
+            lossy_drops: 1,
+            watchdog_drops: 1,
+            ..Activity::default()
+        };
+        (self.read)(&only_drops) > 0
+    }
+
     fn name_for(&self, priority: Option<u8>) -> String {
         self.name.replace('#', &priority.unwrap_or_default().to_string())
     }

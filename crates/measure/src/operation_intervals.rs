@@ -3,7 +3,7 @@
 //! An iteration of a job of programs is mostly computation, which would dilute any pause. So its
 //! operations are its collectives, sends and writes, which are known by their first message ids.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use fabric_records::{Error, LoadKind, MessageRow, OperationRow, Records, Summary, TransferRow};
 use itertools::Itertools;
@@ -30,9 +30,10 @@ pub struct OperationIntervals<'a> {
     /// The first ids of the operations of jobs, in order.
     first_ids: Vec<u64>,
     intervals: Intervals,
-    /// In a condensed run, the series of each collective by its first id, and the same pairs by series.
+    /// In a condensed run, the series of each collective by its first id.
     series: BTreeMap<u64, u64>,
-    by_series: BTreeSet<(u64, u64)>,
+    /// The place of each in its series, by that series and its first id.
+    places: BTreeMap<(u64, u64), u64>,
 }
 
 impl<'a> OperationIntervals<'a> {
@@ -45,8 +46,8 @@ impl<'a> OperationIntervals<'a> {
         records.collectives.for_each(|totals| first_ids.push(totals.first_id))?;
         first_ids.par_sort_unstable();
         first_ids.dedup();
-        let (intervals, series, by_series) = Default::default();
-        let all = Self { loads: Loads::of(summary), first_ids, intervals, series, by_series };
+        let (intervals, series, places) = Default::default();
+        let all = Self { loads: Loads::of(summary), first_ids, intervals, series, places };
 
         let (mut intervals, mut series) = (Intervals::default(), Vec::new());
         let of_rows = |rows: &[MessageRow]| {
@@ -60,10 +61,11 @@ impl<'a> OperationIntervals<'a> {
             let span = totals.start_ns.zip(totals.acked_ns);
             let own = span.map(|(from_ns, until_ns)| Interval { from_ns, until_ns });
             intervals.extend(all.operation_of(totals.first_id).zip(own));
-            series.push((totals.first_id, totals.series));
+            series.push(((totals.series, totals.first_id), totals.place.unwrap_or(0)));
         })?;
-        let by_series = series.iter().map(|&(first_id, series)| (series, first_id)).collect();
-        Ok(Self { intervals, series: series.into_iter().collect(), by_series, ..all })
+        let places = BTreeMap::from_iter(series);
+        let series = places.keys().map(|&(series, first_id)| (first_id, series)).collect();
+        Ok(Self { intervals, series, places, ..all })
     }
 
     fn operation_of(&self, id: u64) -> Option<(u64, u64)> {
@@ -80,13 +82,20 @@ impl<'a> OperationIntervals<'a> {
         self.intervals.0.get(&self.operation_of(id)?).copied()
     }
 
-    /// The first ids of the collectives whose slices a `transfer` carried.
-    pub fn collectives_of(&self, transfer: &TransferRow) -> impl Iterator<Item = u64> {
+    /// The first ids of the collectives whose slices a `transfer` may have carried, each with whether it is known to
+    /// have. Earlier versions recorded only the first and the last.
+    pub fn collectives_of(&self, transfer: &TransferRow) -> impl Iterator<Item = (u64, bool)> {
         let first = self.series.range(..=transfer.id).next_back();
-        first.into_iter().flat_map(|(&first_id, &series)| {
-            let all =
-                self.by_series.range((series, first_id)..=(series, transfer.last_id.max(first_id)));
-            all.map(|&(_, first_id)| first_id)
+        first.into_iter().flat_map(move |(&first_id, &series)| {
+            let last_id = transfer.last_id.max(first_id);
+            let first_place = self.places[&(series, first_id)];
+            let all = self.places.range((series, first_id)..=(series, last_id));
+            all.filter_map(move |(&(_, id), place)| {
+                match transfer.carried(place.saturating_sub(first_place)) {
+                    Some(is_carried) => is_carried.then_some((id, true)),
+                    None => Some((id, id == first_id || id == last_id)),
+                }
+            })
         })
     }
 }

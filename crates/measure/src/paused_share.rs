@@ -9,6 +9,7 @@ use std::cell::LazyCell;
 use std::collections::BTreeSet;
 
 use fabric_model::Fabric;
+use fabric_model::settings::QpCount;
 use fabric_records::{
     Error, MessageRow, NodeNames, PortRow, Records, Sorted, Summary, TransferRow,
 };
@@ -21,7 +22,7 @@ use super::pause_history::{Interval, PauseHistory};
 use super::paused_paths::PausedPaths;
 use super::paused_queues::{Path, PausedQueue, PausedQueues};
 use super::worst::WorstLoads;
-use crate::{Metric, Provenance};
+use crate::{Figure, Metric, Provenance};
 
 /// So many pauses are held in memory at once, or one for each so many bytes that a table may take.
 const MIN_PAUSES_IN_MEMORY: usize = 1 << 18;
@@ -50,18 +51,30 @@ pub fn paused_shares<'a>(
     let paused = PausedQueues::of(records)?;
     let scopes = Vec::from_iter([None].into_iter().chain(reported_tags.iter().copied().map(Some)));
     let mut worst_queues = vec![WorstQueue::default(); scopes.len()];
+    let mut least = worst_queues.clone();
     if !paused.all.is_empty() {
         let paths = PausedPaths::of(records, fabric, &paused)?;
-        let operations = operations_on_paths(summary, records, &paths, &scopes)?;
-        for_each_batch_of_queues(records, &paused, |histories| {
-            find_worst_queues(&operations, &paths, &paused, histories, &mut worst_queues);
-        })?;
+        let [known, possible] = operations_on_paths(summary, records, &paths, &scopes)?;
+        let raise = |worst_queues: &mut [WorstQueue], operations| {
+            for_each_batch_of_queues(records, &paused, |histories| {
+                find_worst_queues(operations, &paths, &paused, histories, worst_queues);
+            })
+        };
+        raise(&mut least, &known)?;
+        worst_queues.clone_from(&least);
+        if !possible.is_empty() {
+            raise(&mut worst_queues, &possible)?;
+        }
+    }
+    // With one QP between two hosts, a connection carries every collective between its first and its last.
+    if fabric.is_some_and(has_one_qp_per_connection) {
+        least.clone_from(&worst_queues);
     }
 
     let names = NodeNames::from_rows(&records.nodes);
     let mut worst = WorstLoads::new(reported_tags);
     for metric in [Metric::PausedShare, Metric::PausedShareMax] {
-        for (&tag, worst_queue) in scopes.iter().zip(&worst_queues) {
+        for ((&tag, worst_queue), least) in scopes.iter().zip(&worst_queues).zip(&least) {
             worst.offer(metric, tag, 0.0, None, || None);
             let Some(index) = worst_queue.queue else { continue };
             let PausedQueue { port: &PortRow { node, port, .. }, priority, .. } = paused.all[index];
@@ -71,6 +84,8 @@ pub fn paused_shares<'a>(
                 port: Some((node, port)),
                 priority: Some(priority),
                 during_ns: Some(worst_queue.during_ns),
+                interval: (least.share < worst_queue.share)
+                    .then_some([least.share, worst_queue.share].map(Figure)),
                 ..Provenance::default()
             });
         }
@@ -78,13 +93,20 @@ pub fn paused_shares<'a>(
     Ok(worst)
 }
 
-/// Lists `[from_ns, until_ns, path, scope]` for each operation and each paused path that it uses.
+fn has_one_qp_per_connection(Fabric { settings, topology, .. }: &Fabric) -> bool {
+    let mut hosts = topology.nodes().filter(|&it| topology.is_host(it));
+    settings.nic.qps == QpCount::PerPair(1)
+        && hosts.all(|it| settings.nccl.qps(&settings.nic, topology.ports(it).len()) <= 1)
+}
+
+/// Lists `[from_ns, until_ns, path, scope]` for each operation and each paused path that it uses. A second list
+/// has the uses that a condensed run of an earlier version leaves open.
 fn operations_on_paths(
     summary: &Summary,
     records: &Records,
     paths: &PausedPaths,
     scopes: &[Option<&str>],
-) -> Result<Sorted<4>, Error> {
+) -> Result<[Sorted<4>; 2], Error> {
     let all = OperationIntervals::of(summary, records)?;
     let uses = |message: &MessageRow, own: Interval, Interval { from_ns, until_ns }| {
         let scope_of = |tag: &str| scopes.binary_search(&Some(tag)).ok();
@@ -111,21 +133,26 @@ fn operations_on_paths(
         found
     };
     let of_transfers = |rows: &[TransferRow]| {
-        let mut found = FxHashSet::default();
+        let (mut known, mut possible) = (FxHashSet::default(), FxHashSet::default());
         for transfer in rows {
             let message = transfer.as_message();
-            for whole in all.collectives_of(transfer).filter_map(|id| all.interval_of(id)) {
+            for (id, is_known) in all.collectives_of(transfer) {
+                let Some(whole) = all.interval_of(id) else { continue };
+                let found = if is_known { &mut known } else { &mut possible };
                 let from_ns = transfer.start_ns.max(whole.from_ns);
                 let own = Interval { from_ns, until_ns: transfer.acked_ns.min(whole.until_ns) };
                 found.extend(uses(&message, own, whole));
             }
         }
-        found
+        (known, possible)
     };
-    let mut operations = records.messages.sorter();
+    let (mut operations, mut open) = (records.messages.sorter(), records.transfers.sorter());
     records.messages.summarise(of_messages, |found| operations.extend(found))?;
-    records.transfers.summarise(of_transfers, |found| operations.extend(found))?;
-    Ok(operations.sort())
+    records.transfers.summarise(of_transfers, |(known, possible)| {
+        operations.extend(known);
+        open.extend(possible);
+    })?;
+    Ok([operations.sort(), open.sort()])
 }
 
 /// Reads the pauses of the `paused` queues, as many queues at a time as fit in memory. In each call

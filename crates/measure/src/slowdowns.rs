@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
 
-use fabric_records::{Error, MessageRow, Outcome, Records, Sorted, Summary};
+use fabric_records::{Error, MessageRow, Outcome, Records, Sorted, Summary, Via};
 use itertools::Itertools;
 use rayon::prelude::*;
 use rustc_hash::FxHashMap;
@@ -83,9 +83,10 @@ impl Slowdowns {
                     .extend(slowdowns.into_iter().map(|(own, bits)| [positions[own] as u64, bits]));
             },
         )?;
-        let counted = add_slices_without_rows(&mut groups, records, loads)?;
+        let counted = add_slices_without_rows(&mut groups, summary, records, loads)?;
         let mut groups = groups.all;
-        let failures = summary.condensed.iter().flat_map(|it| &it.unlisted_failures);
+        let failures = summary.condensed.iter().filter(|it| it.unsent_slices.is_empty());
+        let failures = failures.flat_map(|it| &it.unlisted_failures);
         for (tag, &unlisted) in summary.unlisted_messages.iter().chain(failures) {
             add_unlisted(&mut groups, tag, unlisted, summary);
         }
@@ -165,6 +166,7 @@ fn survey(
 /// Adds the totals of a condensed run to its `groups`, and returns their slowdowns.
 fn add_slices_without_rows(
     groups: &mut Groups,
+    summary: &Summary,
     records: &Records,
     loads: &Loads,
 ) -> Result<BTreeMap<usize, Vec<(f64, u64)>>, Error> {
@@ -183,6 +185,16 @@ fn add_slices_without_rows(
         groups.all[position].1.add(DeliveryCounts { on_network: row.slices, ..Default::default() });
         counted.entry(position).or_default().push((row.slowdown.0, row.slices));
     })?;
+    for unsent in summary.condensed.iter().flat_map(|it| &it.unsent_slices) {
+        let on_network = if unsent.via == Via::Network { unsent.slices } else { 0 };
+        let counts =
+            DeliveryCounts { on_network, undelivered: unsent.slices, last_delivery_ns: None };
+        let (tag, class) = (unsent.tag.as_str().into(), SizeClass::of(unsent.max_bytes));
+        let position = groups.add(group(unsent.first_id, &tag, class), counts);
+        if on_network > 0 {
+            counted.entry(position).or_default().push((f64::INFINITY, on_network));
+        }
+    }
     counted.par_iter_mut().for_each(|(_, own)| own.par_sort_by(|a, b| a.0.total_cmp(&b.0)));
     records.collectives.for_each(|row| {
         // The last delivery is a figure of a whole tag, so any size will do.
@@ -196,7 +208,10 @@ fn add_slices_without_rows(
 }
 
 /// The slowdowns of all the messages of each size.
-pub fn by_size(records: &Records) -> Result<BTreeMap<SizeClass, Samples<Slowdown>>, Error> {
+pub fn by_size(
+    summary: &Summary,
+    records: &Records,
+) -> Result<BTreeMap<SizeClass, Samples<Slowdown>>, Error> {
     let messages = &records.messages;
     let mut samplers = SizeClass::ALL.map(|_| Sampler::on(messages.sorter()));
     let of_rows = |rows: &[MessageRow]| {
@@ -215,6 +230,10 @@ pub fn by_size(records: &Records) -> Result<BTreeMap<SizeClass, Samples<Slowdown
     records.slowdowns.for_each(|row| {
         counted[SizeClass::of(row.max_bytes) as usize].push((row.slowdown.0, row.slices));
     })?;
+    let unsent = summary.condensed.iter().flat_map(|it| &it.unsent_slices);
+    for unsent in unsent.filter(|it| it.via == Via::Network) {
+        counted[SizeClass::of(unsent.max_bytes) as usize].push((f64::INFINITY, unsent.slices));
+    }
     let mut all = BTreeMap::new();
     for ((class, sampler), mut counted) in SizeClass::ALL.into_iter().zip(samplers).zip(counted) {
         let mut samples = sampler.finish();

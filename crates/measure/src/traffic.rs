@@ -120,8 +120,10 @@ impl Traffic {
         let tag_of = |message: &MessageRow| is_standalone(message).then(|| message.tag.clone());
         let throughput = || throughput::by_key(messages, tag_of, summary.simulated_time_ns);
         let incasts = || fairnesses(messages, is_standalone);
-        let ((throughput, incasts), slowdown) =
-            parallel::join(|| parallel::join(throughput, incasts), || slowdowns::by_size(records));
+        let ((throughput, incasts), slowdown) = parallel::join(
+            || parallel::join(throughput, incasts),
+            || slowdowns::by_size(summary, records),
+        );
         Ok(Self {
             throughput: throughput?,
             slowdown: slowdown?,

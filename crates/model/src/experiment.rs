@@ -29,6 +29,13 @@ pub struct Experiment {
     pub tags: Vec<String>,
 }
 
+fn is_condensed(loads: &[Load], settings: &Settings) -> bool {
+    let loads = loads.iter().filter(|load| load.is_of_collectives());
+    let most = settings.records.max_slice_rows;
+    loads.map(Load::messages).fold(0, u64::saturating_add)
+        > most.unwrap_or(crate::settings::RecordSettings::DEFAULT_MAX_SLICE_ROWS)
+}
+
 impl Experiment {
     /// Validates the parts of a run and assembles them. In an error, the keys of the scheme's
     /// parameters start with `scheme.`.
@@ -79,6 +86,7 @@ impl Experiment {
         let mut fabric = Fabric {
             promised_bound: settings.watchdog.bound,
             metered_host,
+            records_postings: is_condensed(&loads, &settings),
             traced_pairs: crate::workload::traced_pairs(&loads, &flows, metered_host),
             topology,
             settings,
@@ -130,10 +138,7 @@ impl Experiment {
 
     /// Returns whether the run plans so many slices that it keeps totals in place of their rows.
     pub fn is_condensed(&self) -> bool {
-        let loads = self.fabric.loads.iter().filter(|load| load.is_of_collectives());
-        let most = self.fabric.settings.records.max_slice_rows;
-        loads.map(Load::messages).fold(0, u64::saturating_add)
-            > most.unwrap_or(crate::settings::RecordSettings::DEFAULT_MAX_SLICE_ROWS)
+        is_condensed(&self.fabric.loads, &self.fabric.settings)
     }
 
     /// Returns the payload bytes of all messages. Background traffic is random, so it counts with

@@ -85,6 +85,8 @@ pub struct Fabric {
     pub(crate) leaf_distances: Option<LeafDistances>,
     /// Whether any message or step of a flow file waits for another.
     pub has_dependencies: bool,
+    /// Whether hosts record [`crate::record::Event::Posted`].
+    pub(crate) records_postings: bool,
     /// The senders and receivers between which a flow file keeps a connection for several messages.
     pub connected_pairs: BTreeSet<(NodeId, NodeId)>,
     /// The receiver of the largest incast, if there is an incast. This host records the throughput

@@ -79,6 +79,9 @@ pub enum Event {
     /// The sender has had the last ACK of some slices, which have no records of their own. Only an
     /// engine that does not simulate single slices gives this. It may come long after that ACK.
     SlicesEnded(Box<Slices>),
+    /// In a condensed run, the sender posts a message that uses the network and will have a row. The
+    /// recorder then knows which drops and queues that message meets.
+    Posted { id: MessageId, dst: NodeId },
 }
 
 /// The totals of some acknowledged slices of one collective or send. On the network they share a QP.

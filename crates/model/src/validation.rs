@@ -209,6 +209,7 @@ impl Record {
                     is_own(trims.port) && trims.from <= trims.until && trims.until <= self.at
                 }
                 Event::Blocked { ingress, egress, .. } => is_own(ingress) && is_own(egress),
+                Event::Posted { dst, .. } => is_host(self.node) && is_host(dst),
                 Event::Held { since, .. } => since <= self.at,
                 Event::Cleared { first, .. } => first.0 < MessageId::COLLECTIVE_LIMIT,
                 Event::Unlisted { tag, messages } => {

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    BackoffRow, DeliveryRow, DropCounts, MessageRow, RankTotals, Row, Summary, TransferRow,
+    BackoffRow, DeliveryRow, DropCounts, MessageRow, RankTotals, Row, Summary, TransferRow, Via,
 };
 
 /// What a run has left out of its tables, because it is too large. See `docs/large-runs.md`.
@@ -24,6 +24,9 @@ pub struct Condensed {
     /// For each tag, the slices that failed without being sent, and are counted but have no rows.
     #[serde(default)]
     pub unlisted_failures: BTreeMap<String, u64>,
+    /// The same slices, divided as their slowdowns are. Earlier versions recorded only their tags.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unsent_slices: Vec<UnsentSlices>,
     /// The drops that are counted but have no rows.
     pub unlisted_drops: DropCounts,
     /// The trimmed packets that are counted but have no rows.
@@ -31,6 +34,21 @@ pub struct Condensed {
     /// If `operations` is thinned, each job's rank that has the most exposed communication.
     #[serde(default)]
     pub most_exposed_ranks: BTreeMap<u32, RankTotals>,
+}
+
+/// Some slices that failed without being sent, and have no rows.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct UnsentSlices {
+    /// The first message id of their job.
+    pub first_id: u64,
+    /// The name of the traffic that they belong to.
+    pub tag: String,
+    /// Their size, rounded up to a power of ten.
+    pub max_bytes: u64,
+    /// Which way they would have gone.
+    pub via: Via,
+    /// How many there are.
+    pub slices: u64,
 }
 
 /// How often one kind of violation was found.

@@ -26,6 +26,7 @@ mod hashes;
 mod loaded;
 mod lock;
 mod long;
+mod losses;
 mod names;
 pub mod parallel;
 mod pause_order;
@@ -41,7 +42,7 @@ mod writer;
 
 pub use cell::Real;
 pub use checksum::{add_checksum, has_valid_checksum};
-pub use condensed::{Condensed, Occurrences};
+pub use condensed::{Condensed, Occurrences, UnsentSlices};
 pub use engine::{Engine, Estimate, SampledWindow, Sampling};
 pub use error::Error;
 pub use estimation::{Effect, Estimation, Gap};
@@ -50,6 +51,7 @@ pub use hashes::renew_hashes;
 pub use loaded::Table;
 pub use lock::FolderLock;
 pub use long::{LongTable, TableCursor};
+pub use losses::{CappedTable, Coverage};
 pub use names::{NodeName, NodeNames};
 pub use pause_order::PausesByQueue;
 pub use rank_time::{

@@ -7,7 +7,7 @@ use serde_json::Value as Json;
 const MAX_FIGURE: u64 = 1 << 55;
 
 /// Numbers that name things, are sets of bits or are only plotted, and are never added up.
-const LABELS: [&str; 11] = [
+const LABELS: [&str; 12] = [
     "id",
     "first_id",
     "last_id",
@@ -18,6 +18,7 @@ const LABELS: [&str; 11] = [
     "seed",
     "more_ports",
     "more_ingress_ports",
+    "pattern",
     "value",
 ];
 

@@ -246,7 +246,7 @@ tables! {
     collectives: LongTable<CollectiveRow> {
         /// The first of the message ids that the collective owns.
         first_id: u64,
-        /// A label that is equal for the collectives of one communicator, tag, algorithm and number of channels.
+        /// A label that is equal for the collectives that repeat one call on one communicator.
         series: u64,
         /// The name of the traffic that it belongs to.
         tag: Arc<str>,
@@ -262,10 +262,12 @@ tables! {
         delivered_ns: Option<u64>,
         /// When the last was acknowledged.
         acked_ns: Option<u64>,
+        /// Its place in its series. Earlier versions recorded none.
+        place: Option<u64>,
     }
 
     /// In a condensed run, the acknowledged slices that one connection carried for one collective, or for
-    /// successive collectives of one series.
+    /// several collectives of one series.
     transfers: LongTable<TransferRow> {
         /// The id of the first slice.
         id: u64,
@@ -297,6 +299,11 @@ tables! {
         acked_ns: u64,
         /// Their mean slowdown.
         slowdown: Real,
+        /// Which collectives it carried. Bit `n` stands for the one that is `n` places after the first. Earlier
+        /// versions did not record that.
+        pattern: Option<u64>,
+        /// After how many places the pattern repeats.
+        period: Option<u64>,
     }
 
     /// In a condensed run, how many acknowledged slices on the network had one slowdown.
@@ -314,7 +321,7 @@ tables! {
     }
 
     /// A packet was dropped.
-    drops: LongTable<DropRow> {
+    drops: CappedTable<DropRow> {
         /// When.
         at_ns: u64,
         /// The node that dropped it.
@@ -333,7 +340,7 @@ tables! {
 
     /// Packets from one host to another that a switch cut to their headers at one queue, within 50
     /// µs. Rows are only roughly in order of time.
-    trims: LongTable<TrimRow> {
+    trims: CappedTable<TrimRow> {
         /// When the first was trimmed.
         from_ns: u64,
         /// When the last was trimmed.
@@ -350,6 +357,29 @@ tables! {
         dst: u32,
         /// How many there were.
         packets: u32,
+    }
+
+    /// In a condensed run, packets from one host to another that one queue dropped or trimmed, and that have no
+    /// rows in `drops` or `trims`.
+    loss_totals: LongTable<LossTotalRow> {
+        /// When the first was lost.
+        from_ns: u64,
+        /// When the last was lost.
+        until_ns: u64,
+        /// The node.
+        node: u32,
+        /// The port of that node.
+        port: u16,
+        /// Their priority.
+        priority: u8,
+        /// The host that sent them.
+        src: u32,
+        /// The host that they were for.
+        dst: u32,
+        /// Why they were dropped. There is none if they were trimmed.
+        cause: Option<DropCause>,
+        /// How many there were.
+        packets: u64,
     }
 
     /// A port was paused by its peer.
@@ -655,6 +685,16 @@ tables! {
 }
 
 impl TransferRow {
+    /// Returns whether it carried the collective that is so many `places` after its first, if that was recorded.
+    pub fn carried(&self, places: u64) -> Option<bool> {
+        Some(Self::pattern_has(self.pattern?, places.checked_rem(self.period?)?))
+    }
+
+    /// Returns whether a `pattern` has this `bit`. It has none beyond its 64.
+    pub fn pattern_has(pattern: u64, bit: u64) -> bool {
+        bit < u64::BITS.into() && pattern >> bit & 1 == 1
+    }
+
     /// Returns the transfer as one long message, whose slowdown is the mean of its slices'.
     pub fn as_message(&self) -> MessageRow {
         let elapsed_ns = self.acked_ns.saturating_sub(self.start_ns);

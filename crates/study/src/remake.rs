@@ -41,6 +41,13 @@ impl RemadeFolder {
                 run.dir.display()
             )));
         }
+        if run.summary.can_resume() {
+            return Err(Error::Refused(format!(
+                "{} keeps totals in place of its slices, and was interrupted, so it has no digest by which to \
+                 check rows that are made again; resume it first",
+                run.dir.display()
+            )));
+        }
         let all_rows = vec![format!("records.max_slice_rows={}", i64::MAX)];
         let control = RunControl { on_progress: &|_| {}, should_stop: &AtomicBool::new(false) };
         remake_with(run, all_rows, &self.path().join("run"), threads, &control)

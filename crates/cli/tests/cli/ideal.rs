@@ -17,6 +17,7 @@ mod check;
 #[cfg(target_os = "linux")]
 mod cluster;
 mod condensed;
+mod condensed_commands;
 mod counters;
 mod designs;
 mod dilution;

@@ -18,6 +18,7 @@ mod cluster;
 mod combinations;
 mod command;
 mod condensed;
+mod condensed_commands;
 mod config_export;
 mod config_import;
 mod counters;

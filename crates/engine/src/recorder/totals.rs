@@ -74,6 +74,7 @@ impl Totals<'_> {
             Event::Delivered { .. }
             | Event::OperationEnded(_)
             | Event::SlicesEnded(_)
+            | Event::Posted { .. }
             | Event::Held { .. }
             | Event::Cleared { .. }
             | Event::BackedOff { .. }

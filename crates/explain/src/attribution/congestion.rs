@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use fabric_measure::Metric;
 use fabric_measure::phrases::counted;
 use fabric_measure::units::{Bytes, Nanos};
-use fabric_records::{DropCause, DropRow, Error, Tier, TrimRow};
+use fabric_records::{DropCause, Error, LossTotalRow, Tier};
 
 use super::context::Resource;
 use super::costs::{Costs, sample_by_weight};
@@ -187,42 +187,31 @@ impl Findings {
             Metric::Drops => drops.total(),
             _ => drops.overflow.saturating_add(drops.lossy),
         };
-        let step = total.div_ceil(MAX_EXAMINED as u64).max(1);
-        let (mut seen, mut sample) = (0, Vec::new());
-        cx.run_index.records.drops.for_each(|drop| {
-            if counts(drop.cause) {
-                if seen % step == step / 2 && sample.len() <= MAX_EXAMINED {
-                    sample.push(drop.clone());
-                }
-                seen += 1;
+        let mut sample = LossSample::of(total);
+        // The losses that are recorded suggest the suspects, and reruns decide among those.
+        _ = cx.run_index.records.for_each_drop(|drops, cause| {
+            if counts(cause) {
+                sample.offer(drops);
             }
         })?;
-        for drop in &sample {
-            self.add_drop(cx, drop)?;
-        }
-        Ok(())
+        sample.drawn.iter().try_for_each(|drop| self.add_drop(cx, drop))
     }
 
     /// Examines the queues of the packets at even steps through all that were trimmed.
     fn add_trims(&mut self, cx: &Context) -> Result<(), Error> {
-        let step = cx.run_index.summary.trimmed_packets.div_ceil(MAX_EXAMINED as u64).max(1);
-        let (mut seen, mut sample) = (step / 2, Vec::new());
-        cx.run_index.records.trims.for_each(|trims| {
-            let next = seen.saturating_add(trims.packets.into());
-            let draws = next / step - seen / step;
-            if draws > 0 && sample.len() <= MAX_EXAMINED {
-                sample.push((trims.clone(), draws as f64));
-            }
-            seen = next;
-        })?;
-        for (TrimRow { node, port, priority, until_ns, .. }, weight) in sample {
-            self.add_queue(cx, ((node, port), priority), until_ns, weight);
+        let mut sample = LossSample::of(cx.run_index.summary.trimmed_packets);
+        _ = cx.run_index.records.for_each_trim(|trims| sample.offer(trims))?;
+        for LossTotalRow { node, port, priority, until_ns, .. } in sample.drawn {
+            self.add_queue(cx, ((node, port), priority), until_ns, 1.0);
         }
         Ok(())
     }
 
-    fn add_drop(&mut self, cx: &Context, drop: &DropRow) -> Result<(), Error> {
-        let DropRow { at_ns, node, port, priority, cause, .. } = *drop;
+    fn add_drop(&mut self, cx: &Context, drop: &LossTotalRow) -> Result<(), Error> {
+        let LossTotalRow { from_ns: at_ns, node, port, priority, cause: Some(cause), .. } = *drop
+        else {
+            return Ok(());
+        };
         if let Some(shortfall) = cx.headroom_shortfalls.behind(drop) {
             self.costs.add(Cause::Headroom, 1.0, || shortfall.to_string());
             return Ok(());
@@ -268,6 +257,28 @@ impl Findings {
             }
         }
         Ok(())
+    }
+}
+
+/// The packets at even steps through all that were lost.
+struct LossSample {
+    step: u64,
+    seen: u64,
+    /// For each packet, the total that has it.
+    drawn: Vec<LossTotalRow>,
+}
+
+impl LossSample {
+    fn of(packets: u64) -> Self {
+        let step = packets.div_ceil(MAX_EXAMINED as u64).max(1);
+        Self { step, seen: (step - 1) / 2, drawn: Vec::new() }
+    }
+
+    fn offer(&mut self, losses: &LossTotalRow) {
+        let before = self.seen / self.step;
+        self.seen = self.seen.saturating_add(losses.packets);
+        let draws = (before..self.seen / self.step).take(MAX_EXAMINED - self.drawn.len());
+        self.drawn.extend(draws.map(|_| losses.clone()));
     }
 }
 

@@ -6,6 +6,7 @@ use rustc_hash::FxHashMap;
 
 use super::Context;
 use super::outages::{describe, span_of};
+use crate::LossCount;
 use crate::Reordering;
 use crate::headroom::HeadroomShortfall;
 use crate::run_index::{RunIndex, Span};
@@ -76,11 +77,11 @@ pub(super) fn first_fault(run_index: &RunIndex) -> Option<String> {
 #[derive(Clone, Copy, Default)]
 pub(super) struct Losses {
     /// On a link or node that had failed, in a loop that followed, or by corruption.
-    pub to_faults: u64,
+    pub to_faults: LossCount,
     /// The time, node and cause of the first of those.
     pub first_to_fault: Option<(u64, u32, DropCause)>,
     /// For want of headroom.
-    pub to_headroom: u64,
+    pub to_headroom: LossCount,
     /// The shortfall behind the first of those.
     pub shortfall: Option<HeadroomShortfall>,
     /// What the receiver discarded because it came out of order.
@@ -100,21 +101,27 @@ pub(super) fn losses(cx: &Context, questions: &[LossQuery]) -> Result<Vec<Losses
         queries_by_key.entry((a.min(b), a.max(b))).or_default().push(number);
     }
     let mut all = vec![Losses::default(); questions.len()];
-    cx.run_index.records.drops.for_each(|drop| {
+    let coverage = cx.run_index.records.for_each_drop(|drop, cause| {
         let key = (drop.src.min(drop.dst), drop.src.max(drop.dst));
+        let during = Span { from_ns: drop.from_ns, until_ns: drop.until_ns };
         let asked = queries_by_key.get(&key).into_iter().flatten();
-        for &number in asked.filter(|&&it| questions[it].span.touches(Span::at(drop.at_ns))) {
-            let losses = &mut all[number];
+        for &number in asked.filter(|&&it| questions[it].span.touches(during)) {
+            let (losses, span) = (&mut all[number], questions[number].span);
             if let Some(shortfall) = cx.headroom_shortfalls.behind(drop) {
-                losses.to_headroom += 1;
-                losses.shortfall.get_or_insert(shortfall);
-            } else if let DropCause::CrashedOrCut | DropCause::Ttl | DropCause::LinkError =
-                drop.cause
+                if losses.to_headroom.add(drop, span).is_some() {
+                    losses.shortfall.get_or_insert(shortfall);
+                }
+            } else if let DropCause::CrashedOrCut | DropCause::Ttl | DropCause::LinkError = cause
+                && let Some(at_ns) = losses.to_faults.add(drop, span)
+                && losses.first_to_fault.is_none_or(|(first_ns, ..)| at_ns < first_ns)
             {
-                losses.to_faults += 1;
-                losses.first_to_fault.get_or_insert((drop.at_ns, drop.node, drop.cause));
+                losses.first_to_fault = Some((at_ns, drop.node, cause));
             }
         }
     })?;
+    for (losses, question) in all.iter_mut().zip(questions) {
+        losses.to_faults.finish(coverage, question.span);
+        losses.to_headroom.finish(coverage, question.span);
+    }
     Ok(all)
 }

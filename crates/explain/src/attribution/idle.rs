@@ -3,7 +3,6 @@
 //! The records show whether its packets were dropped or sent again meanwhile, and whether its ACKs were
 //! paused. The rest is reported as time on idle links.
 
-use fabric_measure::phrases::counted;
 use fabric_measure::units::Nanos;
 use fabric_records::DropCause;
 
@@ -75,7 +74,7 @@ fn after_drops(analysis: &BottleneckAnalysis, losses: Losses) -> Option<(Cause, 
         .then(|| format!(" The retransmission timeout is {}.", Nanos::from(timeout_ns)));
     let lost = |packets, how: &str| {
         let timeout = timeout.as_deref().unwrap_or_default();
-        format!("{src} and {dst} lost {} {how}.{timeout}", counted(packets, "packet"))
+        format!("{src} and {dst} lost {packets} {how}.{timeout}")
     };
     if let Some((at_ns, node, cause)) = losses.first_to_fault {
         let fault = fault_behind_drop(cx, transfer.hosts(), node, at_ns);

@@ -93,8 +93,8 @@ impl FaultEffects {
         if others > 0 {
             sentences.push(format!("The table `faults` has {}.", counted(others, "more fault")));
         }
-        if self.lost_packets > 0 {
-            let packets = counted(self.lost_packets, "packet");
+        if self.lost_packets.packets > 0 {
+            let packets = self.lost_packets;
             let timeout = self.timeout_ns.map(|timeout_ns| {
                 let of_nccl = self.nccl_timeout_ns.map_or(String::new(), |timeout_ns| {
                     format!("{} for NCCL's QPs, and otherwise ", Nanos::from(timeout_ns))

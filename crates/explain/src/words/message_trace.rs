@@ -135,12 +135,10 @@ impl MessageTrace {
             };
             format!("its sender was held to half its line rate or less {when}")
         });
-        let drops = (self.drops > 0).then(|| {
-            format!("the fabric dropped {} between its hosts", counted(self.drops, "packet"))
-        });
-        let trims = (self.trimmed_packets > 0).then(|| {
-            let packets = counted(self.trimmed_packets, "packet");
-            format!("switches trimmed {packets} from its source to its destination")
+        let drops = (self.drops.packets > 0)
+            .then(|| format!("the fabric dropped {} between its hosts", self.drops));
+        let trims = (self.trimmed_packets.packets > 0).then(|| {
+            format!("switches trimmed {} from its source to its destination", self.trimmed_packets)
         });
         let reordering =
             self.reordering.filter(|it| matters(it.timeout_wait_ns) || it.resent_share() > SLIGHT);

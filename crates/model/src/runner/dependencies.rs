@@ -10,12 +10,23 @@ use crate::message::copy_of;
 use crate::packet::{MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
 use crate::units::Duration;
-use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, Role};
+use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, Role, launch_of};
 
 /// Returns whether a receiver's workload still waits for a message on which the sender has given up,
 /// and which `was_delivered` or not.
 pub(super) fn receiver_awaits_news(was_delivered: bool, fabric: &Fabric) -> bool {
     !was_delivered || fabric.receivers_learn_at_ack()
+}
+
+/// Records that a message starts, unless it belongs to a collective. A live fabric keeps every row, so it
+/// has no use for this.
+fn record_posting(&ReadyMessage { message, role, .. }: &ReadyMessage, cx: &mut Context<'_>) {
+    if matches!(role, Role::Plain | Role::ForRelay { .. })
+        && !cx.fabric.nics_can_restart
+        && launch_of(&cx.fabric.loads, message.id).is_none()
+    {
+        cx.record(Event::Posted { id: message.id, dst: message.dst });
+    }
 }
 
 impl WorkloadRunner {
@@ -142,6 +153,9 @@ impl WorkloadRunner {
                     self.scale_up_timer = link.next_timer();
                 }
                 _ => {
+                    if cx.fabric.records_postings {
+                        record_posting(ready, cx);
+                    }
                     if kept < index {
                         self.due.swap(kept, index);
                     }

@@ -83,6 +83,15 @@ pub struct Flow {
     pub after: DependencyList,
 }
 
+/// One of the times that a load makes the same collective or send on one communicator.
+#[derive(Debug, Clone, Copy)]
+pub struct Repetition {
+    /// Tells this call from the load's others.
+    pub call: u64,
+    /// How often the load has made it before.
+    pub place: u64,
+}
+
 impl Load {
     /// Returns how many operations all ranks run in all iterations, if the load is a job of programs.
     pub fn planned_operations(&self) -> u64 {
@@ -125,6 +134,18 @@ impl Load {
         match &self.kind {
             LoadKind::Collective(job) => Some(job.launch(self, job.iteration_of(self, id)?)),
             LoadKind::Job(job) => job.launch_of(self, id),
+            LoadKind::Reads(_) | LoadKind::Writes(_) | LoadKind::Background(_) => None,
+        }
+    }
+
+    /// Returns which repetition of which call the slice `id` belongs to.
+    pub fn repetition_of(&self, id: MessageId) -> Option<Repetition> {
+        match &self.kind {
+            LoadKind::Collective(job) => {
+                let iteration = job.iteration_of(self, id)?;
+                Some(Repetition { call: job.plan_index(iteration).into(), place: iteration.into() })
+            }
+            LoadKind::Job(job) => job.repetition(id.0.checked_sub(self.first_id.0)?),
             LoadKind::Reads(_) | LoadKind::Writes(_) | LoadKind::Background(_) => None,
         }
     }

@@ -16,8 +16,8 @@ pub(crate) mod columns;
 use serde::Deserialize;
 
 use crate::{
-    CollectiveRow, Load, LoadKind, MoveRow, OperationRow, PathRow, PortPriorityRow, QpTraceRow,
-    Row, SlowdownRow, Summary, TransferRow, TrimRow,
+    CollectiveRow, Load, LoadKind, LossTotalRow, MoveRow, OperationRow, PathRow, PortPriorityRow,
+    QpTraceRow, Row, SlowdownRow, Summary, TransferRow, TrimRow,
 };
 
 /// The format that this version writes. Raise it when a reader of the present one would misread a
@@ -47,5 +47,7 @@ pub(crate) fn may_lack_table(table: &str, summary: &Summary) -> bool {
             && summary.condensed.is_none())
         || (table == TrimRow::TABLE && summary.trimmed_packets == 0)
         || (table == OperationRow::TABLE && !summary.loads.iter().any(is_job));
-    would_be_empty || [PortPriorityRow::TABLE, QpTraceRow::TABLE, MoveRow::TABLE].contains(&table)
+    would_be_empty
+        || [PortPriorityRow::TABLE, QpTraceRow::TABLE, MoveRow::TABLE, LossTotalRow::TABLE]
+            .contains(&table)
 }

@@ -71,6 +71,9 @@ fn overview(incasts: &[Incast], has_pauses: bool) -> Vec<String> {
                 "Other traffic made up most of the queue in {which}, which had too few bytes to \
                  have built it."
             ),
+            BackoffTiming::Unknown => {
+                format!("The run has too few records of drops and trims to judge {which}.")
+            }
             BackoffTiming::NoPauseNeeded if has_pauses => {
                 format!("No pause was traced to {which}: {senders} backed off{already_slow}.")
             }
@@ -84,6 +87,7 @@ fn overview(incasts: &[Incast], has_pauses: bool) -> Vec<String> {
         BackoffTiming::NotEnough,
         BackoffTiming::OtherTraffic,
         BackoffTiming::AlreadyPaused,
+        BackoffTiming::Unknown,
         BackoffTiming::NoPauseNeeded,
     ];
     outcomes.into_iter().filter_map(sentence).collect()
@@ -204,6 +208,7 @@ pub fn cells(incast: &Incast) -> [String; 13] {
     let time = |ns: Option<u64>| ns.map_or("-".to_owned(), |ns| Nanos::from(ns).to_string());
     let answer = match incast.timeliness() {
         BackoffTiming::NoPauseNeeded => "no pause",
+        BackoffTiming::Unknown => "unknown",
         BackoffTiming::AlreadyPaused => "already paused",
         BackoffTiming::OtherTraffic => "other traffic",
         BackoffTiming::NotEnough => "not enough",

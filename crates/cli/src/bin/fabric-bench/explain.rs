@@ -118,6 +118,9 @@ fn follow(id: u64, runs: &[Run]) -> Outcome {
             {
                 with_all_rows(run, None, |run| print(find(run)?))?
             }
+            Some(it) if it.drops.is_lower_bound || it.trimmed_packets.is_lower_bound => {
+                with_all_rows(run, None, |run| print(find(run)?))?
+            }
             found => print(found)?,
         };
     }

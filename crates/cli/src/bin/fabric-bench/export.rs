@@ -201,6 +201,11 @@ fn counters(run: &Run) -> Outcome {
         Err(error) if error.kind() != io::ErrorKind::BrokenPipe => {
             Err(Failure::incomplete(format!("cannot write to standard output: {error}")))
         }
+        _ if !counters.has_all_drops => Err(Failure::incomplete(format!(
+            "the counters of drops are too low, because an earlier version condensed {} and kept no record \
+             of where its later drops were; run its scenario.toml again",
+            run.dir.display()
+        ))),
         _ => Ok(Exit::Done),
     }
 }

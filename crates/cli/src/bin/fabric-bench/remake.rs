@@ -14,17 +14,19 @@ pub fn with_all_rows(
     threads: Option<NonZeroUsize>,
     task: impl FnOnce(&Run) -> Outcome,
 ) -> Outcome {
-    if run.summary.condensed.is_none() || run.summary.can_resume() {
+    if run.summary.condensed.is_none() {
         return task(run);
     }
     let folder = RemadeFolder::new()?;
     crate::signals::remove_on_signal(folder.path());
-    eprint_line(format!(
-        "{} keeps totals in place of its slices. Their rows need the run to be simulated again, which took \
+    if !run.summary.can_resume() {
+        eprint_line(format!(
+            "{} keeps totals in place of its slices. Their rows need the run to be simulated again, which took \
          {:.0} s.",
-        run.dir.display(),
-        run.summary.wall_seconds.ceil()
-    ));
+            run.dir.display(),
+            run.summary.wall_seconds.ceil()
+        ));
+    }
     match folder.fill(run, usable_cores(threads)) {
         Err(Error::Refused(why)) => {
             let why = match task(run) {

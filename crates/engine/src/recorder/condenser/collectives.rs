@@ -1,15 +1,13 @@
 //! The totals of each collective and send, and which of those a message belongs to.
 
-use std::hash::BuildHasher;
 use std::ops::Range;
 
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, TagId};
 use fabric_model::record::Slices;
 use fabric_model::units::Time;
-use fabric_model::workload::{Load, LoadKind};
+use fabric_model::workload::{Load, LoadKind, Repetition};
 use fabric_records::CollectiveRow;
-use rustc_hash::FxBuildHasher;
 use serde::{Deserialize, Serialize};
 
 use crate::recorder::lookups::Lookup;
@@ -23,8 +21,10 @@ pub(super) struct Collective {
     /// The first id of its iteration.
     pub iteration: u64,
     pub tag: TagId,
-    /// Equal for the collectives that use the same connections for the same kind of traffic.
+    /// Equal for the collectives that repeat one call on one communicator.
     pub series: u64,
+    /// Its place in that series.
+    pub place: u64,
     /// Equal for the collectives that share their totals. A job has very many that never leave a scale-up
     /// domain, and its operations have their times, so those of one kind and iteration are counted together.
     pub key: (u64, u32),
@@ -47,14 +47,14 @@ impl Collective {
             LoadKind::Job(_) if is_local => (iteration, tag.0),
             _ => (first_id, u32::MAX),
         };
-        let members = (hosts.first(), hosts.get(1), hosts.last(), hosts.len());
-        let shape = (load.first_id.0, tag.0, plan.algorithm() as u8, plan.channels());
+        let Repetition { call, place } = load.repetition_of(id)?;
         Some(Self {
             ids: first_id..first_id.saturating_add(plan.ids()),
             load: first_id_at_size(load, first_id),
             iteration,
             tag,
-            series: FxBuildHasher.hash_one((members, shape)),
+            series: load.first_id.0 + call,
+            place,
             key,
             has_stragglers: matches!(&load.kind, LoadKind::Collective(it) if !it.stragglers.ranks.is_empty()),
         })
@@ -95,6 +95,7 @@ impl CollectiveCache {
 pub(super) struct CollectiveTotals {
     first_id: u64,
     series: u64,
+    place: u64,
     tag: TagId,
     pub slices: u64,
     pub bytes: u64,
@@ -111,6 +112,7 @@ impl CollectiveTotals {
         Self {
             first_id: collective.ids.start,
             series: collective.series,
+            place: collective.place,
             tag: collective.tag,
             slices: 0,
             bytes: 0,
@@ -138,6 +140,7 @@ impl CollectiveTotals {
         if other.first_id < self.first_id {
             self.first_id = other.first_id;
             self.series = other.series;
+            self.place = other.place;
         }
         self.slices = self.slices.saturating_add(other.slices);
         self.bytes = self.bytes.saturating_add(other.bytes);
@@ -159,6 +162,7 @@ impl CollectiveTotals {
             start_ns: if_any(self.start),
             delivered_ns: if_any(self.delivered),
             acked_ns: if_any(self.acked),
+            place: Some(self.place),
         }
     }
 }

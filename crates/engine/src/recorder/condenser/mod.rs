@@ -4,12 +4,15 @@
 //! Each sender belongs to one `shard`, which pairs its messages with their deliveries and checks their
 //! `order`. It adds each acknowledged slice to the totals of its collective (`collectives`), to a transfer
 //! of its connection (`transfers`) and to the `slowdowns`. `failures`, `operations`, `paths` and `thinning` limit the other tables.
+//! `losses` adds up the drops and trims that get no rows, and `incasts` spares the records by which incasts are judged.
 //!
 //! Where a batch ends depends on when checkpoints are taken, so nothing here may depend on it. Whatever is
 //! decided for all shards together is decided at the end of a [`PERIOD`] of simulated time.
 
 mod collectives;
 mod failures;
+mod incasts;
+mod losses;
 pub(crate) mod operations;
 mod order;
 mod paths;
@@ -17,6 +20,7 @@ mod shard;
 mod slowdowns;
 mod thinning;
 mod transfers;
+mod turns;
 
 use std::borrow::Cow;
 use std::collections::BTreeMap;
@@ -25,7 +29,7 @@ use fabric_model::Fabric;
 use fabric_model::ids::TagId;
 use fabric_model::record::{Event, Record};
 use fabric_model::units::{Duration, Time};
-use fabric_records::{Error, RunWriter, Summary, parallel};
+use fabric_records::{Error, RunWriter, Summary, UnsentSlices, parallel};
 use rayon::prelude::*;
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +37,8 @@ use super::RECORDS_PER_TASK;
 use super::lookups::Lookups;
 use super::shards::{RecordTimes, SHARDS, Shards, shard_of};
 use collectives::CollectiveTotals;
+use incasts::Incasts;
+use losses::{LossTotal, Losses};
 use operations::Operations;
 use shard::{Limits, Shard, ShardOutput};
 use slowdowns::Slowdowns;
@@ -48,6 +54,8 @@ pub(super) struct Condenser {
     shards: [Shard; SHARDS],
     slowdowns: Slowdowns,
     thinning: Thinning,
+    losses: Losses,
+    incasts: Incasts,
     operations: Operations,
     period_end: Time,
     interval_end: Time,
@@ -62,6 +70,7 @@ pub(super) struct Condenser {
 pub(crate) struct SliceTotals {
     collectives: Vec<CollectiveTotals>,
     transfers: Vec<Transfer>,
+    losses: Vec<LossTotal>,
 }
 
 /// What is left of a batch of records.
@@ -81,6 +90,7 @@ fn owner(record: &Record) -> Option<u64> {
         | Event::SlicesEnded(_)
         | Event::Held { .. }
         | Event::Cleared { .. }
+        | Event::QpMoved { .. }
         | Event::BackedOff { .. } => record.node,
         _ => return None,
     };
@@ -143,37 +153,48 @@ impl Condenser {
                 .collect();
             let found = Vec::from_iter(outputs.iter().map(|it| &it.deliveries));
             let deliveries = RecordTimes::merge(part.len(), &found);
-            let gather = || self.gather(part, outputs, &lookups.experiment.fabric, &mut remainder);
+            let gather = || self.gather(batch, outputs, &lookups.experiment.fabric, &mut remainder);
             parallel::join(gather, || on_paired(part, &deliveries));
             records = rest;
         }
         remainder
     }
 
-    /// Adds what the shards have made of `records` to the `remainder`, with the records that are no shard's.
+    /// Adds what the shards have made of a `batch` to the `remainder`, with the records that are no shard's.
     fn gather<'r>(
         &mut self,
-        records: &[&'r Record],
+        batch: shard::Batch<'_, 'r>,
         outputs: Vec<ShardOutput<'r>>,
         fabric: &Fabric,
         remainder: &mut Remainder<'r>,
     ) {
-        let all = records.par_iter().enumerate().with_min_len(RECORDS_PER_TASK);
+        let all = batch.records.par_iter().enumerate().with_min_len(RECORDS_PER_TASK);
         let others = all.filter(|(_, record)| owner(record).is_none());
-        let mut kept: Vec<_> = others.map(|(at, &record)| (at, Cow::Borrowed(record))).collect();
-        kept.retain(|(_, record)| self.thinning.keeps(record, fabric));
+        let mut kept: Vec<_> =
+            others.map(|(at, &record)| (at, Cow::Borrowed(record), true)).collect();
         let mut transfers = Vec::new();
         for mut output in outputs {
-            kept.append(&mut output.records);
+            kept.extend(output.records.into_iter().map(|(at, record)| (at, record, true)));
+            kept.extend(output.thinned.into_iter().map(|(at, record)| (at, record, false)));
             transfers.append(&mut output.transfers);
             self.paths = self.paths.saturating_add(output.paths);
             self.slowdowns.add(output.slowdowns);
         }
         self.slowdowns.compact_if_large();
-        kept.sort_by_cached_key(|&(position, _)| position);
+        kept.sort_by_cached_key(|&(position, ..)| position);
+        for (_, record, is_wanted) in kept {
+            self.incasts.release(record.at, |it| remainder.records.push(Cow::Owned(it)));
+            self.incasts.observe(&record, fabric);
+            self.losses.observe(&record, batch.route_changes, &mut remainder.totals.losses);
+            let is_kept = is_wanted && self.thinning.keeps(&record, fabric);
+            if self.incasts.passes(&record, is_kept, fabric) {
+                remainder.records.push(record);
+            } else {
+                self.losses.add(&record);
+            }
+        }
         transfers.sort_by_cached_key(|&(position, _)| position);
         self.transfers = self.transfers.saturating_add(transfers.len() as u64);
-        remainder.records.extend(kept.into_iter().map(|(_, record)| record));
         remainder.totals.transfers.extend(transfers.into_iter().map(|(_, transfer)| transfer));
     }
 
@@ -202,11 +223,13 @@ impl Condenser {
     pub fn drain(&mut self, fabric: &Fabric) -> Remainder<'static> {
         let mut rest = Remainder::default();
         self.take_collectives(&mut rest.totals);
+        self.losses.drain(&route_changes(fabric), &mut rest.totals.losses);
         let (transfers, paths): (Vec<_>, Vec<_>) =
             self.shards.par_iter_mut().map(Shard::drain).unzip();
         rest.totals.transfers = transfers.concat();
         rest.totals.transfers.par_sort_by_cached_key(Transfer::order);
         rest.records = paths.into_iter().flatten().map(Cow::Owned).collect();
+        self.incasts.release(Time::NEVER, |it| rest.records.push(Cow::Owned(it)));
         rest.records.par_sort_by_cached_key(|record| (record.at, record.node));
         rest.records.extend(self.operations.drain(fabric).into_iter().map(Cow::Owned));
         rest
@@ -226,8 +249,20 @@ impl Condenser {
         condensed.most_exposed_ranks =
             self.operations.most_exposed_ranks(&lookups.experiment.fabric);
         condensed.slowdowns_are_rounded = self.slowdowns.write(lookups, writer)?;
-        for (tag, &count) in self.shards.iter().flat_map(|shard| &shard.failures.unlisted) {
-            let tag = lookups.lend(|it| it.tag(TagId(*tag))).to_string();
+        let mut unsent = BTreeMap::<_, u64>::new();
+        for (&kind, &count) in self.shards.iter().flat_map(|shard| &shard.failures.unlisted) {
+            let total = unsent.entry(kind).or_default();
+            *total = total.saturating_add(count);
+        }
+        for ((group, via), count) in unsent {
+            let tag = lookups.lend(|it| it.tag(TagId(group.tag))).to_string();
+            condensed.unsent_slices.push(UnsentSlices {
+                first_id: group.load,
+                tag: tag.clone(),
+                max_bytes: group.max_bytes(),
+                via,
+                slices: count,
+            });
             let of_tag = condensed.unlisted_failures.entry(tag).or_default();
             for total in [of_tag, &mut summary.messages.total, &mut summary.messages.failed] {
                 *total = total.saturating_add(count);
@@ -250,7 +285,7 @@ fn route_changes(fabric: &Fabric) -> Vec<Time> {
 
 impl SliceTotals {
     pub fn is_empty(&self) -> bool {
-        self.collectives.is_empty() && self.transfers.is_empty()
+        self.collectives.is_empty() && self.transfers.is_empty() && self.losses.is_empty()
     }
 
     /// Adds the slices to the counts in `summary`.
@@ -273,6 +308,7 @@ impl SliceTotals {
         let of_transfers = self.transfers.par_chunks(RECORDS_PER_TASK).map(|some| {
             lookups.lend(|lookup| some.iter().map(|transfer| transfer.row(lookup)).collect())
         });
-        writer.append(of_transfers.collect())
+        writer.append(of_transfers.collect())?;
+        writer.extend(self.losses.iter().map(LossTotal::row))
     }
 }

@@ -4,7 +4,7 @@
 //! between two changes of routes. Those records are kept.
 
 use fabric_model::ids::NodeId;
-use fabric_model::record::{Event, PathUse, Record};
+use fabric_model::record::{Event, PathUse, PortGroup, Record};
 use fabric_model::units::Time;
 use serde::{Deserialize, Serialize};
 
@@ -17,6 +17,8 @@ struct LatestUse {
     at: Time,
     node: NodeId,
     used: PathUse,
+    /// Those of its ports that no later record has, as [`ports_of`] gives them.
+    ports: u128,
     routes: (u32, u32),
     is_kept: bool,
 }
@@ -28,27 +30,50 @@ impl LatestUse {
     }
 }
 
+/// Returns which two blocks of ports a record's ingress and egress ports are in, and a bit for each of its ports.
+fn ports_of(used: &PathUse) -> ([u16; 2], u128) {
+    let groups = [used.ingress, used.egress];
+    let [ingress, egress] =
+        groups.map(|it| u128::from((it.more << 1 | 1) << (it.first.0 % PortGroup::MAX_SPREAD)));
+    (groups.map(|it| it.first.0 / PortGroup::MAX_SPREAD), ingress << u64::BITS | egress)
+}
+
 impl UsedPorts {
-    /// Notes the `record` of a use under these `routes`. Returns an earlier record that has turned out
-    /// to be the last under its routes, and whether this one must be kept.
+    /// Notes the `record` of a use under these `routes`, and returns whether it must be kept. Calls `keep` with
+    /// each earlier record that has turned out to be a port's last under its routes.
     pub fn note(
         &mut self,
         &Record { at, node, .. }: &Record,
         used: PathUse,
         routes: (u32, u32),
-    ) -> (Option<Record>, bool) {
-        let mut new = LatestUse { at, node, used, routes, is_kept: true };
-        let is_same = |it: &&mut LatestUse| {
-            (it.node, it.used.ingress, it.used.egress) == (node, used.ingress, used.egress)
-        };
-        let Some(latest) = self.0.iter_mut().find(is_same) else {
+        mut keep: impl FnMut(Record),
+    ) -> bool {
+        let (blocks, ports) = ports_of(&used);
+        let (mut first_of, mut last_of) = (ports, ports);
+        self.0.retain_mut(|earlier| {
+            let shared = earlier.ports & ports;
+            if earlier.node != node || shared == 0 || ports_of(&earlier.used).0 != blocks {
+                return true;
+            }
+            if earlier.routes == routes {
+                first_of &= !shared;
+            } else if let Some(record) = earlier.unless_kept() {
+                keep(record);
+                earlier.is_kept = true;
+            }
+            if earlier.routes == routes && earlier.used.until > used.until {
+                last_of &= !shared;
+            } else {
+                earlier.ports &= !shared;
+            }
+            earlier.ports != 0
+        });
+        let is_kept = first_of != 0;
+        if last_of != 0 {
             self.0.reserve_exact(1);
-            self.0.push(new);
-            return (None, true);
-        };
-        new.is_kept = latest.routes != routes;
-        let earlier = std::mem::replace(latest, new);
-        (earlier.unless_kept().filter(|_| latest.is_kept), latest.is_kept)
+            self.0.push(LatestUse { at, node, used, ports: last_of, routes, is_kept });
+        }
+        is_kept
     }
 
     /// Takes the last records that have not been kept yet.

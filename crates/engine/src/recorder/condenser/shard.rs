@@ -17,6 +17,7 @@ use super::order::{Delivery, OrderCheck};
 use super::paths::UsedPorts;
 use super::slowdowns::{self, Group, NewSlowdowns};
 use super::transfers::Transfer;
+use super::turns::Turns;
 use crate::recorder::lookups::{Cache, Lookup, Lookups};
 use crate::recorder::shards::FoundTimes;
 
@@ -42,6 +43,8 @@ struct Connection {
     /// Whether a back-off has been kept since a transfer was last closed.
     has_backed_off: bool,
     ports: UsedPorts,
+    /// When timeouts moved it to another path, in order.
+    moves: Vec<Time>,
 }
 
 /// How much detail the present period keeps.
@@ -63,6 +66,8 @@ pub(super) struct Batch<'a, 'r> {
 #[derive(Default)]
 pub(super) struct ShardOutput<'r> {
     pub records: Vec<(usize, Cow<'r, Record>)>,
+    /// The records of paths that thinning has no use for.
+    pub thinned: Vec<(usize, Cow<'r, Record>)>,
     pub transfers: Vec<(usize, Transfer)>,
     pub slowdowns: NewSlowdowns,
     /// The time of delivery of each message that ends.
@@ -112,7 +117,8 @@ impl Shard {
                     pass.end(connection, known.find(message.id, fabric), message, posting, ending);
                 }
                 Event::Ended { message, posting: None, ending: Ending::Failed } => {
-                    if known.find(message.id, fabric).is_none_or(|it| failures.keeps(it, fabric)) {
+                    let collective = known.find(message.id, fabric);
+                    if collective.is_none_or(|it| failures.keeps((node, &message), it, fabric)) {
                         pass.keep();
                     }
                 }
@@ -120,7 +126,7 @@ impl Shard {
                     let Some(collective) = known.find(slices.first.id, fabric) else { return };
                     if let Some(transfer) = pass.count(collective, slices) {
                         let connection = connections.entry((node, slices.posting.qp)).or_default();
-                        pass.add_transfer(connection, collective, &transfer);
+                        pass.add_transfer(connection, collective, transfer);
                     }
                 }
                 Event::Held { id, since } => pass.begin(known.find(id, fabric), since),
@@ -133,6 +139,10 @@ impl Shard {
                 }
                 Event::PathUsed(used) if batch.limits.thins_paths => {
                     pass.thin_path(connections.entry((used.src, used.qp)).or_default(), used);
+                }
+                Event::QpMoved { qp, .. } => {
+                    connections.entry((node, qp)).or_default().moves.push(at);
+                    pass.keep();
                 }
                 _ => pass.keep(),
             }
@@ -226,7 +236,7 @@ impl<'r> Pass<'_, 'r> {
             let slices =
                 Slices::one(message, posting, posting.start, delivery.at, at.max(posting.start));
             if let Some(transfer) = self.count(collective, &slices) {
-                self.add_transfer(connection, collective, &transfer);
+                self.add_transfer(connection, collective, transfer);
             }
         } else {
             let Delivery { id, sequence, at, host } = delivery;
@@ -264,7 +274,9 @@ impl<'r> Pass<'_, 'r> {
             slowdowns: slowdown * count as f64,
             uses_network,
             series: collective.series,
-            collectives: (collective.ids.start, collective.ids.start),
+            place: collective.place,
+            turns: Turns::FIRST,
+            last_id: collective.ids.start,
             routes: self.routes(posting.start, acked),
         })
     }
@@ -274,29 +286,35 @@ impl<'r> Pass<'_, 'r> {
         &mut self,
         connection: &mut Connection,
         collective: &Collective,
-        new: &Transfer,
+        mut new: Transfer,
     ) {
+        let moves = |time| connection.moves.partition_point(|&it| it <= time) as u32;
+        new.routes.0 += moves(new.slices.posting.start);
+        new.routes.1 += moves(new.acked);
         let max_span = self.batch.limits.max_transfer_span.filter(|_| !collective.has_stragglers);
-        let Some(open) = connection.transfers.iter_mut().find(|it| it.series == new.series) else {
-            connection.transfers.reserve_exact(1);
-            return connection.transfers.push(*new);
+        let open = match connection.transfers.binary_search_by_key(&new.series, |it| it.series) {
+            Ok(index) => &mut connection.transfers[index],
+            Err(index) => {
+                connection.transfers.reserve_exact(1);
+                return connection.transfers.insert(index, new);
+            }
         };
-        if !open.absorb(new, max_span) {
-            self.output.transfers.push((self.position, std::mem::replace(open, *new)));
+        if !open.absorb(&new, max_span) {
+            self.output.transfers.push((self.position, std::mem::replace(open, new)));
             connection.has_backed_off = false;
         }
     }
 
     fn thin_path(&mut self, connection: &mut Connection, used: PathUse) {
-        // A connection that sprays is taken to use every shortest path, whatever the records say.
-        if self.lookup.experiment.fabric.path_records() != Some(PathRecords::All) {
-            return;
-        }
         let routes = self.routes(used.from, used.until);
-        let (earlier, is_kept) = connection.ports.note(self.record(), used, routes);
-        self.output.records.extend(earlier.map(|it| (self.position, Cow::Owned(it))));
-        if is_kept {
+        let (record, fabric) = (self.record(), &self.lookup.experiment.fabric);
+        // Until the first fault, a connection that sprays is taken to use every shortest path and no other.
+        let may_be_needed = routes.1 > 0 || fabric.path_records() == Some(PathRecords::All);
+        let keep_earlier = |it| self.output.records.push((self.position, Cow::Owned(it)));
+        if may_be_needed && connection.ports.note(record, used, routes, keep_earlier) {
             self.keep();
+        } else {
+            self.output.thinned.push((self.position, Cow::Borrowed(record)));
         }
     }
 }

@@ -36,6 +36,10 @@ impl Group {
     pub fn decade_of(bytes: u64) -> u32 {
         bytes.saturating_sub(1).checked_ilog10().map_or(0, |it| it + 1)
     }
+
+    pub fn max_bytes(self) -> u64 {
+        10u64.saturating_pow(self.decade)
+    }
 }
 
 /// The bits of a slowdown, which sort as it does, and how many slices had it.
@@ -105,7 +109,7 @@ impl Slowdowns {
                 let row = |&(bits, slices): &Count| SlowdownRow {
                     first_id: group.load,
                     tag: tag.clone(),
-                    max_bytes: 10u64.saturating_pow(group.decade),
+                    max_bytes: group.max_bytes(),
                     slowdown: Real(f64::from_bits(bits)),
                     slices,
                 };

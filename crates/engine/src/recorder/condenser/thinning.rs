@@ -48,6 +48,7 @@ impl Thinning {
             *count <= budget
         };
         let (table, is_kept) = match record.event {
+            Event::Posted { .. } => return false,
             Event::Dropped { priority, cause, .. } => {
                 ("drops", has_room(&mut self.drops[class(priority)][drop_cause(cause) as usize]))
             }

@@ -6,6 +6,7 @@ use fabric_model::units::{Duration, Time};
 use fabric_records::{Real, TransferRow, Via};
 use serde::{Deserialize, Serialize};
 
+use super::turns::Turns;
 use crate::recorder::lookups::Lookup;
 
 /// Beyond a table's budget, a transfer may span this long, and twice as long after each further eighth of it.
@@ -26,8 +27,11 @@ pub(super) struct Transfer {
     pub slowdowns: f64,
     pub uses_network: bool,
     pub series: u64,
-    /// The first ids of its first and of its last collective.
-    pub collectives: (u64, u64),
+    /// The place of its first collective in the series.
+    pub place: u64,
+    pub turns: Turns,
+    /// The first id of its last collective.
+    pub last_id: u64,
     /// How often routes had changed when each slice started, and when it was acknowledged.
     pub routes: (u32, u32),
 }
@@ -36,19 +40,20 @@ impl Transfer {
     /// Takes in the `later` slices of the same connection and series, unless they need a row of their own.
     #[inline]
     pub fn absorb(&mut self, later: &Self, max_span: Option<Duration>) -> bool {
-        let (first, last) = self.collectives;
         let is_soon = |span| later.slices.posting.start <= self.slices.posting.start + span;
-        let collective = later.collectives.0;
-        let fits = self.routes == later.routes
-            && first <= collective
-            && (collective <= last || max_span.is_some_and(is_soon));
-        if fits {
-            self.slices.add(&later.slices);
-            self.acked = later.acked;
-            self.slowdowns += later.slowdowns;
-            self.collectives.1 = last.max(collective);
-        }
-        fits
+        let place = later.place.checked_sub(self.place).filter(|_| self.routes == later.routes);
+        let turns = place.and_then(|place| match self.turns.has(place) {
+            true => Some(self.turns),
+            false if max_span.is_some_and(is_soon) => self.turns.with(place),
+            false => None,
+        });
+        let Some(turns) = turns else { return false };
+        self.slices.add(&later.slices);
+        self.acked = later.acked;
+        self.slowdowns += later.slowdowns;
+        self.turns = turns;
+        self.last_id = self.last_id.max(later.last_id);
+        true
     }
 
     /// Returns the key by which the transfers that are open at the end of a run are sorted.
@@ -60,7 +65,7 @@ impl Transfer {
         let Slices { first, count, posting, delivered, .. } = self.slices;
         TransferRow {
             id: first.id.0,
-            last_id: self.collectives.1.max(first.id.0),
+            last_id: self.last_id.max(first.id.0),
             src: self.src.0,
             dst: first.dst.0,
             priority: first.priority.into(),
@@ -75,6 +80,8 @@ impl Transfer {
             acked_ns: self.acked.as_nanos(),
             // The low bits would not compress.
             slowdown: Real(f64::from((self.slowdowns / count.max(1) as f64) as f32)),
+            pattern: Some(self.turns.pattern),
+            period: Some(self.turns.period),
         }
     }
 }

@@ -92,7 +92,7 @@ impl Collective {
         &self.plans[self.plan_index(iteration) as usize]
     }
 
-    fn plan_index(&self, iteration: u32) -> u32 {
+    pub(super) fn plan_index(&self, iteration: u32) -> u32 {
         iteration / self.iterations_per_size
     }
 

@@ -233,6 +233,12 @@ impl Job {
         self.launch(load, &self.locate(load, id)?)
     }
 
+    /// Returns which repetition of which call has the id with this `number`, counted from the job's first.
+    pub(super) fn repetition(&self, number: u64) -> Option<super::Repetition> {
+        let iteration = number.checked_div(self.exchanges.ids)?;
+        Some(self.exchanges.repetition(number % self.exchanges.ids, iteration))
+    }
+
     /// Iterates over the collectives and sends of one `iteration`.
     pub(super) fn launches<'a>(
         &'a self,

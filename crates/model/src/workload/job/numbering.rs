@@ -16,7 +16,7 @@ use crate::ids::NodeId;
 use crate::settings::Settings;
 use crate::topology::Topology;
 use crate::units::Bytes;
-use crate::workload::{Call, Communicator, Operation, Plan, Storage};
+use crate::workload::{Call, Communicator, Operation, Plan, Repetition, Storage};
 
 /// All the exchanges of one iteration.
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
@@ -49,6 +49,8 @@ struct Layout {
     calls: Vec<(SeriesCall, u32)>,
     /// For each exchange, the index of its call, and the end of its ids counted from the series' first.
     exchanges: Vec<(u32, u64)>,
+    /// For each exchange, how many earlier ones make the same call.
+    places: Vec<u32>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -90,6 +92,7 @@ struct Template {
     calls: Vec<(SeriesCall, u32)>,
     /// The index of each exchange's call.
     exchanges: Vec<u32>,
+    places: Vec<u32>,
     /// The layouts that have been made of it, by the number of ids of each kind.
     layouts: FxHashMap<Vec<u64>, u32>,
 }
@@ -158,10 +161,29 @@ impl Exchanges {
 
     /// Returns the exchange that has the id `base + offset`, in an iteration whose ids begin at `base`.
     pub fn at(&self, offset: u64, base: u64) -> Exchange {
+        let (series, position) = self.find(offset);
+        self.exchange(series, position, base)
+    }
+
+    /// Returns which repetition of which call has the id at `offset` in an `iteration`.
+    pub fn repetition(&self, offset: u64, iteration: u64) -> Repetition {
+        let (series, position) = self.find(offset);
+        let Layout { calls, exchanges, places } = &self.layouts[series.layout as usize];
+        let (call, _) = exchanges[position];
+        let in_earlier_iterations = iteration * u64::from(calls[call as usize].1);
+        // A series has at least as many ids as calls, so no two calls get one number.
+        Repetition {
+            call: series.offset + u64::from(call),
+            place: in_earlier_iterations + u64::from(places[position]),
+        }
+    }
+
+    /// Returns the series that has the id at `offset`, and the position of that exchange in it.
+    #[inline]
+    fn find(&self, offset: u64) -> (&NumberedSeries, usize) {
         let series = &self.series[self.offsets.partition_point(|&it| it <= offset) - 1];
         let exchanges = &self.layouts[series.layout as usize].exchanges;
-        let position = exchanges.partition_point(|&(_, end)| end <= offset - series.offset);
-        self.exchange(series, position, base)
+        (series, exchanges.partition_point(|&(_, end)| end <= offset - series.offset))
     }
 
     /// Iterates over the exchanges of an iteration whose ids begin at `base`.
@@ -182,7 +204,7 @@ impl Exchanges {
     }
 
     fn exchange(&self, series: &NumberedSeries, position: usize, base: u64) -> Exchange {
-        let Layout { calls, exchanges } = &self.layouts[series.layout as usize];
+        let Layout { calls, exchanges, .. } = &self.layouts[series.layout as usize];
         let start = position.checked_sub(1).map_or(0, |before| exchanges[before].1);
         let ((call, end), first) = (exchanges[position], base + series.offset);
         let (SeriesCall { kind, has_plan, traffic, bytes }, _) = calls[call as usize];
@@ -211,6 +233,7 @@ impl Template {
                 template.calls.push((call, 0));
                 template.calls.len() as u32 - 1
             });
+            template.places.push(template.calls[call as usize].1);
             template.calls[call as usize].1 += 1;
             template.exchanges.push(call);
         }
@@ -225,7 +248,8 @@ impl Template {
                 end = end.saturating_add(ids[self.calls[call as usize].0.kind as usize].max(1));
                 (call, end)
             });
-            layouts.push(Layout { calls: self.calls.clone(), exchanges: exchanges.collect() });
+            let (calls, places) = (self.calls.clone(), self.places.clone());
+            layouts.push(Layout { calls, exchanges: exchanges.collect(), places });
             layouts.len() as u32 - 1
         })
     }

@@ -79,7 +79,21 @@ fn count(variant: &Variant, timing: BackoffTiming) -> usize {
 }
 
 fn backoff_sentences(variant: &Variant) -> String {
-    let incasts = variant.incasts().count();
+    let (all, unknown) = (variant.incasts().count(), count(variant, BackoffTiming::Unknown));
+    let not_judged = |noun| {
+        format!("Too few drops and trims are recorded to judge {}.", counted(unknown as u64, noun))
+    };
+    match (all - unknown, unknown) {
+        (_, 0) => judged_backoffs(variant, all),
+        (0, _) => not_judged("incast"),
+        (judged, _) => {
+            format!("{} {}", judged_backoffs(variant, judged), not_judged("more incast"))
+        }
+    }
+}
+
+/// Whether senders backed off in time, in so many `incasts` that can be judged.
+fn judged_backoffs(variant: &Variant, incasts: usize) -> String {
     if incasts == 0 {
         let worst = variant.seeds.iter().max_by_key(|run| run.summary.pause.total_ns);
         let sentence = worst.and_then(|run| {
@@ -211,7 +225,7 @@ pub fn backoff_cell(variant: &Variant) -> String {
     if variant.measured().next().is_none() {
         return "-".to_owned();
     }
-    let all = variant.incasts().count();
+    let all = variant.incasts().count() - count(variant, BackoffTiming::Unknown);
     let [late, not_enough] =
         [BackoffTiming::TooLate, BackoffTiming::NotEnough].map(|it| count(variant, it));
     let has_trouble = variant.congestion.first_pause.is_some() || losses(variant) != [0; 3];
@@ -219,6 +233,7 @@ pub fn backoff_cell(variant: &Variant) -> String {
         _ if variant.congestion.first_backoff.is_none() && has_trouble => "never".to_owned(),
         (1.., _) => format!("late in {late} of {}", counted(all as u64, "incast")),
         (0, 1..) => format!("too little in {not_enough} of {all}"),
+        _ if count(variant, BackoffTiming::Unknown) > 0 => "unknown".to_owned(),
         _ if variant.congestion.first_pause.is_some() => "some, but ports paused".to_owned(),
         _ if has_trouble => "some, but queues filled".to_owned(),
         _ => "no pause was needed".to_owned(),
