@@ -37,7 +37,7 @@ pub use node::{Process, learn_id, serve};
 pub use plan::{Options, Plan};
 pub use record_folder::check_record;
 pub use status::{Health, NodeStatus, status};
-pub use upgrade::upgrade;
+pub use upgrade::{sets_record_aside, upgrade};
 
 /// Bytes that nobody can guess.
 fn random<const N: usize>() -> [u8; N] {

@@ -56,19 +56,24 @@ pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
     for (id, format) in outdated_nodes(folder, &plan) {
         node_files::stage(&staging, format, id)?;
     }
-    if let Some((format, experiment)) = &plan.outdated {
+    if let Some((_, experiment)) = &plan.outdated {
         fill_new_backups(&staging)?;
         if plan.has_load && !is_same_schedule(&staging, experiment)? {
             staging.write(&folder.path(LOAD_LEFT_OUT), &[])?;
         }
         staging.write(&folder.path(WORKLOADS), &plan::encode_workloads(experiment)?)?;
-        if *format != NodeFormat::Current {
+        if sets_record_aside(&plan) {
             mark_started(folder, &plan)?;
             set_record_aside(folder)?;
         }
     }
     staging.write(&folder.path(DIRECTORY), plan.directory().as_bytes())?;
     staging.commit()
+}
+
+/// Whether the upgrade of a fabric with this `plan` moves its record away, since that does not list its own files.
+pub fn sets_record_aside(plan: &Plan) -> bool {
+    plan.outdated.as_ref().is_some_and(|(format, _)| *format != NodeFormat::Current)
 }
 
 /// The nodes whose files have an earlier format. Other machines' may have been copied here, for the record.

@@ -1,6 +1,7 @@
 //! Converts the files that the first two releases left in a node's folder.
 
 use std::fs;
+use std::path::Path;
 
 use anyhow::{Context, Result};
 use fabric_messaging::{
@@ -37,7 +38,7 @@ pub(super) fn format_of(
         Some(fields) if fields.get("awaited_backup").is_some() => NodeFormat::Second,
         Some(_) => NodeFormat::First,
         None if fabric_id_in(&dir) == Some(plan.id) => NodeFormat::Current,
-        None => of_plan,
+        None => format_of_marks(&dir, plan, node).unwrap_or(of_plan),
     };
     let has_foreign_journal = |host: NodeId| {
         let path = if host == node {
@@ -51,6 +52,26 @@ pub(super) fn format_of(
         return NodeFormat::Current;
     }
     format
+}
+
+/// Returns the earlier format of a leaf's folder, going by how many numbers it has stored for each host.
+fn format_of_marks(dir: &Path, plan: &Plan, node: NodeId) -> Option<NodeFormat> {
+    let saved = fs::read(dir.join(GUARD_FILE)).ok()?;
+    let saved: Vec<_> =
+        saved.chunks(checksum::NUMBER_BYTES).map(checksum::read_number).collect::<Option<_>>()?;
+    let entries = EventLog::read(dir).ok().flatten().unwrap_or_default();
+    if *saved.first()? == plan.id as u64
+        || entries.iter().any(|it| matches!(it, Entry::Started { .. }))
+    {
+        return None;
+    }
+    let topology = &plan.fabric.topology;
+    let hosts = topology
+        .hosts()
+        .filter(|&it| topology.ports(it).first().is_some_and(|it| it.peer == node))
+        .count();
+    let formats = [(NodeFormat::First, hosts), (NodeFormat::Second, 2 * hosts)];
+    formats.into_iter().find(|&(_, numbers)| numbers == saved.len()).map(|(format, _)| format)
 }
 
 /// Stages the files of `node`, which have this `format`, and checks that they can be read back.

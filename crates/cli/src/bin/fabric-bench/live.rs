@@ -147,7 +147,7 @@ pub fn live(Args { command, dir }: Args) -> Outcome {
         Command::Down => {
             let plan = read_plan()?;
             // A record that cannot even be read must not keep the nodes from being ended.
-            if !plan.needs_upgrade()
+            if !fabric_live::sets_record_aside(&plan)
                 && let Err(refusal @ OutputError::Refused(..)) = fabric_live::check_record(folder)
             {
                 return Err(record_failure(refusal.into(), "no node was ended, because the"));

@@ -241,3 +241,32 @@ fn a_record_is_set_aside_even_if_an_earlier_try_has_done_so_with_another() {
     fabric.live.call("down").exits(0);
     assert!(path("record-before-upgrade-2/summary.json").exists());
 }
+
+#[test]
+fn a_leafs_folder_from_before_the_upgrade_is_known_without_its_status() {
+    for version in &VERSIONS[..2] {
+        let fabric = Earlier::of(version, &["machine-0"]);
+        let live = &fabric.live;
+        let files = fs::read_dir(live.disk(8)).unwrap().map(Result::unwrap);
+        let old = files.map(|file| (file.file_name(), fs::read(file.path()).unwrap())).collect();
+        live.call("up").exits(0);
+        live.kill(8);
+        live.replace_disk(8, &old);
+        fs::write(live.disk(8).join("pulse"), "").unwrap();
+        live.call("restart 8").exits(0);
+        live.call("down").exits(0);
+        let summary = fs::read(live.test_dir.path("machine-0/record/summary.json")).unwrap();
+        assert_eq!(serde_json::from_slice::<Value>(&summary).unwrap()["watchdog"]["storms"], 1);
+    }
+}
+
+#[test]
+fn a_users_file_in_the_record_is_refused_before_the_folder_is_upgraded() {
+    let fabric = Earlier::of("c35146c9", &["machine-0"]);
+    let test_dir = &fabric.live.test_dir;
+    fs::create_dir_all(test_dir.path("machine-0/record")).unwrap();
+    test_dir.write("machine-0/record/note", "mine");
+    let before = test_dir.contents();
+    fabric.live.call("down").exits(2).complains("no node was ended");
+    assert!(test_dir.contents() == before);
+}

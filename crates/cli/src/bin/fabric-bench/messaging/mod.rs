@@ -1,5 +1,6 @@
 //! `send` and `recv`: the clients of a live fabric.
 
+mod closed_output;
 pub mod recv;
 pub mod send;
 

@@ -30,6 +30,11 @@ pub struct Args {
 }
 
 pub fn recv(args: &Args) -> Outcome {
+    if args.out.is_none() && super::closed_output::was_closed() {
+        return Err(Failure::bad_input(
+            "standard output is closed, so messages would be lost; give --out",
+        ));
+    }
     let nic = args.nic.find()?;
     if let Some(dir) = &args.out {
         fabric_durable::create_dir_all(dir).map_err(|error| Failure::cannot_write(dir, &error))?;
