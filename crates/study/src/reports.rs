@@ -6,12 +6,15 @@
 //! A sweep or a search on a cluster waits with that until the cluster has accepted its runs,
 //! because the earlier table may be all that this machine has of the runs before them.
 
+use std::io::Cursor;
 use std::path::Path;
 
 use fabric_durable::Outputs;
 use fabric_records::read_plain;
 use fabric_verdict::Scope;
 use serde::Deserialize;
+
+use crate::Key;
 
 /// The page of a comparison, a sweep or a search.
 pub const PAGE: &str = "report.html";
@@ -60,6 +63,28 @@ pub fn stored_scope(dir: &Path) -> Option<Scope> {
     }
     let designs = serde_json::from_slice::<Designs>(&json).ok()?.designs;
     Scope::of_folders(designs.into_iter().map(|design| (design.name, design.verdict.scope)))
+}
+
+/// A row of a sweep's table.
+pub struct TabledRun {
+    /// The key of its job, unless the row is damaged.
+    pub key: Option<Key>,
+    /// Whether it has a result.
+    pub has_digest: bool,
+}
+
+/// The rows of the sweep's table in `dir`, if that can be read.
+pub fn runs_in_table(dir: &Path) -> Option<Vec<TabledRun>> {
+    let mut table =
+        csv::Reader::from_reader(Cursor::new(read_plain(&dir.join(TABLE_AS_CSV)).ok()?));
+    let names = table.headers().ok()?;
+    let [run, digest] =
+        ["run", "digest"].map(|column| names.iter().position(|name| name == column));
+    let rows = table.records().map(Result::unwrap_or_default).map(|row| TabledRun {
+        key: run.and_then(|at| Key::from_hex(row.get(at)?).ok()),
+        has_digest: digest.and_then(|at| row.get(at)).is_some_and(|it| !it.is_empty()),
+    });
+    Some(rows.collect())
 }
 
 /// The reports in `dir`.

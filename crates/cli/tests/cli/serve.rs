@@ -277,3 +277,26 @@ fn the_verdict_in_a_folder_called_runs_is_not_listed_as_a_run() {
     let page = Site::serve(&test_dir, "").get("/runs");
     assert!(page.contains("hpcc") && !page.contains("verdict.json"), "{page}");
 }
+
+#[test]
+fn no_answer_is_repeated_from_a_damaged_report_or_for_runs_that_are_gone() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir.call("sweep scenario.toml --scheme hpcc --vary switch.buffer=8MB,9MB --metrics-only --out results/s").exits(0);
+    test_dir.call("run scenario.toml --scheme hpcc --out results/c").exits(0);
+    let page = || Site::serve(&test_dir, "").get("/");
+    let sound = page();
+    assert!(!sound.contains("out of date") && !sound.contains("damaged"), "{sound}");
+
+    let runs = fs::read_dir(test_dir.path("results/s/runs")).unwrap().map(|it| it.unwrap().path());
+    fs::remove_file(runs.filter(|it| it.extension().unwrap() == "json").min().unwrap()).unwrap();
+    assert!(page().contains("out of date, because of 1 run removed"));
+    for (folder, name) in [("s", "report.html"), ("c", "verdict.json")] {
+        let path = test_dir.path(&format!("results/{folder}/{name}"));
+        fs::write(&path, fs::read_to_string(&path).unwrap().replace("hpcc", "hpcb")).unwrap();
+        let page = page();
+        assert!(
+            page.contains(&format!("{name} has been damaged")) && !page.contains("hpcb"),
+            "{page}"
+        );
+    }
+}

@@ -130,11 +130,9 @@ impl SweepLock<'_> {
 
     /// Whether the folder's table has a row for each run of this `batch`, in order, and no other.
     pub fn has_table_of(&self, batch: &Batch) -> bool {
-        let Ok(csv) = read_plain(&self.dir.join(reports::TABLE_AS_CSV)) else { return false };
-        let mut table = csv::Reader::from_reader(&csv[..]);
-        let column = table.headers().ok().and_then(|it| it.iter().position(|name| name == "run"));
-        let runs = table.records().map(|row| Key::from_hex(row.ok()?.get(column?)?).ok());
-        runs.eq(batch.jobs.iter().map(|(job, _)| Some(job.key())))
+        let keys = batch.jobs.iter().map(|(job, _)| Some(job.key()));
+        reports::runs_in_table(self.dir)
+            .is_some_and(|runs| runs.into_iter().map(|it| it.key).eq(keys))
     }
 
     /// Removes those reports. It refuses any that were edited.

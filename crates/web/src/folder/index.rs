@@ -12,11 +12,12 @@ use fabric_cluster::State;
 use fabric_records::{Run, Status, Summary};
 use fabric_study::reports;
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{BUILD, LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
+use fabric_study::{BUILD, Key, LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
 use fabric_verdict::RunIdentity;
 use jiff::Timestamp;
 use serde::Deserialize;
 
+use super::reports::StoredReports;
 use super::verdict::{Identities, StoredVerdict};
 use crate::source::{Durability, RunEntry, SweepEntry, SweepState};
 
@@ -40,6 +41,9 @@ pub struct IndexedSweep {
     pub dir: PathBuf,
     /// Only a comparison has one.
     pub verdict: Option<StoredVerdict>,
+    reports: Arc<StoredReports>,
+    /// Why its stored answer cannot be repeated, if it cannot.
+    pub objection: Option<String>,
     /// Whether another build made its newest run.
     pub is_of_other_build: bool,
 }
@@ -200,6 +204,11 @@ impl IndexedRun {
         MeasuredRun::read_stored(&stored).is_ok_and(|measured| !measured.is_current())
     }
 
+    /// The key of its job, if it is a sweep's.
+    fn key(&self) -> Option<Key> {
+        Key::from_hex(run_folder(&self.file).unwrap_or(&self.file).file_stem()?.to_str()?).ok()
+    }
+
     fn identity(&self) -> RunIdentity<'_> {
         RunIdentity { digest: self.digest.as_deref(), scenario_hash: self.scenario_hash.as_deref() }
     }
@@ -243,19 +252,30 @@ fn sweeps(
     let identities: LazyCell<Identities<'_>, _> =
         LazyCell::new(|| runs.iter().map(|run| (&*run.entry.id, run.identity())).collect());
     let indexed = |(id, (dir, runs)): (String, (PathBuf, Vec<&IndexedRun>))| {
-        let earlier = earlier.and_then(|index| index.sweeps.get(&id)?.verdict.as_ref());
+        let before = earlier.and_then(|index| index.sweeps.get(&id));
+        let earlier = before.and_then(|it| it.verdict.as_ref());
         // A sweep writes its page over that of a comparison, but leaves the comparison's verdict.
         let verdict = changed(&dir.join(reports::of_verdict_in(&dir)[0]))
             .filter(|&written| changed(&dir.join("state.json")).is_none_or(|it| it <= written))
             .map(|written| StoredVerdict::check(&dir, &id, written, earlier, &identities));
         let is_of_other_build =
             runs.first().is_some_and(|run| run.is_of_other_build || run.is_measured_otherwise());
-        let mut entry = sweep(id.clone(), &dir, &runs);
+        let published: Published =
+            SweepFolder(dir.clone()).state().ok().flatten().unwrap_or_default();
+        let is_local =
+            verdict.is_none() && published.runner.as_ref().is_some_and(|it| it.cluster.is_none());
+        let reports = StoredReports::read(&dir, is_local, before.map(|it| &it.reports));
+        let verdict = verdict.filter(|_| reports.damaged.is_none_or(|name| name == REPORT));
+        let outdated =
+            verdict.as_ref().filter(|it| it.is_out_of_date()).and_then(StoredVerdict::caveat);
+        let objection = outdated
+            .or_else(|| reports.objection(&runs.iter().filter_map(|it| it.key()).collect()));
+        let mut entry = sweep(id.clone(), &dir, published, &runs);
         // The runs of a verdict on designs lie further down.
         if let (0, Some(verdict)) = (entry.total, &verdict) {
             (entry.total, entry.ended) = (verdict.run_count(), verdict.run_count());
         }
-        (id, IndexedSweep { entry, dir, verdict, is_of_other_build })
+        (id, IndexedSweep { entry, dir, verdict, reports, objection, is_of_other_build })
     };
     members.into_iter().map(indexed).collect()
 }
@@ -265,14 +285,19 @@ fn sweeps(
 struct Published {
     progress: Option<RunCounts>,
     budget: Option<String>,
+    runner: Option<PublishedRunner>,
+}
+
+#[derive(Deserialize)]
+struct PublishedRunner {
+    cluster: Option<serde::de::IgnoredAny>,
 }
 
 /// `runs` are those in the folder, newest first. A sweep's driver knows of those still to come too.
-fn sweep(id: String, dir: &Path, runs: &[&IndexedRun]) -> SweepEntry {
+fn sweep(id: String, dir: &Path, published: Published, runs: &[&IndexedRun]) -> SweepEntry {
     let (folder, published_at) = (SweepFolder(dir.to_owned()), changed(&dir.join("state.json")));
     let is_driven = published_at.is_some() && folder.is_locked();
-    let Published { progress: published, budget } =
-        published_at.and_then(|_| folder.state().ok()?).unwrap_or_default();
+    let Published { progress: published, budget, .. } = published;
     let mut plans = PlanFile::read_all(dir);
     plans.retain(|(plan, is_alive)| {
         let is_own =

@@ -2,6 +2,7 @@
 
 mod index;
 mod measurer;
+mod reports;
 mod verdict;
 
 use std::io::Read;
@@ -172,6 +173,11 @@ impl Source for Folder {
     fn headline(&self, sweep: &SweepEntry) -> Option<Headline> {
         // The list of sweeps has just renewed the index, and doing so for each of its rows is slow.
         let index = self.latest().index.clone();
+        if let Some(objection) = &index.sweeps.get(&sweep.id)?.objection
+            && sweep.has_report
+        {
+            return Some(objection.clone().into());
+        }
         let report = open_plain(&self.report_path(&index, &sweep.id)?).ok()?;
         let mut start = Vec::new();
         report.take(REPORT_START_BYTES).read_to_end(&mut start).ok()?;
@@ -189,7 +195,6 @@ impl Source for Folder {
             });
         };
         Some(match verdict.caveat() {
-            Some(caveat) if verdict.is_out_of_date() => caveat.into(),
             Some(caveat) => format!("{text} {caveat}").into(),
             None => Headline {
                 text,
@@ -215,8 +220,7 @@ impl Source for Folder {
             }
         }
         // The report may be all that is left of its runs, so it is still shown.
-        let outdated = verdict_of(&index, id).filter(|it| it.is_out_of_date());
-        Ok(match outdated.and_then(StoredVerdict::caveat) {
+        Ok(match index.sweeps.get(id).and_then(|it| it.objection.as_ref()) {
             Some(caveat) => page.replacen(
                 "<main>",
                 &html! { (PreEscaped("<main>")) aside role="alert" { (caveat) } }.0,
