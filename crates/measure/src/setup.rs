@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fabric_model::Fabric;
 use fabric_model::hardware::Hardware;
 use fabric_records::{Run, read_plain};
-use fabric_scenario::{Error, Loader, Request, Requirement, Scenario, requirements_in};
+use fabric_scenario::{Error, Loader, Requirement, Scenario, requirements_in};
 
 use crate::Description;
 
@@ -65,9 +65,7 @@ pub fn stated_requirements(run: &Run) -> Result<Option<Vec<Requirement>>, fabric
 
 /// Loads the `scenario.toml` of a run's folder.
 pub fn load_scenario(run: &Run) -> Result<Scenario, Error> {
-    let request =
-        Request { scenario: Some(run.scenario()), allows_no_load: true, ..Request::default() };
-    Loader::within(&run.dir).load(&request).map(Scenario::with_recorded_scale)
+    Loader::load_as_run(&run.dir, &run.scenario())
 }
 
 /// Passes on what was `loaded` of a `run`'s scenario, or why that is not understood. A failed read is an error,

@@ -41,13 +41,17 @@ struct Rows<'a> {
     reader: csv::Reader<&'a [u8]>,
 }
 
-/// Returns the offset and the separator of the first line that names two of the `columns` or more.
-pub(crate) fn find_header(source: &Arc<Source>, columns: &[&str]) -> Option<(usize, u8)> {
+/// Returns the offset and the separator of the first line that names at least so many of the `columns`.
+pub(crate) fn find_header(
+    source: &Arc<Source>,
+    columns: &[&str],
+    at_least: usize,
+) -> Option<(usize, u8)> {
     source.lines().take(MAX_HEADER_LINE).find_map(|line| {
         let separator = SEPARATORS.into_iter().find(|&separator| {
             let names =
                 line.text.split(char::from(separator)).map(|it| it.trim().trim_matches('"'));
-            names.filter(|name| columns.iter().any(|it| is_named(name, it))).nth(1).is_some()
+            names.filter(|name| columns.iter().any(|it| is_named(name, it))).count() >= at_least
         })?;
         // The line may begin with a tab, if its first column has no name.
         let start = source.text()[..line.offset()].rfind(['\r', '\n']).map_or(0, |end| end + 1);
@@ -70,7 +74,9 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         is_stored: bool,
         warnings: &mut Vec<String>,
     ) -> Result<Self, Error> {
-        let (start, separator) = find_header(source, &columns).unwrap_or((0, b','));
+        let (start, separator) = find_header(source, required, required.len())
+            .or_else(|| find_header(source, &columns, 2))
+            .unwrap_or((0, b','));
         let (end, mut header) = (source.text().len(), StringRecord::new());
         let mut rows = Rows::of(source, separator, start..end);
         let location = source.line_at(rows.read(&mut header)?.unwrap_or(0));

@@ -76,6 +76,16 @@ impl Loader {
         Self { cache: Arc::new(FileCache::within(folder)), ..Self::default() }
     }
 
+    /// Loads the `scenario` of a run's `folder` as it was run. That of a live fabric may be scaled, or lack a load.
+    pub fn load_as_run(folder: &Path, scenario: &Path) -> Result<Scenario, Error> {
+        let request = Request {
+            scenario: Some(scenario.to_owned()),
+            allows_no_load: true,
+            ..Request::default()
+        };
+        Self::within(folder).load(&request).map(Scenario::with_recorded_scale)
+    }
+
     /// Reads every input, and checks it under every chosen scheme.
     pub fn load(&self, request: &Request) -> Result<Scenario, Error> {
         Scenario::load_with(request, self)

@@ -76,7 +76,7 @@ impl Scenario {
         let (mut inputs, mut warnings) =
             (static_inputs.inputs.clone(), static_inputs.warnings.clone());
         warnings.extend(warnings::implied_profile(&layers, &root));
-        file.generators.import(&root, &mut inputs)?;
+        file.generators.import(&root, &mut inputs, &mut warnings)?;
 
         let faults = file.faults.import(&root, topology, &mut inputs, &mut warnings)?;
         let mut tried = Vec::new();

@@ -9,7 +9,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::topology::{LinkProperties, Paths};
 use fabric_model::units::Bytes;
 use fabric_records::{MessageRow, NodeRow, PauseRow, PortPriorityRow, Run, Tier};
-use fabric_scenario::{Loader, Request};
+use fabric_scenario::Loader;
 
 use crate::Error;
 
@@ -49,8 +49,7 @@ fn refused(error: io::Error) -> Error {
 
 fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
     let mut messages = run.rows::<MessageRow>()?.collect::<Result<Vec<_>, _>>()?;
-    let scenario = Loader::within(&run.dir)
-        .load(&Request { scenario: Some(run.scenario()), ..Request::default() })?;
+    let scenario = Loader::load_as_run(&run.dir, &run.scenario())?;
     let fabric = scenario.build(&run.summary.scheme, run.summary.seed)?.fabric;
     let paths = Paths::new(&fabric.topology);
     let ports = source_ports(&messages);
@@ -98,7 +97,9 @@ fn ideal_ns(path: &[LinkProperties], bytes: Bytes, fabric: &Fabric) -> u64 {
     let nanos = |cable: &LinkProperties, bytes| cable.rate.byte_time().times(bytes).as_nanos();
     let hops = path.iter().map(|cable| 2 * cable.delay.as_nanos() + nanos(cable, sizes.payload));
     let on_wire = bytes + (sizes.header + sizes.gap) * bytes.0.div_ceil(sizes.payload.0);
-    let sending = path.iter().map(|cable| nanos(cable, on_wire)).max().unwrap_or(0);
+    let at_hop =
+        |(hop, cable)| (nanos(cable, on_wire) as f64 / fabric.latency().share_at(hop)) as u64;
+    let sending = path.iter().enumerate().map(at_hop).max().unwrap_or(0);
     hops.sum::<u64>() + 2 * in_nodes.as_nanos() + sending
 }
 

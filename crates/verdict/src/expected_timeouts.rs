@@ -132,8 +132,7 @@ impl<'a> BadLinks<'a> {
         let topology = &self.tracer.fabric().topology;
         let ports = || topology.ports_towards(host, peer);
         let bad = ports().filter(|&port| self.fault.strikes(host, port, topology));
-        let each =
-            bad.map(|port| 8e9 / topology.ports(host)[port.index()].cable.rate.as_bps() as f64);
+        let each = bad.map(|port| 8e9 / topology.ports(host)[port.index()].cable.rate.as_bps());
         each.sum::<f64>() / ports().count() as f64
     }
 

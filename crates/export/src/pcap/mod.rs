@@ -12,7 +12,7 @@ use fabric_model::topology::DirectedLink;
 use fabric_model::units::{Duration, Time};
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{PortRow, Run};
-use fabric_scenario::{Loader, Request};
+use fabric_scenario::Loader;
 use pcap_file::pcap::{PcapHeader, PcapWriter, RawPcapPacket};
 use pcap_file::{Endianness, PcapError, TsResolution};
 
@@ -90,8 +90,8 @@ pub fn find_nodes(run: &Run, text: &str) -> Result<Vec<u32>, Error> {
 }
 
 fn experiment_of(run: &Run) -> Result<Experiment, Error> {
-    let request = Request { scenario: Some(run.scenario()), ..Request::default() };
-    Ok(Loader::within(&run.dir).load(&request)?.build(&run.summary.scheme, run.summary.seed)?)
+    Ok(Loader::load_as_run(&run.dir, &run.scenario())?
+        .build(&run.summary.scheme, run.summary.seed)?)
 }
 
 /// Every counter of every port must be as the run recorded it.

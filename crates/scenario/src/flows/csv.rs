@@ -46,10 +46,18 @@ struct ParsedChunk {
     error: Option<Error>,
 }
 
+/// Whether a file has a header with every required column, whatever title comes before it.
+pub(super) fn has_whole_header(source: &Arc<Source>) -> bool {
+    !has_count(source) && find_header(source, &REQUIRED, REQUIRED.len()).is_some()
+}
+
 pub(super) fn recognises(source: &Arc<Source>) -> bool {
-    // HPCC's files begin with a count, and may end with a line that names their fields.
-    let has_count = source.lines().next().is_some_and(|line| line.text.parse::<u64>().is_ok());
-    is_csv(source) || (!has_count && find_header(source, &COLUMNS).is_some())
+    is_csv(source) || (!has_count(source) && find_header(source, &COLUMNS, 2).is_some())
+}
+
+/// HPCC's files begin with a count, and may end with a line that names their fields.
+fn has_count(source: &Arc<Source>) -> bool {
+    source.lines().next().is_some_and(|line| line.text.parse::<u64>().is_ok())
 }
 
 pub(super) fn read(

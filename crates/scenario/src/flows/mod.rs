@@ -151,7 +151,7 @@ pub(crate) fn import<'a>(
             }
         };
         collector.sources.push((collector.flows.len(), source.clone()));
-        if htsim::recognises(&source) {
+        if is_matrix(&source) {
             file.start_unit = file.start_unit.or(start_unit);
         }
         read(&source, file, table, inputs, &mut collector)?;
@@ -180,10 +180,13 @@ fn open(file: &mut FlowFile, table: &TomlNode, inputs: &mut Inputs) -> Result<Co
     refuse_key(file.groups.is_some(), "groups", "Chakra traces", table)?;
     refuse_key(file.tflops.is_some(), "tflops", "Chakra traces", table)?;
     let source = inputs.import(&mut file.file, location)?;
-    if simai::recognises(&source) {
+    let is_csv = csv::has_whole_header(&source);
+    if !is_csv && simai::recognises(&source) {
         return Ok(Contents::Job(JobFormat::SimAi(source)));
     }
-    chakra::refuse_json(&source)?;
+    if !is_csv {
+        chakra::refuse_json(&source)?;
+    }
     let jobs = "SimAI workloads and Chakra traces";
     refuse_key(file.ranks.is_some(), "ranks", jobs, table)?;
     refuse_key(file.iterations.is_some(), "iterations", jobs, table)?;
@@ -199,6 +202,10 @@ fn refuse_key(is_given: bool, key: &str, formats: &str, table: &TomlNode) -> Res
     Err(Error::new(problem, "remove it").at(table.location_of(key)))
 }
 
+fn is_matrix(source: &Arc<Source>) -> bool {
+    htsim::recognises(source) && !csv::has_whole_header(source)
+}
+
 /// Tells the format by how the file starts, since a pipe or a copy may have any name.
 fn read(
     source: &Arc<Source>,
@@ -208,7 +215,7 @@ fn read(
     collector: &mut FlowCollector,
 ) -> Result<(), Error> {
     let ranks = Ranks::of(file, table, collector.topology)?;
-    let is_matrix = htsim::recognises(source);
+    let is_matrix = is_matrix(source);
     let has_unit = file.start_unit.is_some();
     refuse_key(has_unit && !is_matrix, "start_unit", "connection matrices", table)?;
     if goal::recognises(source) {

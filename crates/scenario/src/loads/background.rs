@@ -83,8 +83,13 @@ pub(super) fn add_all(
 }
 
 impl Background {
-    pub fn import(&mut self, table: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
-        self.sizes.as_mut().map_or(Ok(()), |sizes| sizes.import(table, inputs))
+    pub fn import(
+        &mut self,
+        table: &TomlNode,
+        inputs: &mut Inputs,
+        warnings: &mut Vec<String>,
+    ) -> Result<(), Error> {
+        self.sizes.as_mut().map_or(Ok(()), |sizes| sizes.import(table, inputs, warnings))
     }
 
     /// If `is_crowded`, packed or scheduled hosts leave as many servers as they can to other loads.

@@ -102,9 +102,14 @@ struct TrafficBuilder<'a> {
 
 impl Generators {
     /// Reads the files that the loads name.
-    pub fn import(&mut self, root: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
+    pub fn import(
+        &mut self,
+        root: &TomlNode,
+        inputs: &mut Inputs,
+        warnings: &mut Vec<String>,
+    ) -> Result<(), Error> {
         let mut loads = self.background.iter_mut().zip(root.items("background"));
-        loads.try_for_each(|(load, table)| load.import(table, inputs))
+        loads.try_for_each(|(load, table)| load.import(table, inputs, warnings))
     }
 
     /// Refuses loads that some of the [`TRIAL_SEEDS`] cannot place, whichever seed is to be run. On the other

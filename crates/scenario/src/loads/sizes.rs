@@ -30,7 +30,12 @@ pub(super) struct Distribution {
 
 impl Distribution {
     /// Reads its file, if it has one, and checks its points. It is the `sizes` of `table`.
-    pub fn import(&mut self, table: &TomlNode, inputs: &mut Inputs) -> Result<(), Error> {
+    pub fn import(
+        &mut self,
+        table: &TomlNode,
+        inputs: &mut Inputs,
+        warnings: &mut Vec<String>,
+    ) -> Result<(), Error> {
         let location = table.location_of("sizes");
         let Some(file) = &mut self.file else {
             return check(&self.points, |at| table.items("sizes")[at].location.clone(), location);
@@ -39,6 +44,8 @@ impl Distribution {
         self.points = source.lines().map(point).collect::<Result<_, _>>()?;
         // A column that ends at exactly 1 is in fractions. Rounding makes 0.07 the same as 7%.
         if self.points.last().is_some_and(|&(_, last)| last == 1.0) {
+            // It could also be one in percent that was cut after a first digit.
+            warnings.extend(source.warning_if_cut());
             for (_, share) in &mut self.points {
                 *share = (*share * 1e14).round() / 1e12;
             }

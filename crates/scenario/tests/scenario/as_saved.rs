@@ -151,3 +151,28 @@ fn a_stray_quote_is_refused_and_swallows_no_row() {
     assert_refused(with("faults", faults), "f:2", "not closed");
     assert_eq!(flows_of(file(["note", "\"two\r\n\"\"lines\"\"\"", "19\" rack"])).len(), 2);
 }
+
+#[test]
+fn no_title_makes_a_csv_another_tools_file() {
+    let table = "src,dst,bytes,start_ns\n0,1,64,0\n";
+    for title in [
+        "Connections of job 7",
+        "DATACENTER A",
+        "[draft] flows",
+        "# columns: src, dst, bytes, start_ns",
+    ] {
+        assert_eq!(flows_of(format!("{title}\n{table}")), flows_of(table), "{title}");
+    }
+    assert_eq!(flows_of("MODEL;SRC;DST;BYTES;START_NS\nllama;0;1;64;0\n"), flows_of(table));
+}
+
+#[test]
+fn a_distribution_that_may_be_cut_after_a_first_digit_gets_a_warning() {
+    for (points, is_doubted) in [("0 0\n10000 1", true), ("0 0\n10000 1\n", false)] {
+        let folder = Folder::new();
+        folder.write("sizes", points);
+        let table = "[[background]]\nhosts = 2\nload = 0.1\nduration = '1ms'\nsizes = 'sizes'\n";
+        let warnings = folder.load(&format!("{SMALL}{table}"), &[]).unwrap().warnings().concat();
+        assert_eq!(warnings.contains("cut short"), is_doubted);
+    }
+}

@@ -54,4 +54,26 @@ fn the_record_of_a_scaled_fabric_describes_the_hardware_that_was_run() {
     for fact in ["hosts at 25 Gb/s", "1 MB of buffer", "Kmin 100kB"] {
         assert!(page.contains(fact), "{fact}");
     }
+    let exported = live.test_dir.call("export machine-0/record hpcc-fct").exits(0).stdout;
+    let ideal_ns: f64 = exported.split_whitespace().nth(7).unwrap().parse().unwrap();
+    let in_table: f64 = live.rows("messages")[0].split(',').nth(11).unwrap().parse().unwrap();
+    // HPCC's ideal time includes the last ACK.
+    assert!((1.0..1.5).contains(&(ideal_ns / in_table)), "{ideal_ns} for {in_table}");
+}
+
+#[test]
+fn a_fabric_of_clients_alone_keeps_what_nobody_saw_and_exports_its_messages() {
+    let live = Live::up("schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 3 }", PATIENT);
+    let test_dir = &live.test_dir;
+    test_dir.call("send --dir machine-0 --host 0 --to 1 --key only payload").exits(0);
+    test_dir.write("closed", "exec \"$@\" >&-");
+    let recv = "recv --dir machine-0 --host 1 --count 1";
+    test_dir.start_under("sh closed", recv).wait().exits(2).complains("standard output is closed");
+    test_dir.call(recv).exits(0).prints("key=only");
+    live.down_and_check();
+    assert_eq!(
+        test_dir.call("export machine-0/record hpcc-fct").exits(0).stdout.lines().count(),
+        1
+    );
+    test_dir.call("export machine-0/record perfetto --nodes leaf-0 --out trace").exits(0);
 }
