@@ -40,6 +40,7 @@ struct Proof {
 impl Server {
     /// Returns the servers that would go on without the `leaver`, of those that have just answered
     /// as `up`. It fails unless they could. A server that works is not given up while another is away.
+    /// Nor is it while an earlier ledger is unread, since no record names the files that only that knows of.
     pub(super) fn check_may_remove(
         &self,
         members: &Members,
@@ -52,8 +53,17 @@ impl Server {
         let replica = self.replica();
         let machines = staying.iter().filter_map(|it| replica.standing().memory.machines.get(it));
         let has_majority = staying.len() >= majority(members.servers.len() - 1);
+        let unread = Vec::from_iter(up.iter().filter(|it| it.1.has_unread_ledger).map(|it| *it.0));
         let problem = if !has_majority || is_up(&leaver) && !away.is_empty() {
             format!("{} must be up, or be removed first", names(&away))
+        } else if up.contains_key(&leaver) && !unread.is_empty() {
+            format!(
+                "the ledger of {} from before the upgrade has not been taken in, and may name results \
+                 that only {} holds. Mend the cause in its log, or give it up by removing \
+                 `etcd/earlier`, and restart its server",
+                names(&unread),
+                server_name(leaver)
+            )
         } else if machine::count(machines) < 2 && !replica.is_one_machine() {
             format!(
                 "without {}, every result would be on one machine; add a server on another first",

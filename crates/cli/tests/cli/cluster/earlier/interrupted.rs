@@ -205,3 +205,20 @@ fn a_sound_ledger_counts_if_the_disk_with_a_later_one_is_lost_during_the_upgrade
     cluster.assert_has_the_results();
     assert_eq!(cluster.owners_of_results(), ["ann"; 2]);
 }
+
+#[test]
+fn a_server_is_not_removed_while_an_earlier_ledger_is_unread() {
+    let cluster = Cluster::unpacked(OLDEST, "");
+    let servers = cluster.start_with_unreadable_ledgers("*");
+    let [host, ..] = crate::cluster::own_addresses();
+    cluster.test_dir.call(&format!("cluster add-server {host} --dir c")).exits(0);
+    let fourth = cluster.start_server("server-4");
+    cluster.wait_for_servers(4);
+    let remove = || cluster.test_dir.call("cluster remove-server server-1 --dir c");
+    wait_for("a refusal", || remove().exits(3).stderr.contains("`etcd/earlier`").then_some(()));
+    servers.into_iter().chain([fourth]).for_each(kill);
+
+    cluster.up(0);
+    wait_for("its removal", || Some(remove()).filter(|it| it.code != Some(3))).exits(0);
+    cluster.assert_is_upgraded_whole();
+}
