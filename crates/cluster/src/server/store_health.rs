@@ -1,6 +1,8 @@
 //! Whether a server's store takes writes. etcd may be on another disk, so its heartbeats do not show that.
 
 use std::collections::BTreeMap;
+use std::fs::File;
+use std::io;
 use std::sync::Mutex;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -11,9 +13,11 @@ use super::{Server, folder, lock};
 use crate::error::{Error, Kind, Result};
 use crate::members::server_name;
 
-const PROBE_INTERVAL: Duration = Duration::from_millis(500);
-/// A disk hangs if a probe outlasts this many intervals. They are counted, so a pause of the server is one.
-const INTERVALS_TO_HANG: usize = 7;
+const TOUCH_INTERVAL: Duration = Duration::from_millis(500);
+/// An fsync waits for other files too, so a disk that is only slow needs far longer for it.
+const SYNC_INTERVAL: Duration = Duration::from_secs(3);
+/// A disk hangs if a probe outlasts this many of its intervals. A pause of the server does not count.
+const INTERVALS_TO_HANG: u32 = 7;
 /// Much longer than the pause between two tries at storing a peer's records.
 const COUNT_AS_FAILING_FOR: Duration = Duration::from_secs(2);
 
@@ -57,20 +61,26 @@ impl Server {
         }))
     }
 
-    /// A probe only touches a file. An fsync would wait for large uploads, and so end them on a slow disk.
     pub(super) async fn probe_store(&self) {
+        let touch = |mark: &File| mark.set_modified(SystemTime::now());
+        tokio::join!(
+            self.keep_probing(touch, TOUCH_INTERVAL),
+            self.keep_probing(File::sync_all, SYNC_INTERVAL)
+        );
+    }
+
+    async fn keep_probing(&self, probe: fn(&File) -> io::Result<()>, interval: Duration) {
         loop {
             let mark = self.dir.join(folder::MARK_IN_STORE);
-            let mut probe =
-                spawn_blocking(|| std::fs::File::open(mark)?.set_modified(SystemTime::now()));
-            let mut intervals = 0;
-            while timeout(PROBE_INTERVAL, &mut probe).await.is_err() {
-                intervals += 1;
-                if intervals >= INTERVALS_TO_HANG {
+            let mut probe = spawn_blocking(move || probe(&File::open(mark)?));
+            let mut waited = Duration::ZERO;
+            while timeout(TOUCH_INTERVAL, &mut probe).await.is_err() {
+                waited += TOUCH_INTERVAL;
+                if waited >= interval * INTERVALS_TO_HANG {
                     self.store_health.note(Failure::Hang, &Kind::Local.because("its disk hangs"));
                 }
             }
-            sleep(PROBE_INTERVAL).await;
+            sleep(interval).await;
         }
     }
 }

@@ -3,7 +3,6 @@
 mod records;
 
 use std::fs;
-use std::future::ready;
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
@@ -25,6 +24,8 @@ const KEEP_FREE_INODES: u64 = 20_000;
 /// A store with less room than this is nearly full, unless that is over a tenth of its disk.
 const LITTLE_ROOM_BYTES: u64 = 4 << 30;
 const COUNT_AS_FULL_FOR: Duration = Duration::from_secs(5);
+/// A large file is fsynced as it arrives, so that no fsync takes so long that the disk seems to hang.
+const MAX_UNSYNCED_BYTES: usize = 32 << 20;
 
 /// Every method may wait for the disk.
 #[derive(Clone)]
@@ -91,12 +92,23 @@ impl Store {
 
     /// Checks and fsyncs a file, and only then gives it its name, in place of any damaged copy.
     pub async fn admit(&self, hash: Hash, chunks: impl Stream<Item = Result<Bytes>>) -> Result<()> {
-        // Other files arrive meanwhile, so the room that there was at the start says little.
-        let fits = |chunk: Bytes| ready(self.make_room(chunk.len() as u64).map(|()| chunk));
         let path = self.path(hash);
         let admit = async {
             let staged = tempfile::NamedTempFile::new_in(self.incoming()).at(&self.dir)?;
-            receive(chunks.and_then(fits), hash, staged.path()).await?;
+            let mut unsynced = 0;
+            let pace = |chunk: Bytes| {
+                unsynced += chunk.len();
+                let due = (unsynced >= MAX_UNSYNCED_BYTES).then(|| staged.path().to_owned());
+                unsynced %= MAX_UNSYNCED_BYTES;
+                async move {
+                    if let Some(path) = due {
+                        run_blocking(move || sync(&path)).await?;
+                    }
+                    // Other files arrive meanwhile, so the room that there was at the start says little.
+                    self.make_room(chunk.len() as u64).map(|()| chunk)
+                }
+            };
+            receive(chunks.and_then(pace), hash, staged.path()).await?;
             run_blocking(move || sync(staged.path()).and_then(|()| staged.persist(&path).at(&path)))
                 .await
         };

@@ -134,3 +134,20 @@ fn every_server_serves_results_while_two_full_disks_hold_up_a_deletion() {
     ballasts.iter().for_each(|it| fs::remove_file(it).unwrap());
     wait_for("the deletion", || cluster.runs_at(0).filter(|runs| runs.len() == 1));
 }
+
+#[test]
+fn a_server_says_that_its_disk_hangs_although_only_fsync_does() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let test_dir = &cluster.test_dir;
+    cluster.kill_server("server-1");
+    let library = test_dir.compile_library("hold_syncs", include_str!("hold_syncs.c"));
+    let preload = format!("env LD_PRELOAD={}", library.display());
+    let _server = test_dir.start_under(&preload, "cluster server c/server-1.toml --dir c/server-1");
+    cluster.wait_for_servers(1);
+    test_dir.write("hold", "");
+    let client = cluster.client_of(0);
+    let status = || cluster.remote.wait(client.call(&GetStatus {}));
+    wait_for("a refusal", || status().err().filter(|it| it.message.contains("its disk hangs")));
+    fs::remove_file(test_dir.path("hold")).unwrap();
+    wait_for("an answer", || status().ok());
+}
