@@ -9,5 +9,12 @@ pub fn unpack_bundle(bundle: &Path, dir: &Path) -> Result<(), crate::Error> {
 /// All that a server makes of its settings before it listens.
 pub fn prepare_server(file: crate::ServerFile, dir: &Path) -> Result<(), crate::Error> {
     let Some(members) = file.founders() else { return Ok(()) };
-    crate::server::Server::new(file, members, dir, crate::server::Disk::Unverified).map(drop)
+    crate::server::Server::new(
+        file,
+        &dir.join("server.toml"),
+        members,
+        dir,
+        crate::server::Disk::Unverified,
+    )
+    .map(drop)
 }

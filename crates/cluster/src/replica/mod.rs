@@ -183,6 +183,12 @@ impl Replica {
         self.list_since = self.round;
     }
 
+    /// Counts for nothing until it has copied the others' records afresh.
+    pub fn catch_up_again(&mut self) {
+        self.own.is_caught_up = false;
+        self.peers.iter_mut().for_each(|peer| peer.heard = None);
+    }
+
     /// Takes these for the `machines` of the servers that it has never heard.
     pub fn assume_machines(&mut self, machines: &BTreeMap<usize, String>) {
         for (&server, machine) in machines {

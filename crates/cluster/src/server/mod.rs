@@ -143,7 +143,7 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     let Some(members) = membership::starting_members(&file, &dir, &listener)? else {
         return Ok(());
     };
-    let server = &Arc::new(Server::new(file, members, &dir, disk)?);
+    let server = &Arc::new(Server::new(file, path, members, &dir, disk)?);
     let run = async {
         server.upgrade(disk).await?;
         if disk == Disk::LastSurvivor {
@@ -158,8 +158,8 @@ pub fn serve(options: Options<'_>) -> Result<()> {
             _ = background => Err(Kind::Local.because("a background task failed")),
         }
     };
-    let (keeper, path) = (server.clone(), path.to_owned());
-    let keep_the_list = runtime.spawn(async move { keeper.keep_the_list(&path).await });
+    let keeper = server.clone();
+    let keep_the_list = runtime.spawn(async move { keeper.keep_the_list().await });
     let served = runtime.block_on(async {
         tokio::select! {
             failed = listen(server, listener, pages) => failed,
@@ -205,12 +205,13 @@ async fn listen(server: &Arc<Server>, listener: TcpListener, pages: Router) -> R
 impl Server {
     pub(crate) fn new(
         mut file: ServerFile,
+        path: &Path,
         members: Members,
         dir: &Path,
         disk: Disk,
     ) -> Result<Self> {
         *file.authorities() = members.authorities.clone();
-        let membership = Membership::open(&file, members.clone(), dir)?;
+        let membership = Membership::open(&file, path, members.clone(), dir)?;
         let awaited = membership.awaited(&file.added_after(&members));
         let machine = file.own_machine();
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));

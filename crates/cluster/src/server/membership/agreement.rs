@@ -1,6 +1,7 @@
 //! Gives [`Votes`] their network and their disk, so that most servers choose each next list.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures_util::StreamExt;
@@ -8,6 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
+use super::own_file::AnnounceList;
 use crate::api::{Call, ChangeMembers, GetPeerStatus};
 use crate::error::{Error, Kind, Result};
 use crate::members::{Members, server_name};
@@ -61,6 +63,13 @@ impl Server {
         }
         if let Some(leaver) = next.leaving {
             self.check_may_remove(&members, leaver, &up)?;
+        }
+        if next.servers.len() > members.servers.len() {
+            let answers =
+                self.ask_each(up.into_keys().collect(), &AnnounceList(next.clone())).await;
+            if let Some(objection) = answers.into_values().flatten().next() {
+                return Err(Kind::Unavailable.because(objection));
+            }
         }
         self.agree_on(&members, next).await
     }
@@ -117,6 +126,7 @@ impl Server {
         if list.members.version != version {
             return Err(overtaken());
         }
+        self.membership.has_seen_first_change.fetch_or(version == 0, Relaxed);
         if !self.replica().standing().is_caught_up {
             let name = server_name(self.file.index());
             return Err(Kind::Unavailable.because(format!("{name} is catching up")));

@@ -5,14 +5,15 @@
 //! without a pause and even if its disk is full, so a change needs only a majority.
 
 mod agreement;
+mod own_file;
 mod removal;
 mod start;
 mod stored;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
 use futures_util::future::join_all;
@@ -20,7 +21,7 @@ use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
 use super::Server;
-use crate::added::{self, AddedServer};
+use crate::added::AddedServer;
 use crate::api::{Call, GetPeerStatus, PeerStatus, ShareMembers};
 use crate::error::{Error, Kind, Result};
 use crate::members::{Members, removal_of};
@@ -48,6 +49,10 @@ pub(super) struct Membership {
     stored_version: AtomicU32,
     /// Whether the server began with a folder that has never been part of a working cluster.
     began_empty: bool,
+    /// Whether it has been asked to vote on a change of the first list, which was then still the latest.
+    has_seen_first_change: AtomicBool,
+    /// Where its settings are.
+    own_file: PathBuf,
 }
 
 impl ServerList {
@@ -61,13 +66,15 @@ impl ServerList {
 }
 
 impl Membership {
-    pub fn open(file: &ServerFile, members: Members, dir: &Path) -> Result<Self> {
+    pub fn open(file: &ServerFile, own_file: &Path, members: Members, dir: &Path) -> Result<Self> {
         let stored = Stored::read(file, dir);
         Ok(Self {
             list: watch::Sender::new(ServerList::new(file, members)?),
             stored_version: stored.version().into(),
             began_empty: stored.members.is_none() && !crate::store::has_files(&dir.join("store")),
             stored: Arc::new(stored.into()),
+            has_seen_first_change: AtomicBool::new(false),
+            own_file: own_file.to_owned(),
         })
     }
 
@@ -78,6 +85,13 @@ impl Membership {
         let count = BTreeSet::from_iter(silent.iter().map(|it| it.number)).len();
         let needs_all = self.began_empty || count >= self.list.borrow().clients.len();
         silent.iter().filter(|it| needs_all || it.has_joined).map(|it| it.number - 1).collect()
+    }
+
+    /// Whether a server that hears of a later list may have taken itself for part of a new cluster.
+    fn may_have_founded_again(&self) -> bool {
+        self.began_empty
+            && self.list.borrow().members.version == 0
+            && !self.has_seen_first_change.load(Relaxed)
     }
 
     pub fn stored_version(&self) -> u32 {
@@ -127,12 +141,12 @@ impl Server {
     }
 
     /// Spreads the list, stores it, and carries through any change that has been begun.
-    pub(super) async fn keep_the_list(&self, own_file: &Path) {
+    pub(super) async fn keep_the_list(&self) {
         tokio::join!(
             self.on_each_list(|| self.share_with_peers()),
             self.on_each_list(|| self.ask_added_servers()),
             self.on_each_list(|| self.store_list()),
-            self.note_added_servers(own_file),
+            self.note_added_servers(),
             self.finish_agreements(),
             self.finish_removals(),
         );
@@ -171,6 +185,9 @@ impl Server {
             let Members { version, servers, newcomer, .. } = &list.members;
             tracing::info!("version {version} of the list has {} servers", servers.len());
             if servers.contains_key(&self.file.index()) {
+                if self.membership.may_have_founded_again() {
+                    replica.catch_up_again();
+                }
                 replica.take_up(list.members.indices(), newcomer.is_some());
                 replica.assume_machines(&list.members.joined_on);
             }
@@ -226,23 +243,6 @@ impl Server {
         let has_begun = list.members.version > 0 || self.replica().standing().is_caught_up;
         if has_begun && list.clients.contains_key(&self.file.index()) {
             _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
-        }
-    }
-
-    async fn note_added_servers(&self, own_file: &Path) {
-        let mut lists = self.lists();
-        loop {
-            let (path, list) = (own_file.to_owned(), lists.borrow_and_update().clone());
-            if list.members.version > 0
-                && let Err(error) =
-                    run_blocking(move || added::note_in(&path, &list.members, true)).await
-            {
-                tracing::warn!(
-                    "cannot note the added servers in this server's file, so replace it with the one \
-                     that `add-server` has rewritten: {error}"
-                );
-            }
-            _ = lists.changed().await;
         }
     }
 

@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::fs;
 
 use fabric_cluster::Remote;
-use rustix::process::{Pid, Resource, Rlimit, prlimit};
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::Value;
 
 use super::super::stores::TeamEtcd;
 use super::{Cluster, own_addresses};
-use crate::harness::{INCAST, Running, TestDir, wait_for};
+use crate::harness::{INCAST, Running, TestDir, signal, wait_for};
 
 /// The running servers, by number.
 type Servers = BTreeMap<usize, Running>;
@@ -255,4 +255,45 @@ fn a_copy_of_a_local_clusters_folder_does_not_start_while_the_original_runs() {
     cluster.test_dir.call("cluster down --dir backup").exits(0).prints("Ended 0");
     up.exits(2).complains("the servers of another folder");
     cluster.up(0);
+}
+
+#[test]
+fn a_first_server_is_not_outnumbered_before_its_file_names_an_added_server() {
+    let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
+    cluster.kill_server("server-1");
+    cluster.copy("c/server-1.toml", "own.toml");
+    let first = cluster.test_dir.start("cluster server own.toml --dir c/server-1");
+    cluster.wait_until_up_to_date(1);
+    // Not even root can rewrite a file that has gone.
+    fs::remove_file(cluster.test_dir.path("own.toml")).unwrap();
+    cluster.add_server();
+    let second = cluster.start_server("server-2");
+    wait_for("it to say why it waits", || {
+        assert_eq!(cluster.status_where("an answer", |_| true).servers.len(), 1);
+        second.complained().contains("server-1 cannot note").then_some(())
+    });
+
+    drop(first);
+    let _first = cluster.start_server("server-1");
+    cluster.wait_until_up_to_date(2);
+}
+
+#[test]
+fn a_first_server_that_has_begun_a_new_cluster_catches_up_once_it_hears_of_the_added_ones() {
+    let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
+    cluster.copy("c/server-1.toml", "stale.toml");
+    cluster.add_server();
+    cluster.add_server();
+    let mut added = cluster.start_servers(2..=3);
+    cluster.wait_until_up_to_date(3);
+    signal(added[&3].child.id(), Signal::STOP);
+    let runs = cluster.save_runs(1, 1);
+    added.remove(&2);
+    cluster.lose(1);
+
+    let _first = cluster.test_dir.start("cluster server stale.toml --dir c/server-1");
+    signal(added[&3].child.id(), Signal::CONT);
+    cluster.wait_until_it_says(0, "(server-2 must answer");
+    let _second = cluster.start_server("server-2");
+    assert_eq!(wait_for("its answer", || cluster.runs_at(0)).len(), runs.len());
 }

@@ -1,0 +1,71 @@
+//! Keeps the notes of [`crate::added`] in this server's own file.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::api::Call;
+use crate::error::Result;
+use crate::members::{Members, server_name};
+use crate::process::run_blocking;
+use crate::replica::majority;
+use crate::server::Server;
+use crate::{ServerFile, added};
+
+/// Tells a server of a list that is about to be proposed. The answer is its objection, if it has one.
+#[derive(Serialize, Deserialize)]
+pub(in crate::server) struct AnnounceList(pub Members);
+
+impl Call for AnnounceList {
+    const PATH: &str = "/api/peer/announce";
+    const DEADLINE: Duration = Duration::from_secs(5);
+    type Reply = Option<String>;
+}
+
+impl Server {
+    /// The first servers would found a new cluster if they all lost their disks, unless their files name
+    /// a later server. So they do not cease to be a majority before that is so.
+    pub(in crate::server) async fn object_to_list(
+        self: Arc<Self>,
+        AnnounceList(next): AnnounceList,
+    ) -> Result<Option<String>> {
+        self.check_members(&next)?;
+        let Some(founders) = self.file.founders().map(|it| it.indices()) else { return Ok(None) };
+        if !founders.is_subset(&next.indices()) || founders.len() >= majority(next.servers.len()) {
+            return Ok(None);
+        }
+        let (path, name) = (self.membership.own_file.clone(), server_name(self.file.index()));
+        run_blocking(move || {
+            let has_note = || ServerFile::read(&path).is_ok_and(|it| !it.added.is_empty());
+            if !self.file.added.is_empty() || has_note() {
+                return Ok(None);
+            }
+            Ok(added::note_in(&path, &next, false).err().map(|error| {
+                format!(
+                    "{name} cannot note the added servers in its file ({error}). Restart it with \
+                     the {name}.toml that `add-server` has rewritten"
+                )
+            }))
+        })
+        .await
+    }
+
+    pub(super) async fn note_added_servers(&self) {
+        let mut lists = self.lists();
+        loop {
+            let (path, list) =
+                (self.membership.own_file.clone(), lists.borrow_and_update().clone());
+            if list.members.version > 0
+                && let Err(error) =
+                    run_blocking(move || added::note_in(&path, &list.members, true)).await
+            {
+                tracing::warn!(
+                    "cannot note the added servers in this server's file, so replace it with the one \
+                     that `add-server` has rewritten: {error}"
+                );
+            }
+            _ = lists.changed().await;
+        }
+    }
+}
