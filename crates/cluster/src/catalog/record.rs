@@ -56,6 +56,9 @@ pub(crate) struct Listing {
     /// Whether its result was stored without its tables.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub lacks_tables: bool,
+    /// Whether it has failed or was cancelled, and keeps an earlier result that has no sound copy.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub keeps_lost_result: bool,
     /// When the attempt that ended it did so.
     pub ended: Option<Timestamp>,
     /// The submission that it was simulated for, or that has reused it.
@@ -172,7 +175,7 @@ impl Record {
     }
 
     pub fn is_lost_result(&self) -> bool {
-        self.listing().is_some_and(|it| it.state == State::Queued)
+        self.listing().is_some_and(|it| it.state == State::Queued || it.keeps_lost_result)
     }
 
     pub fn listing(&self) -> Option<&Listing> {
@@ -223,6 +226,8 @@ impl Listing {
             state: run.state,
             files: run.files(),
             lacks_tables: run.result.as_ref().is_some_and(|it| it.is_metrics_only),
+            keeps_lost_result: run.result.is_some()
+                && matches!(run.state, State::Failed | State::Cancelled),
             ended: endings.map(|ending| ending.at).max(),
             asked_by: None,
             origin: Origin::default(),

@@ -9,6 +9,7 @@ use jiff::Timestamp;
 
 use super::Server;
 use crate::api::{Blob, JobSpec, Rendezvous, RequestId, Role};
+use crate::catalog::Sealed;
 use crate::error::{Kind, Result};
 use crate::etcd::Op;
 use crate::ledger::{Fence, Ledger, Slot, keys};
@@ -203,18 +204,7 @@ impl Server {
         if run.state.is_pending() {
             return Ok(ledger.put(slot, run, fences, Vec::new()).await?.is_some());
         }
-        let id = run.committed_by().map_or_else(RequestId::default, |it| RequestId::of(&it));
-        let before = match run.result {
-            None => self.catalogued(&[run.key]).await?.pop().flatten(),
-            Some(_) => None,
-        };
-        let ending = match before.filter(|it| it.result.is_some()) {
-            Some(before) => {
-                let run = RunRecord { attempts: run.attempts.clone(), ..before };
-                self.replica().catalog.give_up_tables(id, &run)
-            }
-            None => self.replica().catalog.end(id, &run),
-        };
+        let ending = self.ending_of(&run).await?;
         let hold = Op::put(keys::ending(run.key), &ending.text);
         run.result = None;
         let Some(slot) = ledger.put(slot, run, fences, vec![hold]).await? else { return Ok(false) };
@@ -222,6 +212,26 @@ impl Server {
         // The stores have it, and any server clears an entry that is left over.
         _ = ledger.clear(&slot).await;
         Ok(true)
+    }
+
+    /// The record of how `run` has ended. Only a new result takes the place of an earlier one, even of one
+    /// that is lost, since a sound copy of that may yet turn up.
+    async fn ending_of(&self, run: &RunRecord) -> Result<Sealed> {
+        if let Some(attempt) = run.committed_by() {
+            return Ok(self.replica().catalog.end(RequestId::of(&attempt), run));
+        }
+        let last = self.replica().catalog.run(run.key).and_then(|entry| entry.record);
+        let before = self.stored_runs(Vec::from_iter(last)).await?.pop();
+        let (id, catalog) = (RequestId::default(), &self.replica().catalog);
+        Ok(match before.filter(|it| it.result.is_some()) {
+            Some(before) if before.state.has_result() => {
+                catalog.give_up_tables(id, &RunRecord { attempts: run.attempts.clone(), ..before })
+            }
+            Some(RunRecord { result, inputs, .. }) => {
+                catalog.end(id, &RunRecord { result, inputs, ..run.clone() })
+            }
+            None => catalog.end(id, run),
+        })
     }
 }
 

@@ -244,6 +244,7 @@ impl Server {
                 run.queue();
                 (run.state, run.wanted_by) = (state, wanted_by);
             }
+            run.result.take_if(|_| !state.has_result());
             Some(run)
         });
         Ok(runs.collect())

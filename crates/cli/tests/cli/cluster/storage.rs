@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_cluster::api::{Claim, GetRevision, Interrupt, Join, ListSweeps, WorkerStatus};
+use fabric_cluster::api::{GetRevision, Interrupt, ListSweeps};
 use fabric_cluster::{Cause, RunRecord};
 use fabric_study::{BUILD, MEASURING};
 use rustix::process::Signal;
@@ -169,10 +169,7 @@ fn a_result_without_tables_is_served_until_a_sweep_that_needs_them_has_replaced_
 
     let failed = cluster.start(&format!("{SWEEP} --out failed"));
     cluster.run_where("its submission", |run| !run.wanted_by.is_empty());
-    let join = Join { build: BUILD.into(), status: WorkerStatus::default() };
-    let worker = cluster.remote.call(&join).unwrap();
-    let claim = Claim { build: BUILD.into(), worker, claim: 0, room: Default::default() };
-    let attempt = wait_for("the run", || cluster.remote.call(&claim).unwrap()).attempt;
+    let attempt = cluster.begin_attempt();
     let (cause, reason) = (Cause::InvalidScenario, String::new());
     cluster.remote.call(&Interrupt { attempt, cause, reason }).unwrap();
     failed.wait().exits(3);

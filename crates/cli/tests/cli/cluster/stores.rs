@@ -8,8 +8,12 @@ use std::process::{Child, Command, Stdio};
 use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use fabric_cluster::api::{Call, CancelSweep, DeleteRuns, FindRun, GetStatus, ListRuns};
-use fabric_cluster::{Client, ClusterFile, Hash, Kind, Remote, RunRecord, State};
+use fabric_cluster::api::{
+    Call, CancelSweep, Claim, DeleteRuns, FindRun, GetStatus, Interrupt, Join, ListRuns,
+    WorkerStatus,
+};
+use fabric_cluster::{AttemptId, Cause, Client, ClusterFile, Hash, Kind, Remote, RunRecord, State};
+use fabric_study::BUILD;
 use rustix::process::Signal;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
@@ -101,7 +105,15 @@ impl Cluster {
         wait_for("the servers", || status().filter(|it| it.servers.len() == count));
     }
 
-    fn wait_for_warning(&self, text: &str) {
+    /// Begins an attempt at a queued run, as a worker would.
+    pub(super) fn begin_attempt(&self) -> AttemptId {
+        let join = Join { build: BUILD.into(), status: WorkerStatus::default() };
+        let worker = self.remote.call(&join).unwrap();
+        let claim = Claim { build: BUILD.into(), worker, claim: 0, room: Default::default() };
+        wait_for("the run", || self.remote.call(&claim).unwrap()).attempt
+    }
+
+    pub(super) fn wait_for_warning(&self, text: &str) {
         let warnings = || self.remote.call(&GetStatus {}).map_or(Vec::new(), |it| it.warnings);
         wait_for(text, || warnings().into_iter().find(|warning| warning.contains(text)));
     }
@@ -601,6 +613,38 @@ fn a_result_that_is_asked_for_again_while_it_has_no_sound_copy_returns_with_one(
         if !is_cancelled {
             again.wait().exits(0);
         }
+    }
+}
+
+#[test]
+fn a_lost_result_returns_with_a_sound_copy_although_its_rerun_was_cancelled_or_has_failed() {
+    for state in [State::Cancelled, State::Failed] {
+        let cluster = Cluster::new("--servers 1 --workers 0");
+        let worker = cluster.start("cluster worker --threads 1 --scratch c");
+        let first = cluster.finish_run(1);
+        signal(worker.child.id(), Signal::TERM);
+        worker.wait();
+        let (path, away) =
+            (cluster.stored("server-1", bundle(&first)), cluster.test_dir.path("away"));
+        fs::rename(&path, &away).unwrap();
+        cluster.wait_for_warning("lacks files that it cannot get");
+        let again = cluster.start("run scenario.toml --scheme hpcc --out again");
+        let attempt = cluster.begin_attempt();
+        if state == State::Cancelled {
+            cluster.remote.call(&CancelSweep { sweep: cluster.sweep_of(1) }).unwrap();
+        } else {
+            let (cause, reason) = (Cause::InvalidScenario, String::new());
+            cluster.remote.call(&Interrupt { attempt, cause, reason }).unwrap();
+        }
+        again.wait().exits(3);
+        assert!(cluster.run_where("its end", |run| run.state == state).result.is_none());
+
+        fs::rename(&away, &path).unwrap();
+        assert_eq!(
+            cluster.run_where("the result", |run| run.result.is_some()).result,
+            first.result
+        );
+        cluster.call(&format!("runs fetch {} --out back", first.key)).exits(0);
     }
 }
 
