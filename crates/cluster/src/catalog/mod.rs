@@ -196,10 +196,15 @@ impl Catalog {
         })
     }
 
-    /// The job is that of the oldest waiting sweep that needs tables, or else of the oldest.
+    /// The job is that of the oldest waiting sweep that needs tables, or else of the oldest. For a lost
+    /// result it is that of the latest submission, since the earlier ones' files may be lost too.
     pub fn wanted(&self, run: Hash) -> Option<Wanted> {
         let waiting = self.run(run)?.wanted_by.iter().filter_map(|it| self.place(run, it.sweep));
-        let place = waiting.min_by_key(|place| !place.needs_tables())?;
+        let place = if self.last_ending(run).is_some_and(|(_, it)| it.is_lost_result()) {
+            waiting.max_by_key(|place| self.sweeps.get(&place.sweep).map(|it| it.time))?
+        } else {
+            waiting.min_by_key(|place| !place.needs_tables())?
+        };
         // A sweep that has been submitted again does not say when it first was.
         let records = self.sweeps_of(run).filter_map(|sweep| self.sweeps.get(&sweep));
         let times = records.map(|record| if record.seen.is_empty() { record.time } else { 0 });

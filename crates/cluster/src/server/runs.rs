@@ -156,7 +156,7 @@ impl Server {
         Ok(deletions.len())
     }
 
-    /// Lets those of `runs` be simulated again whose result no server has a sound copy of. Each keeps
+    /// Lets those of `runs` be simulated again that need a file of which no server has a sound copy. Each keeps
     /// its record, since a disk that has one may yet come back.
     pub(super) async fn give_up_lost_results(&self, runs: &[Hash]) -> Result<()> {
         let unsound = self.unsound_anywhere().await;
@@ -167,7 +167,7 @@ impl Server {
         };
         let suspects = Vec::from_iter(runs.iter().filter(is_suspect).copied());
         for mut run in self.catalogued(&suspects).await?.into_iter().flatten() {
-            let files = run.result.as_ref().map(|result| result.files()).unwrap_or_default();
+            let files = run.files();
             for &file in files.intersection(&unsound) {
                 if run.state.has_result() && self.is_lost(file).await? {
                     tracing::warn!("run {} has no sound copy, and is done again", run.key);
@@ -201,7 +201,10 @@ impl Server {
             let is_sound = run_blocking(move || Ok(files.iter().all(|&it| store.is_intact(it))));
             if let (true, Some(result)) = (is_sound.await?, run.result.clone()) {
                 let id = RequestId::default();
-                self.replicate(run.files(), Some((run.key, id))).await?;
+                // Another server's share may still be lost, which must not hold up the other results.
+                if self.replicate(run.files(), Some((run.key, id))).await.is_err() {
+                    continue;
+                }
                 run.keep(result);
                 self.read().await?;
                 let record = self.replica().catalog.restore(id, &run);

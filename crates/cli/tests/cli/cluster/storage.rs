@@ -202,3 +202,23 @@ fn the_same_runs_with_and_without_tables_are_sweeps_that_end_and_are_cancelled_a
     assert_eq!(wanted_by.len(), 1);
     assert_eq!(cluster.run_where("its record", |run| run.seed == 1).wanted_by.len(), 2);
 }
+
+#[test]
+fn a_result_whose_shared_scenario_is_lost_is_simulated_again_for_another_sweep() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let reads =
+        (1000..1400).map(|it| format!("{{ servers = '0-1', clients = '2', bytes = '{it}B' }},"));
+    let reads = String::from_iter(reads);
+    cluster.test_dir.write(
+        "long.toml",
+        format!("topology = {{ kind = 'star', hosts = 3 }}\nreads = [{reads}]"),
+    );
+    let sweep = "sweep long.toml --scheme hpcc --vary switch.buffer";
+    cluster.call(&format!("{sweep}=16MB,20MB --out first")).exits(0);
+    let run = cluster.run_where("its record", |run| run.varied.contains("20MB"));
+    fs::remove_file(cluster.stored("server-1", *run.inputs.values().next().unwrap())).unwrap();
+    cluster.wait_for_warning("lacks files that it cannot get");
+
+    cluster.call(&format!("{sweep}=20MB --out again")).exits(0);
+    cluster.call(&format!("runs fetch {} --out fetched", run.key)).exits(0);
+}
