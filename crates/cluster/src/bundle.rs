@@ -55,12 +55,12 @@ pub(crate) fn pack(
     let pack = || -> io::Result<Hash> {
         let mut tar = tar::Builder::new(BufWriter::new(File::create(to)?));
         let mut add =
-            |name: &str, size, contents: &mut dyn io::Read| append(&mut tar, name, size, contents);
+            |name: &Path, size, contents: &mut dyn io::Read| append(&mut tar, name, size, contents);
         let mut unsaved = run.clone();
         (unsaved.summary.saved, unsaved.summary.copies) = (false, 1);
         unsaved.summary.asked_unix_micros = None;
         let json = unsaved.summary_json();
-        add(SUMMARY, json.len() as u64, &mut &json[..])?;
+        add(SUMMARY.as_ref(), json.len() as u64, &mut &json[..])?;
 
         let mut entries = fs::read_dir(&run.dir)?.collect::<io::Result<Vec<_>>>()?;
         entries.sort_by_key(fs::DirEntry::file_name);
@@ -68,10 +68,10 @@ pub(crate) fn pack(
             let name = entry.file_name().to_string_lossy().into_owned();
             if let Some(shared) = shared.filter(|_| name == SCENARIO) {
                 let json = serde_json::to_vec(shared)?;
-                add(SHARED_SCENARIO, json.len() as u64, &mut &json[..])?;
+                add(SHARED_SCENARIO.as_ref(), json.len() as u64, &mut &json[..])?;
             } else if can_hold(&entry)? && name != SUMMARY && !stored_apart(&name) {
                 let mut file = open_plain(&entry.path())?;
-                add(&name, file.metadata()?.len(), &mut file)?;
+                add(entry.file_name().as_ref(), file.metadata()?.len(), &mut file)?;
             }
         }
         tar.into_inner()?.flush()?;
@@ -86,14 +86,15 @@ pub(crate) fn pack(
 /// program may still be writing the file.
 fn append(
     tar: &mut tar::Builder<impl Write>,
-    name: &str,
+    name: impl AsRef<Path>,
     size: u64,
     contents: impl io::Read,
 ) -> io::Result<()> {
     let (mut header, mut contents) = (tar::Header::new_gnu(), contents.take(size));
     header.set_mode(0o644);
     header.set_size(size);
-    tar.append_data(&mut header, name, &mut contents)?;
+    tar.append_data(&mut header, &name, &mut contents)?;
+    let name = name.as_ref().display();
     match contents.limit() {
         0 => Ok(()),
         _ => Err(io::Error::other(format!("{name} became shorter while it was being read"))),
@@ -135,7 +136,7 @@ fn unpack_from(contents: impl io::Read, bundle: &Path, dir: &Path) -> Result<()>
         if !is_plain_name(&name) || !entry.header().entry_type().is_file() {
             return Err(Kind::Invalid.because(format!("a result holds `{name}`: not a plain file")));
         }
-        let path = dir.join(name);
+        let path = dir.join(entry.path().at(bundle)?);
         File::create(&path).and_then(|mut file| io::copy(&mut entry, &mut file)).at(&path)?;
     }
     Ok(())

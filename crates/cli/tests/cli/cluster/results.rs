@@ -95,6 +95,22 @@ fn a_run_that_is_saved_before_and_after_its_reruns_is_one_result() {
 }
 
 #[test]
+fn files_whose_names_are_not_utf_8_are_saved_under_those_names() {
+    use std::os::unix::ffi::OsStrExt;
+
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let path = |out, name| {
+        cluster.test_dir.run_folder(out, "hpcc", 1).path("").join(std::ffi::OsStr::from_bytes(name))
+    };
+    let names: [&[u8]; 2] = [b"note-\xe4", b"note-\xf6"];
+    names.iter().for_each(|name| fs::write(path("o", name), name).unwrap());
+    cluster.call("save o").exits(0);
+    cluster.call(&format!("runs fetch {} --out back", cluster.runs()[0].key)).exits(0);
+    assert_eq!(names.map(|name| fs::read(path("back", name)).unwrap()), names);
+}
+
+#[test]
 fn saving_names_what_it_leaves_out_of_a_run_folder() {
     let cluster = Cluster::with_workers(0);
     cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
