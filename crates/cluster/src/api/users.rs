@@ -312,6 +312,9 @@ pub struct SaveRun {
     pub owner: String,
     /// The result.
     pub result: RunResult,
+    /// Its `reruns.json`, which has been uploaded too. Without one, it keeps any that it has.
+    #[serde(default)]
+    pub reruns: Option<Hash>,
     /// The same in every try.
     #[serde(default)]
     pub request: RequestId,

@@ -144,7 +144,9 @@ impl Client {
             return Err(Kind::Invalid.because(problem));
         }
         let packed = tempfile::NamedTempFile::new().map_err(local)?.into_temp_path();
-        // Reruns can be done again, and would make the same run look like another result.
+        // Reruns are stored apart, since they would make the same run look like another result.
+        let path = run.dir.join(Reruns::FILE);
+        let reruns = Reruns::are_in(&path).then(|| fs::read(&path)).transpose().at(&path)?;
         let bundle = bundle::pack(run, |name| Reruns::are_in(&run.dir.join(name)), None, &packed)?;
         for path in bundle::left_out(&run.dir).at(&run.dir)? {
             tracing::warn!(
@@ -153,11 +155,19 @@ impl Client {
             );
         }
         let (result, figures) = RunResult::new(bundle, measured).for_ledger();
-        let mut save = SaveRun { owner: owner.to_owned(), result, request: RequestId::default() };
+        let mut save = SaveRun {
+            owner: owner.to_owned(),
+            result,
+            reruns: reruns.as_deref().map(Hash::of),
+            request: RequestId::default(),
+        };
         let record = loop {
-            let (call, packed, figures) = (&save, &packed, figures.as_deref());
+            let (call, packed, figures, reruns) = (&save, &packed, figures.as_deref(), &reruns);
             let saved = self.on_any_server(|server_client| async move {
                 server_client.upload_result(&call.result, packed, figures).await?;
+                if let Some((file, contents)) = call.reruns.zip(reruns.clone()) {
+                    server_client.upload(file, contents.into()).await?;
+                }
                 server_client.call(call).await.map_err(upload_again)
             });
             match saved.await {

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use fabric_study::Reruns;
 use jiff::Timestamp;
 
 use super::Server;
@@ -95,11 +96,12 @@ impl Server {
     }
 
     pub(super) async fn save_run(self: Arc<Self>, save: SaveRun, as_of: AsOf) -> Result<RunRecord> {
-        let SaveRun { owner, mut result, request } = save;
+        let SaveRun { owner, mut result, reruns, request } = save;
         check_result(&result)?;
         check_name(&owner)?;
         let (key, summary) = (result.bundle, result.measured.summary.clone());
-        let copies = self.replicate(result.files(), Some((key, request))).await?;
+        let files = result.files().into_iter().chain(reruns).collect();
+        let copies = self.replicate(files, Some((key, request))).await?;
         copies.record_in(&mut result);
         self.read().await?;
         if !self.replica().catalog.knows(key, request) {
@@ -107,6 +109,7 @@ impl Server {
             let fresh =
                 RunRecord::new(key, &summary.scenario, &summary.scheme, summary.seed, &owner);
             let mut run = before.unwrap_or(fresh);
+            run.inputs.extend(reruns.map(|file| (Reruns::FILE.to_owned(), file)));
             run.keep(result);
             let record = self.replica().catalog.save(request, &run, as_of)?;
             self.write(vec![record]).await?;

@@ -89,9 +89,13 @@ fn a_run_that_is_saved_before_and_after_its_reruns_is_one_result() {
     cluster.test_dir.call(&format!("run scenario.toml --scheme hpcc {asked} --out o")).exits(0);
     let reruns = cluster.test_dir.run_folder("o", "hpcc", 1).path("reruns.json");
     cluster.call("save o").exits(0);
+    let saved = fs::read(&reruns).unwrap();
     fs::remove_file(reruns).unwrap();
     cluster.call("save o").exits(0);
     assert_eq!(cluster.runs().len(), 1);
+    cluster.call(&format!("runs fetch {} --out back", cluster.runs()[0].key)).exits(0);
+    let fetched = cluster.test_dir.run_folder("back", "hpcc", 1).path("reruns.json");
+    assert_eq!(fs::read(fetched).unwrap(), saved);
 }
 
 #[test]
