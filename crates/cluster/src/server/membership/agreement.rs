@@ -9,7 +9,7 @@ use futures_util::stream::FuturesUnordered;
 use serde::{Deserialize, Serialize};
 use tokio::time::sleep;
 
-use super::own_file::AnnounceList;
+use super::addition::AnnounceList;
 use crate::api::{Call, ChangeMembers, GetPeerStatus};
 use crate::error::{Error, Kind, Result};
 use crate::members::{Members, server_name};

@@ -4,6 +4,7 @@
 //! [`agreement`], and tell each other the latest that they know. A server takes one up at once,
 //! without a pause and even if its disk is full, so a change needs only a majority.
 
+mod addition;
 mod agreement;
 mod own_file;
 mod removal;

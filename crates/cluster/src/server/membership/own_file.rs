@@ -1,11 +1,7 @@
 //! Keeps the notes of [`crate::added`] in this server's own file.
 
 use std::sync::Arc;
-use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
-use crate::api::Call;
 use crate::error::Result;
 use crate::members::{Members, server_name};
 use crate::process::run_blocking;
@@ -13,24 +9,13 @@ use crate::replica::majority;
 use crate::server::Server;
 use crate::{ServerFile, added};
 
-/// Tells a server of a list that is about to be proposed. The answer is its objection, if it has one.
-#[derive(Serialize, Deserialize)]
-pub(in crate::server) struct AnnounceList(pub Members);
-
-impl Call for AnnounceList {
-    const PATH: &str = "/api/peer/announce";
-    const DEADLINE: Duration = Duration::from_secs(5);
-    type Reply = Option<String>;
-}
-
 impl Server {
     /// The first servers would found a new cluster if they all lost their disks, unless their files name
     /// a later server. So they do not cease to be a majority before that is so.
-    pub(in crate::server) async fn object_to_list(
+    pub(super) async fn object_for_own_file(
         self: Arc<Self>,
-        AnnounceList(next): AnnounceList,
+        next: Members,
     ) -> Result<Option<String>> {
-        self.check_members(&next)?;
         let Some(founders) = self.file.founders().map(|it| it.indices()) else { return Ok(None) };
         if !founders.is_subset(&next.indices()) || founders.len() >= majority(next.servers.len()) {
             return Ok(None);

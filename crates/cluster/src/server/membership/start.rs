@@ -18,6 +18,8 @@ use crate::process::{shutdown_signal, single_threaded_runtime};
 use crate::server_client::ServerClient;
 use crate::{Client, ServerFile};
 
+const SAY_WHY_EVERY: Duration = Duration::from_secs(10);
+
 /// The list with which the server in `dir` starts. One that is being added asks the cluster for it,
 /// for as long as that takes. It returns `None` if the server is told to stop meanwhile.
 pub(in crate::server) fn starting_members(
@@ -48,7 +50,7 @@ fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
         authority,
         machine: Some(file.own_machine()),
     });
-    let client = Client::new(&file.cluster)?.with_retry_timeout(Duration::MAX);
+    let client = Client::new(&file.cluster)?.with_retry_timeout(SAY_WHY_EVERY);
     // It may be a member already that has lost its disk, and then the others may be waiting for it.
     let ask = |server: ServerClient| {
         let add = &add;
@@ -57,10 +59,18 @@ fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
             if known.with(&add.0)?.is_none() { Ok(known) } else { server.call(add).await }
         }
     };
+    let keep_asking = async {
+        loop {
+            match client.on_any_server(&ask).await {
+                Err(error) if error.kind.is_transient() => {}
+                answer => return answer,
+            }
+        }
+    };
     tracing::info!("asking to join the cluster");
     single_threaded_runtime()?.block_on(async {
         tokio::select! {
-            members = client.on_any_server(ask) => members.map(Some),
+            members = keep_asking => members.map(Some),
             Some(members) = wait_to_be_told(file, listener) => Ok(Some(members)),
             stopped = shutdown_signal() => stopped.map(|()| None),
         }

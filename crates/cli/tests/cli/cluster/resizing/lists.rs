@@ -297,3 +297,21 @@ fn a_first_server_that_has_begun_a_new_cluster_catches_up_once_it_hears_of_the_a
     let _second = cluster.start_server("server-2");
     assert_eq!(wait_for("its answer", || cluster.runs_at(0)).len(), runs.len());
 }
+
+#[test]
+fn a_new_server_that_the_others_cannot_call_is_not_added() {
+    let cluster = Cluster::with_workers(0);
+    let runs = cluster.save_runs(1, 1);
+    cluster.lose(3);
+    cluster.add_server();
+    let deaf = "#include <errno.h>\nint accept4() { errno = EAGAIN; return -1; }";
+    let preload =
+        format!("env LD_PRELOAD={}", cluster.test_dir.compile_library("deaf", deaf).display());
+    let fourth =
+        cluster.test_dir.start_under(&preload, "cluster server c/server-4.toml --dir c/server-4");
+    wait_for("it to say why it waits", || {
+        fourth.complained().contains("cannot call the new server").then_some(())
+    });
+    assert_eq!(cluster.wait_until_up_to_date(2), 0);
+    cluster.assert_fetches(&runs);
+}
