@@ -40,6 +40,9 @@ pub(crate) struct Members {
     /// The machine on which each added server joined. It counts until that server is heard itself.
     #[serde(default)]
     pub joined_on: BTreeMap<usize, String>,
+    /// Up to this version, it takes the place of the lists that were chosen before disks were restored.
+    #[serde(default)]
+    pub overrules: Option<u32>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -78,6 +81,33 @@ impl Members {
 
     fn successor(&self) -> Self {
         Self { version: self.version.saturating_add(1), leaving: None, ..self.clone() }
+    }
+
+    /// Whether this has a server that `other` has removed, and so cannot have followed from that.
+    pub fn revives_a_server_of(&self, other: &Self) -> bool {
+        self.overrules < Some(other.version) && !self.indices().is_disjoint(&other.removed)
+    }
+
+    /// Whether this lacks a server that `other` has not begun to remove.
+    pub fn drops_a_server_of(&self, other: &Self) -> bool {
+        let is_dropped =
+            |&index: &usize| !self.servers.contains_key(&index) && other.leaving != Some(index);
+        self.overrules < Some(other.version) && other.servers.keys().any(is_dropped)
+    }
+
+    /// A version with the same servers, which those that have the list `rival` take up too.
+    pub fn overruling(&self, rival: &Self) -> Self {
+        let latest = self.version.max(rival.version);
+        let mut next =
+            Self { version: latest.saturating_add(1), overrules: Some(latest), ..self.clone() };
+        if let Some((all, theirs)) = next.authorities.as_mut().zip(rival.authorities.as_ref()) {
+            for certificate in theirs.split_inclusive("-----END CERTIFICATE-----\n") {
+                if !all.contains(certificate) {
+                    all.push_str(certificate);
+                }
+            }
+        }
+        next
     }
 
     /// The next version, in which the removal of server `index` is done.

@@ -92,7 +92,7 @@ impl Cluster {
     }
 
     /// Sets up servers on a team's etcd at `host`, and starts none.
-    fn on_teams_etcd(test_dir: TestDir, host: &str, servers: usize) -> Self {
+    pub(super) fn on_teams_etcd(test_dir: TestDir, host: &str, servers: usize) -> Self {
         let hosts = Vec::from_iter([own_addresses(), own_addresses()].concat().drain(..servers));
         let flags = format!("--etcd http://{host}:7471 --as-separate-machines");
         let setup = format!("cluster setup --servers {} --dir c {flags}", hosts.join(","));

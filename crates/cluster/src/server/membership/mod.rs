@@ -8,6 +8,7 @@ mod addition;
 mod agreement;
 mod own_file;
 mod removal;
+mod rivals;
 mod start;
 mod stored;
 
@@ -52,6 +53,8 @@ pub(super) struct Membership {
     began_empty: bool,
     /// Whether it has been asked to vote on a change of the first list, which was then still the latest.
     has_seen_first_change: AtomicBool,
+    /// A list that has yet to be overruled.
+    rival: std::sync::Mutex<Option<Members>>,
     /// Where its settings are.
     own_file: PathBuf,
 }
@@ -75,6 +78,7 @@ impl Membership {
             began_empty: stored.members.is_none() && !crate::store::has_files(&dir.join("store")),
             stored: Arc::new(stored.into()),
             has_seen_first_change: AtomicBool::new(false),
+            rival: None.into(),
             own_file: own_file.to_owned(),
         })
     }
@@ -160,8 +164,14 @@ impl Server {
             let list = self.list();
             let answers = self.ask_each(self.other_indices().collect(), &GetPeerStatus {}).await;
             if PeerStatus::most_have_stored(&list.members, answers.values()) {
+                let is_removed = list.members.knows(self.file.index());
                 _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
-                return Kind::Invalid.because(removal_of(self.file.index()));
+                return match is_removed {
+                    true => Kind::Invalid.because(removal_of(self.file.index())),
+                    false => Kind::Unavailable.because(
+                        "the cluster has gone on from before this server was added; start it again, and it joins",
+                    ),
+                };
             }
             sleep(SHARE_EVERY / 5).await;
         }
@@ -176,7 +186,7 @@ impl Server {
 
     /// Goes on with `members`, if they are a later list than this server's.
     fn take_up(&self, members: Members) -> Result<()> {
-        if members.version == 0 || members <= self.list().members {
+        if members.version == 0 || self.note_if_rival(&members) || members <= self.list().members {
             return Ok(());
         }
         self.check_members(&members)?;

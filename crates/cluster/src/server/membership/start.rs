@@ -28,14 +28,14 @@ pub(in crate::server) fn starting_members(
     listener: &TcpListener,
 ) -> Result<Option<Members>> {
     let mut stored = Stored::read(file, dir);
-    let members =
-        match stored.members.clone().filter(|it| it.version > 0).or_else(|| file.founders()) {
-            Some(members) => members,
-            None => {
-                let Some(members) = join(file, listener)? else { return Ok(None) };
-                stored.keep_list(&members).map(|()| members)?
-            }
-        };
+    let known = stored.members.clone().filter(|it| it.version > 0 && it.knows(file.index()));
+    let members = match known.or_else(|| file.founders()) {
+        Some(members) => members,
+        None => {
+            let Some(members) = join(file, listener)? else { return Ok(None) };
+            stored.keep_list(&members).map(|()| members)?
+        }
+    };
     match members.servers.contains_key(&file.index()) {
         true => Ok(Some(members)),
         false => Err(Kind::Invalid.because(removal_of(file.index()))),

@@ -315,3 +315,43 @@ fn a_new_server_that_the_others_cannot_call_is_not_added() {
     assert_eq!(cluster.wait_until_up_to_date(2), 0);
     cluster.assert_fetches(&runs);
 }
+
+#[test]
+fn a_list_from_before_a_restore_removes_no_server_that_is_working() {
+    for is_removed in [true, false] {
+        let (test_dir, [host, ..]) = (TestDir::with_scenario(INCAST), own_addresses());
+        let _etcd = TeamEtcd::start_with(&test_dir, &host, &[]);
+        let cluster = Cluster::on_teams_etcd(test_dir, &host, 3);
+        let mut servers = cluster.start_servers(1..=3);
+        cluster.wait_until_up_to_date(3);
+        cluster.save_runs(1, 1);
+        cluster.add_server();
+        servers.clear();
+        cluster.copy("c", "backup");
+        servers = cluster.start_servers(1..=4);
+        cluster.wait_until_up_to_date(4);
+        cluster.remove_server_in_the_end(1);
+        let later = cluster.save_runs(2, 1);
+        cluster.wait_for_copies(1, &later, &[4]);
+        cluster.record_of("server-4", later[0].key);
+        servers.clear();
+
+        fs::rename(cluster.test_dir.path("c"), cluster.test_dir.path("later")).unwrap();
+        cluster.copy("backup", "c");
+        let _restored = cluster.start_servers(1..=3);
+        cluster.wait_until_up_to_date(3);
+        if is_removed {
+            cluster.remove_server_in_the_end(4);
+        }
+        let start_fourth =
+            || cluster.test_dir.start("cluster server later/server-4.toml --dir later/server-4");
+        let mut fourth = start_fourth();
+        wait_for("its end", || fourth.child.try_wait().unwrap());
+        fourth.wait().exits(if is_removed { 2 } else { 3 });
+        let _fourth = (!is_removed).then(start_fourth);
+        cluster.wait_until_up_to_date(if is_removed { 3 } else { 4 });
+        let runs = wait_for("the first server", || cluster.runs_at(0));
+        assert_eq!(runs.len(), if is_removed { 1 } else { 2 });
+        cluster.assert_fetches(&runs);
+    }
+}
