@@ -3,6 +3,7 @@
 mod deletion;
 mod remote;
 mod results;
+mod servers;
 mod submission;
 
 use std::sync::Arc;
@@ -15,8 +16,9 @@ pub(crate) use results::upload_again;
 use tokio::sync::watch;
 
 use crate::ClusterFile;
-use crate::api::{Call, JobOptions};
+use crate::api::{Call, JobOptions, ShareMembers};
 use crate::error::{Error, Kind, Result};
+use crate::members::Members;
 use crate::server_client::ServerClient;
 
 /// Work resumes within 15 s of a fault, so a cluster that is silent for longer needs a person.
@@ -66,6 +68,14 @@ impl Client {
         self.server_clients.send_replace(ServerClient::to_each(cluster)?.into());
         self.current.store(fastrand::usize(..cluster.servers.len()), Relaxed);
         Ok(())
+    }
+
+    /// The list of servers, as any one of them knows it.
+    pub(crate) async fn members(&self) -> Result<Members> {
+        self.on_any_server(|server| async move {
+            server.call_although_unhealthy(&ShareMembers { known: None }).await
+        })
+        .await
     }
 
     /// Makes a call.

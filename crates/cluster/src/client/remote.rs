@@ -9,6 +9,7 @@ use fabric_study::{Batch, BatchControl, BatchManifest, JobEntry, Key, Outcome, R
 use tokio::time::sleep;
 
 use super::Client;
+use super::servers::KnownServers;
 use super::submission::Submission;
 use crate::api::{Call, CancelSweep, Follow, MAX_RUNS, ReadRuns, Sweep};
 use crate::error::{At, Kind, Result};
@@ -24,6 +25,7 @@ pub struct Remote {
     pub client: Client,
     /// Who the cluster is told is asking: `FABRIC_BENCH_USER`, or else the login name.
     pub owner: String,
+    servers: tokio::sync::Mutex<KnownServers>,
     runtime: tokio::runtime::Runtime,
 }
 
@@ -32,8 +34,10 @@ impl Remote {
     pub fn open(path: &Path) -> Result<Self> {
         let names = ["FABRIC_BENCH_USER", "USER", "LOGNAME"];
         let owner = names.iter().find_map(|name| std::env::var(name).ok());
+        let file = ClusterFile::read(path)?;
         Ok(Self {
-            client: Client::new(&ClusterFile::read(path)?)?,
+            client: Client::new(&file)?,
+            servers: KnownServers::new(file).into(),
             owner: owner.unwrap_or_else(|| format!("uid-{}", rustix::process::getuid().as_raw())),
             runtime: single_threaded_runtime()?,
         })
@@ -41,7 +45,13 @@ impl Remote {
 
     /// Waits for one of the client's methods.
     pub fn wait<T>(&self, future: impl Future<Output = T>) -> T {
-        self.runtime.block_on(future)
+        let follow = async { self.servers.lock().await.follow(&self.client).await };
+        self.runtime.block_on(async {
+            tokio::select! {
+                done = future => done,
+                never = follow => match never {},
+            }
+        })
     }
 
     /// Does as [`Self::wait`], but returns `None` as soon as `watch` says to stop.

@@ -29,7 +29,7 @@ use tokio::sync::{Notify, Semaphore};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{Heartbeat, Join, Leave, ShareMembers, WorkerStatus};
+use crate::api::{Heartbeat, Join, Leave, WorkerStatus};
 use crate::error::{At, Kind, Result};
 use crate::process::{local, set_process_name, shutdown_signal, single_threaded_runtime};
 use crate::{AttemptId, Client, ClusterFile, Hash, WorkerId, machine};
@@ -161,12 +161,7 @@ impl Worker {
     async fn follow_servers(&self) {
         let mut version = 0;
         loop {
-            let members = self
-                .client
-                .on_any_server(|server| async move {
-                    server.call_although_unhealthy(&ShareMembers { known: None }).await
-                })
-                .await;
+            let members = self.client.members().await;
             if let Some(members) =
                 members.ok().filter(|it| it.version > version && !it.servers.is_empty())
             {

@@ -257,3 +257,18 @@ fn a_server_is_added_over_tls_and_an_earlier_cluster_file_still_works() {
     test_dir.call(&format!("run scenario.toml --seed 2 --out p {THERE}")).exits(0);
     assert_eq!(test_dir.run_folder("p", "hpcc", 2).summary()["saved"], true);
 }
+
+#[test]
+fn a_command_that_waits_moves_on_when_the_last_server_of_its_file_is_removed() {
+    let cluster = Cluster::new("--servers 4 --workers 0 --as-separate-machines");
+    let mut file = fabric_cluster::ClusterFile::read(&cluster.test_dir.path("c")).unwrap();
+    file.servers.truncate(1);
+    cluster.test_dir.write("first.toml", toml::to_string(&file).unwrap());
+    let mut command =
+        cluster.test_dir.start("run scenario.toml --scheme hpcc --out o --cluster first.toml");
+    cluster.sweep_of(1);
+    cluster.remove_server_in_the_end(1);
+    cluster.up(1);
+    wait_for("its end", || command.child.try_wait().unwrap());
+    command.wait().exits(0);
+}
