@@ -67,6 +67,10 @@ impl Catalog {
 
     /// Records how a run has ended in the queue, or that its result is lost.
     pub fn end(&self, id: RequestId, run: &RunRecord) -> Sealed {
+        self.ending(id, run).seal_with(&json(run))
+    }
+
+    fn ending(&self, id: RequestId, run: &RunRecord) -> Record {
         let body = self.body_of(run, self.wanted(run.key).map(|it| it.submission));
         let mut record = self.successor_at(run.key, id, body, self.time);
         if run.state == State::Failed {
@@ -76,13 +80,21 @@ impl Catalog {
         if run.state.has_result() && self.subjects.all(run.key).any(|it| it.is_deletion()) {
             record.seen.extend(self.wanted(run.key).map(|it| renewal(it.submission)));
         }
+        record
+    }
+
+    /// Records the result that the request `id` has committed. A worker that was rolled back with its memory
+    /// repeats its ids, so the record's own id also depends on the files.
+    pub fn commit(&self, id: RequestId, run: &RunRecord) -> Sealed {
+        let mut record = self.ending(RequestId::of(&(id, run.files())), run);
+        record.seen.insert(id);
         record.seal_with(&json(run))
     }
 
     /// Records that the tables of a result, which is `run`, could not be made. The result stays, and the
     /// sweeps that needed them ask no more.
     pub fn give_up_tables(&self, id: RequestId, run: &RunRecord) -> Sealed {
-        let mut record = Record::clone(&self.end(id, run).record);
+        let mut record = self.ending(id, run);
         record.seen.extend(self.submissions_of(run.key));
         record.seal_with(&json(run))
     }

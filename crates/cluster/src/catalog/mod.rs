@@ -5,6 +5,7 @@
 
 mod changes;
 mod record;
+mod rollbacks;
 mod search;
 mod subjects;
 #[cfg(test)]

@@ -262,6 +262,10 @@ impl Sealed {
 
     /// The whole of a run that has ended.
     pub fn run(&self) -> serde_json::Result<RunRecord> {
-        serde_json::from_str(self.text.split_once('\n').map_or("", |(_, details)| details))
+        serde_json::from_str(self.details())
+    }
+
+    pub(super) fn details(&self) -> &str {
+        self.text.split_once('\n').map_or("", |(_, details)| details)
     }
 }

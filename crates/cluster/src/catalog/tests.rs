@@ -342,3 +342,26 @@ fn a_run_has_another_version_as_soon_as_a_sweep_has_asked_for_it() {
     history.submit("s", &["a"]);
     assert_ne!(history.catalog.version(hash("a")), before);
 }
+
+#[test]
+fn a_running_server_keeps_a_result_that_was_made_after_a_rollback_with_memory_and_clocks() {
+    let (mut later, attempt) = (History::of([]), RequestId::default());
+    later.submit("s", &["a"]);
+    let mut history = later.fork();
+    later.add(later.catalog.commit(attempt, &run("a", State::Finished)));
+    let mut knows_both = later.fork();
+    later.delete("a");
+    let deletion = later.records.last().unwrap().record.clone();
+
+    let again = RunRecord { inputs: Default::default(), ..run("a", State::Finished) };
+    let again = history.catalog.commit(attempt, &again);
+    history.add(again.clone());
+    knows_both.add(again.clone());
+    assert_eq!(knows_both.catalog.results_to_keep_from(&deletion), []);
+    assert_eq!(history.catalog.results_to_keep_from(&deletion), [again.name]);
+    history.add(again.confirmed());
+    history.merge(later);
+    assert_eq!(history.state("a"), Some(State::Finished));
+    history.delete("a");
+    assert_eq!(history.state("a"), None);
+}

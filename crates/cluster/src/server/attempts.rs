@@ -218,7 +218,7 @@ impl Server {
     /// that is lost, since a sound copy of that may yet turn up.
     async fn ending_of(&self, run: &RunRecord) -> Result<Sealed> {
         if let Some(attempt) = run.committed_by() {
-            return Ok(self.replica().catalog.end(RequestId::of(&attempt), run));
+            return Ok(self.replica().catalog.commit(RequestId::of(&attempt), run));
         }
         let last = self.replica().catalog.run(run.key).and_then(|entry| entry.record);
         let before = self.stored_runs(Vec::from_iter(last)).await?.pop();

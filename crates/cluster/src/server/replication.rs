@@ -205,6 +205,11 @@ impl Server {
         if records.is_empty() {
             return Ok(());
         }
+        let deletions = records.iter().filter(|it| it.record.is_deletion());
+        let kept = deletions.flat_map(|it| self.replica().catalog.results_to_keep_from(&it.record));
+        let kept = Vec::from_iter(kept);
+        let kept = self.load_records(kept).await?;
+        records.splice(..0, kept.iter().map(Sealed::confirmed));
         let Replication { replica, changed, disk, writes, .. } = &self.replication;
         let shared = (replica.clone(), changed.clone(), disk.clone(), self.store.clone());
         let write = move |writes: Vec<Write>| {
