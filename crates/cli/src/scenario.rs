@@ -130,6 +130,13 @@ impl ScenarioBuilder {
         builder
     }
 
+    /// Starts from a `table` with the keys of a scenario file, whose values are as for [`Self::set_value`].
+    pub fn from_value(table: &serde_json::Value) -> Result<Self> {
+        let mut builder = Self::new();
+        builder.request.start_from(table)?;
+        Ok(builder)
+    }
+
     /// Compares these schemes, or labels of the scenario's, in place of its own list. An empty list
     /// means the scenario's own. A name that ends in `.wasm` is the path of a plug-in.
     pub fn schemes(mut self, schemes: impl IntoIterator<Item: Into<String>>) -> Self {
@@ -147,6 +154,13 @@ impl ScenarioBuilder {
     /// `--set`: as TOML, in which a string needs no quotes. A later change wins.
     pub fn set(self, key: &str, value: impl std::fmt::Display) -> Self {
         self.assignments([format!("{key}={value}")])
+    }
+
+    /// Changes one setting to a typed `value`, so a string stays a string whatever it holds. Null unsets
+    /// an optional key, lifts a requirement, and gives any other key its default.
+    pub fn set_value(mut self, key: &str, value: &serde_json::Value) -> Result<Self> {
+        self.request.set_value(key, value)?;
+        Ok(self)
     }
 
     /// Takes the paths that are set or varied under these `keys` from `folder`, as the command does for a

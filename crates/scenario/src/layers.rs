@@ -104,13 +104,24 @@ impl LayerStack {
         Ok(layers)
     }
 
-    /// Adds a layer for each of the request's `sets`.
+    /// Adds a layer for each of the request's `sets`, and takes out the keys that it omits.
     fn add_assignments(&mut self, request: &Request) -> Result<(), Error> {
+        let files = self.tables.len();
         for assignment in &request.sets {
             let layer = assignment_layer(assignment, request)?;
             refuse_include(&layer)?;
             self.varied.extend(request.varied.contains(assignment).then(|| layer.location.clone()));
             self.tables.push(layer);
+        }
+        let (files, sets) = self.tables.split_at_mut(files);
+        for omission in &request.omissions {
+            let sets = sets.iter_mut().zip(&request.sets);
+            let earlier = sets.filter(|(_, set)| {
+                omission.earlier_sets.contains(set) && !request.varied.contains(set)
+            });
+            omission.apply(
+                files.iter_mut().chain(earlier.map(|it| it.0).take(omission.earlier_sets.len())),
+            )?;
         }
         Ok(())
     }

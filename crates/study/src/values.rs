@@ -37,6 +37,18 @@ pub struct Range {
 const MAX_STEPS: usize = 100_000;
 
 impl Axis {
+    /// An axis with exactly these `values`. A string stays that string, and null unsets an optional key.
+    pub fn of_values(key: &str, values: &[serde_json::Value]) -> Result<Self, crate::Error> {
+        if values.is_empty() {
+            return Err(crate::Error::Refused(format!("`{key}` has no values")));
+        }
+        let list = values.iter().map(|value| fabric_scenario::Request::point_text(key, value));
+        Ok(Self {
+            key: key.trim().to_owned(),
+            values: Values::List(list.collect::<Result<_, _>>()?),
+        })
+    }
+
     /// Whether both axes vary the same key, even if one of them calls it by an alias.
     pub fn has_same_key(&self, other: &Self) -> bool {
         fabric_scenario::canonical_key(&self.key) == fabric_scenario::canonical_key(&other.key)

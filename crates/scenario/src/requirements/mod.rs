@@ -20,7 +20,7 @@ pub use metric::{Better, Metric, Unit};
 pub(crate) use named_loads::check_named_loads;
 
 /// The value that lifts a requirement. [`UNSET`] cannot, since `overflow = "none"` asks for none.
-const LIFTED: &str = "any";
+pub(crate) const LIFTED: &str = "any";
 
 /// Each way to begin a requirement, and whether it leaves out the limit itself.
 const COMPARISONS: [(&str, Better, bool); 8] = [

@@ -9,8 +9,8 @@ use schemars::Schema;
 use schemars::transform::{RecursiveTransform, Transform};
 use serde_json::{Map, Value as Json, json};
 
-pub(crate) use reference::types_of_keys;
 pub use reference::{all_keys, settings_reference};
+pub(crate) use reference::{optional_keys, types_of_keys};
 
 use crate::document::UNSET;
 use crate::file::FullScenario;

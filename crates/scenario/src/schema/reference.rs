@@ -25,7 +25,7 @@ pub fn settings_reference() -> String {
 
 /// Every key and table of a scenario, in full, as in `switch.ecn.kmin`.
 pub fn all_keys() -> BTreeSet<String> {
-    Page::of(&super::schema_without_aliases().to_value()).keys
+    Page::of(&super::schema_without_aliases().to_value()).keys.into_keys().collect()
 }
 
 /// Every key whose type has a name, with that name, as in `faults.a` and `NodeId`.
@@ -33,12 +33,17 @@ pub(crate) fn types_of_keys() -> BTreeMap<String, String> {
     Page::of(&super::schema_without_aliases().to_value()).types
 }
 
+/// Every key, and whether it takes "none" in each kind of table that has it.
+pub(crate) fn optional_keys() -> BTreeMap<String, bool> {
+    Page::of(&super::schema_without_aliases().to_value()).keys
+}
+
 struct Page<'a> {
     root: &'a Json,
     text: String,
     /// The kinds of value that keys have taken so far, and how each is written.
     values: BTreeMap<String, String>,
-    keys: BTreeSet<String>,
+    keys: BTreeMap<String, bool>,
     types: BTreeMap<String, String>,
 }
 
@@ -49,7 +54,7 @@ impl<'a> Page<'a> {
             root,
             text,
             values: BTreeMap::new(),
-            keys: BTreeSet::new(),
+            keys: BTreeMap::new(),
             types: BTreeMap::new(),
         };
         page.table("At the top of the file", "", "", root);
@@ -70,7 +75,8 @@ impl<'a> Page<'a> {
             if let Some(name) = self.resolve(field).0 {
                 self.types.insert(path.clone(), name.to_owned());
             }
-            self.keys.insert(path);
+            let takes_unset = self.takes_unset(field);
+            *self.keys.entry(path).or_insert(true) &= takes_unset;
             if tables.is_empty() {
                 rows += &self.row(key, field, list(&table["required"]).contains(&key[..].into()));
             }
@@ -155,6 +161,14 @@ impl<'a> Page<'a> {
                 kinds.join(" or ")
             }
         }
+    }
+
+    /// Whether `field` is optional, or has "none" among its words.
+    fn takes_unset(&self, field: &'a Json) -> bool {
+        let value = self.resolve(field).1;
+        let choices =
+            [&field["anyOf"], &value["anyOf"], &value["oneOf"]].into_iter().flat_map(list);
+        choices.map(|it| &it["const"]).chain(list(&value["enum"])).any(|word| word == UNSET)
     }
 
     /// What `field` is when it is set, and that type's name if it has one.

@@ -1,5 +1,7 @@
 //! A scenario file, and the flags that change it.
 
+mod typed;
+
 use std::collections::BTreeMap;
 use std::path::PathBuf;
 
@@ -19,6 +21,8 @@ pub struct Request {
     pub profile: Option<String>,
     /// Assignments such as `switch.buffer=16MB`. A later one wins.
     pub sets: Vec<String>,
+    /// The keys that are taken out of the scenario, so that they have their defaults.
+    pub omissions: Vec<typed::Omission>,
     /// Those of the `sets` that name the run, as a sweep's values name its rows. It is an error if
     /// anything else overrides one of them.
     pub varied: Vec<String>,
