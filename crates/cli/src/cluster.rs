@@ -100,6 +100,28 @@ impl Cluster {
     }
 }
 
+/// Fetches the `runs` with these ids from the cluster that `file` describes, each to a folder of that name in
+/// `dir` unless it is there. Of the `options`, only the threads and the cancellation are used.
+#[doc(hidden)]
+pub fn fetch_runs(file: &Path, runs: &[String], dir: &Path, options: &Options) -> Result<()> {
+    let mut wanted = Vec::new();
+    for run in std::collections::BTreeSet::from_iter(runs) {
+        let (key, folder) = (Key::from_hex(run).map_err(Error::invalid_input)?, dir.join(run));
+        if !folder.exists() {
+            wanted.push((key.into(), folder));
+        }
+    }
+    if wanted.is_empty() {
+        return Ok(());
+    }
+    let Cluster(remote) = Cluster::for_runs(file, options)?;
+    let control =
+        BatchControl { on_progress: &|_| (), should_stop: &options.cancellation.stop_flag() };
+    let fetched = remote.wait_unless_stopped(remote.client.fetch_all(&wanted), &control);
+    fetched.ok_or_else(|| Error::Cancelled("not all of the runs were fetched".into()))??;
+    Ok(())
+}
+
 /// How many workers join the one that takes a run.
 fn cluster_followers(processes: Option<Processes>) -> Result<usize> {
     match processes {

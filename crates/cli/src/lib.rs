@@ -43,6 +43,8 @@ pub mod search;
 mod sweep;
 
 pub use cancel::CancellationToken;
+#[cfg(feature = "cluster")]
+pub use cluster::fetch_runs;
 pub use comparison::{
     ComparisonPlan, MissingRun, Results, RunResult, Simulated, find_run_folders, find_runs,
 };

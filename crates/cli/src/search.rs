@@ -16,6 +16,7 @@
 use std::path::Path;
 
 use fabric_measure::phrases::counted;
+use fabric_study::stored::StudyKind;
 use fabric_study::sweep::SweepFolder;
 use fabric_study::{BatchControl, Question, Retention, SearchKind, SearchRuns, reports};
 
@@ -44,6 +45,8 @@ pub struct Search<Answer> {
     options: Options,
     strategy: Strategy<Answer>,
     write_answer: fn(&Answer, &Path) -> StudyResult<()>,
+    /// Gives the answer in words, if those cannot be made again from its files.
+    text_to_keep: Option<fn(&Answer) -> String>,
     warnings_of: fn(&mut Answer) -> &mut Vec<String>,
 }
 
@@ -60,6 +63,7 @@ impl Search<Advised> {
             options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| adviser.run(runs)),
             write_answer: Advised::write,
+            text_to_keep: None,
             warnings_of: |answer| &mut answer.warnings,
         })
     }
@@ -105,6 +109,7 @@ impl Search<Tuned> {
             options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| tuner.run(runs)),
             write_answer: Tuned::write,
+            text_to_keep: Some(Tuned::text),
             warnings_of: |answer| &mut answer.warnings,
         })
     }
@@ -123,6 +128,7 @@ impl Search<BufferSizes> {
             options: scenario.to_builder().with_settings_in(options),
             strategy: Box::new(|runs| sizer.run(runs)),
             write_answer: BufferSizes::write,
+            text_to_keep: Some(BufferSizes::text),
             warnings_of: |answer| &mut answer.warnings,
         })
     }
@@ -137,7 +143,8 @@ impl<Answer> Search<Answer> {
     /// inputs, or a file that it did not write or that has been changed since. A search that
     /// ends before a cluster has accepted any of its runs leaves the earlier table and answer.
     pub fn run(self) -> Result<Answer> {
-        let Self { name, question, options, strategy, write_answer, warnings_of } = self;
+        let Self { name, question, options, strategy, write_answer, text_to_keep, warnings_of } =
+            self;
         let out = OutputDir::of(&options)?;
         let dir = out.path();
         question.check(dir)?;
@@ -174,6 +181,9 @@ impl<Answer> Search<Answer> {
         let answer = answer?;
         table_written?;
         write_answer(&answer, dir)?;
+        if let Some(text) = text_to_keep {
+            StudyKind::Search(question.kind()).keep_printed(dir, &text(&answer), cluster)?;
+        }
         Ok(answer)
     }
 }

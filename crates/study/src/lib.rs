@@ -39,6 +39,7 @@ mod runner;
 mod scheduler;
 mod search_runs;
 mod search_state;
+pub mod stored;
 pub mod sweep;
 mod text;
 pub mod tune;

@@ -52,6 +52,11 @@ impl SweepStatus {
         })
     }
 
+    /// The file of the cluster that does the runs and keeps them, if one does.
+    pub fn cluster(&self) -> Option<PathBuf> {
+        self.submission().map(|it| it.cluster_file())
+    }
+
     fn submission(&self) -> Option<Submission> {
         let cluster = self.runner.cluster.clone()?;
         Some(Submission { batch: self.batch, cluster, working_dir: self.working_dir.clone() })

@@ -74,9 +74,16 @@ impl Submission {
     }
 
     fn cluster(&self) -> Result<Cluster, Error> {
-        let file = self.working_dir.join(&self.cluster);
-        // If the command's working directory is gone, the path is tried from this one.
-        Cluster::open(if self.working_dir.is_dir() { &file } else { &self.cluster })
+        Cluster::open(&self.cluster_file())
+    }
+
+    /// If the command's working directory is gone, the path is tried from this one.
+    pub fn cluster_file(&self) -> PathBuf {
+        if self.working_dir.is_dir() {
+            self.working_dir.join(&self.cluster)
+        } else {
+            self.cluster.clone()
+        }
     }
 }
 

@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use fabric_cluster::Remote;
 use fabric_cluster::api::{CancelSweep, FindSweep, ListSweeps, SweepStatus};
+use fabric_study::stored::StudyKind;
 use fabric_study::sweep::Table;
 use fabric_study::{BatchControl, RunCounts};
 
@@ -59,7 +60,9 @@ pub fn sweeps(args: &Args) -> Outcome {
                 print_line(table(header, sweeps.iter().map(row)))
             }
         }
-        Command::Attach { sweep, out } => attach(&remote, sweep, out.as_deref()),
+        Command::Attach { sweep, out } => {
+            attach(&remote, &args.cluster.path()?, sweep, out.as_deref())
+        }
         Command::Cancel { sweep } => {
             let sweep = remote.call(&FindSweep { id: sweep.clone() })?.id;
             remote.call(&CancelSweep { sweep })?;
@@ -68,19 +71,21 @@ pub fn sweeps(args: &Args) -> Outcome {
     }
 }
 
-fn attach(remote: &Remote, id: &str, out: Option<&Path>) -> Outcome {
+fn attach(remote: &Remote, cluster: &Path, id: &str, out: Option<&Path>) -> Outcome {
     let sweep = remote.call(&FindSweep { id: id.to_owned() })?;
     let (bar, should_stop) = (BatchBar::new(), &stop_on_signals().map_err(Failure::incomplete)?);
     let control = BatchControl { on_progress: &|progress| bar.show(progress.counts), should_stop };
     let (outline, outcomes) = remote.attach(&sweep, &control)?;
     drop(bar);
     let table = Table { manifest: &outline, outcomes: &outcomes };
+    let progress = RunCounts::of(&outcomes);
+    let text = format!("{}{}\n\n{progress}.", table.text(&[]), table.ecn_text());
     if let Some(out) = out {
         fabric_durable::create_dir_all(out).map_err(|error| Failure::cannot_write(out, &error))?;
         table.replace(out)?;
+        StudyKind::Sweep.keep_printed(out, &text, Some(cluster))?;
     }
-    let progress = RunCounts::of(&outcomes);
-    print_line(format_args!("{}\n\n{progress}.", table.text(&[]) + &table.ecn_text()))?;
+    print_line(text)?;
     Ok(if progress.done == progress.total { Exit::Done } else { Exit::Incomplete })
 }
 

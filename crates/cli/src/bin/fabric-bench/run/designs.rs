@@ -4,6 +4,7 @@ use std::path::Path;
 
 use fabric_bench::verdict::{Design, DesignVerdict};
 use fabric_bench::{ComparisonPlan, Scenario};
+use fabric_study::stored::StudyKind;
 use fabric_study::{DesignPlan, reports};
 
 use super::Args;
@@ -109,10 +110,11 @@ fn publish(verdict: &DesignVerdict, out: &Path, output: Output, details: &str) -
     let page = fabric_report::designs_html(verdict);
     reports::in_folder(out)
         .write(&[(reports::DESIGNS, format!("{json}\n")), (reports::PAGE, page)])?;
+    let (text, page) = (verdict.text(), out.join(reports::PAGE));
+    StudyKind::Designs.keep_printed(out, &text, None)?;
     if output == Output::Json {
         return print_line(json);
     }
-    let (text, page) = (verdict.text(), out.join(reports::PAGE));
     print_line(format_args!(
         "{details}{text}\n\nReport, with a link to each design's own: {}",
         page.display()
