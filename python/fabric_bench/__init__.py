@@ -2,7 +2,7 @@
 
     >>> import fabric_bench
     >>> results = fabric_bench.run("starter", schemes=["dcqcn", "hpcc"], seeds=3)
-    >>> results.verdict["best"], results.metrics, results.table("messages")
+    >>> best, metrics, messages = results.verdict["best"], results.metrics, results.table("messages")
 
 The functions call the same library as the `fabric-bench` command, so they give the same digests, folders and messages.
 They release the interpreter lock while they work, and Ctrl-C stops them.
@@ -15,16 +15,18 @@ from ._api import open as open
 from ._native import VERSION as __version__
 from ._request import Options
 from .errors import Error, IncompleteError, InputError
-from .results import Advice, Results, Run, SweepResults
+from .results import Advice, DesignResults, Results, Run, SearchResults, SweepResults
 
 __all__ = [
     "Advice",
+    "DesignResults",
     "Error",
     "IncompleteError",
     "InputError",
     "Options",
     "Results",
     "Run",
+    "SearchResults",
     "SweepResults",
     "__version__",
     "advise",

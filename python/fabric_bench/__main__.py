@@ -4,7 +4,7 @@ import os
 import signal
 import sys
 
-from . import _native
+from ._library import native
 from ._request import installed_command
 
 
@@ -13,7 +13,7 @@ def main(script: str | None = None) -> int:
     # Python's own handler would only note Ctrl-C until the command had ended.
     if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
         signal.signal(signal.SIGINT, signal.SIG_DFL)
-    return _native.main(script or os.path.abspath(sys.argv[0]), sys.argv[1:])
+    return native.main(script or os.path.abspath(sys.argv[0]), sys.argv[1:])
 
 
 if __name__ == "__main__":

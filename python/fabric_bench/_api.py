@@ -6,17 +6,27 @@ import os
 import warnings
 from collections.abc import Iterable, Mapping
 from pathlib import Path
-from typing import TYPE_CHECKING, Any, Literal, TypeVar
+from typing import TYPE_CHECKING, Any, Literal
 
-from . import _native
+from ._library import native
 from ._progress import Observer
-from ._request import Options, Scenario, StrPath, arguments, axes, installed_command, names, request
-from .results import Advice, Results, SweepResults
+from ._request import Options, Scenario, StrPath, installed_command, names, request
+from .errors import IncompleteError
+from .results import Advice, DesignResults, Folder, Results, SearchResults, SweepResults
 
 if TYPE_CHECKING:
     from typing_extensions import Unpack
 
-_Study = TypeVar("_Study", Advice, SweepResults)
+    from ._native import Study
+
+# The class for a folder, by the file that has its answer.
+_KINDS: dict[str, type[SweepResults | Advice | DesignResults]] = {
+    "sweep.parquet": SweepResults,
+    "advice.json": Advice,
+    "tuning.json": SearchResults,
+    "buffer.json": SearchResults,
+    "designs.json": DesignResults,
+}
 
 
 def run(
@@ -39,7 +49,7 @@ def run(
             It may be left out if `topology` and `flows` are given.
         schemes: Names, labels or paths of plug-ins. By default they are the scenario's.
         seeds: How many seeds each scheme runs on. "auto" adds seeds until the verdict is settled.
-        set: Settings to change, such as `{"switch.buffer": "16MB"}`.
+        set: Settings to change, such as `{"switch.buffer": "16MB"}`. A value means what it does in a dict.
         out: The folder for the results and the report. By default they last only as long as the returned object.
         processes: Splits each run over this many processes.
         checkpoint_every: The seconds of wall time between checkpoints.
@@ -55,19 +65,19 @@ def run(
         # The subprocesses inherit this setting of their allocator. Most need less memory than one huge page.
         os.environ["_RJEM_MALLOC_CONF"] = "thp:default"
     asked = request(
-        scenario,
-        schemes,
-        seeds,
-        set,
         options,
+        scenario=scenario,
+        schemes=names(schemes),
+        seeds=seeds,
+        set=set,
         out=None if out is None else Path(out).absolute(),
-        processes=None if processes is None else str(processes),
+        processes=processes,
         node_program=None if processes is None else installed_command(),
         checkpoint_every=checkpoint_every,
         resume=resume,
     )
     with Observer(progress) as observer:
-        results = Results(_native.compare(asked, observer))
+        results = Results(native.compare(asked, observer))
     for it in results.runs:
         if it.summary["status"] != "finished":
             why = " ".join(it.summary.get("diagnosis", [])) or it.summary["reason"]
@@ -92,19 +102,24 @@ def sweep(
     """Runs a scenario at every combination of some settings. Runs that `out` holds already are reused.
 
     Args:
-        vary: The values of each key, as a list or in the command's notation, such as `"8MB..64MB:*2"`.
+        vary: The values of each key, as a list or in the command's notation, such as `"8MB..64MB:4:log"`.
         samples: Draws this many points, in place of all the combinations.
         skip_invalid: Leaves out the points that cannot be run, which are otherwise an error.
         metrics_only: Keeps no tables, which saves disk.
 
     The other arguments and the exceptions are those of `run`. A run that fails is a row that says so.
+
+    >>> reads = [{"servers": 2, "clients": 1, "bytes": "64KiB"}]
+    >>> scenario = {"topology": {"kind": "star", "hosts": 3}, "reads": reads}
+    >>> sweep(scenario, {"switch.buffer": "8MB..64MB:4:log"}, schemes="dcqcn").metrics["switch.buffer"].tolist()
+    ['8MB', '16MB', '32MB', '64MB']
     """
-    results = _in_folder(SweepResults, out)
-    asked = request(scenario, schemes, seeds, set, options, out=results.dir)
-    own = arguments(vary=axes(vary), samples=samples, skip_invalid=skip_invalid, metrics_only=metrics_only)
+    folder = Folder(out)
+    asked = request(options, scenario=scenario, schemes=names(schemes), seeds=seeds, set=set, out=folder.path)
+    asked |= request({}, vary=vary, samples=samples, skip_invalid=skip_invalid, metrics_only=metrics_only)
     with Observer(progress) as observer:
-        _native.sweep(asked, own, observer)
-    return results
+        native.sweep(asked, observer)
+    return SweepResults(folder, _just_written(folder, "sweep.parquet"))
 
 
 def advise(
@@ -134,36 +149,28 @@ def advise(
 
     The other arguments and the exceptions are those of `run`.
     """
-    results = _in_folder(Advice, out)
-    asked = request(scenario, schemes, seeds, set, options, out=results.dir)
-    own = arguments(vary=axes(vary), pin=names(pin), budget=budget, fresh_seeds=fresh_seeds, survive=survive)
+    folder = Folder(out)
+    asked = request(options, scenario=scenario, schemes=names(schemes), seeds=seeds, set=set, out=folder.path)
+    asked |= request({}, vary=vary, pin=names(pin), budget=budget, fresh_seeds=fresh_seeds, survive=survive)
     with Observer(progress) as observer:
-        _native.advise(asked, own, observer)
-    return results
+        native.advise(asked, observer)
+    return Advice(folder, _just_written(folder, "advice.json"))
 
 
-def open(folder: StrPath) -> Results | SweepResults | Advice:
-    """Opens a folder that `run`, `sweep` or `advise` has written, from Python or from the command.
+def open(folder: StrPath) -> Results | SweepResults | Advice | DesignResults:
+    """Opens the results of the latest call or command in a folder.
 
     Raises:
         InputError: The folder holds no results, or they are damaged.
     """
-    path = Path(folder).absolute()
-    if (path / "advice.json").exists():
-        return Advice(path)
-    if (path / "sweep.parquet").exists():
-        return SweepResults(path)
-    return Results(_native.open_comparison(path))
+    opened = Folder(folder)
+    if study := native.open_study(opened.path):
+        return _KINDS[study["main_file"]](opened, study)
+    return Results(native.open_comparison(opened.path))
 
 
-def _in_folder(kind: type[_Study], out: StrPath | None) -> _Study:
-    """Returns results whose folder is `out`, or a temporary one that lasts as long as they do."""
-    import shutil
-    import tempfile
-    import weakref
-
-    if out is not None:
-        return kind(Path(out).absolute())
-    results = kind(Path(tempfile.mkdtemp(prefix="fabric-bench-")))
-    weakref.finalize(results, shutil.rmtree, results.dir, ignore_errors=True)
-    return results
+def _just_written(folder: Folder, main_file: str) -> Study:
+    study = native.open_study(folder.path)
+    if study is None or study["main_file"] != main_file:
+        raise IncompleteError(f"another command has replaced the results in {folder.path}")
+    return study

@@ -1,8 +1,7 @@
-"""Writes Python's arguments in the notation of the command's flags, for `crates/python/src/request.rs`."""
+"""Reduces the arguments to plain Python values, for `crates/python/src/request.rs`."""
 
-import json
 import os
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any, Literal, TypedDict
 
 from .errors import InputError
@@ -25,43 +24,11 @@ class Options(TypedDict, total=False):
     cluster: StrPath
 
 
-# These options are short for the settings of the same names.
-_SETTINGS = ("engine", "coverage")
-
-
-def request(
-    scenario: Scenario | None,
-    schemes: StrPath | Iterable[StrPath] | None,
-    seeds: int | str | None,
-    settings: Mapping[str, Any] | None,
-    options: Options,
-    **own: object,
-) -> str:
-    """Returns the JSON of what every function takes, and of the `own` arguments of one."""
+def request(options: Options, **own: object) -> dict[str, Any]:
+    """Returns those of the `options`, and of a function's `own` arguments, that are not None."""
     for name in options.keys() - Options.__annotations__.keys():
         raise TypeError(f"unexpected keyword argument '{name}'")
-    given = {name: value for name, value in options.items() if value is not None}
-    if "coverage" in given:
-        given.setdefault("engine", "sampled")
-    settings = {**(settings or {}), **{name: given.pop(name) for name in _SETTINGS if name in given}}
-    if isinstance(scenario, Mapping):
-        import tomli_w
-
-        given["toml"] = tomli_w.dumps(_plain(scenario))
-    elif scenario is not None:
-        given["path"] = os.fspath(scenario)
-    return arguments(
-        schemes=names(schemes),
-        seeds=None if seeds is None else str(seeds),
-        set=list(_assignments(_plain(settings))),
-        **given,
-        **own,
-    )
-
-
-def arguments(**given: object) -> str:
-    """Returns the JSON of the arguments that are not None, each on a line of its own."""
-    return json.dumps({name: _plain(it) for name, it in given.items() if it is not None}, indent=0)
+    return {name: _plain(value) for name, value in {**options, **own}.items() if value is not None}
 
 
 def names(given: StrPath | Iterable[StrPath] | None) -> list[str]:
@@ -71,14 +38,6 @@ def names(given: StrPath | Iterable[StrPath] | None) -> list[str]:
     if isinstance(given, os.PathLike):
         return [os.fspath(given)]
     return [] if given is None else [os.fspath(name) for name in given]
-
-
-def axes(vary: Mapping[str, Any] | None) -> list[str]:
-    """Returns the values of `--vary` for a mapping from keys to lists, or to text in that flag's notation."""
-    return [
-        f"{key}={','.join(map(_text, values)) if isinstance(values, list) else _text(values)}"
-        for key, values in _plain(vary or {}).items()
-    ]
 
 
 def installed_command() -> str:
@@ -92,12 +51,10 @@ def installed_command() -> str:
 
 
 def _plain(value: Any) -> Any:
-    """Returns `value` in the types that TOML and JSON share. A scenario writes None as "none"."""
+    """Returns `value` as None, a string, a bool, a number, or a list or a dict of those."""
     if hasattr(value, "tolist"):  # NumPy's numbers and arrays, and pandas' series
         value = value.tolist()
-    if value is None:
-        return "none"
-    if isinstance(value, (str, bool, int, float)):
+    if value is None or isinstance(value, (str, bool, int, float)):
         return value
     if isinstance(value, os.PathLike):
         return os.fspath(value)
@@ -106,24 +63,3 @@ def _plain(value: Any) -> Any:
     if isinstance(value, Iterable):
         return [_plain(it) for it in value]
     raise TypeError(f"a scenario cannot hold {value!r}")
-
-
-def _assignments(settings: dict[str, Any], prefix: str = "") -> Iterator[str]:
-    for key, value in settings.items():
-        if isinstance(value, dict) and value and not any("." in inner for inner in value):
-            yield from _assignments(value, f"{prefix}{key}.")
-        else:
-            yield f"{prefix}{key}={_text(value)}"
-
-
-def _text(value: Any) -> str:
-    """Returns a value as it is typed after `--set KEY=`."""
-    return value if isinstance(value, str) else _inline_toml(value)
-
-
-def _inline_toml(value: Any) -> str:
-    if isinstance(value, dict):
-        return "{" + ", ".join(f"{_inline_toml(key)} = {_inline_toml(it)}" for key, it in value.items()) + "}"
-    if isinstance(value, list):
-        return "[" + ", ".join(map(_inline_toml, value)) + "]"
-    return json.dumps(value, ensure_ascii=False)

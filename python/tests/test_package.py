@@ -1,10 +1,14 @@
 """The installed wheel, used as a user does: from a folder outside the checkout."""
 
 import _thread
+import doctest
 import gc
 import io
 import json
+import math
+import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -30,6 +34,7 @@ INCAST = {
     "switch": {"queue_limit": "200kB"},
     "reads": [{"servers": 8, "clients": 1, "bytes": "256KiB"}],
 }
+QPS = {"nic.qps": [1, 2]}
 ENDLESS = {"reads.0.bytes": "1GB", "reads.0.count": 1000}
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*Kmin is")
@@ -207,9 +212,17 @@ def test_a_cluster_from_the_wheel_runs_a_plug_in():
     command("cluster up --local --servers 3 --workers 1 --threads 1 --as-separate-machines --dir c")
     try:
         results = fb.run(INCAST, schemes=[Path("mine.wasm")], cluster="c/cluster.toml")
+        swept = fb.sweep(INCAST, QPS, cluster="c/cluster.toml", out="s")
+        sweep = json.loads(Path("s/state.json").read_text())["batch"]
+        sweep = sweep if isinstance(sweep, str) else bytes(sweep).hex()
+        printed = command(f"sweeps attach {sweep} --cluster c/cluster.toml --out a").stdout
+        tables = [it.table("messages") for it in (swept, fb.open("s"), fb.open("a"))]
     finally:
         command("cluster down --dir c")
     assert results.runs[0].summary["saved"]
+    expected = fb.sweep(INCAST, QPS).table("messages")
+    assert len(expected) > 0 and all(table.equals(expected) for table in [*tables, swept.table("messages")])
+    assert f"{fb.open('a')}\n" == printed
     assert digests(results) == digests(fb.run(INCAST, schemes=["dctcp"]))
 
 
@@ -217,3 +230,147 @@ def test_the_example_notebook_runs_and_shows_the_verdict():
     notebook = nbclient.execute(nbformat.read(EXAMPLES / "compare.ipynb", as_version=4))
     shown = [output.get("data", {}) for cell in notebook.cells for output in cell.get("outputs", [])]
     assert any("<pre" in it.get("text/html", "") and "hpcc" in it["text/html"] for it in shown)
+
+
+@pytest.mark.parametrize("name", ["", "._api", ".results"])
+def test_the_examples_in_docstrings_run(name):
+    failed, tried = doctest.testmod(sys.modules[f"fabric_bench{name}"])
+    assert failed == 0 and (tried > 0 or name == ".results")
+
+
+def resolved(scenario, settings=None):
+    results = fb.run(scenario, "dcqcn", set=settings)
+    return (results.runs[0].dir / "scenario.toml").read_text()
+
+
+def test_none_leaves_a_key_as_if_it_had_not_been_given():
+    def with_all(name=None, limit=None, buffer=None, count=None, gain=None):
+        return INCAST | {
+            "name": name,
+            "requirements": {"read_p99": limit, "overflow": "none"},
+            "switch": INCAST["switch"] | {"buffer": buffer},
+            "reads": [INCAST["reads"][0] | {"count": count}],
+            "scheme": {"dcqcn": {"gain": gain}},
+        }
+
+    expected = resolved(INCAST | {"requirements": {"overflow": "none"}})
+    full = with_all("mine", "1us", "8MB", 2, 0.5)
+    keys = ["name", "requirements.read_p99", "switch.buffer", "reads.0.count", "scheme.dcqcn.gain"]
+    assert resolved(with_all()) == resolved(full, dict.fromkeys(keys)) == resolved(full, with_all()) == expected
+    assert "[requirements]" not in resolved(full, {"requirements": None})
+    assert resolved(INCAST, {"nic": {"qps": 2}, "nic.qps": None}) == resolved(INCAST)
+    points = fb.sweep(full, {"requirements.read_p99": [None, "1us"]}, schemes="dcqcn").verdicts
+    assert [len(point["verdict"]["standings"][0]["requirements"]) for point in points] == [1, 2]
+    for key in "switch.bufer", "requirements.read_p9", "reads.1.count":
+        with pytest.raises(fb.InputError, match=key):
+            fb.run(full, set={key: None})
+    with pytest.raises(fb.InputError, match="not optional"):
+        fb.sweep(full, {"switch.buffer": [None]})
+
+
+def test_a_string_stays_that_string():
+    def reading_from(servers):
+        return INCAST | {"reads": [{"servers": servers, "clients": "8", "bytes": "64KiB"}]}
+
+    assert resolved(reading_from(2), {"reads.0.servers": "5"}) == resolved(reading_from("5"))
+    for name in "true", "2024-01-01", 'a, "b" = [c', " d":
+        assert resolved(INCAST, {"name": name}) == resolved(INCAST | {"name": name})
+    vary = {"reads.0.servers": ["0-2,7", "3", 3]}
+    Path("s.toml").write_text(tomli_w.dumps(reading_from(2)))
+    Path("plan.toml").write_text(tomli_w.dumps({"scenario": "s.toml", "vary": vary}))
+    command("sweep --plan plan.toml --out o")
+    for sweep in fb.sweep("s.toml", vary), fb.open("o"):
+        senders = sweep.table("messages").groupby("reads.0.servers")["src"].nunique()
+        assert senders.to_dict() == {"0-2,7": 4, '"3"': 1, "3": 3}
+
+
+def test_an_infinite_figure_is_a_number():
+    crash = {"count": 9, "within": "1us", "longest": "1ms", "permanent": 1.0, "kinds": ["crash"], "strike": "hosts"}
+    scenario = INCAST | {"random_faults": [crash], "requirements": {"read_p99": "1ms"}}
+    results = fb.run(scenario, "dcqcn", set={"nic": {"give_up_after": "5ms", "rto": "1ms"}})
+    assert results.runs[0].metrics["read_p99"] == results.metrics["read_p99"].max() == math.inf
+    assert results.verdict["standings"][0]["requirements"][0]["worst"] == math.inf
+    assert 'inf"' not in json.dumps(results.verdict)
+
+
+def test_results_keep_the_figures_of_their_own_call():
+    larger = {"reads.0.bytes": "512KiB"}
+    first, second = (fb.sweep(INCAST, QPS, set=settings, out="s") for settings in (None, larger))
+    assert digests(first) == digests(fb.sweep(INCAST, QPS)) != digests(second)
+    assert first.verdicts != second.verdicts and first.html() != second.html() and str(first) != str(second)
+    scenarios = (INCAST | {"requirements": {"read_p99": limit}} for limit in ("5ms", "1us"))
+    easy, hard = (fb.advise(scenario, budget=12, fresh_seeds=2, out="a") for scenario in scenarios)
+    assert (easy.outcome, hard.outcome) == ("meets", "impossible")
+    assert 'read_p99 = "5ms"' in easy.scenario.read_text()
+    fb.sweep(INCAST, QPS, out="a")
+    assert type(fb.open("a")) is fb.SweepResults
+    replaced = fb.run(INCAST, out="r")
+    shutil.rmtree("r")
+    fb.run(INCAST, set=larger, out="r")
+    with pytest.raises(fb.InputError, match="another run"):
+        replaced.table("messages")
+
+
+def test_a_damaged_sweep_is_refused():
+    fb.sweep(INCAST, QPS, out="s")
+    for file in Path("s/verdicts.json"), Path("s/sweep.parquet"), Path("s/report.html"):
+        whole = file.read_bytes()
+        file.write_bytes(whole.replace(b"1", b"3", 1))
+        with pytest.raises(fb.InputError, match=file.name):
+            fb.open("s").html()
+        file.write_bytes(whole)
+    os.remove("s/.fabric-bench-outputs")
+    assert len(fb.open("s").metrics) == 4
+    os.truncate("s/sweep.parquet", 500)
+    with pytest.raises(fb.InputError, match="cannot read"):
+        len(fb.open("s").metrics)
+
+
+@pytest.mark.parametrize(
+    "words", ["tune --budget 4 --fresh-seeds 2", "buffer --from 8MB --to 9MB --seeds 1", "run b.toml --seeds 1"]
+)
+def test_a_folder_of_another_command_displays_as_that_printed_it(words):
+    for name in "a.toml", "b.toml":
+        Path(name).write_text(tomli_w.dumps(INCAST | {"requirements": {"read_p99": "5ms"}}))
+    printed = command(f"{words} a.toml --scheme hpcc --out o").stdout
+    results = fb.open("o")
+    assert printed.startswith(f"{results}\n\n") and "<html" in results.html()
+    assert set(results.metrics["scheme"]) == {"hpcc"}
+    os.remove("o/.fabric-bench-printed")
+    assert "hpcc" in str(fb.open("o"))
+
+
+def test_a_varied_key_may_have_the_name_of_a_column():
+    sweep = fb.sweep(INCAST, {"name": ["a", "b"], "coverage": ["50%"]}, schemes="dcqcn", engine="sampled")
+    assert list(sweep.metrics["vary.coverage"]) == ["50%", "50%"]
+    assert set(sweep.table("nodes")["vary.name"]) == {"a", "b"}
+
+
+def test_a_sweep_warns_of_a_plug_in_that_fails():
+    law = "void on_start(struct state *s, struct fb_qp *qp) { qp->window = 0; }"
+    Path("law.c").write_text(f'#include "fabric_bench.h"\nstruct state {{ int n; }};\nFB_LAW("Fails")\n{law}')
+    subprocess.run([EXAMPLES / "plugins/build", "law.c", "law.wasm"], check=True)
+    with pytest.warns(UserWarning, match="`on_start` set the window to 0"):
+        assert fb.sweep(INCAST, QPS, schemes="law.wasm").metrics["status"].str.startswith("failed: ").all()
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded")
+def test_a_forked_process_can_call_and_leaves_its_parents_results():
+    def in_fork(depth):
+        process = multiprocessing.get_context("fork").Process(target=work, args=[depth])
+        process.start()
+        process.join(300 * depth)
+        process.kill()
+        assert process.exitcode == 0
+
+    def work(depth):
+        assert [digests(fb.run(INCAST)), digests(fb.sweep(INCAST, QPS))] == expected
+        assert all("hpcc" in str(it) and "<html" in it.html() and len(it.table("ports")) for it in inherited)
+        if depth > 1:
+            in_fork(depth - 1)
+        inherited.clear()
+
+    inherited = [fb.run(INCAST), fb.sweep(INCAST, QPS)]
+    expected = [digests(it) for it in inherited]
+    in_fork(2)
+    assert all(it.dir.exists() for it in inherited)

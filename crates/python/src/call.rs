@@ -62,10 +62,10 @@ impl Call {
         })
     }
 
-    /// Returns options by which Python follows and cancels the runs.
-    pub fn options(&self) -> Options {
+    /// Adds to the `options` those by which Python follows and cancels the runs.
+    pub fn followed(&self, options: Options) -> Options {
         let latest = self.progress.clone();
-        Options::new().cancellation(&self.token).on_progress(move |progress| {
+        options.cancellation(&self.token).on_progress(move |progress| {
             let words = progress.step.map_or_else(|| progress.counts.to_string(), str::to_owned);
             *latest.lock().expect(UNPOISONED) = (progress.fraction, words);
         })

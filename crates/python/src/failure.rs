@@ -7,7 +7,8 @@ import_exception!(fabric_bench.errors, InputError);
 import_exception!(fabric_bench.errors, IncompleteError);
 
 /// Returns the exception for `error`. There is one for each of the command's exit codes.
-pub fn exception(error: Error) -> PyErr {
+pub fn exception(error: impl Into<Error>) -> PyErr {
+    let error: Error = error.into();
     let message = error.to_string();
     if error.is_bad_input() {
         InputError::new_err(message)

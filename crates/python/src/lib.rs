@@ -14,6 +14,7 @@ mod call;
 mod failure;
 mod request;
 mod results;
+mod stored;
 
 use pyo3::prelude::*;
 
@@ -22,13 +23,16 @@ mod native {
     use std::ffi::OsString;
     use std::path::PathBuf;
 
+    use fabric_bench::Options;
     use fabric_bench::search::Search;
     use pyo3::prelude::*;
 
     use crate::call::Call;
-    use crate::request::{AdviceRequest, Request, SweepRequest, parse};
+    use crate::request::Request;
     #[pymodule_export]
-    use crate::results::{Comparison, advice_text, open_comparison, sweep_text, table_file};
+    use crate::results::{Comparison, open_comparison, table_file};
+    #[pymodule_export]
+    use crate::stored::open_study;
 
     #[pymodule_export]
     const VERSION: &str = env!("CARGO_PKG_VERSION");
@@ -41,33 +45,48 @@ mod native {
     }
 
     #[pyfunction]
-    fn compare(request: &str, observer: Bound<'_, PyAny>) -> PyResult<Comparison> {
-        let request: Request = parse(request)?;
+    fn compare(request: Request<'_>, observer: Bound<'_, PyAny>) -> PyResult<Comparison> {
+        let (builder, options) = (request.builder()?, request.options()?);
         Call::run(&observer, |call| {
-            let scenario = call.load(request.builder())?;
-            let options = request.options(call.options())?;
-            scenario.compare_with_warnings(&options, |it| call.warn(it)).map(Comparison)
+            let (scenario, options) = (call.load(builder)?, call.followed(options));
+            scenario.compare_with_warnings(&options, |it| call.warn(it)).map(Comparison::new)
         })
     }
 
     #[pyfunction]
-    fn sweep(request: &str, own: &str, observer: Bound<'_, PyAny>) -> PyResult<()> {
-        let (request, own): (Request, SweepRequest) = (parse(request)?, parse(own)?);
+    fn sweep(request: Request<'_>, observer: Bound<'_, PyAny>) -> PyResult<()> {
+        let (sweep, options) = (request.sweep()?, request.options()?);
         Call::run(&observer, |call| {
-            let plan = own.sweep(request.builder())?.plan(&request.options(call.options())?)?;
+            let plan = sweep.plan(&call.followed(options))?;
             call.warn(plan.warnings());
-            plan.simulate().map(drop)
+            let results = plan.simulate()?;
+            call.warn(&fabric_study::failed_schemes(
+                results.runs().filter_map(|run| run.summary()),
+            ));
+            Ok(())
         })
     }
 
     #[pyfunction]
-    fn advise(request: &str, own: &str, observer: Bound<'_, PyAny>) -> PyResult<()> {
-        let (request, own): (Request, AdviceRequest) = (parse(request)?, parse(own)?);
+    fn advise(request: Request<'_>, observer: Bound<'_, PyAny>) -> PyResult<()> {
+        let (builder, advising, options) =
+            (request.builder()?, request.advising()?, request.options()?);
         Call::run(&observer, |call| {
-            let scenario = call.load(request.builder())?;
-            let options = request.options(call.options())?;
-            call.warn(&Search::advice(&scenario, &own.advising()?, &options)?.run()?.warnings);
+            let search = Search::advice(&call.load(builder)?, &advising, &call.followed(options))?;
+            call.warn(&search.run()?.warnings);
             Ok(())
+        })
+    }
+
+    #[pyfunction]
+    fn fetch_runs(
+        cluster: PathBuf,
+        runs: Vec<String>,
+        dir: PathBuf,
+        observer: Bound<'_, PyAny>,
+    ) -> PyResult<()> {
+        Call::run(&observer, |call| {
+            fabric_bench::fetch_runs(&cluster, &runs, &dir, &call.followed(Options::new()))
         })
     }
 }

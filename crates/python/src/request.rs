@@ -1,149 +1,163 @@
-//! The arguments of the Python functions, which `fabric_bench/_request.py` sends as JSON.
+//! The arguments of the Python functions, which reach the library's builders as values.
 
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Duration;
 
 use fabric_bench::search::Advising;
-use fabric_bench::{Checkpointing, Error, Options, Result, ScenarioBuilder, SeedCount, Sweep};
-use pyo3::PyResult;
-use serde::Deserialize;
-use serde::de::DeserializeOwned;
+use fabric_bench::{Axis, Checkpointing, Error, Options, ScenarioBuilder, SeedCount, Sweep};
+use fabric_model::settings::Coverage;
+use pyo3::conversion::FromPyObjectOwned;
+use pyo3::prelude::*;
+use pyo3::types::{PyBool, PyDict, PyFloat, PyList, PyString};
+use serde_json::Value;
 
 use crate::failure::exception;
 
-/// What every function takes.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Request {
-    path: Option<PathBuf>,
-    toml: Option<String>,
-    schemes: Vec<String>,
-    /// As for `--set`.
-    set: Vec<String>,
-    profile: Option<String>,
-    topology: Option<PathBuf>,
-    flows: Option<PathBuf>,
-    faults: Option<PathBuf>,
-    seed: Option<u64>,
-    seeds: Option<String>,
-    threads: Option<usize>,
-    out: Option<PathBuf>,
-    cluster: Option<PathBuf>,
-    processes: Option<String>,
-    node_program: Option<PathBuf>,
-    /// In seconds.
-    checkpoint_every: Option<f64>,
-    resume: Option<bool>,
+/// The arguments that are not `None`, by name. `fabric_bench/_request.py` has left only plain types in them.
+#[derive(FromPyObject)]
+pub struct Request<'py>(Bound<'py, PyDict>);
+
+fn wrong(name: &str, why: impl std::fmt::Display) -> PyErr {
+    exception(Error::InvalidInput(format!("`{name}` is wrong: {why}")))
 }
 
-/// What only `sweep` takes.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct SweepRequest {
-    /// As for `--vary`.
-    vary: Vec<String>,
-    samples: Option<usize>,
-    skip_invalid: bool,
-    metrics_only: bool,
-}
-
-/// What only `advise` takes.
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct AdviceRequest {
-    vary: Vec<String>,
-    pin: Vec<String>,
-    budget: Option<u64>,
-    fresh_seeds: Option<u64>,
-    survive: Option<Survive>,
-}
-
-/// The failure that advice must survive.
-#[derive(Deserialize)]
-#[serde(rename_all = "lowercase")]
-enum Survive {
-    Link,
-}
-
-/// Reads arguments. Each is on a line of its own, which an error quotes.
-pub fn parse<T: DeserializeOwned>(json: &str) -> PyResult<T> {
-    serde_json::from_str(json).map_err(|error| {
-        let line = json.lines().nth(error.line().saturating_sub(1)).unwrap_or_default();
-        let (argument, problem) = (line.trim_matches([' ', ',']), error.to_string());
-        let problem = problem.split(" at line ").next().unwrap_or_default();
-        exception(Error::InvalidInput(format!("{argument} is wrong: {problem}")))
+/// Returns the `given` value of the setting `name`.
+fn value_of(name: &str, given: &Bound<'_, PyAny>) -> PyResult<Value> {
+    Ok(if given.is_none() {
+        Value::Null
+    } else if let Ok(flag) = given.cast::<PyBool>() {
+        flag.is_true().into()
+    } else if let Ok(real) = given.cast::<PyFloat>() {
+        let number = serde_json::Number::from_f64(real.value());
+        number.ok_or_else(|| wrong(name, format_args!("{given} is not a finite number")))?.into()
+    } else if given.is_instance_of::<PyString>() {
+        given.extract::<String>().map_err(|why| wrong(name, why))?.into()
+    } else if let Ok(items) = given.cast::<PyList>() {
+        items.iter().map(|item| value_of(name, &item)).collect::<PyResult<_>>()?
+    } else if let Ok(table) = given.cast::<PyDict>() {
+        let entries = table.iter().map(|(key, value)| (key.to_string(), value));
+        let entry = |(key, value): (String, _)| value_of(&key, &value).map(|value| (key, value));
+        entries.map(entry).collect::<PyResult<_>>()?
+    } else {
+        let unsigned = given.extract::<u64>().map(Value::from);
+        let whole = unsigned.or_else(|_| given.extract::<i64>().map(Value::from));
+        whole.map_err(|why| wrong(name, why))?
     })
 }
 
-/// Reads the value of the argument `name` as the command reads that of its flag.
-fn value<T: FromStr<Err: std::fmt::Display>>(name: &str, text: &str) -> Result<T> {
-    text.parse()
-        .map_err(|why| Error::InvalidInput(format!("invalid value '{text}' for `{name}`: {why}")))
-}
-
-/// Calls a builder's `method` if its argument was `given`.
-fn with<B, T: Clone>(builder: B, given: &Option<T>, method: fn(B, T) -> B) -> B {
-    match given {
-        Some(value) => method(builder, value.clone()),
-        None => builder,
-    }
-}
-
-impl Request {
-    pub fn builder(&self) -> ScenarioBuilder {
-        let from_toml = self.toml.as_ref().map(ScenarioBuilder::from_toml);
-        let builder = from_toml.or(self.path.as_ref().map(ScenarioBuilder::from_path));
-        let builder = builder.unwrap_or_default().schemes(&self.schemes).assignments(&self.set);
-        let builder = with(builder, &self.profile, ScenarioBuilder::profile);
-        let builder = with(builder, &self.topology, ScenarioBuilder::topology);
-        let builder = with(builder, &self.flows, ScenarioBuilder::flows);
-        with(builder, &self.faults, ScenarioBuilder::faults)
+impl<'py> Request<'py> {
+    fn get<T: FromPyObjectOwned<'py>>(&self, name: &str) -> PyResult<Option<T>> {
+        let Some(given) = self.0.get_item(name)? else { return Ok(None) };
+        let refuse = |why: PyErr| wrong(name, why.value(given.py()));
+        given.extract::<T>().map(Some).map_err(|why| refuse(why.into()))
     }
 
-    /// Adds what was asked for to the `options`.
-    pub fn options(&self, mut options: Options) -> Result<Options> {
-        if let Some(seeds) = &self.seeds {
-            options = match value("seeds", seeds)? {
-                SeedCount::Auto => options.auto_seeds(),
-                SeedCount::Fixed(count) => options.seeds(count),
-            };
+    /// Reads an argument that is a number or a word, as the command reads its flag.
+    fn parsed<T: FromStr<Err: std::fmt::Display>>(&self, name: &str) -> PyResult<Option<T>> {
+        let given = self.0.get_item(name)?;
+        given.map(|it| it.to_string().parse().map_err(|why| wrong(name, why))).transpose()
+    }
+
+    /// Calls a builder's `method` if the argument of this `name` was given.
+    fn with<B, T: FromPyObjectOwned<'py>>(
+        &self,
+        builder: B,
+        name: &str,
+        method: fn(B, T) -> B,
+    ) -> PyResult<B> {
+        Ok(match self.get(name)? {
+            Some(value) => method(builder, value),
+            None => builder,
+        })
+    }
+
+    /// Returns the entries of an argument that is a dict, in order.
+    fn entries(&self, name: &str) -> PyResult<Vec<(String, Bound<'py, PyAny>)>> {
+        let Some(given) = self.0.get_item(name)? else { return Ok(Vec::new()) };
+        let table = given.cast::<PyDict>().map_err(|_| wrong(name, "it must be a dict"))?;
+        Ok(table.iter().map(|(key, value)| (key.to_string(), value)).collect())
+    }
+
+    pub fn builder(&self) -> PyResult<ScenarioBuilder> {
+        let mut builder = match self.0.get_item("scenario")? {
+            Some(table) if table.is_instance_of::<PyDict>() => {
+                ScenarioBuilder::from_value(&value_of("scenario", &table)?).map_err(exception)?
+            }
+            _ => {
+                self.get::<PathBuf>("scenario")?.map(ScenarioBuilder::from_path).unwrap_or_default()
+            }
+        };
+        for (key, value) in self.entries("set")? {
+            builder = builder.set_value(&key, &value_of(&key, &value)?).map_err(exception)?;
         }
-        if let Some(processes) = &self.processes {
-            options = options.processes(value("processes", processes)?);
+        let coverage = self.parsed::<Coverage>("coverage")?;
+        if let Some(engine) = self.get::<String>("engine")?.or(coverage.map(|_| "sampled".into())) {
+            builder = builder.set_value("engine", &engine.into()).map_err(exception)?;
         }
-        if let Some(seconds) = self.checkpoint_every {
-            let interval = Duration::try_from_secs_f64(seconds).map_err(|why| {
-                Error::InvalidInput(format!("`checkpoint_every` is wrong: {why}"))
-            })?;
+        if let Some(coverage) = coverage {
+            builder = builder.set("coverage", coverage);
+        }
+        let builder = self.with::<_, Vec<String>>(builder, "schemes", ScenarioBuilder::schemes)?;
+        let builder = self.with::<_, String>(builder, "profile", ScenarioBuilder::profile)?;
+        let builder = self.with::<_, PathBuf>(builder, "topology", ScenarioBuilder::topology)?;
+        let builder = self.with::<_, PathBuf>(builder, "flows", ScenarioBuilder::flows)?;
+        self.with::<_, PathBuf>(builder, "faults", ScenarioBuilder::faults)
+    }
+
+    pub fn options(&self) -> PyResult<Options> {
+        let mut options = match self.parsed("seeds")? {
+            Some(SeedCount::Auto) => Options::new().auto_seeds(),
+            Some(SeedCount::Fixed(count)) => Options::new().seeds(count),
+            None => Options::new(),
+        };
+        if let Some(processes) = self.parsed("processes")? {
+            options = options.processes(processes);
+        }
+        if let Some(seconds) = self.get("checkpoint_every")? {
+            let interval = Duration::try_from_secs_f64(seconds);
+            let interval = interval.map_err(|why| wrong("checkpoint_every", why))?;
             options = options.checkpointing(Checkpointing::Every(interval));
         }
-        let options = with(options, &self.seed, Options::seed);
-        let options = with(options, &self.threads, Options::threads);
-        let options = with(options, &self.out, Options::out);
-        let options = with(options, &self.cluster, Options::cluster);
-        let options = with(options, &self.node_program, Options::node_program);
-        Ok(with(options, &self.resume, Options::resume))
+        let options = self.with(options, "seed", Options::seed)?;
+        let options = self.with(options, "threads", Options::threads)?;
+        let options = self.with::<_, PathBuf>(options, "out", Options::out)?;
+        let options = self.with::<_, PathBuf>(options, "cluster", Options::cluster)?;
+        let options = self.with::<_, PathBuf>(options, "node_program", Options::node_program)?;
+        self.with(options, "resume", Options::resume)
     }
-}
 
-impl SweepRequest {
-    pub fn sweep(&self, scenario: ScenarioBuilder) -> Result<Sweep> {
-        let axes = self.vary.iter().map(|axis| value("vary", axis)).collect::<Result<Vec<_>>>()?;
-        let sweep = Sweep::new(scenario).axes(axes).verdicts(true);
-        let sweep = sweep.skip_invalid(self.skip_invalid).metrics_only(self.metrics_only);
-        Ok(with(sweep, &self.samples, Sweep::samples))
+    /// A string is in the notation of `--vary`, a list has the values themselves, and anything else is one value.
+    fn axes(&self) -> PyResult<Vec<Axis>> {
+        let axis = |(key, given): (String, _)| match value_of(&key, &given)? {
+            Value::String(text) => {
+                Ok(Axis { values: text.parse().map_err(|why| wrong(&key, why))?, key })
+            }
+            Value::Array(values) => Axis::of_values(&key, &values).map_err(exception),
+            value => Axis::of_values(&key, &[value]).map_err(exception),
+        };
+        self.entries("vary")?.into_iter().map(axis).collect()
     }
-}
 
-impl AdviceRequest {
-    pub fn advising(&self) -> Result<Advising> {
+    pub fn sweep(&self) -> PyResult<Sweep> {
+        let sweep = Sweep::new(self.builder()?).axes(self.axes()?).verdicts(true);
+        let sweep = self.with(sweep, "skip_invalid", Sweep::skip_invalid)?;
+        let sweep = self.with(sweep, "metrics_only", Sweep::metrics_only)?;
+        self.with(sweep, "samples", Sweep::samples)
+    }
+
+    pub fn advising(&self) -> PyResult<Advising> {
+        let (survive_link, usual_budget) = match self.get::<String>("survive")?.as_deref() {
+            None => (false, Advising::BUDGET),
+            Some("link") => (true, Advising::BUDGET_TO_SURVIVE),
+            Some(_) => return Err(wrong("survive", "the only failure is \"link\"")),
+        };
         Ok(Advising {
-            budget: self.budget.unwrap_or(Advising::BUDGET),
-            fresh_seeds: self.fresh_seeds,
-            vary: self.vary.iter().map(|axis| value("vary", axis)).collect::<Result<_>>()?,
-            survive_link: matches!(self.survive, Some(Survive::Link)),
-            pins: self.pin.clone(),
+            budget: self.get("budget")?.unwrap_or(usual_budget),
+            fresh_seeds: self.get("fresh_seeds")?,
+            vary: self.axes()?,
+            survive_link,
+            pins: self.get("pin")?.unwrap_or_default(),
         })
     }
 }

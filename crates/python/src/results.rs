@@ -2,8 +2,7 @@
 
 use std::path::PathBuf;
 
-use fabric_bench::search::read_advice;
-use fabric_bench::{Error, Results, Run, RunResult, SweepHandle};
+use fabric_bench::{Error, Results, Run, RunResult};
 use pyo3::prelude::*;
 use serde_json::json;
 
@@ -14,63 +13,110 @@ const BRIEF_LINES: usize = 40;
 
 /// A comparison's results. If they are in a temporary folder, that lasts as long as this.
 #[pyclass(frozen)]
-pub struct Comparison(pub Results);
+pub struct Comparison {
+    /// It is unset only while this is dropped.
+    results: Option<Results>,
+    /// The id of the process that the results' folder belongs to.
+    owner: u32,
+}
+
+/// A run's folder, the JSON of its summary, its metrics, their basis and their intervals.
+type RunParts = (PathBuf, String, Vec<(String, f64)>, String, Vec<(String, (f64, f64))>);
+
+impl Comparison {
+    pub fn new(results: Results) -> Self {
+        // Another thread has begun this. A process that was forked before its end would wait for ever.
+        fabric_report::prepare();
+        Self { results: Some(results), owner: std::process::id() }
+    }
+
+    fn results(&self) -> &Results {
+        self.results.as_ref().expect("it is not being dropped")
+    }
+
+    /// A forked process has none of the threads of rayon's global pool, so it renders in another.
+    fn render(
+        &self,
+        python: Python<'_>,
+        how: impl Fn(&Results) -> String + Sync,
+    ) -> PyResult<String> {
+        python.detach(|| {
+            if self.owner == std::process::id() {
+                return Ok(how(self.results()));
+            }
+            let pool = rayon::ThreadPoolBuilder::new().num_threads(1).build();
+            let pool = pool.map_err(|why| exception(Error::Incomplete(why.to_string())))?;
+            Ok(pool.install(|| how(self.results())))
+        })
+    }
+}
+
+impl Drop for Comparison {
+    /// A forked process must leave its parent's temporary folder.
+    fn drop(&mut self) {
+        if self.owner != std::process::id() {
+            std::mem::forget(self.results.take());
+        }
+    }
+}
 
 #[pymethods]
 impl Comparison {
     fn dir(&self) -> PathBuf {
-        self.0.dir().to_owned()
+        self.results().dir().to_owned()
     }
 
     fn verdict_json(&self) -> String {
-        json!(self.0.verdict()).to_string()
+        json!(self.results().verdict()).to_string()
     }
 
-    /// Returns each run's folder, and the JSON of its summary, its metrics, their basis and their intervals.
-    fn runs(&self) -> Vec<(PathBuf, String)> {
-        let of_run = |run: &RunResult| {
+    fn runs(&self) -> Vec<RunParts> {
+        let parts = |run: &RunResult| {
+            let metrics = run.metrics().iter().map(|(key, figure)| (key.to_string(), figure));
             let keys = run.metrics().iter().map(|(key, _)| key);
-            let intervals = keys.filter_map(|key| Some((key.to_string(), run.interval(key)?)));
-            let (basis, intervals) = (run.summary().basis().to_string(), Vec::from_iter(intervals));
+            let intervals =
+                keys.filter_map(|key| Some((key.to_string(), run.interval(key)?.into())));
+            let (summary, basis) = (json!(run.summary()).to_string(), run.summary().basis());
             (
                 run.dir().to_owned(),
-                json!([run.summary(), run.metrics(), basis, intervals]).to_string(),
+                summary,
+                metrics.collect(),
+                basis.to_string(),
+                intervals.collect(),
             )
         };
-        self.0.runs().iter().map(of_run).collect()
+        self.results().runs().iter().map(parts).collect()
     }
 
-    fn text(&self, python: Python<'_>, verbose: bool) -> String {
-        python.detach(|| if verbose { self.0.to_string() } else { self.0.brief(BRIEF_LINES) })
+    fn text(&self, python: Python<'_>, verbose: bool) -> PyResult<String> {
+        self.render(python, |it| if verbose { it.to_string() } else { it.brief(BRIEF_LINES) })
     }
 
-    fn html(&self, python: Python<'_>) -> String {
-        python.detach(|| self.0.html())
+    fn html(&self, python: Python<'_>) -> PyResult<String> {
+        self.render(python, Results::html)
     }
 }
 
 #[pyfunction]
 pub fn open_comparison(python: Python<'_>, dir: PathBuf) -> PyResult<Comparison> {
-    python.detach(|| Results::open(dir)).map(Comparison).map_err(exception)
-}
-
-/// Returns what the command printed at the end of the sweep in `dir`.
-#[pyfunction]
-pub fn sweep_text(dir: PathBuf) -> PyResult<String> {
-    Ok(SweepHandle::new(dir).last_status().map_err(exception)?.summary.unwrap_or_default())
-}
-
-#[pyfunction]
-pub fn advice_text(dir: PathBuf) -> PyResult<String> {
-    Ok(read_advice(&dir).map_err(exception)?.text())
+    python.detach(|| Results::open(dir).map(Comparison::new)).map_err(exception)
 }
 
 /// Checks a table of the run in `dir` against its hash, and returns its file. A run has none if its
-/// version had no such table.
+/// version had no such table. It refuses a run that has another `digest`.
 #[pyfunction]
-pub fn table_file(python: Python<'_>, dir: PathBuf, table: &str) -> PyResult<Option<PathBuf>> {
+pub fn table_file(
+    python: Python<'_>,
+    dir: PathBuf,
+    table: &str,
+    digest: Option<String>,
+) -> PyResult<Option<PathBuf>> {
     let refuse = |problem: String| exception(Error::InvalidInput(problem));
     let run = Run::open(&dir).map_err(|error| refuse(error.to_string()))?;
+    if run.summary.digest != digest {
+        let problem = "holds another run than when these results were read; open its folder again";
+        return Err(refuse(format!("{} {problem}", dir.display())));
+    }
     if run.summary.lacks_rows_of(table) {
         return Err(refuse(format!(
             "{} keeps totals in place of some rows of `{table}`; to have them all, use the packet \
