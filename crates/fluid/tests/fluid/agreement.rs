@@ -172,3 +172,11 @@ fn a_chain_of_small_messages_takes_the_sum_of_their_times_one_way() {
         training = [{ tag = 'load', ranks = 'all', bytes = '64KiB', algorithm = 'ring' }]";
     assert_agree(text, "dcqcn", &["nccl.schedule=ideal"], 0.1);
 }
+
+#[test]
+fn the_byte_counter_of_dcqcn_keeps_all_the_bytes_of_a_step() {
+    let text = "topology = { kind = 'star', hosts = 3, rate = '400Gbps' }
+        reads = [{ tag = 'load', servers = '1-2', clients = '0', bytes = '32MiB' }]
+        scheme.dcqcn = { rate_on_first_cnp = '100Gbps', increase_bytes = '64KiB', cut_period = '1ms' }";
+    assert_agree(text, "dcqcn", &[], 0.02);
+}

@@ -157,6 +157,20 @@ pub(super) fn require_increase_period(period: Duration) -> Result<(), Invalid> {
     require(period >= Duration::from_micros(1), "increase_period", "1us or more")
 }
 
+/// Adds `bytes` to a byte `counter`, and returns how often it reaches its `period`. The counter starts
+/// again after the packet that fills it, and the fluid engine reports many packets at once.
+#[inline]
+pub(super) fn count_bytes(counter: &mut Bytes, bytes: Bytes, period: Bytes, path: &Path) -> u32 {
+    let mut periods = 0;
+    *counter += bytes;
+    while *counter >= period {
+        let excess = (*counter - period).0;
+        *counter = Bytes(excess - excess % path.packet.0);
+        periods += 1;
+    }
+    periods
+}
+
 /// Returns the rate after an increase, which is halfway to `target`. Close to the line rate it
 /// returns the line rate, because otherwise the gap would never close and the timer would run for
 /// ever.
@@ -252,9 +266,8 @@ impl Scheme for Dcqcn {
 
     fn on_sent(&self, state: &mut State, path: &Path, _: Time, bytes: Bytes) {
         if !self.ignores_sent(state) {
-            state.sent_since_increase += bytes;
-            if state.sent_since_increase >= self.increase_bytes {
-                state.sent_since_increase = Bytes::ZERO;
+            let counter = &mut state.sent_since_increase;
+            for _ in 0..count_bytes(counter, bytes, self.increase_bytes, path) {
                 self.increase(state, path);
             }
         }

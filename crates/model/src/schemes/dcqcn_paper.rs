@@ -6,7 +6,7 @@
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
-use super::dcqcn::{halfway, require_increase_period};
+use super::dcqcn::{count_bytes, halfway, require_increase_period};
 use super::{EcnDefaults, Needs, Path, Scheme, SendLimits, Tunable, Variables};
 use crate::hardware::Need;
 use crate::invalid::{Invalid, require_fraction, require_positive};
@@ -168,9 +168,7 @@ impl Scheme for DcqcnPaper {
     }
 
     fn on_sent(&self, state: &mut State, path: &Path, _: Time, bytes: Bytes) {
-        state.sent_since_increase += bytes;
-        if state.sent_since_increase >= self.increase_bytes {
-            state.sent_since_increase = Bytes::ZERO;
+        for _ in 0..count_bytes(&mut state.sent_since_increase, bytes, self.increase_bytes, path) {
             state.byte_stage = state.byte_stage.saturating_add(1);
             self.increase(state, path);
         }
