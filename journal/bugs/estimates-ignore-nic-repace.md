@@ -10,11 +10,11 @@ The fluid model's pacer always uses the newest rate. The result depends on the r
 
 ## Fix
 
-`nic.repace = false` is a [gap](../530-gaps.md).
+The fluid pacer keeps the rate at which it last sent. Whether a QP still has a packet to send at its lowest rate is a matter of microseconds, so the first case is right on only one of three seeds. `nic.repace = false` stays a [gap](../530-gaps.md).
 
 ## Test
 
-`gaps::a_setting_that_is_not_modelled_is_named_and_leaves_times_open` in the tests of `fabric-sampled`.
+`queues::without_repacing_a_packet_at_the_lowest_rate_holds_its_qp_for_the_whole_gap` in the tests of `fabric-fluid`, and `gaps::a_setting_that_is_not_modelled_is_named_and_leaves_times_open` in the tests of `fabric-sampled`.
 
 ## Cost
 

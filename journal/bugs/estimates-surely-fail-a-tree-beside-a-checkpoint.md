@@ -6,16 +6,17 @@ An outside trial of the gaps found it. With spines of 4 MB, the least bus bandwi
 
 ## Cause
 
-It was not traced in full. The XOFF threshold is lower than what a port delivers in two steps, so steps do not resolve the pauses.
+An XON waited until a whole round trip of bytes had left the switch, as if every pause filled the headroom. With a low threshold, that was more than the port had there. The bytes in the headroom also counted against the pool, which lowered the thresholds of other ports.
 
 ## Fix
 
-Pauses at such a threshold are a [gap](../530-gaps.md).
+As in the packet model, the headroom holds what came after the threshold, takes nothing of the pool, and must be empty for an XON. The figure is now 21 GB/s, where c35146c9 had 25.
+The threshold is lower than what a port delivers in two steps, which stays a [gap](../530-gaps.md).
 
 ## Test
 
-`gaps::what_is_shorter_than_a_step_leaves_times_and_queues_open` in the tests of `fabric-sampled`.
+`figures::pauses_at_a_low_threshold_do_not_halve_the_bandwidth_of_a_tree` in the tests of `fabric-sampled`.
 
 ## Cost
 
-The figure is as far off as before. Marks on it are unsure.
+Digests of the affected fluid and sampled runs change.

@@ -10,12 +10,12 @@ A link's rate is read once in a step.
 
 ## Fix
 
-A `slow_link` of under four steps is a [gap](../530-gaps.md).
+A link has its mean rate over each step, and the figure is now 7.6 ms. A `slow_link` of under four steps stays a [gap](../530-gaps.md), since a short message can fall between two.
 
 ## Test
 
-`gaps::what_is_shorter_than_a_step_leaves_times_and_queues_open` in the tests of `fabric-sampled`.
+`recovery::a_link_that_is_slow_for_a_part_of_each_step_has_its_mean_rate` in the tests of `fabric-fluid`.
 
 ## Cost
 
-The figure is as far off as before. Marks on it are unsure.
+Digests of the affected fluid and sampled runs change.

@@ -6,16 +6,16 @@ An outside trial of the gaps found it. With a bound of 200 µs, a peak queue sur
 
 ## Cause
 
-A release lifts a pause for a whole step, which probably lets in more than the receiver drains.
+A release let a NIC send for two whole steps, where a switch lets two frames through.
 
 ## Fix
 
-A release by the watchdog is a [gap](../530-gaps.md).
+A release lets two frames through, unless pauses could form a cycle. The figure is now 1.2 MB. A release stays a [gap](../530-gaps.md), since the fluid model has no link credits.
 
 ## Test
 
-`gaps::what_is_shorter_than_a_step_leaves_times_and_queues_open` in the tests of `fabric-sampled`.
+`queues::the_releases_of_the_watchdog_let_in_no_more_than_a_slow_receiver_drains` in the tests of `fabric-fluid`.
 
 ## Cost
 
-The figure is as far off as before. Marks on it are unsure.
+Digests of the affected fluid and sampled runs change.

@@ -10,12 +10,12 @@ The fluid model merges the paths, and only unequal rates counted as a gap.
 
 ## Fix
 
-Delays that differ by over half a step are a [gap](../530-gaps.md) too.
+A sprayed message of several packets takes the longest cable of each hop, and the figure is now 62 µs. Delays that differ by over half a step stay a [gap](../530-gaps.md), since feedback still takes one path.
 
 ## Test
 
-`gaps::spraying_over_one_long_path_leaves_times_open` in the tests of `fabric-sampled`.
+`queues::a_sprayed_message_waits_for_its_packets_on_the_longest_path` in the tests of `fabric-fluid`.
 
 ## Cost
 
-The figure is as far off as before. Marks on it are unsure.
+Digests of the affected fluid and sampled runs change.

@@ -28,6 +28,8 @@ pub(crate) struct Board {
     pub asked: Vec<Stamped>,
     /// Settle: the bytes in each shared pool.
     pub pools: Vec<Count>,
+    /// Settle: the part of those that is in the headroom of paused priority groups, and so leaves the pool free.
+    pub headrooms: Vec<Count>,
     /// Serve: the most bytes that each pool has held.
     pub pool_peaks: Vec<Count>,
     /// Send: the short messages whose last link is each link.
@@ -100,6 +102,8 @@ pub(crate) struct QueueCell {
     pub charged: Count,
     /// Send: the last step in which some of the `charged` bytes were beyond the limit of their queue.
     pub forced_step: Count,
+    /// Serve: the last step for which the watchdog has lifted a pause with a timed XON.
+    pub released_step: Count,
     /// Send: the step until which telemetry allows for the bursts of QPs that take turns.
     pub bursts_until: Count,
     /// Serve: the queue's counters.
@@ -128,6 +132,7 @@ impl Board {
             is_congested: vec![Flag::default(); links],
             asked: vec![Stamped::default(); links],
             pools: vec![Count::default(); pools],
+            headrooms: vec![Count::default(); pools],
             pool_peaks: vec![Count::default(); pools],
             bursts: vec![Bursts::default(); links],
             late_round_trips: vec![Count::default(); TAG_BUCKETS],

@@ -60,6 +60,7 @@ impl ClearToSends {
         let at = now + way.latency + wait;
         cx.deliveries.push(Delivery {
             at,
+            posted_at: now,
             src,
             qp: NO_QP,
             sequence: self.sent,

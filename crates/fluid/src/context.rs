@@ -6,16 +6,20 @@ use fabric_model::record::{Event, Record};
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
-use crate::board::{Board, LinkId};
+use crate::board::{Board, LinkId, QueueCell};
 use crate::clock::{Picos, Step, time};
 use crate::meter::Meter;
 use crate::network::Network;
 use crate::signals::Signals;
 
+/// How many frames a switch lets through when it releases a port that stays full.
+const FRAMES_OF_TIMED_XON: f64 = 2.0;
+
 /// A message whose last byte will reach its receiver at a known time.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Delivery {
     pub at: Picos,
+    pub posted_at: Picos,
     pub src: NodeId,
     pub qp: u32,
     pub sequence: u64,
@@ -98,6 +102,15 @@ impl<'a> Context<'a> {
         }
         let cell = self.board.link(link);
         add(&cell.load) > cell.capacity + cell.capacity / 1024
+    }
+
+    /// Returns how many bytes a timed XON lets the `queue` of a `link` send in this step, which is infinite without one.
+    #[inline]
+    pub fn most_in_release(&self, link: LinkId, queue: &QueueCell) -> f64 {
+        if queue.released_step.get() != self.step.number {
+            return f64::INFINITY;
+        }
+        FRAMES_OF_TIMED_XON * self.net.packet as f64 * self.net.link(link).width
     }
 
     /// Returns the bytes of the ACKs that a link carries in this step. They are taken to be those of the

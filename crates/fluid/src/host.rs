@@ -19,6 +19,7 @@ use crate::context::{Context, Delivery, Post};
 use crate::network::Network;
 use crate::nic::Nic;
 use crate::qp::Posted;
+use crate::tally::Clearances;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(C, align(64))]
@@ -31,6 +32,7 @@ pub(crate) struct Host {
     /// The messages that will arrive here, in order.
     pub deliveries: VecDeque<Delivery>,
     pub runner: WorkloadRunner,
+    clearances: Clearances,
 }
 
 impl Host {
@@ -38,7 +40,14 @@ impl Host {
         let fabric = net.fabric;
         runner.use_coarse_units(fabric, net.dilates_rings);
         let (timer, nic) = (picos(runner.next_timer()), Nic::new(fabric, runner.host()));
-        Self { clock: 0, timer, deliveries: VecDeque::new(), nic, runner }
+        Self {
+            clock: 0,
+            timer,
+            deliveries: VecDeque::new(),
+            nic,
+            runner,
+            clearances: Clearances::default(),
+        }
     }
 
     /// Returns when the workload is next to be called.
@@ -106,9 +115,11 @@ impl Host {
         let fabric = cx.net.fabric;
         self.clock = self.clock.max(at).max(earliest);
         if let Some(delivery) = self.deliveries.pop_front_if(|it| it.at == at) {
-            let Delivery { src, qp, sequence, ref ready, .. } = delivery;
+            let Delivery { posted_at, src, qp, sequence, ref ready, .. } = delivery;
             let id = ready.message.id;
-            if !id.is_clear_to_send() && !cx.net.is_tallied(ready) {
+            if let Some(slice) = id.cleared_message() {
+                self.clearances.note(slice, posted_at, fabric);
+            } else if !cx.net.is_tallied(ready) {
                 cx.record(
                     self.clock,
                     ready.message.dst,
@@ -143,6 +154,7 @@ impl Host {
             None
         } else if completion.is_acked && cx.net.is_tallied(&ready) {
             let began = ready.ready_at().or(ready.held_since()).unwrap_or(posting.start);
+            let began = began.min(time(self.clearances.first_for(message.id)));
             let mut slices = Slices::one(message, posting, began, time(last_byte_at), now);
             slices.count = ready.slices().into();
             let at_once = ready

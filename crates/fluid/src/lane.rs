@@ -12,7 +12,7 @@ use crate::board::LinkId;
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
 use crate::context::Context;
-use crate::qp::{Qp, Turns, Wait};
+use crate::qp::{Allowance, Qp, Turns, Wait};
 use crate::round::Rounds;
 
 /// How QPs take turns in a lane that meets no queue, and in one that does. `stride` is the most that it may
@@ -118,20 +118,40 @@ impl Lane {
 
     /// Returns the longest round that the lane can plan now, if any.
     #[inline]
-    pub fn choose_round(&mut self, spare: f64, qps: &[Qp], cx: &Context<'_>) -> Option<usize> {
+    pub fn choose_round(
+        &mut self,
+        limits: (f64, Picos),
+        qps: &[Qp],
+        cx: &Context<'_>,
+    ) -> Option<usize> {
         if self.watching > 0 {
             return None;
         }
         let due = self.entries.iter().filter(|it| it.wait.sends_at < cx.step.until);
-        self.rounds.choose(due.map(|it| &qps[it.qp as usize]), spare, cx)
+        self.rounds.choose(due.map(|it| &qps[it.qp as usize]), limits, cx)
     }
 
     pub fn is_empty(&self) -> bool {
         self.entries.is_empty()
     }
 
-    pub fn qps(&self) -> impl Iterator<Item = u32> {
-        self.entries.iter().map(|entry| entry.qp)
+    /// Gives each QP the route that holds after a fault. Those that it affects leave the lane, and are put among the
+    /// `moved`. The others keep their turns.
+    pub fn follow_routes(&mut self, qps: &mut [Qp], moved: &mut Vec<u32>, cx: &Context<'_>) {
+        let mut kept = 0;
+        self.entries.retain(|entry| {
+            let qp = &mut qps[entry.qp as usize];
+            qp.is_active = qp.follow_routes(cx);
+            if qp.is_active {
+                kept += 1;
+            } else {
+                self.watching -= u32::from(entry.wait.watch.is_set());
+                self.draining -= u32::from(entry.wait.sends_at == NEVER);
+                self.turn -= u32::from(kept < self.turn);
+                moved.push(qp.slot);
+            }
+            qp.is_active
+        });
     }
 
     #[inline]
@@ -230,9 +250,14 @@ impl Lane {
     ) {
         self.looked_at = 0;
         self.wakes_at = 0;
-        if cx.board.congested(self.link, self.class).is_some_and(|it| it.is_paused.get()) {
+        let queue = cx.board.congested(self.link, self.class);
+        // A NIC obeys a pause from its second step on, but a timed XON ends by itself.
+        if queue
+            .is_some_and(|it| it.is_paused.get() || it.released_step.get() + 1 == cx.step.number)
+        {
             return;
         }
+        let most = queue.map_or(f64::INFINITY, |it| cx.most_in_release(self.link, it));
         // At a full queue, what a NIC sends until it is paused is its whole share. So it does not wait for the next
         // step to obey that pause.
         let mut watching = self.entries.iter().filter(|it| it.wait.watch.is_set());
@@ -258,9 +283,13 @@ impl Lane {
             entry.is_visited = true;
             let qp = &mut qps[entry.qp as usize];
             if let Some(allowance) = qp.prepare((turns, span), completions, cx) {
+                let allowance = Allowance { bytes: allowance.bytes.min(most), ..allowance };
                 let sender = Sender::new(qp, allowance, cx);
                 wanted -= sender.sure_bytes(span);
                 senders.push(sender);
+                if most < f64::INFINITY {
+                    break;
+                }
                 if (senders.len() - earlier) * usize::from(turns.stride)
                     >= count - self.draining as usize
                     && wanted < 1.0

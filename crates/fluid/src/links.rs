@@ -1,7 +1,9 @@
 //! The links and the buffers of the fluid model, with their thresholds.
 
+use std::ops::Range;
+
 use fabric_model::ecn::PortEcn;
-use fabric_model::fault::FaultKind;
+use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::invalid::Invalid;
 use fabric_model::settings::{Balance, NicSettings, PathSelection};
@@ -12,7 +14,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::board::LinkId;
-use crate::clock::{Picos, time};
+use crate::clock::{Picos, picos, time};
 use crate::groups;
 
 /// One direction of a cable, or of all the cables between two [groups]. A slow receiver takes its data in
@@ -36,10 +38,10 @@ pub(crate) struct Link {
     pub alpha: f64,
     /// How far below that threshold the peer sends an XON.
     pub xon_offset: f64,
-    /// The bytes that a busy port still delivers after its peer has sent an XOFF.
-    pub in_flight: f64,
     /// The whole steps of a round trip in the cable. Bytes cross it at once, so a PFC frame takes all of that time.
     pub steps_in_cable: u64,
+    /// The delay of the longest of its cables.
+    pub longest_delay: Duration,
     pub ecn: Option<PortEcn>,
     /// The depth at which a port trims lossy data.
     pub trims_at: f64,
@@ -103,7 +105,9 @@ impl Links {
                 if link == new {
                     links.all.push(Link::at(node, port, ends, fabric, step));
                 }
-                links.all[link as usize].ports.push((node, port));
+                let Link { ports, longest_delay, .. } = &mut links.all[link as usize];
+                ports.push((node, port));
+                *longest_delay = attachment.cable.delay.max(*longest_delay);
                 links.of_ports.push(link);
             }
             if !is_host {
@@ -172,7 +176,7 @@ impl Links {
         merged().any(differs) || self.all.iter().filter(misses_a_switch).count() > 1
     }
 
-    /// Gives each link the capacity, at the time `now`, of those of its ports for which `works` is true.
+    /// Gives each link the capacity, in the step from `now`, of those of its ports for which `works` is true.
     pub fn set_capacities(
         &mut self,
         fabric: &Fabric,
@@ -184,17 +188,17 @@ impl Links {
         let is_oblivious = settings.routing.balance == Balance::Spray
             || (settings.routing.balance == Balance::Ecmp
                 && settings.nic.path_selection == PathSelection::Oblivious);
-        let in_force = Vec::from_iter(fabric.faults.iter().filter(|it| {
-            matches!(it.kind, FaultKind::SlowLink { .. }) && it.is_in_force(time(now))
-        }));
+        let parts = slowdowns_in(now..now + step, fabric);
         for link in self.all.iter_mut().filter(|link| !link.ports.is_empty()) {
             let (mut working_ports, mut shares, mut least_per_share) = (0, 0.0, f64::MAX);
             for ports in link.ports.chunk_by(|a, b| a.0 == b.0) {
                 let working = ports.iter().filter(|&&(node, port)| works(node, port));
                 let each = working.map(|&(node, port)| {
                     let rate = fabric.topology.ports(node)[port.index()].cable.rate;
-                    let share = fabric.share_of_rate(node, port, in_force.iter().copied());
-                    (bytes_in(rate, step) * share).round()
+                    let shares = parts.iter().map(|(of_step, in_force)| {
+                        of_step * fabric.share_of_rate(node, port, in_force.iter().copied())
+                    });
+                    (bytes_in(rate, step) * shares.sum::<f64>()).round()
                 });
                 let Some(slowest) = each.clone().reduce(f64::min) else { continue };
                 let count = each.clone().count();
@@ -214,6 +218,20 @@ impl Links {
             link.capacity = (least_per_share * shares).round();
         }
     }
+}
+
+/// Cuts a `step` wherever a `slow_link` begins or ends. Returns the share of each part, and those that are in force in it.
+fn slowdowns_in(step: Range<Picos>, fabric: &Fabric) -> Vec<(f64, Vec<&Fault>)> {
+    let all = || fabric.faults.iter().filter(|it| matches!(it.kind, FaultKind::SlowLink { .. }));
+    let within = all().flat_map(|it| [it.from, it.until]).map(picos).filter(|at| step.contains(at));
+    let mut cuts = Vec::from_iter(within.chain([step.start, step.end]));
+    cuts.sort_unstable();
+    cuts.dedup();
+    let part = |&[from, until]: &[Picos; 2]| {
+        let share = (until - from) as f64 / (step.end - step.start) as f64;
+        (share, all().filter(|it| it.is_in_force(time(from))).collect())
+    };
+    cuts.array_windows().map(part).collect()
 }
 
 fn bytes_in(rate: Rate, step: Picos) -> f64 {
@@ -237,8 +255,6 @@ impl Link {
             Some(xoff) => (xoff + peer.reserve, 0.0),
             None => (peer.reserve, peer.alpha_at(rate)),
         };
-        let [there, back] =
-            [way, way.reversed()].map(|it| fabric.latency().hop(it, fabric.largest_frame()));
         let trims_at = fabric.trimming_threshold(node, rate, way.to_host);
         Self {
             is_from_host: way.from_host,
@@ -251,7 +267,6 @@ impl Link {
             } else {
                 peer.xon_offset.as_f64()
             },
-            in_flight: rate.bytes_in(there + back),
             steps_in_cable: (way.cable.delay * 2 + settings.pfc.reaction).as_picos() / step,
             ecn: fabric
                 .ecn_at(node, rate)

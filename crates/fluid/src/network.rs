@@ -1,6 +1,6 @@
 //! All that the engine derives from an experiment. None of it is in a checkpoint.
 
-use fabric_model::fault::FaultKind;
+use fabric_model::fault::{Fault, FaultKind};
 use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
 use fabric_model::schemes::AnyScheme;
@@ -41,9 +41,10 @@ pub(crate) struct Network<'a> {
     /// Whether a long ring may move several slices at once. Such units have no window and take the ring's mean latency,
     /// which is wrong if a long cable limits the ring.
     pub dilates_rings: bool,
-    /// A pause is lifted for a step after this time. Without a watchdog that is done only if pauses could form a
-    /// cycle, which would keep the run from ending.
+    /// A pause is lifted after this time. Without a watchdog that is done only if pauses could form a cycle.
     pub longest_pause: Picos,
+    /// Whether they could. A pause is then lifted for a whole step, or else a cycle would keep the run from ending.
+    pub may_have_cycles: bool,
     pub classes: Vec<Class>,
     pub links: Links,
     pub routing: Routing<'a>,
@@ -62,10 +63,16 @@ pub(crate) struct Network<'a> {
     pub buffer_share: f64,
 }
 
-/// Returns false for a `slow_link` that leaves its links their own rate.
-fn changes_anything(fault: &fabric_model::fault::Fault, fabric: &Fabric) -> bool {
-    let FaultKind::SlowLink { peer, rate, .. } = fault.kind else { return true };
-    fabric.topology.ports(fault.node).iter().any(|it| it.peer == peer && rate < it.cable.rate)
+/// Returns the starts of the steps in which a `fault` changes a capacity or a route.
+fn changes_of(fault: &Fault, fabric: &Fabric, step: Picos) -> Vec<Picos> {
+    let ends = [fault.from, fault.until].map(picos).into_iter().filter(|&at| at != NEVER);
+    let FaultKind::SlowLink { peer, rate, .. } = fault.kind else {
+        let times = ends.flat_map(|at| [at, at + time_to_converge(fabric)]);
+        return times.map(|at| at.next_multiple_of(step)).collect();
+    };
+    let ports = fabric.topology.ports(fault.node);
+    let is_slower = ports.iter().any(|it| it.peer == peer && rate < it.cable.rate);
+    ends.filter(|_| is_slower).flat_map(|at| [at - at % step, at.next_multiple_of(step)]).collect()
 }
 
 impl<'a> Network<'a> {
@@ -73,11 +80,8 @@ impl<'a> Network<'a> {
         let fabric = &experiment.fabric;
         refuse_what_is_not_modelled(fabric)?;
         let (step, sizes) = (step_of(experiment), &fabric.settings.packet);
-        let faults = fabric.faults.iter().filter(|fault| changes_anything(fault, fabric));
-        let times = faults.flat_map(|fault| [fault.from, fault.until]).map(picos);
-        let times =
-            times.filter(|&at| at != NEVER).flat_map(|at| [at, at + time_to_converge(fabric)]);
-        let mut changes = Vec::from_iter(times.map(|at| at.next_multiple_of(step)));
+        let mut changes =
+            Vec::from_iter(fabric.faults.iter().flat_map(|it| changes_of(it, fabric, step)));
         changes.sort_unstable();
         changes.dedup();
         let mut links = Links::new(fabric, step)?;
@@ -91,16 +95,21 @@ impl<'a> Network<'a> {
         let share = |bytes: Bytes| bytes.as_f64() / packet.as_f64();
         let timers = [fabric.settings.plain_timers(), fabric.settings.job_timers()];
         let watchdog = &fabric.settings.watchdog;
-        let lifts_pauses = watchdog.is_on()
-            || fabric.faults.iter().any(|it| !matches!(it.kind, FaultKind::SlowLink { .. }))
-            || fabric.topology.has_valley();
+        let may_have_cycles =
+            fabric.faults.iter().any(|it| !matches!(it.kind, FaultKind::SlowLink { .. }))
+                || fabric.topology.has_valley();
         Ok(Self {
             fabric,
             step,
             max_stride: (MAX_TIME_BETWEEN_TURNS / step) as u8,
             is_condensed: experiment.is_condensed(),
             dilates_rings: fabric.topology.cables().all(|it| it.delay.as_picos() < LONG_STEP),
-            longest_pause: if lifts_pauses { watchdog.release_after().as_picos() } else { NEVER },
+            longest_pause: if watchdog.is_on() || may_have_cycles {
+                watchdog.release_after().as_picos()
+            } else {
+                NEVER
+            },
+            may_have_cycles,
             classes: classes::of(experiment),
             links,
             routing: Routing::new(fabric),
@@ -179,7 +188,9 @@ impl<'a> Network<'a> {
 
     /// Returns what is free in one slice of a pool.
     pub fn free_in(&self, pool: u32, board: &Board) -> f64 {
-        let (used, pool) = (board.pools[pool as usize].get(), self.links.pools[pool as usize]);
+        let [held, in_headroom] =
+            [&board.pools, &board.headrooms].map(|it| it[pool as usize].get());
+        let (used, pool) = (held.saturating_sub(in_headroom), self.links.pools[pool as usize]);
         (pool.size - used as f64 * self.buffer_share).max(0.0) / pool.slices.max(1.0)
     }
 

@@ -32,6 +32,8 @@ pub(crate) struct Nic {
     pools: FxHashMap<u64, Pool>,
     clear_to_sends: ClearToSends,
     host: NodeId,
+    /// Whether the last message that was posted gets a record of its own.
+    has_timed_messages: bool,
     /// How many QPs have ever been opened.
     opened: u32,
     /// The slots of the QPs that were opened for a single message, which has ended.
@@ -54,6 +56,7 @@ impl Nic {
             host,
             qps: Vec::new(),
             clear_to_sends: ClearToSends::default(),
+            has_timed_messages: false,
             opened: 0,
             free_slots: Vec::new(),
             lanes: SmallVec::new(),
@@ -134,6 +137,8 @@ impl Nic {
         if qp.epoch != cx.net.epoch {
             qp.follow_routes(cx);
         }
+        self.has_timed_messages =
+            !cx.net.is_tallied(&ready) && !ready.message.id.is_clear_to_send();
         let had_more = qp.next_to_send().is_some();
         qp.post(ready, now, cx);
         if !had_more {
@@ -195,16 +200,19 @@ impl Nic {
 
     /// Moves the active QPs to the routes that hold after a fault has begun or ended.
     pub fn follow_routes(&mut self, cx: &Context<'_>) {
-        for id in std::mem::take(&mut self.lanes).iter().flat_map(Lane::qps) {
-            let qp = &mut self.qps[id as usize];
-            qp.follow_routes(cx);
-            qp.is_active = false;
+        let mut moved = Vec::new();
+        for lane in &mut self.lanes {
+            lane.follow_routes(&mut self.qps, &mut moved, cx);
+        }
+        for id in moved {
             self.wake(id, cx);
         }
     }
 
-    /// Sends for one step. `senders` is scratch space.
-    pub fn send(&mut self, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
+    /// Sends for one step. The workload is next called at `next_event`, and `senders` is scratch space.
+    pub fn send(&mut self, next_event: Picos, senders: &mut Vec<Sender>, cx: &mut Context<'_>) {
+        // A new message would wait for the end of a round. That matters only if its own time is measured.
+        let next_post = if self.has_timed_messages { next_event } else { NEVER };
         for lanes in self.lanes.chunk_by_mut(|a, b| a.link == b.link) {
             senders.clear();
             let capacity = lanes.iter().map(|lane| lane.spare(cx)).fold(f64::INFINITY, f64::min);
@@ -214,7 +222,11 @@ impl Nic {
             if is_alone && first.wakes_at >= cx.step.until {
                 continue;
             }
-            let round = if is_alone { first.choose_round(capacity, &self.qps, cx) } else { None };
+            let round = if is_alone {
+                first.choose_round((capacity, next_post), &self.qps, cx)
+            } else {
+                None
+            };
             let span = round.map_or(cx.step, |round| cx.step.to_end_of(round));
             for lane in lanes.iter_mut().filter(|it| !it.is_empty()) {
                 lane.choose_senders(

@@ -33,6 +33,8 @@ pub(crate) struct BusyLink {
     queues: SmallVec<[Queue; 1]>,
     /// The bytes of the queues that the pool counts.
     in_pool: u64,
+    /// The bytes from this link that the pool at its far end counts as in the headroom.
+    in_headroom: u64,
     since: Picos,
 }
 
@@ -52,8 +54,9 @@ struct Queue {
     paused_since: Option<Picos>,
     /// Whether the last PFC frame that the far end has sent is an XOFF.
     has_xoff: bool,
-    /// The most that the far end has held from this queue since then.
-    most_charged: u64,
+    /// How much of this queue's bytes the far end then had in its pool, and how much is in its headroom now.
+    charged_to_pool: u64,
+    in_headroom: u64,
     /// The step in which each PFC frame takes effect that is still in a long cable.
     pfc_frames: VecDeque<u64>,
     /// Whether an XON is on its way, which takes a step.
@@ -104,7 +107,7 @@ impl<'a> Place<'a> {
 impl BusyLink {
     pub fn new(id: LinkId, cx: &Context<'_>) -> Self {
         let queues = smallvec![Queue::default(); cx.net.classes.len()];
-        Self { id, queues, in_pool: 0, since: cx.step.from }
+        Self { id, queues, in_pool: 0, in_headroom: 0, since: cx.step.from }
     }
 
     /// Sends one step's bytes, and tells the QPs which those are.
@@ -126,7 +129,8 @@ impl BusyLink {
             };
             of_rounds -= queue.of_rounds;
             if !queue.obey_pfc(place, cx) {
-                shares[class] = (queue.ahead + queue.waiting + offered[class]) as f64;
+                let bytes = (queue.ahead + queue.waiting + offered[class]) as f64;
+                shares[class] = bytes.min(cx.most_in_release(self.id, place.cell));
             }
         }
         let capacity = link.capacity - cx.acks_on(self.id).min(link.capacity / 2.0);
@@ -197,6 +201,12 @@ impl BusyLink {
             cx.board.pools[cx.net.link(self.id).pool as usize].change(self.in_pool, in_pool);
             self.in_pool = in_pool;
         }
+        let in_headroom = self.queues.iter().map(|queue| queue.in_headroom).sum();
+        if in_headroom != self.in_headroom {
+            let pool = cx.net.link(self.id).peer_pool as usize;
+            cx.board.headrooms[pool].change(self.in_headroom, in_headroom);
+            self.in_headroom = in_headroom;
+        }
         let is_congested = cx.board.is_congested[self.id as usize].get();
         if !is_congested {
             cx.board.link(self.id).is_listed.set(false);
@@ -247,21 +257,27 @@ impl Queue {
     /// Returns whether the buffer at the far end asks for a pause.
     fn is_peer_full(&mut self, place: Place<'_>, cx: &Context<'_>) -> bool {
         let charged = place.cell.charged.get();
+        self.in_headroom = 0;
         if charged == 0 {
             return false;
         }
         let excess = cx.net.above_xoff(place.link, charged, cx.board);
-        let is_full = if self.has_xoff {
-            // The last packets before a pause go into the headroom, which must be empty for an XON. So a threshold
-            // that rises ends no pause, until that many of the priority group's own bytes have left.
-            self.most_charged = self.most_charged.max(charged);
-            ((self.most_charged - charged) as f64) < place.link.in_flight * place.link.width
-                || excess + place.link.xon_offset > 0.0
-        } else {
-            self.most_charged = if excess > 0.0 { charged } else { u64::MAX };
-            excess > 0.0
-        };
-        is_full || place.cell.forced_step.get() == cx.step.number
+        if !self.has_xoff {
+            // The threshold was passed during the last step.
+            let overshoot =
+                (excess * place.link.width / cx.net.buffer_share).min(place.link.capacity);
+            self.charged_to_pool = if excess > 0.0 {
+                charged.saturating_sub(overshoot.ceil() as u64)
+            } else {
+                u64::MAX
+            };
+        }
+        // What comes after the threshold goes into the headroom, which must be empty for an XON. So a threshold that
+        // rises ends no pause, until that many of the priority group's own bytes have left.
+        self.in_headroom = charged.saturating_sub(self.charged_to_pool);
+        self.in_headroom > 0
+            || (self.has_xoff && excess + place.link.xon_offset > 0.0)
+            || place.cell.forced_step.get() == cx.step.number
     }
 
     /// Pauses or resumes the queue as the buffer at the far end demands, and returns whether it is paused.
@@ -287,6 +303,9 @@ impl Queue {
                     (WatchdogStep::TimedXon, place.class.priority, time(since));
                 let peer = Place { link: cx.net.link(place.link.reverse), ..place };
                 peer.record(cx, |port| Event::WatchdogActed { step, port, priority, since });
+            }
+            if is_released && !cx.net.may_have_cycles {
+                place.cell.released_step.set(cx.step.number + 1);
             }
             self.is_resuming = !must_pause || is_released;
             place.cell.is_paused.set(!self.is_resuming);

@@ -75,12 +75,12 @@ impl Rounds {
         self.calm_from = now + TIME_TO_CALM;
     }
 
-    /// Returns the longest round that these `qps` can plan now, if they share a `spare` capacity.
+    /// Returns the longest round that these `qps` can plan now, if they share a `spare` capacity `until` some time.
     #[inline]
     pub fn choose<'a>(
         &mut self,
         qps: impl Iterator<Item = &'a Qp>,
-        spare: f64,
+        (spare, until): (f64, Picos),
         cx: &Context<'_>,
     ) -> Option<usize> {
         let (step, now) = (&cx.step, cx.step.from);
@@ -108,7 +108,7 @@ impl Rounds {
         let longest = (blind.min(MAX_BLIND_TIME).min(now - self.busy_since))
             .max((now - self.known_since) / 2)
             .min((unsent / rate / 2.0) as i64 as Picos)
-            .min(cx.net.next_change() - now);
+            .min(cx.net.next_change().min(until).saturating_sub(now));
         let fits = |&round: &usize| {
             step.left_of(round) > 1 && step.left_of(round) * cx.net.step <= longest
         };

@@ -25,6 +25,8 @@ pub(crate) struct Route {
     pub fixed: Picos,
     /// What each byte of a packet adds to that, because switches store and forward.
     pub byte_time: f32,
+    /// How much longer a sprayed packet takes if it crosses the longest cable of each link.
+    pub skew: f32,
     /// The time from a packet's arrival until its ACK is back, without queueing.
     pub back: Picos,
 }
@@ -132,10 +134,13 @@ impl<'a> Routing<'a> {
         let link = |&(node, port): &(NodeId, PortId)| links.at(node, port);
         let of_kilobyte = |hop| way(hop).cable.rate.byte_time().times(Bytes(1000)).as_picos();
         let of_ack = |hop| latency.hop(way(hop), fabric.header_and_ack().1).as_picos();
+        let skew =
+            |hop| (links.all[link(hop) as usize].longest_delay - way(hop).cable.delay).as_picos();
         Some(Route {
             data: data.iter().map(link).chain(links.intakes.get(&address.dst).copied()).collect(),
             acks: acks.iter().map(link).collect(),
             fixed: data.iter().map(|hop| latency.fixed(way(hop)).as_picos()).sum(),
+            skew: data.iter().map(skew).sum::<u64>() as f32,
             byte_time: data[1..].iter().map(of_kilobyte).sum::<u64>() as f32 / 1000.0,
             back: acks.iter().map(of_ack).sum::<u64>() + fabric.settings.nic.reaction.as_picos(),
         })
@@ -144,13 +149,16 @@ impl<'a> Routing<'a> {
     /// Returns the egress ports of a packet, and the port at which it arrives.
     ///
     /// A switch that knows no way to the receiver uses its healthy table, which works again once a link has returned.
+    /// A switch that is a dead end passes packets to its other neighbours, so those that switches spray find a way at once.
     fn follow(
         &self,
         address: Address,
         is_data: bool,
         choose: Chooser<'_>,
     ) -> Option<(fabric_model::ecmp::Hops, PortId)> {
-        let mut tracers = self.installed.iter().chain([&self.healthy]);
+        let is_sprayed = self.healthy.fabric().settings.routing.balance.is_per_packet();
+        let detours = self.converged.as_ref().filter(|_| is_sprayed);
+        let mut tracers = self.installed.iter().chain([&self.healthy]).chain(detours);
         tracers.find_map(|tracer| self.follow_tables(tracer, address, is_data, choose))
     }
 

@@ -169,7 +169,8 @@ impl<'a> Shard<'a> {
                     }
                 }
                 if let Some(&(domain, host)) = behind(STAGES) {
-                    self.domains[domain].hosts[host].nic.send(&mut self.senders, cx);
+                    let host = &mut self.domains[domain].hosts[host];
+                    host.nic.send(host.next_event(), &mut self.senders, cx);
                 }
                 sent += 1;
             }

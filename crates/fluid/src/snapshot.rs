@@ -31,7 +31,7 @@ pub(crate) fn take(
                 .nic
                 .open_qps()
                 .filter(|qp| keep(qp))
-                .map(|qp| state_of(qp, &mut arriving, net))
+                .map(|qp| state_of(qp, &mut arriving, now, net))
                 .collect(),
             clear_to_sends: Vec::new(),
         }
@@ -53,7 +53,7 @@ pub(crate) fn take(
     HandOver { now: time(now), hosts: states }
 }
 
-fn state_of(qp: &Qp, arriving: &mut Arriving, net: &Network<'_>) -> QpState {
+fn state_of(qp: &Qp, arriving: &mut Arriving, now: Picos, net: &Network<'_>) -> QpState {
     let first = qp.posted - qp.messages.len() as u64;
     let messages = (0..).zip(&qp.messages).map(|(index, posted)| {
         let bytes = posted.ready.message.bytes;
@@ -71,6 +71,7 @@ fn state_of(qp: &Qp, arriving: &mut Arriving, net: &Network<'_>) -> QpState {
             is_delivered: index < u64::from(qp.arriving) && !is_arriving,
         }
     });
+    let (state, limits, acked) = qp.control_at(now, net);
     QpState {
         id: QpId(qp.id),
         dst: qp.address.dst,
@@ -78,10 +79,10 @@ fn state_of(qp: &Qp, arriving: &mut Arriving, net: &Network<'_>) -> QpState {
         channel: qp.channel,
         port: qp.address.port,
         entropy: qp.address.entropy,
-        state: qp.control.state.clone(),
-        limits: qp.control.limits,
+        state,
+        limits,
         posted: qp.posted,
-        acked: Bytes(qp.control.acked),
+        acked,
         idle_until: qp.outage.as_ref().map_or(Time::ZERO, |outage| time(outage.silent_until())),
         messages: messages.collect(),
     }

@@ -1,5 +1,6 @@
 //! The totals that a condensed run keeps for each QP, in place of a record for each slice.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use fabric_model::Fabric;
@@ -8,6 +9,11 @@ use fabric_model::record::Slices;
 use fabric_model::units::Duration;
 use fabric_model::workload::launch_of;
 use serde::{Deserialize, Serialize};
+
+use crate::clock::{NEVER, Picos};
+
+/// A host remembers the clear-to-sends of so many collectives. It rarely takes part in more at one time.
+const MAX_COLLECTIVES_AT_ONCE: usize = 16;
 
 /// The slices of one record were posted within this time, so that a timeline can place them.
 const MAX_SPAN: Duration = Duration::from_millis(20);
@@ -26,8 +32,7 @@ impl Tally {
     pub fn add(&mut self, new: Slices, fabric: &Fabric) -> Option<Slices> {
         let id @ MessageId(number) = new.first.id;
         if !self.ids.contains(&number) {
-            let launch = launch_of(&fabric.loads, id).expect("a slice belongs to a collective");
-            self.ids = launch.first_id.0..launch.first_id.0 + launch.plan.ids();
+            self.ids = ids_of_collective(id, fabric);
         } else if let Some(open) = &mut self.open
             && new.posting.start < open.posting.start + MAX_SPAN
         {
@@ -35,5 +40,33 @@ impl Tally {
             return None;
         }
         self.open.replace(new)
+    }
+}
+
+fn ids_of_collective(slice: MessageId, fabric: &Fabric) -> Range<u64> {
+    let launch = launch_of(&fabric.loads, slice).expect("a slice belongs to a collective");
+    launch.first_id.0..launch.first_id.0 + launch.plan.ids()
+}
+
+/// When one host was first cleared to send in each of its latest collectives, newest first. A collective begins with its
+/// first rank, which may only receive.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Clearances(VecDeque<(Range<u64>, Picos)>);
+
+impl Clearances {
+    /// Notes a clear-to-send for this `slice`, which its receiver posted `at` that time.
+    #[inline]
+    pub fn note(&mut self, slice: MessageId, at: Picos, fabric: &Fabric) {
+        if let Some((_, first)) = self.0.iter_mut().find(|it| it.0.contains(&slice.0)) {
+            *first = at.min(*first);
+        } else {
+            self.0.truncate(MAX_COLLECTIVES_AT_ONCE - 1);
+            self.0.push_front((ids_of_collective(slice, fabric), at));
+        }
+    }
+
+    #[inline]
+    pub fn first_for(&self, slice: MessageId) -> Picos {
+        self.0.iter().find(|it| it.0.contains(&slice.0)).map_or(NEVER, |it| it.1)
     }
 }

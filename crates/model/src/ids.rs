@@ -277,7 +277,8 @@ impl MessageId {
     }
 
     /// Returns the message that this one lets be sent, if this is a clear-to-send.
-    pub(crate) fn cleared_message(self) -> Option<Self> {
+    #[inline]
+    pub fn cleared_message(self) -> Option<Self> {
         (!self.0 < Self::COLLECTIVE_LIMIT).then_some(Self(!self.0))
     }
 }

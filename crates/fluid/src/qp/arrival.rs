@@ -91,7 +91,9 @@ impl Qp {
             // The marks follow from the depths at the end of the step, and a queue gets its bytes early from those
             // before it. The CNPs must wait for both, or an incast would be cut too soon; see journal/314.
             let lead = (passage.lead as u64).saturating_sub(net.step / 2);
-            let delay = self.route.there(net.packet) + self.route.back + lead;
+            let class = net.class_of(net.fabric.settings.nic.cnp_priority);
+            let wait = class.map_or(0, |class| cx.board.wait_along(&self.route.acks, class));
+            let delay = self.route.there(net.packet) + self.route.back + lead + wait;
             // The packets of one turn stand for a whole round. If their marks came together, the interval between
             // CNPs would hide most of them.
             let rest_of_round = u64::from(self.stride - 1) * net.step;
@@ -190,6 +192,9 @@ impl Qp {
             }
             let last_packet = (message.ready.message.bytes.0 + net.overhead).min(net.packet);
             let mut latency = self.route.there(last_packet);
+            if message.ready.message.bytes.0 > net.payload {
+                latency += self.route.skew as i64 as u64;
+            }
             if let Some(extra) = message.ready.extra_latencies() {
                 let id = message.ready.message.id;
                 let of_ring = self.ring.mean_round_trip(id, net.fabric) as i64 as f32;
@@ -208,6 +213,7 @@ impl Qp {
             let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
             cx.deliveries.push(Delivery {
                 at,
+                posted_at: message.posted_at,
                 src,
                 qp: self.id,
                 sequence,

@@ -248,6 +248,10 @@ impl Control {
         }
     }
 
+    pub(super) fn awaits_feedback(&self) -> bool {
+        !self.cnps.is_empty() || !self.acks.is_empty()
+    }
+
     /// Returns when the limits or the bytes in flight may next change.
     #[inline]
     pub(super) fn next_change(&self) -> Picos {

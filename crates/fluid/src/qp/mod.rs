@@ -20,15 +20,16 @@ use std::collections::VecDeque;
 
 use fabric_model::ids::Priority;
 use fabric_model::random::Random;
-use fabric_model::schemes::Path;
-use fabric_model::units::Rate;
+use fabric_model::schemes::{AnyState, Path, SendLimits};
+use fabric_model::units::{Bytes, Rate};
 use fabric_model::workload::ReadyMessage;
 use serde::{Deserialize, Serialize};
 
 use crate::board::LinkId;
-use crate::clock::{NEVER, Picos};
+use crate::clock::{NEVER, Picos, Step};
 use crate::completions::{Completion, Completions};
 use crate::context::Context;
+use crate::network::Network;
 use crate::routing::{Address, Route};
 use crate::tally::Tally;
 use control::Control;
@@ -235,6 +236,16 @@ impl Qp {
             last_byte_at: now,
             ready,
         });
+    }
+
+    /// Returns the scheme's state, its limits and the bytes that it knows to be acknowledged, with the feedback that has
+    /// arrived by `now`. The QP itself takes that in only when it next sends.
+    pub fn control_at(&self, now: Picos, net: &Network<'_>) -> (AnyState, SendLimits, Bytes) {
+        let mut control = self.control.clone();
+        if control.awaits_feedback() {
+            control.catch_up(Step::around(now - 1, net.step), &mut self.random.clone(), net);
+        }
+        (control.state, control.limits, Bytes(control.acked))
     }
 
     /// Removes the oldest message, which has ended.

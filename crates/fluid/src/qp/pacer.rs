@@ -29,6 +29,8 @@ pub(super) struct Pacer {
     /// The pacer counts from this time, at which it let so many `bytes` go.
     from: Picos,
     bytes: u64,
+    /// When those have had their time, at the rate at which they were sent.
+    paced_until: Picos,
     /// The pacer or the window holds the QP until this time, unless its limits change.
     pub held_until: Picos,
 }
@@ -44,13 +46,18 @@ impl Pacer {
         cx: &Context<'_>,
     ) -> Option<Allowance> {
         let packet = cx.net.packet as i64 as f64;
+        let repaces = cx.net.fabric.settings.nic.repace;
+        if !repaces && self.paced_until >= step.until {
+            self.held_until = self.paced_until;
+            return None;
+        }
         let stride = u64::from(turns.stride);
         let in_turn = (rate * stride as i64 as f64).min(line_rate / f64::from(turns.senders));
         if rate >= in_turn && rate * step.length >= packet {
             (self.from, self.bytes) = (step.from, 0);
             return Some(Allowance { rate, bytes: f64::INFINITY, from: step.from });
         }
-        let due = self.due(rate);
+        let due = if repaces { self.due(rate) } else { self.paced_until };
         if due >= step.until {
             self.held_until = due;
             return None;
@@ -67,7 +74,8 @@ impl Pacer {
     #[inline]
     pub fn on_sent(&mut self, bytes: u64, rate: f64) {
         self.bytes = bytes;
-        self.held_until = self.due(rate);
+        self.paced_until = self.due(rate);
+        self.held_until = self.paced_until;
     }
 
     #[inline]

@@ -32,14 +32,21 @@ impl Outage {
 
 impl Qp {
     /// Gives the QP the route that the switches now choose. A NIC sees its own link fail, and then takes
-    /// another port at once. Bytes that waited on the old route are sent again.
-    pub fn follow_routes(&mut self, cx: &Context<'_>) {
+    /// another port at once. Returns whether the QP's data has a route, and the same as before.
+    pub fn follow_routes(&mut self, cx: &Context<'_>) -> bool {
         let net = cx.net;
         self.epoch = net.epoch;
         if self.outage.as_ref().is_some_and(|it| it.sends_until < cx.step.from) {
-            return;
+            return false;
         }
-        let mut route = net.routing.route(self.address, &net.links, &mut by_hash);
+        // A flowlet keeps its ports while they work.
+        let mut choose = |switch: NodeId, ports: &[PortId], hash: u32| {
+            let is_in_use = |&port: &PortId| self.route.data.contains(&net.links.at(switch, port));
+            let has_flowlets = net.fabric.settings.routing.balance.has_flowlets();
+            let kept = has_flowlets.then(|| ports.iter().copied().find(is_in_use));
+            kept.flatten().unwrap_or_else(|| by_hash(switch, ports, hash))
+        };
+        let mut route = net.routing.route(self.address, &net.links, &mut choose);
         let sees_it = !net.routing.works(self.address.src, self.address.port)
             || net.fabric.settings.nic.sprays_over_ports();
         if route.is_none() && sees_it {
@@ -50,10 +57,12 @@ impl Qp {
         } else if self.outage.is_none() && self.arrived < self.end {
             self.begin_outage(cx);
         }
+        let is_unchanged = route.as_ref().is_some_and(|it| it.data == self.route.data);
         self.take_route(route.unwrap_or_default(), cx);
         if self.route.data.is_empty() {
             self.forget_if_crashed(cx);
         }
+        is_unchanged
     }
 
     /// Takes the QP's bytes out of all queues, as must be done before it is dropped.
@@ -82,9 +91,17 @@ impl Qp {
         }
     }
 
+    /// Bytes stay in the queues that are also on the new `route`. Those in other queues are sent again.
     fn take_route(&mut self, route: Route, cx: &Context<'_>) {
         if route.data != self.route.data {
-            self.lose_all_under_way(cx);
+            let lost = self.transit.change_route(&self.route.data, &route.data, self.class, cx);
+            let is_recovering = self.recovery.as_ref().is_some_and(|it| !it.is_over());
+            if route.data.is_empty() || (lost > 0 && is_recovering) {
+                self.lose_all_under_way(cx);
+            } else {
+                self.control.in_flight = self.control.in_flight.saturating_sub(lost);
+                self.rewind(lost);
+            }
             let [old, new] = [&self.route, &route].map(|it| it.data.get(1..).unwrap_or_default());
             self.probe.change_links(old, new);
         }

@@ -303,6 +303,28 @@ impl Transit {
         self.hops.iter().skip(position - 1).map(|hop| hop.held).sum()
     }
 
+    /// Takes the QP's bytes out of the queues of its `old` route that are not on the `new` one, and returns how many
+    /// those were.
+    pub fn change_route(
+        &mut self,
+        old: &[LinkId],
+        new: &[LinkId],
+        class: u8,
+        cx: &Context<'_>,
+    ) -> u64 {
+        let held = std::mem::take(&mut self.held);
+        for (index, hop) in std::mem::take(&mut self.hops).into_iter().enumerate() {
+            account(&old[index..], class, hop.held, 0, cx);
+            if let Some(index) = new.iter().skip(1).position(|&it| it == old[index + 1]) {
+                account(&new[index..], class, 0, hop.held, cx);
+                self.held += hop.held;
+                self.hops.resize_with(new.len() - 1, Backlog::default);
+                self.hops[index] = hop;
+            }
+        }
+        held - self.held
+    }
+
     /// Takes all the QP's bytes out of the queues, and returns how many those were.
     pub fn clear(&mut self, route: &[LinkId], class: u8, cx: &Context<'_>) -> u64 {
         for (index, hop) in self.hops.iter().enumerate().filter(|(_, hop)| hop.held > 0) {

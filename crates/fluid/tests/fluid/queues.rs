@@ -193,3 +193,52 @@ fn without_a_watchdog_no_pause_ends_at_its_bound() {
     let [fluid, packets] = longest_pauses(text);
     assert!(fluid > 2000.0 && packets > 2000.0, "{fluid} and {packets}");
 }
+
+#[test]
+fn the_releases_of_the_watchdog_let_in_no_more_than_a_slow_receiver_drains() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ clients = '0', servers = '4-11', bytes = '256KiB', count = 4, every = '500us' }]
+        watchdog.bound = '200us'
+        nic.slow_receivers = [{ hosts = '0', rate = '7Gbps' }]
+        switch.xoff = '20kB'";
+    let experiment = experiment(text, "pfc-only", &[]);
+    let [fluid, packets] =
+        [fluid, packets].map(|run| Figures::of(&experiment, &run(&experiment)).peak_queue as f64);
+    assert_near(fluid, packets, 0.3);
+}
+
+#[test]
+fn a_sprayed_message_waits_for_its_packets_on_the_longest_path() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 2, spines = 4, links = [{ a = 'leaf-0', b = 'spine-0', length = '10km' }] }
+        reads = [{ clients = '0', servers = '7', bytes = '256KiB' }]";
+    let experiment = experiment(text, "dcqcn", SPRAYED);
+    let is_delivery = |it: &Record| matches!(it.event, Event::Delivered { .. });
+    let [fluid, packets] = [fluid, packets]
+        .map(|run| micros(run(&experiment).into_iter().find(is_delivery).unwrap().at.elapsed()));
+    assert_near(fluid, packets, 0.05);
+}
+
+#[test]
+fn a_short_message_does_not_wait_for_the_round_of_a_long_one_at_its_nic() {
+    let text = "topology = { kind = 'star', hosts = 3, rate = '25Gbps' }
+        reads = [{ tag = 'other', servers = '0', clients = '1', bytes = '2MB' },
+                 { tag = 'load', servers = '0', clients = '2', bytes = '20kB', start = '310us' }]";
+    let experiment = experiment(text, "dcqcn", &[]);
+    let [fluid, packets] = [fluid, packets]
+        .map(|run| Figures::of(&experiment, &run(&experiment)).loads["load"].longest);
+    assert_near(fluid, packets, 0.2);
+}
+
+#[test]
+fn without_repacing_a_packet_at_the_lowest_rate_holds_its_qp_for_the_whole_gap() {
+    let text = "topology = { kind = 'star', hosts = 9 }
+        reads = [{ tag = 'load', servers = '1-8', clients = '0', bytes = '4MiB' }]
+        scheme.dcqcn.rate_on_first_cnp = '1Mbps'
+        scheme.dcqcn.hyper_increase = '5Gbps'";
+    for (repace, is_held) in [("nic.repace=false", true), ("nic.repace=true", false)] {
+        let experiment = experiment(text, "dcqcn", &[repace]);
+        let both = [fluid, packets].map(|run| Figures::of(&experiment, &run(&experiment)));
+        // A packet takes 33 ms at that rate.
+        assert_eq!(both.map(|it| it.loads["load"].end > 33e3), [is_held; 2]);
+    }
+}

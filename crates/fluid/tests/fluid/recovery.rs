@@ -4,7 +4,7 @@ use fabric_fluid::Fluid;
 use fabric_model::units::{Duration, Time};
 
 use crate::agreement::assert_agree;
-use crate::harness::{Figures, experiment, fluid, packets};
+use crate::harness::{Figures, assert_near, experiment, fluid, packets};
 
 /// Returns the figures of a fluid run under DCQCN, which must end within so many `milliseconds`.
 fn ended_within(milliseconds: u64, text: &str) -> Figures {
@@ -108,4 +108,40 @@ fn the_pause_of_a_link_ends_if_the_link_goes_down() {
         reads = [{ servers = 3, clients = 1, bytes = '128KiB', count = 3 }]
         faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '51us' }]";
     assert!(ended_within(100, text).paused < 1000.0);
+}
+
+#[test]
+fn flaps_under_spraying_put_no_second_copy_of_any_byte_into_the_queues() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 3, spines = 2 }
+        reads = [{ clients = '0', servers = '4-11', bytes = '256KiB', count = 5, every = '500us' }]
+        routing = { balance = 'spray', reconvergence = '100us' }
+        nic.recovery = 'selective-repeat'
+        faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '520us', for = '30us', times = 20, every = '70us' }]";
+    let experiment = experiment(text, "nscc", &[]);
+    let [fluid, packets] =
+        [fluid, packets].map(|run| Figures::of(&experiment, &run(&experiment)).peak_queue as f64);
+    assert_near(fluid, packets, 0.15);
+}
+
+#[test]
+fn a_fault_on_no_route_leaves_flowlets_and_turns_as_they_were() {
+    let text =
+        "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 3, spines = 2, leaf_uplinks = 2 }
+        training = [{ tag = 'load', ranks = '0-15', collective = 'all-to-all', bytes = '8MiB' }]
+        routing.balance = 'adaptive-flowlet'";
+    let fault =
+        "faults=[{ kind = 'slow_link', a = 23, b = 'leaf-2', at = '500us', rate = '99Gbps' }]";
+    let [healthy, faulty] = [&[][..], &[fault]].map(|sets| {
+        let experiment = experiment(text, "dcqcn", sets);
+        Figures::of(&experiment, &fluid(&experiment)).loads["load"].total_time
+    });
+    assert_eq!(healthy, faulty);
+}
+
+#[test]
+fn a_link_that_is_slow_for_a_part_of_each_step_has_its_mean_rate() {
+    let text = "topology = { kind = 'star', hosts = 2 }
+        reads = [{ tag = 'load', clients = '0', servers = '1', bytes = '1MB' }]
+        faults = [{ kind = 'slow_link', a = 2, b = 0, at = '100ns', rate = '7Gbps', for = '4800ns', times = 200, every = '5us' }]";
+    assert_agree(text, "pfc-only", &[], 0.03);
 }
