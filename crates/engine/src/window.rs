@@ -1,5 +1,6 @@
 //! Simulates a window of a run with packets, from the state that another engine has handed over.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::Ordering;
 
@@ -7,11 +8,11 @@ use fabric_model::hand_over::HandOver;
 use fabric_model::ids::{NodeId, PortId};
 use fabric_model::packet::Arrival;
 use fabric_model::record::Record;
-use fabric_model::units::Time;
+use fabric_model::units::{Duration, Time};
 use fabric_model::{CheckDepth, Experiment, Fabric, Node, Outbox};
 use fabric_records::Incident;
 
-use crate::barrier::barrier_interval;
+use crate::barrier::{EPOCH, barrier_interval};
 use crate::control::RunControl;
 use crate::deadlock::{CycleFinder, DeadlockTest, Work};
 use crate::error::Error;
@@ -47,6 +48,8 @@ impl WindowThreads<'_> {
 pub struct WindowEnd {
     /// The state of the hosts at the end, from which another window could go on.
     pub state: HandOver,
+    /// The source and the destination of every packet that is still in the fabric.
+    pub pairs_in_flight: BTreeSet<(NodeId, NodeId)>,
     /// Data packets and ACKs, once for each link crossed.
     pub transmissions: u64,
     /// The cycles of pauses that would have locked the fabric without the watchdog.
@@ -66,6 +69,8 @@ pub enum WindowEvent {
 
 /// Simulates `experiment` with packets from `start` until the end of the `measured` time. The result
 /// does not depend on the number of threads. The time before the measured one is the warm-up.
+///
+/// If the load is done sooner, the window ends where a run would.
 pub fn run_window(
     experiment: &Experiment,
     start: &HandOver,
@@ -79,12 +84,13 @@ pub fn run_window(
     let useful = crate::useful_threads(&fabric.topology);
     let interval = barrier_interval(fabric);
     let (mut cycles, mut work, mut from) = (CycleFinder::default(), Work::default(), start.now);
+    let mut drained_at = None;
     let mut run = |states, until: Time, on_event: &mut dyn FnMut(WindowEvent)| {
         let growth = Some(Growth { max_threads: cores.most(fabric).min(useful), spare });
         let budget =
             ThreadBudget { threads: threads.min(useful), growth, ..ThreadBudget::default() };
         with_executor(fabric, budget, states, |executor| {
-            while from < until {
+            while from < until && drained_at.is_none() {
                 if control.should_stop.load(Ordering::Relaxed) {
                     return Err(Error::StoppedInWindow);
                 }
@@ -99,7 +105,14 @@ pub fn run_window(
                 records.sort_by_key(|it| (it.at, it.node));
                 records.iter().for_each(|record| cycles.observe(record, fabric));
                 on_event(WindowEvent::Records(records));
+                // As in a run, an epoch that has begun keeps its last barrier.
+                let end_of_epoch = from.next_multiple(EPOCH);
                 from = report.next_event;
+                if now < end_of_epoch {
+                    from = from.clamp(now, end_of_epoch - Duration::from_picos(1));
+                } else if report.progress.busy_hosts == 0 {
+                    drained_at = Some(now);
+                }
             }
             Ok(Nodes::of(executor.unload()?, fabric))
         })
@@ -107,16 +120,13 @@ pub fn run_window(
     let warm = run(initial_states(fabric, start), measured.start, &mut on_event)?;
     on_event(WindowEvent::WarmedUp(warm.hand_over(fabric, measured.start)));
     let mut end = run(warm.into_states(), until, &mut on_event)?;
-    for node in &mut end.nodes {
-        let checked = node.check_invariants(fabric, CheckDepth::Full);
-        checked
-            .map_err(|problem| Violation { node: node.id(), problem }.to_error(fabric, until))?;
-    }
-    let (state, nodes) = (end.hand_over(fabric, until), end.nodes);
+    let until = drained_at.unwrap_or(until).max(measured.start);
+    end.check_invariants(fabric, until)?;
+    let (state, pairs_in_flight) = (end.hand_over(fabric, until), end.pairs_in_flight());
     // A watchdog would act on a cycle that lasts, but without one this is the only sign of a deadlock.
-    let ends_in_cycle = has_cycle(&nodes, fabric);
+    let ends_in_cycle = has_cycle(&end.nodes, fabric);
     let mut out = Outbox::default();
-    nodes.into_iter().for_each(|node| node.finish_without_workload(fabric, until, &mut out));
+    end.nodes.into_iter().for_each(|node| node.finish_without_workload(fabric, until, &mut out));
     out.records.iter().for_each(|record| cycles.observe(record, fabric));
     on_event(WindowEvent::Records(out.records));
     let test = DeadlockTest { experiment, control, threads, work, progress: 1.0 };
@@ -125,6 +135,7 @@ pub fn run_window(
     let count = |incident| reports.iter().filter(|(it, _)| *it == incident).count() as u64;
     Ok(WindowEnd {
         state,
+        pairs_in_flight,
         transmissions: work.transmissions,
         deadlocks: count(Incident::Deadlock),
         untested_cycles: count(Incident::UntestedCycle) + u64::from(ends_in_cycle),
@@ -171,6 +182,18 @@ impl Nodes {
     fn into_states(self) -> Vec<InitialState> {
         let pairs = self.nodes.into_iter().zip(self.arrivals);
         pairs.map(|(node, arrivals)| InitialState::Moved(node, arrivals)).collect()
+    }
+
+    fn check_invariants(&mut self, fabric: &Fabric, now: Time) -> Result<(), Error> {
+        self.nodes.iter_mut().try_for_each(|node| {
+            let checked = node.check_invariants(fabric, CheckDepth::Full);
+            checked.map_err(|problem| Violation { node: node.id(), problem }.to_error(fabric, now))
+        })
+    }
+
+    fn pairs_in_flight(&self) -> BTreeSet<(NodeId, NodeId)> {
+        let all = self.nodes.iter().zip(&self.arrivals);
+        all.flat_map(|(node, arrivals)| node.hosts_of_packets(arrivals)).collect()
     }
 
     fn hand_over(&self, fabric: &Fabric, now: Time) -> HandOver {

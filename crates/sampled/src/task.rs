@@ -1,5 +1,6 @@
 //! One window under both engines, as a pure function of the experiment and a restart point.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
@@ -17,7 +18,7 @@ use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 
 use crate::Error;
-use crate::parts::Transfer;
+use crate::parts::{Part, Transfer};
 use crate::progress::{ProgressByPart, ProgressMeter, Stream};
 use crate::sample::{Sample, Window};
 use crate::span::Span;
@@ -96,6 +97,8 @@ impl WindowTask {
             return crate::solo::run(tag, experiment, threads, should_stop);
         }
         let (fabric, span) = (&experiment.fabric, self.window.span);
+        let span =
+            Span { until: span.until.min(fabric.settings.stop_time()).max(span.from), ..span };
         let summary = fabric_engine::initial_summary(experiment, "window", "window");
         let summary = &Summary { engine: None, ..summary };
         let loads = &Loads::of(summary);
@@ -114,7 +117,8 @@ impl WindowTask {
         let (until, required_tags) = (span.until, &self.required_tags);
         let ranks_under_way = &side.ranks_under_way;
         let packets = PacketWindow { experiment, summary, until, required_tags, ranks_under_way };
-        let packets = packets.run(side.start, threads, should_stop)?;
+        let mut packets = packets.run(side.start, threads, should_stop)?;
+        packets.timeouts.retain(|part, _| !side.timeouts.contains(part));
         let (window, fluid_figures) = (self.window.clone(), Default::default());
         Ok(Sample {
             window,
@@ -168,6 +172,8 @@ struct FluidSide {
     signals: Signals,
     ranks_under_way: Vec<Stream>,
     traffic: Traffic,
+    /// The parts that wait for a timeout at the end.
+    timeouts: BTreeSet<Part>,
 }
 
 /// The fluid model, going over a part of its run again.
@@ -214,7 +220,8 @@ impl Replay<'_> {
             host.qps.retain(|qp| used.contains(&(host.runner.host(), qp.dst)));
             host.qps.shrink_to_fit();
         }
-        Ok(FluidSide { start, progress, signals, ranks_under_way, traffic })
+        let timeouts = crate::timeouts::of_fluid_model(&end, loads);
+        Ok(FluidSide { start, progress, signals, ranks_under_way, traffic, timeouts })
     }
 
     fn advance(

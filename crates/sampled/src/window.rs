@@ -41,7 +41,7 @@ pub(crate) struct PacketWindow<'a> {
 #[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct WindowResult {
     pub(crate) progress: ProgressByPart,
-    /// The parts that wait for a retransmission timeout at the end, with its length.
+    /// The parts that wait for a retransmission timeout at the end and do not in the fluid model, with its length.
     pub(crate) timeouts: BTreeMap<Part, Duration>,
     /// The figures of the time after the warm-up, from what finished in it.
     pub(crate) figures: Metrics,
@@ -102,10 +102,11 @@ impl PacketWindow<'_> {
         };
         let end =
             run_window(experiment, &start, measured.from..self.until, threads, &control, on_event)?;
-        let WindowEnd { state, transmissions, deadlocks, untested_cycles } = end;
+        let WindowEnd { state, pairs_in_flight, transmissions, deadlocks, untested_cycles } = end;
         let progress = meter.expect("the window has warmed up").finish(&state);
         let settled = self.until - warm_up(fabric);
-        let timeouts = crate::timeouts::at_end(&state, &records, settled, &loads, fabric);
+        let timeouts =
+            crate::timeouts::at_end((&state, &pairs_in_flight), &records, settled, &loads, fabric);
         records.extend(paths(&state, fabric));
         drop((start, state));
         let measured = self.measure(experiment, summary.clone(), records, measured)?;

@@ -5,11 +5,30 @@ use crate::context::{Context, Outbox};
 use crate::fabric::Fabric;
 use crate::hand_over::HostState;
 use crate::host::Host;
+use crate::ids::NodeId;
+use crate::packet::{Arrival, Frame};
 use crate::runner::WorkloadRunner;
 use crate::units::{Bytes, Time};
 use crate::workload::Workload;
 
 impl Node {
+    /// Returns the source and the destination of each packet that is in this switch's queues, or among the
+    /// `arrivals` that are on their way to this node.
+    pub fn hosts_of_packets<'a>(
+        &'a self,
+        arrivals: &'a [Arrival],
+    ) -> impl Iterator<Item = (NodeId, NodeId)> {
+        let queued = match &self.device {
+            AnyDevice::Switch(switch) => Some(switch.queued_packets()),
+            AnyDevice::Host(_) | AnyDevice::Idle => None,
+        };
+        let arriving = arrivals.iter().filter_map(|arrival| match &arrival.frame {
+            Frame::Packet(packet) => Some(&**packet),
+            _ => None,
+        });
+        queued.into_iter().flatten().chain(arriving).map(|packet| (packet.src, packet.dst))
+    }
+
     /// Gives a host the `state` in which another engine has left it at `now`. The node must have been
     /// made without a workload, and must have advanced to `now`.
     ///
@@ -49,7 +68,7 @@ impl Node {
                 clear_to_sends: Vec::new(),
             });
         };
-        let arrived = |dst: crate::ids::NodeId, qp| {
+        let arrived = |dst: NodeId, qp| {
             all[dst.index()].as_host().map_or(Bytes::ZERO, |it| it.nic.arrived_from(self.id, qp))
         };
         let qps = host.nic.qp_states(arrived, fabric);

@@ -366,6 +366,10 @@ impl Switch {
         }
         blockages
     }
+
+    pub fn queued_packets(&self) -> impl Iterator<Item = &Packet> {
+        self.queues.all().map(|queued| &*queued.packet)
+    }
 }
 
 impl Device for Switch {

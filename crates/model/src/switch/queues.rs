@@ -238,4 +238,9 @@ impl Queues {
         std::iter::successors(slot(self.queues[egress].head), move |before| slot(before.next))
             .filter_map(|slot| slot.queued.as_ref())
     }
+
+    /// Iterates over the packets of all queues, in no order.
+    pub fn all(&self) -> impl Iterator<Item = &QueuedPacket> {
+        self.slots.iter().filter_map(|slot| slot.queued.as_ref())
+    }
 }

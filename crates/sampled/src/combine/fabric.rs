@@ -42,13 +42,19 @@ struct FluidInWindows {
 pub(super) struct FabricEvidence<'a> {
     run: &'a FluidRun<'a>,
     samples: &'a [Sample],
+    solos: &'a [&'a Sample],
     coverage: f64,
     fluid: FluidInWindows,
 }
 
 impl<'a> FabricEvidence<'a> {
     /// The `samples` must be in order of time.
-    pub fn of(run: &'a FluidRun<'a>, samples: &'a [Sample], coverage: f64) -> Result<Self, Error> {
+    pub fn of(
+        run: &'a FluidRun<'a>,
+        samples: &'a [Sample],
+        solos: &'a [&'a Sample],
+        coverage: f64,
+    ) -> Result<Self, Error> {
         let measured = |sample: &Sample| after_warm_up(sample.window.span, &run.experiment.fabric);
         // The fluid model's tables do not say which of their rows a thinned window has had.
         let spans = &Vec::from_iter(samples.iter().filter(|it| it.share >= 1.0).map(measured));
@@ -80,7 +86,7 @@ impl<'a> FabricEvidence<'a> {
             fluid.fullest_buffer =
                 fluid.fullest_buffer.max(fullest_buffer.max(deepest_queue).as_f64());
         }
-        Ok(Self { run, samples, coverage, fluid })
+        Ok(Self { run, samples, solos, coverage, fluid })
     }
 
     /// Returns the estimate of a figure that the fluid model has as `fluid`, if it is one of the fabric.
@@ -156,7 +162,11 @@ impl<'a> FabricEvidence<'a> {
         let is_of_drops = matches!(key.metric, Metric::Overflow | Metric::Drops);
         let overflow = if is_of_drops { self.most(&Metric::Overflow.into()).min(1.0) } else { 0.0 };
         let exact = self.samples.iter().filter(|it| it.is_exact());
+        let in_solos = self.solos.iter().filter_map(|it| {
+            Some(it.packets.figures.get(key)? - it.fluid_figures.get(key)?).filter(|_| is_of_drops)
+        });
         Range {
+            figure: figure.max(in_solos.sum()),
             low: exact.filter_map(|it| it.packets.figures.get(key)).fold(overflow, f64::max),
             ..range
         }

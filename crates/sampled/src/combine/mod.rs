@@ -4,7 +4,7 @@
 //! |---|---|---|
 //! | Iterations, collectives and throughputs | How much longer packets took to move the same load | `stretch` |
 //! | Reads and writes | Their solo, the times of those that had packets, and their ratio for the others | `tails` |
-//! | Jobs that meet a fault | The timeouts that its window has left running | `stalls` |
+//! | Jobs that lose packets | The timeouts that windows have left running | `stalls` |
 //! | Pauses, queues, losses and deadlocks | What the packets did, scaled by what the windows left out | `fabric` |
 //!
 //! `journal/221-combining-windows.md` and `journal/312-intervals.md` have the measurements behind the widths of the intervals.
@@ -52,7 +52,7 @@ pub(crate) fn combine(
         covered_until = new.until;
     }
     let coverage = (covered / run.survey.transmissions().max(1.0)).min(1.0);
-    let fabric = FabricEvidence::of(run, samples, coverage)?;
+    let fabric = FabricEvidence::of(run, samples, solos, coverage)?;
     let of_key = |(key, fluid): (&MetricKey, f64)| {
         let range = of_whole_run(run, samples, key)
             .or_else(|| fabric.estimate(key, fluid))
@@ -176,5 +176,9 @@ fn estimate(
         BusBandwidthMin | Throughput => stretch_of(tag)?.for_a_tail().map(|it| fluid / it),
         _ => return None,
     };
-    Some(stalls::add(range, (tag, key.metric), run, samples))
+    let mut range = stalls::add(range, (tag, key.metric), run, samples);
+    if *key == LastDelivery.into() {
+        range.figure = range.figure.max(stalls::end_of_last(samples));
+    }
+    Some(range)
 }

@@ -101,7 +101,22 @@ pub(super) fn estimate(
     let untested =
         run.with_fluid_interval(Range::exactly(figure), &MetricKey::of_load(tag, metric));
     let Range { low, high, .. } = untested.map(|end| figure + untested_share * (end - figure));
-    Some(range.including(low).including(high))
+    let of_timeouts =
+        worst(&|all| percentile(all.iter().map(|it| stall_of(it, all, samples)), percent))?;
+    Some(Range { figure: figure.max(of_timeouts), ..range.including(low).including(high) })
+}
+
+/// Returns the nanoseconds for which a window has left an `operation` waiting. Unless its timeout comes first, the
+/// next of `all` that goes to the same receiver reveals its loss.
+fn stall_of(operation: &Operation, all: &[Operation], samples: &[Sample]) -> f64 {
+    let Some(&rto) = samples.iter().find_map(|it| it.packets.timeouts.get(&operation.part)) else {
+        return 0.0;
+    };
+    let from = operation.span.from;
+    let later = all
+        .iter()
+        .filter(|it| it.receiver == operation.receiver && it.span.from > operation.span.until);
+    later.map(|it| it.span.from - from).fold(rto, Duration::min).as_nanos() as f64
 }
 
 /// Returns the operations of each load with this `tag` that the `metric` is about, and which percentile it is.

@@ -14,12 +14,12 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         fabric.faults.iter().filter(|it| matches!(it.kind, FaultKind::SlowLink { .. }));
     gaps.add_if(
         slowdowns.any(|it| it.until < it.from + step.scaled(FLUID_FABRIC_ERROR)),
-        "a link is slow for only a few steps, and the fluid model rounds that time to whole ones",
+        "a link is slow for only a few steps, and the fluid model knows only its mean rate in each",
         ANY_SPEED,
     );
     gaps.add_if(
         watchdog.is_on() && usage.longest_pause >= watchdog.release_after(),
-        "a release by the watchdog lets in a whole step of bytes in the fluid model",
+        "the watchdog has released a port, and the fluid model lacks its link credits",
         ANY_SPEED,
     );
     gaps.add_if(

@@ -209,7 +209,11 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
         ack_priority.is_some_and(|it| !data.contains(&it) && yields(it)),
         "nic.ack_priority",
     );
-    gaps.ignored_if(!repace, "nic.repace");
+    gaps.add_if(
+        !repace,
+        "without `nic.repace`, the moment of a single packet decides how long its QP waits",
+        ANY_SPEED,
+    );
     let are_hashed =
         *path_selection != PathSelection::Fixed && !settings.routing.balance.is_per_packet();
     gaps.ignored_if(are_hashed && *entropy_values < MIN_ENTROPY_VALUES, "nic.entropy_values");

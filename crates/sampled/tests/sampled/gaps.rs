@@ -6,14 +6,14 @@ use fabric_scenario::{Request, Scenario};
 
 use crate::runs::{Means, Outcome, run_scenario};
 
-const FLUID: &[&str] = &["engine=fluid"];
-const SAMPLED: &[&str] = &["engine=sampled", "coverage=10%"];
+pub const FLUID: &[&str] = &["engine=fluid"];
+pub const SAMPLED: &[&str] = &["engine=sampled", "coverage=10%"];
 
-fn run(text: &str, sets: &[&str]) -> Outcome {
+pub fn run(text: &str, sets: &[&str]) -> Outcome {
     run_under("dcqcn", text, sets)
 }
 
-fn run_under(scheme: &str, text: &str, sets: &[&str]) -> Outcome {
+pub fn run_under(scheme: &str, text: &str, sets: &[&str]) -> Outcome {
     let sets = sets.iter().map(|&set| set.to_owned()).collect();
     let request = Request {
         text: Some(text.to_owned()),

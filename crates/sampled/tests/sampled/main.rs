@@ -1,6 +1,7 @@
 //! Tests of the hand-over and of whole fluid and sampled runs.
 
 mod deadlocks;
+mod figures;
 mod gaps;
 mod hand_over;
 mod runs;

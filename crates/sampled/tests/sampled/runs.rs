@@ -42,7 +42,8 @@ fn run(sets: &[&str], means: &Means<'_>) -> Outcome {
 
 pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Outcome {
     let folder = tempfile::tempdir().unwrap();
-    let (experiment, dir) = (scenario.build(scheme, 1).unwrap(), folder.path().join("run"));
+    let (experiment, dir) =
+        (scenario.build(scheme, scenario.seed()).unwrap(), folder.path().join("run"));
     let summary = fabric_engine::initial_summary(&experiment, "test", scheme);
     let output = RunOutput { writer: RunWriter::create(&dir, &summary, "").unwrap(), summary };
     let should_stop = &AtomicBool::new(false);

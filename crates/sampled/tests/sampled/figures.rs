@@ -1,0 +1,99 @@
+//! The figures of estimates, against those of packets.
+
+use fabric_measure::Metric::{self, *};
+
+use crate::gaps::{FLUID, SAMPLED, run, run_under};
+
+/// Asserts that an `engine` gives the packets' figure for a `metric`, to within this `share`.
+#[track_caller]
+fn assert_near((scheme, text): (&str, &str), engine: &[&str], metric: Metric, share: f64) {
+    let [estimate, packets] =
+        [engine, &[]].map(|it| run_under(scheme, text, it).metrics.get(metric).unwrap());
+    assert!((estimate - packets).abs() <= share * packets, "{metric}: {estimate} for {packets}");
+}
+
+#[test]
+fn a_window_counts_nothing_that_happens_after_a_packet_run_has_ended() {
+    let text = "seed = 770046
+        topology = { kind = 'rail-only', rate = '200Gbps', servers_per_leaf = 8, oversubscription = 2 }
+        servers = { count = 16, gpus = 2, domain = 4 }
+        storage = { hosts = 8, attach = 'own-network' }
+        reads = [{ servers = 'storage', clients = '0', bytes = '256KiB' }]
+        switch = { slices = 4, cell = '256B' }
+        random_faults = [{ count = 1, kinds = ['crash'], within = '300us', longest = '2ms' }]";
+    assert_near(("rccc", text), SAMPLED, Drops, 0.0);
+    let stopped = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ servers = '1-15', clients = '0', bytes = '8MiB' }]
+        switch.xoff = '1MB'
+        until = '40us'";
+    assert_near(("pfc-only", stopped), SAMPLED, PauseFrames, 0.0);
+}
+
+#[test]
+fn windows_find_the_timeouts_of_a_crashed_spine_about_as_often_as_packets_have_them() {
+    let stalled_runs = |engine| {
+        let stalls = |at: &u32| {
+            let text = format!(
+                "topology = {{ kind = 'clos', leaves = 4, hosts_per_leaf = 4, spines = 4 }}
+                 training = [{{ ranks = 16, collective = 'all-to-all', bytes = '2MiB', iterations = 5 }}]
+                 faults = [{{ kind = 'crash', a = 'spine-1', at = '{at}us' }}]"
+            );
+            run(&text, engine).metrics.get(LastDelivery) > Some(4e9)
+        };
+        (600..1000).step_by(61).filter(stalls).count()
+    };
+    let [sampled, packets] = [SAMPLED, &[]].map(stalled_runs);
+    assert!(sampled > 0 && sampled.abs_diff(packets) <= 1, "{sampled} for {packets}");
+}
+
+#[test]
+fn the_timeouts_after_an_overflow_count_in_the_time_of_a_read() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ servers = '1-15', clients = '0', bytes = '16KiB' }]
+        switch = { xoff = '10kB', headroom = '4kB' }";
+    for metric in [ReadP99, LastDelivery] {
+        assert_near(("pfc-only", text), SAMPLED, metric, 0.05);
+    }
+}
+
+#[test]
+fn the_drops_of_a_solo_count_in_the_figure() {
+    let text = "topology = { kind = 'star', hosts = 32 }
+        training = [{ ranks = '0-15', bytes = '4MiB', iterations = 4 }]
+        reads = [{ servers = '16-23', clients = '31', bytes = '64KiB', start = '20ms' }]
+        faults = [{ kind = 'crash', a = 31, at = '1ms' }]";
+    assert_near(("dcqcn", text), SAMPLED, Drops, 0.05);
+}
+
+#[test]
+fn a_window_gets_the_cnps_that_reached_a_qp_after_its_last_message() {
+    let text = "seed = 22209
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 8, spines = 4, core = 4, pods = 2, rate = '800Gbps' }
+        reads = [{ servers = '8,4,12,2,29,26,10,15,31,5,19,9', clients = '11,0', count = 4, bytes = '256KiB', within = '2ms' }]
+        switch.leaf.ecn = { kmin = '20kB', kmax = '100kB' }";
+    assert_near(("dcqcn", text), SAMPLED, ReadP99, 0.1);
+}
+
+#[test]
+fn a_send_begins_when_its_receiver_is_ready() {
+    let text =
+        "topology = { kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 1, rate = '400Gbps' }
+        training = [{ ranks = '0,2', bytes = '64KiB', iterations = 4, collective = 'send' }]";
+    assert_near(("dcqcn", text), FLUID, CollectiveTime, 0.03);
+}
+
+#[test]
+fn pauses_at_a_low_threshold_do_not_halve_the_bandwidth_of_a_tree() {
+    let text = "seed = 770189
+        topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 4, oversubscription = 2 }
+        servers = { count = 8, gpus = 4 }
+        storage = { hosts = 8, attach = 'own-leaves' }
+        switch.spine.buffer = '4MB'
+        [[training]]
+        ranks = '0-7'
+        bytes = '1MiB'
+        iterations = 4
+        algorithm = 'tree'
+        checkpoint = { servers = 'storage', bytes = '16MiB', blocking = false }";
+    assert_near(("pfc-only", text), FLUID, BusBandwidthMin, 0.3);
+}
