@@ -39,6 +39,11 @@ impl Setup {
         })
     }
 
+    /// How many kinds of failure the seeds of its scenario take in turn.
+    pub fn kinds_of_failure(&self) -> usize {
+        self.fabric.failures.as_ref().map_or(0, |plan| plan.kinds.len())
+    }
+
     /// The hardware that its scheme and settings need.
     pub fn hardware(&self) -> Hardware {
         self.fabric.hardware()

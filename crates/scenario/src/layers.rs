@@ -15,6 +15,8 @@ use crate::request::Request;
 use crate::source::{Location, Source};
 use crate::{aliases, earlier_versions, node_names, plugins, presets, profiles, topology};
 
+const REPLACED_BY_TIERS: &str = "this value would not be simulated, because every tier has its own";
+
 /// What errors call a scenario that was given as text.
 const TEXT_NAME: &str = "<string>";
 
@@ -228,9 +230,42 @@ impl LayerStack {
                 && has_its_own("host_leaf")
                 && tiers.iter().all(|&(tier, table)| has_its_own(table) || !is_built(tier))
             {
-                let problem = "this value would not be simulated, because every tier has its own";
                 let remedy = format!("vary that of a tier, such as `topology.host_leaf.{key}`");
-                return Err(Error::new(problem, remedy).at(&value.location));
+                return Err(Error::new(REPLACED_BY_TIERS, remedy).at(&value.location));
+            }
+        }
+        Ok(())
+    }
+
+    /// Refuses a varied setting of all switches if each tier of the `topology` has its own.
+    pub fn check_varied_switches(
+        &self,
+        in_force: &TomlNode,
+        topology: &Topology,
+    ) -> Result<(), Error> {
+        let mut tiers = vec![(Tier::Leaf, "leaf"), (Tier::Spine, "spine"), (Tier::Core, "core")];
+        tiers.retain(|&(tier, _)| topology.nodes().any(|node| topology.tier(node) == tier));
+        for prefix in ["", "ecn."] {
+            let Some(table) = in_force.get(format!("switch.{prefix}").trim_end_matches('.')) else {
+                continue;
+            };
+            // A preset also has settings that no tier can replace.
+            for (key, value) in table.entries()?.iter().filter(|(key, _)| *key != "preset") {
+                let has_its_own = |(_, name): &(Tier, &str)| {
+                    let own = in_force.get(&format!("switch.{name}.{prefix}{key}"));
+                    own.is_some_and(|it| match &it.value {
+                        Value::String(text) => text != UNSET,
+                        other => !matches!(other, Value::Table(_)),
+                    })
+                };
+                if self.varied.iter().any(|it| it.has_source_of(&value.location))
+                    && !tiers.is_empty()
+                    && tiers.iter().all(has_its_own)
+                {
+                    let remedy =
+                        format!("vary that of a tier, such as `switch.leaf.{prefix}{key}`");
+                    return Err(Error::new(REPLACED_BY_TIERS, remedy).at(&value.location));
+                }
             }
         }
         Ok(())

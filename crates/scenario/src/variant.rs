@@ -118,6 +118,7 @@ impl Variant {
         let rates = Vec::from_iter(fabric.ecn.by_rate().iter().map(|it| it.rate));
         layers.check_varied_ecn(&self.written, &rates)?;
         layers.check_varied_links(&self.written, topology)?;
+        layers.check_varied_switches(&self.written, topology)?;
         let mut found = Vec::new();
         if let Some((legacy, defaults)) = layers.legacy_ecn.as_ref().zip(fabric.needs.marking) {
             let defaults = Some(legacy.instead_of(defaults));

@@ -10,7 +10,7 @@ use fabric_verdict::requirement_title;
 use toml::{Table, Value};
 
 use crate::Error;
-use crate::changes::same_load::{offered, targets};
+use crate::changes::same_load::{hosts_by_role, offered, targets};
 use crate::changes::{KeyClass, LOAD_LISTS};
 
 /// Payloads are sums of floating-point numbers, so they are compared with this tolerance.
@@ -62,17 +62,19 @@ fn other_requirement(a: &Scenario, b: &Scenario) -> Option<String> {
 /// differ in these `keys`.
 fn other_load(both: &[Experiment; 2], keys: &BTreeSet<String>) -> Option<String> {
     let hosts_by_tag = |run: &Experiment| {
-        let mut hosts = BTreeMap::<String, usize>::new();
+        let mut hosts = BTreeMap::<(String, &str), usize>::new();
         for load in &run.fabric.loads {
-            *hosts.entry(run.tags[load.tag.0 as usize].clone()).or_default() += load.hosts.len();
+            for (role, count) in hosts_by_role(load) {
+                *hosts.entry((run.tags[load.tag.0 as usize].clone(), role)).or_default() += count;
+            }
         }
         hosts
     };
     let hosts = both.each_ref().map(hosts_by_tag);
-    for tag in hosts.iter().flat_map(BTreeMap::keys) {
-        let [ours, theirs] = hosts.each_ref().map(|it| it.get(tag).copied().unwrap_or(0));
+    for key @ (tag, role) in hosts.iter().flat_map(BTreeMap::keys) {
+        let [ours, theirs] = hosts.each_ref().map(|it| it.get(key).copied().unwrap_or(0));
         if ours != theirs {
-            return Some(format!("`{tag}` has {ours} hosts in one and {theirs} in the other"));
+            return Some(format!("`{tag}` has {ours} {role} in one and {theirs} in the other"));
         }
     }
     let [ours, theirs] = both.each_ref().map(|it| it.flows.len());

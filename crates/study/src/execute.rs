@@ -61,6 +61,9 @@ pub struct MeasuredRun {
     /// The hardware that its scheme and settings need, if its scenario could be read.
     #[serde(default)]
     pub hardware: Option<Hardware>,
+    /// How many kinds of failure the seeds of its scenario take in turn, if it has any.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub kinds_of_failure: Option<usize>,
     /// The link between switches that it used most, if it used any.
     #[serde(default)]
     pub busiest_link: Option<BusiestLink>,
@@ -219,6 +222,7 @@ impl MeasuredRun {
             None => Default::default(),
         };
         let hardware = setup.as_ref().map(Setup::hardware);
+        let kinds_of_failure = setup.as_ref().map(Setup::kinds_of_failure).filter(|&it| it > 0);
         let busiest_link = (records.as_ref().zip(setup.as_ref()))
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
         let weak_points = match records.as_ref().zip(setup.as_ref()) {
@@ -243,6 +247,7 @@ impl MeasuredRun {
             hardware,
             busiest_link,
             weak_points,
+            kinds_of_failure,
             lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),
             measuring: Some(MEASURING.to_owned()),
         })
@@ -310,6 +315,7 @@ impl MeasuredRun {
         let sources = self.judged_sources();
         RunResult {
             hardware,
+            kinds_of_failure: self.kinds_of_failure.unwrap_or(0),
             lossless_queues_at_limit: self.lossless_queues_at_limit,
             ..RunResult::new(&summary, metrics, sources, diagnoses, broken_promises)
         }

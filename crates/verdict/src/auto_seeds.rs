@@ -84,7 +84,11 @@ impl AutoSeeds {
             }
         }
         for result in contenders {
-            if result.requirements.iter().any(|it| is_marginal(it, result, runs)) {
+            // No seed says anything about a kind of failure that it did not have.
+            let lacks_a_failure = result.grade <= Grade::Unconfirmed
+                && runs.iter().any(|run| run.kinds_of_failure > result.seeds.len());
+            if lacks_a_failure || result.requirements.iter().any(|it| is_marginal(it, result, runs))
+            {
                 state.marginal.insert(result.scheme.clone());
             }
             if !result.missing_seeds.is_empty() {

@@ -44,6 +44,8 @@ pub struct RunResult {
     pub is_pfc_off: bool,
     /// The hardware that its scheme and settings need, if its scenario could be read.
     pub hardware: Option<Hardware>,
+    /// How many kinds of failure the seeds of its scenario take in turn.
+    pub kinds_of_failure: usize,
 }
 
 /// How a run ended.
@@ -113,6 +115,7 @@ impl RunResult {
             lossless_queues_at_limit: 0,
             is_pfc_off,
             hardware: None,
+            kinds_of_failure: 0,
         }
     }
 

@@ -399,3 +399,20 @@ fn bit_errors_on_one_of_two_planes_cost_what_a_long_run_loses() {
         );
     }
 }
+
+#[test]
+fn automatic_seeds_go_on_until_every_kind_of_failure_has_run() {
+    let mild = [100, 150, 200, 250, 300].map(|gbps| {
+        format!("{{ kind = 'slow_link', of = 'host_links', rate = '{gbps}Gbps', per_year = 0.01, for = '24h' }},")
+    });
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['dcqcn']\nservers = {{ count = 4, gpus = 1 }}\ntopology.kind = 'rail-optimised'\n\
+         requirements.iteration_time = '1s'\nnccl.rto = '1ms'\n\
+         failures = {{ at = '1ms', restart = '30min', rates = [{}{{ kind = 'crash', of = 'leaves', per_year = 0.01, for = '4h' }}] }}\n\
+         [[jobs]]\nranks = 4\niterations = 8\ncompute.forward = '100us'\n\
+         model = {{ parameters = 1e5, layers = 2, hidden = 8, sequence = 8 }}",
+        mild.concat()
+    ));
+    test_dir.call("run scenario.toml --seeds 5 --require --out five").exits(0);
+    test_dir.call("run scenario.toml --seeds auto --require --out o").exits(1);
+}

@@ -439,3 +439,46 @@ fn a_stored_result_that_has_taken_the_name_of_another_is_made_again() {
         assert_eq!(column(&test_dir, "digest"), digests, "{flags}");
     }
 }
+
+#[test]
+fn a_varied_value_for_all_switches_is_refused_if_every_tier_has_its_own() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nreads = [{ servers = 2, clients = 1, bytes = '1kB' }]\n\
+         topology = { kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 1 }\n\
+         switch.leaf = { buffer = '8MB', ecn.pmax = 0.1 }\nswitch.spine.preset = 'tomahawk-3'",
+    );
+    let sweep = |flags| test_dir.call(&format!("sweep scenario.toml --out out --vary {flags}"));
+    for varied in
+        ["switch.buffer=4MB,64MB", "switch.ecn.pmax=0.2,0.3 --set switch.spine.ecn.pmax=0.1"]
+    {
+        sweep(varied).exits(2).complains("would not be simulated");
+    }
+    sweep("switch.ecn.pmax=0.2,0.3").exits(0);
+    test_dir
+        .call("advise scenario.toml --set requirements.read_max=1s --fresh-seeds 2 --out advice")
+        .exits(0);
+}
+
+#[test]
+fn more_hosts_must_not_spread_a_load_over_more_receivers() {
+    for (load, role) in [
+        ("reads = [{ servers = '0-3', clients = 'all', bytes = '1kB' }]", "clients"),
+        ("writes = [{ clients = '0-3', servers = 'all', bytes = '1kB' }]", "storage hosts"),
+    ] {
+        let scenario = |hosts| {
+            format!(
+                "schemes = ['dcqcn']\ntopology = {{ kind = 'star', hosts = {hosts} }}\nrequirements.last_delivery = '1s'\n{load}"
+            )
+        };
+        let test_dir = TestDir::with_scenario(&scenario(8));
+        test_dir.write("large.toml", scenario(12));
+        test_dir
+            .call("run scenario.toml large.toml --out o")
+            .exits(2)
+            .complains(&format!("4 {role}"));
+        test_dir
+            .call("advise scenario.toml --vary topology.hosts=8,12 --out a")
+            .exits(2)
+            .complains(&format!("8 {role}"));
+    }
+}

@@ -29,6 +29,7 @@ fn result(bundle: &str) -> RunResult {
         diagnoses: Vec::new(),
         broken_promises: Vec::new(),
         hardware: None,
+        kinds_of_failure: None,
         busiest_link: None,
         weak_points: Vec::new(),
         lossless_queues_at_limit: 0,

@@ -12,6 +12,8 @@ use crate::units::{Bytes, Time};
 pub struct Reads {
     /// The reads, in order of time.
     pub reads: Vec<Read>,
+    /// How many hosts their clients were drawn from.
+    pub clients: usize,
     /// How many servers answer each read: from 1 to all of them.
     pub fan_in: u32,
     /// The size of each server's answer.

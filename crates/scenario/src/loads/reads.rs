@@ -90,6 +90,7 @@ pub(super) fn add_all(
         let read = |Arrival { at, client, draw }| Read { at, client: clients[client], draw };
         let plan = workload::Reads {
             reads: drawn.into_iter().map(read).collect(),
+            clients: clients.len(),
             fan_in: reads.fan_in.unwrap_or(servers.len() as u32),
             bytes: builder.scale.bytes(reads.bytes),
         };

@@ -181,6 +181,7 @@ pub(crate) mod tests {
             diagnoses: Vec::new(),
             broken_promises: Vec::new(),
             hardware: None,
+            kinds_of_failure: None,
             busiest_link: None,
             weak_points: Vec::new(),
             lossless_queues_at_limit: 0,

@@ -21,13 +21,23 @@ pub(super) fn difference(original: &Experiment, changed: &Experiment) -> Option<
     }
     before.iter().zip(after).find_map(|(before, after)| {
         let tag = &original.tags[before.tag.0 as usize];
-        if before.hosts.len() != after.hosts.len() {
-            let (before, after) = (before.hosts.len(), after.hosts.len());
-            return Some(format!("`{tag}` would have {after} hosts and not {before}"));
+        let mut roles = hosts_by_role(before).zip(hosts_by_role(after));
+        if let Some(((role, before), (_, after))) = roles.find(|(before, after)| before != after) {
+            return Some(format!("`{tag}` would have {after} {role} and not {before}"));
         }
         let is_lighter = offered(changed, after) < offered(original, before) * (1.0 - TOLERANCE);
         is_lighter.then(|| format!("`{tag}` is a share of line rate, so it would send less"))
     })
+}
+
+/// Yields each part that hosts play in a `load`, and how many play it.
+pub(crate) fn hosts_by_role(load: &Load) -> impl Iterator<Item = (&'static str, usize)> {
+    let receivers = match &load.kind {
+        LoadKind::Reads(reads) => Some(("clients", reads.clients)),
+        LoadKind::Writes(writes) => Some(("storage hosts", writes.storage.hosts.len())),
+        LoadKind::Collective(_) | LoadKind::Job(_) | LoadKind::Background(_) => None,
+    };
+    [("hosts", load.hosts.len())].into_iter().chain(receivers)
 }
 
 /// Returns how a listed fault would strike something else after a change than `before` it, if one would.

@@ -156,7 +156,7 @@ fn start_late_senders_sooner(traffic: &mut Traffic) {
 fn remove_loads(traffic: &mut Traffic, positions: &[usize]) {
     for &position in positions {
         traffic.loads[position].kind =
-            LoadKind::Reads(Reads { bytes: Bytes(1), fan_in: 1, reads: Vec::new() });
+            LoadKind::Reads(Reads { bytes: Bytes(1), fan_in: 1, clients: 0, reads: Vec::new() });
     }
 }
 

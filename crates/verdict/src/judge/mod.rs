@@ -104,6 +104,7 @@ pub(crate) fn run_result(seed: &AnalysedRun) -> RunResult {
         RunResult::new(summary, metrics.clone(), sources.clone(), diagnoses.clone(), broken);
     RunResult {
         hardware: seed.setup.as_ref().ok().map(Setup::hardware),
+        kinds_of_failure: seed.setup.as_ref().map_or(0, Setup::kinds_of_failure),
         lossless_queues_at_limit: seed
             .congestion
             .as_ref()

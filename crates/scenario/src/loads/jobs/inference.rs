@@ -156,7 +156,12 @@ impl Inference {
             require(fits, "prompts", "above 0, and short enough for a cache of under a petabyte")?;
             let read = |&Arrival { at, client, draw }| Read { at, client: decode[client], draw };
             let reads = drawn[first..].iter().step_by(prompts.len()).map(read).collect();
-            Ok(Reads { reads, fan_in, bytes: whole(bytes / f64::from(fan_in)) })
+            Ok(Reads {
+                reads,
+                clients: decode.len(),
+                fan_in,
+                bytes: whole(bytes / f64::from(fan_in)),
+            })
         };
         prompts.iter().enumerate().map(of_prompt).collect()
     }
