@@ -43,8 +43,8 @@ struct fb_hop {
 };
 
 struct fb_ack {
-    uint64_t acked;       /* All that has been acknowledged so far. */
-    uint64_t newly_acked; /* What this ACK adds to that. It may be 0. */
+    uint64_t acked;       /* All that has been acknowledged in order so far. */
+    uint64_t newly_acked; /* What this ACK is the first to cover, in order or selectively. It may be 0. */
     uint64_t sent;        /* All that has been sent so far. */
     uint64_t in_flight;
     uint64_t rtt;

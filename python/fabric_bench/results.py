@@ -311,7 +311,8 @@ def _table(name: str, runs: Iterable[tuple[Path, str | None, dict[Any, Any]]]) -
     parts = []
     for folder, digest, labels in runs:
         if file := native.table_file(folder, name, digest):
-            part = pq.ParquetFile(file).read()
+            with file.open("rb") as contents:
+                part = pq.ParquetFile(contents).read()
             for position, (key, value) in enumerate(labels.items()):
                 part = part.add_column(position, _label(key, part.column_names), pa.repeat(value, len(part)))
             parts.append(part)

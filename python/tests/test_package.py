@@ -374,3 +374,7 @@ def test_a_forked_process_can_call_and_leaves_its_parents_results():
     expected = [digests(it) for it in inherited]
     in_fork(2)
     assert all(it.dir.exists() for it in inherited)
+
+
+def test_a_folders_name_need_not_be_utf_8():
+    assert len(fb.run(INCAST, out=os.fsdecode(b"\xff")).table("ports")) > 0

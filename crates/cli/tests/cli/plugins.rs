@@ -385,3 +385,28 @@ fn every_command_says_how_a_law_failed() {
     }
     call(advise, "mine.wasm,dctcp", "both").exits(0).complains(mistake);
 }
+
+#[test]
+fn no_hop_is_later_than_its_ack_under_the_fluid_engine() {
+    let test_dir = TestDir::with_scenario(MIXED);
+    for pmax in [0, 1] {
+        let needs = format!(
+            "void declare_needs(struct fb_needs *n) {{ n->telemetry = 1; n->ecn_pmax = {pmax}; }}"
+        );
+        build_mine(
+            &test_dir,
+            &(needs + &on_ack("if (ack->hops[0].at > qp->now) __builtin_trap();")),
+        );
+        test_dir
+            .call(&format!("run scenario.toml --scheme mine.wasm --engine fluid --out {pmax}"))
+            .exits(0);
+    }
+}
+
+#[test]
+fn the_librarys_conformance_check_keeps_each_run_in_a_folder_of_its_own() {
+    let test_dir = TestDir::new();
+    let options = fabric_bench::Options::new().out(test_dir.path("o")).threads(1);
+    fabric_bench::check_conformance("dctcp", &["reads.bytes=4kB".into()], &options).unwrap();
+    assert_eq!(fabric_bench::find_runs(test_dir.path("o")).unwrap().len(), 3);
+}

@@ -188,7 +188,16 @@ impl Control {
             true => packets.div_ceil(net.fabric.ack_interval.into()).min(MAX_ACKS_IN_A_STEP),
             false => 1,
         };
-        let telemetry = needs.telemetry.then(|| self.telemetry(&acks, needs.pint.is_some()));
+        let arrival = |remaining: u64| {
+            let early =
+                if remaining <= 1 { 0 } else { (acks.until - acks.from) * (remaining - 1) / count };
+            (acks.until - early).min(latest - 1)
+        };
+        // Built-in schemes compare a hop's time only with its last. A plug-in may subtract it from the ACK's.
+        let is_plugin = matches!(net.fabric.scheme, AnyScheme::Plugin(_));
+        let stamped = Acks { until: if is_plugin { arrival(count) } else { acks.until }, ..acks };
+        let telemetry = needs.telemetry.then(|| self.telemetry(&stamped, needs.pint.is_some()));
+        let earliest = if is_plugin { self.hop_at } else { 0 };
         let mut left = acks.bytes;
         for remaining in (1..=count).rev() {
             let bytes = if remaining == 1 { left } else { left / remaining };
@@ -207,9 +216,7 @@ impl Control {
                 hops: acks.switches,
                 telemetry: telemetry.as_ref(),
             };
-            let early =
-                if remaining == 1 { 0 } else { (acks.until - acks.from) * (remaining - 1) / count };
-            self.signal((acks.until - early).min(latest - 1), CcEvent::Ack(&ack), net);
+            self.signal(arrival(remaining).max(earliest), CcEvent::Ack(&ack), net);
         }
     }
 
