@@ -51,6 +51,11 @@ impl Copies {
         self.holders.get(&file).into_iter().flatten().map(|(&server, machine)| (server, machine))
     }
 
+    pub fn only_of(&self, files: &BTreeSet<Hash>) -> Self {
+        let holders = |&file| (file, self.holders.get(&file).cloned().unwrap_or_default());
+        Self { holders: files.iter().map(holders).collect(), last_error: None }
+    }
+
     pub fn has(&self, file: Hash, server: usize) -> bool {
         self.of(file).any(|(holder, _)| holder == server)
     }

@@ -7,7 +7,7 @@ use super::Server;
 use crate::catalog::Sealed;
 use crate::error::Result;
 use crate::ledger::Slot;
-use crate::replica::Reading;
+use crate::replica::{Reading, Replica};
 use crate::{Hash, RunRecord};
 
 impl Server {
@@ -25,6 +25,24 @@ impl Server {
         let mut slots = self.ledger()?.slots(runs).await?;
         slots.iter_mut().for_each(|slot| slot.run = None);
         Ok(slots)
+    }
+
+    /// Counts the copies of the results that were committed while the cluster had only one machine.
+    pub(super) async fn count_later_copies(&self, runs: &mut [Option<RunRecord>]) {
+        let has_two_machines = |it: &Replica| !it.is_one_machine() && !it.lacks_second_machine();
+        if !has_two_machines(&self.replica()) {
+            return;
+        }
+        let unsaved = runs
+            .iter_mut()
+            .flatten()
+            .filter(|run| run.result.as_ref().is_some_and(|it| !it.measured.summary.saved));
+        let unsaved = Vec::from_iter(unsaved);
+        let found = self.find_copies(&unsaved.iter().flat_map(|run| run.files()).collect()).await;
+        for run in unsaved {
+            let copies = found.only_of(&run.files());
+            run.result.iter_mut().for_each(|result| copies.record_in(result));
+        }
     }
 
     /// The run that a record of the catalog tells of.

@@ -285,6 +285,7 @@ impl Server {
             attempted.extend(slot.run.map(|run| (slot.key, run)));
         }
         let mut runs = self.catalogued(keys).await?;
+        self.count_later_copies(&mut runs).await;
         for run in runs.iter_mut().flatten().filter(|run| run.state.is_pending()) {
             if let Some(entry) = attempted.get(&run.key) {
                 run.state = entry.state;

@@ -173,7 +173,12 @@ impl Server {
     }
 
     async fn repair(&self, file: Hash) -> bool {
-        match self.ensure_local_copy(file, self.file.index()).await {
+        let store = self.store.clone();
+        let copy = async {
+            let was_made = self.ensure_local_copy(file, self.file.index()).await?;
+            run_blocking(move || store.confirm(file)).await.map(|()| was_made)
+        };
+        match copy.await {
             Ok(was_made) => self.repaired.fetch_add(was_made.into(), Relaxed),
             Err(error) => {
                 tracing::warn!("cannot copy file {file}: {error}");

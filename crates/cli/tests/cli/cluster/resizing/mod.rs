@@ -272,3 +272,17 @@ fn a_command_that_waits_moves_on_when_the_last_server_of_its_file_is_removed() {
     wait_for("its end", || command.child.try_wait().unwrap());
     command.wait().exits(0);
 }
+
+#[test]
+fn results_of_a_cluster_on_one_machine_are_called_saved_once_a_second_has_them() {
+    let cluster = Cluster::new("--servers 1 --workers 1 --as-separate-machines");
+    let sweep =
+        |out| cluster.call(&format!("sweep scenario.toml --scheme hpcc --out {out}")).exits(0);
+    sweep("first").complains("not saved");
+    cluster.add_server();
+    cluster.up(1);
+    cluster.wait_until_settled_with(2);
+    assert!(!sweep("again").stderr.contains("not saved"));
+    let summary = cluster.runs().remove(0).result.unwrap().measured.summary;
+    assert_eq!((summary.saved, summary.copies), (true, 2));
+}
