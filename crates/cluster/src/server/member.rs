@@ -25,6 +25,8 @@ const RETRY_AFTER: Duration = Duration::from_millis(100);
 const MAX_FAILURES_COUNTED: u32 = 10;
 /// A member that must start again waits this long for the others to be well, and then does so anyway.
 const MAX_WAIT_FOR_A_TURN: Duration = Duration::from_secs(20);
+/// A learner that the leader cannot reach never catches up, so after this long it gives way to another.
+const LEARNERS_TURN: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Member {
@@ -39,6 +41,21 @@ pub(super) struct Member {
     started_with: Option<Arc<ServerList>>,
     /// The generation in which it last read a damaged value.
     damaged_in: Option<u64>,
+    /// The server whose learner has kept this one from joining, and since when.
+    kept_out_by: Option<(usize, Instant)>,
+    /// How many learners it has taken for stuck since it last had a quorum.
+    learners_removed: u32,
+}
+
+impl Member {
+    /// Whether the learner of `server` has had its turn. The turns double, in case etcd is only slow.
+    fn has_waited_for(&mut self, server: usize) -> bool {
+        self.kept_out_by.take_if(|(other, _)| *other != server);
+        let (_, since) = self.kept_out_by.get_or_insert_with(|| (server, Instant::now()));
+        let is_over = since.elapsed() > LEARNERS_TURN * 2u32.saturating_pow(self.learners_removed);
+        self.learners_removed += u32::from(is_over);
+        is_over
+    }
 }
 
 /// How far the servers and etcd have followed the changes of the list.
@@ -240,7 +257,9 @@ impl Server {
         let is_leader = timeout(QUORUM_DEADLINE, examine).await.ok().and_then(Result::ok);
         let mut member = lock(&self.member);
         member.state.has_quorum = is_leader.is_some();
-        member.has_joined |= is_leader.is_some();
+        if is_leader.is_some() {
+            (member.has_joined, member.learners_removed) = (true, 0);
+        }
         member.is_leader = is_leader == Some(true);
         member.trouble.take_if(|_| is_leader.is_some());
         // Damage that is still there after a member has joined afresh is in the leader's database.
@@ -284,6 +303,7 @@ impl Server {
                 Some(server) if member.is_learner => {
                     let state = self.status_of(server).await.map(|status| status.member);
                     state.is_none_or(|state| state.generation != Some(generation))
+                        || lock(&self.member).has_waited_for(server)
                 }
                 Some(_) => false,
                 None => true,
@@ -321,7 +341,7 @@ impl Server {
         let ledger = Ledger::new(&list.file, generation, &self.admission.load)?;
         let mut member = lock(&self.member);
         (member.pid, member.state.generation) = (child.id(), Some(generation));
-        member.started_with = Some(list.clone());
+        (member.started_with, member.kept_out_by) = (Some(list.clone()), None);
         self.ledger.send_replace(Some(ledger.into()));
         Ok(child)
     }

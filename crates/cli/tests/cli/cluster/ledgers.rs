@@ -233,3 +233,15 @@ fn a_server_whose_etcd_stops_following_the_others_rejoins_them() {
     signal(stuck.etcd_pid.unwrap(), Signal::STOP);
     cluster.server("a new member", |it| it.name == stuck.name && it.etcd_pid != stuck.etcd_pid);
 }
+
+#[test]
+fn a_learner_that_never_catches_up_keeps_no_restarted_server_out() {
+    let cluster = Cluster::new("--servers 5 --workers 0");
+    cluster.kill_server("server-5");
+    let stuck = "[ \"$1\" = --version ] || exec sleep 600";
+    let fifth = cluster.start_server_after("server-5", stuck, "");
+    wait_for("its learner", || fifth.complained().contains("rejoining etcd").then_some(()));
+    cluster.kill_server("server-4");
+    let _fourth = cluster.start_server("server-4");
+    wait_for("its answer", || cluster.runs_at(3));
+}
