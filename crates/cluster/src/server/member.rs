@@ -101,7 +101,7 @@ impl Server {
                 .await;
             let fellows = partners.iter().flat_map(BTreeMap::keys).copied();
             let is_early = is_early(index, &list.members, fellows, &progress.versions);
-            let partners = partners.filter(|_| !is_early);
+            let mut partners = partners.filter(|_| !is_early);
             // etcd allows one learner. An early one would keep out the very servers that it waits for.
             if !self.examine_member(&members, partners.as_ref()).await
                 || is_early && !lock(&self.member).has_joined
@@ -109,6 +109,13 @@ impl Server {
                 self.stop_member(&mut etcd).await;
             }
             let own = lock(&self.member).state;
+            // That probe may have taken as long as another server's whole turn to found a ledger.
+            if !own.has_quorum && partners.is_some() {
+                partners = self.ask_partners(&mut progress.versions).await;
+                if !Arc::ptr_eq(&list, &self.list()) {
+                    continue;
+                }
+            }
             let started = match founding.next(index, own, partners.as_ref(), self.uptime()) {
                 Step::Stay => {
                     failures = if own.has_quorum { 0 } else { failures };
