@@ -12,6 +12,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::added::AddedServer;
+use crate::endorsement::Endorsement;
 use crate::error::{Kind, Result};
 use crate::machine;
 use crate::members::{Addresses, DEFAULT_COPIES, Members};
@@ -64,6 +65,7 @@ pub struct ServerFile {
 pub(crate) struct Joining {
     /// The certificate that has signed this server's, which the others must come to trust.
     pub authority: Option<String>,
+    pub endorsement: Option<Endorsement>,
 }
 
 /// A certificate and its key, as PEM.

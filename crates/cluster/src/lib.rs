@@ -29,6 +29,7 @@ mod client;
 mod config;
 mod delta;
 mod earlier;
+mod endorsement;
 mod error;
 mod etcd;
 #[doc(hidden)]

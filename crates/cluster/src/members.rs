@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::endorsement::{Endorsement, certificates_in};
 use crate::error::{Kind, Result};
 
 /// How many servers hold each file, unless the operator says otherwise.
@@ -43,6 +44,9 @@ pub(crate) struct Members {
     /// Up to this version, it takes the place of the lists that were chosen before disks were restored.
     #[serde(default)]
     pub overrules: Option<u32>,
+    /// Those of the added servers' authorities.
+    #[serde(default)]
+    pub endorsements: BTreeSet<Endorsement>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -59,6 +63,7 @@ pub(crate) enum Change {
         index: usize,
         addresses: Addresses,
         authority: Option<String>,
+        endorsement: Option<Endorsement>,
         machine: Option<String>,
     },
     /// With `has_file`, a server that has never joined is kept from doing so.
@@ -100,10 +105,11 @@ impl Members {
         let latest = self.version.max(rival.version);
         let mut next =
             Self { version: latest.saturating_add(1), overrules: Some(latest), ..self.clone() };
+        next.endorsements.extend(rival.endorsements.iter().cloned());
         if let Some((all, theirs)) = next.authorities.as_mut().zip(rival.authorities.as_ref()) {
-            for certificate in theirs.split_inclusive("-----END CERTIFICATE-----\n") {
+            for certificate in certificates_in(theirs) {
                 if !all.contains(certificate) {
-                    all.push_str(certificate);
+                    all.extend([certificate, "\n"]);
                 }
             }
         }
@@ -185,7 +191,8 @@ impl Members {
             Change::Add { .. } if self.servers.len() >= MAX_SERVERS => {
                 format!("a cluster has at most {MAX_SERVERS} servers")
             }
-            Change::Add { index, ref addresses, ref authority, ref machine } => {
+            Change::Add { index, ref addresses, ref authority, ref endorsement, ref machine } => {
+                next.endorsements.extend(endorsement.clone());
                 next.joined_on.extend(machine.clone().map(|it| (index, it)));
                 next.servers.insert(index, addresses.clone());
                 next.newcomer = Some(index);

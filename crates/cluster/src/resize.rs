@@ -45,10 +45,12 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
     let (authority, mut pairs) =
         certify(&[host.to_owned()]).map_err(|why| Kind::Invalid.because(why))?;
     let authority = members.authorities.as_ref().and(Some(authority));
+    let endorsement = authority.as_deref().and_then(|it| file.endorse(it));
     let change = Change::Add {
         index,
         addresses: addresses.clone(),
         authority: authority.clone(),
+        endorsement: endorsement.clone(),
         machine: None,
     };
     let members = members.after(&change)?.expect("the index is new");
@@ -62,7 +64,7 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
         .map(|it| (it.name, Some(it.machine).filter(|it| machine::is_name(it))));
     file.machine = machine_of_new_server(index, &Vec::from_iter(in_files.chain(in_use)));
     file.added.clear();
-    file.joins = Some(Joining { authority: authority.clone() });
+    file.joins = Some(Joining { authority: authority.clone(), endorsement });
     file.cluster = file.cluster.with(&members);
     *file.authorities() = members.authorities.clone();
     if file.runs_etcd() {

@@ -26,7 +26,7 @@ impl Server {
         self: Arc<Self>,
         AnnounceList(next): AnnounceList,
     ) -> Result<Option<String>> {
-        self.check_members(&next)?;
+        self.check_proposal(&next)?;
         let (now, list) = (self.list(), ServerList::new(&self.file, next.clone())?);
         let share = ShareMembers { known: Some(now.members.clone()) };
         if let Some(newcomer) = next.newcomer.and_then(|index| list.clients.get(&index))

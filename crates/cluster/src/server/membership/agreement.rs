@@ -53,7 +53,7 @@ impl Server {
         self.share_with_peers().await;
         let members = self.list().members.clone();
         let Some(next) = members.with(&change)? else { return Ok(members) };
-        self.check_members(&next)?;
+        self.check_proposal(&next)?;
         // A new server joins etcd only once the others' members trust it, and only the last one waits.
         let up = self.ask_each(self.servers_up(), &GetPeerStatus {}).await;
         if let Some((&index, _)) = up.iter().find(|it| it.1.members_version < members.version) {
@@ -119,9 +119,9 @@ impl Server {
 
     pub(in crate::server) async fn vote(self: Arc<Self>, vote: Vote) -> Result<Votes> {
         let Vote { members, ballot, proposal } = vote;
-        proposal.iter().try_for_each(|it| self.check_members(it))?;
         let version = members.version;
-        self.take_up(members)?;
+        self.take_up_from_caller(members)?;
+        proposal.iter().try_for_each(|it| self.check_proposal(it))?;
         let list = self.list();
         if list.members.version != version {
             return Err(overtaken());

@@ -141,7 +141,7 @@ impl Server {
     }
 
     pub(super) async fn share_members(self: Arc<Self>, share: ShareMembers) -> Result<Members> {
-        share.known.map_or(Ok(()), |members| self.take_up(members))?;
+        share.known.map_or(Ok(()), |members| self.take_up_from_caller(members))?;
         Ok(self.list().members.clone())
     }
 
@@ -182,6 +182,23 @@ impl Server {
         self.file.check_members(members)?;
         let problem = "that list of servers is another cluster's";
         has_same_keys(&self.file, members).then_some(()).ok_or(Kind::Invalid.because(problem))
+    }
+
+    /// Fails unless the servers may choose `next`, which anybody with the token may have proposed.
+    fn check_proposal(&self, next: &Members) -> Result<()> {
+        self.check_members(next)?;
+        let problem = "no server's key has signed the new server's authority. Remove that server, and \
+                       make a new file with this version's `add-server`";
+        self.list().file.can_vouch_for(next).then_some(()).ok_or(Kind::Invalid.because(problem))
+    }
+
+    /// A caller has shown only the token. If its list is true but has an authority without an endorsement,
+    /// this server gets it by calling the others.
+    fn take_up_from_caller(&self, members: Members) -> Result<()> {
+        match self.list().file.can_vouch_for(&members) {
+            true => self.take_up(members),
+            false => self.check_members(&members),
+        }
     }
 
     /// Goes on with `members`, if they are a later list than this server's.

@@ -48,6 +48,7 @@ fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
         index: file.index(),
         addresses: file.own_addresses(),
         authority,
+        endorsement: file.joins.as_ref().and_then(|joining| joining.endorsement.clone()),
         machine: Some(file.own_machine()),
     });
     let client = Client::new(&file.cluster)?.with_retry_timeout(SAY_WHY_EVERY);
@@ -90,7 +91,9 @@ async fn wait_to_be_told(file: &ServerFile, listener: &TcpListener) -> Option<Me
     let listener = listener.try_clone().ok()?;
     let http = HttpListener { listener, token: file.cluster.token.clone(), tls: file.tls.clone() };
     let has_it = |members: &Members| {
-        members.servers.get(&file.index()) == Some(&own) && file.check_members(members).is_ok()
+        members.servers.get(&file.index()) == Some(&own)
+            && file.check_members(members).is_ok()
+            && file.can_vouch_for(members)
     };
     tokio::select! {
         _ = http.serve(routes) => None,

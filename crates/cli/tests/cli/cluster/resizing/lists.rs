@@ -355,3 +355,24 @@ fn a_list_from_before_a_restore_removes_no_server_that_is_working() {
         cluster.assert_fetches(&runs);
     }
 }
+
+#[test]
+fn the_token_alone_gets_no_authority_trusted() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let stranger = Cluster::new("--servers 1 --workers 0");
+    let [own, mut forged] = [&stranger, &cluster].map(|it| {
+        it.add_server();
+        fs::read_to_string(it.test_dir.path("c/server-2.toml"))
+            .unwrap()
+            .parse::<toml::Table>()
+            .unwrap()
+    });
+    for part in ["authority", "endorsement"] {
+        forged["joins"][part] = own["joins"][part].clone();
+        cluster.test_dir.write("forged.toml", forged.to_string());
+        let mut server = cluster.test_dir.start("cluster server forged.toml --dir forged");
+        wait_for("its end", || server.child.try_wait().unwrap());
+        server.wait().exits(2).complains("no server's key has signed");
+    }
+    assert_eq!(cluster.wait_until_up_to_date(1), 0);
+}

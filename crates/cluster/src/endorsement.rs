@@ -1,0 +1,78 @@
+//! Shows that a new server's authority was made by somebody who has a server's file, and not just the token.
+//!
+//! Each authority's key is thrown away, so `add-server` signs the new authority with a server's own key.
+
+use std::collections::BTreeSet;
+
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
+use serde::{Deserialize, Serialize};
+use serde_with::base64::Base64;
+use serde_with::serde_as;
+use webpki::{ALL_VERIFICATION_ALGS, EndEntityCert, KeyUsage, anchor_from_trusted_cert};
+
+use crate::ServerFile;
+use crate::config::cryptography;
+use crate::members::Members;
+
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Endorsement {
+    /// The certificate of the server that has signed, as PEM.
+    signer: String,
+    #[serde_as(as = "Base64")]
+    signature: Vec<u8>,
+}
+
+impl ServerFile {
+    /// Returns `None` if the file has no key that can sign.
+    pub(crate) fn endorse(&self, authority: &str) -> Option<Endorsement> {
+        let (pair, provider) = (self.tls.as_ref().or(self.etcd.client.as_ref())?, cryptography());
+        let key = PrivateKeyDer::from_pem_slice(pair.key.as_bytes()).ok()?;
+        let schemes = provider.signature_verification_algorithms.supported_schemes();
+        let signer = provider.key_provider.load_private_key(key).ok()?.choose_scheme(&schemes)?;
+        let signature = signer.sign(&statement(authority)).ok()?;
+        Some(Endorsement { signer: pair.certificate.clone(), signature })
+    }
+
+    /// Whether this file names each authority of `members`, or one from which endorsements lead to it.
+    pub(crate) fn can_vouch_for(&self, members: &Members) -> bool {
+        let own = self.clone().authorities().take();
+        let named = self.added.iter().map(|it| &it.authority).chain([&own]).flatten();
+        let mut trusted = BTreeSet::from_iter(named.flat_map(|it| certificates_in(it)));
+        members.authorities.iter().flat_map(|it| certificates_in(it)).all(|authority| {
+            let is_sound = |it: &Endorsement| it.check(authority, &trusted).is_some();
+            let is_endorsed =
+                trusted.contains(authority) || members.endorsements.iter().any(is_sound);
+            trusted.insert(authority);
+            is_endorsed
+        })
+    }
+}
+
+impl Endorsement {
+    fn check(&self, authority: &str, trusted: &BTreeSet<&str>) -> Option<()> {
+        let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).ok();
+        let (signer, roots) =
+            (parse(&self.signer)?, Vec::from_iter(trusted.iter().filter_map(|it| parse(it))));
+        let roots = Vec::from_iter(roots.iter().filter_map(|it| anchor_from_trusted_cert(it).ok()));
+        let (signer, statement) = (EndEntityCert::try_from(&signer).ok()?, statement(authority));
+        ALL_VERIFICATION_ALGS
+            .iter()
+            .find(|&&it| signer.verify_signature(it, &statement, &self.signature).is_ok())?;
+        let (now, usage) = (UnixTime::now(), KeyUsage::client_auth());
+        signer
+            .verify_for_usage(ALL_VERIFICATION_ALGS, &roots, &[], now, usage, None, None)
+            .ok()
+            .map(drop)
+    }
+}
+
+/// Cuts PEM text into its certificates, and leaves none of the text out.
+pub(crate) fn certificates_in(pem: &str) -> impl Iterator<Item = &str> {
+    pem.split_inclusive("-----END CERTIFICATE-----").map(str::trim).filter(|it| !it.is_empty())
+}
+
+fn statement(authority: &str) -> Vec<u8> {
+    format!("fabric-bench: a new server's authority\n{}", authority.trim()).into()
+}
