@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
@@ -110,6 +111,10 @@ impl Server {
                 }
                 Err(error) => last_error = error,
             }
+        }
+        // The next comparison finds a file that is missing, but a damaged one could wait for hours.
+        if self.store.path(file).exists() && self.unsound().insert(file) {
+            self.unobtainable.fetch_add(1, Relaxed);
         }
         Err(last_error)
     }

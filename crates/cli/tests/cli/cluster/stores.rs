@@ -666,3 +666,18 @@ fn a_run_with_more_figures_than_the_ledger_takes_gives_them_all() {
         cluster.call(&format!("runs show {}", run.key)).exits(0).prints("job-5999");
     }
 }
+
+#[test]
+fn damage_that_a_fetch_has_found_is_acted_on_before_the_store_has_been_read_through() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let run = cluster.finish_run(1);
+    // Reading this pipe stands for a store that takes hours to read.
+    let pipe = cluster.stored("server-1", Hash::of(b"a large result"));
+    assert!(Command::new("mkfifo").arg(&pipe).status().unwrap().success());
+    let _writer = File::options().write(true).open(pipe).unwrap();
+    fs::write(cluster.stored("server-1", bundle(&run)), "rot").unwrap();
+    cluster.call(&format!("runs fetch {} --out back", run.key)).exits(3);
+
+    cluster.wait_for_warning("lacks files that it cannot get");
+    cluster.call("run scenario.toml --scheme hpcc --out again").exits(0);
+}
