@@ -29,7 +29,7 @@ pub(in crate::server) fn starting_members(
 ) -> Result<Option<Members>> {
     let mut stored = Stored::read(file, dir);
     let known = stored.members.clone().filter(|it| it.version > 0 && it.knows(file.index()));
-    let members = match known.or_else(|| file.founders()) {
+    let members = match known.or_else(|| file.founders().map(|it| stored.first_list(it))) {
         Some(members) => members,
         None => {
             let Some(members) = join(file, listener)? else { return Ok(None) };

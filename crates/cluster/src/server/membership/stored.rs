@@ -9,7 +9,7 @@ use serde::de::DeserializeOwned;
 use super::has_same_keys;
 use crate::ServerFile;
 use crate::error::{At, Result};
-use crate::members::Members;
+use crate::members::{DEFAULT_COPIES, Members};
 use crate::votes::Votes;
 
 const LIST: &str = "store/members.json";
@@ -32,6 +32,18 @@ impl Stored {
         };
         let votes = read(&dir.join(VOTES)).filter(is_current).unwrap_or_default();
         Self { dir: dir.to_owned(), members, votes }
+    }
+
+    /// The list with which the `founders` begin. If their files have new keys and the default number of
+    /// copies, the number on the disk stays. That list is a later version, so empty disks learn it too.
+    pub fn first_list(&self, founders: Members) -> Members {
+        let earlier = read::<Members>(&self.dir.join(LIST)).filter(|_| self.members.is_none());
+        match earlier.map(|it| it.copies) {
+            Some(copies) if founders.copies == DEFAULT_COPIES && copies != DEFAULT_COPIES => {
+                Members { version: 1, copies, ..founders }
+            }
+            _ => founders,
+        }
     }
 
     pub fn version(&self) -> u32 {

@@ -95,3 +95,28 @@ fn a_write_as_the_second_machine_dies_stops_no_read_and_is_not_confirmed() {
     wait_for("its confirmation", || cluster.remote.call(&delete).ok());
     assert_eq!(cluster.save_runs(3, 1).len(), 2);
 }
+
+#[test]
+fn a_cluster_that_gets_new_keys_keeps_its_number_of_copies() {
+    let cluster = Cluster::new("--servers 4 --copies 4 --workers 0 --as-separate-machines");
+    let test_dir = &cluster.test_dir;
+    cluster.save_runs(1, 1);
+    for number in 1..=4 {
+        let list = test_dir.path(&format!("c/server-{number}/store/members.json"));
+        crate::harness::wait_for("its list", || list.exists().then_some(()));
+    }
+    test_dir.call("cluster down --dir c").exits(0);
+    let hosts = [super::own_addresses(), super::own_addresses()].concat()[..4].join(",");
+    test_dir
+        .call(&format!("cluster setup --servers {hosts} --as-separate-machines --dir new"))
+        .exits(0);
+    cluster.copy("new/cluster.toml", "c");
+    let prefix = |text: &str| text.lines().find(|it| it.starts_with("prefix")).unwrap().to_owned();
+    for number in 1..=4 {
+        let new =
+            std::fs::read_to_string(test_dir.path(&format!("new/server-{number}.toml"))).unwrap();
+        cluster.edit_file_of(number, |old| new.replace(&prefix(&new), &prefix(&old)));
+    }
+    cluster.up(0);
+    cluster.wait_for_copies(4, &cluster.save_runs(2, 8), &[1, 2, 3, 4]);
+}
