@@ -22,7 +22,7 @@ pub(crate) struct EarlierLedger {
     pub revision: i64,
     /// The end of its member's log, unless it is in a team's etcd.
     pub log_end: Option<super::wal::LogEnd>,
-    /// Version 0 had no checksums, so only the other ledgers can show that a result is damaged.
+    /// Version 0 had no checksums, so only the other ledgers can show that a run or a sweep is damaged.
     pub results: BTreeMap<Hash, Fingerprint>,
     runs: BTreeMap<Hash, (RunRecord, Record)>,
     sweeps: Vec<EarlierSweep>,
@@ -67,10 +67,8 @@ impl EarlierLedger {
         let runs = etcd.whole_range(range).await?;
         for entry in &runs.entries {
             let unreadable = |error| Kind::Local.because(format!("{}: {error}", entry.key));
-            let json: serde_json::Value = entry.parse()?;
-            let fingerprint = (entry.revision, Hash::of(json.to_string().as_bytes()));
-            let run = parse_run(json).map_err(unreadable)?;
-            ledger.results.extend(run.0.result.as_ref().map(|_| (run.0.key, fingerprint)));
+            let run = parse_run(entry.parse()?).map_err(unreadable)?;
+            ledger.results.insert(run.0.key, fingerprint(entry)?);
             ledger.runs.insert(run.0.key, run);
         }
         let [sweeps, members, deletions, machines]: [Result<Vec<Entry>>; 4] = [
@@ -79,7 +77,11 @@ impl EarlierLedger {
             under("deleted/").await,
             under("live/machine/").await,
         ];
-        ledger.sweeps = sweeps?.iter().map(Entry::parse).collect::<Result<_>>()?;
+        for entry in sweeps? {
+            let sweep: EarlierSweep = entry.parse()?;
+            ledger.results.insert(sweep.sweep.id, fingerprint(&entry)?);
+            ledger.sweeps.push(sweep);
+        }
         ledger.deletions = deletions?.iter().map(Entry::parse).collect::<Result<_>>()?;
         for entry in members? {
             ledger.members.insert((entry.key_part(1)?, entry.key_part(2)?));
@@ -166,4 +168,8 @@ impl EarlierLedger {
 fn bare(subject: Hash, time: i64, seen: BTreeSet<RequestId>, body: Body) -> Record {
     let id = RequestId::of(&(subject, time, &seen));
     Record { seen, ..Record::new(subject, id, time, body) }
+}
+
+fn fingerprint(entry: &Entry) -> Result<Fingerprint> {
+    Ok((entry.revision, Hash::of(entry.parse::<serde_json::Value>()?.to_string().as_bytes())))
 }

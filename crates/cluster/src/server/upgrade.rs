@@ -92,7 +92,11 @@ impl Server {
         let votes = self.vote_on_results(&ledger.results).await;
         let records = run_blocking(move || {
             let mut records = earlier::records_in(&store)?;
-            let counts = |it: &Sealed| *votes.get(&it.record.subject).unwrap_or(&is_latest);
+            // A part asks for nothing by itself, and a sweep that wins a vote needs its own.
+            let counts = |it: &Sealed| {
+                *votes.get(&it.record.subject).unwrap_or(&is_latest)
+                    || ledger_counts && it.record.part().is_some()
+            };
             records.extend(ledger.into_records(&store).into_iter().filter(counts));
             Ok(records)
         });
@@ -140,8 +144,8 @@ impl Server {
         Ok(runs.iter().map(|run| results.get(run).copied()).collect())
     }
 
-    /// For each result that differs between ledgers at one revision, whether this server's text is
-    /// the one that most servers have. A result is left out if no text is.
+    /// For each run or sweep that differs between ledgers at one revision, whether this server's text is
+    /// the one that most servers have. One is left out if no text is.
     async fn vote_on_results(&self, own: &BTreeMap<Hash, Fingerprint>) -> BTreeMap<Hash, bool> {
         let (mut votes, most) = (BTreeMap::new(), majority(self.list().clients.len()));
         let mut others = Vec::from_iter(self.other_servers());

@@ -211,6 +211,28 @@ fn a_result_that_is_damaged_in_one_ledger_of_95afe40e_gets_the_text_that_most_ha
 }
 
 #[test]
+fn sweeps_and_runs_without_a_result_that_are_damaged_in_one_ledger_get_the_text_that_most_have() {
+    let cluster = Cluster::unpacked(BEFORE_RECORDS, "");
+    // The archive's third ledger is behind, and could not vote on the last sweeps.
+    fs::remove_dir_all(cluster.test_dir.path("c/server-3/etcd/data")).unwrap();
+    cluster.copy("c/server-2/etcd/data", "c/server-3/etcd/data");
+    let path = cluster.test_dir.path("c/server-1/etcd/data/member/snap/db");
+    let (mut database, owner) = (fs::read(&path).unwrap(), br#""owner":"ann""#);
+    let places =
+        Vec::from_iter((0..database.len()).filter(|&at| database[at..].starts_with(owner)));
+    assert!(!places.is_empty());
+    places.iter().for_each(|at| database[at + owner.len() - 2] = b'y');
+    fs::write(path, database).unwrap();
+
+    cluster.up(0);
+    assert_eq!(cluster.remote.call(&ListSweeps { limit: 9 }).unwrap().len(), 3);
+    let records = fs::read_dir(cluster.test_dir.path("c/server-1/store/records")).unwrap();
+    for text in records.flat_map(|it| fs::read_to_string(it.unwrap().path())) {
+        assert!(!text.contains(r#""owner":"any""#), "{text}");
+    }
+}
+
+#[test]
 fn a_teams_etcd_of_an_earlier_build_is_read_and_shows_whose_an_unmarked_folder_is() {
     let [host, other, _] = own_addresses();
     let cluster = Cluster::unpacked(BEFORE_RECORDS, &format!("--etcd http://{host}:7471"));
