@@ -317,6 +317,12 @@ fn a_server_that_has_been_away_says_that_it_lacks_nothing_only_once_that_is_so()
     signal(away.pid, Signal::STOP);
     // Its lease lasts 8 s. By then it is asked to hold nothing.
     std::thread::sleep(Duration::from_secs(10));
+    cluster.finish_run(99);
+    let follow = fabric_cluster::api::Follow { sweep: cluster.sweep_of(1), since: 0 };
+    wait_for("the end of its lease, which takes longer on a slow machine", || {
+        let warnings = cluster.remote.call(&follow).ok()?.warnings;
+        warnings.into_iter().find(|it| it.contains("server-3 is down"))
+    });
     cluster.call("sweep scenario.toml --seeds 5").exits(0);
     signal(away.pid, Signal::CONT);
 
