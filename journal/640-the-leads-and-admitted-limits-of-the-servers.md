@@ -26,7 +26,8 @@ Servers were frozen with a run queued. Twins with copies of their disks, and clo
 | A deletion that has heard every store takes nothing unseen | It does not help if a server was away. A run that is done again and deleted after a plain restore would return |
 | **A server that has shown the result renews it when the deletion arrives** | Chosen. It costs nothing otherwise |
 
-If every server restarts as the later disk returns, none remembers that the result was confirmed, and it is still taken. That is a known issue.
+The first version still lost the result in 1 try of 2 if every server restarted as the later disk returned, since none remembered that it was confirmed.
+A server that has not caught up therefore puts such a deletion off for 5 s, in which it finds the result in most stores. Servers that are paused for that long at that moment can still lose it.
 In the reverse case, most servers are rolled back with their memory and delete the run, while one is only cut off. That one now keeps its result, and `runs list` says so.
 
 ## A list from before a restore
@@ -47,3 +48,23 @@ No rule was built, since none can be safe. Call the history that saved the run A
 In the bug, A comes first. If B comes first, and every disk is then restored from the same backup for A, the servers write the same records: neither history has read anything of the other.
 Once all servers have restarted, only wall-clock times differ, and in the second order the result must stay. So a rule that keeps the deletion loses a saved result whenever a restore sets the clocks back.
 `a_deletion_spares_a_result_that_other_servers_saved_after_it` plays that order.
+
+## The limits that a review had listed
+
+| Limit | Outcome |
+|---|---|
+| A confirmed result is at first on only two machines, and an absent server is not replaced by itself | Unchanged. Two machines are what `saved` promises, and no rule brings back files whose every disk is lost |
+| An upgrade does not outvote damage to sweeps, or to runs without a result | Fixed, and the test is as strict as it was |
+| An upgrade with an older or a lost ledger misjudges deletions | Unchanged. The disks are the same in both histories ([journal 170](170-reviewing-one-truth.md)) |
+| Only the same build can make tables that were not stored | Unchanged. Other simulation code may give other rows. Trying anyway, and checking the digest, was not built |
+| Three servers that joined at once over slow links took over six minutes | K16RESULT |
+| A returning store waits for a silent witness | Unchanged. [Journal 240](240-a-deletions-witnesses.md) tried giving up on the witness, and the deleted run returned |
+| Two ledgers at once are common | A server now asks the others again after its own probe. With every member stopped five times, the servers founded 10 ledgers before, and K37RESULT now. Two ledgers can still each commit a run, and no test holds the count, which depends on timing |
+| A removed server's file lets it back in | It does not: the server exits with 2, with its last folder, an earlier one or an empty one. Its token and certificate still work for other programs, until the cluster gets new keys |
+| A client of 578639dc is told "missing field `parts`" | It is told that it is of another build |
+| An upgrade to another build fails or repeats queued runs | Unchanged. One build must make all the rows of a sweep |
+| `save` leaves out `reruns.json`, subfolders and hidden files | It keeps `reruns.json`, and names the others |
+| Three tests that a deleted run does not return were replaced | Unchanged. One is restored, one has lost its premise, and the section above shows why the third cannot pass |
+| Three reproductions can no longer be set up | Unchanged. They damage etcd's files, which no server reads again, and journal 170 checked the tests that replace them |
+| The test of a server that was away only slept | It also waits until the server's lease has ended |
+| The tests of five servers set five copies | Both tests and the audit's part have twins with three copies |

@@ -16,15 +16,20 @@ impl Catalog {
         let results = Vec::from_iter(
             results.filter(|(_, record)| record.listing().is_some_and(|it| it.state.has_result())),
         );
-        let is_taken_for_unconfirmed = |result: &Record| {
-            deletion.replaces(result)
-                && !deletion.replaces(&for_no_submission(result))
-                && result.listing().and_then(|it| it.asked_by).map(renewal) != Some(result.id)
-        };
-        if !results.iter().all(|(_, record)| is_taken_for_unconfirmed(record)) {
+        if !results.iter().all(|(_, record)| deletion.takes_for_unconfirmed(record)) {
             return Vec::new();
         }
         results.into_iter().map(|&(name, _)| name).collect()
+    }
+}
+
+impl Record {
+    /// Whether this deletion has not seen `result`, and takes it only because it has answered its submission.
+    pub fn takes_for_unconfirmed(&self, result: &Self) -> bool {
+        self.subject == result.subject
+            && self.replaces(result)
+            && !self.replaces(&for_no_submission(result))
+            && result.listing().and_then(|it| it.asked_by).map(renewal) != Some(result.id)
     }
 }
 

@@ -1,5 +1,6 @@
 use super::*;
 use crate::error::Kind;
+use crate::replica::{Boot, Disk, Memory, Replica, Standing};
 
 /// One history of a cluster: its catalog, and every record that it has made.
 #[derive(Default)]
@@ -359,6 +360,16 @@ fn a_running_server_keeps_a_result_that_was_made_after_a_rollback_with_memory_an
     knows_both.add(again.clone());
     assert_eq!(knows_both.catalog.results_to_keep_from(&deletion), []);
     assert_eq!(history.catalog.results_to_keep_from(&deletion), [again.name]);
+    let own = Standing::new(Boot(1), "build", "machine", Disk::Unverified, Memory::default());
+    let mut restarted =
+        Replica::open(0, [0, 1, 2].into(), own, [(again.name, again.record.clone())]);
+    let mut admits_at = |second| {
+        restarted
+            .admit(later.records.last().unwrap().clone(), std::time::Duration::from_secs(second))
+            .is_some()
+    };
+    assert_eq!([admits_at(1), admits_at(10)], [false, true]);
+
     history.add(again.confirmed());
     history.merge(later);
     assert_eq!(history.state("a"), Some(State::Finished));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Boot, Disk, Peer, Replica};
+use super::{Boot, Disk, Peer, Replica, SILENCE};
 use crate::api::RequestId;
 use crate::catalog::{Record, Sealed};
 
@@ -15,6 +15,9 @@ impl Replica {
     /// It returns `None` until the witnesses have been heard again, since one may have ended
     /// before the record was made. The peer's feed must not be completed meanwhile.
     pub fn admit(&mut self, sealed: Sealed, now: Duration) -> Option<Sealed> {
+        if self.may_take_a_confirmed_result(&sealed, now) {
+            return None;
+        }
         let own = RequestId(self.own.boot.0);
         let is_foreign = sealed.record.origin().is_some_and(|it| !it.boots.contains(&own));
         if !is_foreign || !self.own.is_caught_up || !self.needs(&sealed) {
@@ -28,6 +31,15 @@ impl Replica {
         let running = Vec::from_iter(self.heard_since(round).map(|(_, standing)| standing.boot));
         let deletion = self.deletion_against(&sealed.record, &running)?;
         Some(self.catalog.extend_deletion(deletion, &sealed.record))
+    }
+
+    /// A server that has just started cannot tell which of its results were confirmed. So it puts such a
+    /// deletion off until the others have had time to show whether most stores have that result.
+    fn may_take_a_confirmed_result(&mut self, sealed: &Sealed, now: Duration) -> bool {
+        !self.own.is_caught_up
+            && sealed.record.is_deletion()
+            && self.unsettled.values().any(|it| sealed.record.takes_for_unconfirmed(&it.record))
+            && now < *self.put_off_until.entry(sealed.name).or_insert(now + SILENCE)
     }
 
     /// The latest boot of each peer. A silent one counts, unless an operator has said to go on

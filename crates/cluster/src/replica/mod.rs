@@ -58,6 +58,8 @@ pub(crate) struct Replica {
     obsolete: Vec<Name>,
     /// The peers' records that a deletion may take, each with the first round after it turned up.
     in_doubt: HashMap<Name, u64>,
+    /// The peers' deletions that wait for a result to be found in most stores.
+    put_off_until: HashMap<Name, Duration>,
     pub catalog: Catalog,
 }
 
@@ -141,6 +143,7 @@ impl Replica {
             shown_before: 0,
             obsolete: Vec::new(),
             in_doubt: HashMap::new(),
+            put_off_until: HashMap::new(),
             catalog: Catalog::default(),
         };
         replica.own.memory.machines.insert(index, replica.own.machine.clone());
