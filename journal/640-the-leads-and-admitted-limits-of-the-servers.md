@@ -57,9 +57,9 @@ Once all servers have restarted, only wall-clock times differ, and in the second
 | An upgrade does not outvote damage to sweeps, or to runs without a result | Fixed, and the test is as strict as it was |
 | An upgrade with an older or a lost ledger misjudges deletions | Unchanged. The disks are the same in both histories ([journal 170](170-reviewing-one-truth.md)) |
 | Only the same build can make tables that were not stored | Unchanged. Other simulation code may give other rows. Trying anyway, and checking the digest, was not built |
-| Three servers that joined at once over slow links took over six minutes | K16RESULT |
+| Three servers that joined at once over slow links took over six minutes | They took 136 s in one try, with 60 results of 1 MB. Only what the new servers sent was held to 4 Mb/s, so that trial was milder than the first |
 | A returning store waits for a silent witness | Unchanged. [Journal 240](240-a-deletions-witnesses.md) tried giving up on the witness, and the deleted run returned |
-| Two ledgers at once are common | A server now asks the others again after its own probe. With every member stopped five times, the servers founded 10 ledgers before, and K37RESULT now. Two ledgers can still each commit a run, and no test holds the count, which depends on timing |
+| Two ledgers at once are common | A server now asks the others again after its own probe. With every member stopped five times, the servers founded 10 ledgers before, and 5 now. Two ledgers can still each commit a run, and no test holds the count, which depends on timing |
 | A removed server's file lets it back in | It does not: the server exits with 2, with its last folder, an earlier one or an empty one. Its token and certificate still work for other programs, until the cluster gets new keys |
 | A client of 578639dc is told "missing field `parts`" | It is told that it is of another build |
 | An upgrade to another build fails or repeats queued runs | Unchanged. One build must make all the rows of a sweep |

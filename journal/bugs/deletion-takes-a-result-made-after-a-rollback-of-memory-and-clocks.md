@@ -10,7 +10,7 @@ A deletion takes an unseen result of a submission that it has answered, unless t
 
 ## Fix
 
-A server whose catalog has such a result, and none that the deletion has seen, gives it a new record before it stores the deletion. A commit's id depends on its files. [Journal 640](../640-the-leads-and-admitted-limits-of-the-servers.md) has the other options, and the case that is left.
+A server whose catalog has such a result, and none that the deletion has seen, gives it a new record before it stores the deletion. Servers that have just started wait briefly to find the result in most stores. A commit's id depends on its files. [Journal 640](../640-the-leads-and-admitted-limits-of-the-servers.md) has the other options, and the case that is left.
 
 ## Test
 
