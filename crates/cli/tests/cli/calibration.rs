@@ -91,7 +91,8 @@ fn rings_of_two_lengths_give_back_the_latencies_that_they_were_simulated_with() 
             .call(&format!("run scenario.toml {truth} --set training.ranks={ranks} --out o{ranks}"))
             .exits(0);
         let log = test_dir.run_folder(&format!("o{ranks}"), "dcqcn", 1).export("nccl-tests");
-        test_dir.write(&format!("{ranks}.log"), log.replace("Rank", "Rank 0 Pid 1 on"));
+        let hosts = (0..ranks).map(|rank| format!("# Rank {rank} Pid 1 on host{rank}\n"));
+        test_dir.write(&format!("{ranks}.log"), String::from_iter(hosts) + &log);
     }
     let found = calibrated(&test_dir, "2.log 8.log");
     for (at, key, nanos) in
@@ -169,4 +170,68 @@ fn logs_that_would_mislead_the_fit_are_refused_and_no_input_is_replaced() {
     call("--out x.log");
     assert!(!test_dir.path("rack.toml").exists());
     assert_eq!(std::fs::read_to_string(test_dir.path("x.log")).unwrap(), log);
+}
+
+/// Returns the value that was `found` for a `key`, without its unit.
+fn fitted(found: &Value, key: &str) -> Option<f64> {
+    let mut settings = found["settings"].as_array().unwrap().iter();
+    let value = settings.find_map(|it| it.as_str()?.strip_prefix(key)?.strip_prefix('='))?;
+    Some(value.trim_end_matches(char::is_alphabetic).parse().unwrap())
+}
+
+fn stream_log(options: &str, gbps: f64) -> String {
+    let row = |bytes: f64| format!("{bytes} 5000 {gbps:.2} {:.6}\n", gbps * 125.0 / bytes);
+    let header = "#bytes #iterations BW average[Gb/sec] MsgRate[Mpps]";
+    format!(
+        "{options}\n{header}\n125 5000 1.00 1.0\n250 5000 2.00 1.0\n{}{}",
+        row(65536.0),
+        row(131072.0)
+    )
+}
+
+#[test]
+fn a_stream_is_simulated_on_the_ports_that_it_used() {
+    let test_dir = TestDir::with_scenario(&RACK.replace("rail-optimised", "multi-plane"));
+    // Headers leave 98 Gb/s of each port's 100.
+    for (options, gbps, efficiency) in [
+        ("Dual-port : ON\nNumber of qps : 8", 88.2, 0.45),
+        ("Dual-port : OFF Device : mlx5_bond_0\nNumber of qps : 8", 88.2, 0.45),
+        ("Dual-port : OFF Device : mlx5_bond_0\nNumber of qps : 1", 88.2, 0.9),
+        ("Dual-port : OFF Device : mlx5_0\nNumber of qps : 8", 88.2, 0.9),
+        ("Dual-port : OFF Device : mlx5_0\nNumber of qps : 8", 176.4, 0.9),
+    ] {
+        test_dir.write("x.log", stream_log(options, gbps));
+        let found = calibrated(&test_dir, "x.log");
+        assert!((fitted(&found, "nic.efficiency").unwrap() - efficiency).abs() < 0.015, "{found}");
+        // The two small sizes are far off, and are not held against the fit.
+        let file = std::fs::read_to_string(test_dir.path("rack.toml")).unwrap();
+        assert!(file.contains("the worst is now 0."), "{file}");
+    }
+    test_dir.write("x.log", stream_log("Dual-port : ON", 88.2));
+    test_dir.write("one.toml", RACK);
+    test_dir.call("calibrate one.toml x.log --out rack.toml").exits(2).complains("Dual-port");
+}
+
+#[test]
+fn a_value_at_its_limit_is_not_written() {
+    let test_dir = TestDir::with_scenario(RACK);
+    test_dir.write("x.log", stream_log("", 9.0));
+    let found = calibrated(&test_dir, "x.log");
+    assert_eq!(fitted(&found, "nic.efficiency"), None);
+    assert!(found["notes"].to_string().contains("No plausible value of nic.efficiency"), "{found}");
+}
+
+#[test]
+fn small_sizes_give_no_rate_and_large_ones_no_latency() {
+    let test_dir = TestDir::with_scenario(RACK);
+    let log = nccl_log(&MI300X);
+    let lines = Vec::from_iter(log.lines());
+    let (preamble, rows) = lines.split_at(9);
+    let (latency, rate) = ("nccl.start_latency", "servers.scale_up_rate");
+    for (rows, given, open) in [(&rows[12..21], latency, rate), (&rows[19..], rate, latency)] {
+        test_dir.write("x.log", [preamble, rows].concat().join("\n"));
+        let found = calibrated(&test_dir, "x.log");
+        assert!(fitted(&found, given).is_some() && fitted(&found, open).is_none(), "{found}");
+        assert!(found["undetermined"].to_string().contains(open), "{found}");
+    }
 }

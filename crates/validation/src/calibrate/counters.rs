@@ -2,6 +2,7 @@
 //! are divided by the bytes received.
 
 use fabric_measure::Counters;
+use fabric_measure::phrases::counted;
 use fabric_records::{Records, Run};
 use serde::Serialize;
 
@@ -20,6 +21,8 @@ const COMPARED: [&str; 8] = [
     "out_of_sequence",
 ];
 
+const RECEIVED: &str = "rx_prio*_bytes";
+
 /// One counter, for each GB that was received.
 #[derive(Debug, Serialize)]
 pub struct CounterComparison {
@@ -31,18 +34,41 @@ pub struct CounterComparison {
     pub simulated: f64,
 }
 
+/// Reads `name: value`, if that counter is of use. A launcher's label or a path may stand before the name.
+pub(super) fn read(line: &str) -> Option<(&str, f64)> {
+    let (before, value) = line.rsplit_once(':')?;
+    let value = value.trim().parse::<u64>().ok()?;
+    let name = before.trim_end().rsplit(|it: char| !it.is_alphanumeric() && it != '_').next()?;
+    let pattern = pattern_of(name);
+    (pattern == RECEIVED || COMPARED.contains(&pattern.as_str())).then_some((name, value as f64))
+}
+
+fn pattern_of(name: &str) -> String {
+    name.replace(|it: char| it.is_ascii_digit(), "*")
+}
+
+/// Returns a note if some counter was read on more or fewer NICs than the bytes by which it is divided.
+pub(super) fn note_on_readings(logs: &Logs) -> Option<String> {
+    let (bytes, of_bytes) = logs.counters.iter().find(|it| pattern_of(it.0) == RECEIVED)?;
+    let (name, readings) = logs.counters.iter().find(|it| it.1.len() != of_bytes.len())?;
+    Some(format!(
+        "The files have {} of `{name}` but {} of `{bytes}`. Give all counters for the same NICs.",
+        counted(readings.len() as u64, "reading"),
+        of_bytes.len()
+    ))
+}
+
 /// Returns nothing if either side has received no bytes.
 pub(super) fn compare(logs: &Logs, run: &Run) -> Result<Vec<CounterComparison>, Error> {
     let totals = Counters::of(&Records::read(run)?)?.totals().into_values();
     let simulated = Vec::from_iter(totals.map(|it| (it.name, it.total as f64)));
-    let measured = Vec::from_iter(logs.counters.clone());
+    let measured =
+        Vec::from_iter(logs.counters.iter().map(|(name, all)| (name.clone(), all.iter().sum())));
     let sum = |counters: &[(String, f64)], name: &str| {
-        let named =
-            counters.iter().filter(|it| it.0.replace(|it: char| it.is_ascii_digit(), "*") == name);
+        let named = counters.iter().filter(|it| pattern_of(&it.0) == name);
         named.map(|it| it.1).reduce(|a, b| a + b)
     };
-    let gigabytes =
-        |counters| sum(counters, "rx_prio*_bytes").filter(|&it| it > 0.0).map(|it| it / 1e9);
+    let gigabytes = |counters| sum(counters, RECEIVED).filter(|&it| it > 0.0).map(|it| it / 1e9);
     let comparison = |name| {
         Some(CounterComparison {
             name,

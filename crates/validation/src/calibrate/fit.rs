@@ -9,8 +9,8 @@ use crate::Error;
 /// Parameters move on a grid with this many steps to a factor of two, which is about 1% a step.
 const STEPS_PER_DOUBLING: i32 = 64;
 
-/// No parameter moves further than this from its start, which is a factor of 64.
-const MAX_STEPS: i32 = 6 * STEPS_PER_DOUBLING;
+/// No parameter moves further than this from its start. That spans the range of every setting.
+const MAX_STEPS: i32 = 17 * STEPS_PER_DOUBLING;
 
 /// A parameter is determined if doubling it changes some logarithm of a time by this much, in a way that
 /// the parameters before it cannot imitate.

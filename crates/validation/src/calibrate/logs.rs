@@ -6,54 +6,88 @@ use std::io::Read;
 use std::path::Path;
 
 use super::section::{Section, Test};
-use super::{nccl_tests, perftest};
+use super::streams::{self, Line};
+use super::{counters, nccl_tests, perftest};
 use crate::Error;
 
+/// These bound the memory that one log takes, and the simulations that all of them ask for.
+const MAX_LINES: usize = 10_000_000;
+const MAX_SIZES: usize = 100_000;
 const MAX_BYTES: u64 = 256 << 20;
 
 /// What some files hold.
 #[derive(Default)]
 pub(super) struct Logs {
     pub tests: Vec<Test>,
-    /// The sum of each counter over all files.
-    pub counters: BTreeMap<String, f64>,
+    /// Every reading of each counter.
+    pub counters: BTreeMap<String, Vec<f64>>,
     /// The path MTUs that perftest reported.
     pub mtus: BTreeSet<u64>,
     /// Whether NCCL reported any variable of its environment.
     pub has_nccl_variables: bool,
+    /// What was left out, and why.
+    pub notes: Vec<String>,
 }
 
 impl Logs {
     pub fn add(&mut self, path: &Path) -> Result<(), Error> {
-        let text = read(path).map_err(|error| Error::about(path, error))?;
-        let lines = Vec::from_iter(text.lines().flat_map(|it| it.split('\r')).map(without_label));
-        let is_header =
-            |&at: &usize| nccl_tests::is_header(lines[at]) || perftest::is_header(lines[at]);
-        let headers = Vec::from_iter((0..lines.len()).filter(is_header));
-        let bounds = [&[0], &headers[..], &[lines.len()]].concat();
-        for &[before, at, next] in bounds.array_windows() {
-            let (preamble, header, body) = (&lines[before..at], lines[at], &lines[at + 1..next]);
-            let section = Section { path, preamble, header, line: at + 1, body };
-            if nccl_tests::is_header(header) {
-                self.tests.push(nccl_tests::read(&section)?);
-            } else {
-                self.tests.push(perftest::read(&section)?);
-                self.mtus.extend(perftest::mtu(&section));
-            }
+        self.add_text(path, &read(path).map_err(|error| Error::about(path, error))?)
+    }
+
+    pub fn add_text(&mut self, path: &Path, text: &str) -> Result<(), Error> {
+        let headers = streams::lines_of(text).filter(|it| header_at(it.text).is_some());
+        if streams::lines_of(text).nth(MAX_LINES).is_some() || headers.count() > MAX_SIZES {
+            let problem = format!("this has over {MAX_LINES} lines or {MAX_SIZES} tables");
+            return Err(Error::about(path, problem + "; give only a few tests"));
+        }
+        let text = streams::undecorated(text);
+        let tests = self.tests_in(path, &text)?;
+        let mut counters =
+            streams::lines_of(&text).filter_map(|it| counters::read(it.text)).peekable();
+        if tests.is_empty() && counters.peek().is_none() {
+            let problem = "this has no table of nccl-tests or perftest with its header, no `rx_prio` counters \
+                           of `ethtool -S` and no `hw_counters`; give the whole output of one of those";
+            return Err(Error::about(path, problem));
+        }
+        for (name, value) in counters {
+            self.counters.entry(name.to_owned()).or_default().push(value);
         }
         self.has_nccl_variables |= text.contains(" set by environment to ");
-        if text.contains("rx_prio") {
-            for (name, value) in lines.iter().filter_map(|line| line.split_once(':')) {
-                if let Ok(value) = value.trim().parse::<u64>() {
-                    *self.counters.entry(name.trim().to_owned()).or_default() += value as f64;
-                }
-            }
-        } else if headers.is_empty() {
-            let problem = "this has no table of nccl-tests or perftest with its header, and no `rx_prio` \
-                           counters of `ethtool -S`; give the whole output of one of those";
+        self.tests.extend(tests);
+        if self.tests.iter().map(|it| it.times.len()).sum::<usize>() > MAX_SIZES {
+            let problem = format!("the tests have over {MAX_SIZES} sizes in all; give fewer");
             return Err(Error::about(path, problem));
         }
         Ok(())
+    }
+
+    /// Returns the tests of one log, in its order.
+    fn tests_in(&mut self, path: &Path, text: &str) -> Result<Vec<Test>, Error> {
+        let streams = streams::by_label(text, header_at);
+        let names_program = |it: &&Line<'_>| it.text.contains("_perf") || it.text.contains("ib_");
+        let script =
+            Vec::from_iter(streams.get("").into_iter().flatten().filter(names_program).copied());
+        let (mut tests, mut empty) = (BTreeMap::new(), Vec::new());
+        for (label, lines) in &streams {
+            let mut sections = sections(path, lines, if label.is_empty() { &[] } else { &script });
+            perftest::share_preambles(&mut sections)?;
+            for section in sections {
+                if nccl_tests::header_at(section.header).is_some() {
+                    tests.insert(section.line, nccl_tests::read(&section, &mut self.notes)?);
+                } else if let Some(test) = perftest::read(&section)? {
+                    tests.insert(section.line, test);
+                    self.mtus.extend(perftest::mtu(&section));
+                } else {
+                    empty.push(section);
+                }
+            }
+        }
+        if let Some(section) = empty.first().filter(|_| tests.is_empty()) {
+            return Err(section.error("this table has no rows; check that the test ran"));
+        }
+        let failed = empty.iter().filter(|it| !it.body.is_empty());
+        self.notes.extend(failed.map(|it| format!("{}: this table has no rows.", it.place())));
+        Ok(tests.into_values().collect())
     }
 }
 
@@ -72,14 +106,27 @@ fn read(path: &Path) -> std::io::Result<String> {
     Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
 }
 
-/// Removes what `srun --label` or `mpirun --tag-output` puts before a line.
-fn without_label(line: &str) -> &str {
-    match line.split_once(':') {
-        Some((label, rest))
-            if label.ends_with("<stdout>") || label.trim().parse::<u32>().is_ok() =>
-        {
-            rest
+fn header_at(line: &str) -> Option<usize> {
+    nccl_tests::header_at(line).or_else(|| perftest::header_at(line))
+}
+
+/// Cuts the `lines` of one process at its headers. The `script` has the lines that no launcher labelled.
+fn sections<'a>(path: &'a Path, lines: &'a [Line<'a>], script: &'a [Line<'a>]) -> Vec<Section<'a>> {
+    let headers =
+        Vec::from_iter((0..).zip(lines).filter_map(|(at, it)| Some((at, header_at(it.text)?))));
+    let script_until = |at: usize| script.partition_point(|it| it.number < lines[at].number);
+    let section = |(position, &(at, offset)): (usize, &(usize, usize))| {
+        let previous = position.checked_sub(1).map(|it| headers[it].0);
+        let end = headers.get(position + 1).map_or(lines.len(), |it| it.0);
+        Section {
+            path,
+            script: &script[previous.map_or(0, script_until)..script_until(at)],
+            preamble: &lines[previous.unwrap_or(0)..at],
+            header: &lines[at].text[offset..],
+            line: lines[at].number,
+            body: &lines[at + 1..end],
+            is_alone: headers.len() == 1,
         }
-        _ => line,
-    }
+    };
+    headers.iter().enumerate().map(section).collect()
 }

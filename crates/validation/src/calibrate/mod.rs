@@ -1,8 +1,8 @@
 //! Fits a few settings to measurements of the user's own rack. `docs/calibration.md` describes it for users.
 //!
-//! 1. `logs` cuts each file into `section`s, which `nccl_tests` and `perftest` read.
+//! 1. `logs` cuts each file into `streams` and those into `section`s, which `nccl_tests` and `perftest` read.
 //! 2. The `rack` simulates one size of one test. Every other size is held out.
-//! 3. Each of the stages gives some tests and `parameter`s to `fit`, which leaves alone those that the tests
+//! 3. Each of the `stages` gives some tests and `parameter`s to `fit`, which leaves alone those that the tests
 //!    do not determine.
 //! 4. All sizes are simulated before and after, and the `counters` are compared, for the `outcome`.
 
@@ -15,8 +15,11 @@ mod parameter;
 mod perftest;
 mod rack;
 mod section;
+mod stages;
+mod streams;
+#[cfg(test)]
+mod tests;
 
-use std::collections::BTreeSet;
 use std::path::PathBuf;
 
 use fabric_measure::phrases::counted;
@@ -29,7 +32,7 @@ use crate::scratch::on_threads;
 pub use counters::CounterComparison;
 use logs::Logs;
 pub use outcome::{Calibration, SizeComparison, TestComparison};
-use parameter::Parameter::{self, *};
+use parameter::Parameter;
 use rack::Rack;
 use section::{Test, TestKind};
 
@@ -39,19 +42,12 @@ enum Path {
     Latency,
     Bandwidth,
     InDomain,
+    /// The one size of a collective inside a domain that shows its rate.
+    LargeInDomain,
     AcrossNetwork,
     /// The one size of a collective across the network that shows its rate.
     LargeAcrossNetwork,
 }
-
-/// Each stage builds on the settings of those before it, and does not fit them again.
-const STAGES: [(Path, &[Parameter]); 5] = [
-    (Path::Latency, &[NicLatency]),
-    (Path::Bandwidth, &[NicEfficiency]),
-    (Path::InDomain, &[StartLatency, ScaleUpRate, ScaleUpStepLatency]),
-    (Path::AcrossNetwork, &[StartLatency, NetworkStepLatency]),
-    (Path::LargeAcrossNetwork, &[NicEfficiency]),
-];
 
 /// A size is fitted only if it takes no more link transmissions than the first of these, because a fit repeats it
 /// about a hundred times. It is simulated at all only up to the second.
@@ -63,11 +59,8 @@ const MIN_SIZES: usize = 2;
 /// A stream of smaller messages than this may be limited by the NIC's message rate, which is not modelled.
 const MIN_STREAMED_BYTES: u64 = 64 << 10;
 
-/// A smaller collective than this may wait for latency, or for a poor choice of protocol, and not for its NICs.
+/// A smaller collective than this may wait for latency, or for a poor choice of protocol, and not for its links.
 const MIN_LARGE_BYTES: u64 = 128 << 20;
-
-/// A stage's settings are kept only if they lower its mean error by this much, which is one point.
-const MIN_IMPROVEMENT: f64 = 0.01;
 
 /// A larger error than this, in percent, gets a note.
 const MAX_QUIET_ERROR: f64 = 10.0;
@@ -78,6 +71,7 @@ struct Point<'a> {
     path: Path,
     bytes: u64,
     measured_ns: f64,
+    is_modelled: bool,
     is_fitted: bool,
 }
 
@@ -112,18 +106,13 @@ fn fit_and_compare(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration
         }
         _ => {}
     }
+    found.notes.append(&mut logs.notes);
     let mut points = Vec::new();
     for test in &logs.tests {
+        found.notes.extend(rack.note_on_ports(test)?);
         points.extend(points_of(test, &rack, &mut found.notes)?);
     }
-    let mut determined = BTreeSet::new();
-    for (path, parameters) in STAGES {
-        let own = Vec::from_iter(points.iter().filter(|it| it.path == path && it.is_fitted));
-        let open = Vec::from_iter(parameters.iter().copied().filter(|it| !determined.contains(it)));
-        if !own.is_empty() {
-            determined.extend(fit_stage(&rack, &own, &open, &mut found)?);
-        }
-    }
+    let determined = stages::fit_all(&rack, &points, &mut found)?;
     for parameter in
         Parameter::ALL.iter().filter(|it| !determined.contains(it) && it.start(&rack).is_some())
     {
@@ -142,14 +131,17 @@ fn fit_and_compare(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration
         compare(&rack, own, &mut found)?;
     }
     if !logs.counters.is_empty() {
-        if let Some(it) =
-            points.iter().filter(|it| it.path != Path::InDomain).max_by_key(|it| it.bytes)
+        if let Some(it) = points
+            .iter()
+            .filter(|it| !matches!(it.path, Path::InDomain | Path::LargeInDomain))
+            .max_by_key(|it| it.bytes)
         {
             let run = rack.run(it.test, it.bytes, &found.settings)?;
             found.counters = counters::compare(&logs, &run)?;
         }
         let note = "No counters were compared. That needs `rx_prio*_bytes` above 0, and a test across the network.";
         found.notes.extend(found.counters.is_empty().then(|| note.to_owned()));
+        found.notes.extend(counters::note_on_readings(&logs));
     }
     let note = "A log shows variables of NCCL, which were not applied. Give the scenario the same; `config import` \
                 reads them from the log.";
@@ -165,7 +157,7 @@ fn points_of<'a>(
     let hosts = rack.hosts(test)?;
     let path = match test.kind {
         TestKind::Latency { .. } => Path::Latency,
-        TestKind::Bandwidth => Path::Bandwidth,
+        TestKind::Bandwidth { .. } => Path::Bandwidth,
         _ if hosts[1..].iter().all(|&it| rack.fabric.topology.share_domain(hosts[0], it)) => {
             Path::InDomain
         }
@@ -185,55 +177,32 @@ fn points_of<'a>(
         let is_modelled = path != Path::Bandwidth || bytes >= MIN_STREAMED_BYTES;
         let is_fitted = position % 2 == 0 && work <= MAX_FITTED_WORK && is_modelled;
         let measured_ns = times.iter().sum::<f64>() / times.len() as f64;
-        points.push(Point { test, path, bytes, measured_ns, is_fitted });
+        points.push(Point { test, path, bytes, measured_ns, is_modelled, is_fitted });
     }
-    if let Some(largest) = points.iter_mut().step_by(2).next_back()
-        && path == Path::AcrossNetwork
-        && largest.bytes >= MIN_LARGE_BYTES
+    let large = match path {
+        Path::InDomain => Path::LargeInDomain,
+        Path::AcrossNetwork => Path::LargeAcrossNetwork,
+        _ => return Ok(points),
+    };
+    let candidates = points.iter_mut().enumerate().filter(|it| it.1.bytes >= MIN_LARGE_BYTES);
+    if let Some((_, point)) = candidates.max_by_key(|&(position, _)| (position % 2 == 0, position))
     {
-        largest.path = Path::LargeAcrossNetwork;
-        largest.is_fitted = true;
+        point.path = large;
+        point.is_fitted = true;
     }
     Ok(points)
 }
 
-/// Adds to the settings that have been `found`, and returns those of the `parameters` that the `points` determine.
-fn fit_stage(
-    rack: &Rack,
-    points: &[&Point<'_>],
-    parameters: &[Parameter],
-    found: &mut Calibration,
-) -> Result<Vec<Parameter>, Error> {
-    let with_start = parameters.iter().filter_map(|&it| Some((it, it.start(rack)?)));
-    let (parameters, starts): (Vec<Parameter>, Vec<_>) = with_start.unzip();
-    let settings = |values: &[Option<f64>]| {
-        let own =
-            parameters.iter().zip(values).filter_map(|(it, &value)| Some(it.assignments(value?)));
-        Vec::from_iter(found.settings.iter().cloned().chain(own.flatten()))
-    };
-    let residuals = |values: &[Option<f64>]| -> Result<Vec<f64>, Error> {
-        let sets = settings(values);
-        points
-            .par_iter()
-            .map(|it| Ok((rack.time(it.test, it.bytes, &sets)? / it.measured_ns).ln()))
-            .collect()
-    };
-    let values = fit::fit(&starts, &residuals)?;
-    if fit::mean_error(&residuals(&values)?) + MIN_IMPROVEMENT < fit::mean_error(&residuals(&[])?) {
-        found.settings = settings(&values);
-    }
-    Ok(parameters.into_iter().zip(values).filter_map(|(it, value)| value.and(Some(it))).collect())
-}
-
 /// Simulates the `points` of one test before and after.
 fn compare(rack: &Rack, points: &[Point<'_>], found: &mut Calibration) -> Result<(), Error> {
-    let size = |&Point { test, bytes, measured_ns, is_fitted, .. }: &Point<'_>| {
+    let size = |&Point { test, bytes, measured_ns, is_modelled, is_fitted, .. }: &Point<'_>| {
         let (before_ns, is_changed) = (rack.time(test, bytes, &[])?, !found.settings.is_empty());
         let after_ns =
             if is_changed { rack.time(test, bytes, &found.settings)? } else { before_ns };
         Ok(SizeComparison {
             bytes,
             fitted: is_fitted && is_changed,
+            modelled: is_modelled,
             measured_ns,
             before_ns,
             after_ns,
@@ -269,7 +238,7 @@ fn compare(rack: &Rack, points: &[Point<'_>], found: &mut Calibration) -> Result
             "round trip between the nearest two servers".to_owned()
         }
         TestKind::Latency { .. } => "one-way latency between the nearest two servers".to_owned(),
-        TestKind::Bandwidth => "time for each message of a stream".to_owned(),
+        TestKind::Bandwidth { .. } => "time for each message of a stream".to_owned(),
     };
     found.tests.push(TestComparison { title: format!("{place}: {what}"), sizes });
     Ok(())

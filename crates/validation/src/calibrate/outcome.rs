@@ -38,6 +38,8 @@ pub struct SizeComparison {
     pub bytes: u64,
     /// Whether the fit was given this size.
     pub fitted: bool,
+    /// Whether the model has what limits this size. If not, the headline leaves it out.
+    pub modelled: bool,
     /// On the rack.
     pub measured_ns: f64,
     /// With the scenario as it was.
@@ -56,7 +58,11 @@ impl SizeComparison {
         let [before, after] = self.errors().map(|it| format!("{it:+.1}%"));
         let [measured, old, new] =
             [self.measured_ns, self.before_ns, self.after_ns].map(|it| Nanos(it).to_string());
-        let role = if self.fitted { "fitted" } else { "held out" };
+        let role = match (self.fitted, self.modelled) {
+            (true, _) => "fitted",
+            (false, true) => "held out",
+            (false, false) => "not modelled",
+        };
         vec![Bytes(self.bytes).to_string(), measured, old, before, new, after, role.to_owned()]
     }
 }
@@ -64,7 +70,8 @@ impl SizeComparison {
 impl Calibration {
     /// Returns the error on the sizes that were held out, in a sentence.
     pub fn headline(&self) -> String {
-        let sizes = self.tests.iter().flat_map(|test| &test.sizes).filter(|it| !it.fitted);
+        let sizes =
+            self.tests.iter().flat_map(|test| &test.sizes).filter(|it| it.modelled && !it.fitted);
         let errors = Vec::from_iter(sizes.map(|it| it.errors().map(f64::abs)));
         let Some(worst) = errors.iter().map(|it| it[1]).reduce(f64::max) else {
             return "No size was left over to check the fit on. Measure more sizes.".to_owned();

@@ -8,6 +8,9 @@ use super::rack::Rack;
 /// A fit stays below these, so that the scenario accepts every value that it tries.
 const MAX_GBPS: f64 = 1e5;
 const MAX_NANOS: f64 = 1e6;
+/// No hardware is below these, so a fit that ends there makes up for some other difference.
+const MIN_GBPS: f64 = 1.0;
+const MIN_NANOS: f64 = 20.0;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Parameter {
@@ -49,7 +52,9 @@ impl Parameter {
             }
             Self::StartLatency => "nccl-tests from 8 bytes up",
             Self::ScaleUpRate => "nccl-tests inside one server, up to 1 GiB",
-            Self::ScaleUpStepLatency => "nccl-tests inside one server, on 2 GPUs and on all",
+            Self::ScaleUpStepLatency => {
+                "nccl-tests from 8 bytes up inside one server, on 2 GPUs and on all"
+            }
             Self::NetworkStepLatency => {
                 "nccl-tests from 8 bytes up, on two different numbers of servers"
             }
@@ -75,6 +80,16 @@ impl Parameter {
             Self::ScaleUpStepLatency => scale_up.map(|_| nanos(nccl.scale_up_step_latency, 1000.0)),
             Self::NetworkStepLatency => Some(nanos(nccl.network_step_latency, 5000.0)),
         }
+    }
+
+    /// Returns whether a fit that ends at `value` has run into a limit of this setting.
+    pub fn is_at_limit(self, value: f64) -> bool {
+        let range = match self {
+            Self::ScaleUpRate => MIN_GBPS..=MAX_GBPS,
+            Self::NicEfficiency => NicSettings::MIN_EFFICIENCY..=1.0 / NicSettings::MIN_EFFICIENCY,
+            _ => MIN_NANOS..=MAX_NANOS,
+        };
+        value <= *range.start() || value >= *range.end()
     }
 
     /// Returns the assignments that give it a `value`, as `--set` takes them.

@@ -9,7 +9,7 @@ use fabric_records::{MessageRow, Records, Status};
 use fabric_scenario::{Loader, Request, Resolved, Scenario};
 use toml::Table;
 
-use super::section::{Test, TestKind};
+use super::section::{Ports, Test, TestKind};
 use crate::Error;
 use crate::scratch::ScratchRun;
 
@@ -19,7 +19,7 @@ const NOT_OF_THE_RACK: &str = "training jobs reads writes background flows load_
                                requirements stop_at_miss until engine coverage records";
 const FLOW_FILE: &str = "perftest.csv";
 
-/// A test of bandwidth is simulated with this many messages.
+/// A test of bandwidth is simulated with this many messages on each QP.
 const BURST: usize = 17;
 
 /// A message takes the simulator about as long as this many link transmissions.
@@ -85,6 +85,42 @@ impl Rack {
         Some(vec![first, second])
     }
 
+    /// Returns how many ports the sender of a bandwidth `test` has, and how many of them its QPs take. Any other
+    /// test has one QP.
+    fn ports(&self, test: &Test) -> Result<(usize, usize), Error> {
+        let TestKind::Bandwidth { qps, ports } = test.kind else { return Ok((1, 1)) };
+        let own = Vec::from_iter(self.fabric.topology.nic_ports(self.hosts(test)?[0]));
+        let exceeds_port = |(&bytes, times): (&u64, &Vec<f64>)| {
+            times.iter().any(|nanos| bytes as f64 * 8e9 / nanos > own[0].cable.rate.as_bps())
+        };
+        let used = match ports {
+            Ports::Dual if own.len() < 2 => {
+                return Err(Error::Reference(format!(
+                    "{}: this test sums two ports (`Dual-port : ON`), but the scenario's hosts have one; run it \
+                     without -O, or describe both ports",
+                    test.place
+                )));
+            }
+            Ports::Dual => 2,
+            Ports::Unstated if !test.times.iter().any(exceeds_port) => 1,
+            Ports::Bonded | Ports::Unstated => qps.min(own.len()),
+        };
+        Ok((own.len(), used))
+    }
+
+    /// Returns a note if the QPs of a `test` could have taken more ports than its log shows.
+    pub fn note_on_ports(&self, test: &Test) -> Result<Option<String>, Error> {
+        let (ports, used) = self.ports(test)?;
+        let has_several_qps = matches!(test.kind, TestKind::Bandwidth { qps: 2.., .. });
+        Ok((has_several_qps && ports > 1 && used == 1).then(|| {
+            format!(
+                "{}: its QPs were simulated as one, since the log shows neither `Dual-port : ON`, a bond, nor more \
+                 than one port's rate. If the device spreads QPs over its {ports} ports, do not use this test.",
+                test.place
+            )
+        }))
+    }
+
     fn load(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<Scenario, Error> {
         let hosts = Vec::from_iter(self.hosts(test)?.iter().map(NodeId::to_string)).join(",");
         let files = self.resolved.files.iter().map(|(name, it)| (PathBuf::from(name), it.clone()));
@@ -97,15 +133,17 @@ impl Rack {
                 "training=[{{ ranks = '{hosts}', collective = '{operation}', bytes = '{bytes}B', priority = {priority} }}]"
             ));
         } else {
-            let count = if test.kind == TestKind::Bandwidth { BURST } else { 1 };
+            let (_, qps) = self.ports(test)?;
+            let count =
+                if matches!(test.kind, TestKind::Bandwidth { .. }) { BURST * qps } else { 1 };
             let rows = format!("{hosts},{bytes},0,{priority}\n").repeat(count);
             files.push((
                 FLOW_FILE.into(),
                 format!("src,dst,bytes,start_ns,priority\n{rows}").into(),
             ));
             request.flows = Some(FLOW_FILE.into());
-            // On several QPs the messages would arrive together, and not one after another.
-            request.sets.push("nic.qps=1".to_owned());
+            // On several QPs of one port the messages would arrive together, and not one after another.
+            request.sets.push(format!("nic.qps={qps}"));
         }
         Ok(Loader::sealed(files).load(&request)?)
     }
@@ -131,10 +169,11 @@ impl Rack {
     pub fn time(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<f64, Error> {
         let run = self.run(test, bytes, sets)?;
         let ends = |end: fn(&MessageRow) -> Option<u64>| {
-            let ends = Vec::from_iter(run.read::<MessageRow>()?.iter().filter_map(end));
-            Ok::<_, Error>(
-                [ends.iter().min(), ends.iter().max()].map(|it| it.map_or(0.0, |&ns| ns as f64)),
-            )
+            let mut ends = Vec::from_iter(
+                run.read::<MessageRow>()?.iter().map(|it| end(it).unwrap_or(0) as f64),
+            );
+            ends.sort_by(f64::total_cmp);
+            Ok::<_, Error>(ends)
         };
         let time = match test.kind {
             TestKind::Collective(..) => {
@@ -144,9 +183,11 @@ impl Rack {
             }
             TestKind::Latency { is_round_trip: true } => ends(|it| it.acked_ns)?[0],
             TestKind::Latency { is_round_trip: false } => ends(|it| it.delivered_ns)?[0],
-            TestKind::Bandwidth => {
-                let [first, last] = ends(|it| it.delivered_ns)?;
-                (last - first).max(1.0) / (BURST - 1) as f64
+            TestKind::Bandwidth { .. } => {
+                // The first message of each QP only starts the clock.
+                let ends = ends(|it| it.delivered_ns)?;
+                let (count, qps) = (ends.len(), ends.len() / BURST);
+                (ends[count - 1] - ends[qps - 1]).max(1.0) / (count - qps) as f64
             }
         };
         Ok(time)

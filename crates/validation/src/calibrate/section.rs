@@ -1,12 +1,18 @@
 //! One table of a log, and the test that it stands for.
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::path::Path;
+use std::str::SplitWhitespace;
 
 use fabric_model::units::Bytes;
 use fabric_model::workload::Operation;
 
+use super::streams::Line;
 use crate::Error;
+
+/// Two figures that follow from each other may differ by this share, besides their rounding.
+const SLACK: f64 = 0.001;
 
 /// One table of results.
 pub(super) struct Test {
@@ -17,7 +23,7 @@ pub(super) struct Test {
     pub times: BTreeMap<u64, Vec<f64>>,
 }
 
-#[derive(Clone, PartialEq)]
+#[derive(Debug, Clone, PartialEq)]
 pub(super) enum TestKind {
     /// With the number of ranks on each server.
     Collective(Operation, Vec<usize>),
@@ -25,72 +31,122 @@ pub(super) enum TestKind {
     Latency {
         is_round_trip: bool,
     },
-    Bandwidth,
+    Bandwidth {
+        qps: usize,
+        ports: Ports,
+    },
 }
 
-/// A table in a log.
+/// What the log of a bandwidth test says about the ports of its NIC.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) enum Ports {
+    Dual,
+    Bonded,
+    Unstated,
+}
+
+/// A table in a log, with the other lines of the process that printed it.
 pub(super) struct Section<'a> {
     pub path: &'a Path,
+    /// If the table has a launcher's label, these are the lines without one that name a program, since the
+    /// table before it.
+    pub script: &'a [Line<'a>],
     /// The lines since the table before it.
-    pub preamble: &'a [&'a str],
+    pub preamble: &'a [Line<'a>],
     pub header: &'a str,
     /// The number of the header's line.
     pub line: usize,
     /// The lines until the next table.
-    pub body: &'a [&'a str],
+    pub body: &'a [Line<'a>],
+    /// Whether the process printed no other table.
+    pub is_alone: bool,
 }
 
-/// A line that starts with a size and a count.
-pub(super) struct Row<'a> {
-    line: usize,
-    pub bytes: u64,
-    pub words: Vec<&'a str>,
+/// A number that is not negative, as a program printed it.
+#[derive(Clone, Copy)]
+pub(super) struct Figure {
+    pub value: f64,
+    /// The most by which the true value can differ.
+    pub rounding: f64,
+}
+
+impl Figure {
+    pub fn parse(word: &str) -> Option<Self> {
+        let value = word.parse().ok().filter(|it| (0.0..1e15).contains(it))?;
+        let (digits, exponent) = word.split_once(['e', 'E']).unwrap_or((word, "0"));
+        let decimals = digits.split_once('.').map_or(0, |it| it.1.len());
+        let unit = 10f64.powf(exponent.parse::<f64>().ok()? - decimals as f64);
+        Some(Self { value, rounding: unit / 2.0 })
+    }
+
+    pub fn times(self, factor: f64) -> Self {
+        Self { value: self.value * factor, rounding: self.rounding * factor }
+    }
+
+    /// Returns the reciprocal of a figure that is not 0.
+    pub fn inverse(self) -> Self {
+        let value = 1.0 / self.value;
+        Self { value, rounding: 1.0 / (self.value - self.rounding) - value }
+    }
+
+    pub fn agrees_with(self, other: Self) -> bool {
+        (self.value - other.value).abs() <= self.rounding + other.rounding + SLACK * other.value
+    }
+}
+
+/// Returns the size and the count with which a row begins, and its other words. A size of 0 sends nothing, and
+/// is left out.
+pub(super) fn row_start(line: &str) -> Option<(u64, u64, SplitWhitespace<'_>)> {
+    let mut words = line.split_whitespace();
+    let bytes = words.next()?.parse().ok().filter(|&bytes| bytes > 0)?;
+    Some((bytes, words.next()?.parse().ok()?, words))
 }
 
 impl<'a> Section<'a> {
-    pub fn error(&self, problem: impl std::fmt::Display) -> Error {
+    pub fn place(&self) -> String {
+        format!("{}:{}", self.path.display(), self.line)
+    }
+
+    /// Returns the name of its file, in lower case.
+    pub fn file_name(&self) -> String {
+        self.path.file_name().unwrap_or_default().to_string_lossy().to_lowercase()
+    }
+
+    /// Iterates over the lines that could hold the command of this test.
+    pub fn introduction(&self) -> impl DoubleEndedIterator<Item = &'a str> {
+        self.script.iter().chain(self.preamble).map(|it| it.text)
+    }
+
+    pub fn error(&self, problem: impl Display) -> Error {
         Error::at_line(self.path, self.line, problem)
     }
 
-    /// Returns its rows, of which there is at least one. A size of 0 sends nothing, and is left out.
-    pub fn rows(&self) -> Result<Vec<Row<'a>>, Error> {
-        let row = |(line, text): (usize, &&'a str)| {
-            let words = Vec::from_iter(text.split_whitespace());
-            words.get(1)?.parse::<u64>().ok()?;
-            Some(Row { line, bytes: words[0].parse().ok().filter(|&bytes| bytes > 0)?, words })
-        };
-        let rows = Vec::from_iter((self.line + 1..).zip(self.body).filter_map(row));
-        if rows.is_empty() {
-            Err(self.error("this table has no rows; check that the test ran"))
-        } else {
-            Ok(rows)
-        }
+    /// Refuses the row on a `line`.
+    pub fn bad_row(&self, line: usize, problem: impl Display) -> Error {
+        Error::at_line(self.path, line, format!("this row {problem}; mend or remove it"))
     }
 
-    /// Reads a figure of a `row`, which is not negative.
-    pub fn figure(&self, row: &Row<'_>, column: usize) -> Result<f64, Error> {
-        match row.words.get(column).map(|it| it.parse()) {
-            Some(Ok(figure @ 0.0..1e15)) if Bytes(row.bytes) <= Bytes::MAX_INPUT => Ok(figure),
-            _ => Err(Error::at_line(
-                self.path,
-                row.line,
-                "this row is cut short or garbled; mend or remove it",
-            )),
-        }
+    pub fn garbled_row(&self, line: usize) -> Error {
+        self.bad_row(line, "is cut short or garbled")
     }
 
-    /// Returns its test, given how to find the `nanoseconds` of a row.
+    /// Returns its test, given the line, the size and the nanoseconds of each row.
     pub fn test(
         &self,
         kind: TestKind,
-        nanoseconds: impl Fn(&Row<'_>) -> Result<f64, Error>,
+        rows: impl Iterator<Item = Result<(usize, u64, f64), Error>>,
     ) -> Result<Test, Error> {
         let mut times = BTreeMap::<_, Vec<_>>::new();
-        for row in self.rows()? {
-            let time = Some(nanoseconds(&row)?).filter(|time| time.is_normal());
-            let zero = || Error::at_line(self.path, row.line, "this row measured 0; remove it");
-            times.entry(row.bytes).or_default().push(time.ok_or_else(zero)?);
+        for row in rows {
+            let (line, bytes, nanoseconds) = row?;
+            if Bytes(bytes) > Bytes::MAX_INPUT {
+                return Err(self.garbled_row(line));
+            }
+            if !nanoseconds.is_normal() {
+                return Err(self.bad_row(line, "measured 0"));
+            }
+            times.entry(bytes).or_default().push(nanoseconds);
         }
-        Ok(Test { place: format!("{}:{}", self.path.display(), self.line), kind, times })
+        Ok(Test { place: self.place(), kind, times })
     }
 }
