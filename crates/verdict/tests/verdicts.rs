@@ -25,6 +25,7 @@ fn reads(scheme: &str, milliseconds: &[f64]) -> Vec<RunResult> {
         sources: Provenances::new(),
         broken_promises: Vec::new(),
         is_pfc_off: false,
+        kinds_of_failure: 0,
         hardware: None,
         lossless_queues_at_limit: 0,
         watchdog: WatchdogActions::default(),

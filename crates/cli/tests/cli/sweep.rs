@@ -454,6 +454,14 @@ fn a_varied_value_for_all_switches_is_refused_if_every_tier_has_its_own() {
         sweep(varied).exits(2).complains("would not be simulated");
     }
     sweep("switch.ecn.pmax=0.2,0.3").exits(0);
+    sweep("switch.xoff=20kB,2MB --set switch.leaf.alpha=0.5")
+        .exits(2)
+        .complains("would not be simulated");
+    let search = |words: &str| {
+        test_dir.call(&format!("{words} scenario.toml --set requirements.read_max=1s"))
+    };
+    search("buffer --out buffer").exits(2).complains("switch.leaf.buffer");
+    search("tune --budget 6 --seeds 1 --set switch.spine.ecn.pmax=0.1 --out tuned").exits(0);
     test_dir
         .call("advise scenario.toml --set requirements.read_max=1s --fresh-seeds 2 --out advice")
         .exits(0);

@@ -6,7 +6,7 @@ use crate::ecn::PortEcn;
 use crate::fabric::Fabric;
 use crate::ids::NodeId;
 use crate::invalid::Invalid;
-use crate::settings::{Settings, SwitchSettings};
+use crate::settings::{Settings, SwitchSettings, TierSettings};
 use crate::topology::Tier;
 use crate::units::Rate;
 
@@ -40,6 +40,15 @@ impl Fabric {
             kmax: own.kmax.unwrap_or(shared.kmax),
             pmax: own.pmax.unwrap_or(shared.pmax),
         })
+    }
+
+    /// Returns whether every switch is of a tier with settings of its own, of which `holds` is true.
+    pub fn all_tiers(&self, holds: impl Fn(&TierSettings) -> bool) -> bool {
+        let (topology, tiers) = (&self.topology, || self.settings.switch.tiers());
+        let mut switches = topology.nodes().filter(|&node| !topology.is_host(node));
+        tiers().next().is_some()
+            && switches
+                .all(|it| tiers().any(|(tier, _, own)| tier == topology.tier(it) && holds(own)))
     }
 
     /// Puts the tiers' own settings in force, and checks them against the topology.

@@ -9,7 +9,7 @@ use super::scenario_file::edited;
 use crate::weak_points::{MAX_WEAK_POINTS, WeakPoint};
 use crate::{Job, MeasuredRun};
 
-/// The most cuts that one run is repeated with.
+/// The most cuts that one run is repeated with, besides those at its early weak points.
 pub(super) const MAX_CUTS: u64 = 1 + MAX_WEAK_POINTS as u64;
 
 /// So many of the cuts [during a run](Cut::during) are tried first. They take last packets, which nearly
@@ -39,7 +39,10 @@ impl Cut {
     /// The cut that measures life without the busiest link of a `run`, if it used any.
     pub fn from_start(run: &MeasuredRun, fabric: &Fabric) -> Option<Self> {
         run.busiest_link.and_then(|it| {
-            Self::at(WeakPoint { node: it.node, port: it.port, at_ns: 0, ideal_ns: 0 }, fabric)
+            Self::at(
+                WeakPoint { node: it.node, port: it.port, at_ns: 0, ideal_ns: 0, is_early: true },
+                fabric,
+            )
         })
     }
 
@@ -52,11 +55,13 @@ impl Cut {
             port: it.port,
             at_ns,
             ideal_ns: 0,
+            is_early: false,
         });
+        let mut places = 0..MAX_WEAK_POINTS;
         let points = run
             .weak_points
             .iter()
-            .take(MAX_WEAK_POINTS)
+            .filter(|it| it.is_early || places.next().is_some())
             .copied()
             .chain(halfway.filter(|_| run.weak_points.is_empty()));
         points.filter_map(|point| Self::at(point, fabric)).collect()

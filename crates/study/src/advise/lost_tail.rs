@@ -16,7 +16,7 @@ use crate::weak_points::MAX_WEAK_POINTS;
 pub(super) fn can_aim_at_last_packets(run: &MeasuredRun) -> bool {
     run.summary.path_records == Some(PathRecords::All)
         && run.summary.condensed.is_none()
-        && run.weak_points.len() <= MAX_WEAK_POINTS
+        && run.weak_points.iter().filter(|it| !it.is_early).count() <= MAX_WEAK_POINTS
 }
 
 /// Returns a `run` as it would be if one operation of each load took one of these `timeouts` longer.
@@ -70,7 +70,12 @@ fn delayed(run: &MeasuredRun, key: &MetricKey, figure: f64, timeouts: Timeouts) 
         (None, _) => nic_ns,
     };
     let is_maximum = source.is_some_and(|it| it.maximum_of.is_some());
-    let ideal_ns = run.weak_points.iter().map(|it| it.ideal_ns.max(1) as f64).reduce(f64::min);
+    let ideal_ns = run
+        .weak_points
+        .iter()
+        .filter(|it| !it.is_early)
+        .map(|it| it.ideal_ns.max(1) as f64)
+        .reduce(f64::min);
     match key.metric {
         ReadMax | WriteMax => Some(figure + nic_ns),
         ReadP50 | ReadP99 | WriteP50 | WriteP99 => is_maximum.then_some(figure + nic_ns),

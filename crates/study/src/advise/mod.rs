@@ -177,7 +177,7 @@ impl Adviser {
     /// Has the reports of progress carry the advice so far, and a guess of the runs after the next round.
     fn publish(&mut self, search_runs: &mut SearchRuns<'_>, conclusion: Conclusion) {
         let Driver { trials, confirmer, .. } = &self.driver;
-        let for_ending = confirmer.next_seeds(trials).count() as u64 + cuts::MAX_CUTS;
+        let for_ending = confirmer.next_seeds(trials).count() as u64 + trials.max_cuts();
         let later_runs = match (&conclusion, self.driver.best_pass()) {
             (Conclusion::Meets { .. }, _) => 0,
             (_, Some(_)) => for_ending,

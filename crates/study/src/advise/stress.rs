@@ -8,7 +8,7 @@ use fabric_verdict::advice::{Stress, StressTest};
 use itertools::Itertools;
 use toml::Value;
 
-use super::cuts::{Cut, FIRST_CUTS, MAX_CUTS};
+use super::cuts::{Cut, FIRST_CUTS};
 use super::scenario_file::edited;
 use super::trials::{TrialId, Trials};
 use crate::{Error, Job, MeasuredRun, SearchRuns};
@@ -42,7 +42,8 @@ pub(super) fn run(
     seeds: &[u64],
 ) -> Result<Vec<StressTest>, Error> {
     let omitted = omitted_keys(trials, id, seeds[0])?;
-    let affordable = trials.remaining_runs() / (1 + MAX_CUTS + u64::from(!omitted.is_empty()));
+    let affordable =
+        trials.remaining_runs() / (1 + trials.max_cuts() + u64::from(!omitted.is_empty()));
     let count = (seeds.len() / CONFIRMED_PER_SEED).min(affordable as usize).max(1);
     let surveyed_first = seeds.iter().copied().sorted_by_key(|&it| !trials.is_surveyed(id, it));
     let few = &Vec::from_iter(surveyed_first.take(count))[..];

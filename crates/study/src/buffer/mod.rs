@@ -113,7 +113,12 @@ impl Sizing {
         let (mut catalogues, mut ladders) = (Vec::new(), Vec::new());
         let mut fixed_tiers = BTreeSet::new();
         for (scheme, label) in scenario.labels().iter().enumerate() {
-            let switch = scenario.build(label, seeds.start)?.fabric.settings.switch;
+            let fabric = scenario.build(label, seeds.start)?.fabric;
+            if fabric.all_tiers(|own| own.buffer.is_some()) {
+                let problem = "every tier has its own buffer; try sizes with `sweep --vary switch.leaf.buffer=...`";
+                return Err(Error::Refused(problem.into()));
+            }
+            let switch = fabric.settings.switch;
             let fixed = switch.tiers().filter(|(.., own)| own.buffer.is_some());
             fixed_tiers.extend(fixed.map(|(_, name, _)| name));
             let largest = self.largest.unwrap_or(switch.buffer * 4);

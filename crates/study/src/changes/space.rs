@@ -121,6 +121,13 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
     if !speeds.is_empty() {
         axes.push(axis("set.switch.ecn.pmax".to_owned(), PMAX_VALUES));
     }
+    axes.retain(|axis| {
+        !fabric.all_tiers(|own| match axis.key.rsplit('.').next() {
+            Some("kmin") => own.ecn.kmin.is_some(),
+            Some("kmax") => own.ecn.kmax.is_some(),
+            _ => own.ecn.pmax.is_some(),
+        })
+    });
     axes
 }
 

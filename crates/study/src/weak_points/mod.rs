@@ -6,7 +6,7 @@
 
 mod sole_links;
 
-use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::Fabric;
@@ -35,6 +35,10 @@ pub struct WeakPoint {
     /// The time that the message which is aimed at takes on an empty fabric.
     #[serde(default)]
     pub ideal_ns: u64,
+    /// Whether it is meant to hold up many operations, and not to take one last packet. A run has at most
+    /// `MAX_WEAK_POINTS` of these, on top of its others.
+    #[serde(default)]
+    pub is_early: bool,
 }
 
 /// The operation of a load whose delay harms a metric most.
@@ -79,6 +83,14 @@ impl Target {
         }
     }
 
+    /// Returns a further one for a `metric` that ignores one late operation in so many as `count`.
+    fn of_percentile(metric: Metric, count: u64) -> Option<Self> {
+        use Metric::*;
+        let ignores_one = (count >= 2 && matches!(metric, ReadP50 | WriteP50 | SlowdownP50))
+            || (count >= 100 && matches!(metric, ReadP99 | WriteP99 | SlowdownP99 | IterationP99));
+        ignores_one.then_some(Self::First)
+    }
+
     /// The operation with the greatest rank is the target.
     fn rank(self, Operation { start_ns, end_ns, last }: &Operation) -> (u64, u64) {
         let size = match self {
@@ -113,34 +125,55 @@ impl WeakPoint {
             return Ok(Vec::new());
         }
         let targets = targets(summary, records, &setup.fabric)?;
-        let covered = setup.requirements.iter().flat_map(|it| covered(it, metrics, &targets));
-        let tightest_first = covered.sorted_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, it)| it);
-        let mut operations = Vec::from_iter(tightest_first.unique_by(|it| it.last.id));
+        let tightest_first = |target_of: fn(Metric, u64) -> Option<Target>| {
+            let covered =
+                setup.requirements.iter().flat_map(|it| covered(it, metrics, &targets, target_of));
+            let sorted = covered.sorted_by(|a, b| a.0.total_cmp(&b.0)).map(|(_, it)| it);
+            Vec::from_iter(sorted.unique_by(|it| it.last.id))
+        };
+        let mut operations = tightest_first(|metric, _| Target::of(metric));
         // A load without a limit must deliver everything.
-        if operations.iter().all(|it| may_lose(setup, &it.last.tag)) {
-            let vital = targets.iter().filter(|(tag, _)| !may_lose(setup, tag));
+        if operations.iter().all(|it| may_lose(setup, &it.last.tag, (1, 1))) {
+            let vital = targets.iter().filter(|(tag, _)| !may_lose(setup, tag, (1, 1)));
             let longest = vital.map(|(_, it)| &it.operations[&Target::Longest]);
             operations.extend(longest.max_by_key(|it| Target::Longest.rank(it)));
         }
-        let fatal = fatal_link(records, setup)?;
+        let (fabric, fatal) = (&setup.fabric, fatal_link(records, setup)?);
+        let mut points = Vec::from_iter(fatal);
+        points.extend(Self::during(&operations, summary, records, fabric)?);
+        for operation in tightest_first(Target::of_percentile)
+            .into_iter()
+            .take(MAX_WEAK_POINTS - fatal.iter().len())
+        {
+            let first = Self::during(&[operation], summary, records, fabric)?.into_iter().next();
+            points.extend(first.map(|point| Self { is_early: true, ..point }));
+        }
+        Ok(points)
+    }
+
+    fn during(
+        operations: &[&Operation],
+        summary: &Summary,
+        records: &Records,
+        fabric: &Fabric,
+    ) -> Result<Vec<Self>, Error> {
         if summary.basis() != Engine::Packet {
             // A failure costs about the same time in any operation, so it hurts the shortest most.
             let shortest =
                 operations.iter().sorted_by_key(|it| it.end_ns.saturating_sub(it.start_ns));
-            let points = shortest.filter_map(|it| halfway(records, &setup.fabric, it));
-            return Ok(fatal.into_iter().chain(points).take(MAX_ESTIMATED_POINTS).collect());
+            let points = shortest.filter_map(|it| halfway(records, fabric, it));
+            return Ok(points.take(MAX_ESTIMATED_POINTS).collect());
         }
-        let (mut tails, mut queued) = (Vec::from_iter(fatal), Vec::new());
+        let (mut tails, mut queued) = (Vec::new(), Vec::new());
         // Beyond those that are cut, the smallest message stands for all, since a timeout harms it most.
         let (first, rest) = operations.split_at(operations.len().min(MAX_WEAK_POINTS));
         for operation in first.iter().chain(rest.iter().min_by_key(|it| it.last.ideal_ns)) {
-            let inbound = inbound_ports(records, &setup.fabric, operation.last.dst);
+            let inbound = inbound_ports(records, fabric, operation.last.dst);
             let recorded = match summary.path_records {
                 Some(PathRecords::All) => recorded_last_packet(records, operation, &inbound)?,
                 _ => None,
             };
-            let likely =
-                || likely_last_packet(summary, records, &setup.fabric, operation, &inbound);
+            let likely = || likely_last_packet(summary, records, fabric, operation, &inbound);
             tails.extend(recorded.or_else(likely));
             queued.extend(last_queue(records, operation, &inbound)?);
         }
@@ -149,35 +182,46 @@ impl WeakPoint {
     }
 }
 
-/// Whether the requirements allow the load with this `tag` to lose a message.
-fn may_lose(setup: &Setup, tag: &str) -> bool {
+/// Whether the requirements allow the load with this `tag` to lose so many messages of its `own`, of so many in `all`.
+fn may_lose(setup: &Setup, tag: &str, (own, all): (u64, u64)) -> bool {
     let limits = setup.requirements.iter().filter(|it| it.metric == Metric::Undelivered);
-    let mut own = limits.filter(|it| it.load.as_deref().is_none_or(|load| load == tag)).peekable();
-    own.peek().is_some() && own.all(|it| it.is_met_by(1.0))
+    let mut limits =
+        limits.filter(|it| it.load.as_deref().is_none_or(|load| load == tag)).peekable();
+    limits.peek().is_some()
+        && limits.all(|it| it.is_met_by(if it.load.is_some() { own } else { all } as f64))
 }
 
-/// Returns a link without which some message that must be delivered has no path, at the run's start.
+/// Returns a link without which more messages have no path than may be lost, at the run's start.
 fn fatal_link(records: &Records, setup: &Setup) -> Result<Option<WeakPoint>, Error> {
     let Some(sole_links) = SoleLinks::of(&setup.fabric) else { return Ok(None) };
     let topology = &setup.fabric.topology;
     let is_host = |node: NodeId| node.index() < topology.node_count() && topology.is_host(node);
-    let (mut found, mut tried) = (None, HashSet::new());
+    let mut by_pair = HashMap::<_, u64>::new();
     let mut add = |message: &MessageRow| {
-        let (src, dst, ideal_ns) = (NodeId(message.src), NodeId(message.dst), message.ideal_ns);
-        if found.is_none()
-            && message.uses_network()
-            && is_host(src)
-            && is_host(dst)
-            && !may_lose(setup, &message.tag)
-            && tried.insert((src, dst))
-            && let Some((node, port)) = sole_links.between(src, dst)
-        {
-            found = Some(WeakPoint { node: node.0, port: port.number(), at_ns: 0, ideal_ns });
+        let (src, dst) = (NodeId(message.src), NodeId(message.dst));
+        if message.uses_network() && is_host(src) && is_host(dst) {
+            *by_pair.entry((src, dst, message.tag.clone())).or_default() += 1;
         }
     };
     records.messages.for_each(&mut add)?;
     records.transfers.for_each(|transfer| add(&transfer.as_message()))?;
-    Ok(found)
+    let mut by_link = BTreeMap::<_, HashMap<_, u64>>::new();
+    for ((src, dst, tag), count) in by_pair {
+        for link in sole_links.between(src, dst).unwrap_or_default() {
+            *by_link.entry(link).or_default().entry(tag.clone()).or_default() += count;
+        }
+    }
+    let fatal = by_link.into_iter().find(|(_, by_tag)| {
+        let all = by_tag.values().sum();
+        by_tag.iter().any(|(tag, &own)| !may_lose(setup, tag, (own, all)))
+    });
+    Ok(fatal.map(|((node, port), _)| WeakPoint {
+        node: node.0,
+        port: port.number(),
+        at_ns: 0,
+        ideal_ns: 0,
+        is_early: true,
+    }))
 }
 
 /// Those of each tag whose traffic crosses a link between switches.
@@ -195,36 +239,23 @@ fn covered<'a>(
     requirement: &Requirement,
     metrics: &Metrics,
     targets: &'a Targets,
+    target_of: fn(Metric, u64) -> Option<Target>,
 ) -> Vec<(f64, &'a Operation)> {
     let Requirement { metric, load, .. } = requirement;
-    let Some(target) = Target::of(*metric) else { return Vec::new() };
     let by_tag = metrics.iter().filter(|(key, _)| key.metric == *metric);
     let by_tag = BTreeMap::from_iter(by_tag.filter_map(|(key, it)| Some((key.load.as_ref()?, it))));
     let named = targets.iter().filter(|(tag, _)| load.as_ref().is_none_or(|load| load == *tag));
+    let named =
+        named.filter_map(|(tag, it)| Some((tag, &it.operations[&target_of(*metric, it.count)?])));
     // Any cut loses packets, so one is enough for a count of losses.
     if matches!(metric, Metric::Undelivered | Metric::Drops) {
-        let longest = named.map(|(_, it)| &it.operations[&target]).max_by_key(|it| target.rank(it));
+        let longest = named.map(|(_, it)| it).max_by_key(|it| Target::Longest.rank(it));
         return Vec::from_iter(longest.map(|operation| (f64::INFINITY, operation)));
     }
     // If a run has many tags, its loads have no figures of their own.
     let figure =
         |tag| if by_tag.is_empty() { metrics.get(*metric) } else { by_tag.get(tag).copied() };
-    // From so many operations on, the percentile ignores one that is late.
-    let min_count = match metric {
-        Metric::ReadP50 | Metric::WriteP50 | Metric::SlowdownP50 => 2,
-        Metric::ReadP99 | Metric::WriteP99 | Metric::SlowdownP99 | Metric::IterationP99 => 100,
-        _ => u64::MAX,
-    };
-    let mut found = Vec::new();
-    for (tag, TargetsOfTag { operations, count }) in named {
-        let Some(margin) = figure(tag).map(|it| requirement.margin(it)) else { continue };
-        if *count >= min_count {
-            found.extend([(margin, &operations[&Target::First]), (f64::MAX, &operations[&target])]);
-        } else {
-            found.push((margin, &operations[&target]));
-        }
-    }
-    found
+    named.filter_map(|(tag, it)| Some((requirement.margin(figure(tag)?), it))).collect()
 }
 
 fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targets, Error> {
@@ -286,7 +317,13 @@ fn halfway(records: &Records, fabric: &Fabric, operation: &Operation) -> Option<
     let inbound = inbound_ports(records, fabric, operation.last.dst);
     let link = inbound.iter().max_by_key(|it| it.sent_bytes)?;
     let at_ns = operation.start_ns.midpoint(operation.end_ns);
-    Some(WeakPoint { node: link.node, port: link.port, at_ns, ideal_ns: operation.last.ideal_ns })
+    Some(WeakPoint {
+        node: link.node,
+        port: link.port,
+        at_ns,
+        ideal_ns: operation.last.ideal_ns,
+        is_early: false,
+    })
 }
 
 /// Where and when the last packet of the `operation` left by one of the `inbound` ports. That is known if
@@ -310,6 +347,7 @@ fn recorded_last_packet(
         port,
         at_ns: at_ns.saturating_add(1),
         ideal_ns: operation.last.ideal_ns,
+        is_early: false,
     }))
 }
 
@@ -340,6 +378,7 @@ fn likely_last_packet(
         port: link.port,
         at_ns: end_ns.saturating_sub(before_ns),
         ideal_ns: last.ideal_ns,
+        is_early: false,
     })
 }
 
@@ -365,5 +404,6 @@ fn last_queue(
         port,
         at_ns,
         ideal_ns: operation.last.ideal_ns,
+        is_early: false,
     }))
 }

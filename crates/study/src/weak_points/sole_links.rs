@@ -33,8 +33,8 @@ impl<'a> SoleLinks<'a> {
             .then(|| Self { ends, tracer: Tracer::of_single_hops(fabric, std::iter::empty()) })
     }
 
-    /// Returns the switch and the port of the first one on a path from the host `src` to the host `dst`.
-    pub fn between(&self, src: NodeId, dst: NodeId) -> Option<(NodeId, PortId)> {
+    /// Returns the switch and the port of each one on a path from the host `src` to the host `dst`.
+    pub fn between(&self, src: NodeId, dst: NodeId) -> Option<Vec<(NodeId, PortId)>> {
         let topology = &self.tracer.fabric().topology;
         // A host with several planes has another way.
         let port = topology.ports_towards(src, dst).next()?;
@@ -42,14 +42,15 @@ impl<'a> SoleLinks<'a> {
             return None;
         }
         let mut node = topology.ports(src)[port.index()].peer;
+        let mut found = Vec::new();
         while !topology.is_host(node) {
             let port = *self.tracer.next_hops(node, (node, dst), 0, true).0.first()?;
             let peer = topology.ports(node)[port.index()].peer;
             if self.ends.contains(&(node, peer)) {
-                return Some((node, port));
+                found.push((node, port));
             }
             node = peer;
         }
-        None
+        Some(found)
     }
 }

@@ -191,3 +191,29 @@ fn a_percentile_gets_a_cut_that_holds_up_many_operations() {
     let (advice, ended) = advise(&test_dir, PINNED);
     assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
 }
+
+#[test]
+fn the_only_link_of_a_load_that_may_lose_a_few_messages_is_cut() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\nrequirements = { logs.undelivered = 5, many.undelivered = 5 }\n\
+         topology = { kind = 'clos', leaves = 4, hosts_per_leaf = 2, spines = 1, leaf_uplinks = 1 }\n\
+         reads = [{ servers = '0', clients = '2', bytes = '2MB', tag = 'logs' }, \
+                  { servers = '4', clients = '6', bytes = '1kB', count = 50, every = '100us', tag = 'many' }]",
+    );
+    let (advice, ended) = advise(&test_dir, PINNED);
+    assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
+}
+
+#[test]
+fn early_cuts_take_no_place_of_those_at_the_longest_reads() {
+    let loads = [0, 1, 2, 3].map(|number| {
+        format!("{{ servers = '4-7', clients = '0-3', fan_in = 4, bytes = '64kB', count = 100, within = '5ms', tag = 't{number}' }},")
+    });
+    let test_dir = TestDir::with_scenario(&format!(
+        "schemes = ['pfc-only']\ntopology = {{ kind = 'clos', leaves = 2, hosts_per_leaf = 4, spines = 2 }}\n\
+         reads = [{}]\nrequirements.read_p99 = '40ms'",
+        loads.concat()
+    ));
+    let (advice, ended) = advise(&test_dir, PINNED);
+    assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
+}

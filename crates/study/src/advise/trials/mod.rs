@@ -14,7 +14,7 @@ use rayon::prelude::*;
 
 use super::candidate::{Candidate, Expense};
 use super::correction::corrected;
-use super::cuts::{Cut, MAX_CUTS};
+use super::cuts::Cut;
 use super::goal::{Goal, shortfall};
 use super::screening::Screen;
 use crate::changes::{Catalogue, Change};
@@ -378,7 +378,7 @@ impl Trials {
 
     /// How often the budget still allows a trial to be run on a seed. Each time may take several runs.
     pub fn remaining(&self) -> u64 {
-        self.remaining_runs() / if self.survives_cuts { 1 + MAX_CUTS } else { 1 }
+        self.remaining_runs() / if self.survives_cuts { 1 + self.max_cuts() } else { 1 }
     }
 
     /// The runs that the budget still allows.

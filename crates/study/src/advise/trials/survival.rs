@@ -6,7 +6,7 @@
 use fabric_explain::Cause;
 use fabric_verdict::advice::{Evaluation, FailingRun};
 
-use super::super::cuts::{Cut, FIRST_CUTS};
+use super::super::cuts::{Cut, FIRST_CUTS, MAX_CUTS};
 use super::super::goal::shortfall;
 use super::super::lost_tail::{can_aim_at_last_packets, with_lost_tails};
 use super::{Trial, TrialId, Trials};
@@ -31,6 +31,13 @@ impl Trial {
 }
 
 impl Trials {
+    /// The most cuts that a run is repeated with, going by the runs so far.
+    pub(crate) fn max_cuts(&self) -> u64 {
+        let runs = self.trials.iter().flat_map(|trial| trial.runs.values());
+        let early = runs.map(|run| run.weak_points.iter().filter(|it| it.is_early).count());
+        MAX_CUTS + early.max().unwrap_or(0) as u64
+    }
+
     /// Whether the trial `id` passes, but has not had the cuts that this `seed` of the search needs.
     pub(super) fn lacks_cuts(&self, id: TrialId, seed: u64) -> bool {
         self[id].passes()
