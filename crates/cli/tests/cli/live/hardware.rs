@@ -69,6 +69,8 @@ fn a_fabric_of_clients_alone_keeps_what_nobody_saw_and_exports_its_messages() {
     test_dir.write("closed", "exec \"$@\" >&-");
     let recv = "recv --dir machine-0 --host 1 --count 1";
     test_dir.start_under("sh closed", recv).wait().exits(2).complains("standard output is closed");
+    test_dir.write("read-only", "exec \"$@\" 1<closed");
+    test_dir.start_under("sh read-only", recv).wait().exits(3).complains("stays in the inbox");
     test_dir.call(recv).exits(0).prints("key=only");
     live.down_and_check();
     assert_eq!(

@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::io::{self, ErrorKind, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 
 use fabric_messaging::client::Receiver;
@@ -68,9 +69,9 @@ fn hand_over(message: &Incoming, args: &Args) -> io::Result<()> {
          bytes={} crc32={checksum:08x}\n",
         payload.len()
     );
-    let mut stdout = io::stdout();
+    // `Stdout` itself calls a write a success if its descriptor is not open for writing.
+    let mut stdout = fs::File::from(io::stdout().as_fd().try_clone_to_owned()?);
     stdout.write_all(if args.stdout { payload } else { line.as_bytes() })?;
-    stdout.flush()?;
     if args.stdout { io::stderr().write_all(line.as_bytes()) } else { Ok(()) }
 }
 
