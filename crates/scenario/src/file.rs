@@ -119,7 +119,7 @@ impl ScenarioFile {
             seed: root.read("seed")?.unwrap_or_else(one),
             seeds: root.read("seeds")?.unwrap_or_default(),
             topology: TopologySpec::read(topology)?,
-            servers: root.read("servers")?.flatten(),
+            servers: Servers::read(root)?,
             storage: root.read("storage")?.flatten(),
             generators: read_part(root)?,
             flows: root.read("flows")?.unwrap_or_default(),

@@ -1,31 +1,17 @@
-//! The only place where files are read. Each is read once, and kept.
+//! The files of a scenario. Each is read once, and kept.
 
 use std::collections::BTreeMap;
-use std::fs::File;
+use std::io;
 use std::io::ErrorKind::{NotADirectory, NotFound};
-use std::io::{self, Read, Seek, SeekFrom};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
-use flate2::read::MultiGzDecoder;
-use rayon::prelude::*;
+use fabric_opener::{BYTE_ORDER_MARK, MAX_BYTES, is_packed};
 
 use crate::error::Error;
 use crate::shipped;
 use crate::source::{Location, Source};
-
-/// The most that a file may hold, before or after it is unpacked.
-pub(crate) const MAX_BYTES: u64 = 1 << 30;
-/// A packed file may grow by this factor, or to this size. Flow files grow tenfold, and a bomb a
-/// thousandfold.
-const MAX_GROWTH: u64 = 100;
-const HARMLESS_BYTES: u64 = 16 << 20;
-/// A large file is read in parallel, in chunks of this size.
-const CHUNK_BYTES: usize = 2 << 20;
-const BYTE_ORDER_MARK: char = '\u{feff}';
-const GZIP_MAGIC: &[u8] = &[0x1f, 0x8b];
 
 /// Where files come from, and those that have been read.
 #[derive(Debug, Default)]
@@ -98,7 +84,7 @@ impl FileCache {
     /// A file's contents, and its text, which is unpacked if it is gzipped.
     pub fn read(&self, path: &Path) -> Result<(Bytes, Arc<Source>), Error> {
         let Cached { contents, text } = self.cached(path)?;
-        let source = text.map_or_else(|| decode(path, &contents, most_unpacked(&contents)), Ok)?;
+        let source = text.map_or_else(|| decode(path, &contents), Ok)?;
         Ok((contents, source))
     }
 
@@ -142,7 +128,8 @@ impl DiskAccess {
 
 impl Cached {
     fn read(path: &Path) -> Result<Self, Error> {
-        let contents = read_from_disk(path).map_err(|error| unreadable(path, &error))?;
+        let contents =
+            fabric_opener::read(path, MAX_BYTES).map_err(|error| unreadable(path, error))?;
         Ok(match String::from_utf8(contents) {
             Ok(text) if text.starts_with(BYTE_ORDER_MARK) => Bytes::from(text).into(),
             Ok(text) => {
@@ -213,8 +200,10 @@ impl Inputs {
                 Ok(Some(paths))
             }
             Err(error) if matches!(error.kind(), NotFound | NotADirectory) => Ok(None),
-            Err(error) if folder.as_os_str().is_empty() => Err(unreadable(Path::new("."), &error)),
-            Err(error) => Err(unreadable(folder, &error)),
+            Err(error) if folder.as_os_str().is_empty() => {
+                Err(unreadable(Path::new("."), error.into()))
+            }
+            Err(error) => Err(unreadable(folder, error.into())),
         }
     }
 
@@ -229,113 +218,27 @@ pub(crate) fn is_csv(source: &Arc<Source>) -> bool {
     source.lines().next().is_some_and(|line| line.text.contains(','))
 }
 
-pub(crate) fn is_packed(contents: &[u8]) -> bool {
-    contents.starts_with(GZIP_MAGIC)
-}
-
-/// Returns the first `length` bytes of a file, or as many as can be unpacked.
-pub(crate) fn head(contents: &[u8], length: usize) -> Vec<u8> {
-    if !is_packed(contents) {
-        return contents[..length.min(contents.len())].to_vec();
-    }
-    let mut head = Vec::new();
-    // Whoever reads the whole file reports any damage.
-    let _ = MultiGzDecoder::new(contents).take(length as u64).read_to_end(&mut head);
-    head
-}
-
 /// Returns the bytes of a binary file, which are unpacked if it is gzipped.
 pub(crate) fn unpack(path: &Path, contents: &Bytes) -> Result<Bytes, Error> {
     if !is_packed(contents) {
         return Ok(contents.clone());
     }
-    let mut unpacked = Vec::new();
-    match gunzip(contents, most_unpacked(contents), &mut unpacked) {
-        Ok(()) => Ok(unpacked.into()),
-        Err(error) => Err(error.at(&Location::in_binary(path, format!("byte {}", unpacked.len())))),
-    }
-}
-
-fn most_unpacked(contents: &[u8]) -> u64 {
-    (contents.len() as u64 * MAX_GROWTH).clamp(HARMLESS_BYTES, MAX_BYTES)
-}
-
-fn unreadable(path: &Path, error: &io::Error) -> Error {
-    let remedy = "check the path; in a scenario file it is relative to that file";
-    let is_there = !matches!(error.kind(), NotFound | NotADirectory);
-    Error::new(format!("cannot read {}: {error}", path.display()), remedy)
-        .of_failed_read(is_there && error.raw_os_error().is_some())
-}
-
-fn read_from_disk(path: &Path) -> io::Result<Vec<u8>> {
-    let mut file = File::open(path)?;
-    // A pipe claims no length, and is read to its end below.
-    let (length, mut contents) = (file.metadata()?.len(), Vec::new());
-    if (CHUNK_BYTES as u64..=MAX_BYTES).contains(&length) {
-        contents = vec![0; length as usize];
-        let parsed_chunks = contents.par_chunks_mut(CHUNK_BYTES).enumerate();
-        parsed_chunks
-            .try_for_each(|(at, parsed)| file.read_exact_at(parsed, (at * CHUNK_BYTES) as u64))?;
-        file.seek(SeekFrom::Start(length))?;
-    }
-    read_at_most(file, MAX_BYTES, &mut contents).map(|()| contents)
-}
-
-fn decode(path: &Path, contents: &[u8], most_bytes: u64) -> Result<Arc<Source>, Error> {
-    // Prose after the records may be in any encoding. A byte order mark can choose UTF-16.
-    let source = |bytes: &[u8]| {
-        let (text, ..) = encoding_rs::UTF_8.decode(bytes);
-        Source::file(path, text.trim_start_matches(BYTE_ORDER_MARK).to_owned())
-    };
-    if !is_packed(contents) {
-        return Ok(source(contents));
-    }
-    let mut unpacked = Vec::new();
-    match gunzip(contents, most_bytes, &mut unpacked) {
-        Ok(()) => Ok(source(&unpacked)),
-        Err(error) => Err(error.at(&source(&unpacked).last_line())),
-    }
-}
-
-/// If the data is damaged, `unpacked` has what came before the damage.
-fn gunzip(contents: &[u8], most_bytes: u64, unpacked: &mut Vec<u8>) -> Result<(), Error> {
-    read_at_most(MultiGzDecoder::new(contents), most_bytes, unpacked).map_err(|error| {
-        if error.kind() == io::ErrorKind::FileTooLarge {
-            *unpacked = Vec::new();
-            let remedy = "if that is no mistake, unpack it yourself; a plain file may hold 1 GiB";
-            return Error::new(format!("once unpacked, {error}"), remedy);
-        }
-        let problem = format!("the gzip data is truncated or damaged ({error})");
-        Error::new(problem, "copy or pack the file again")
+    fabric_opener::gunzip(contents, MAX_BYTES).map(Bytes::from).map_err(|error| {
+        let place = format!("byte {}", error.unpacked.unwrap_or_default().len());
+        Error::new(error.problem, error.remedy).at(&Location::in_binary(path, place))
     })
 }
 
-/// Adds all of `from`, unless `into` would then be longer than `most_bytes`.
-fn read_at_most(from: impl Read, most_bytes: u64, into: &mut Vec<u8>) -> io::Result<()> {
-    let mut from = from.take(most_bytes - into.len() as u64);
-    from.read_to_end(into)?;
-    if from.into_inner().read(&mut [0])? == 0 {
-        return Ok(());
-    }
-    let problem = format!("the file holds more than {most_bytes} bytes");
-    Err(io::Error::new(io::ErrorKind::FileTooLarge, problem))
+fn decode(path: &Path, contents: &[u8]) -> Result<Arc<Source>, Error> {
+    let text = fabric_opener::text_of(contents, MAX_BYTES).map_err(|error| {
+        let before = Source::file(path, fabric_opener::decode(&error.unpacked.unwrap_or_default()));
+        Error::new(error.problem, error.remedy).at(&before.last_line())
+    })?;
+    Ok(Source::file(path, text))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn unpacking_stops_at_the_limit() {
-        let mut packed = Vec::new();
-        let spaces = io::repeat(b' ').take(100_000);
-        flate2::read::GzEncoder::new(spaces, Default::default()).read_to_end(&mut packed).unwrap();
-
-        assert!(decode(Path::new("bomb.gz"), &packed, 100_000).is_ok());
-        let error = decode(Path::new("bomb.gz"), &packed, 99_999).err().unwrap();
-        assert_eq!(
-            error.to_string(),
-            "bomb.gz:1: once unpacked, the file holds more than 99999 bytes"
-        );
-    }
+fn unreadable(path: &Path, error: fabric_opener::Error) -> Error {
+    let remedy = "check the path; in a scenario file it is relative to that file";
+    Error::new(format!("cannot read {}: {}", path.display(), error.problem), remedy)
+        .of_failed_read(error.is_failed_read)
 }

@@ -101,7 +101,7 @@ impl Loader {
     pub(crate) fn topology_for_names(&self, root: &TomlNode) -> Result<Option<Topology>, Error> {
         let Some(table) = root.get("topology") else { return Ok(None) };
         let mut spec = TopologySpec::read(&table.only(|key| key != "links"))?;
-        let mut servers: Option<Servers> = root.read("servers")?.flatten();
+        let mut servers = Servers::read(root)?;
         let mut storage: Option<Storage> = root.read("storage")?.flatten();
         let hosts = (servers.as_mut(), storage.as_mut());
         let built = spec.build(hosts, root, &mut Inputs::on(&self.cache), &mut Vec::new())?;
@@ -116,7 +116,7 @@ impl Loader {
     ) -> Result<Arc<StaticInputs>, Error> {
         let latest = || self.latest.lock().expect("nothing panics while it is locked");
         let keys = ["topology", "servers", "storage", "flows", "profile", "load_scale"];
-        let written = format!("{:?}", keys.map(|key| root.get(key)));
+        let written = format!("{:?} {:?}", keys.map(|key| root.get(key)), file.servers);
         if let Some(static_inputs) =
             latest().clone().filter(|static_inputs| static_inputs.written == written)
         {

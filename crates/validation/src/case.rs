@@ -48,8 +48,8 @@ impl Case {
             schemes,
             profile: Some(PROFILE.to_owned()),
             sets: plan.sets.clone(),
-            topology: Some(plain_or_gzipped(&dir, "topology.txt")),
-            flows: Some(plain_or_gzipped(&dir, "flows.txt")),
+            topology: Some(plain_or_gzipped(&dir, "topology.txt")?),
+            flows: Some(plain_or_gzipped(&dir, "flows.txt")?),
             ..Request::default()
         })?;
         let whole_path = dir.canonicalize().map_err(|error| Error::about(&dir, error))?;
@@ -61,7 +61,7 @@ impl Case {
 /// The schemes that have completion times in `dir`, or a summary beside a topology. One that has
 /// only half its files is thus reported, not passed over.
 fn schemes_in(dir: &Path) -> Result<Vec<String>, Error> {
-    let has_topology = plain_or_gzipped(dir, "topology.txt").exists();
+    let has_topology = plain_or_gzipped(dir, "topology.txt")?.exists();
     let scheme_of = |path: &PathBuf| {
         let name = path.file_name()?.to_str()?.trim_end_matches(".gz");
         let summarised = name.strip_suffix(".json").filter(|_| has_topology);

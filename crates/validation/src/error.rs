@@ -35,6 +35,14 @@ impl Error {
         Self::Reference(format!("{}: {problem}", path.display()))
     }
 
+    pub(crate) fn unopened(path: &Path, error: &fabric_opener::Error) -> Self {
+        let problem = format!("{}; {}", error.problem, error.remedy);
+        match error.line() {
+            Some(line) => Self::at_line(path, line, problem),
+            None => Self::about(path, problem),
+        }
+    }
+
     pub(crate) fn at_line(path: &Path, line: usize, problem: impl Display) -> Self {
         Self::Reference(format!("{}:{}: {problem}", path.display(), line.max(1)))
     }

@@ -68,7 +68,7 @@ impl Suite {
             if is_case(&folder) { vec![folder.clone()] } else { crate::case::entries(&folder)? };
         let open = |dir: PathBuf| {
             let path = dir.join(EXPECTED);
-            let expected = std::fs::read(&path).map_err(|error| Error::about(&path, error))?;
+            let expected = crate::reference::read_text(&path)?.into_bytes();
             let name = dir.file_name().unwrap_or_default().to_string_lossy().into_owned();
             Ok(PeerCase { name, dir, loader: Loader::default(), expected })
         };

@@ -1,19 +1,14 @@
 //! The reference simulator's results for one scheme on one case: `<scheme>.json` and
 //! `<scheme>.fct.csv`.
 
-use std::io::Read;
 use std::num::NonZeroU64;
 use std::path::{Path, PathBuf};
 
 use fabric_model::workload::Flow;
-use flate2::read::MultiGzDecoder;
 use serde::Deserialize;
 
 use crate::Error;
 use crate::results::{Completion, RunResults};
-
-/// Keeps a gzip bomb from filling the memory. What is cut off here is reported as missing.
-const MAX_BYTES: u64 = 1 << 30;
 
 pub(crate) struct Reference {
     pub results: RunResults,
@@ -65,10 +60,10 @@ struct FlowRow {
 impl Reference {
     /// Reads the results in `dir`, which must be for these `flows`.
     pub fn read(dir: &Path, scheme: &str, flows: &[Flow]) -> Result<Self, Error> {
-        let path = plain_or_gzipped(dir, &format!("{scheme}.json"));
-        let summary: SummaryFile = serde_json::from_slice(&contents(&path)?)
+        let path = plain_or_gzipped(dir, &format!("{scheme}.json"))?;
+        let summary: SummaryFile = serde_json::from_str(&read_text(&path)?)
             .map_err(|error| Error::at_line(&path, error.line(), error))?;
-        let flows = completions(&plain_or_gzipped(dir, &format!("{scheme}.fct.csv")), flows)?;
+        let flows = completions(&plain_or_gzipped(dir, &format!("{scheme}.fct.csv"))?, flows)?;
         Ok(Self {
             results: RunResults { flows, paused_ns: summary.results.pfc.paused_ns_total as f64 },
             noise: summary.noise.map(|reruns| reruns.max_deviation_percent).unwrap_or_default(),
@@ -77,9 +72,9 @@ impl Reference {
 }
 
 fn completions(path: &Path, flows: &[Flow]) -> Result<Vec<Completion>, Error> {
-    let text = contents(path)?;
+    let text = read_text(path)?;
     let mut completions = Vec::new();
-    for (position, row) in csv::Reader::from_reader(text.as_slice()).deserialize().enumerate() {
+    for (position, row) in csv::Reader::from_reader(text.as_bytes()).deserialize().enumerate() {
         // The header is line 1.
         let refuse = |problem: String| Error::at_line(path, position + 2, problem);
         let row: FlowRow = row.map_err(|error| refuse(error.to_string()))?;
@@ -101,29 +96,16 @@ fn completions(path: &Path, flows: &[Flow]) -> Result<Vec<Completion>, Error> {
     Ok(completions)
 }
 
-fn contents(path: &Path) -> Result<Vec<u8>, Error> {
-    let mut bytes = Vec::new();
-    let read = std::fs::File::open(path).and_then(|it| it.take(MAX_BYTES).read_to_end(&mut bytes));
-    read.map_err(|error| Error::about(path, error))?;
-    if path.extension().is_none_or(|extension| extension != "gz") {
-        return Ok(bytes);
-    }
-    let mut unpacked = Vec::new();
-    match MultiGzDecoder::new(bytes.as_slice()).take(MAX_BYTES).read_to_end(&mut unpacked) {
-        Ok(_) => Ok(unpacked),
-        Err(error) => {
-            let line = unpacked.split(|&byte| byte == b'\n').count();
-            Err(Error::at_line(
-                path,
-                line,
-                format!("the gzip data is truncated or damaged ({error})"),
-            ))
-        }
-    }
+/// Returns the text of a user's file, which may be gzipped.
+pub(crate) fn read_text(path: &Path) -> Result<String, Error> {
+    fabric_opener::read_text(path, fabric_opener::MAX_BYTES)
+        .map_err(|error| Error::unopened(path, &error))
 }
 
 /// The file called `name`, or its gzipped form if there is only that.
-pub(crate) fn plain_or_gzipped(dir: &Path, name: &str) -> PathBuf {
+pub(crate) fn plain_or_gzipped(dir: &Path, name: &str) -> Result<PathBuf, Error> {
     let (plain, packed) = (dir.join(name), dir.join(format!("{name}.gz")));
-    if !plain.exists() && packed.exists() { packed } else { plain }
+    let path = if !plain.exists() && packed.exists() { packed } else { plain };
+    fabric_opener::refuse_stray_pipe(&path).map_err(|error| Error::unopened(&path, &error))?;
+    Ok(path)
 }

@@ -1,5 +1,8 @@
 //! `calibrate`, on a public log and on logs whose true settings are known.
 
+use std::io::Read;
+use std::process::Command;
+
 use serde_json::Value;
 
 use crate::harness::TestDir;
@@ -234,4 +237,65 @@ fn small_sizes_give_no_rate_and_large_ones_no_latency() {
         assert!(fitted(&found, given).is_some() && fitted(&found, open).is_none(), "{found}");
         assert!(found["undetermined"].to_string().contains(open), "{found}");
     }
+}
+
+#[test]
+fn a_middling_size_that_is_far_off_gets_a_note() {
+    let test_dir = TestDir::with_scenario(RACK);
+    test_dir.write("x.log", nccl_log(&[40.0, 200.0, 40.0]));
+    let notes = calibrated(&test_dir, "x.log")["notes"].to_string();
+    assert!(notes.contains("at 16B, the time is still off by -80%"), "{notes}");
+}
+
+#[test]
+fn a_fitted_scale_up_rate_makes_no_servers_of_plain_hosts() {
+    let plain = "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 8 }\n\
+                 training = [{ ranks = 2, bytes = '64KiB' }]\n";
+    let test_dir = TestDir::with_scenario(plain);
+    test_dir.write("rack.toml", "servers.scale_up_rate = '900Gbps'\n");
+    test_dir.write("job.toml", format!("include = ['rack.toml']\n{plain}"));
+    let digest = |arguments: &str, out: &str| {
+        test_dir.call(&format!("run {arguments} --out {out}")).exits(0);
+        test_dir.run_folder(out, "dcqcn", 1).digest()
+    };
+    assert_eq!(digest("job.toml", "a"), digest("scenario.toml", "b"));
+    assert_eq!(
+        digest("job.toml --set servers.gpus=8", "c"),
+        digest("scenario.toml --set servers.scale_up_rate=900Gbps", "d")
+    );
+}
+
+#[test]
+fn every_reader_limits_what_it_unpacks_and_decodes_text_alike() {
+    let test_dir = TestDir::with_scenario(RACK);
+    let packed = |plain: &[u8]| {
+        let mut packed = Vec::new();
+        flate2::read::GzEncoder::new(plain, Default::default()).read_to_end(&mut packed).unwrap();
+        packed
+    };
+    std::fs::create_dir(test_dir.path("case")).unwrap();
+    test_dir.write("case/topology.txt", "3 1 2\n2\n0 2 100Gbps 1us 0\n1 2 100Gbps 1us 0\n");
+    test_dir.write("case/flows.txt", "1\n0 1 3 100 1000 2\n");
+    test_dir.write("case/dcqcn.json.gz", packed(&vec![b'\n'; 1 << 20]).repeat(17));
+    for command in [
+        "calibrate scenario.toml case/dcqcn.json.gz --out x.toml",
+        "config import case/dcqcn.json.gz --out x.toml",
+        "validate case",
+    ] {
+        test_dir.call(command).exits(2).complains("once unpacked");
+    }
+
+    let graph = "\u{feff}graph { h1:eth1 -- leaf1:swp1; h2:eth1 -- leaf1:swp2; }";
+    let saved = Vec::from_iter(graph.encode_utf16().flat_map(u16::to_le_bytes));
+    test_dir.write("case/topology.dot.gz", packed(&saved));
+    test_dir.call("config import case --out x.toml").exits(0);
+
+    assert!(
+        Command::new("mkfifo").arg(test_dir.path("case/dcqcn.json")).status().unwrap().success()
+    );
+    test_dir
+        .start_under("timeout 200", "validate case")
+        .wait()
+        .exits(2)
+        .complains("not a plain file");
 }

@@ -1,8 +1,7 @@
 //! The files of an import: reading them, and pointing at their mistakes.
 
 use std::fmt;
-use std::fs::File;
-use std::io::{self, Read};
+use std::io;
 use std::path::{Path, PathBuf};
 
 use super::notes::printable;
@@ -15,7 +14,7 @@ pub(super) const MAX_BYTES: u64 = 64 << 20;
 pub struct InputFile {
     /// Its path, which errors quote. It may also say which switch the file is for.
     pub path: PathBuf,
-    /// What it holds.
+    /// Its text, in UTF-8.
     pub contents: Vec<u8>,
     /// Whether to skip it if it is of no known kind, as befits a file that was only found in a folder.
     pub is_optional: bool,
@@ -51,12 +50,20 @@ impl InputFile {
     }
 
     fn read(path: PathBuf, is_optional: bool) -> Result<Self, Error> {
-        let mut contents = Vec::new();
-        File::open(&path)
-            .and_then(|file| file.take(MAX_BYTES + 1).read_to_end(&mut contents))
-            .map_err(|error| unreadable(&path, &error))?;
+        let contents = match fabric_opener::read_text(&path, MAX_BYTES) {
+            // A folder may well hold a large log or a damaged archive.
+            Err(error) if is_optional && !error.is_failed_read => String::new(),
+            read => read.map_err(|error| {
+                Error::at(
+                    &path,
+                    error.line(),
+                    format!("cannot read it: {}", error.problem),
+                    error.remedy,
+                )
+            })?,
+        };
         let is_exported_nccl = is_nccl_file_of_export(&path)?;
-        Ok(Self { path, contents, is_optional, is_exported_nccl })
+        Ok(Self { path, contents: contents.into_bytes(), is_optional, is_exported_nccl })
     }
 }
 

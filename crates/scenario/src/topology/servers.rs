@@ -7,6 +7,9 @@ use fabric_model::units::{Duration, Rate};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
 
+use crate::document::TomlNode;
+use crate::error::Error;
+
 const MAX_GPUS: u32 = 1024;
 /// The most NICs that one GPU may have.
 const MAX_NICS_PER_GPU: u32 = 16;
@@ -94,6 +97,20 @@ pub(super) struct ServerShape {
 }
 
 impl Servers {
+    /// Reads the table of a scenario's `root`, if it has servers. A scale-up rate in an included file, which is
+    /// what `calibrate` writes, is not enough to make servers of plain hosts.
+    pub(crate) fn read(root: &TomlNode) -> Result<Option<Self>, Error> {
+        let servers = root.read("servers")?.flatten();
+        let [Some(table), Some(rate), Some(include)] =
+            ["servers", "servers.scale_up_rate", "include"].map(|key| root.get(key))
+        else {
+            return Ok(servers);
+        };
+        let is_included =
+            !rate.location.is_flag() && !rate.location.has_source_of(&include.location);
+        Ok(if is_included && table.entries()?.len() == 1 { None } else { servers })
+    }
+
     /// Checks the table, and fills in the defaults that depend on other keys.
     pub(super) fn settle(&mut self) -> Result<ServerShape, Invalid> {
         let is_nvl72 = self.gpu == Gpu::Gb200;

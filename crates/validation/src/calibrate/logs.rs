@@ -1,8 +1,6 @@
 //! Reads the output of nccl-tests, perftest and `ethtool -S`. One file may hold several tests.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::File;
-use std::io::Read;
 use std::path::Path;
 
 use super::section::{Section, Test};
@@ -13,7 +11,6 @@ use crate::Error;
 /// These bound the memory that one log takes, and the simulations that all of them ask for.
 const MAX_LINES: usize = 10_000_000;
 const MAX_SIZES: usize = 100_000;
-const MAX_BYTES: u64 = 256 << 20;
 
 /// What some files hold.
 #[derive(Default)]
@@ -31,7 +28,7 @@ pub(super) struct Logs {
 
 impl Logs {
     pub fn add(&mut self, path: &Path) -> Result<(), Error> {
-        self.add_text(path, &read(path).map_err(|error| Error::about(path, error))?)
+        self.add_text(path, &crate::reference::read_text(path)?)
     }
 
     pub fn add_text(&mut self, path: &Path, text: &str) -> Result<(), Error> {
@@ -89,21 +86,6 @@ impl Logs {
         self.notes.extend(failed.map(|it| format!("{}: this table has no rows.", it.place())));
         Ok(tests.into_values().collect())
     }
-}
-
-fn read(path: &Path) -> std::io::Result<String> {
-    let limited = |from: &mut dyn Read| {
-        let mut bytes = Vec::new();
-        match from.take(MAX_BYTES).read_to_end(&mut bytes)? as u64 {
-            MAX_BYTES => Err(std::io::Error::other("it holds 256 MiB or more")),
-            _ => Ok(bytes),
-        }
-    };
-    let mut bytes = limited(&mut File::open(path)?)?;
-    if bytes.starts_with(&[0x1f, 0x8b]) {
-        bytes = limited(&mut flate2::read::MultiGzDecoder::new(&bytes[..]))?;
-    }
-    Ok(encoding_rs::UTF_8.decode(&bytes).0.into_owned())
 }
 
 fn header_at(line: &str) -> Option<usize> {

@@ -62,8 +62,10 @@ const MIN_STREAMED_BYTES: u64 = 64 << 10;
 /// A smaller collective than this may wait for latency, or for a poor choice of protocol, and not for its links.
 const MIN_LARGE_BYTES: u64 = 128 << 20;
 
-/// A larger error than this, in percent, gets a note.
+/// A larger error than this, in percent, gets a note. The first is for a test's largest size, and the second for
+/// the others, whose measurements are noisier.
 const MAX_QUIET_ERROR: f64 = 10.0;
+const MAX_QUIET_ERROR_OF_OTHERS: f64 = 30.0;
 
 /// One size of one test.
 struct Point<'a> {
@@ -226,6 +228,7 @@ fn compare(rack: &Rack, points: &[Point<'_>], found: &mut Calibration) -> Result
              bandwidth here. Check the scenario's rates and NICs. {suspects}."
         ));
     }
+    found.notes.extend(note_on_misfits(place, &sizes[..sizes.len() - 1]));
     let what = match kind {
         TestKind::Collective(operation, ranks) => {
             format!(
@@ -242,4 +245,16 @@ fn compare(rack: &Rack, points: &[Point<'_>], found: &mut Calibration) -> Result
     };
     found.tests.push(TestComparison { title: format!("{place}: {what}"), sizes });
     Ok(())
+}
+
+/// Returns a note if the fit is far off at any of these `sizes`.
+fn note_on_misfits(place: &str, sizes: &[SizeComparison]) -> Option<String> {
+    let errors = sizes.iter().filter(|it| it.modelled).map(|it| (Bytes(it.bytes), it.errors()[1]));
+    let misfits = Vec::from_iter(errors.filter(|it| it.1.abs() > MAX_QUIET_ERROR_OF_OTHERS));
+    let (size, error) = misfits.iter().max_by(|a, b| a.1.abs().total_cmp(&b.1.abs()))?;
+    Some(format!(
+        "{place}: at {size}, the time is still off by {error:+.0}%. Do not trust the model at the {} where it is \
+         over {MAX_QUIET_ERROR_OF_OTHERS}% off.",
+        counted(misfits.len() as u64, "size")
+    ))
 }

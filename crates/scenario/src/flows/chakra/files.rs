@@ -49,7 +49,7 @@ fn find(path: &Path, inputs: &Inputs) -> Result<Option<Vec<TraceFile>>, Error> {
     let paths = match (listed, contents) {
         (Some(paths), _) => paths,
         (None, Ok(contents)) => {
-            let head = inputs::head(&contents, TAR_HEADER_BYTES);
+            let head = fabric_opener::head(&contents, TAR_HEADER_BYTES);
             if is_archive(&head) {
                 return in_rank_order(path, members(path, &contents)?).map(Some);
             }
@@ -71,7 +71,7 @@ fn find(path: &Path, inputs: &Inputs) -> Result<Option<Vec<TraceFile>>, Error> {
     let read = |path: PathBuf| {
         let contents = inputs.contents(&path)?;
         total_bytes += (contents.len() + 2 * TAR_HEADER_BYTES) as u64;
-        if total_bytes > inputs::MAX_BYTES {
+        if total_bytes > fabric_opener::MAX_BYTES {
             return Err(Error::new("the traces hold over 1 GiB in all", "gzip each of them"));
         }
         Ok(TraceFile { path, contents })
@@ -142,7 +142,7 @@ fn members(path: &Path, contents: &Bytes) -> Result<Vec<TraceFile>, Error> {
     let (mut rest, mut files, mut is_unpacked) = (contents.clone(), Vec::new(), false);
     while !rest.is_empty() {
         // Only one layer is unpacked, so that the limit on unpacked bytes holds for the whole file.
-        if inputs::is_packed(&rest) && !std::mem::replace(&mut is_unpacked, true) {
+        if fabric_opener::is_packed(&rest) && !std::mem::replace(&mut is_unpacked, true) {
             rest = inputs::unpack(path, &rest)?;
         }
         if !is_archive(&rest) {
@@ -196,7 +196,7 @@ fn pack(files: &[TraceFile]) -> Bytes {
         let mut header = tar::Header::new_ustar();
         header.set_size(contents.len() as u64);
         header.set_mode(0o644);
-        let packing = if inputs::is_packed(contents) { ".gz" } else { "" };
+        let packing = if fabric_opener::is_packed(contents) { ".gz" } else { "" };
         let name = format!("trace.{rank}.et{packing}");
         archive.append_data(&mut header, name, &contents[..]).expect("memory can be written");
     }
