@@ -87,6 +87,9 @@ impl Coordinator<'_> {
         record_the_end(experiment, executor, &mut batcher, end, now)?;
 
         let mut recorder = batcher.take_recorder()?;
+        if end != EndReason::Drained {
+            recorder.write_awaited_legs(now)?;
+        }
         let cycles = recorder.take_cycles();
         let test = DeadlockTest {
             experiment,

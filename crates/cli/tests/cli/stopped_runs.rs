@@ -61,3 +61,25 @@ fn a_run_whose_load_ends_just_before_the_stop_time_is_not_changed() {
         assert_eq!(limited[key], whole[key], "{key}");
     }
 }
+
+#[test]
+fn a_run_that_is_stopped_just_after_a_failure_counts_what_relays_have_yet_to_hear_of() {
+    let test_dir = TestDir::with_scenario(
+        "topology.kind = 'rail-only'
+        servers = { count = 2, gpus = 4 }
+        training = [{ ranks = 8, collective = 'all-to-all', bytes = '64KiB', iterations = 3 }]
+        faults = [{ kind = 'crash', a = 1, at = '1us' }]
+        nccl.rto = '100us'",
+    );
+    for flags in ["", "--set records.max_slice_rows=0"] {
+        let whole = summary(&test_dir, "dcqcn", flags);
+        let rows = test_dir.run_folder("o", "dcqcn", 1).rows("messages");
+        let failures = rows.iter().filter_map(|row| row["failed_ns"].parse::<u64>().ok());
+        let failures = std::collections::BTreeSet::from_iter(failures);
+        assert!(failures.len() > 3);
+        for at_ns in failures.iter().step_by(failures.len().div_ceil(8)) {
+            let stopped = summary(&test_dir, "dcqcn", &format!("{flags} --until {}ns", at_ns + 1));
+            assert_eq!(stopped["messages"]["total"], whole["messages"]["total"], "{at_ns}");
+        }
+    }
+}

@@ -3,7 +3,7 @@
 
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
-use fabric_model::record::{Ending, Event, Record, Waiting};
+use fabric_model::record::{Ending, Event, Record};
 use fabric_model::settings::CollectiveSchedule;
 use fabric_model::units::Time;
 use fabric_model::workload::{Message, next_leg};
@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 
 use super::RECORDS_PER_TASK;
+use super::awaited_legs::unsent_leg;
 use super::lookups::{Lookup, Lookups};
 use super::shards::{FoundTimes, RecordTimes, SHARDS, Shards, shard_of};
 
@@ -162,7 +163,7 @@ impl MessageTimes {
     /// `records`. A relay keeps no state, so it cannot list these itself. Its sender cannot either, because it
     /// does not know whether a message without an ACK has arrived.
     pub fn unsent_legs(&self, records: &[&Record], fabric: &Fabric) -> Vec<Record> {
-        let unsent_leg = |(position, record): (usize, &&Record)| {
+        let leg_after = |(position, record): (usize, &&Record)| {
             let Event::Ended { message, ending: Ending::Unfinished(_), .. } = record.event else {
                 return None;
             };
@@ -170,16 +171,13 @@ impl MessageTimes {
             if self.delivered.get(position).is_some() || fabric.nics_can_restart {
                 return None;
             }
-            let (relay, message) = (message.dst, next_leg(&fabric.loads, message.id)?);
-            let ending = Ending::Unfinished(Waiting::ForEarlierStep);
-            let event = Event::Ended { message, posting: None, ending };
-            Some(Record { at: record.at, node: relay, event })
+            Some(unsent_leg(record.at, message.dst, next_leg(&fabric.loads, message.id)?))
         };
         records
             .par_iter()
             .enumerate()
             .with_min_len(RECORDS_PER_TASK)
-            .filter_map(unsent_leg)
+            .filter_map(leg_after)
             .collect()
     }
 }

@@ -1,6 +1,7 @@
 //! Turns the nodes' records into the tables of the run folder, the totals in its summary, and the
 //! digest.
 
+mod awaited_legs;
 mod condenser;
 mod diagnosis;
 mod digest;
@@ -30,6 +31,7 @@ pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;
 use crate::deadlock::{CycleFinder, Interventions, Reports};
+use awaited_legs::AwaitedLegs;
 use condenser::{Condenser, Remainder};
 use diagnosis::StallDiagnosis;
 use digest::Digest;
@@ -56,6 +58,7 @@ pub(crate) struct Recorder<'a> {
     is_condensed: bool,
     condenser: Condenser,
     digest: Digest,
+    awaited_legs: AwaitedLegs,
 }
 
 impl<'a> Recorder<'a> {
@@ -85,6 +88,7 @@ impl<'a> Recorder<'a> {
             is_condensed: experiment.is_condensed(),
             condenser: Condenser::default(),
             digest: Digest::default(),
+            awaited_legs: AwaitedLegs::default(),
         })
     }
 
@@ -110,9 +114,12 @@ impl<'a> Recorder<'a> {
 
     /// Writes `records`, which must be in the order that [`Self::sort`] gives.
     pub fn write(&mut self, records: &[&Record], log: Log<'_>) -> Result<(), Error> {
-        let Self { condenser, lookups, digest, .. } = self;
+        let Self { condenser, lookups, digest, awaited_legs, .. } = self;
         if self.is_condensed {
-            let add_to_digest = |records: &[&Record], times: &_| digest.add(records, times);
+            let add_to_digest = |records: &[&Record], times: &_| {
+                digest.add(records, times);
+                awaited_legs.observe(records, times, &lookups.experiment.fabric);
+            };
             let Remainder { records, totals } = condenser.condense(records, lookups, add_to_digest);
             let records = Vec::from_iter(records.iter().map(AsRef::as_ref));
             parallel::join(|| self.write_rows(&records, &totals, false), || log(&records, &totals))
@@ -133,7 +140,7 @@ impl<'a> Recorder<'a> {
         slices: &SliceTotals,
         adds_to_digest: bool,
     ) -> Result<(), Error> {
-        let Self { experiment, totals, lookups, messages, digest, .. } = self;
+        let Self { experiment, totals, lookups, messages, digest, awaited_legs, .. } = self;
         let (fabric, writer) = (totals.fabric, totals.writer);
         slices.count(&mut totals.summary);
         let of_messages = || {
@@ -141,6 +148,7 @@ impl<'a> Recorder<'a> {
             let hash = || {
                 if adds_to_digest {
                     digest.add(records, &times.delivered);
+                    awaited_legs.observe(records, &times.delivered, fabric);
                 }
                 times.unsent_legs(records, fabric)
             };
@@ -160,15 +168,22 @@ impl<'a> Recorder<'a> {
         self.write_rows(&Vec::from_iter(&legs), &SliceTotals::default(), true)
     }
 
+    /// Lists what relays still owe, in a run that has ended early at `now`. All records must have been written.
+    pub fn write_awaited_legs(&mut self, now: Time) -> Result<(), Error> {
+        let legs = std::mem::take(&mut self.awaited_legs).into_records(now);
+        self.write_rows(&Vec::from_iter(&legs), &SliceTotals::default(), true)
+    }
+
     /// Returns the state that a checkpoint needs besides its [`Log`].
     pub fn save(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(&self.digest, &self.condenser)).expect("the state is plain data")
+        postcard::to_stdvec(&(&self.digest, &self.condenser, &self.awaited_legs))
+            .expect("the state is plain data")
     }
 
     /// Takes over a state from [`Self::save`], and returns whether it was valid.
     pub fn restore(&mut self, state: &[u8]) -> bool {
         let Ok(restored) = postcard::from_bytes(state) else { return false };
-        (self.digest, self.condenser) = restored;
+        (self.digest, self.condenser, self.awaited_legs) = restored;
         self.digest.is_valid()
     }
 
