@@ -219,7 +219,12 @@ impl Device for Host {
     }
 
     fn finish(self, cx: &mut Context<'_>) {
-        self.nic.finish(cx);
-        self.runner.finish(cx.fabric, cx.now, cx.out);
+        let list_unsent = |cx: &mut Context<'_>| self.runner.finish(cx.fabric, cx.now, cx.out);
+        if cx.fabric.settings.records.unsent_before_ports == Some(true) {
+            self.nic.finish(list_unsent, cx);
+        } else {
+            self.nic.finish(|_| {}, cx);
+            list_unsent(cx);
+        }
     }
 }

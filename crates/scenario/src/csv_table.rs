@@ -16,6 +16,14 @@ const SEPARATORS: [u8; 4] = *b",;\t|";
 /// The header is sought in this many lines, since a title or comments may come before it.
 const MAX_HEADER_LINE: usize = 20;
 
+/// How a header must name a column.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Naming {
+    Exact,
+    /// With any capitals, spaces or punctuation.
+    AnySpelling,
+}
+
 /// A file whose header has been read. `N` columns are known, of which it may lack some.
 pub(crate) struct CsvTable<'a, const N: usize> {
     source: &'a Arc<Source>,
@@ -26,6 +34,8 @@ pub(crate) struct CsvTable<'a, const N: usize> {
     widths: Range<usize>,
     /// The part of the file that holds the rows.
     pub body: Range<usize>,
+    /// Whether a known column is left unread because of how the header spells it.
+    pub ignores_other_spellings: bool,
     /// Whether a stored run was simulated with the file. It must still open, so what is doubtful is not refused.
     is_stored: bool,
     /// Whether the point in a number such as `250.000` is known to mark decimals.
@@ -71,6 +81,7 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         source: &'a Arc<Source>,
         columns: [&str; N],
         required: &[&str],
+        naming: Naming,
         is_stored: bool,
         warnings: &mut Vec<String>,
     ) -> Result<Self, Error> {
@@ -87,8 +98,8 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         };
         let mut positions = [None; N];
         for (position, column) in positions.iter_mut().zip(columns) {
-            let has_exact = names.contains(&column);
-            let fits = |name| if has_exact { name == column } else { is_named(name, column) };
+            let is_exact = naming == Naming::Exact || names.contains(&column);
+            let fits = |name| if is_exact { name == column } else { is_named(name, column) };
             let mut found = (0..names.len()).filter(|&at| fits(names[at]));
             *position = found.next();
             if found.next().is_some() {
@@ -104,6 +115,9 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         let named = names.iter().rposition(|name| !name.is_empty()).map_or(0, |last| last + 1);
         warnings.extend(warning_of_unknown(&names[..named], &positions, &location));
         let (widths, body) = (named..names.len(), rows.offset()..end);
+        let mut unread = columns.iter().zip(positions).filter(|(_, position)| position.is_none());
+        let ignores_other_spellings =
+            unread.any(|(column, _)| names.iter().any(|it| is_named(it, column)));
         let is_quantity = |column: &str| column == "bytes" || column.ends_with("_ns");
         let quantities = columns.into_iter().zip(positions).filter(|it| is_quantity(it.0));
         let quantities = quantities.filter_map(|(_, position)| position).collect();
@@ -114,6 +128,7 @@ impl<'a, const N: usize> CsvTable<'a, N> {
             positions,
             widths,
             body,
+            ignores_other_spellings,
             is_stored,
             has_decimal_points,
             quantities,

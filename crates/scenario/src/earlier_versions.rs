@@ -49,7 +49,16 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     if !resolved(file) && has_textbook_collectives(file) {
         file.merge(&TomlNode::text(&location, SCHEDULE).under("schedule").under("nccl"))?;
     }
-    keep_ranks_on_one_host(file);
+    // A resolved scenario gives `hosts_per_rank` for a GOAL schedule that names several NICs. One that
+    // lacks it is from a version in which a rank's NICs shared one host.
+    add_to_flow_files(file, "hosts_per_rank", &Value::Integer(1));
+    if is_up_to_578639dc(file) {
+        add_to_flow_files(file, "exact_columns", &Value::Boolean(true));
+        if file.get("records.unsent_before_ports").is_none() {
+            let on = TomlNode::new(&location, Value::Boolean(true));
+            file.merge(&on.under("unsent_before_ports").under("records"))?;
+        }
+    }
     keep_buckets_on_all_stages(file);
     keep_traffic_of_models(file)?;
     if has_two_channels_per_nic(file) {
@@ -61,16 +70,19 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     Ok(needs_profile.then_some(location))
 }
 
-/// A resolved scenario gives `hosts_per_rank` for a GOAL schedule that names several NICs. One that
-/// lacks it is from a version in which a rank's NICs shared one host.
-fn keep_ranks_on_one_host(file: &mut TomlNode) {
+/// Whether 578639dc or a version before it resolved this `file`. Those had only one engine.
+fn is_up_to_578639dc(file: &TomlNode) -> bool {
+    is_stored(file) && file.get("fluid_steps").is_none()
+}
+
+/// Gives each flow file of a resolved scenario this `key`, unless it has that.
+fn add_to_flow_files(file: &mut TomlNode, key: &str, implied: &Value) {
     if is_stored(file)
         && let Some(TomlNode { value: Value::Array(tables), .. }) = file.get_mut("flows")
     {
         for TomlNode { location, value } in tables {
             if let Value::Table(keys) = value {
-                keys.entry("hosts_per_rank".into())
-                    .or_insert_with(|| TomlNode::new(location, Value::Integer(1)));
+                keys.entry(key.into()).or_insert_with(|| TomlNode::new(location, implied.clone()));
             }
         }
     }

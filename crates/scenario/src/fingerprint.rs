@@ -38,6 +38,10 @@ impl Fingerprint {
         // An earlier version may have written the same settings under their former names.
         let Ok(mut whole) = canonical_table(text) else { return Ok(None) };
         whole.retain(|key, _| !PER_RUN.contains(&key));
+        // This changes only the digest, and the scenarios of earlier versions lack it.
+        if let Some(Value::Table(records)) = whole.get_mut("records") {
+            records.remove("unsent_before_ports");
+        }
         let settings = keys_of::<Settings>();
         let (variant, shared): (Table, Table) =
             whole.into_iter().partition(|(key, _)| key == "scheme" || settings.contains(key));

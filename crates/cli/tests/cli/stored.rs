@@ -76,3 +76,18 @@ fn a_run_folder_has_a_format_number_and_a_later_one_is_refused() {
         test_dir.call(command).exits(2).complains("it has format 2");
     }
 }
+
+/// `578639dc-frozen` has the scenarios, inputs and summaries of a run that a pause storm froze, and whose flow file has a
+/// column `Priority`. 578639dc made `578639dc`, and c35146c9 made `c35146c9` from the same files.
+#[test]
+fn a_frozen_run_with_a_column_in_capitals_repeats_as_each_release_ran_it() {
+    let test_dir = unpacked("578639dc-frozen");
+    for commit in ["578639dc", "c35146c9"] {
+        let outs = [commit.to_owned(), format!("{commit}-again"), format!("{commit}-twice")];
+        for [from, to] in outs.array_windows() {
+            test_dir.call(&format!("run {from}/dcqcn/seed-1/scenario.toml --threads 1 --out {to}"));
+            let [then, now] = [from, to].map(|out| test_dir.run_folder(out, "dcqcn", 1).digest());
+            assert_eq!(then, now, "{to}");
+        }
+    }
+}

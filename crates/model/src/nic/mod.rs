@@ -464,13 +464,14 @@ impl Nic {
         }
     }
 
-    /// Ends the run: records the messages that have not ended, and the NIC's totals.
-    pub fn finish(mut self, cx: &mut Context<'_>) {
+    /// Ends the run: records the messages that have not ended, calls `before_ports`, and records the NIC's totals.
+    pub fn finish(mut self, before_ports: impl FnOnce(&mut Context<'_>), cx: &mut Context<'_>) {
         if let Some(meter) = &mut self.meter {
             meter.finish(&self.receiver, cx);
         }
         let resent_packets = self.sender.counters.resent_packets;
         self.sender.finish(&self.tx_ports, cx);
+        before_ports(cx);
         for (port, tx_port) in (0..).map(PortId).zip(&mut self.tx_ports) {
             let totals = Box::new(tx_port.link.finish(cx));
             cx.record(Event::PortTotals { port, totals });

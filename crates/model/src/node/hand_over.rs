@@ -79,7 +79,7 @@ impl Node {
     pub fn finish_without_workload(self, fabric: &Fabric, now: Time, out: &mut Outbox) {
         match self.device {
             AnyDevice::Host(host) => {
-                host.nic.finish(&mut Context { fabric, node: self.id, now, out });
+                host.nic.finish(|_| {}, &mut Context { fabric, node: self.id, now, out });
             }
             AnyDevice::Switch(_) | AnyDevice::Idle => self.finish(fabric, now, out),
         }

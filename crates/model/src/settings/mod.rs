@@ -158,6 +158,9 @@ pub struct RecordSettings {
     // Off by default, because it takes about a fifth of a run's time. Turn it on to learn when each QP
     // last used a link, as `advise` does to aim its cuts. See journal/331-the-cost-of-recording-paths.md.
     pub paths: Option<bool>,
+    /// Whether a host's unsent messages enter the digest before its ports' counters, as in versions up to
+    /// 578639dc, whose stored scenarios imply this. It changes no result. Unset, they enter afterwards.
+    pub unsent_before_ports: Option<bool>,
 }
 
 impl RecordSettings {
@@ -178,6 +181,7 @@ impl Default for RecordSettings {
             trace_interval: None,
             max_slice_rows: None,
             paths: None,
+            unsent_before_ports: None,
         }
     }
 }

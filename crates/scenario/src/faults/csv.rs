@@ -8,7 +8,7 @@ use serde::Deserialize;
 use serde::de::value::StrDeserializer;
 
 use super::{Kind, Listed};
-use crate::csv_table::CsvTable;
+use crate::csv_table::{CsvTable, Naming};
 use crate::error::Error;
 use crate::flows::start;
 use crate::node_names;
@@ -24,7 +24,8 @@ pub(super) fn read(
     is_stored: bool,
     warnings: &mut Vec<String>,
 ) -> Result<Vec<Fault>, Error> {
-    let table = CsvTable::open(source, COLUMNS, &REQUIRED, is_stored, warnings)?;
+    let table =
+        CsvTable::open(source, COLUMNS, &REQUIRED, Naming::AnySpelling, is_stored, warnings)?;
     let mut faults = Vec::new();
     table.for_each_row(table.body.clone(), |fields, _| {
         let listed = listed(fields.map(Option::unwrap_or_default), &table, topology)?;

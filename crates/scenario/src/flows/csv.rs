@@ -10,7 +10,7 @@ use fabric_model::workload::{Dependency, DependencyList, Flow, Message};
 use rayon::prelude::*;
 
 use super::{FlowCollector, FlowFile, priority_of, start};
-use crate::csv_table::{CsvTable, find_header};
+use crate::csv_table::{CsvTable, Naming, find_header};
 use crate::error::Error;
 use crate::inputs::is_csv;
 use crate::loads::Tags;
@@ -60,13 +60,20 @@ fn has_count(source: &Arc<Source>) -> bool {
     source.lines().next().is_some_and(|line| line.text.parse::<u64>().is_ok())
 }
 
+/// Returns whether the header names any column only in another spelling.
+pub(super) fn has_inexact_names(source: &Arc<Source>) -> bool {
+    let table = Table::open(source, COLUMNS, &REQUIRED, Naming::Exact, true, &mut Vec::new());
+    table.is_ok_and(|it| it.ignores_other_spellings)
+}
+
 pub(super) fn read(
     source: &Arc<Source>,
     file: &FlowFile,
     is_stored: bool,
     collector: &mut FlowCollector,
 ) -> Result<(), Error> {
-    let table = Table::open(source, COLUMNS, &REQUIRED, is_stored, collector.warnings)?;
+    let naming = if file.exact_columns == Some(true) { Naming::Exact } else { Naming::AnySpelling };
+    let table = Table::open(source, COLUMNS, &REQUIRED, naming, is_stored, collector.warnings)?;
     let spans = split(source.text(), table.body.start);
     let sizes: Vec<_> = spans.par_iter().map(|it| max_rows(&source.text()[it.clone()])).collect();
     let (first, topology) = (collector.flows.len(), collector.topology);

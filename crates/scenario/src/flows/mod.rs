@@ -69,6 +69,10 @@ pub(crate) struct FlowFile {
     /// nodes that have `num_ops` and no duration.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     tflops: Option<f64>,
+    /// For CSV, whether a column is read only under its exact name, so that `Priority` is ignored. By default,
+    /// capitals and spaces do not matter.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    exact_columns: Option<bool>,
 }
 
 fn default_tag() -> String {
@@ -131,6 +135,7 @@ pub(crate) fn import<'a>(
         let source = match open(file, table, inputs)? {
             Contents::Messages(source) => source,
             Contents::Job(format) => {
+                file.exact_columns = None;
                 file.keep_to_one_host_per_rank(table)?;
                 refuse_key(file.start_unit.is_some(), "start_unit", "connection matrices", table)?;
                 let hosts = Ranks::of_job(file, table, topology)?;
@@ -214,6 +219,9 @@ fn read(
     inputs: &Inputs,
     collector: &mut FlowCollector,
 ) -> Result<(), Error> {
+    // The key is kept only where it makes a difference, so that other runs stay comparable with those without it.
+    file.exact_columns =
+        file.exact_columns.filter(|&is_on| is_on && csv::has_inexact_names(source));
     let ranks = Ranks::of(file, table, collector.topology)?;
     let is_matrix = is_matrix(source);
     let has_unit = file.start_unit.is_some();
