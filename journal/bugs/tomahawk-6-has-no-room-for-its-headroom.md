@@ -1,25 +1,23 @@
-# A full Tomahawk 6 has no room for the headroom of two priorities
-
-Found by an outside trial of the packet engine.
+# A full Tomahawk 6 had no room for the headroom of two priorities
 
 ## How it showed
 
-The manual said that every preset has room for two lossless priorities on all its ports with 100 m of cable. That scenario is refused for `tomahawk-6`, which would need 431 MB and has 265 MB.
+Found by an outside trial of the packet engine. The manual said that every preset has room for two lossless priorities on all its ports with 100 m of cable. That scenario was refused for `tomahawk-6`, which would need 431 MB and has 265 MB.
 
 ## Cause
 
-The manual was wrong, and the refusal is right. The smallest frame takes 82 B on the wire and a cell of 420 B in the buffer. Two priorities of a port can be paused one after the other, so each can fill its whole headroom.
+The smallest frame takes 82 B on the wire and a cell of 420 B in the buffer. Two priorities of a port can be paused one after the other, so each can fill its whole headroom.
 
 ## Fix
 
-The manual names the exception and the setting that runs. **The scenario is still refused**, since no division of that memory rules out a drop.
+A first try only named the exception in the manual. A smaller plain pool was rejected then, because small frames can exhaust it.
 
-Giving the preset a smaller pool of shared headroom would have accepted it. But we have no source for such a pool's size, and a default would then break the promise of no drops.
+One headroom is enough for a port if its priorities pause together. The preset now has `switch.shared_headroom = "by-port"`, which does that only where separate headrooms do not fit, and only once a port holds more than an allowance. No run that was accepted before changes.
+
+With 1,024 ports of 100 Gb/s even that needed 266 MB. So the pool leaves out the part of each headroom that cannot fill, because the last frame before a pause is a single one.
+
+The allowances take half of the memory that one headroom for each port leaves. Giving them all of it would leave no shared pool, and giving them none would join every pause. The half was not tuned. At 800 Gb/s and 100 m it is about 200 kB a port, which is less than full frames can bring, so one priority can pause the other there. The verdict's assumptions say so. We have no source for how the real chip is configured.
 
 ## Test
 
-The engine's `a_full_tomahawk_6_runs_with_one_lossless_priority_or_with_shared_headroom` holds the manual's new sentences. `no_chip_drops_when_all_its_ports_send_the_smallest_frames_to_one` now includes this chip.
-
-## Cost
-
-None. No result changes.
+The engine's `every_chip_runs_with_all_its_ports_two_lossless_priorities_and_long_cables` and `priorities_that_share_a_ports_headroom_lose_nothing_where_a_plain_pool_of_that_size_does`.

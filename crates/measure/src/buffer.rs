@@ -102,7 +102,16 @@ pub fn buffer_sentences(fabric: &Fabric) -> Vec<String> {
         ));
     }
     let short_port = fabric.worst_headroom_shortfall(|port| port.own);
+    if let Some((allowance, switch)) = fabric.least_port_allowance() {
+        sentences.push(format!(
+            "{} has no room for a headroom for each lossless priority, so the priorities of a port share one \
+             (switch.shared_headroom is by-port). All of them pause once they hold {} of it.",
+            fabric.topology.name(switch),
+            Bytes::from(allowance.0)
+        ));
+    }
     if let Some(rule) = settings.shared_headroom
+        && rule != fabric_model::settings::SharedHeadroom::ByPort
         && !fabric.settings.priorities.lossless.is_empty()
     {
         let outlook = match fabric.worst_headroom_shortfall(|port| port.pool) {

@@ -3,7 +3,7 @@
 
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
-use crate::settings::Headroom;
+use crate::settings::{Headroom, SharedHeadroom, arrivals_within};
 use crate::units::{Bytes, Duration};
 
 /// The parts of one slice of a switch's buffer. A buffer that is not sliced has one slice.
@@ -20,6 +20,8 @@ pub struct SliceLayout {
     pub headroom: Bytes,
     /// The sum of `switch.headroom` over all its PGs.
     pub headroom_limits: Bytes,
+    /// If each port's priorities share one headroom: how much they may hold together before all of them pause.
+    pub port_allowance: Option<Bytes>,
 }
 
 impl SliceLayout {
@@ -36,6 +38,15 @@ impl SliceLayout {
     /// Returns whether the PGs are allowed more headroom in all than is set aside for them.
     pub fn is_headroom_oversubscribed(&self) -> bool {
         self.headroom < self.headroom_limits
+    }
+
+    /// Sets aside `one_each`, which is one headroom for each port, in place of one for each PG. Half of the memory
+    /// that is then left becomes the ports' allowances, and the other half is the shared pool.
+    fn share_headroom_by_port(&mut self, one_each: Bytes) {
+        let one_each = Self { headroom: one_each, ..*self };
+        let allowance = Bytes(one_each.pool().0 / 2 / self.ports);
+        self.headroom = self.headroom.min(one_each.headroom + allowance * self.ports);
+        self.port_allowance = self.is_headroom_oversubscribed().then_some(allowance);
     }
 }
 
@@ -86,13 +97,54 @@ impl Fabric {
             slice.headroom_limits = saturating_sum(slice.headroom_limits, headroom * priorities);
         }
         // A slice without a lossless PG has no use for headroom, so none is set aside there.
-        for slice in slices.iter_mut().filter(|slice| slice.ports * priorities > 0) {
+        for (index, slice) in
+            slices.iter_mut().enumerate().filter(|(_, it)| it.ports * priorities > 0)
+        {
             slice.headroom = match settings.shared_headroom {
                 Some(rule) => rule.in_slice(slice.headroom_limits, settings.slices),
                 None => slice.headroom_limits,
             };
+            if settings.shared_headroom == Some(SharedHeadroom::ByPort)
+                && slice.pool() < settings.in_cells(self.largest_frame())
+            {
+                let one_each = Bytes(slice.headroom_limits.0 / priorities);
+                slice.share_headroom_by_port(
+                    one_each.saturating_sub(self.headroom_slack(switch, index)),
+                );
+            }
         }
         slices
+    }
+
+    /// Returns how much of one automatic headroom at each port of a `slice` can never fill. That headroom takes the
+    /// time of the peer's last frame to bring small frames, but it brings only that one frame.
+    fn headroom_slack(&self, switch: NodeId, slice: usize) -> Bytes {
+        let (settings, frame) = (self.settings_like(switch), self.largest_frame());
+        if settings.switch.headroom != Headroom::Auto {
+            return Bytes::ZERO;
+        }
+        let ports =
+            self.topology.port_ids(switch).filter(|&it| settings.switch.slice_of(it) == slice);
+        let of_port = |port| {
+            let cable = self.topology.incoming(switch, port).cable;
+            let time = settings.packet.time_on_link(frame, cable.rate.byte_time());
+            arrivals_within(time, cable, &settings, frame)
+                .saturating_sub(settings.switch.in_cells(frame))
+        };
+        ports.map(of_port).sum()
+    }
+
+    /// Returns the least [`SliceLayout::port_allowance`] of any switch, with that switch.
+    pub fn least_port_allowance(&self) -> Option<(Bytes, NodeId)> {
+        let switches = self.topology.nodes().filter(|&it| {
+            !self.topology.is_host(it)
+                && self.switch_settings(it).shared_headroom == Some(SharedHeadroom::ByPort)
+        });
+        let of_switch = |switch| {
+            let slices = self.buffer_layout(switch).into_iter();
+            slices.filter_map(move |it| Some((it.port_allowance?, switch)))
+        };
+        switches.flat_map(of_switch).min()
     }
 
     /// Returns the most that one egress queue of `switch` can hold before PFC has paused all its

@@ -83,7 +83,7 @@ fn check_shared_pools(fabric: &Fabric, node: NodeId) -> Result<(), Invalid> {
             problem,
             "raise `switch.buffer`, or lower `switch.shared_headroom`",
         ),
-        Some(SharedHeadroom::Auto) | None => Invalid::new(
+        Some(SharedHeadroom::Auto | SharedHeadroom::ByPort) | None => Invalid::new(
             &["switch.headroom", "switch.buffer", "priorities.lossless", "switch.reserve"],
             problem,
             "raise `switch.buffer`, or use fewer lossless priorities or shorter cables. Or accept \

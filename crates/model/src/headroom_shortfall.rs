@@ -37,7 +37,7 @@ impl Fabric {
     pub fn headroom_shortfalls(&self, switch: NodeId) -> Vec<PortShortfalls> {
         let settings = self.switch_settings(switch);
         let is_automatic = settings.headroom == Headroom::Auto
-            && settings.shared_headroom.is_none_or(|rule| rule == SharedHeadroom::Auto);
+            && settings.shared_headroom.is_none_or(SharedHeadroom::is_always_enough);
         if is_automatic || self.settings.priorities.lossless.is_empty() {
             return Vec::new();
         }

@@ -171,12 +171,23 @@ impl LayerStack {
             let key = format!("{of_switch}.preset");
             (of_switch, tables.iter().rposition(|table| table.get(&key).is_some()))
         });
+        // How headroom is shared is the operator's choice, so a preset supplies that only if no layer does.
+        let has_headroom_rule = |of_switch| {
+            let keys = ["switch", of_switch].map(|it| format!("{it}.shared_headroom"));
+            tables.iter().any(|table| keys.iter().any(|key| table.get(key).is_some()))
+        };
         let mut merged = TomlNode::table(&self.tables[0].location);
-        for (position, table) in tables.into_iter().enumerate() {
+        for (position, table) in tables.iter().enumerate() {
             for (of_switch, naming) in namings {
                 if naming == Some(position)
-                    && let Some(preset) = presets::supplied_to(of_switch, table, self.has_profile)?
+                    && let Some(mut preset) =
+                        presets::supplied_to(of_switch, table, self.has_profile)?
                 {
+                    if let Some(keys) =
+                        preset.get_mut(of_switch).filter(|_| has_headroom_rule(of_switch))
+                    {
+                        *keys = keys.only(|key| key != "shared_headroom");
+                    }
                     merged.merge(&preset)?;
                 }
             }

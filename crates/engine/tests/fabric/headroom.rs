@@ -197,20 +197,67 @@ fn no_chip_drops_when_all_its_ports_send_the_smallest_frames_to_one() {
     }
 }
 
-/// Small frames in large cells need more headroom than this chip has memory, unless it has only one
-/// lossless priority or its priorities share the headroom.
 #[test]
-fn a_full_tomahawk_6_runs_with_one_lossless_priority_or_with_shared_headroom() {
+fn a_full_tomahawk_6_runs_with_one_lossless_priority_or_two() {
     let star = (Setup::star(128).set("switch.preset", "tomahawk-6"))
         .set("topology.rate", "800Gbps")
         .set("topology.length", "100m")
         .set("switch.xoff", "20kB");
     let shared = star.clone().set("priorities.lossless", "[3, 4]");
-    for (setup, priorities) in [(star, 1), (shared.set("switch.shared_headroom", "50%"), 2)] {
+    for (setup, priorities) in
+        [(star, 1), (shared.clone(), 2), (shared.set("switch.shared_headroom", "50%"), 2)]
+    {
         let incast =
             (1..128u8).map(|src| flow(src.into(), 0, 500_000).priority(3 + src % priorities));
         let results = setup.flows(incast).deliver();
         assert!(results.summary().pause.frames > 0);
         assert_eq!(results.summary().drops.overflow, 0);
     }
+}
+
+#[test]
+fn every_chip_runs_with_all_its_ports_two_lossless_priorities_and_long_cables() {
+    let chips = [
+        ("tomahawk-3", 12_800),
+        ("tomahawk-4", 25_600),
+        ("tomahawk-5", 51_200),
+        ("tomahawk-6", 102_400),
+        ("jericho-3", 14_400),
+        ("spectrum-2", 6_400),
+        ("spectrum-3", 12_800),
+        ("spectrum-4", 51_200),
+        ("tomahawk-2", 6_400),
+    ];
+    for (chip, capacity) in chips {
+        for gbps in [100, 200, 400, 800, 1600] {
+            let setup = (Setup::star(capacity / gbps).set("switch.preset", chip))
+                .set("topology.rate", format!("{gbps}Gbps"))
+                .set("topology.length", "100m")
+                .set("priorities.lossless", "[3, 4]");
+            assert_eq!(setup.flows([flow(1, 0, 100_000)]).deliver().summary().drops.overflow, 0);
+        }
+    }
+}
+
+/// Each sender first fills one priority's headroom with the smallest frames, and then sends those on the other.
+/// A short bound also has the watchdog release the ports.
+#[test]
+fn priorities_that_share_a_ports_headroom_lose_nothing_where_a_plain_pool_of_that_size_does() {
+    let flows = (1..8).flat_map(|src| {
+        [flow(src, 0, 3000).priority(3), flow(src, 0, 3000).priority(4).start_ns(20_000)]
+    });
+    let setup = (Setup::star(8).flows(flows).set("switch.preset", "tomahawk-6"))
+        .set("switch.buffer", "3MB")
+        .set("switch.xoff", "5kB")
+        .set("packet.payload", "1B")
+        .set("priorities.lossless", "[3, 4]")
+        .set("nic.slow_receivers", "[{ hosts = '0', rate = '10Gbps' }]")
+        .set("nic.receive_buffer", "100kB");
+    for bound in ["10ms", "100us"] {
+        let results = setup.clone().set("watchdog.bound", bound).deliver();
+        assert_eq!(results.summary().drops.overflow, 0);
+        assert!(bound == "10ms" || results.summary().watchdog.releases > 0);
+    }
+    let plain = setup.set("switch.shared_headroom", "2.7MB").deliver();
+    assert_within(plain.summary().drops.overflow, 1..);
 }

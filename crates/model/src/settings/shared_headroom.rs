@@ -15,6 +15,10 @@ pub enum SharedHeadroom {
     /// The sum of the headrooms of all priority groups. They can all pause at the same moment, so
     /// no smaller pool is certain not to run out.
     Auto,
+    /// As [`Self::Auto`] if the buffer has room for that. Otherwise each port has one headroom for all its
+    /// priorities, and an allowance beyond it. A port that has used up its allowance pauses every lossless
+    /// priority, so the pool cannot run out.
+    ByPort,
     /// This percentage of what [`Self::Auto`] gives.
     Percent(f64),
     /// This size for the whole switch, divided equally among its slices.
@@ -22,18 +26,24 @@ pub enum SharedHeadroom {
 }
 
 impl SharedHeadroom {
+    /// Returns whether the pool is certain not to run out.
+    pub fn is_always_enough(self) -> bool {
+        matches!(self, Self::Auto | Self::ByPort)
+    }
+
     /// Returns the size of the pool in one of so many `slices`, whose priority groups have
     /// headrooms that add up to `sum`.
     pub(crate) fn in_slice(self, sum: Bytes, slices: u8) -> Bytes {
         match self {
-            Self::Auto => sum,
+            Self::Auto | Self::ByPort => sum,
             Self::Percent(share) => sum.scaled(share / 100.0).min(Bytes::MAX_INPUT),
             Self::Fixed(size) => Bytes(size.0 / u64::from(slices)),
         }
     }
 }
 
-const FORMS: &str = "\"auto\", a share of it such as \"50%\", or a size such as \"18MB\"";
+const FORMS: &str =
+    "\"auto\", a share of it such as \"50%\", a size such as \"18MB\", or \"by-port\"";
 
 impl FromStr for SharedHeadroom {
     type Err = ParseError;
@@ -43,6 +53,7 @@ impl FromStr for SharedHeadroom {
             Ok(Headroom::Auto) => Ok(Self::Auto),
             Ok(Headroom::Percent(share)) => Ok(Self::Percent(share)),
             Ok(Headroom::Fixed(size)) => Ok(Self::Fixed(size)),
+            _ if text == "by-port" => Ok(Self::ByPort),
             _ => Err(ParseError(format!("`{text}` is not a shared headroom; write {FORMS}"))),
         }
     }
@@ -52,6 +63,7 @@ impl fmt::Display for SharedHeadroom {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Self::Auto => f.write_str("auto"),
+            Self::ByPort => f.write_str("by-port"),
             Self::Percent(share) => write!(f, "{share}%"),
             Self::Fixed(size) => size.fmt(f),
         }

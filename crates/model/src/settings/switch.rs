@@ -53,7 +53,8 @@ pub struct SwitchSettings {
     /// A pool, inside `buffer` and divided among its slices, from which priority groups take their
     /// headroom as they need it. `headroom` is then the most that each may take. Give "auto"
     /// (enough for all at once), a share of that ("50%"), or a size for the whole switch ("18MB").
-    /// Less than "auto" can run out, and lossless packets are then dropped. Unset, each priority
+    /// Less than "auto" can run out, and lossless packets are then dropped. With "by-port" it cannot:
+    /// if "auto" does not fit, each port's priorities share one headroom. Unset, each priority
     /// group has its own headroom.
     // Off by default, because a pool smaller than "auto" can drop lossless packets, and "auto"
     // gains nothing. Set it to model switches that share their headroom. In one incast under DCQCN,

@@ -96,7 +96,10 @@ impl SwitchSettings {
     /// Returns whether any switch may have less headroom than the worst case needs.
     pub fn limits_headroom(&self) -> bool {
         let all = [Tier::Leaf, Tier::Spine, Tier::Core].map(|tier| self.of_tier(tier));
-        all.iter().any(|it| it.headroom != Headroom::Auto || it.shared_headroom.is_some())
+        all.iter().any(|it| {
+            it.headroom != Headroom::Auto
+                || it.shared_headroom.is_some_and(|rule| !rule.is_always_enough())
+        })
     }
 
     /// Makes an error about a switch of `tier` name the keys of that tier's own table, if it has one.

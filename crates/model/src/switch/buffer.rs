@@ -95,14 +95,15 @@ struct IngressPg {
 impl SharedBuffer {
     pub fn new(fabric: &Fabric, id: NodeId) -> Self {
         let settings = fabric.switch_settings(id);
-        let slices = Vec::from_iter(fabric.buffer_layout(id).iter().map(|layout| {
-            Slice {
-                pool: layout.pool(),
-                free: layout.pool(),
-                lossy: Bytes::ZERO,
-                headroom_pool: (layout.is_headroom_oversubscribed())
-                    .then_some(HeadroomPool { size: layout.headroom, free: layout.headroom }),
-            }
+        let slices = Vec::from_iter(fabric.buffer_layout(id).iter().map(|layout| Slice {
+            pool: layout.pool(),
+            free: layout.pool(),
+            lossy: Bytes::ZERO,
+            headroom_pool: (layout.is_headroom_oversubscribed()).then_some(HeadroomPool {
+                size: layout.headroom,
+                free: layout.headroom,
+                port_allowance: layout.port_allowance,
+            }),
         }));
         let headroom_limits = fabric.headrooms(id);
         let pgs = (0..).map(PortId).zip(fabric.topology.ports(id)).map(|(port, link)| {

@@ -19,6 +19,7 @@ mod load_meter;
 mod path_log;
 mod pause_release;
 mod port_grades;
+mod port_headroom;
 mod port_priority_table;
 mod queue_monitor;
 mod queues;
@@ -211,6 +212,9 @@ impl Switch {
         {
             cold_path();
             self.ports[ingress.index()].set_pausing(priority, true);
+            if self.buffer.shares_port_headroom(pg) {
+                self.pause_all_beyond_allowance(ingress, cx);
+            }
             self.serve(ingress, cx);
         }
     }
@@ -338,11 +342,27 @@ impl Switch {
     /// was just freed may allow a link credit.
     #[inline(always)]
     fn resume_if_drained(&mut self, pg @ (port, priority): PgId, cx: &mut Context<'_>) {
-        let link = &mut self.ports[port.index()];
-        if !link.is_pausing(priority) {
+        if !self.ports[port.index()].is_pausing(priority) {
             return;
         }
-        if self.buffer.may_resume(pg, cx.fabric.switch_settings(cx.node))
+        if self.buffer.shares_port_headroom(pg) {
+            self.resume_all_within_allowance(port, cx);
+        } else {
+            self.resume_unless_held(pg, false, cx);
+        }
+    }
+
+    /// Does as [`Self::resume_if_drained`] for a PG that is pausing, but sends no XON if it `is_held`.
+    #[inline(always)]
+    fn resume_unless_held(
+        &mut self,
+        pg @ (port, priority): PgId,
+        is_held: bool,
+        cx: &mut Context<'_>,
+    ) {
+        let link = &mut self.ports[port.index()];
+        if !is_held
+            && self.buffer.may_resume(pg, cx.fabric.switch_settings(cx.node))
             && !link.has_credit_outstanding(priority)
         {
             self.buffer.return_borrowed(pg);

@@ -40,15 +40,24 @@ impl SharedBuffer {
     ) -> Checked {
         let mut totals = PgTotals::default();
         let mut by_slice = [SliceTotals::default(); SwitchSettings::MAX_SLICES as usize];
+        let mut pausing_but_empty = Vec::new();
         self.pgs.check_in_use(|cell_id, pg| {
             let shared_headroom = if pg.shares_headroom { pg.headroom_size } else { Bytes::ZERO };
-            let amounts = [pg.shared_bytes, pg.in_headroom(), pg.borrowed, pg.escape_exempt_bytes, shared_headroom];
+            let amounts = [
+                pg.shared_bytes,
+                pg.in_headroom(),
+                pg.borrowed,
+                pg.escape_exempt_bytes,
+                shared_headroom,
+            ];
+            let link = port(cell_id.0);
+            if pg.shared_bytes + pg.in_headroom() == Bytes::ZERO
+                && link.is_pausing(cell_id.1)
+                && !link.has_credit_outstanding(cell_id.1)
+            {
+                pausing_but_empty.push(cell_id);
+            }
             if amounts.iter().all(|&amount| amount == Bytes::ZERO) {
-                invariant!(
-                    !port(cell_id.0).is_pausing(cell_id.1) || port(cell_id.0).has_credit_outstanding(cell_id.1),
-                    "the PG of {} is empty, so no departure will resume the peer that it has paused",
-                    named(cell_id)
-                );
                 return Ok(false);
             }
             let watchdog_memory = || lookup(&self.watchdog_memory, cell_id);
@@ -73,6 +82,14 @@ impl SharedBuffer {
             slice.shared_headroom += shared_headroom;
             Ok(true)
         })?;
+        for pg in pausing_but_empty {
+            invariant!(
+                self.shares_port_headroom(pg)
+                    && self.exceeds_allowance(pg.0, fabric.settings.priorities.lossless),
+                "the PG of {} is empty, so no departure will resume the peer that it has paused",
+                named(pg)
+            );
+        }
 
         let PgTotals { in_reserves, in_pool, in_headroom, over_limit_bytes } = totals;
         let over_limit_bytes = over_limit_bytes + self.reclassified_bytes;
@@ -211,10 +228,6 @@ impl IngressPg {
             is_pausing || self.borrowed == Bytes::ZERO,
             "keeps {} B that it borrowed, though it has resumed its peer",
             self.borrowed.0
-        );
-        invariant!(
-            !is_pausing || charged > Bytes::ZERO || port.has_credit_outstanding(priority),
-            "is empty, so no departure will resume the peer that it has paused"
         );
         Ok(())
     }

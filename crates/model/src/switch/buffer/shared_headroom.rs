@@ -11,7 +11,7 @@
 use serde::{Deserialize, Serialize};
 
 use super::{SharedBuffer, lookup};
-use crate::ids::Priority;
+use crate::ids::{PortId, Priority, PrioritySet};
 use crate::switch::port_priority_table::PgId;
 use crate::units::Bytes;
 
@@ -20,9 +20,28 @@ use crate::units::Bytes;
 pub(super) struct HeadroomPool {
     pub size: Bytes,
     pub free: Bytes,
+    /// See [`crate::SliceLayout::port_allowance`].
+    pub port_allowance: Option<Bytes>,
 }
 
 impl SharedBuffer {
+    /// Whether this PG shares one headroom with the other priorities of its port.
+    #[inline(always)]
+    pub fn shares_port_headroom(&self, ingress: PgId) -> bool {
+        self.pgs[ingress].shares_headroom && self.port_allowance(ingress).is_some()
+    }
+
+    fn port_allowance(&self, ingress: PgId) -> Option<Bytes> {
+        self.slices[usize::from(self.pgs[ingress].slice)].headroom_pool.as_ref()?.port_allowance
+    }
+
+    /// Whether the `lossless` priorities of a `port` have together taken more headroom than its allowance.
+    pub fn exceeds_allowance(&self, port: PortId, lossless: PrioritySet) -> bool {
+        let allowance = lossless.iter().next().and_then(|it| self.port_allowance((port, it)));
+        let taken = || lossless.iter().map(|it| self.pgs[(port, it)].headroom_size).sum::<Bytes>();
+        allowance.is_some_and(|allowance| taken() > allowance)
+    }
+
     /// Grows the headroom of a PG from its slice's headroom pool, so that it can take `size` more.
     /// Returns false, and changes nothing, if there is no such pool, if the pool has too little
     /// left, or if the PG would exceed `switch.headroom`.

@@ -111,7 +111,7 @@ fn headroom(baseline: &Baseline) -> Option<Change> {
     if switch.headroom != Headroom::Auto {
         parts.push(enough("switch.headroom", "headroom that is computed for each link"));
     }
-    if switch.shared_headroom.is_some_and(|it| it != SharedHeadroom::Auto) {
+    if !switch.shared_headroom.is_none_or(SharedHeadroom::is_always_enough) {
         parts
             .push(enough("switch.shared_headroom", "enough shared headroom for all ports at once"));
     }
