@@ -66,8 +66,8 @@ pub use fabric_verdict::Verdict;
 pub mod tables {
     pub use fabric_records::{
         BackoffRow, CollectiveRow, DeliveryRow, DropCause, DropRow, FaultRow, IncastRow,
-        MessageRow, MoveRow, NodeRow, Outcome, PathRow, PauseRow, PortPriorityRow, PortRow,
-        QpTraceRow, QueueRow, Real, Row, SlowdownRow, TABLES, Tier, TransferRow, TrimRow,
+        LossTotalRow, MessageRow, MoveRow, NodeRow, Outcome, PathRow, PauseRow, PortPriorityRow,
+        PortRow, QpTraceRow, QueueRow, Real, Row, SlowdownRow, TABLES, Tier, TransferRow, TrimRow,
         WatchdogRow,
     };
 }
