@@ -20,6 +20,8 @@ use crate::unrecorded::Gaps;
 use crate::{Finding, Promise};
 
 const DUPLICATE: &str = "duplicate deliveries";
+const WRONG_HOST: &str = "deliveries to the wrong host";
+const WRONG_PLACE: &str = "deliveries under another connection or sequence";
 
 /// Pairs messages with their deliveries.
 struct Matcher<'a> {
@@ -33,6 +35,8 @@ struct Matcher<'a> {
     repeats: Vec<DeliveryRow>,
     /// The messages that have had no delivery yet.
     awaited: FxHashMap<u64, MessageRow>,
+    /// The receivers of those that were never sent. One failure can fail millions, so only this is kept of them.
+    unsent: FxHashMap<u64, u32>,
     order: OrderChecker,
 }
 
@@ -190,9 +194,9 @@ fn add_check_during_run(finding: &mut Finding, condensed: &Condensed) {
 
 impl<'a> Matcher<'a> {
     fn new(names: &'a NodeNames, gaps: Gaps<'a>) -> Self {
-        let (listed, early, repeats, awaited, order) = Default::default();
+        let (listed, early, repeats, awaited, unsent, order) = Default::default();
         let finding = Finding::new(Promise::ExactlyOnce);
-        Self { names, gaps, finding, listed, early, repeats, awaited, order }
+        Self { names, gaps, finding, listed, early, repeats, awaited, unsent, order }
     }
 
     fn add_message(&mut self, message: &MessageRow) {
@@ -201,6 +205,10 @@ impl<'a> Matcher<'a> {
                 .add_violation("messages listed twice", || format!("message {}", message.id));
         } else if let Some(delivery) = self.early.remove(&message.id) {
             self.pair(message, &delivery);
+        } else if message.connection.or(message.sequence).is_none()
+            && message.outcome != Outcome::Delivered
+        {
+            self.unsent.insert(message.id, message.dst);
         } else {
             self.awaited.insert(message.id, message.clone());
         }
@@ -214,6 +222,9 @@ impl<'a> Matcher<'a> {
             }
         } else if let Some(message) = self.awaited.remove(&delivery.id) {
             self.pair(&message, delivery);
+        } else if let Some(dst) = self.unsent.remove(&delivery.id) {
+            let violation = if delivery.host == dst { WRONG_PLACE } else { WRONG_HOST };
+            self.finding.add_violation(violation, || describe(delivery, self.names));
         } else {
             self.finding.add_violation(DUPLICATE, || describe(delivery, self.names));
         }
@@ -237,6 +248,7 @@ impl<'a> Matcher<'a> {
             repeats: mut strays,
             awaited,
             mut order,
+            ..
         } = self;
         strays.extend(early.into_values());
         strays.sort_by_key(|delivery| (delivery.at_ns, delivery.id));
@@ -268,9 +280,9 @@ fn violation(message: &MessageRow, delivery: &DeliveryRow) -> Option<&'static st
     let is_confirmed = message.outcome == Outcome::Delivered;
     let place = (Some(delivery.connection), Some(delivery.sequence));
     if delivery.host != message.dst {
-        Some("deliveries to the wrong host")
+        Some(WRONG_HOST)
     } else if place != (message.connection, message.sequence) {
-        Some("deliveries under another connection or sequence")
+        Some(WRONG_PLACE)
     } else if message.start_ns.is_none_or(|start_ns| delivery.at_ns < start_ns) {
         Some("deliveries before the start")
     } else if is_confirmed && message.acked_ns.is_none_or(|acked_ns| acked_ns < delivery.at_ns) {

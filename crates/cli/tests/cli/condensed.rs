@@ -193,6 +193,23 @@ fn random_scenarios_with_faults_have_the_same_results_when_condensed() {
     assert!(condensed > 0);
 }
 
+#[test]
+fn a_job_that_fails_keeps_no_more_rows_than_its_estimate_of_memory_allows_for() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 16 }
+        training = [{ ranks = 16, bytes = '16MB', iterations = 250 }]
+        faults = [{ kind = 'crash', a = 3, at = '10us' }]
+        nccl.rto = '100us'
+        records.max_slice_rows = 200000",
+    );
+    test_dir
+        .call("run scenario.toml --scheme dcqcn --threads 1 --out o --set nccl.schedule=nccl")
+        .exits(0);
+    let run = open(&test_dir.run_folder("o", "dcqcn", 1));
+    assert!(run.summary.messages.failed > 200_000);
+    assert!(Records::read(&run).unwrap().messages.len() < 25_000);
+}
+
 /// Returns a scenario with one small job, whose parallelism, stragglers, checkpoints and end are drawn.
 fn random_job(seed: u64) -> String {
     let mut random = fastrand::Rng::with_seed(seed);

@@ -13,6 +13,9 @@ use super::slowdowns::Group;
 use super::thinning::budget;
 use crate::recorder::shards::SHARDS;
 
+/// The metrics need only the counts of unsent slices, and a run's estimate of memory has room for few of their rows.
+const MAX_LISTED: u64 = 1 << 14;
+
 /// The unsent slices of one shard that have failed.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Failures {
@@ -32,7 +35,7 @@ impl Failures {
         fabric: &Fabric,
     ) -> bool {
         let is_kept = self.shown.insert((collective.iteration, collective.tag.0))
-            || self.listed < budget(fabric) / SHARDS as u64;
+            || self.listed < budget(fabric).min(MAX_LISTED) / SHARDS as u64;
         let count = if is_kept {
             &mut self.listed
         } else {
