@@ -84,12 +84,7 @@ impl Coordinator<'_> {
         {
             return Err(Error::TooManyUnsentMessages);
         }
-        record_the_end(experiment, executor, &mut batcher, end, now)?;
-
-        let mut recorder = batcher.take_recorder()?;
-        if end != EndReason::Drained {
-            recorder.write_awaited_legs(now)?;
-        }
+        let mut recorder = record_the_end(experiment, executor, &mut batcher, end, now)?;
         let cycles = recorder.take_cycles();
         let test = DeadlockTest {
             experiment,
@@ -130,14 +125,14 @@ fn take_checkpoint(
     Ok(())
 }
 
-/// Collects the nodes' totals, and what they had not finished by `now`.
-fn record_the_end(
+/// Collects the nodes' totals, and what they had not finished by `now`. Returns the recorder that has them.
+fn record_the_end<'a>(
     experiment: &Experiment,
     executor: &mut dyn Executor,
-    batcher: &mut RecordBatcher<'_>,
+    batcher: &mut RecordBatcher<'a>,
     end: EndReason,
     now: Time,
-) -> Result<(), Error> {
+) -> Result<crate::recorder::Recorder<'a>, Error> {
     // No more checkpoints will be taken, so the final records need not be added to their log.
     batcher.checkpointer = None;
     let mut last = executor.finish(now)?;
@@ -146,5 +141,10 @@ fn record_the_end(
         last.records.iter_mut().for_each(|records| count_unsent(records, &experiment.fabric.loads));
     }
     batcher.add(last.records)?;
-    batcher.flush()
+    batcher.flush()?;
+    let mut recorder = batcher.take_recorder()?;
+    if end != EndReason::Drained {
+        recorder.write_awaited_legs(now)?;
+    }
+    Ok(recorder)
 }

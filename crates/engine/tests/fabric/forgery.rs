@@ -105,7 +105,7 @@ fn an_impossible_checkpoint_is_ignored_though_its_hashes_are_right() {
     let larger = two_messages().set("switch.buffer", "1GB").experiment().fabric;
     let mut inflated = valid.clone();
     inflated[2].1 = bytes((Node::new(&larger, NodeId(2), Workload::default()), vec![(); 0]));
-    let entry = |records: Vec<_>| bytes((records, vec![(); 0], vec![(); 0]));
+    let entry = |records: Vec<_>| bytes((records, vec![(); 0], vec![(); 0], vec![(); 0]));
     let (no_records, malformed) = (entry(Vec::new()), entry(vec![record_of_unknown_node()]));
     // Every count and length in the state of a new recorder is zero.
     let recorder = vec![0_u8; 1024];

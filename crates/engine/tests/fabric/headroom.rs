@@ -228,9 +228,14 @@ fn every_chip_runs_with_all_its_ports_two_lossless_priorities_and_long_cables() 
         ("spectrum-4", 51_200),
         ("tomahawk-2", 6_400),
     ];
+    // Under a profile, a preset gives only its sizes.
+    let with_rule = |setup: Setup| match crate::PROFILE {
+        Some(_) => setup.set("switch.shared_headroom", "by-port"),
+        None => setup,
+    };
     for (chip, capacity) in chips {
         for gbps in [100, 200, 400, 800, 1600] {
-            let setup = (Setup::star(capacity / gbps).set("switch.preset", chip))
+            let setup = with_rule(Setup::star(capacity / gbps).set("switch.preset", chip))
                 .set("topology.rate", format!("{gbps}Gbps"))
                 .set("topology.length", "100m")
                 .set("priorities.lossless", "[3, 4]");
@@ -247,6 +252,8 @@ fn priorities_that_share_a_ports_headroom_lose_nothing_where_a_plain_pool_of_tha
         [flow(src, 0, 3000).priority(3), flow(src, 0, 3000).priority(4).start_ns(20_000)]
     });
     let setup = (Setup::star(8).flows(flows).set("switch.preset", "tomahawk-6"))
+        .latencies([700, 680, 680])
+        .set("switch.shared_headroom", "by-port")
         .set("switch.buffer", "3MB")
         .set("switch.xoff", "5kB")
         .set("packet.payload", "1B")

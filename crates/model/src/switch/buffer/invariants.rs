@@ -90,8 +90,14 @@ impl SharedBuffer {
                 named(pg)
             );
         }
+        self.check_totals(&totals, queued)?;
+        self.slices.iter().zip(&by_slice).try_for_each(|(slice, totals)| slice.check(totals))
+    }
 
-        let PgTotals { in_reserves, in_pool, in_headroom, over_limit_bytes } = totals;
+    /// Checks the `totals` of all PGs against what is `queued`.
+    #[inline(always)]
+    fn check_totals(&self, totals: &PgTotals, queued: &QueueTotals) -> Checked {
+        let &PgTotals { in_reserves, in_pool, in_headroom, over_limit_bytes } = totals;
         let over_limit_bytes = over_limit_bytes + self.reclassified_bytes;
         let in_queues = queued.lossless + queued.lossy;
         invariant!(
@@ -123,7 +129,7 @@ impl SharedBuffer {
             lossy.0,
             queued.lossy.0
         );
-        self.slices.iter().zip(&by_slice).try_for_each(|(slice, totals)| slice.check(totals))
+        Ok(())
     }
 
     pub fn include_idle_in_next_check(&mut self) {
