@@ -246,3 +246,10 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Room for the tests](551-room-for-the-tests.md)
 - [What the fixes after c35146c9 cost](552-what-the-fixes-cost.md)
 - [What the fixes after c35146c9 left to check](553-left-to-check.md)
+- [Making the figures of estimates right](600-making-estimates-right.md)
+- [What a condensed run keeps so that its answers are exact](610-totals-of-losses.md)
+- [Values and forks in the Python package](630-values-and-forks-in-python.md)
+- [Counting a plug-in's instructions](631-counting-a-plug-ins-instructions.md)
+- [Leads on Python and plug-ins](632-leads-on-python-and-plug-ins.md)
+- [The leads and admitted limits of the servers](640-the-leads-and-admitted-limits-of-the-servers.md)
+- [What a log determines](650-what-a-log-determines.md)

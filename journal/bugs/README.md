@@ -650,3 +650,103 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A client's message was paced below one packet in each RTO](clients-message-is-paced-below-one-packet-in-each-rto.md)
 - [A very large sampled run could give a wrong pass or fail](long-steps-contradict-packets.md)
 - [Suggested commands did not quote their paths](suggested-commands-do-not-quote-their-paths.md)
+- [`advise` bought hosts that only spread the reads over more clients](advise-buys-hosts-that-only-spread-the-reads.md)
+- [`--seeds auto` passed a gate before every kind of failure had run](automatic-seeds-settle-before-every-failure-has-run.md)
+- [Bit errors on one of two planes were priced as timeouts that never end](bit-errors-on-one-of-two-planes-are-priced-as-endless-timeouts.md)
+- [`buffer` said that no size will do if each tier had its own](buffer-says-no-size-will-do-for-tiers-that-pass.md)
+- [`calibrate` dropped or refused `hw_counters`](calibrate-drops-or-refuses-hw-counters.md)
+- [`calibrate` fitted a test of two ports to one](calibrate-fits-a-test-of-two-ports-to-one.md)
+- [`calibrate` fitted the scale-up rate to small sizes](calibrate-fits-the-scale-up-rate-to-small-sizes.md)
+- [`calibrate` read two collectives in a log as one](calibrate-reads-two-collectives-in-a-log-as-one.md)
+- [`calibrate` refused a log of client and server together](calibrate-refuses-a-log-of-client-and-server-together.md)
+- [`calibrate` refused a row that NCCL had logged into](calibrate-refuses-a-row-that-nccl-logged-into.md)
+- [`calibrate` refused all-to-all logs with an empty `redop`](calibrate-refuses-all-to-all-logs-with-an-empty-redop.md)
+- [`calibrate` said that a prefixed table had no rows](calibrate-says-that-a-prefixed-table-has-no-rows.md)
+- [`calibrate` took the CPU's time for the collective's](calibrate-takes-cpu-time-for-the-collectives-time.md)
+- [`calibrate` took a read's latency for one way](calibrate-takes-read-latency-for-one-way.md)
+- [`calibrate` took the collective from the output of a build](calibrate-takes-the-collective-from-build-output.md)
+- [`calibrate` unpacked a tiny gzipped log into gigabytes](calibrate-unpacks-a-tiny-gzip-into-gigabytes.md)
+- [Cancelling the rerun of a lost result destroyed the copies that turned up](cancelled-rerun-destroys-the-copy-that-turns-up.md)
+- [A condensed run cleared incasts that had dropped packets](condensed-run-clears-incasts-that-dropped-packets.md)
+- [A condensed run lost the slowdown of traffic that had failed](condensed-run-loses-the-slowdown-of-traffic-that-failed.md)
+- [A condensed run overstated the time paused](condensed-run-overstates-the-time-paused.md)
+- [A condensed run understated the time paused after a fault](condensed-run-understates-the-time-paused-after-a-fault.md)
+- [`config export` hung on a pipe in its folder](config-export-hangs-on-a-pipe-in-its-folder.md)
+- [`conformance` passed a slow timer that never stopped](conformance-passes-a-slow-timer-that-never-stops.md)
+- [The counters of a condensed run missed most drops](counters-of-a-condensed-run-miss-most-drops.md)
+- [A CSV with a title was taken for another tool's file](csv-with-a-title-is-taken-for-another-format.md)
+- [A size distribution that was cut short was read as fractions in silence](cut-size-distribution-is-read-as-fractions.md)
+- [A result that a fetch had found damaged was reused](damaged-result-is-reused-until-the-next-pass-over-the-store.md)
+- [A deletion took a result that was made after a rollback of memory and clocks](deletion-takes-a-result-made-after-a-rollback-of-memory-and-clocks.md)
+- [Designs whose reads had other numbers of clients were compared](designs-with-other-numbers-of-clients-are-compared.md)
+- [`live down` ended an earlier build's nodes and then refused](down-of-an-earlier-build-ends-the-nodes-and-then-refuses.md)
+- [An earlier run that froze repeated with another digest](earlier-run-that-froze-repeats-with-another-digest.md)
+- [An earlier run's scenario repeated as another run](earlier-runs-scenario-repeats-as-another-run.md)
+- [Estimates began a collective with its first sender](estimates-begin-a-collective-with-its-first-sender.md)
+- [`explain` undercounted the drops of a condensed run](explain-undercounts-drops-in-a-condensed-run.md)
+- [The export of an interrupted condensed run silently lacked rows](export-of-an-interrupted-condensed-run-silently-lacks-rows.md)
+- [Exports refused the record of a live fabric that had only clients](exports-refuse-a-live-record-without-a-load.md)
+- [A job that failed took ten times its estimate of memory](failed-job-takes-ten-times-its-estimate-of-memory.md)
+- [A first server that could not write its file forgot the added ones](first-server-that-cannot-write-its-file-forgets-the-added-ones.md)
+- [A fitted file turned plain hosts into GPU servers](fitted-file-turns-plain-hosts-into-gpu-servers.md)
+- [DCQCN lost bytes from its counter in the fluid engine](fluid-dcqcn-loses-bytes-from-its-counter.md)
+- [A GOAL receive without a send was run if it took any source](goal-receive-without-a-send-is-run-if-it-takes-any-source.md)
+- [A cluster that had grown from one machine called its earlier results unsaved](grown-cluster-calls-its-earlier-results-unsaved.md)
+- [`hpcc-fct` of a scaled fabric had the ideal times of the unscaled one](hpcc-fct-of-a-scaled-fabric-has-unscaled-ideal-times.md)
+- [`hpcc-pfc` resumed ports that stayed paused](hpcc-pfc-export-resumes-ports-that-stayed-paused.md)
+- [The messages of one htsim connection got a QP each under htsim's profile](htsim-messages-of-one-connection-get-one-each-under-htsims-profile.md)
+- [The HTTP API answered bad requests in plain text](http-api-answers-bad-requests-in-plain-text.md)
+- [A sweep with `--metrics-only` dropped the tables of one that was submitted at the same instant](metrics-only-sweep-at-the-same-instant-drops-anothers-tables.md)
+- [A sweep with `--metrics-only` waited for another command's tables](metrics-only-sweep-waits-for-anothers-tables.md)
+- [`nccl-tests` left out a job's failed collectives](nccl-tests-export-leaves-out-a-jobs-failed-collectives.md)
+- [New keys took a cluster from five copies to three](new-keys-drop-the-number-of-copies.md)
+- [A new server behind a firewall stopped the cluster](new-server-behind-a-firewall-stops-the-cluster.md)
+- [One cut link kept restarted servers out](one-cut-link-keeps-restarted-servers-out.md)
+- [One write beside two full disks stopped every fetch](one-write-beside-two-full-disks-stops-every-fetch.md)
+- [An oversized file in a run folder was read whole](oversized-file-in-a-run-folder-is-read-whole.md)
+- [A plug-in was stopped for instructions that it never ran](plug-in-is-stopped-for-instructions-that-it-never-ran.md)
+- [A plug-in without the linker's symbols lost its global variables in silence](plug-in-without-linker-symbols-loses-its-globals.md)
+- [A plug-in whose default was `FB_NEVER` wrote a scenario that could not be read](plug-ins-default-of-never-writes-a-scenario-that-cannot-be-read.md)
+- [A plug-in's range that began below zero could not be tuned or swept](plug-ins-range-below-zero-cannot-be-tuned-or-swept.md)
+- [A call of the Python package hung in a forked worker](python-call-hangs-in-a-forked-process.md)
+- [Python's metrics held the text "inf"](python-metrics-hold-the-text-inf.md)
+- [Python's `None` turned a requirement into a limit of zero](python-none-turns-a-requirement-into-a-limit-of-zero.md)
+- [Python could not show the folders of `tune`, `buffer`, `sweeps attach` or designs](python-open-cannot-show-folders-of-tune-buffer-attach-or-designs.md)
+- [Python trusted a damaged table of a sweep](python-open-trusts-a-damaged-sweep-table.md)
+- [Python's results gave a later call's figures](python-results-give-a-later-calls-figures.md)
+- [Strings in Python's `set` and `vary` changed their meaning](python-strings-in-set-and-vary-change-their-meaning.md)
+- [Python's `sweep` refused the range in its docstring](python-sweep-refuses-its-docstrings-range.md)
+- [Python's `table` failed for a sweep on a cluster](python-table-fails-for-a-sweep-on-a-cluster.md)
+- [`recv` freed messages if its output was not open for writing](recv-with-a-read-only-output-frees-messages.md)
+- [`recv` freed messages although its standard output was closed](recv-with-closed-output-frees-messages.md)
+- [A server was removed although its earlier ledger had not been read](removal-ignores-an-unread-earlier-ledger.md)
+- [A server that returned after a restore expelled the working ones](removed-server-that-returns-after-a-restore-expels-the-others.md)
+- [A restored folder with a damaged `pulse` was called another fabric's](restored-folder-with-a-damaged-pulse-is-called-foreign.md)
+- [A result whose long scenario was lost was reused](result-whose-long-scenario-is-lost-is-never-made-again.md)
+- [A run that passed the check of its memory aborted under `ulimit -v`](run-aborts-under-a-limit-on-its-address-space.md)
+- [`run` ignored the memory limit of a Slurm job](run-ignores-the-memory-limit-of-a-slurm-job.md)
+- [Sampled figures left out the timeouts and drops that their packets found](sampled-figures-leave-out-what-their-packets-found.md)
+- [A save hung on a server whose fsync hung](save-hangs-on-a-disk-whose-fsync-hangs.md)
+- [`save` left out a run's reruns](save-leaves-out-the-reruns.md)
+- [`save` merged files whose names were not UTF-8](save-merges-files-whose-names-are-not-utf-8.md)
+- [`serve` gave a sweep's answer after its runs were removed](serve-gives-a-sweeps-answer-after-its-runs-are-removed.md)
+- [`serve` repeated the answer of a damaged report](serve-repeats-the-answer-of-a-damaged-report.md)
+- [A short message waited for the round of a long one](short-message-waits-for-a-fluid-round.md)
+- [The mere start of a fault disturbed a fluid run](start-of-a-fault-disturbs-a-fluid-run.md)
+- [Start times with points between thousands shrank a thousandfold](start-times-with-points-between-thousands-shrink-a-thousandfold.md)
+- [`cluster status` called a server whose disk was full down](status-calls-a-full-server-down.md)
+- [`advise --survive link` tested a percentile with a cut that could delay only one read](survive-link-aims-at-one-read-where-a-percentile-needs-several.md)
+- [`advise --survive link` cut no link of a load without a limit](survive-link-cuts-no-link-of-a-load-without-a-limit.md)
+- [`advise --survive link` dropped the cuts at the longest reads](survive-link-drops-the-cuts-at-the-longest-reads.md)
+- [`advise --survive link` spared the only link of a load that may lose a few messages](survive-link-spares-the-only-link-of-a-load-that-may-lose-a-few.md)
+- [A sweep said that a buffer passes which no switch had](sweep-names-a-buffer-that-no-tier-has.md)
+- [A sweep said that an `xoff` passes which every tier's `alpha` replaced](sweep-names-an-xoff-that-the-tiers-alpha-replaces.md)
+- [Sweeps and searches hid a plug-in's failure](sweeps-and-searches-hide-a-plug-ins-failure.md)
+- [The token alone got a certificate into etcd](token-alone-gets-a-certificate-into-etcd.md)
+- [`tune` refused a scenario whose tiers had their own ECN thresholds](tune-refuses-tiers-with-their-own-ecn.md)
+- [An unclosed quote in a CSV swallowed the rows after it](unclosed-quote-in-a-csv-swallows-the-rows-after-it.md)
+- [`--until` missed messages just after a failure](until-misses-messages-just-after-a-failure.md)
+- [An upgrade took in a sweep that was damaged in one ledger](upgrade-takes-in-a-damaged-sweep.md)
+- [An upgraded server could not start if `store` or `etcd` was a volume](upgraded-server-cannot-start-if-its-store-is-a-volume.md)
+- [A waiting command hung once its servers had been replaced](waiting-command-hangs-once-its-servers-are-replaced.md)
+- [Windows lacked the last CNPs of idle QPs](windows-lack-the-last-cnps-of-idle-qps.md)

@@ -262,13 +262,20 @@ impl LayerStack {
             };
             // A preset also has settings that no tier can replace.
             for (key, value) in table.entries()?.iter().filter(|(key, _)| *key != "preset") {
-                let has_its_own = |(_, name): &(Tier, &str)| {
+                let is_set = |name: &str, key: &str| {
                     let own = in_force.get(&format!("switch.{name}.{prefix}{key}"));
                     own.is_some_and(|it| match &it.value {
                         Value::String(text) => text != UNSET,
                         other => !matches!(other, Value::Table(_)),
                     })
                 };
+                // Each of these two says when a switch pauses.
+                let thresholds = ["alpha", "xoff"];
+                let has_its_own =
+                    |&(_, name): &(Tier, &str)| match thresholds.contains(&key.as_str()) {
+                        true => thresholds.iter().any(|key| is_set(name, key)),
+                        false => is_set(name, key),
+                    };
                 if self.varied.iter().any(|it| it.has_source_of(&value.location))
                     && !tiers.is_empty()
                     && tiers.iter().all(has_its_own)

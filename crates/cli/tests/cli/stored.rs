@@ -57,7 +57,8 @@ fn the_scenario_of_each_release_repeats_its_run() {
 #[test]
 fn serve_says_that_the_verdict_of_an_earlier_release_does_not_name_its_runs() {
     let test_dir = unpacked("578639dc");
-    test_dir.write("o/report.html", r#"<meta name="description" content="Its answer.">"#);
+    let page = ("report.html", r#"<meta name="description" content="Its answer.">"#);
+    fabric_study::reports::in_folder(&test_dir.path("o")).write(&[page]).unwrap();
     let site = Site::of(test_dir.start("serve o --listen 127.0.0.1:0"));
     assert!(site.get("/").contains("Its answer. The verdict does not say which runs"));
 }
