@@ -10,7 +10,7 @@ The fluid model's NICs take turns in bursts, and a window inherits ranks that ar
 
 ## Fix
 
-Only a window that begins with the run raises the lower end of a peak's interval.
+Only a window that begins with the run raises the lower end of a peak's interval. A run this small has [no turns](../601-shortcuts-only-in-large-runs.md), so the fluid model has no queue here, and the sampled figure is 0.9 MB.
 
 ## Test
 

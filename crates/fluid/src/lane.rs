@@ -51,6 +51,8 @@ pub(crate) struct Lane {
     pub wakes_at: Picos,
     /// The end of the last step in which a QP met a queue that held or marked its bytes.
     congested_at: Picos,
+    /// Whether it may have turns and rounds. With a dilated ring it always may; see journal/601.
+    has_shortcuts: bool,
     rounds: Rounds,
     /// The end of the round that the current step has planned, or 0.
     planned_until: Picos,
@@ -78,6 +80,7 @@ impl Lane {
             draining: 0,
             wakes_at: NEVER,
             congested_at: 0,
+            has_shortcuts: false,
             rounds: Rounds::default(),
             planned_until: 0,
             entries: Vec::new(),
@@ -90,7 +93,9 @@ impl Lane {
         let is_congested =
             self.congested_at > 0 && span.from < self.congested_at + CONGESTED_STEPS * cx.net.step;
         let Turns { senders, stride } = match is_congested {
-            _ if span.until > cx.step.until => return Turns { senders: 1, stride: 1 },
+            _ if span.until > cx.step.until || !self.has_shortcuts => {
+                return Turns { senders: 1, stride: 1 };
+            }
             _ if cx.net.fabric.needs.telemetry => WITH_TELEMETRY,
             false => CLEAR,
             true => CONGESTED,
@@ -124,7 +129,7 @@ impl Lane {
         qps: &[Qp],
         cx: &Context<'_>,
     ) -> Option<usize> {
-        if self.watching > 0 {
+        if self.watching > 0 || !self.has_shortcuts {
             return None;
         }
         let due = self.entries.iter().filter(|it| it.wait.sends_at < cx.step.until);
@@ -208,6 +213,9 @@ impl Lane {
     /// Gives a QP a turn soon, after adding it if it is not in the lane.
     #[inline]
     pub fn wake(&mut self, qp: &mut Qp, cx: &Context<'_>) {
+        self.has_shortcuts = self.has_shortcuts
+            || cx.net.has_shortcuts
+            || qp.messages.back().is_some_and(|it| it.ready.extra_latencies().is_some());
         qp.date_back(self.sent_until, cx);
         self.rounds.on_wake(qp, self.sent_until, cx.step.from);
         let bytes = qp.next_to_send().map_or(0, |it| it.1) as i64 as f64;

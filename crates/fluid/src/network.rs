@@ -25,6 +25,10 @@ const MANY_MESSAGES: u64 = 20_000_000;
 const MANY_BYTES: f64 = 25e12;
 const LONG_STEP: Picos = SLOT / 10;
 
+/// Turns and rounds save time and cost accuracy, so a run with short steps has them only if it plans more bytes than
+/// this; see journal/601.
+const MIN_BYTES_FOR_SHORTCUTS: f64 = 100e9;
+
 /// The longest time between two turns of a QP at its NIC.
 const MAX_TIME_BETWEEN_TURNS: Picos = 80_000_000;
 
@@ -36,6 +40,8 @@ pub(crate) struct Network<'a> {
     pub step: Picos,
     /// The steps in [`MAX_TIME_BETWEEN_TURNS`].
     pub max_stride: u8,
+    /// Whether QPs take turns, and lanes plan rounds.
+    pub has_shortcuts: bool,
     /// Whether the slices of all collectives are recorded only as totals, as those of NCCL always are.
     is_condensed: bool,
     /// Whether a long ring may move several slices at once. Such units have no window and take the ring's mean latency,
@@ -98,10 +104,13 @@ impl<'a> Network<'a> {
         let may_have_cycles =
             fabric.faults.iter().any(|it| !matches!(it.kind, FaultKind::SlowLink { .. }))
                 || fabric.topology.has_valley();
+        let has_shortcuts =
+            step == LONG_STEP || experiment.expected_payload() > MIN_BYTES_FOR_SHORTCUTS;
         Ok(Self {
             fabric,
             step,
             max_stride: (MAX_TIME_BETWEEN_TURNS / step) as u8,
+            has_shortcuts,
             is_condensed: experiment.is_condensed(),
             dilates_rings: fabric.topology.cables().all(|it| it.delay.as_picos() < LONG_STEP),
             longest_pause: if watchdog.is_on() || may_have_cycles {

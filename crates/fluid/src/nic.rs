@@ -2,7 +2,7 @@
 
 use fabric_model::ecmp::QpOpener;
 use fabric_model::ids::NodeId;
-use fabric_model::workload::ReadyMessage;
+use fabric_model::workload::{ReadyMessage, launch_of};
 use fabric_model::{Fabric, prefetch};
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -32,7 +32,7 @@ pub(crate) struct Nic {
     pools: FxHashMap<u64, Pool>,
     clear_to_sends: ClearToSends,
     host: NodeId,
-    /// Whether the last message that was posted gets a record of its own.
+    /// Whether the last message that was posted belongs to no collective.
     has_timed_messages: bool,
     /// How many QPs have ever been opened.
     opened: u32,
@@ -137,8 +137,9 @@ impl Nic {
         if qp.epoch != cx.net.epoch {
             qp.follow_routes(cx);
         }
-        self.has_timed_messages =
-            !cx.net.is_tallied(&ready) && !ready.message.id.is_clear_to_send();
+        self.has_timed_messages = !ready.is_of_nccl()
+            && !ready.message.id.is_clear_to_send()
+            && launch_of(&cx.net.fabric.loads, ready.message.id).is_none();
         let had_more = qp.next_to_send().is_some();
         qp.post(ready, now, cx);
         if !had_more {

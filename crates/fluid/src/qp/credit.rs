@@ -21,6 +21,9 @@ pub(super) struct Credit {
     coming: u64,
     /// What the QP asks for in this step.
     asked: u64,
+    /// Its weight at the receiver, which does not fall while it gets less than it asks for. Grants go in turn, so a QP
+    /// keeps its share up to the end of its message.
+    weight: u64,
 }
 
 impl Credit {
@@ -54,8 +57,9 @@ impl Credit {
         let in_step = (rate.as_bps() / 8e12 * cx.step.length) as u64;
         let wanted = unsent.min(most + in_step).saturating_sub(self.balance + self.coming);
         self.asked = wanted.min(in_step).min(cell.capacity);
+        self.weight = if self.asked > 0 { self.weight.max(self.asked) } else { 0 };
         if self.asked > 0 {
-            cx.board.asked[link as usize].add(cx.step.number, self.asked);
+            cx.board.asked[link as usize].add(cx.step.number, self.weight);
         }
     }
 
@@ -65,7 +69,10 @@ impl Credit {
         if asked > 0 {
             let share = cell.capacity as f64 * config.link_share
                 / cx.board.asked[link as usize].get(cx.step.number) as f64;
-            let amount = ((asked as f64 * share + 0.5) as u64).clamp(1, asked);
+            let amount = ((self.weight as f64 * share + 0.5) as u64).clamp(1, asked);
+            if amount == asked {
+                self.weight = 0;
+            }
             self.grants.push_back((at, amount));
             self.coming += amount;
         }

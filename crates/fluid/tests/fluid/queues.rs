@@ -223,7 +223,7 @@ fn a_short_message_does_not_wait_for_the_round_of_a_long_one_at_its_nic() {
     let text = "topology = { kind = 'star', hosts = 3, rate = '25Gbps' }
         reads = [{ tag = 'other', servers = '0', clients = '1', bytes = '2MB' },
                  { tag = 'load', servers = '0', clients = '2', bytes = '20kB', start = '310us' }]";
-    let experiment = experiment(text, "dcqcn", &[]);
+    let experiment = experiment(text, "dcqcn", &["fluid_steps=long"]);
     let [fluid, packets] = [fluid, packets]
         .map(|run| Figures::of(&experiment, &run(&experiment)).loads["load"].longest);
     assert_near(fluid, packets, 0.2);

@@ -40,6 +40,9 @@ fn threads_cuts_and_checkpoints_change_no_record() {
     for (scheme, sets) in [
         ("dcqcn", &[][..]),
         ("dcqcn", SPRAYED),
+        // A run this small has turns and rounds only with long steps.
+        ("dcqcn", &["fluid_steps=long"]),
+        ("hpcc", &["fluid_steps=long", "training.collective=all-reduce"]),
         ("hpcc", &["routing.balance=adaptive-flowlet"]),
         ("nscc", TRIMMED),
         (

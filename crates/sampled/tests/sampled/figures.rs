@@ -97,3 +97,27 @@ fn pauses_at_a_low_threshold_do_not_halve_the_bandwidth_of_a_tree() {
         checkpoint = { servers = 'storage', bytes = '16MiB', blocking = false }";
     assert_near(("pfc-only", text), FLUID, BusBandwidthMin, 0.3);
 }
+
+#[test]
+fn an_all_to_all_on_one_switch_fills_no_buffer() {
+    let text = "topology = { kind = 'star', hosts = 32 }
+        training = [{ ranks = 32, collective = 'all-to-all', bytes = '8MiB' }]";
+    let [fluid, packets] = [FLUID, &[]].map(|it| run(text, it).metrics.get(PeakBuffer).unwrap());
+    assert!(fluid <= packets, "{fluid} for {packets}");
+}
+
+#[test]
+fn the_channels_of_a_chain_end_their_slices_together() {
+    let text = "topology = { kind = 'multi-plane', rate = '400Gbps', servers_per_leaf = 8 }
+        servers = { count = 8, gpus = 2 }
+        training = [{ ranks = '0-15', bytes = '8MiB', collective = 'reduce' }]";
+    assert_near(("nscc", text), FLUID, CollectiveTime, 0.15);
+}
+
+#[test]
+fn a_short_message_keeps_its_share_of_credit_to_its_end() {
+    let text = "topology = { kind = 'star', hosts = 18, rate = '400Gbps' }
+        writes = [{ servers = '0', clients = '2-17', count = 16, in_turn = true, bytes = '2MB' }]
+        reads = [{ servers = '1', clients = '0', bytes = '512KiB' }]";
+    assert_near(("credit", text), FLUID, ReadP99, 0.15);
+}
