@@ -236,6 +236,11 @@ impl Scenario {
         Ok(self.variant(label)?.settings.engine)
     }
 
+    /// Whether the seed decides any of the faults.
+    pub fn has_random_faults(&self) -> bool {
+        self.file.faults.are_drawn()
+    }
+
     fn drawn_loads(&self, seed: u64) -> Option<Traffic> {
         let settings = &self.variants.first()?.settings;
         self.file.generators.generate(&self.root, &self.static_inputs, settings, seed).ok()

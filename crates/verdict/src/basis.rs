@@ -7,7 +7,7 @@ use itertools::Itertools;
 
 use crate::{RequirementStatus, RunResult, SchemeResult, Termination};
 
-const DELIVERY: &str = "whether every message is delivered";
+const DELIVERY: &str = "whether every message is delivered without a deadlock";
 
 /// Says which engine the figures came from and how far the promises were checked, unless all had packets.
 pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {

@@ -171,7 +171,7 @@ pub struct SchemeResult {
     pub undelivered: u64,
     /// The reads, writes, iterations and flows that were lost with those messages.
     pub lost_operations: u64,
-    /// Whether it delivered all of its load that has no limit on `undelivered`.
+    /// Whether it delivered all of its load that has no limit on `undelivered`. That is unsure if it may deadlock.
     pub delivery: RequirementStatus,
     /// What the watchdog did, over all its seeds.
     pub watchdog: WatchdogActions,

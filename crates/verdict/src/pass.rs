@@ -22,8 +22,20 @@ pub fn overall_status(
 }
 
 /// Returns whether the `runs` delivered all of their load that has no limit on `undelivered`. Such a limit
-/// has a mark of its own among the `assessments`.
+/// has a mark of its own among the `assessments`. An estimate with a gap that allows a deadlock is at best unsure.
 pub(crate) fn delivery_status(
+    runs: &[(&Metrics, &Provenances)],
+    assessments: &[Assessment],
+) -> RequirementStatus {
+    let mut of_deadlocks = runs.iter().filter_map(|run| run.1.get(&Metric::Deadlocks.into()));
+    let status = status_of_losses(runs, assessments);
+    match of_deadlocks.any(|source| source.unbounded.is_some()) {
+        true => status.max(RequirementStatus::Unsure),
+        false => status,
+    }
+}
+
+fn status_of_losses(
     runs: &[(&Metrics, &Provenances)],
     assessments: &[Assessment],
 ) -> RequirementStatus {

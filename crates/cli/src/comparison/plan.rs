@@ -70,6 +70,7 @@ impl ComparisonPlan {
             outputs.check_no_link(run.dir.strip_prefix(out.path()).unwrap_or(&run.dir))?;
             ensure_usable(&run.dir, options.resume)?;
         }
+        ensure_drawn_faults_are_modelled(&runs)?;
         ensure_room_for_report(out.path())?;
         let present = runs_in(out.path(), Error::InvalidInput)?.runs;
         if options.resume {
@@ -289,6 +290,18 @@ fn plan_again(run: Run) -> Result<PlannedRun> {
     let request = Request { scenario: Some(run.scenario()), schemes, ..Request::default() };
     let scenario = Arc::new(Loader::within(&run.dir).load(&request)?);
     Ok(PlannedRun { scenario, label, seed: run.summary.seed, dir: run.dir })
+}
+
+/// Refuses the `runs` if any seed has drawn a kind of fault that its engine cannot simulate.
+fn ensure_drawn_faults_are_modelled(runs: &[PlannedRun]) -> Result<()> {
+    for run in runs.iter().filter(|it| it.scenario.has_random_faults()) {
+        if run.scenario.engine(&run.label)? != fabric_model::settings::Engine::Packet {
+            let experiment = run.scenario.build(&run.label, run.seed)?;
+            fabric_sampled::check_engine(&experiment, &fabric_engine::Placement::Threads(1))
+                .map_err(fabric_study::Error::from)?;
+        }
+    }
+    Ok(())
 }
 
 /// Processes wait for each other once in every lookahead, however little happens in it.

@@ -150,3 +150,37 @@ fn an_estimate_has_no_counters_to_export() {
     test_dir.call("run scenario.toml --engine fluid --out o").exits(0);
     test_dir.call("export o/dcqcn/seed-1 counters").exits(2).complains("fluid engine");
 }
+
+#[test]
+fn an_estimate_that_may_deadlock_or_outlast_the_bound_passes_no_gate() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 2, spines = 2 }
+         reads = [{ clients = '0', servers = '8-15', bytes = '2MiB' }]
+         switch = { xoff = '200kB', queue_limit = 'none' }
+         requirements = { read_p99 = 'under 500ms' }",
+    );
+    let fault = "faults=[{kind=\"link_down\",a=\"leaf-0\",b=\"spine-0\",at=\"10us\"}]";
+    let no_watchdog = "watchdog.action=off --set watchdog.bound=500us";
+    for (index, (set, code)) in
+        [("seed=1", 0), (fault, 1), (no_watchdog, 1)].into_iter().enumerate()
+    {
+        let line = format!("run scenario.toml --engine fluid --require --set {set} --out o{index}");
+        test_dir.call(&line).exits(code);
+    }
+}
+
+#[test]
+fn a_drawn_fault_that_the_fluid_engine_lacks_is_refused_before_any_run() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 2, spines = 2 }
+         reads = [{ clients = '0', servers = '4-7', bytes = '1MB' }]
+         random_faults = [{ count = 1, within = '300us', longest = '1ms' }]",
+    );
+    test_dir
+        .call("run scenario.toml --engine fluid --seeds 6 --out o")
+        .exits(2)
+        .complains("does not model");
+    assert!(!test_dir.path("o").exists());
+}

@@ -1,5 +1,6 @@
 //! The ways in which a switch can pause, trim, drop or lock up, and what rules each of them out.
 
+use fabric_measure::estimates::FLUID_FABRIC_ERROR;
 use fabric_model::{Fabric, SliceLayout};
 use fabric_records::Effect;
 
@@ -20,6 +21,12 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         pauses && fabric.topology.has_valley(),
         "the routes allow a cycle of pauses, which never locks in the fluid model",
         &[Effect::Worse, Effect::Deadlocks, Effect::Drops, Effect::Undelivered],
+    );
+    gaps.add_if(
+        !settings.watchdog.is_on()
+            && usage.longest_pause.scaled(FLUID_FABRIC_ERROR) > settings.watchdog.bound,
+        "without a watchdog, a port can stay paused beyond `watchdog.bound`",
+        &[Effect::Deadlocks],
     );
     let lacks_headroom = |switch: &SwitchUsage| {
         let ports = fabric.headroom_shortfalls(switch.node);

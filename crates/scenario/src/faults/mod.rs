@@ -80,6 +80,11 @@ struct Listed {
 }
 
 impl Faults {
+    /// Whether the seed decides any of them.
+    pub fn are_drawn(&self) -> bool {
+        !self.random_faults.is_empty() || self.failures.is_some()
+    }
+
     /// The faults that no seed changes, checked against `topology`.
     pub fn import(
         &mut self,
