@@ -8,7 +8,7 @@ mod gaps;
 
 use std::collections::BTreeMap;
 
-use fabric_records::{Engine, LoadKind, Summary};
+use fabric_records::{Engine, Load, LoadKind, Summary};
 
 pub use gaps::Stall;
 
@@ -123,10 +123,21 @@ fn with_other_loads<'a>(
     })
 }
 
+/// Returns for each generated load that counts for the figure with this `key` whether it is a job.
+fn are_jobs(key: &MetricKey, run: &Summary) -> Vec<bool> {
+    let of_load = |load: &Load| {
+        let tags = if let LoadKind::Job { tags, .. } = &load.kind { &tags[..] } else { &[] };
+        let counts = key.load.as_ref().is_none_or(|it| *it == load.tag || tags.contains(it));
+        counts.then_some(matches!(load.kind, LoadKind::Job { .. } | LoadKind::Collective { .. }))
+    };
+    run.loads.iter().filter_map(of_load).collect()
+}
+
 /// Returns the least and the most that a packet run is expected to give for a fluid `figure`.
 fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) -> [f64; 2] {
     use Metric::*;
     let within = |factor: f64| [figure / factor, figure * factor];
+    let are_jobs = are_jobs(key, run);
     match key.metric {
         _ if figure.is_infinite() => [0.0, f64::INFINITY],
         IterationTime => {
@@ -141,8 +152,21 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
         | BusBandwidth
         | BusBandwidthMin
         | ExposedCommunication
-        | CriticalCollectiveTime
-        | LastDelivery => within(FLUID_TRANSFER_ERROR),
+        | CriticalCollectiveTime => within(FLUID_TRANSFER_ERROR),
+        LastDelivery if !are_jobs.is_empty() && !are_jobs.contains(&false) => {
+            within(FLUID_TRANSFER_ERROR)
+        }
+        // One message decides when any other load ends, so the time of that message is a tail.
+        LastDelivery => {
+            let of = |metric| all.get(MetricKey { load: key.load.clone(), metric });
+            let longest = [ReadMax, WriteMax].into_iter().filter_map(of).reduce(f64::max);
+            let tail = longest.map_or(figure, |it| it.min(figure));
+            let [low, high] =
+                [1.0 / FLUID_TAIL_ERROR, FLUID_TAIL_ERROR].map(|it| figure + tail * (it - 1.0));
+            [low.min(figure / FLUID_TRANSFER_ERROR), high.max(figure * FLUID_TRANSFER_ERROR)]
+        }
+        // The fluid model keeps only the totals of a connection's slices, which hide the slowest.
+        SlowdownP99 if are_jobs.contains(&true) => [figure / FLUID_TAIL_ERROR, f64::INFINITY],
         ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | SlowdownP50
         | SlowdownP99 | IterationP99 | Throughput => within(FLUID_TAIL_ERROR),
         PausedShare | PausedShareMax | PauseFrames | LongestPause | Deadlocks

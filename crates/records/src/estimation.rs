@@ -35,6 +35,9 @@ pub enum Effect {
         longer_ns: u64,
         /// By how much it can be shorter.
         shorter_ns: u64,
+        /// How many separate stalls that time is the sum of, if that is known.
+        #[serde(default)]
+        count: Option<u64>,
     },
     /// Times, bandwidths, queues and pauses can be worse by any amount.
     Worse,

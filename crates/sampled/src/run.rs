@@ -8,7 +8,7 @@ use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
 use fabric_model::units::Duration;
-use fabric_records::{Records, Run, Sampling, Summary};
+use fabric_records::{Effect, Records, Run, Sampling, Summary};
 
 use crate::budget::Budget;
 use crate::choice::Chooser;
@@ -179,7 +179,7 @@ impl Simulation<'_> {
         let Notes { budget, survey, early, .. } = notes;
         run.summary.engine = Some(fabric_records::Engine::Fluid);
         // More windows close no gap, so the intervals by which they are chosen leave the gaps out.
-        run.summary.estimation.get_or_insert_default().gaps.clear();
+        let found = std::mem::take(&mut run.summary.estimation.get_or_insert_default().gaps);
         let stalls = &gaps::stalls(&experiment.fabric, usage);
         let (summary, records) = (&run.summary, &Records::read(&run)?);
         let setup = setup_of(experiment, requirements.to_vec());
@@ -193,6 +193,7 @@ impl Simulation<'_> {
             metrics,
             sources,
             stalls,
+            may_pause: found.iter().any(|gap| gap.effects.contains(&Effect::Pauses)),
             can_look_back,
         };
         let usual_budget = budget.asked.min(budget.default) * survey.transmissions();

@@ -1,6 +1,6 @@
 //! What the [gaps](fabric_records::Gap) of a run do to the intervals of its figures.
 
-use fabric_records::{Effect, Engine, LoadKind, Summary};
+use fabric_records::{Effect, Engine, Gap, LoadKind, Summary};
 
 use super::Interval;
 use crate::{Better, Metric, MetricKey, Metrics, Provenance};
@@ -23,11 +23,13 @@ pub(super) fn widen<'a>(
         return Interval { ends: [0.0, f64::INFINITY], reason: Some(OF_EARLIER_VERSION) };
     };
     let mut reason = None;
-    for gap in estimation
-        .gaps
-        .iter()
-        .filter(|it| it.load.is_none() || key.load.is_none() || it.load == key.load)
-    {
+    let applies = |gap: &&Gap| {
+        gap.load
+            .as_ref()
+            .zip(key.load.as_ref())
+            .is_none_or(|(a, b)| a == b || are_of_one_job([a, b], run))
+    };
+    for gap in estimation.gaps.iter().filter(applies) {
         let before = ends;
         for &effect in &gap.effects {
             let [low, high] = reach(effect, ends, key.metric, source, figures, run);
@@ -42,6 +44,16 @@ pub(super) fn widen<'a>(
     // A queue at its limit fails every requirement on drops, and that is sure once a window has shown it.
     let has_failed = run.sampling.as_ref().is_some_and(|it| it.lossless_queues_at_limit > 0);
     Interval { ends, reason: reason.filter(|_| !(has_failed && source.queues_at_limit.is_some())) }
+}
+
+/// Returns whether both `tags` are of one job or its traffic, all kinds of which wait for each other.
+fn are_of_one_job(tags: [&String; 2], run: &Summary) -> bool {
+    run.loads.iter().any(|load| match &load.kind {
+        LoadKind::Job { tags: own, .. } => {
+            tags.iter().all(|&it| *it == load.tag || own.contains(it))
+        }
+        _ => false,
+    })
 }
 
 /// Returns whether a `metric` counts the events that an `effect` allows.
@@ -86,10 +98,11 @@ fn reach(
         {
             ends
         }
-        (Effect::Stall { longer_ns, shorter_ns }, _) => {
+        (Effect::Stall { longer_ns, shorter_ns, count }, _) => {
+            let slowed_collectives = MAX_SLOWED_COLLECTIVES * count.unwrap_or(u64::MAX) as f64;
             let [best, worst] = if metric.better() == Better::Lower { ends } else { [high, low] };
             let after = |figure, ns| {
-                let stall = Stall { ns, slowed_collectives: MAX_SLOWED_COLLECTIVES };
+                let stall = Stall { ns, slowed_collectives };
                 stall.applied_to(figure, (source.load.as_deref(), metric), figures, run)
             };
             match after(best, -(shorter_ns as f64)).zip(after(worst, longer_ns as f64)) {

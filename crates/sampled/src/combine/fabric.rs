@@ -214,7 +214,10 @@ impl<'a> FabricEvidence<'a> {
         };
         let Range { figure, low, high } = range.widened(NOISE_OF_SHARES);
         let (low, high) = (low - MIN_NOISE_OF_SHARES, high + MIN_NOISE_OF_SHARES);
-        Range { figure, low: low.max(0.0), high: high.min(1.0) }
+        let range = Range { figure, low: low.max(0.0), high: high.min(1.0) };
+        // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
+        let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
+        if is_untested { self.run.with_fluid_interval(range, key) } else { range }
     }
 
     /// Returns whether the share is one of a collective. A window holds only a part of that, or does not know

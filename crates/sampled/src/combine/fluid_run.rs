@@ -22,6 +22,8 @@ pub(crate) struct FluidRun<'a> {
     pub metrics: &'a Metrics,
     pub sources: &'a Provenances,
     pub stalls: &'a [Stall],
+    /// Whether pauses cannot be ruled out.
+    pub may_pause: bool,
     /// Whether windows are chosen for the worst cases of this pass, after it has ended.
     pub can_look_back: bool,
 }
@@ -76,6 +78,11 @@ impl FluidRun<'_> {
     /// a window lasts.
     pub fn has_lasting_rate_cuts(&self) -> bool {
         self.experiment.fabric.needs.cnp_interval.is_some() && !self.records.backoffs.is_empty()
+    }
+
+    /// Returns whether senders keep the rates that their ACKs have left them with, until they next send.
+    pub fn keeps_rates_while_idle(&self) -> bool {
+        self.experiment.fabric.needs.depends_on_prompt_acks()
     }
 
     /// Returns whether the packets of one QP take many paths.

@@ -167,7 +167,15 @@ fn estimate(
                 stretch_of(tag).unwrap_or(unmeasured).map(|it| time * (it - 1.0))
             });
             stretch_of(tag)?;
-            delays.fold(Range::exactly(fluid), |sum, delay| sum.zip(delay, |a, b| a + b))
+            let range =
+                delays.fold(Range::exactly(fluid), |sum, delay| sum.zip(delay, |a, b| a + b));
+            // The last read or write can be as far off as the slowest.
+            let tails = [ReadMax, WriteMax].into_iter().filter_map(|metric| {
+                let key = MetricKey::of_load(tag, metric);
+                let longest = run.metrics.get(&key)?;
+                Some(estimate(run, samples, solos, &key, longest)?.map(|it| fluid + it - longest))
+            });
+            tails.fold(range, |range, tail| range.including(tail.low).including(tail.high))
         }
         CollectiveTime | ExposedCommunication | CriticalCollectiveTime => {
             stretch_of(tag)?.map(|it| fluid * it)

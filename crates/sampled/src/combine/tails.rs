@@ -91,12 +91,25 @@ pub(super) fn estimate(
         true => UNSEEN_CUTS,
         false => 1.0,
     };
+    // A solo cannot show what other loads do to this one. Only a window that holds a whole operation can.
+    let is_whole = |it: &Operation| stretch_of(it, &seen).is_some_and(|it| it.1 >= WHOLE);
+    let is_alone = run.experiment.tags.len() == 1;
+    let weight = if is_alone || loads.iter().flatten().any(is_whole) { weight } else { 0.0 };
+    let range = range
+        .including(of_windows.filter(|_| !is_alone).map_or(figure, |it| figure.max(fluid * it)));
     let stalled = weight + (1.0 - weight) * unseen_cuts;
     let range = range.including(figure * stalled).widened(NOISE);
     // Parts of operations, or operations that are faster than the percentile, do not test it.
-    let tests_it = |it: &Operation| {
-        time(it) * NOISE >= uncorrected && stretch_of(it, &seen).is_some_and(|it| it.1 >= WHOLE)
+    // Nor does one of a series, if each begins with the rates that the last has left.
+    let inherits_rates = |own: &Operation| {
+        run.keeps_rates_while_idle()
+            && loads
+                .iter()
+                .flatten()
+                .any(|it| it.receiver == own.receiver && it.span.from != own.span.from)
     };
+    let tests_it =
+        |it: &Operation| time(it) * NOISE >= uncorrected && is_whole(it) && !inherits_rates(it);
     let untested_share = if loads.iter().flatten().any(tests_it) { 0.0 } else { 1.0 - weight };
     let untested =
         run.with_fluid_interval(Range::exactly(figure), &MetricKey::of_load(tag, metric));

@@ -107,6 +107,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let stall = Effect::Stall {
         longer_ns: total(longest_rto(fabric, usage)).as_nanos(),
         shorter_ns: stalls.iter().map(|it| it.0.stale.as_nanos()).sum(),
+        count: Some(stalls.len() as u64),
     };
     let reason = "a link that fails loses packets, and luck decides whether they cost a timeout";
     gaps.add_if(true, reason, &[stall, Effect::Drops]);

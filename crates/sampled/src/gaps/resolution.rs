@@ -17,6 +17,12 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         "a link is slow for only a few steps, and the fluid model knows only its mean rate in each",
         ANY_SPEED,
     );
+    let mut trunks = fabric.topology.directed_links().filter(|it| !it.from_host && !it.to_host);
+    gaps.add_if(
+        trunks.any(|it| it.cable.delay > step) && usage.has_queued(),
+        "near and far senders can meet in a queue, and the fluid model's bytes cross a long cable at once",
+        ANY_SPEED,
+    );
     gaps.add_if(
         watchdog.is_on() && usage.longest_pause >= watchdog.release_after(),
         "the watchdog has released a port, and the fluid model lacks its link credits",

@@ -279,8 +279,7 @@ fn timeouts(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
 
 fn of_scheme(scheme: &AnyScheme, usage: &Usage, gaps: &mut Gaps) {
     gaps.add_if(
-        matches!(scheme, AnyScheme::Timely(_))
-            && usage.switches.iter().any(|it| it.peak_queue > it.step_bytes_of_port),
+        matches!(scheme, AnyScheme::Timely(_)) && usage.has_queued(),
         "TIMELY follows the differences between single round trips, which the fluid model averages",
         ANY_SPEED,
     );

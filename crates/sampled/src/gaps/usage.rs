@@ -48,6 +48,11 @@ impl SwitchUsage {
 }
 
 impl Usage {
+    /// Returns whether any queue has held more than its port sends in a step.
+    pub(super) fn has_queued(&self) -> bool {
+        self.switches.iter().any(|it| it.peak_queue > it.step_bytes_of_port)
+    }
+
     /// Reads the `totals` with which a pass has ended at the time `end`. They are in order of node, and do not show the
     /// longest pause.
     pub fn of(observed: Observations, totals: &[Record], end: Time, fabric: &Fabric) -> Self {

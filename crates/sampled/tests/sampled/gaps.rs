@@ -24,7 +24,7 @@ pub fn run_under(scheme: &str, text: &str, sets: &[&str]) -> Outcome {
     run_scenario(&Scenario::load(&request).unwrap(), scheme, &Means::default())
 }
 
-fn interval(outcome: &Outcome, key: impl Into<MetricKey>) -> [f64; 2] {
+pub fn interval(outcome: &Outcome, key: impl Into<MetricKey>) -> [f64; 2] {
     outcome.sources[&key.into()].interval.unwrap().map(|it| it.0)
 }
 

@@ -4,6 +4,7 @@ mod deadlocks;
 mod figures;
 mod gaps;
 mod hand_over;
+mod intervals;
 mod runs;
 
 use fabric_model::Experiment;

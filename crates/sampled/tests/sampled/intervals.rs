@@ -1,0 +1,73 @@
+//! An interval is no narrower than its evidence allows.
+
+use fabric_measure::Metric::*;
+use fabric_measure::MetricKey;
+
+use crate::gaps::{FLUID, SAMPLED, interval, run, run_under};
+
+#[test]
+fn a_gap_of_a_jobs_traffic_is_one_of_the_job() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        nic.rto = '50us'
+        jobs = [{ ranks = '0-7', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256 }, compute = { forward = '10us' }, iterations = 2 }]
+        reads = [{ clients = '0', servers = '8-15', bytes = '4MiB' }]";
+    let outcome = run_under("pfc-only", text, FLUID);
+    assert_eq!(interval(&outcome, MetricKey::of_load("job", IterationTime))[1], f64::INFINITY);
+}
+
+#[test]
+fn each_flap_can_slow_other_collectives() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 2, spines = 2 }
+        training = [{ ranks = '0-15', collective = 'all-to-all', bytes = '256KiB', iterations = 12 }]
+        faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '30us', for = '50us', times = 12, every = '140us' }]";
+    let outcome = run(text, FLUID);
+    assert!(
+        interval(&outcome, BusBandwidth)[0] < outcome.metrics.get(BusBandwidth).unwrap() / 100.0
+    );
+}
+
+#[test]
+fn the_last_delivery_of_a_single_read_is_as_uncertain_as_its_time() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ clients = '0', servers = '4-15', bytes = '4MB' }]";
+    for engine in [FLUID, SAMPLED] {
+        let outcome = run(text, engine);
+        let [last, read] = [LastDelivery, ReadMax].map(|it| interval(&outcome, it)[1]);
+        assert!(last + 1.0 >= read, "{last} for {read}");
+    }
+}
+
+#[test]
+fn the_totals_of_slices_set_no_bound_on_the_slowest() {
+    let text = "topology = { kind = 'star', hosts = 4 }
+        training = [{ ranks = 4, bytes = '1MiB' }]";
+    assert_eq!(interval(&run(text, FLUID), SlowdownP99)[1], f64::INFINITY);
+}
+
+#[test]
+fn a_queue_of_near_and_far_senders_leaves_times_open() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 2, spines = 2, leaf_spine.length = '2km' }
+        reads = [{ clients = '0', servers = '4-15', bytes = '1MB' }]";
+    assert_eq!(interval(&run_under("hpcc", text, FLUID), LastDelivery), [0.0, f64::INFINITY]);
+}
+
+#[test]
+fn a_window_that_inherits_the_rates_of_earlier_reads_does_not_test_their_tail() {
+    let text = "topology = { kind = 'star', rate = '400Gbps', hosts = 12 }
+        reads = [{ servers = '4-11', clients = '0', count = 200, bytes = '256KiB', every = '300us' }]";
+    let [fluid, sampled] =
+        [FLUID, SAMPLED].map(|it| interval(&run_under("hpcc", text, it), ReadP99)[1]);
+    assert!(sampled >= fluid, "{sampled} for {fluid}");
+}
+
+#[test]
+fn a_solo_does_not_vouch_for_what_a_job_does_to_its_reads() {
+    let text = "seed = 40535
+        fluid_steps = 'long'
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }
+        reads = [{ servers = '13,3,12,21,6,24,17,10,15,27,0,22', clients = '9,28', bytes = '256KiB', within = '2ms' }]
+        training = [{ ranks = '29,20,6,30,24,3,14,27', bytes = '8MiB', iterations = 4, compute = '500us' }]
+        requirements = { read_p99 = 'under 400us' }";
+    assert!(run(text, &[]).metrics.get(ReadP99) > Some(400e3));
+    assert!(interval(&run(text, SAMPLED), ReadP99)[1] > 400e3);
+}
