@@ -13,6 +13,7 @@
 mod advise;
 mod aliases;
 mod bill;
+mod chip;
 mod csv_table;
 mod document;
 mod earlier_versions;
@@ -48,6 +49,7 @@ mod warnings;
 pub use advise::{AdviseTable, NamedOption, VariedKey};
 pub use aliases::{FIXED_PARAMETERS, FixedParameter, canonical_key, canonical_table};
 pub use bill::{Bill, BillItem, BillTotals, Part};
+pub use chip::Chip;
 pub use document::nesting::{TOO_DEEP, too_deep_at};
 pub use earlier_versions::is_resolved_by_earlier_version;
 pub use error::Error;

@@ -15,7 +15,7 @@ pub(crate) const KEY: &str = "switch.preset";
 /// The tables that can name a preset.
 pub(crate) const TABLES: [&str; 4] = ["switch", "switch.leaf", "switch.spine", "switch.core"];
 
-const PRESETS: [(&str, &str); 9] = [
+pub(crate) const PRESETS: [(&str, &str); 9] = [
     ("tomahawk-2", include_str!("../presets/tomahawk-2.toml")),
     ("tomahawk-3", include_str!("../presets/tomahawk-3.toml")),
     ("tomahawk-4", include_str!("../presets/tomahawk-4.toml")),
@@ -72,7 +72,8 @@ fn named_at(key: &str, layer: &TomlNode) -> Result<Option<TomlNode>, Error> {
     let preset = PRESETS.iter().find(|(known, _)| *known == name);
     let (_, text) = preset.ok_or_else(|| unknown().at(layer.location_of(key)))?;
     let path = format!("presets/{name}.toml");
-    let mut preset = TomlNode::parse(&Source::file(Path::new(&path), text.to_string()))?;
+    let file = TomlNode::parse(&Source::file(Path::new(&path), text.to_string()))?;
+    let mut preset = file.only(|table| table != "chip");
     aliases::resolve(std::slice::from_mut(&mut preset))?;
     Ok(Some(preset))
 }

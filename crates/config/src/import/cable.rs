@@ -89,6 +89,21 @@ impl Cable {
         Ok(true)
     }
 
+    /// Takes in the attributes of an `other` account of the same cable, and returns whether the two disagree.
+    /// The slower rate and the greater length or delay then count.
+    pub(super) fn merge(&mut self, other: &Self) -> bool {
+        fn differ<T: PartialEq>(a: Option<T>, b: Option<T>) -> bool {
+            a.zip(b).is_some_and(|(a, b)| a != b)
+        }
+        let disagrees = differ(self.rate, other.rate)
+            || differ(self.delay, other.delay)
+            || differ(self.length, other.length);
+        self.rate = self.rate.into_iter().chain(other.rate).min_by_key(|it| it.as_bps() as u64);
+        self.delay = self.delay.max(other.delay);
+        self.length = self.length.max(other.length);
+        disagrees
+    }
+
     pub(super) fn devices(&self) -> [String; 2] {
         let mut devices = self.ends.clone().map(|end| end.device);
         devices.sort();
@@ -113,16 +128,18 @@ impl<'a> Plan<'a> {
         self.devices.iter().map(|(name, _)| name).chain(ends)
     }
 
-    /// Refuses a port that has two different cables, and drops a cable that is listed from both ends.
-    pub(super) fn check_ports(&mut self) -> Result<(), Error> {
+    /// Refuses a port that has two different cables, and merges the lines of a cable that is listed from both
+    /// ends. Returns the cables whose lines disagree.
+    pub(super) fn check_ports(&mut self) -> Result<Vec<String>, Error> {
         let mut far_ends = BTreeMap::new();
-        let mut kept = Vec::new();
+        let (mut kept, mut disputed) = (Vec::<Cable>::new(), Vec::new());
         for cable in std::mem::take(&mut self.cables) {
-            let mut is_new = true;
+            let mut index = kept.len();
             for (near, far) in [(0, 1), (1, 0)].map(|(a, b)| (&cable.ends[a], &cable.ends[b])) {
-                match near.keys().next().and_then(|key| far_ends.insert(key, far.clone())) {
-                    Some(earlier) if earlier == *far => is_new = false,
-                    Some(earlier) => {
+                let Some(key) = near.keys().next() else { continue };
+                match far_ends.entry(key).or_insert((far.clone(), index)) {
+                    (earlier, first) if earlier == far => index = *first,
+                    (earlier, _) => {
                         let problem = format!("{near} has cables to both {earlier} and {far}");
                         let pieces = [near.port(), &near.device, &far.device, far.port()];
                         let has_all = |line: &str| pieces.iter().all(|it| line.contains(it));
@@ -130,13 +147,15 @@ impl<'a> Plan<'a> {
                             self.source.text.lines().position(has_all).map_or(1, |it| it + 1);
                         return Err(self.source.error(line, problem, "give each port one cable"));
                     }
-                    None => {}
                 }
             }
-            kept.extend(is_new.then_some(cable));
+            match kept.get_mut(index) {
+                Some(first) => disputed.extend(first.merge(&cable).then(|| first.to_string())),
+                None => kept.push(cable),
+            }
         }
         self.cables = kept;
-        Ok(())
+        Ok(disputed)
     }
 }
 

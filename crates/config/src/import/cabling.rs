@@ -24,10 +24,13 @@ pub(super) struct Cabling {
     at_port: BTreeMap<(String, String), usize>,
     /// The indices of the cables between each two devices.
     between: BTreeMap<[String; 2], Vec<usize>>,
+    /// The cables that are listed with two rates, lengths or delays.
+    disputed: Vec<String>,
 }
 
 impl Cabling {
-    /// Merges the `plans` and the neighbours of the `switches`. Where they disagree, the earlier wins.
+    /// Merges the `plans` and the neighbours of the `switches`. Where they disagree about the ends of a cable,
+    /// the earlier wins.
     pub fn merge(
         mut plans: Vec<Plan>,
         switches: &Switches,
@@ -38,7 +41,7 @@ impl Cabling {
         // Of an export's two graphs, the one in the folder itself has SONiC's names for ports.
         plans.sort_by_key(|plan| plan.source.path.components().count());
         for mut plan in plans {
-            plan.check_ports()?;
+            cabling.disputed.extend(plan.check_ports()?);
             cabling.has_implied_devices |= plan.has_implied_devices;
             for (name, attributes) in plan.devices {
                 let next = cabling.declared.len();
@@ -60,6 +63,12 @@ impl Cabling {
         }
         if !conflicts.is_empty() {
             notes.check(format!("The files disagree about cables: {}.", some_of(conflicts)));
+        }
+        if !cabling.disputed.is_empty() {
+            notes.check(format!(
+                "These cables are listed with two rates or lengths, and the slower and the longer are used: {}.",
+                some_of(&cabling.disputed)
+            ));
         }
         let loops = Vec::from_iter(
             cabling.cables.extract_if(.., |it| it.ends[0].device == it.ends[1].device),
@@ -107,9 +116,7 @@ impl Cabling {
     /// Adds to the cable at `index` what only the `other` account of it has.
     fn complete(&mut self, index: usize, other: Cable) {
         let cable = &mut self.cables[index];
-        cable.rate = cable.rate.or(other.rate);
-        cable.delay = cable.delay.or(other.delay);
-        cable.length = cable.length.or(other.length);
+        self.disputed.extend(cable.merge(&other).then(|| cable.to_string()));
         for End { device, ports } in other.ends {
             let end = &mut cable.ends[usize::from(cable.ends[0].device != device)];
             for port in ports {

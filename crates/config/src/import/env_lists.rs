@@ -1,8 +1,10 @@
 //! Finds NCCL's variables where no shell sets them: in YAML or JSON, and in NCCL's own log.
 
+use std::collections::BTreeSet;
+
 use yaml_rust2::parser::{Event, Parser};
 
-use super::shell::Word;
+use super::shell::{Word, is_of_name};
 
 /// Each is sought in the file's text, so a hostile file with more could take very long.
 const MAX_VARIABLES: usize = 1000;
@@ -12,20 +14,37 @@ type Variable<'a> = (&'a str, Word<'a>);
 
 /// Returns the variables that have a value, in the order of the file.
 pub(super) fn variables(text: &str) -> Vec<Variable<'_>> {
-    if !text.contains("NCCL_") {
-        return Vec::new();
-    }
     let logged = (1..).zip(text.lines()).filter_map(|(line, text)| {
         let (name, value) =
             text.split_once("NCCL INFO NCCL_")?.1.split_once(" set by environment to ")?;
+        // A launcher may add to the line, as Ray does with `[repeated 7x across cluster]` in colour.
+        let value = value.split(" [").next()?.split('\x1b').next()?;
         Some((name, Word { text: value.trim().trim_end_matches('.'), line }))
     });
     // The parser returns copies, but a word is a part of its file.
     let in_file = |copy: &str| text.find(copy).map(|at| &text[at..at + copy.len()]);
-    let listed = in_yaml(text).into_iter().take(MAX_VARIABLES).filter_map(|(name, value)| {
-        Some((in_file(&name)?, Word { text: in_file(&value.text)?, line: value.line }))
-    });
+    let listed =
+        in_yaml(text).variables.into_iter().take(MAX_VARIABLES).filter_map(|(name, value)| {
+            Some((in_file(&name)?, Word { text: in_file(&value.text)?, line: value.line }))
+        });
     listed.chain(logged).collect()
+}
+
+/// Returns the lines on which a list in YAML or JSON has an item such as `NCCL_IB_TC=106`. Such an item is
+/// an argument or a part of an environment, whatever quotes it has.
+pub(super) fn items(text: &str) -> BTreeSet<usize> {
+    in_yaml(text).lines_of_items
+}
+
+pub(super) fn recognises(text: &str) -> bool {
+    !variables(text).is_empty() || !items(text).is_empty()
+}
+
+#[derive(Default)]
+struct Found {
+    /// The variables of mappings.
+    variables: Vec<(String, Scalar)>,
+    lines_of_items: BTreeSet<usize>,
 }
 
 #[derive(Clone)]
@@ -35,8 +54,11 @@ struct Scalar {
 }
 
 /// Returns the variables in as much of `text` as is YAML. Aliases are not followed.
-fn in_yaml(text: &str) -> Vec<(String, Scalar)> {
-    let (mut parser, mut found) = (Parser::new_from_str(text), Vec::new());
+fn in_yaml(text: &str) -> Found {
+    if !text.contains("NCCL_") {
+        return Found::default();
+    }
+    let (mut parser, mut found) = (Parser::new_from_str(text), Found::default());
     // The items of each open mapping or sequence. One that is not a scalar is `None`.
     let mut open: Vec<Vec<Option<Scalar>>> = Vec::new();
     while let Ok((event, place)) = parser.next_token() {
@@ -46,9 +68,15 @@ fn in_yaml(text: &str) -> Vec<(String, Scalar)> {
                 open.push(Vec::new());
                 continue;
             }
-            Event::MappingEnd | Event::SequenceEnd => {
-                let items = open.pop().filter(|_| event == Event::MappingEnd);
-                found.extend(in_mapping(&items.unwrap_or_default()));
+            Event::MappingEnd => {
+                found.variables.extend(in_mapping(&open.pop().unwrap_or_default()));
+                None
+            }
+            Event::SequenceEnd => {
+                let items = open.pop().into_iter().flatten().flatten();
+                let settings =
+                    items.filter(|it| it.text.starts_with("NCCL_") && it.text.contains('='));
+                found.lines_of_items.extend(settings.map(|it| it.line));
                 None
             }
             Event::Scalar(text, ..) => Some(Scalar { text, line: place.line() }),
@@ -61,15 +89,17 @@ fn in_yaml(text: &str) -> Vec<(String, Scalar)> {
     found
 }
 
-/// Kubernetes gives each variable a mapping with a `name` and a `value`. Others map names to values.
+/// Kubernetes gives each variable a mapping with a `name` and a `value`, and some launchers one with a
+/// `key` and a `value`. Others map names to values.
 fn in_mapping(items: &[Option<Scalar>]) -> Vec<(String, Scalar)> {
     let entries =
         || items.as_chunks().0.iter().filter_map(|[key, value]| key.as_ref().zip(value.as_ref()));
-    let get = |wanted| entries().find(|(key, _)| key.text == wanted).map(|(_, value)| value);
+    let get = |wanted| {
+        entries().find(|(key, _)| key.text.eq_ignore_ascii_case(wanted)).map(|(_, value)| value)
+    };
     let variable = |(name, value): (&Scalar, &Scalar)| {
         let name = name.text.strip_prefix("NCCL_")?;
-        let is_name = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || byte == b'_');
-        is_name.then(|| (name.to_owned(), value.clone()))
+        name.chars().all(is_of_name).then(|| (name.to_owned(), value.clone()))
     };
-    entries().chain(get("name").zip(get("value"))).filter_map(variable).collect()
+    entries().chain(get("name").or(get("key")).zip(get("value"))).filter_map(variable).collect()
 }

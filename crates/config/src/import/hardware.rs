@@ -8,24 +8,17 @@ use std::str::FromStr;
 
 use fabric_model::settings::SwitchSettings;
 use fabric_model::units::{Bytes, Duration, Rate};
+use fabric_scenario::Chip as Preset;
 
 use super::devices::{Device, Devices, Role};
 use super::draft::Draft;
 use super::input::Error;
 use super::notes::{Notes, first_of, some_of};
 use super::sonic::Switches;
-use super::tally::Tally;
+use super::tally::{Tally, commonest};
 
-/// Each preset, with parts of the names of SONiC's `hwsku`s that have its chip.
-const MODELS: [(&str, &[&str]); 7] = [
-    ("tomahawk-2", &["7260cx3", "z9264", "as7816"]),
-    ("tomahawk-3", &["7060dx4", "7060px4", "z9332", "as9716"]),
-    ("tomahawk-4", &["7060dx5", "7060px5", "7060x5", "z9664", "as9736"]),
-    ("tomahawk-5", &["7060x6", "z9864", "as9817"]),
-    ("spectrum-2", &["sn3420", "sn3700", "sn3800"]),
-    ("spectrum-3", &["sn4280", "sn4410", "sn4600", "sn4700", "sn4800"]),
-    ("spectrum-4", &["sn5400", "sn5600", "sn5610"]),
-];
+/// Parts of the names that SONiC has for NVIDIA's switches and their platforms, all of which have a Spectrum.
+const NVIDIA: [&str; 6] = ["spectrum", "mellanox", "nvidia", "mlnx", "acs-msn", "acs-sn"];
 
 const ORIGIN: &str = "an attribute in the graph";
 
@@ -38,12 +31,8 @@ pub(super) struct Chip {
     pub preset: Option<&'static str>,
     /// The size of its buffer, if a list of switches gives that.
     pub buffer: Option<Bytes>,
-}
-
-impl Chip {
-    pub fn is_spectrum(&self) -> bool {
-        self.preset.is_some_and(|name| name.starts_with("spectrum"))
-    }
+    /// Whether it is one of NVIDIA's, even if it has no preset.
+    pub is_spectrum: bool,
 }
 
 /// Adds the settings of the hardware to `draft`.
@@ -58,16 +47,14 @@ pub(super) fn describe(
     let named =
         all.iter().filter_map(|it| Some((it.name.as_str(), it.attributes.get("chip")?.as_str())));
     for (switch, model) in named.chain(switches.models()) {
-        let lower = model.to_lowercase();
-        let has_it = |(chip, models): &&(&str, &[&str])| {
-            *chip == lower || models.iter().any(|part| lower.contains(part))
-        };
-        match MODELS.iter().find(has_it) {
-            Some((chip, _)) => chips.add(switch, Some(*chip)),
+        match Preset::find(model) {
+            Some(preset) => chips.add(switch, Some(preset.name)),
             None => unknown.push(model),
         }
     }
     let chip = chips.decide("The switches' chip", notes);
+    let model = chip.or(commonest(unknown.iter().copied())).unwrap_or_default().to_lowercase();
+    let is_spectrum = NVIDIA.iter().any(|part| model.contains(part));
     if let Some(chip) = chip {
         draft.set_text(
             "switch.preset",
@@ -110,14 +97,18 @@ pub(super) fn describe(
          Switches route by ECMP over all shortest paths, with a hash of our own.",
     );
     describe_servers(devices, draft, notes)?;
+    note_unread_attributes(devices, notes);
+    let buffer = attribute(&all, "buffer_bytes", notes)?.map(Bytes);
+    Ok(Chip { preset: chip, buffer, is_spectrum })
+}
 
+fn note_unread_attributes(devices: &Devices, notes: &mut Notes) {
     let names = devices.iter().flat_map(|device| device.attributes.keys());
     let unread =
         Vec::from_iter(names.filter(|name| !KNOWN.split_whitespace().any(|it| it == *name)));
     if !unread.is_empty() {
         notes.left_out(format!("These attributes of devices: {}.", first_of(12, unread)));
     }
-    Ok(Chip { preset: chip, buffer: attribute(&all, "buffer_bytes", notes)?.map(Bytes) })
 }
 
 fn describe_servers(devices: &Devices, draft: &mut Draft, notes: &mut Notes) -> Result<(), Error> {

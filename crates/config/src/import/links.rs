@@ -1,7 +1,9 @@
 //! Gives each cable its rate, its length and its headroom, and puts the cables in the order of their ports.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
+use fabric_model::topology::Medium;
 use fabric_model::units::{Bytes, Duration, Length, Rate};
 use itertools::Itertools;
 
@@ -27,12 +29,24 @@ pub(super) enum Span {
     Delay(Duration),
 }
 
+impl Span {
+    fn length(self) -> Length {
+        match self {
+            Self::Length(length) => length,
+            Self::Delay(delay) => Medium::usual_length(delay),
+        }
+    }
+}
+
 /// A cable with all that the scenario says about it.
 pub(super) struct Link<'a> {
     pub cable: &'a Cable,
     pub rate: Rate,
     pub span: Span,
     pub headroom: Option<Bytes>,
+    faces_host: bool,
+    /// Whether a file gives its `span`.
+    has_span: bool,
     /// Those of its ends whose configuration is known.
     ports: Vec<SwitchPort<'a>>,
 }
@@ -46,7 +60,7 @@ pub(super) fn of<'a>(
 ) -> Result<Vec<Link<'a>>, Error> {
     let mut links = Vec::new();
     let (mut unknown_switches, mut unknown_ports) = (Vec::new(), Vec::new());
-    let (mut no_rate, mut no_length, mut mismatched) = (Vec::new(), Vec::new(), Vec::new());
+    let (mut no_rate, mut mismatched) = (Vec::new(), Vec::new());
     for cable in in_order_of_ports(&cabling.cables, devices) {
         let is_switch = |end: &End| devices.at(end).role.is_switch();
         let faces_host = !cable.ends.iter().all(is_switch);
@@ -74,17 +88,18 @@ pub(super) fn of<'a>(
             .delay
             .map(Span::Delay)
             .or(cable.length.or(lengths.into_iter().max()).map(Span::Length));
-        let span = given.unwrap_or_else(|| {
-            no_length.push(cable);
-            Span::Length(if faces_host { DEFAULT_HOST_LENGTH } else { DEFAULT_SWITCH_LENGTH })
-        });
+        let usual = if faces_host { DEFAULT_HOST_LENGTH } else { DEFAULT_SWITCH_LENGTH };
+        let span = given.unwrap_or(Span::Length(usual));
         let rate = cable.rate.or(speed).unwrap_or_else(|| {
             no_rate.push(links.len());
             DEFAULT_RATE
         });
-        links.push(Link { cable, rate, span, headroom: None, ports });
+        let has_span = given.is_some();
+        links.push(Link { cable, rate, span, headroom: None, faces_host, has_span, ports });
     }
     fill_in_rates(&mut links, &no_rate, notes);
+    copy_spans(&mut links, notes);
+    let no_length = Vec::from_iter(links.iter().filter(|it| !it.has_span).map(|it| it.cable));
     if !no_length.is_empty() {
         notes.assumed(format!(
             "No file gives the length of {}, so those to hosts are {DEFAULT_HOST_LENGTH} and those between \
@@ -129,6 +144,78 @@ fn fill_in_rates(links: &mut [Link], unknown: &[usize], notes: &mut Notes) {
         counted(unknown.len(), "cable"),
         some_of(unknown.iter().map(|&index| links[index].cable))
     ));
+}
+
+/// Gives each link whose switches have no file, and whose length is not given, the commonest length of the
+/// other switches' links to hosts, or of their links to switches.
+fn copy_spans(links: &mut [Link], notes: &mut Notes) {
+    for faces_host in [true, false] {
+        let alike = links.iter_mut().filter(|link| link.faces_host == faces_host);
+        let (mut bare, configured): (Vec<_>, Vec<_>) = alike.partition(|it| it.ports.is_empty());
+        bare.retain(|link| !link.has_span);
+        let spans = configured.iter().filter(|link| link.has_span).map(|link| link.span);
+        let Some(span) = commonest(spans).filter(|_| !bare.is_empty()) else { continue };
+        for link in &mut bare {
+            link.span = span;
+            link.has_span = true;
+        }
+        notes.assumed(format!(
+            "These cables of switches without a file are {} long, as most such cables of the others are: {}.",
+            span.length(),
+            some_of(bare.iter().map(|link| link.cable))
+        ));
+    }
+}
+
+/// Returns the headroom that the switches with files would give a `link` of one without. That is what their
+/// own links of its rate and length have, or else their profile for those, or else what their links of its
+/// rate have that are configured for the next greater length.
+fn headroom_like_others(
+    link: &Link,
+    links: &[Link],
+    switches: &Switches,
+) -> Result<Option<Bytes>, Error> {
+    let length = link.span.length();
+    let mut candidates = Vec::new();
+    for other in links.iter().filter(|it| !it.ports.is_empty() && it.rate == link.rate) {
+        let reach = other.ports[0].length()?.unwrap_or(other.span.length());
+        let excess = (other.span != link.span).then_some(reach);
+        if excess.is_none() || length <= reach.max(other.span.length()) {
+            candidates.push(((excess, other.faces_host != link.faces_host), other.headroom));
+        }
+    }
+    let nearest = candidates.into_iter().min_set_by_key(|&(distance, _)| distance);
+    let of_nearest = commonest(nearest.iter().map(|&(_, headroom)| headroom)).flatten();
+    Ok(match nearest.first() {
+        Some(((None, _), _)) => of_nearest,
+        _ => switches.headroom_for(link.rate, length)?.or(of_nearest),
+    })
+}
+
+/// Gives the links whose switches have no file the headroom of the others.
+fn copy_headrooms(links: &mut [Link], switches: &Switches, notes: &mut Notes) -> Result<(), Error> {
+    let kind = |link: &Link| (link.rate.as_bps() as u64, link.span, link.faces_host);
+    let mut by_kind = BTreeMap::new();
+    for link in links.iter().filter(|link| link.ports.is_empty()) {
+        if let Entry::Vacant(entry) = by_kind.entry(kind(link)) {
+            entry.insert(headroom_like_others(link, links, switches)?);
+        }
+    }
+    let mut computed = Vec::new();
+    for link in links.iter_mut().filter(|link| link.ports.is_empty()) {
+        link.headroom = by_kind[&kind(link)];
+        computed.extend(link.headroom.is_none().then_some(link.cable));
+    }
+    if !computed.is_empty() {
+        notes.assumed(format!(
+            "No other switch has a lossless profile for the speed and length of {} whose switches have \
+             no file ({}). Their headroom is computed for the worst case, so the scenario cannot show \
+             whether the real one is enough. Add those switches' files.",
+            counted(computed.len(), "cable"),
+            some_of(computed)
+        ));
+    }
+    Ok(())
 }
 
 /// Orders the `cables` so that each node's ports come up in the order of their names, because a scenario
@@ -179,9 +266,10 @@ pub(super) fn configured_ports<'a>(links: &[Link<'a>]) -> Vec<SwitchPort<'a>> {
 pub(super) fn set_headrooms(
     links: &mut [Link],
     headrooms: &[Option<Bytes>],
+    switches: &Switches,
     draft: &mut Draft,
     notes: &mut Notes,
-) {
+) -> Result<(), Error> {
     let (mut rest, mut uneven) = (headrooms.iter(), Vec::new());
     for link in links.iter_mut() {
         let sizes = Vec::from_iter(rest.by_ref().take(link.ports.len()).flatten());
@@ -196,6 +284,9 @@ pub(super) fn set_headrooms(
             "The two ends of these cables differ in headroom, and the smaller is used: {cables}."
         ));
     }
+    if headrooms.iter().any(Option::is_some) {
+        copy_headrooms(links, switches, notes)?;
+    }
     match links.iter().map(|link| link.headroom).all_equal_value() {
         Ok(None) => {}
         Ok(Some(size)) => {
@@ -208,4 +299,5 @@ pub(super) fn set_headrooms(
             "each cable below has its BUFFER_PROFILE xoff",
         ),
     }
+    Ok(())
 }

@@ -1,7 +1,6 @@
 //! Reads NCCL's variables from an environment file, `nccl.conf` or a job's script, and from `env_lists`.
 
-use std::collections::BTreeMap;
-use std::ops::RangeInclusive;
+use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_model::ids::Priority;
 use fabric_model::settings::{Algorithms, NcclAlgorithm, NcclSettings, Protocols};
@@ -9,15 +8,11 @@ use fabric_model::units::{Bytes, Duration, ParseError};
 
 use super::draft::Draft;
 use super::env_lists;
+use super::expansion::Expansions;
 use super::input::{Error, Source};
+use super::nccl_numbers::{COUNTS, FLAGS, Number, SIZES, range_of};
 use super::notes::{Notes, first_of};
-use super::shell::{self, Changes, Word, unquoted};
-
-/// The variables, after `NCCL_`, whose settings have their names in lower case.
-const COUNTS: [&str; 4] =
-    ["IB_QPS_PER_CONNECTION", "MIN_NCHANNELS", "MAX_NCHANNELS", "NCHANNELS_PER_NET_PEER"];
-const SIZES: [&str; 4] = ["BUFFSIZE", "LL_BUFFSIZE", "LL128_BUFFSIZE", "P2P_NET_CHUNKSIZE"];
-const FLAGS: [&str; 3] = ["IB_SPLIT_DATA_ON_QPS", "NVLS_ENABLE", "PXN_DISABLE"];
+use super::shell::{self, Changes, Word, is_of_name, unquoted};
 
 /// What may come directly before a variable's name in a word: an option, the prefix with which Apptainer or
 /// Singularity hands a variable to a container, or the line break of a `printf`.
@@ -54,40 +49,47 @@ impl<'a> Value<'a> {
         value.filter(goes_on).unwrap_or(self.text)
     }
 
-    /// Reads it as NCCL does, for which `0x10` and `020` both mean 16.
-    fn number(self) -> Option<u64> {
-        let text = self.text.strip_prefix('+').unwrap_or(self.text);
-        let (digits, radix) = match text.as_bytes() {
-            [b'0', b'x' | b'X', ..] => (&text[2..], 16),
-            [b'0', ..] => (text, 8),
-            _ => (text, 10),
+    /// Returns the number that it gives the variable `name`. A value that may be part of a message counts
+    /// only if it can be taken as it is written.
+    fn number(self, name: &str) -> Option<Number> {
+        Number::of(name, self.text).filter(|number| self.is_certain || number.change.is_none())
+    }
+
+    /// Notes it if the variable `name` is a number, and is not simulated as it is written.
+    fn check_number(self, name: &str, notes: &mut Notes) {
+        let Self { text, source, line, is_certain } = self;
+        let Some(range) = range_of(name).filter(|_| is_certain && !text.is_empty()) else { return };
+        let fate = match self.number(name) {
+            Some(Number { change: None, .. }) => return,
+            Some(Number { value, change: Some(reason) }) => {
+                format!("counts as {value}, because {reason}")
+            }
+            None => {
+                format!(
+                    "is not used, because it is no number from {} to {}",
+                    range.start(),
+                    range.end()
+                )
+            }
         };
-        u64::from_str_radix(digits, radix).ok().filter(|_| !digits.starts_with('+'))
-    }
-
-    /// Returns whether it is reported, and neither used nor refused. That is so if it is empty, which NCCL
-    /// ignores, or if it may be part of a message and is no number that the variable `name` can have.
-    fn is_ignored(self, name: &str) -> bool {
-        let is_valid = self.number().is_some_and(|number| range_of(name).contains(&number));
-        self.text.is_empty() || !(self.is_certain || is_valid)
+        notes.check(format!("NCCL_{name}={text:.40} at {}:{line} {fate}.", source.path.display()));
     }
 }
 
-/// The numbers that can be simulated for the variable `name`.
-fn range_of(name: &str) -> RangeInclusive<u64> {
-    match name {
-        "IB_TC" | "IB_FIFO_TC" | "IB_TIMEOUT" => 0..=255,
-        "IB_RETRY_CNT" => 0..=NcclSettings::MAX_RETRIES.into(),
-        "IB_QPS_PER_CONNECTION" => 1..=NcclSettings::MAX_QPS.into(),
-        _ if COUNTS.contains(&name) => 1..=NcclSettings::default().max_nchannels.into(),
-        _ if SIZES.contains(&name) => NcclSettings::SIZES,
-        _ if FLAGS.contains(&name) => 0..=2,
-        _ => 0..=u64::MAX,
+/// Returns the value at the start of `rest`, which is what follows an equals sign in a word. The word may go
+/// on with other variables, or with the punctuation of a list in JSON, YAML or Python.
+fn value_in(rest: &str) -> &str {
+    if let Some(escaped) = rest.strip_prefix("\\\"") {
+        return escaped.split('\\').next().unwrap_or_default();
     }
-}
-
-fn is_of_name(character: char) -> bool {
-    character.is_ascii_alphanumeric() || character == '_'
+    let ends_at = |&at: &usize| match &rest.as_bytes()[at..] {
+        [b'"' | b'\'', b'}', ..] | [b']', ..] => !rest[..at].contains(['[', '{']),
+        [b'"' | b'\'', b',' | b']' | b')', ..] | [b'\\', b'n' | b'"', ..] | [b','] => true,
+        // A value may have commas of its own, as a list of devices does.
+        [b',', ..] => rest[at + 1..].trim_start_matches(is_of_name).starts_with('='),
+        _ => false,
+    };
+    unquoted(&rest[..(0..rest.len()).find(ends_at).unwrap_or(rest.len())])
 }
 
 /// Iterates over the variables that a `word` of a script names, other than to expand or quote them. Each comes
@@ -103,15 +105,7 @@ fn mentions(word: &str) -> impl Iterator<Item = (&str, Option<&str>)> {
         if before.ends_with("${") && (after.starts_with(":=") || after.starts_with('=')) {
             return Some((name, None));
         }
-        let value = after.strip_prefix('=').map(|values| {
-            // A value may have commas of its own, as a list of devices does.
-            let starts_another = |&(at, _): &(usize, _)| {
-                values[at + 1..].trim_start_matches(is_of_name).starts_with('=')
-            };
-            let end =
-                values.match_indices(',').find(starts_another).map_or(values.len(), |it| it.0);
-            unquoted(&values[..end])
-        });
+        let value = after.strip_prefix('=').map(value_in);
         let is_named = !name.is_empty() || after.starts_with(['$', '%', '{']);
         (!is_expanded && !is_in_a_name && is_named).then_some((name, value))
     })
@@ -125,7 +119,10 @@ fn is_own_value(name: &str, value: &str) -> bool {
 
 pub(super) fn recognises(text: &str) -> bool {
     let mut words = shell::commands(text).into_iter().flatten();
-    words.any(|word| mentions(word.text).any(|(_, value)| value.is_some()))
+    // Python's `os.environ["NAME"] = value` is not read, but it gets a note with its line.
+    words.any(|Word { text, .. }| {
+        mentions(text).any(|(_, value)| value.is_some() || text.contains("os.environ"))
+    })
 }
 
 /// Returns the environment in which any script of `source` starts. Each value is certain to apply.
@@ -158,7 +155,12 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
     let listed = listed_variables(source, notes);
     let (mut set, mut unread, mut exported) = (listed.clone(), BTreeMap::new(), BTreeMap::new());
     let mut changes = Changes::new(source);
-    for command in shell::commands(&source.text) {
+    let (commands, items) = (shell::commands(&source.text), env_lists::items(&source.text));
+    let mut expansions = Expansions::of(source, &commands);
+    for (name, given) in &mut set {
+        *given = expanded(name, *given, &mut expansions);
+    }
+    for command in commands {
         let unsets = shell::arguments(&command, &["unset"]).is_some();
         let mut exports = false;
         for Word { text, line } in command {
@@ -166,13 +168,13 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
                 || EXPORTS.contains(&text)
                 || text.starts_with("--export");
             for (name, value) in mentions(text) {
-                let is_certain = changes.is_certain(name);
+                let is_certain = changes.is_certain(name) || items.contains(&line);
                 // An array is never certain, and its last item is followed by its bracket.
                 let item = value.and_then(|it| it.strip_suffix(')'));
                 let value =
                     item.filter(|it| !is_certain && !it.contains('(')).map(unquoted).or(value);
                 let given = (Word { text: value.unwrap_or("unset"), line }, is_certain);
-                let mut replaces = |earlier: Option<&(Word, bool)>| {
+                let mut replaces = |earlier: Option<&(Word, bool)>, given| {
                     earlier
                         .is_none_or(|&it| changes.replaces(&format!("NCCL_{name:.40}"), it, given))
                 };
@@ -181,12 +183,13 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
                         _ = exported.entry(name).or_insert(line)
                     }
                     Some(_) => {
-                        if replaces(set.get(name)) {
+                        let given = expanded(name, given, &mut expansions);
+                        if replaces(set.get(name), given) {
                             set.insert(name, given);
                         }
                     }
                     None if unsets => {
-                        if replaces(set.get(name)) {
+                        if replaces(set.get(name), given) {
                             set.remove(name);
                         }
                     }
@@ -199,13 +202,45 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
         }
     }
     changes.report(notes);
+    expansions.report(notes);
     unread.retain(|name, _| !listed.contains_key(name));
     unread.extend(exported.into_iter().filter(|(name, _)| !set.contains_key(name)));
+    note_unread(source, &unread, &items, notes);
+    let value = |(Word { text, line }, is_certain)| Value { text, source, line, is_certain };
+    Variables(set.into_iter().map(|(name, given)| (name, value(given))).collect())
+}
+
+/// Returns the value that is `given` to the variable `name` as far as it can be worked out, and whether it
+/// is certain. One that cannot be worked out is not, so it gives way to any other.
+fn expanded<'a>(
+    name: &str,
+    given: (Word<'a>, bool),
+    expansions: &mut Expansions<'a>,
+) -> (Word<'a>, bool) {
+    let (word, is_certain) = given;
+    if range_of(name).is_none() && !["ALGO", "PROTO"].contains(&name) {
+        return given;
+    }
+    match expansions.expand(&format!("NCCL_{name}"), word) {
+        Some(text) => (Word { text, ..word }, is_certain && !text.contains('\\')),
+        None => (word, false),
+    }
+}
+
+/// Notes the settings that `source` only prints or may never apply, apart from those on the lines of a
+/// list's `items`. Also notes the variables that are `unread`, each of which has its line.
+fn note_unread(
+    source: &Source,
+    unread: &BTreeMap<&str, usize>,
+    items: &BTreeSet<usize>,
+    notes: &mut Notes,
+) {
     // A message that shows a variable's own value has no setting.
     let is_setting = |word: &&Word| {
-        mentions(word.text).any(|(_, value)| {
-            value.map_or(word.text.contains("${NCCL_"), |it| !it.contains("NCCL_"))
-        })
+        !items.contains(&word.line)
+            && mentions(word.text).any(|(_, value)| {
+                value.map_or(word.text.contains("${NCCL_"), |it| !it.contains("NCCL_"))
+            })
     };
     let lines = |words: &[Word], _| words.iter().filter(is_setting).map(|it| it.line).collect();
     shell::report_text(source, lines, notes);
@@ -218,8 +253,6 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
             "Only `NAME=value` is read as setting a variable, but {places} in another way."
         ));
     }
-    let value = |(Word { text, line }, is_certain)| Value { text, source, line, is_certain };
-    Variables(set.into_iter().map(|(name, given)| (name, value(given))).collect())
 }
 
 /// Leaves in an export's `files` only the channels and the algorithm that are for all jobs.
@@ -230,8 +263,9 @@ fn variables_of<'a>(source: &'a Source, notes: &mut Notes) -> Variables<'a> {
 fn remove_choices_of_jobs(files: &mut [&mut Variables], notes: &mut Notes) {
     let fixes_channels = |file: &Variables| {
         let usual = NcclSettings::default();
-        let count =
-            |name: &str, usual: u8| file.0.get(name).map_or(Some(usual.into()), |it| it.number());
+        let count = |name: &str, usual: u8| {
+            file.0.get(name).map_or(Some(usual.into()), |it| Some(it.number(name)?.value))
+        };
         count("MIN_NCHANNELS", usual.min_nchannels) == count("MAX_NCHANNELS", usual.max_nchannels)
     };
     let for_channels = files.iter().position(|file| !fixes_channels(file)).unwrap_or(0);
@@ -300,22 +334,14 @@ impl<'a> Variables<'a> {
         Self(all)
     }
 
-    /// Returns the variable `name` as a number of at most `most`, if it is set.
-    fn number(&self, name: &str, most: u64) -> Result<Option<u64>, Error> {
-        let Some(&value) = self.0.get(name).filter(|it| !it.is_ignored(name)) else {
-            return Ok(None);
-        };
-        let Value { text, source, line, .. } = value;
-        let number = value.number().filter(|&number| number <= most);
-        let remedy = format!("write a whole number up to {most}");
-        number.map(Some).ok_or_else(|| {
-            source.error(line, format!("NCCL_{name} cannot be `{text:.40}`"), &remedy)
-        })
+    /// Returns the number that is in force for the variable `name`, if it is set.
+    fn number(&self, name: &str) -> Option<u64> {
+        Some(self.0.get(name)?.number(name)?.value)
     }
 
     /// Returns the DSCP value of NCCL's data, if its traffic class is set.
-    pub fn dscp(&self) -> Result<Option<u8>, Error> {
-        Ok(self.number("IB_TC", 255)?.map(|class| class as u8 >> 2))
+    pub fn dscp(&self) -> Option<u8> {
+        self.number("IB_TC").map(|class| class as u8 >> 2)
     }
 
     /// Adds the settings to `draft`. `priority_of` maps a DSCP value as the switches do.
@@ -325,7 +351,7 @@ impl<'a> Variables<'a> {
         draft: &mut Draft,
         notes: &mut Notes,
     ) -> Result<(), Error> {
-        if !self.0.is_empty() && self.number("IB_TIMEOUT", 255)?.is_none() {
+        if !self.0.is_empty() && self.number("IB_TIMEOUT").is_none() {
             notes.assumed("NCCL's QPs have its default timeout of 20, which is 4.3 s.");
         }
         let mut unread = Vec::new();
@@ -333,9 +359,9 @@ impl<'a> Variables<'a> {
             let Value { text, source, line, .. } = value;
             let quoted = || format!("NCCL_{name}={}", source.quote(text, line));
             let (key, origin) = (format!("nccl.{}", name.to_lowercase()), format!("NCCL_{name}"));
-            let number = |most| self.number(name, most).map(Option::unwrap_or_default);
-            match name {
-                "ALGO" | "PROTO" if !text.is_empty() => {
+            value.check_number(name, notes);
+            match (name, self.number(name)) {
+                ("ALGO" | "PROTO", _) if !text.is_empty() => {
                     let list = value.whole_list(name);
                     let read = match name {
                         "ALGO" => {
@@ -345,49 +371,54 @@ impl<'a> Variables<'a> {
                     };
                     match read {
                         Ok(()) => {}
-                        Err(_) if !value.is_certain || text.contains(['$', '`', '\\']) => {
-                            unread.push(quoted());
-                        }
+                        Err(_) if !value.is_certain => unread.push(quoted()),
                         Err(ParseError(remedy)) => {
                             let problem = format!("NCCL_{name} cannot be `{list:.60}`");
                             return Err(source.error(line, problem, &remedy));
                         }
                     }
                 }
-                _ if value.is_ignored(name) => unread.push(quoted()),
-                _ if COUNTS.contains(&name) => draft.set(&key, number(65_535)?, &origin),
-                _ if SIZES.contains(&name) => {
-                    draft.set_text(&key, Bytes(number(1 << 40)?), &origin)
+                (_, Some(count)) if COUNTS.contains(&name) => draft.set(&key, count, &origin),
+                (_, Some(size)) if SIZES.contains(&name) => {
+                    draft.set_text(&key, Bytes(size), &origin)
                 }
-                _ if FLAGS.contains(&name) => draft.set(&key, number(2)? > 0, &origin),
-                "IB_TC" => {}
-                "IB_FIFO_TC" => {
-                    draft.set(
-                        "nccl.ib_fifo_priority",
-                        priority_of(number(255)? as u8 >> 2),
-                        &origin,
-                    );
+                (_, Some(flag)) if FLAGS.contains(&name) => draft.set(&key, flag > 0, &origin),
+                ("IB_TC", Some(_)) => {}
+                ("IB_FIFO_TC", Some(class)) => {
+                    draft.set("nccl.ib_fifo_priority", priority_of(class as u8 >> 2), &origin);
                 }
-                "IB_TIMEOUT" => match number(255)? {
-                    exponent @ 1..=31 => {
-                        draft.set_text("nccl.rto", Duration::from_nanos(4096 << exponent), &origin);
-                    }
-                    _ => {
-                        draft.set_text("nccl.rto", NcclSettings::MAX_RTO, &origin);
-                        notes.assumed(format!(
-                            "{} means that QPs never time out. They are given the longest timeout, \
-                             which is over two hours.",
-                            quoted()
-                        ));
-                    }
-                },
-                "IB_RETRY_CNT" => draft.set(&key, number(7)?, &origin),
+                ("IB_TIMEOUT", Some(exponent @ 1..=31)) => {
+                    draft.set_text("nccl.rto", Duration::from_nanos(4096 << exponent), &origin);
+                }
+                ("IB_TIMEOUT", Some(_)) => {
+                    draft.set_text("nccl.rto", NcclSettings::MAX_RTO, &origin);
+                    notes.assumed(format!(
+                        "{} means that QPs never time out. They are given the longest timeout, \
+                         which is over two hours.",
+                        quoted()
+                    ));
+                }
                 _ => unread.push(quoted()),
             }
         }
         if !unread.is_empty() {
             notes.left_out(format!("These variables: {}.", first_of(40, unread)));
         }
+        self.reconcile_channels(draft, notes);
         Ok(())
+    }
+
+    /// NCCL applies its minimum of channels after its maximum, so the minimum counts where they conflict.
+    fn reconcile_channels(&self, draft: &mut Draft, notes: &mut Notes) {
+        let limits = self.number("MIN_NCHANNELS").zip(self.number("MAX_NCHANNELS"));
+        if let Some((least, most)) = limits.filter(|(least, most)| least > most) {
+            let Value { source, line, .. } = self.0["MAX_NCHANNELS"];
+            draft.set("nccl.max_nchannels", least, "NCCL_MIN_NCHANNELS");
+            notes.check(format!(
+                "NCCL_MAX_NCHANNELS={most} at {}:{line} counts as {least}, because NCCL applies its \
+                 minimum last.",
+                source.path.display()
+            ));
+        }
     }
 }

@@ -10,6 +10,7 @@ use fabric_scenario::FIXED_PARAMETERS;
 use itertools::Itertools;
 
 use super::draft::Draft;
+use super::expansion::{Expansions, is_computed};
 use super::input::{Error, Source, lines_of};
 use super::notes::{Notes, counted, first_of};
 use super::shell::{self, Changes, Word, unquoted};
@@ -41,6 +42,9 @@ const FIRMWARE_TOOLS: [&str; 2] = ["mlxconfig", "mstconfig"];
 /// The options of `mlnx_qos` that have a value for each priority or class, with their short forms.
 const LIST_OPTIONS: [[&str; 2]; 4] =
     [["--pfc", "-f"], ["--prio_tc", "-p"], ["--tcbw", "-t"], ["--tsa", "-s"]];
+
+/// The option of `mlnx_qos` that gives one DSCP value its priority, as in `set,26,3`.
+const DSCP_OPTION: &str = "--dscp2prio";
 
 /// The commands of `mlxconfig` that change settings without naming them, with their short forms.
 const OTHER_COMMANDS: [&str; 5] = ["reset", "r", "set_raw", "apply", "a"];
@@ -92,6 +96,8 @@ pub(super) struct Nics<'a> {
     /// Each priority's percentage of the link.
     pub shares: Option<Vec<u16>>,
     pub mtu: Option<u64>,
+    /// The DSCP values to which `mlnx_qos` gives a priority.
+    pub by_dscp: BTreeMap<u8, Priority>,
 }
 
 fn is_name(word: &str) -> bool {
@@ -139,7 +145,7 @@ fn firmware_settings<'a>(command: &[Word<'a>]) -> Option<Assignments<'a>> {
 
 /// Returns whether a `command` may set something on a NIC that is not read from it.
 fn has_unread_part(command: &[Word]) -> bool {
-    let is_expanded = |word: &Word| word.text.contains(['$', '`']) && !word.text.contains('>');
+    let is_expanded = |word: &Word| is_computed(word.text) && !word.text.contains('>');
     if let Some(words) = arguments(command, &FIRMWARE_TOOLS) {
         if words.iter().any(|it| OTHER_COMMANDS.contains(&it.text))
             && !words.iter().any(|it| ["set", "s"].contains(&it.text))
@@ -162,7 +168,7 @@ fn has_unread_part(command: &[Word]) -> bool {
     }
     // The program may be called through a variable, a function or an alias.
     let is_setting = |word: &Word| {
-        let mut options = LIST_OPTIONS.iter().map(|it| it[0]).chain(["--trust", "--dscp2prio"]);
+        let mut options = LIST_OPTIONS.iter().map(|it| it[0]).chain(["--trust", DSCP_OPTION]);
         let is_flags =
             word.text.len() == 15 && word.text.split(',').all(|it| ["0", "1"].contains(&it));
         options.any(|it| word.text.split('=').next() == Some(it))
@@ -198,17 +204,47 @@ fn device_of<'a>(command: &[Word<'a>], program: usize) -> Vec<&'a str> {
     names(0..end).collect()
 }
 
+/// Returns the DSCP value and the priority that a `value` of [`DSCP_OPTION`] gives it. The driver sends a
+/// value whose entry is deleted to priority 0.
+fn dscp_entry(value: &str) -> Option<(u8, Priority)> {
+    let (action, dscp, priority) = value.split(',').collect_tuple()?;
+    let priority = match action {
+        "set" => priority.parse().ok()?,
+        "del" => 0,
+        _ => return None,
+    };
+    dscp.parse().ok().filter(|&dscp| dscp < 64).zip(classes::all().nth(priority))
+}
+
+/// Returns what giving this `value` to the setting `name` changes. Each DSCP value has an entry of its own.
+fn subject<'a>(name: &'a str, value: &str) -> (&'a str, Option<u8>) {
+    (name, dscp_entry(value).map(|(dscp, _)| dscp))
+}
+
+/// Returns the priority that most of these `readings` of [`DSCP_OPTION`] give each DSCP value.
+fn dscp_map(readings: &[Reading], notes: &mut Notes) -> BTreeMap<u8, Priority> {
+    let mut tallies = BTreeMap::new();
+    for reading in readings {
+        let Some((dscp, priority)) = dscp_entry(reading.text) else { continue };
+        tallies.entry(dscp).or_insert(Tally::of("NIC")).add(reading.place(), Some(priority));
+    }
+    let decide = |(dscp, tally): (u8, Tally<_>)| {
+        Some((dscp, tally.decide(&format!("The priority of DSCP {dscp}"), notes)?))
+    };
+    tallies.into_iter().filter_map(decide).collect()
+}
+
 /// Returns the values that the `commands` of a `source` leave in force, of those that `read` finds in each.
 /// A command replaces what an earlier one gave the same device. One that may never be run gives way to any that is.
 fn in_force<'a>(
     commands: &[Vec<Word<'a>>],
     read: fn(&[Word<'a>]) -> Option<Assignments<'a>>,
-    source: &Source,
+    source: &'a Source,
     notes: &mut Notes,
 ) -> Assignments<'a> {
     let (mut values, mut changes) = (Vec::<(&str, (Word, bool))>::new(), Changes::new(source));
     let (mut devices, mut positions) = (BTreeMap::new(), BTreeMap::new());
-    let mut unknown = Vec::new();
+    let mut expansions = Expansions::of(source, commands);
     let programs = [&FIRMWARE_TOOLS[..], &["mlnx_qos", "ip"]].concat();
     for command in commands {
         let Some(settings) = read(command) else { continue };
@@ -219,18 +255,19 @@ fn in_force<'a>(
         // Quotes around its program or around an argument leave a command certain, but not those around both.
         let is_certain = command[program..].iter().take(2).any(|it| changes.is_certain(it.text));
         for (name, value) in settings {
-            if !is_certain && value.text.contains('$') {
-                unknown.push(format!("{name:.40} at {}:{}", source.path.display(), value.line));
-                continue;
-            }
-            let value = (value, is_certain);
             let long = LIST_OPTIONS.iter().find(|it| it.contains(&name)).map(|it| it[0]);
             let name = long.unwrap_or(name);
-            let position = match long.is_some() || is_name(name) || name == "mtu" {
-                true => *positions.entry((device, name)).or_insert(values.len()),
-                false => values.len(),
-            };
+            if long.is_none() && !is_name(name) && !["mtu", DSCP_OPTION].contains(&name) {
+                values.push((name, (value, is_certain)));
+                continue;
+            }
+            let Some(text) = expansions.expand(name, value) else { continue };
+            let value = (Word { text, ..value }, is_certain);
+            let position = *positions.entry((device, subject(name, text))).or_insert(values.len());
             match values.get_mut(position) {
+                // Deleting another entry than the one in force changes nothing.
+                Some((_, (earlier, _)))
+                    if text.strip_prefix("del,").is_some_and(|it| !earlier.text.ends_with(it)) => {}
                 Some((_, earlier)) => {
                     if changes.replaces(name, *earlier, value) {
                         *earlier = value;
@@ -242,20 +279,16 @@ fn in_force<'a>(
     }
     // The words of a message before a command look like the name of another host.
     let single = positions.values().map(|&position| values[position]);
-    let certain = BTreeMap::from_iter(single.filter(|(_, (_, is_certain))| *is_certain));
-    values.retain(|&(name, value)| match certain.get(name) {
+    let certain = single.filter(|(_, (_, is_certain))| *is_certain);
+    let certain = BTreeMap::from_iter(certain.map(|(name, it)| (subject(name, it.0.text), it)));
+    values.retain(|&(name, value)| match certain.get(&subject(name, value.0.text)) {
         Some(&used) if !value.1 && used.0.text != value.0.text => {
             changes.replaces(name, used, value)
         }
         _ => true,
     });
     changes.report(notes);
-    if !unknown.is_empty() {
-        let places = first_of(12, unknown);
-        notes.check(format!(
-            "A setting that may never be applied is not used if its value is a variable: {places}."
-        ));
-    }
+    expansions.report(notes);
     values.into_iter().map(|(name, (value, _))| (name, value)).collect()
 }
 
@@ -389,15 +422,13 @@ impl<'a> Nics<'a> {
         self.strict = strict.map(by_priority).map(set);
         self.shares = shares.map(by_priority);
         self.mtu = smallest_mtu(&options.remove("mtu").unwrap_or_default(), notes)?;
-        // The model's NICs class packets by DSCP in the usual way, and size their own headroom.
-        let is_as_modelled =
-            |option: &str, text: &str| match (option, &Vec::from_iter(text.split(','))[..]) {
-                ("-i" | "--interface", _) | ("--trust", ["dscp"]) => true,
-                ("--dscp2prio", ["set", dscp, to]) => {
-                    dscp.parse::<u8>().is_ok_and(|it| to.parse() == Ok(it / 8))
-                }
-                _ => false,
-            };
+        let entries = options.entry(DSCP_OPTION).or_default();
+        self.by_dscp = dscp_map(entries, notes);
+        entries.retain(|entry| dscp_entry(entry.text).is_none());
+        // The model's NICs class packets by DSCP, and size their own headroom.
+        let is_as_modelled = |option: &str, text: &str| {
+            matches!((option, text), ("-i" | "--interface", _) | ("--trust", "dscp"))
+        };
         let all = options.iter().flat_map(|(option, all)| all.iter().map(move |it| (*option, it)));
         let unread = Vec::from_iter(all.filter(|&(option, it)| !is_as_modelled(option, it.text)));
         if !unread.is_empty() {

@@ -11,11 +11,12 @@ const KINDS: &str = "give SONiC's JSON or pg_profile_lookup.ini, a topology.dot,
 pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<Source>, Error> {
     let (mut sources, mut skipped, mut nvue) = (Vec::new(), Vec::new(), Vec::new());
     for &InputFile { ref path, ref contents, is_optional, is_exported_nccl } in files {
-        let text = String::from_utf8_lossy(contents).trim_start_matches('\u{feff}').to_owned();
         let is_plausible = contents.len() as u64 <= MAX_BYTES && !contents.contains(&0);
+        let text = String::from_utf8_lossy(if is_plausible { contents } else { &[] });
+        let text = text.trim_start_matches('\u{feff}').to_owned();
         let has_nvue = lines_of(&text).any(|(_, line)| calls_nvue(line));
         nvue.extend(has_nvue.then(|| path.display()));
-        if let Some(kind) = kind_of(&text).filter(|_| is_plausible) {
+        if let Some(kind) = kind_of(&text) {
             sources.push(Source { path: path.clone(), text, kind, is_exported_nccl });
         } else if !has_nvue && is_optional {
             skipped.push(path.display());
@@ -56,7 +57,7 @@ fn calls_nvue(line: &str) -> bool {
 fn kind_of(text: &str) -> Option<Kind> {
     type Test = fn(&str) -> bool;
     let tests: [(Kind, Test); 7] = [
-        (Kind::Host, |text| !env_lists::variables(text).is_empty()),
+        (Kind::Host, env_lists::recognises),
         (Kind::Sonic, sonic::recognises),
         (Kind::Dot, dot::recognises),
         (Kind::List, lists::recognises),

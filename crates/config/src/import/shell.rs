@@ -16,6 +16,11 @@ pub(super) fn unquoted(text: &str) -> &str {
     text.trim_matches(['"', '\''])
 }
 
+/// Returns whether a variable's name may have this `character`.
+pub(super) fn is_of_name(character: char) -> bool {
+    character.is_ascii_alphanumeric() || character == '_'
+}
+
 /// Returns the words of each command of a `script`. A line that ends in a backslash goes on in the
 /// next. Quotes do not group words, so the commands that are given to `ssh` or `bash -c` are found too.
 /// A substitution is a command of its own, and only its start stays in the command around it.

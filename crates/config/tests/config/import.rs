@@ -26,13 +26,13 @@ fn try_import(files: &[(&str, &str)]) -> Result<Import, Error> {
     import(&Vec::from_iter(files.iter().map(file)), "imported.toml".as_ref())
 }
 
-struct Imported {
-    import: Import,
-    fabric: Fabric,
+pub(crate) struct Imported {
+    pub import: Import,
+    pub fabric: Fabric,
 }
 
 impl Imported {
-    fn of(files: &[(&str, &str)]) -> Self {
+    pub fn of(files: &[(&str, &str)]) -> Self {
         let import = try_import(files).unwrap();
         let request = Request { text: Some(import.toml.clone()), ..Request::default() };
         let scenario = Scenario::load(&request).unwrap();
@@ -40,16 +40,16 @@ impl Imported {
     }
 
     /// Imports the example, and after it one more file.
-    fn rack_with(path: &str, text: &str) -> Self {
+    pub fn rack_with(path: &str, text: &str) -> Self {
         Self::of(&[&RACK[..], &[(path, text)]].concat())
     }
 
-    fn node(&self, name: &str) -> NodeId {
+    pub fn node(&self, name: &str) -> NodeId {
         self.fabric.topology.find_node(name).unwrap()
     }
 
     /// Returns the peer, the rate and the length at each port of a node.
-    fn ports(&self, name: &str) -> Vec<String> {
+    pub fn ports(&self, name: &str) -> Vec<String> {
         let topology = &self.fabric.topology;
         let ports = topology.ports(self.node(name)).iter();
         ports
@@ -60,7 +60,7 @@ impl Imported {
     }
 
     #[track_caller]
-    fn notes(&self, kind: NoteKind, words: &str) -> &Self {
+    pub fn notes(&self, kind: NoteKind, words: &str) -> &Self {
         let notes = &self.import.notes;
         assert!(notes.iter().any(|it| it.kind == kind && it.text.contains(words)), "{notes:#?}");
         self
@@ -261,7 +261,7 @@ fn a_mistake_is_refused_with_its_file_its_line_and_the_reason() {
 }
 
 /// Returns the scenario that the example's graph and these scripts give, without its comments.
-fn settings_from(scripts: &[(&str, &str)]) -> String {
+pub(crate) fn settings_from(scripts: &[(&str, &str)]) -> String {
     let import = try_import(&[&[("a", GRAPH)], scripts].concat()).unwrap();
     import.toml.lines().filter(|line| !line.starts_with('#')).join("\n")
 }
@@ -519,7 +519,8 @@ fn a_number_is_read_as_nccl_reads_it() {
         assert_eq!(settings(script), settings("NCCL_IB_TIMEOUT=16"), "{script}");
     }
     // This bracket ends a pattern, and not an array.
-    assert!(try_import(&[("s.sh", "case $1 in\nNCCL_IB_TIMEOUT=16) ;;\nesac")]).is_err());
+    Imported::of(&[("s.sh", "case $1 in\nNCCL_IB_TIMEOUT=16) ;;\nesac")])
+        .notes(NoteKind::Check, "NCCL_IB_TIMEOUT=16) at s.sh:2 is not used");
 }
 
 #[test]
@@ -568,7 +569,6 @@ fn a_logged_command_with_a_variable_is_no_reason_to_refuse_a_script() {
         let script = format!("export NCCL_DEBUG=INFO\nlog \"running {command}\"");
         Imported::of(&[("s.sh", &script)])
             .notes(NoteKind::Check, "is not used if its value is a variable");
-        assert!(try_import(&[("a", GRAPH), ("s.sh", command)]).is_err(), "{command}");
     }
 }
 
@@ -587,7 +587,8 @@ fn a_logged_number_that_is_out_of_range_is_no_reason_to_refuse_a_script() {
     ] {
         let script = format!("export NCCL_DEBUG=INFO\nlog \"{variable} is wrong\"");
         Imported::of(&[("s.sh", &script)]).notes(NoteKind::LeftOut, variable);
-        assert!(try_import(&[("a", GRAPH), ("s.sh", variable)]).is_err(), "{variable}");
+        Imported::of(&[("s.sh", variable)])
+            .notes(NoteKind::Check, &format!("{variable} at s.sh:1"));
     }
 }
 
@@ -596,7 +597,7 @@ fn nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base() {
     let rto = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nccl.rto;
     assert_eq!(rto("export NCCL_IB_TIMEOUT=+020"), rto("export NCCL_IB_TIMEOUT=16"));
     assert_eq!(rto("export NCCL_IB_TIMEOUT=16 NCCL_IB_TIMEOUT="), rto("export NCCL_DEBUG=INFO"));
-    assert!(try_import(&[("a", GRAPH), ("s.sh", "export NCCL_IB_TIMEOUT=0x+10")]).is_err());
+    assert_eq!(rto("export NCCL_IB_TIMEOUT=0x+10"), rto("export NCCL_IB_TIMEOUT=0"));
 }
 
 #[test]

@@ -2,6 +2,8 @@
 
 mod export;
 mod import;
+mod import_fabrics;
+mod import_scripts;
 mod rounding;
 
 use fabric_scenario::{Request, Scenario};

@@ -9,13 +9,13 @@ use itertools::Itertools;
 
 use super::classes::{Classes, has_dynamic_model};
 use super::config_db::{ConfigDb, Value};
-use super::port::SwitchPort;
+use super::port::{Switch, SwitchPort};
 use super::profiles::{LosslessProfile, Threshold, has_headroom};
 use crate::import::draft::Draft;
 use crate::import::hardware::Chip;
 use crate::import::input::Error;
 use crate::import::notes::{Notes, counted, some_of};
-use crate::import::tally::Tally;
+use crate::import::tally::{Tally, commonest};
 
 /// A switch's ingress pool.
 #[derive(Default)]
@@ -81,12 +81,8 @@ pub(in crate::import) fn buffers(
     }
     let mut switches = Vec::new();
     for (name, ports) in by_name {
-        let (port, profile) = ports[0];
-        switches.push(SwitchBuffer {
-            name,
-            pool: Pool::of(port.db(), profile.pool.as_deref())?,
-            ports,
-        });
+        let pool = commonest(ports.iter().rev().filter_map(|(_, profile)| profile.pool.as_deref()));
+        switches.push(SwitchBuffer { name, pool: Pool::of(ports[0].0.db(), pool)?, ports });
     }
 
     let groups = classes.lossless.iter().count() as u64;
@@ -105,8 +101,7 @@ pub(in crate::import) fn buffers(
         let reserved = (reserve * switch.ports.len() as u64 + headroom) * groups;
         // On NVIDIA's chips the shared headroom is memory beside the pool, and on others a part of it.
         let shared = switch.pool.shared_headroom.unwrap_or_default();
-        let pool =
-            |size: Bytes| if chip.is_spectrum() { size } else { size.saturating_sub(shared) };
+        let pool = |size: Bytes| if chip.is_spectrum { size } else { size.saturating_sub(shared) };
         let used_shared = if shares_headroom { shared } else { Bytes::ZERO };
         let size = switch.pool.size.map(|size| pool(size) + used_shared + reserved);
         tally.add(switch.name, size.or(switch.pool.whole));
@@ -332,33 +327,33 @@ pub(super) fn dynamic_parameter<'a>(db: &'a ConfigDb, name: &str) -> Option<Valu
 }
 
 impl LosslessProfile {
-    /// Finds the profile of `class` at `port`. `BUFFER_PG` may name it. Otherwise SONiC takes the one that
-    /// is named for the port's speed and cable, or makes that from the lookup table.
+    /// Finds the profile of `class` at `port`. `BUFFER_PG` may name it.
     pub(super) fn at(port: &SwitchPort, class: Priority) -> Result<Self, Error> {
         let db = port.db();
         let assigned = db.follow(
             port.get_for("BUFFER_PG", port.group_of(class)?, "profile"),
             "BUFFER_PROFILE",
         )?;
-        let is_lossless = |name: &&str| has_headroom(db, name);
-        let (megabits, cable) =
-            ((port.rate.as_bps() / 1e6).round() as u64, port.cable_as_written());
-        let usual = format!("pg_lossless_{megabits}_{cable}_profile");
-        let name = assigned.filter(is_lossless).or(Some(usual.as_str()).filter(is_lossless));
-        let mut profile = match name {
+        let mut profile = match assigned.filter(|name| has_headroom(db, name)) {
             Some(name) => Self::read(db, name)?,
-            None => port
-                .switch
-                .lookup
-                .as_ref()
-                .and_then(|it| it.find(megabits, &cable))
-                .unwrap_or_default(),
+            None => Self::for_cable(port.switch, port.rate, &port.cable_as_written())?,
         };
         if profile.threshold.is_none() {
             let exponent = dynamic_parameter(db, "default_dynamic_th").map(|it| it.number(-8..=7));
             profile.threshold = exponent.transpose()?.map(Threshold::Dynamic);
         }
         Ok(profile)
+    }
+
+    /// Returns the profile that is named for this `rate` and length of `cable`, or that SONiC makes for them
+    /// from the lookup table.
+    pub(super) fn for_cable(switch: &Switch, rate: Rate, cable: &str) -> Result<Self, Error> {
+        let megabits = (rate.as_bps() / 1e6).round() as u64;
+        let name = format!("pg_lossless_{megabits}_{cable}_profile");
+        if has_headroom(&switch.db, &name) {
+            return Self::read(&switch.db, &name);
+        }
+        Ok(switch.lookup.as_ref().and_then(|it| it.find(megabits, cable)).unwrap_or_default())
     }
 
     fn read(db: &ConfigDb, name: &str) -> Result<Self, Error> {
@@ -380,7 +375,7 @@ impl LosslessProfile {
     pub(super) fn reserve(&self, chip: &Chip, shares_headroom: bool) -> Option<Bytes> {
         let (size, xoff) = (self.size?, self.xoff.unwrap_or_default());
         let adds_up = size == xoff + self.xon.unwrap_or_default();
-        let includes_headroom = !shares_headroom && size >= xoff && (adds_up || chip.is_spectrum());
+        let includes_headroom = !shares_headroom && size >= xoff && (adds_up || chip.is_spectrum);
         Some(if includes_headroom { size - xoff } else { size })
     }
 }

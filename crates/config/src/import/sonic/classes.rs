@@ -3,6 +3,8 @@
 //! The model has one number for a packet's priority, traffic class, queue and priority group. The traffic
 //! class is taken as that number, and SONiC's maps are followed from it to the queue and the group.
 
+use std::collections::BTreeMap;
+
 use fabric_model::ids::{Priority, PrioritySet};
 use fabric_model::units::Bytes;
 use itertools::Itertools;
@@ -18,8 +20,8 @@ use crate::import::nic::Nics;
 use crate::import::notes::{Notes, some_of};
 use crate::import::tally::Tally;
 
-/// The bytes of an IP packet that are not RoCE's payload: IPv4, UDP, BTH, RETH and ICRC.
-const ROCE_HEADERS: u64 = 60;
+/// What Linux takes off an MTU for RoCE's largest headers: IPv6, UDP, BTH, XRCETH, AtomicETH and ICRC.
+const ROCE_HEADERS: u64 = 96;
 
 /// The DSCP value of CNPs unless the NIC is told otherwise.
 const USUAL_CNP_DSCP: u8 = 48;
@@ -29,7 +31,7 @@ pub(in crate::import) struct Classes {
     /// The priority of RoCE's data.
     pub data: Priority,
     pub cnp: Priority,
-    /// The priority of each DSCP value, at most ports to hosts.
+    /// The priority of each DSCP value, at most ports.
     by_dscp: Vec<Priority>,
 }
 
@@ -52,9 +54,9 @@ impl Classes {
         let (with_pfc, origin) = with_pfc(ports, nics, notes)?;
         let lossless = with_headroom(ports, with_pfc, notes)?;
         draft.set("priorities.lossless", list(lossless.iter()), origin);
-        let by_dscp = dscp_map(ports, notes)?;
+        let by_dscp = dscp_map(ports, nics, notes)?;
         let of = |dscp: u8| by_dscp[usize::from(dscp)];
-        let data = match variables.dscp()? {
+        let data = match variables.dscp() {
             Some(dscp) => {
                 if !with_pfc.is_empty() && !with_pfc.contains(of(dscp)) {
                     let priority = of(dscp);
@@ -209,29 +211,48 @@ fn with_headroom(
     Ok(lossless)
 }
 
-/// Returns the priority of each DSCP value. Without a map, each priority has eight values in a row.
-fn dscp_map(ports: &[SwitchPort], notes: &mut Notes) -> Result<Vec<Priority>, Error> {
-    let (mut tally, mut seen) = (Tally::of("switch"), Vec::new());
-    for port in ports {
-        let Some(map) = port.map_in("dscp_to_tc_map", "DSCP_TO_TC_MAP")? else { continue };
-        if seen.contains(&(&port.end.device, map)) {
-            continue;
-        }
-        seen.push((&port.end.device, map));
-        let class_of = |dscp| port.mapped("dscp_to_tc_map", "DSCP_TO_TC_MAP", dscp);
-        let classes: Vec<_> = (0..64).map(class_of).try_collect()?;
-        // A value that a map leaves out goes to class 0, and so here does one above the model's eight.
-        let classes = classes
-            .into_iter()
-            .map(|it| it.and_then(priority).unwrap_or(priority(0).expect("0 is one")));
-        tally.add(port, Some((map, classes.collect::<Vec<_>>())));
+/// Returns the priority of each DSCP value. If no switch has a map, it is that of the NICs, in which each
+/// priority has eight values in a row unless `mlnx_qos` says otherwise.
+fn dscp_map(ports: &[SwitchPort], nics: &Nics, notes: &mut Notes) -> Result<Vec<Priority>, Error> {
+    let Some(of_switches) = map_of_most_ports(ports, notes)? else {
+        let usual = (0..).zip(all().flat_map(|it| [it; 8]));
+        return Ok(usual.map(|(dscp, usual)| *nics.by_dscp.get(&dscp).unwrap_or(&usual)).collect());
+    };
+    let differences = nics.by_dscp.iter().filter_map(|(&dscp, &on_nics)| {
+        let used = of_switches[usize::from(dscp)];
+        (used != on_nics).then(|| format!("DSCP {dscp} (priority {on_nics} and class {used})"))
+    });
+    let differences = some_of(differences);
+    if !differences.is_empty() {
+        notes.check(format!(
+            "The NICs and the switches map these values differently, and the switches' class is used: \
+             {differences}."
+        ));
     }
-    let map = tally.decide_showing(
-        "The map from DSCP to class",
-        |(name, _)| format!("a map called {name}"),
-        notes,
-    );
-    Ok(map.map_or_else(|| all().flat_map(|it| [it; 8]).collect(), |(_, classes)| classes))
+    Ok(of_switches)
+}
+
+/// Returns the class that most `ports` give each DSCP value. Maps that differ only in name count as one.
+fn map_of_most_ports(
+    ports: &[SwitchPort],
+    notes: &mut Notes,
+) -> Result<Option<Vec<Priority>>, Error> {
+    let (mut tally, mut maps, mut names) = (Tally::of("port"), BTreeMap::new(), BTreeMap::new());
+    for port in ports {
+        let Some(name) = port.map_in("dscp_to_tc_map", "DSCP_TO_TC_MAP")? else { continue };
+        let classes: &mut Vec<Priority> = maps.entry((&port.end.device, name)).or_default();
+        if classes.is_empty() {
+            for dscp in 0..64 {
+                // A value that a map leaves out goes to class 0, and so here does one above the model's eight.
+                let class = port.mapped("dscp_to_tc_map", "DSCP_TO_TC_MAP", dscp)?;
+                classes.extend(class.and_then(priority).or(priority(0)));
+            }
+            names.entry(classes.clone()).or_insert(name);
+        }
+        tally.add(port, Some(classes.clone()));
+    }
+    let show = |classes: &Vec<Priority>| format!("a map called {}", names[classes]);
+    Ok(tally.decide_showing("The map from DSCP to class", show, notes))
 }
 
 /// Returns the priority that RoCE most likely has, if nothing says which DSCP value the hosts send.
@@ -242,11 +263,14 @@ fn usual_data_priority(
     notes: &mut Notes,
 ) -> Result<Priority, Error> {
     let mut candidates = PrioritySet::default();
-    for (port, class) in ports.first().into_iter().cartesian_product(all()) {
-        let is_marked = || port.of_queue(class, ["QUEUE", "wred_profile", "WRED_PROFILE"]);
-        if trims(port, class)? || (with_pfc.is_empty() && is_marked()?.is_some()) {
-            candidates.insert(class);
+    for class in all() {
+        let mut count = 0;
+        for port in ports {
+            let is_marked = || port.of_queue(class, ["QUEUE", "wred_profile", "WRED_PROFILE"]);
+            count +=
+                usize::from(trims(port, class)? || (with_pfc.is_empty() && is_marked()?.is_some()));
         }
+        candidates.set(class, count > 0 && 2 * count >= ports.len());
     }
     let candidates = if candidates.is_empty() { with_pfc } else { candidates };
     let other = candidates.iter().next().filter(|_| !candidates.contains(Priority::ROCE));

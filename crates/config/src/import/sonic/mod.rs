@@ -15,6 +15,7 @@ mod unread;
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 
+use fabric_model::units::{Bytes, Length, Rate};
 use itertools::Itertools;
 
 pub(super) use buffers::buffers;
@@ -27,9 +28,11 @@ pub(super) use queues::{OtherQueues, queues};
 use super::cable::{Cable, End, Plan, natural_key};
 use super::input::{Error, Source};
 use super::notes::{Notes, some_of};
+use super::tally::commonest;
 use config_db::ConfigDb;
 use lookup::Lookup;
 use port::Switch;
+use profiles::LosslessProfile;
 
 /// The tables from which anything is read.
 const TABLES: [&str; 20] = [
@@ -365,6 +368,16 @@ impl<'a> Switches<'a> {
     /// Returns the configuration of the port at this `end`, unless nothing is known of its switch.
     pub fn port_at<'s>(&'s self, end: &'s End, faces_host: bool) -> Option<SwitchPort<'s>> {
         Some(self.of(&end.device)?.port_at(end, faces_host))
+    }
+
+    /// Returns the headroom of the profile that most switches have for a cable of this `rate` and `length`.
+    pub fn headroom_for(&self, rate: Rate, length: Length) -> Result<Option<Bytes>, Error> {
+        let cable = format!("{}m", length.as_metres());
+        let profiles: Vec<_> = self
+            .all()
+            .map(|switch| LosslessProfile::for_cable(switch, rate, &cable))
+            .try_collect()?;
+        Ok(commonest(profiles.iter().filter_map(|profile| profile.xoff)))
     }
 
     /// Returns whether the files say that the port at this `end` is shut down.

@@ -47,8 +47,6 @@ pub(super) struct LosslessProfile {
     pub pool: Option<String>,
 }
 
-impl LosslessProfile {}
-
 pub(super) fn has_headroom(db: &ConfigDb, profile: &str) -> bool {
     db.fields("BUFFER_PROFILE", profile).any(|it| ["xoff", "headroom_type"].contains(&it))
 }

@@ -1,0 +1,115 @@
+//! Fabrics whose files are incomplete, say one thing twice, or differ from port to port.
+
+use fabric_config::import::NoteKind;
+use fabric_model::units::Bytes;
+use itertools::Itertools;
+use serde_json::{Value, json};
+
+use crate::import::Imported;
+
+const PORTS: [&str; 4] = ["Ethernet0", "Ethernet4", "Ethernet8", "Ethernet12"];
+
+/// Returns a graph of two leaves with three hosts each. `of_second` is for the second leaf's hosts.
+fn two_leaves(of_second: &str) -> String {
+    let host = |(leaf, host): (usize, usize)| {
+        let attributes = if leaf == 2 { of_second } else { "" };
+        format!("gpu{leaf}{host}:eth1 -- leaf{leaf}:{} {attributes}", PORTS[host])
+    };
+    let hosts = (1..3).cartesian_product(1..4).map(host).join("\n");
+    format!("graph {{ leaf1:Ethernet0 -- leaf2:Ethernet0\n{hosts} }}")
+}
+
+fn leaf() -> Value {
+    let each = |row: Value| Value::from_iter(PORTS.map(|port| (port, row.clone())));
+    let profile = |xoff| json!({"size": "1248", "xoff": xoff, "dynamic_th": "-3"});
+    json!({
+        "DEVICE_METADATA": {"localhost": {"hostname": "leaf1"}},
+        "PORT": each(json!({"lanes": "0", "speed": "100000"})),
+        "CABLE_LENGTH": {"AZURE": each(json!("40m"))},
+        "PORT_QOS_MAP": each(json!({"pfc_enable": "3"})),
+        "BUFFER_PROFILE": {
+            "pg_lossless_100000_40m_profile": profile("9000"),
+            "pg_lossless_100000_300m_profile": profile("30000"),
+        },
+    })
+}
+
+fn import(graph: &str, leaf: &Value) -> Imported {
+    Imported::of(&[("graph", graph), ("leaf", &leaf.to_string()), ("job", "NCCL_IB_TC=106")])
+}
+
+#[test]
+fn a_switch_without_a_file_has_the_headroom_of_the_others() {
+    for (attributes, headroom) in [
+        ("", 9000),
+        (r#"[length="40m"]"#, 9000),
+        (r#"[length="3m"]"#, 9000),
+        (r#"[length="300m"]"#, 30_000),
+    ] {
+        let imported = import(&two_leaves(attributes), &leaf());
+        let headrooms = imported.fabric.headrooms(imported.node("leaf2"));
+        assert_eq!(headrooms, [9000, headroom, headroom, headroom].map(Bytes), "{attributes}");
+    }
+    assert_eq!(import(&two_leaves(""), &leaf()).ports("gpu21"), ["leaf2 100Gbps 40m"]);
+    for unlike in [r#"[length="2km"]"#, r#"[rate="400G"]"#] {
+        import(&two_leaves(unlike), &leaf())
+            .notes(NoteKind::Assumed, "speed and length of 3 cables whose switches have no file");
+    }
+}
+
+#[test]
+fn the_map_from_dscp_is_that_of_most_ports_whichever_port_has_another() {
+    for odd in PORTS {
+        let mut leaf = leaf();
+        for port in PORTS {
+            leaf["DSCP_TO_TC_MAP"][port] = json!({"26": if port == odd { "1" } else { "3" }});
+            leaf["PORT_QOS_MAP"][port]["dscp_to_tc_map"] = json!(port);
+        }
+        let imported = import(&two_leaves(""), &leaf);
+        assert_eq!(u8::from(imported.fabric.loads[0].priority), 3, "{odd}");
+        imported.notes(NoteKind::Check, "as on 3 of 4 ports");
+    }
+}
+
+#[test]
+fn a_cable_that_is_listed_twice_has_the_attributes_of_both_lines() {
+    let (slow, fast) = (r#"[rate="25G" length="2km"]"#, r#"[rate="400G" length="3m"]"#);
+    let graph = |lines: &str| format!("graph {{ h2:eth1 -- leaf:swp2; {lines} }}");
+    for (first, second) in [("", slow), (slow, ""), (fast, slow), (slow, fast)] {
+        let lines =
+            [format!("h1:eth1 -- leaf:swp1 {first}"), format!("leaf:swp1 -- h1:eth1 {second}")];
+        let together = Imported::of(&[("a", &graph(&lines.join("\n")))]);
+        let apart = Imported::of(&[("a", &graph(&lines[0])), ("b", &graph(&lines[1]))]);
+        for imported in [together, apart] {
+            assert_eq!(imported.ports("h1"), ["leaf 25Gbps 2km"], "{lines:?}");
+            let is_noted = imported.import.notes.iter().any(|it| it.text.contains("two rates"));
+            assert_eq!(is_noted, [first, second].contains(&fast), "{lines:?}");
+        }
+    }
+}
+
+#[test]
+fn a_graph_may_name_any_preset() {
+    for entry in std::fs::read_dir("../scenario/presets").unwrap() {
+        let path = entry.unwrap().path();
+        let chip = path.file_stem().unwrap().to_str().unwrap();
+        let graph = format!(r#"graph {{ leaf [chip="{chip}"]; h1 -- leaf; h2 -- leaf }}"#);
+        let preset = Imported::of(&[("a", &graph)]).fabric.settings.switch.preset;
+        assert_eq!(preset.as_deref(), Some(chip));
+    }
+}
+
+#[test]
+fn an_nvidia_switch_without_a_preset_has_its_shared_headroom_beside_its_pool() {
+    for hwsku in ["ACS-MSN2700", "Mellanox-SN5640-C512S2"] {
+        let mut leaf = leaf();
+        leaf["DEVICE_METADATA"]["localhost"]["hwsku"] = json!(hwsku);
+        leaf["BUFFER_POOL"]["ingress_lossless_pool"] =
+            json!({"size": "5000000", "xoff": "1000000"});
+        let imported = import(&two_leaves(""), &leaf);
+        assert_eq!(
+            imported.fabric.buffer_layout(imported.node("leaf1"))[0].pool(),
+            Bytes(5_000_000)
+        );
+    }
+}

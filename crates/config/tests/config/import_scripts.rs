@@ -1,0 +1,136 @@
+//! Hosts' scripts and jobs' files as people write them: with lists, variables and values out of range.
+
+use fabric_config::import::NoteKind;
+use fabric_model::units::Bytes;
+
+use crate::import::{Imported, settings_from};
+
+fn settings(script: &str) -> String {
+    settings_from(&[("s.sh", script)])
+}
+
+#[test]
+fn a_variable_in_a_list_ends_where_its_item_does() {
+    let plain = settings("NCCL_IB_TC=136\nNCCL_PROTO=LL,Simple");
+    for (file, is_data) in [
+        (r#"command: ["mpirun", "-x", "NCCL_IB_TC=136", "-x", "NCCL_PROTO=LL,Simple"]"#, true),
+        ("command: [mpirun, -x, 'NCCL_PROTO=LL,Simple', -x, NCCL_IB_TC=136, job]", true),
+        ("env: ['NCCL_PROTO=LL,Simple', NCCL_IB_TC=136]", true),
+        (r#"{"Env":["A=1","NCCL_IB_TC=136","NCCL_PROTO=LL,Simple"],"ID":"7"}"#, true),
+        (
+            "{\r\n \"Env\": [\r\n  \"NCCL_IB_TC=136\",\r\n  \"NCCL_PROTO=LL,Simple\"\r\n ]\r\n}",
+            true,
+        ),
+        (r#"{"run": "export NCCL_IB_TC=136\nexport NCCL_PROTO=\"LL,Simple\"\njob"}"#, false),
+        (r#"{"a": "-x NCCL_IB_TC=136", "b": "-x NCCL_PROTO=LL,Simple"}"#, false),
+        (r#"run(["env", "NCCL_IB_TC=136", "NCCL_PROTO=LL,Simple"])"#, false),
+    ] {
+        assert_eq!(settings(file), plain, "{file}");
+        let notes = Imported::of(&[("job", file)]).import.notes;
+        assert_eq!(notes.iter().all(|it| !it.text.contains("job:")), is_data, "{file} {notes:?}");
+    }
+}
+
+#[test]
+fn variables_are_read_from_keys_with_values_and_from_a_log_that_ray_has_added_to() {
+    for file in [
+        "env:\n- key: NCCL_IB_TIMEOUT\n  value: '16'",
+        "(Worker pid=7) n1:7:7 [0] NCCL INFO NCCL_IB_TIMEOUT set by environment to 16. [repeated 7x across cluster]",
+        "n1:7:7 [0] NCCL INFO NCCL_IB_TIMEOUT set by environment to 16.\x1b[32m [repeated 2x across cluster]\x1b[0m",
+    ] {
+        assert_eq!(settings(file), settings("NCCL_IB_TIMEOUT=16"), "{file}");
+    }
+    Imported::of(&[("job.py", "import os\nos.environ['NCCL_IB_TC'] = '106'")])
+        .notes(NoteKind::Check, "job.py:2 names NCCL_IB_TC");
+}
+
+#[test]
+fn a_value_that_the_script_alone_decides_is_worked_out() {
+    for (script, plain) in [
+        ("export NCCL_IB_TIMEOUT=${NCCL_IB_TIMEOUT:-22}", "NCCL_IB_TIMEOUT=22"),
+        ("export NCCL_IB_TIMEOUT=\"${1:-${T-22}}\"", "NCCL_IB_TIMEOUT=22"),
+        ("NCCL_IB_TIMEOUT=16\nNCCL_IB_TIMEOUT=${NCCL_IB_TIMEOUT:-22}", "NCCL_IB_TIMEOUT=16"),
+        ("T=\"16\"; U=$T\nmpirun -x NCCL_IB_TIMEOUT=${U:-22} job\nU=3", "NCCL_IB_TIMEOUT=16"),
+        ("export NCCL_ALGO=${ALGO:-\"Tree\"}", "NCCL_ALGO=Tree"),
+        ("MTU=1500\nip link set eth2 mtu $MTU", "ip link set eth2 mtu 1500"),
+        ("P=0,0,0,0,1,0,0,0\nmlnx_qos -i $1 -f \"$P\"", "mlnx_qos -i eth2 -f 0,0,0,0,1,0,0,0"),
+        ("mlxconfig -d a set RPG_AI_RATE_P1=${AI:-50}", "mlxconfig -d a set RPG_AI_RATE_P1=50"),
+    ] {
+        assert_eq!(settings(script), settings(plain), "{script}");
+        Imported::of(&[("s.sh", script)]).notes(NoteKind::Check, "own variables and defaults");
+    }
+}
+
+#[test]
+fn a_value_that_only_running_the_script_would_give_is_reported_and_the_rest_is_imported() {
+    let plain = "export NCCL_IB_QPS_PER_CONNECTION=4";
+    for computed in [
+        "export NCCL_MIN_NCHANNELS=$1",
+        "export NCCL_IB_TC=$((26 << 2))",
+        "export NCCL_BUFFSIZE=`cat size`",
+        "export NCCL_IB_QPS_PER_CONNECTION=$(nproc)",
+        "if big; then T=22; else T=16; fi; export NCCL_IB_TIMEOUT=${T:-18}",
+        "for T in 16 22; do NCCL_IB_TIMEOUT=${T:-18} job; done",
+        "T=1; export NCCL_IB_TIMEOUT=${T}6",
+        "ip link set eth2 mtu $MTU",
+        "mlnx_qos -i eth2 --pfc $PFC",
+        "mlxconfig -d a set RPG_AI_RATE_P1=$2",
+    ] {
+        let script = format!("{plain}\n{computed}");
+        assert_eq!(settings(&script), settings(plain), "{script}");
+        Imported::of(&[("s.sh", &script)])
+            .notes(NoteKind::Check, "script alone does not decide")
+            .notes(NoteKind::Check, "at s.sh:2");
+    }
+}
+
+#[test]
+fn a_number_out_of_range_counts_as_what_nccl_runs_with() {
+    for (written, in_force) in [
+        ("NCCL_IB_RETRY_CNT=13", "NCCL_IB_RETRY_CNT=5"),
+        ("NCCL_IB_TIMEOUT=1000", "NCCL_IB_TIMEOUT=0"),
+        ("NCCL_IB_TIMEOUT=0x+10", "NCCL_IB_TIMEOUT=0"),
+        ("NCCL_IB_TIMEOUT=22s", "NCCL_IB_TIMEOUT=22"),
+        ("NCCL_MIN_NCHANNELS=112", "NCCL_MIN_NCHANNELS=64"),
+        ("NCCL_MAX_NCHANNELS=0", "NCCL_MAX_NCHANNELS=1"),
+        ("NCCL_MIN_NCHANNELS=8 NCCL_MAX_NCHANNELS=4", "NCCL_MIN_NCHANNELS=8 NCCL_MAX_NCHANNELS=8"),
+        ("NCCL_MAX_NCHANNELS=-2", "NCCL_DEBUG=INFO"),
+        ("NCCL_IB_TC=-1", "NCCL_DEBUG=INFO"),
+        ("NCCL_PXN_DISABLE=true", "NCCL_DEBUG=INFO"),
+        ("NCCL_BUFFSIZE=4M", "NCCL_DEBUG=INFO"),
+    ] {
+        let [imported, plain] = [written, in_force].map(|it| Imported::of(&[("s.sh", it)]));
+        assert_eq!(imported.fabric.settings, plain.fabric.settings, "{written}");
+        imported.notes(NoteKind::Check, "at s.sh:1");
+    }
+}
+
+#[test]
+fn the_nics_map_from_dscp_counts_unless_the_switches_have_one() {
+    let script = |entries: &[&str]| {
+        let entries = entries.iter().map(|it| format!("mlnx_qos -i eth1 --dscp2prio={it}\n"));
+        String::from_iter(entries) + "mlnx_qos -i eth1 --pfc 0,0,0,0,0,1,0,0\nNCCL_IB_TC=106"
+    };
+    for (entries, data, cnp) in [
+        (&["set,26,5"][..], 5, 6),
+        (&["set,26,2", "set,48,7", "set,26,5"], 5, 7),
+        (&["set,26,5", "del,26,3"], 5, 6),
+        (&["set,26,5", "del,26,5"], 0, 6),
+    ] {
+        let Imported { fabric, import } = Imported::of(&[("s.sh", &script(entries))]);
+        let priorities = [fabric.loads[0].priority, fabric.settings.nic.cnp_priority];
+        assert_eq!(priorities.map(u8::from), [data, cnp], "{entries:?}");
+        assert_eq!(import.notes.iter().any(|it| it.text.contains("not protect")), data != 5);
+    }
+    let rack = Imported::rack_with("s.sh", &script(&["set,26,5"]));
+    assert_eq!(u8::from(rack.fabric.loads[0].priority), 3);
+    rack.notes(NoteKind::Check, "DSCP 26 (priority 5 and class 3)");
+}
+
+#[test]
+fn an_mtu_must_have_room_for_the_largest_headers_of_roce() {
+    for (mtu, payload) in [(4191, 2048), (4192, 4096)] {
+        let imported = Imported::of(&[("s.sh", &format!("ip link set eth2 mtu {mtu}"))]);
+        assert_eq!(imported.fabric.settings.packet.payload, Bytes(payload));
+    }
+}
