@@ -1,5 +1,5 @@
-//! Workers as a Slurm job array. Its tasks are found by their job's name, so there is no list of
-//! job ids to go stale.
+//! Workers as a Slurm job array. Its tasks are found by their job's name and folder, so there is no
+//! list of job ids to go stale.
 
 use std::fs;
 use std::io::ErrorKind;
@@ -16,6 +16,7 @@ use crate::setup::cluster_file;
 use crate::{ClusterFile, Hash};
 
 const FOLDER: &str = "slurm";
+const JOB_PREFIX: &str = "fabric-";
 const SCRIPT_NAME: &str = "worker.sh";
 const SCRIPT: &str = include_str!("worker.sh");
 /// Slurm kills a task that is still there 30 s after it was cancelled.
@@ -51,7 +52,8 @@ impl Array {
     pub fn of(folder: &Path) -> Result<Self> {
         let cluster_file = cluster_file(folder);
         let cluster = Hash::of(ClusterFile::read(&cluster_file)?.token.as_bytes()).short();
-        Ok(Self { dir: folder.join(FOLDER), cluster_file, job_name: format!("fabric-{cluster}") })
+        let job_name = format!("{JOB_PREFIX}{cluster}");
+        Ok(Self { dir: folder.join(FOLDER), cluster_file, job_name })
     }
 
     /// Refuses a cluster's `folder` in which the script would replace a user's own.
@@ -90,14 +92,25 @@ impl Array {
             return Ok(Vec::new());
         }
         let mut squeue = Command::new("squeue");
-        squeue.args(["--noheader", "--all", "--array", "--me", "--name", &self.job_name]);
-        squeue.arg("--Format=ArrayJobID:|,ArrayTaskID:|,State:|,RestartCnt:|,ReasonList:|");
+        squeue.args(["--noheader", "--all", "--array", "--me"]);
+        squeue.arg("--Format=ArrayJobID:|,ArrayTaskID:|,State:|,RestartCnt:|,ReasonList:|,Name:|,WorkDir:|");
         let unclear = |line| Kind::Local.because(format!("squeue said `{line}`"));
         let listed = call(&mut squeue)?;
-        let tasks = listed.lines().map(|line| Task::parse(line).ok_or_else(|| unclear(line)));
+        let own = listed.lines().filter(|line| self.is_own(line));
+        let tasks = own.map(|line| Task::parse(line).ok_or_else(|| unclear(line)));
         let mut tasks = tasks.collect::<Result<Vec<_>>>()?;
         tasks.sort_by_key(|task| task.index);
         Ok(tasks)
+    }
+
+    /// Whether a `line` of squeue's is about one of this array's tasks. A job's name comes from the token
+    /// at the time, and its folder may have been moved, so either one identifies it.
+    fn is_own(&self, line: &str) -> bool {
+        let mut fields =
+            line.trim_end().trim_end_matches('|').splitn(7, '|').skip(5).map(str::trim);
+        let (Some(name), Some(dir)) = (fields.next(), fields.next()) else { return false };
+        let is_here = || Some(fs::canonicalize(dir).ok()? == self.dir.canonicalize().ok()?);
+        name == self.job_name || name.starts_with(JOB_PREFIX) && is_here() == Some(true)
     }
 
     /// Cancels every task, waits for them to end, and counts them.
@@ -144,8 +157,9 @@ impl Array {
     }
 }
 
+/// Every release's script begins with the same two lines, and some releases wrote no receipt.
 fn outputs(dir: &Path) -> Outputs {
-    Outputs::new(dir, "cluster up").recognising(|start| start == SCRIPT)
+    Outputs::new(dir, "cluster up").recognising(|it| it.lines().take(2).eq(SCRIPT.lines().take(2)))
 }
 
 fn of_output(error: OutputError) -> crate::error::Error {
@@ -206,5 +220,26 @@ mod tests {
         fs::write(array.script(), "mine").unwrap();
         assert_eq!(array.install().unwrap_err().kind, Kind::Invalid);
         assert_eq!(fs::read(array.script()).unwrap(), b"mine");
+    }
+
+    #[test]
+    fn an_earlier_releases_script_may_be_replaced() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join(FOLDER)).unwrap();
+        let earlier = "#!/bin/sh\n# One task of the job array: a fabric-bench worker. \
+                       The arguments are the program, the cluster's\nexit $status\n";
+        fs::write(dir.path().join(FOLDER).join(SCRIPT_NAME), earlier).unwrap();
+        Array::check_folder(dir.path()).unwrap();
+    }
+
+    #[test]
+    fn a_folders_tasks_are_found_whatever_their_token_was_and_no_others() {
+        let dir = tempfile::tempdir().unwrap();
+        let (cluster_file, job_name) = (PathBuf::new(), "fabric-new".into());
+        let array = Array { dir: dir.path().to_owned(), cluster_file, job_name };
+        let is_own = |name, dir| array.is_own(&format!("7|1|RUNNING|0|n1|{name}|{dir}|"));
+        let here = dir.path().to_str().unwrap();
+        assert!(is_own("fabric-old", here) && is_own("fabric-new", "/moved"));
+        assert!(!is_own("fabric-old", "/") && !is_own("analysis", here));
     }
 }
