@@ -30,6 +30,8 @@ pub(crate) const MAX_INLINE_BYTES: u64 = 256 << 10;
 pub const MAX_TEXT_BYTES: usize = 512 << 10;
 /// The longest [`Sweep::settings`].
 pub const MAX_SETTINGS_BYTES: usize = 1000;
+/// How much of [`JobSpec::varied`] a cluster keeps. It serves only to list and find the run.
+pub(crate) const MAX_VARIED_CHARS: usize = 400;
 /// The most runs that one request may name.
 pub const MAX_RUNS: usize = 500;
 /// The most files that one scenario may name.

@@ -7,8 +7,8 @@ use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{Client, upload_again};
 use crate::api::{
-    JobOptions, JobSpec, MAX_REQUEST_BYTES, MAX_SETTINGS_BYTES, OpenSweep, RequestId,
-    SharedScenario, Submit, Sweep,
+    JobOptions, JobSpec, MAX_REQUEST_BYTES, MAX_SETTINGS_BYTES, MAX_VARIED_CHARS, OpenSweep,
+    RequestId, SharedScenario, Submit, Sweep,
 };
 use crate::delta::Base;
 use crate::error::{Kind, Result};
@@ -41,7 +41,8 @@ impl<'a> Submission<'a> {
             if !seen.insert(entry.key) {
                 continue;
             }
-            let mut spec = JobSpec { varied: batch.describe(values), job_options, ..job.into() };
+            let varied = batch.describe(values).chars().take(MAX_VARIED_CHARS).collect();
+            let mut spec = JobSpec { varied, job_options, ..job.into() };
             if job.scenario.len() > MAX_OWN_TEXT_BYTES {
                 let shared = share(&job.scenario, &mut bases);
                 files.entry(shared.base).or_insert(job.scenario.as_bytes());
@@ -115,7 +116,7 @@ impl Client {
             settings: self.settings[..self.settings.floor_char_boundary(MAX_SETTINGS_BYTES)]
                 .to_owned(),
         };
-        let lengths = jobs.iter().map(|(_, job)| job.scenario.len() + json(&job.shared).len());
+        let lengths = jobs.iter().map(|(_, job)| json(job).len());
         let longest = lengths.max().unwrap_or(1);
         let size = (MAX_REQUEST_BYTES / 4 / longest).clamp(1, JOBS_IN_A_REQUEST);
         let mut requests = jobs.chunks(size).map(|jobs| self.submit_part(jobs, files));

@@ -10,14 +10,14 @@ use serde::{Deserialize, Serialize};
 use super::limits::{check_limit, check_plain, json_bytes};
 use super::{Server, lock};
 use crate::Hash;
-use crate::api::{JobSpec, MAX_FOLLOWERS, MAX_INPUTS, MAX_RUNS, MAX_TEXT_BYTES, Submit};
+use crate::api::{
+    JobSpec, MAX_FOLLOWERS, MAX_INPUTS, MAX_RUNS, MAX_TEXT_BYTES, MAX_VARIED_CHARS, Submit,
+};
 use crate::catalog::{Part, PlannedRun};
 use crate::delta::{Base, Delta};
 use crate::error::{At, Kind, Result};
 use crate::process::run_blocking;
 
-/// A value can be a whole table, and a listing has no use for that.
-const MAX_VARIED_CHARS: usize = 400;
 const MAX_PARTS_IN_MEMORY: usize = 64;
 
 /// The stored file of a part. Each job has its differences from one `scenario` in place of its own.
