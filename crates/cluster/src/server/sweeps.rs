@@ -107,7 +107,14 @@ impl Server {
         as_of: AsOf,
     ) -> Result<()> {
         self.read().await?;
-        let record = self.replica().catalog.cancel(sweep, as_of)?;
+        let record = {
+            let catalog = &self.replica().catalog;
+            let has_ended = |it: &Submission| {
+                !catalog.is_partial(sweep)
+                    && catalog.runs_in(&it.parts).all(|run| !catalog.state_in(it, run).is_pending())
+            };
+            catalog.cancel(sweep, as_of)?.filter(|_| !catalog.sweep(sweep).is_some_and(has_ended))
+        };
         self.write(Vec::from_iter(record)).await?;
         let mut attempted = self.mirror().attempted();
         attempted.retain(|&run| self.replica().catalog.is_in_sweep(run, sweep));

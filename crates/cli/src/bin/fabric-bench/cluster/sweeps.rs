@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use clap::Subcommand;
 use fabric_cluster::Remote;
-use fabric_cluster::api::{CancelSweep, FindSweep, ListSweeps, SweepStatus};
+use fabric_cluster::api::{CancelSweep, FindSweep, Follow, ListSweeps, SweepStatus};
 use fabric_study::stored::StudyKind;
 use fabric_study::sweep::Table;
 use fabric_study::{BatchControl, RunCounts};
@@ -66,6 +66,10 @@ pub fn sweeps(args: &Args) -> Outcome {
         Command::Cancel { sweep } => {
             let sweep = remote.call(&FindSweep { id: sweep.clone() })?.id;
             remote.call(&CancelSweep { sweep })?;
+            let has_ended = |it: SweepStatus| !it.sweep.is_cancelled && it.queued + it.running == 0;
+            if remote.call(&Follow { sweep, since: 0 }).is_ok_and(|it| has_ended(it.status)) {
+                return print_line(format_args!("Sweep {} has ended already.", sweep.short()));
+            }
             print_line(format_args!("Cancelled sweep {}.", sweep.short()))
         }
     }
