@@ -9,7 +9,7 @@ use fabric_durable::STAGING_PREFIX;
 use fabric_engine::RunControl;
 use fabric_records::{Run, Summary, ensure_plain_folder};
 use fabric_study::{BUILD, MeasuredRun, Reruns, remake};
-use futures_util::{StreamExt, TryStreamExt, stream};
+use futures_util::{Stream, StreamExt, TryStreamExt, stream};
 
 use super::Client;
 use crate::api::{ListRuns, RequestId, RunPage, SaveRun, SharedScenario, VerifyRun, Versioned};
@@ -31,8 +31,8 @@ impl Drop for StopOnDrop {
 }
 
 impl Client {
-    /// Puts a run's folder at `dir`, which must not exist, durably and whole or not at all. Its summary says on
-    /// how many machines the result has just been found intact.
+    /// Puts a run's folder at `dir`, durably and whole or not at all. Its summary says on how many machines
+    /// the result has just been found intact. If `dir` exists, it must hold that very result already.
     ///
     /// Tables that were not stored are made again on this machine, and checked against the digest.
     pub async fn fetch(&self, run: Hash, dir: &Path) -> Result<Run> {
@@ -40,11 +40,12 @@ impl Client {
     }
 
     async fn fetch_with(&self, run: Hash, dir: &Path, threads: usize) -> Result<Run> {
-        if dir.symlink_metadata().is_ok() {
-            return Err(Kind::Invalid.because(fabric_records::Error::Exists(dir.to_owned())));
-        }
         let record = self.call(&VerifyRun { run }).await?;
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
+        if dir.symlink_metadata().is_ok() {
+            let dir = dir.to_owned();
+            return run_blocking(move || fetched_before(&dir, result.measured.summary)).await;
+        }
         let Summary { build, version, .. } = &result.measured.summary;
         if let Some(build) = build.as_ref().filter(|&it| result.is_metrics_only && it != BUILD) {
             return Err(Kind::OtherBuild.because(format!(
@@ -105,9 +106,24 @@ impl Client {
 
     /// Fetches each run to its folder, a few at a time.
     pub async fn fetch_all(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Run>> {
+        self.fetch_each(runs).try_collect().await
+    }
+
+    /// Does as [`Self::fetch_all`], but goes on past a run that is lost, is deleted or needs another
+    /// build. That run's error takes its place.
+    pub async fn fetch_available(&self, runs: &[(Hash, PathBuf)]) -> Result<Vec<Result<Run>>> {
+        use Kind::{MissingFile, NotFound, OtherBuild};
+        let fetches = self.fetch_each(runs).map(|fetched| match fetched {
+            Err(error) if !matches!(error.kind, MissingFile | NotFound | OtherBuild) => Err(error),
+            fetched => Ok(fetched),
+        });
+        fetches.try_collect().await
+    }
+
+    fn fetch_each(&self, runs: &[(Hash, PathBuf)]) -> impl Stream<Item = Result<Run>> {
         let threads = (self.cores / runs.len().clamp(1, FETCHES_AT_ONCE)).max(1);
-        let fetches = stream::iter(runs).map(|(run, dir)| self.fetch_with(*run, dir, threads));
-        fetches.buffered(FETCHES_AT_ONCE).try_collect().await
+        let fetches = stream::iter(runs).map(move |(run, dir)| self.fetch_with(*run, dir, threads));
+        fetches.buffered(FETCHES_AT_ONCE)
     }
 
     /// Lists up to any limit, in as many requests as that takes.
@@ -190,6 +206,22 @@ impl Client {
         self.on_any_server(|server_client| async move { server_client.download(file, path).await })
             .await
     }
+}
+
+/// Opens the run in `dir`, if it is intact and has this `summary` but for the count of copies, which it updates.
+fn fetched_before(dir: &Path, summary: Summary) -> Result<Run> {
+    let is_same = |run: &Run| {
+        let Summary { saved, copies, .. } = run.summary;
+        run.summary == Summary { saved, copies, ..summary.clone() } && run.verify().is_ok()
+    };
+    let run = ensure_plain_folder(dir).and_then(|()| Run::open(dir)).ok().filter(is_same);
+    let exists = || Kind::Invalid.because(fabric_records::Error::Exists(dir.to_owned()));
+    let mut run = run.ok_or_else(exists)?;
+    if run.summary != summary {
+        run.summary = summary;
+        run.write_summary()?;
+    }
+    Ok(run)
 }
 
 /// Makes the contents and the names of a folder's files durable.

@@ -197,18 +197,29 @@ fn list(remote: &Remote, args: &ListArgs) -> Outcome {
 
 /// Runs that differ only in their settings would share a folder, so then each gets one of its own.
 fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
-    let (done, missing): (Vec<_>, Vec<_>) = records.iter().partition(|it| it.result.is_some());
+    let (mut keys, mut places) = (HashSet::new(), HashSet::new());
+    let records = Vec::from_iter(records.iter().filter(|run| keys.insert(run.key)));
+    // Runs without a result count too, so that a later fetch puts each run in the same place.
+    let is_crowded = !records.iter().all(|run| places.insert((&run.scheme, run.seed)));
+    let (done, missing): (Vec<_>, Vec<_>) = records.into_iter().partition(|it| it.result.is_some());
     missing.iter().for_each(|run| {
         eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
     });
-    let mut places = HashSet::new();
-    let is_crowded = !done.iter().all(|run| places.insert((&run.scheme, run.seed)));
     let place = |run: &&RunRecord| {
         let parent = if is_crowded { out.join(run.key.short()) } else { out.to_owned() };
         (run.key, run_dir(&parent, &run.scheme, run.seed))
     };
-    let fetched = remote.wait(remote.client.fetch_all(&Vec::from_iter(done.iter().map(place))))?;
-    fetched.iter().try_for_each(|run| print_line(run.dir.display()).map(drop))?;
+    let (wanted, mut last_error) = (Vec::from_iter(done.iter().map(place)), None);
+    for (run, fetched) in done.iter().zip(remote.wait(remote.client.fetch_available(&wanted))?) {
+        match fetched {
+            Ok(run) => _ = print_line(run.dir.display())?,
+            Err(mut error) => {
+                error.message = format!("cannot fetch run {}: {error}", run.key.short());
+                last_error.replace(error).into_iter().for_each(eprint_line);
+            }
+        }
+    }
+    last_error.map_or(Ok(()), Err)?;
     Ok(if missing.is_empty() { Exit::Done } else { Exit::Incomplete })
 }
 

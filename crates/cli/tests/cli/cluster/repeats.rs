@@ -1,0 +1,52 @@
+//! Commands that are given twice, or too late.
+
+use std::fs;
+
+use super::{Cluster, bundle};
+use crate::harness::names_in;
+
+const SWEEP: &str = "sweep scenario.toml --scheme hpcc --out s --seeds";
+
+#[test]
+fn a_repeated_fetch_gets_the_rest_and_refuses_a_folder_that_differs() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call(&format!("{SWEEP} 3")).exits(0);
+    let fetch = format!("runs fetch --sweep {} --out f", cluster.sweep_of(3));
+    cluster.call(&fetch).exits(0);
+    fs::remove_dir_all(cluster.test_dir.path("f/hpcc/seed-2")).unwrap();
+    cluster.call(&fetch).exits(0);
+    assert_eq!(names_in(&cluster.test_dir.path("f/hpcc")).len(), 3);
+
+    cluster.test_dir.write("f/hpcc/seed-1/scenario.toml", "edited");
+    cluster.call(&fetch).exits(2).complains("already exists");
+}
+
+#[test]
+fn a_fetch_goes_on_past_a_lost_result() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call(&format!("{SWEEP} 10")).exits(0);
+    let lost = cluster.runs().into_iter().min_by_key(|run| run.key).unwrap();
+    fs::remove_file(cluster.stored("server-1", bundle(&lost))).unwrap();
+    let fetch = format!("runs fetch --sweep {} --out f", cluster.sweep_of(10));
+    cluster.call(&fetch).exits(3).complains(&format!("cannot fetch run {}", lost.key.short()));
+    assert_eq!(names_in(&cluster.test_dir.path("f/hpcc")).len(), 9);
+}
+
+#[test]
+fn a_run_that_is_named_twice_is_fetched_and_deleted_once() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call(&format!("{SWEEP} 1")).exits(0);
+    let key = cluster.runs()[0].key;
+    let twice = format!("{key} {}", key.short());
+    cluster.call(&format!("runs fetch {twice} --out f")).exits(0).prints("f/hpcc/seed-1");
+    cluster.call(&format!("runs delete {twice}")).exits(0).prints("Deleted 1 run");
+}
+
+#[test]
+fn cancelling_a_sweep_that_has_ended_changes_nothing() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call(&format!("{SWEEP} 1")).exits(0);
+    let cancel = format!("sweeps cancel {}", cluster.sweep_of(1));
+    cluster.call(&cancel).exits(0).prints("has ended already");
+    cluster.call("sweeps list").exits(0).prints("ended");
+}
