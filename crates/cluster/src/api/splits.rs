@@ -52,6 +52,9 @@ pub struct OfferWindows {
     pub invitation: Invitation,
     /// How many cores they could use.
     pub cores: usize,
+    /// How many cores of helpers they have.
+    #[serde(default)]
+    pub helping: usize,
 }
 
 /// How other workers reach the one that leads a split run or a sampled run.

@@ -191,7 +191,7 @@ pub enum Cause {
     /// Its worker's own disk or system failed it. The run may also be too large for that disk.
     #[serde(rename = "unfit")]
     WorkerFault,
-    /// Its worker ran out of memory, and had other runs too.
+    /// Its worker ran out of memory, and had other runs too. Or a follower could not hold its partition.
     Crowded,
     /// It needs more memory than its worker has.
     OutOfMemory,
@@ -325,6 +325,14 @@ impl RunRecord {
     /// Records an attempt as incomplete, and queues the run again or gives up on it.
     pub(crate) fn interrupt(&mut self, id: AttemptId, cause: Cause, reason: &str) {
         if !self.end(id, Status::Incomplete, cause, Some(reason)) {
+            // A leader sees only that a follower has hung up, and may say so before that one says why.
+            let ending =
+                self.attempts.iter_mut().find(|it| it.id == id).and_then(|it| it.ending.as_mut());
+            if let Some(ending) =
+                ending.filter(|it| (it.cause, cause) == (Cause::Lost, Cause::Crowded))
+            {
+                (ending.cause, ending.reason) = (cause, Some(reason.to_owned()));
+            }
             return;
         }
         if cause == Cause::InvalidScenario {

@@ -126,16 +126,14 @@ impl Server {
     }
 
     async fn send_to_rendezvous(&self, claim: &Claim) -> Result<Option<Assignment>> {
-        let Some((attempt, invitation)) = self.wait_for_rendezvous_slot(claim.worker).await else {
-            return Ok(None);
-        };
+        let slot = self.wait_for_rendezvous_slot(claim.worker, &claim.room).await;
+        let Some((attempt, invitation, partition)) = slot else { return Ok(None) };
         Ok(self.job(attempt.run).await?.ok().map(|job| Assignment {
             attempt,
             job,
             role: Role::Follower(invitation),
             threads: 1,
-            // A partition says nothing of the memory that a sweep's other runs need.
-            sweep: attempt.run,
+            sweep: partition,
             is_interactive: false,
             suspends: Vec::new(),
         }))

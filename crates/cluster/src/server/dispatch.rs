@@ -204,7 +204,7 @@ mod tests {
         for (attempt, expected) in attempts.into_iter().zip([[0, 1], [0, 0]]) {
             let keys = KeyPair { certificate: String::new(), key: String::new() };
             let invitation = Invitation { address: ([127, 0, 0, 1], 1).into(), keys };
-            let offer = OfferWindows { attempt, invitation, cores: 0 };
+            let offer = OfferWindows { attempt, invitation, cores: 0, helping: 0 };
             mirror.offers.insert(run, Offer::after(None, offer));
             assert_eq!(ended(&mirror), expected);
         }

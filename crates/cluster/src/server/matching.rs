@@ -1,7 +1,7 @@
 //! Which work suits a worker that asks for some. It does no I/O.
 
 use std::cmp::Reverse;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use super::mirror::Mirror;
 use super::offers::Offer;
@@ -20,6 +20,8 @@ const TOO_FAR_TO_OVERTAKE: u8 = 7;
 const WAIT_FOR_A_LARGE_WORKER: Duration = Duration::from_millis(100);
 /// It waits this long for a free core, before it suspends another run.
 const WAIT_FOR_A_FREE_CORE: Duration = Duration::from_millis(250);
+/// A run that fits only a worker that has left waits this long for it, which allows for a reboot or a requeue.
+const WAIT_FOR_A_RETURN: Duration = Duration::from_secs(300);
 
 /// What a worker is to be given. A run is reserved for it.
 pub(super) struct Match {
@@ -28,6 +30,14 @@ pub(super) struct Match {
     pub is_interactive: bool,
     pub threads: usize,
     pub suspends: Vec<Hash>,
+}
+
+/// How much of the cluster an owner has.
+struct Share {
+    /// The runs under way.
+    runs: usize,
+    /// Those, and one for each core of their helpers.
+    with_helpers: usize,
 }
 
 pub(super) enum Work {
@@ -39,7 +49,8 @@ impl Mirror {
     /// Finds work for a `worker`. `place` is this server's index among how many.
     ///
     /// An interactive run goes before an interactive run's windows, and those before a sweep's run
-    /// and then its windows. Backup attempts come last.
+    /// and then its windows. But no windows go before the run of an owner who has a smaller share.
+    /// Backup attempts come last.
     pub fn find_work(
         &mut self,
         place: (usize, usize),
@@ -52,10 +63,12 @@ impl Mirror {
         // A helper's memory says nothing of what a whole run needs, so a worker notes it under the run's key.
         let windows = self.offered().map(|turn| Turn { sweep: turn.run, ..turn });
         let windows = windows.filter(|turn| !room.held.contains(&turn.run) && takes(turn));
-        let windows = windows.min_by_key(|it| (!it.is_interactive, self.offers[&it.run].served));
+        let windows = windows.min_by_key(|it| {
+            (!it.is_interactive, self.share_of(it.owner).with_helpers, self.offers[&it.run].served)
+        });
         let (turn, open_attempt_count) = match (fresh, windows) {
             (Some(fresh), None) => (fresh, Some(0)),
-            (Some(fresh), Some(other)) if fresh.is_interactive >= other.is_interactive => {
+            (Some(fresh), Some(other)) if !self.windows_go_first(&other, &fresh) => {
                 (fresh, Some(0))
             }
             (_, Some(windows)) => (windows, None),
@@ -91,7 +104,28 @@ impl Mirror {
 
     pub fn has_larger_worker_than(&self, worker: WorkerId) -> bool {
         let small = self.workers.get(&worker);
-        small.is_none_or(|small| self.workers.values().any(|it| has_more_memory(it, small)))
+        let mut sizes = self.workers.values().map(|it| it.memory_bytes).chain(self.awaited_sizes());
+        small.is_none_or(|small| sizes.any(|bytes| has_more_memory(bytes, small)))
+    }
+
+    /// Whether the next run of `sweep` fits none of the workers, and waits for one that has left.
+    pub fn awaits_larger_worker(&self, sweep: Hash) -> bool {
+        self.queue.next((0, 1), |it| it.sweep == sweep, |_| true).is_some_and(|turn| {
+            !self.workers.is_empty()
+                && !self.workers.values().any(|it| self.is_eligible(turn.run, it))
+        })
+    }
+
+    /// Notes that a worker with so many `bytes` of memory was last seen `at` this time.
+    pub fn note_departure(&mut self, bytes: u64, at: Instant) {
+        self.departed.retain(|_, at| at.elapsed() < WAIT_FOR_A_RETURN);
+        self.departed.insert(bytes, at);
+    }
+
+    /// The memory of the workers that have left, and that may be back soon.
+    fn awaited_sizes(&self) -> impl Iterator<Item = u64> {
+        let recent = self.departed.iter().filter(|(_, at)| at.elapsed() < WAIT_FOR_A_RETURN);
+        recent.map(|(&bytes, _)| bytes)
     }
 
     /// For how long a run or a window has always been waiting for a core.
@@ -108,6 +142,24 @@ impl Mirror {
     pub fn cores_for(&self, run: Hash) -> usize {
         let turn = self.queue.turn_of(run, Duration::ZERO);
         turn.map_or(1, |turn| self.cores_for_each_run(turn.sweep, turn.is_interactive))
+    }
+
+    fn windows_go_first(&self, windows: &Turn<'_>, fresh: &Turn<'_>) -> bool {
+        let [own, other] = [windows, fresh].map(|turn| self.share_of(turn.owner));
+        let has_more = own.runs > other.runs || own.with_helpers > other.with_helpers;
+        windows.is_interactive && !fresh.is_interactive && !has_more
+    }
+
+    fn share_of(&self, owner: &str) -> Share {
+        let runs = self.queue.owners().get(owner).map_or(0, |&(running, _)| running);
+        let is_own = |run: &&Hash| {
+            self.queue.turn_of(**run, Duration::ZERO).is_some_and(|it| it.owner == owner)
+        };
+        let offers = self.offers.keys().filter(is_own).filter_map(|&run| self.offer_of(run));
+        Share {
+            runs,
+            with_helpers: offers.map(|it| it.left.helping).fold(runs, usize::saturating_add),
+        }
     }
 
     fn offered(&self) -> impl Iterator<Item = Turn<'_>> {
@@ -146,14 +198,19 @@ impl Mirror {
 
     /// A broken machine is always free, and would use up a sound run's tries in an instant. So a run
     /// goes back to a machine on which it crashed only when no other takes runs. The same holds for a
-    /// worker with no more memory than one on which it ran out.
+    /// worker with no more memory than one on which it ran out, but not while a larger one may return.
     fn is_eligible(&self, run: Hash, worker: &WorkerStatus) -> bool {
         let Some(run) = self.queue.pending(run) else { return false };
+        let is_too_small = |bytes| {
+            let mut too_small = run.too_large_for.iter().filter_map(|id| self.workers.get(id));
+            too_small.any(|small| !has_more_memory(bytes, small))
+        };
+        if is_too_small(worker.memory_bytes) && !self.awaited_sizes().all(is_too_small) {
+            return false;
+        }
         let is_suspect = |it: &WorkerStatus| {
             let mut crashes = run.crashed_on.iter().filter_map(|id| self.workers.get(id));
-            let mut too_small = run.too_large_for.iter().filter_map(|id| self.workers.get(id));
-            crashes.any(|crash| crash.machine == it.machine)
-                || too_small.any(|small| !has_more_memory(it, small))
+            crashes.any(|crash| crash.machine == it.machine) || is_too_small(it.memory_bytes)
         };
         let mut taking_runs = self.workers.values().filter(|it| it.trouble.is_none());
         !is_suspect(worker) || taking_runs.all(is_suspect)
@@ -186,8 +243,8 @@ impl Mirror {
 }
 
 /// Machines of one kind report slightly different sizes, and a run must not try each of them.
-fn has_more_memory(one: &WorkerStatus, other: &WorkerStatus) -> bool {
-    one.memory_bytes.saturating_sub(other.memory_bytes) > other.memory_bytes / 16
+fn has_more_memory(bytes: u64, other: &WorkerStatus) -> bool {
+    bytes.saturating_sub(other.memory_bytes) > other.memory_bytes / 16
 }
 
 fn may_suspend(turn: &Turn<'_>) -> bool {
@@ -198,6 +255,8 @@ fn may_suspend(turn: &Turn<'_>) -> bool {
 mod tests {
     use super::*;
     use crate::SweepRequest;
+    use crate::api::OfferWindows;
+    use crate::config::KeyPair;
     use crate::server::queue::PendingRun;
 
     #[test]
@@ -224,5 +283,45 @@ mod tests {
         assert!(mirror.find_work((0, 1), &small, &Room::default()).is_none());
         mirror.queue.set(second, None);
         assert!(mirror.find_work((0, 1), &small, &Room::default()).is_some());
+    }
+
+    fn wanted_by(owner: &str, is_interactive: bool) -> PendingRun {
+        let sweep = Hash::of(owner.as_bytes());
+        let request = SweepRequest { sweep, owner: owner.into(), position: 0, is_interactive };
+        PendingRun { wanted_by: vec![request], ..PendingRun::default() }
+    }
+
+    #[test]
+    fn an_interactive_runs_windows_share_the_free_cores_with_another_owners_sweep() {
+        let (mut mirror, run) = (Mirror::default(), Hash::of(b"sampled"));
+        let attempt = AttemptId { worker: WorkerId(1), claim: 0, run };
+        mirror.queue.set(run, Some(PendingRun { open: vec![attempt], ..wanted_by("ann", true) }));
+        let keys = KeyPair { certificate: String::new(), key: String::new() };
+        let invitation = Invitation { address: ([127, 0, 0, 1], 1).into(), keys };
+        let offer = OfferWindows { attempt, invitation, cores: 100, helping: 0 };
+        mirror.offers.insert(run, Offer::after(None, offer));
+        (0..3).for_each(|it| mirror.queue.set(Hash::of(&[it]), Some(wanted_by("bob", false))));
+
+        let are_windows = [(); 7].map(|()| {
+            let found = mirror.find_work((0, 1), &WorkerStatus::default(), &Room::default());
+            matches!(found.unwrap().work, Work::Windows(..))
+        });
+        assert_eq!(are_windows, [false, true, false, true, false, true, true]);
+    }
+
+    #[test]
+    fn a_run_waits_for_a_larger_worker_that_has_just_left_but_not_for_ever() {
+        let (mut mirror, run, id) = (Mirror::default(), Hash::of(b"large"), WorkerId(1));
+        let small = WorkerStatus { memory_bytes: 100, ..WorkerStatus::default() };
+        mirror.workers.insert(id, small.clone());
+        mirror
+            .queue
+            .set(run, Some(PendingRun { too_large_for: vec![id], ..wanted_by("ann", false) }));
+        for (ago, waits) in [(Duration::ZERO, true), (WAIT_FOR_A_RETURN, false)] {
+            mirror.note_departure(200, Instant::now() - ago);
+            assert_eq!(mirror.has_larger_worker_than(id), waits);
+            assert_eq!(mirror.awaits_larger_worker(Hash::of(b"ann")), waits);
+            assert_eq!(mirror.find_work((0, 1), &small, &Room::default()).is_none(), waits);
+        }
     }
 }

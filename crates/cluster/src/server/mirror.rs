@@ -35,6 +35,8 @@ pub(super) struct Mirror {
     pub queue: Queue,
     pub rendezvous_slots: RendezvousSlots,
     pub workers: HashMap<WorkerId, WorkerStatus>,
+    /// When a worker with so many bytes of memory last left.
+    pub departed: BTreeMap<u64, Instant>,
     pub leases: Leases,
     /// By run.
     pub offers: BTreeMap<Hash, Offer>,
@@ -88,7 +90,9 @@ impl Mirror {
             }
         } else if is_in(keys::WORKERS) && is_gone {
             let worker = WorkerId(entry.key_part(2)?);
-            self.workers.remove(&worker);
+            if let Some(status) = self.workers.remove(&worker) {
+                self.note_departure(status.memory_bytes, Instant::now());
+            }
             self.leases.end(worker);
         } else if is_in(keys::WORKERS) {
             let worker = WorkerId(entry.key_part(2)?);
@@ -246,6 +250,11 @@ impl Server {
             let wanted = catalog.runs_from(Hash::MIN).filter(|(_, it)| !it.wanted_by.is_empty());
             fresh.changed_runs.extend(wanted.map(|(run, _)| run));
             fresh.began_at = catalog.time();
+            // In a new ledger every worker must join again, and a small one may be first.
+            fresh.departed = std::mem::take(&mut mirror.departed);
+            for worker in mirror.workers.values() {
+                fresh.note_departure(worker.memory_bytes, Instant::now());
+            }
             *mirror = fresh;
         }
         self.refresh_queue();

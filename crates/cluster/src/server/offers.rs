@@ -33,6 +33,7 @@ impl Offer {
     pub fn serve(&mut self, threads: usize) -> usize {
         let threads = self.left.cores.min(threads.max(1));
         self.left.cores -= threads;
+        self.left.helping = self.left.helping.saturating_add(threads);
         self.served = Some(Instant::now());
         threads
     }

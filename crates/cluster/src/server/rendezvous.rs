@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use super::Server;
 use super::limits::{check_limit, json_bytes};
-use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous};
+use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous, Room};
 use crate::error::Result;
-use crate::{AttemptId, WorkerId};
+use crate::{AttemptId, Hash, WorkerId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A worker that is sent may never arrive, and the leader turns away any that it does not need.
@@ -40,13 +40,17 @@ impl RendezvousSlots {
         self.rendezvous.is_some()
     }
 
-    fn offer(&mut self, worker: WorkerId) -> Option<(AttemptId, Invitation)> {
+    /// The hash is the key under which a worker notes the memory of its partition.
+    fn offer(&mut self, worker: WorkerId, room: &Room) -> Option<(AttemptId, Invitation, Hash)> {
         let Rendezvous { attempt, followers, invitation } = self.rendezvous.as_ref()?;
         let is_new = attempt.worker != worker && !self.sent.contains(&worker);
         let has_room = self.sent.len() < followers.saturating_mul(OVERBOOKING);
-        let invitation = invitation.as_ref().filter(|_| is_new && has_room)?;
+        // What a partition needs says nothing of a sweep's other runs, or of a split into more parts.
+        let partition = Hash::of(format!("{} {followers}", attempt.run).as_bytes());
+        let fits = !room.too_large.contains(&partition);
+        let invitation = invitation.as_ref().filter(|_| is_new && has_room && fits)?;
         self.sent.push(worker);
-        Some((*attempt, invitation.clone()))
+        Some((*attempt, invitation.clone(), partition))
     }
 }
 
@@ -55,9 +59,10 @@ impl Server {
     pub(super) async fn wait_for_rendezvous_slot(
         &self,
         worker: WorkerId,
-    ) -> Option<(AttemptId, Invitation)> {
+        room: &Room,
+    ) -> Option<(AttemptId, Invitation, Hash)> {
         while self.mirror().rendezvous_slots.are_open() {
-            if let Some(slot) = self.mirror().rendezvous_slots.offer(worker) {
+            if let Some(slot) = self.mirror().rendezvous_slots.offer(worker, room) {
                 return Some(slot);
             }
             tokio::time::sleep(POLL_INTERVAL).await;

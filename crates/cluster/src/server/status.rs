@@ -74,6 +74,9 @@ impl Server {
         if mirror.rendezvous_slots.are_open() {
             return Some("waiting until a split run has gathered its workers".into());
         }
+        if mirror.awaits_larger_worker(sweep) {
+            return Some("waiting a few minutes for a worker with more memory to come back".into());
+        }
         let busy = mirror.queue.owners().into_iter().filter(|&(_, (running, _))| running > 0);
         let owners = Vec::from_iter(busy.map(|(owner, _)| owner)).join(", ");
         let cores: usize = mirror.workers.values().map(|worker| worker.threads).sum();

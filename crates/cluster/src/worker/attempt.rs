@@ -36,7 +36,11 @@ impl Worker {
         }
         if let Role::Follower(_) | Role::Helper(_) = assignment.role {
             // The attempt is the leader's, and so is saying how it ended.
-            return drop(self.run_task(assignment, cores, state).await);
+            let cause = self.run_task(assignment, cores, state).await.err().map(|it| it.0);
+            if !state.is_helper && matches!(cause, Some(Cause::OutOfMemory | Cause::Crowded)) {
+                self.give_partition_back(attempt, state).await;
+            }
+            return;
         }
         match self.run_and_commit(assignment, cores, state).await {
             Ok(()) => self.crashes_in_a_row.store(0, Relaxed),
@@ -69,25 +73,51 @@ impl Worker {
         }
     }
 
+    /// Says that this follower could not hold its partition, which its leader takes for a lost worker.
+    async fn give_partition_back(&self, attempt: AttemptId, state: &AttemptState) {
+        self.memory().refuse(state.sweep);
+        let reason = format!("{} had too little memory for its partition", self.status.name);
+        tracing::warn!("run {}: {reason}", attempt.run.short());
+        // The leader's report may end this task first.
+        let (client, cause) = (self.client.clone(), Cause::Crowded);
+        let report = async move { client.call(&Interrupt { attempt, cause, reason }).await };
+        _ = tokio::spawn(report).await;
+    }
+
+    /// A sampled run does a window on each core. So one that outgrows the worker's memory goes on from
+    /// its checkpoint with half as many, and is too large only if it has one.
     async fn run_task(
         &self,
         Assignment { attempt, job, role, is_interactive, .. }: Assignment,
-        cores: Cores,
+        mut cores: Cores,
         state: &AttemptState,
     ) -> Result<(RunResult, Arc<TempDir>), AttemptFailure> {
-        let dir = Arc::new(tempfile::tempdir_in(&self.scratch).at(&self.scratch)?);
         let (worker, inputs) = (self.status.name.clone(), self.inputs_dir());
-        let cluster = self.cluster().clone();
-        let threads = cores.count().max(1);
+        let (cluster, threads) = (self.cluster.borrow().clone(), cores.count().max(1));
         let max_threads =
             if is_interactive || state.is_helper { self.status.threads } else { threads };
-        let task = Task { cluster, attempt, role, worker, job, inputs, threads, max_threads };
-        let json = serde_json::to_vec(&task).expect("a task is plain data");
-        let private = fs::File::options().write(true).create_new(true).mode(0o600).clone();
-        private.open(dir.path().join(TASK)).and_then(|mut it| it.write_all(&json)).at(dir.path())?;
-        let result = self.supervise(&dir, cores, state).await;
-        state.is_running.store(false, Relaxed);
-        Ok((result?, dir))
+        let mut task = Task { cluster, attempt, role, worker, job, inputs, threads, max_threads };
+        loop {
+            let dir = Arc::new(tempfile::tempdir_in(&self.scratch).at(&self.scratch)?);
+            let json = serde_json::to_vec(&task).expect("a task is plain data");
+            let private = fs::File::options().write(true).create_new(true).mode(0o600).clone();
+            let file = private.open(dir.path().join(TASK));
+            file.and_then(|mut it| it.write_all(&json)).at(dir.path())?;
+            let result = self.supervise(&dir, &mut cores, state).await;
+            let fewer = cores.count().clamp(task.threads, task.max_threads.max(task.threads)) / 2;
+            let is_too_large = matches!(result, Err(AttemptFailure(Cause::OutOfMemory, _)));
+            if !(is_too_large && state.has_windows.load(Relaxed) && fewer > 0) {
+                state.is_running.store(false, Relaxed);
+                return Ok((result?, dir));
+            }
+            tracing::info!(
+                "run {} lacks memory, and goes on with {fewer} of its cores",
+                attempt.run.short()
+            );
+            state.narrow(&mut cores, fewer);
+            (task.threads, task.max_threads, task.role) = (fewer, fewer, Role::Successor);
+            task.cluster = self.cluster.borrow().clone();
+        }
     }
 
     async fn commit(&self, attempt: AttemptId, result: RunResult, bundle: &Path) -> Result<()> {

@@ -2,20 +2,21 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::OnceLock;
+use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
 use fabric_engine::{CheckpointFolder, CheckpointStore};
 use futures_util::future::join_all;
 use tokio::runtime::Runtime;
+use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::task::Task;
-use crate::Hash;
 use crate::api::{Blob, GetBlob, ListCheckpoints, PublishCheckpoints, PutBlob, Role};
 use crate::error::{Error, Kind, Result};
 use crate::process::{local, single_threaded_runtime};
 use crate::server_client::ServerClient;
+use crate::{ClusterFile, Hash};
 
 const COPIES: usize = 2;
 /// A server that is stopped or cut off must not hold up a run's return.
@@ -27,36 +28,43 @@ const MIN_INTERVAL_OF_AN_UNSPLIT_RUN: Duration = Duration::from_secs(120);
 pub(super) struct ServerCheckpoints<'a> {
     task: &'a Task,
     here: CheckpointFolder,
-    /// Most runs are over before they need this.
-    connection: OnceLock<Result<Connection>>,
+    /// Most runs are over before they need this, or any client.
+    runtime: OnceLock<Result<Runtime>>,
+    /// The cluster as the worker knows it now, and the clients for the list that was last seen.
+    servers: Mutex<(watch::Receiver<ClusterFile>, Vec<ServerClient>)>,
     /// Which servers had which checkpoints when the attempt began.
     found: OnceLock<Vec<(ServerClient, Vec<Hash>)>>,
 }
 
-struct Connection {
-    runtime: Runtime,
+struct Connection<'a> {
+    runtime: &'a Runtime,
     /// Each run has an order of its own, which spreads the runs over the servers.
     servers: Vec<ServerClient>,
 }
 
 impl<'a> ServerCheckpoints<'a> {
-    pub fn new(task: &'a Task, dir: &Path) -> Self {
+    pub fn new(task: &'a Task, cluster: watch::Receiver<ClusterFile>, dir: &Path) -> Self {
         Self {
             task,
             here: CheckpointFolder::of(dir),
-            connection: OnceLock::new(),
+            runtime: OnceLock::new(),
+            servers: Mutex::new((cluster, Vec::new())),
             found: OnceLock::new(),
         }
     }
 
-    fn connect(&self) -> io::Result<&Connection> {
-        let connection = self.connection.get_or_init(|| {
-            let mut servers = ServerClient::to_each(&self.task.cluster)?;
+    fn connect(&self) -> io::Result<Connection<'_>> {
+        let runtime = self.runtime.get_or_init(single_threaded_runtime).as_ref();
+        let runtime = runtime.map_err(|error| io::Error::other(error.clone()))?;
+        let (cluster, servers) =
+            &mut *self.servers.lock().expect("nothing panics while it is locked");
+        let cluster = cluster.borrow_and_update();
+        if servers.is_empty() || cluster.has_changed() {
+            *servers = ServerClient::to_each(&cluster).map_err(io::Error::other)?;
             let first = blake3::Hash::from(self.task.attempt.run).as_bytes()[0];
-            servers.rotate_left(usize::from(first) % self.task.cluster.servers.len());
-            Ok(Connection { runtime: single_threaded_runtime()?, servers })
-        });
-        connection.as_ref().map_err(|error| io::Error::other(error.clone()))
+            servers.rotate_left(usize::from(first) % cluster.servers.len());
+        }
+        Ok(Connection { runtime, servers: servers.clone() })
     }
 
     fn found(&self) -> &[(ServerClient, Vec<Hash>)] {
@@ -90,7 +98,7 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     /// What it fetches stays here, since later checkpoints need the same log.
     fn get(&self, hash: blake3::Hash) -> io::Result<Vec<u8>> {
         self.here.get(hash).or_else(|missing| {
-            let runtime = &self.connect()?.runtime;
+            let runtime = self.connect()?.runtime;
             let get = GetBlob { run: self.task.attempt.run, blob: hash.into() };
             let copies = self.found().iter().map(|(server, _)| runtime.block_on(server.call(&get)));
             let sound = copies.flatten().find(|Blob(bytes)| blake3::hash(bytes) == hash);
@@ -128,16 +136,32 @@ impl CheckpointStore for ServerCheckpoints<'_> {
 mod tests {
     use super::*;
 
-    #[test]
-    fn an_attempt_lists_the_checkpoint_that_it_has_published_itself() {
+    fn task() -> Task {
         let task = serde_json::json!({
             "cluster": { "servers": ["http://127.0.0.1:1"], "token": "token" },
             "attempt": { "worker": 1, "claim": 0, "run": Hash::of(b"run") },
             "job": { "label": "dcqcn", "seed": 1, "scenario": "", "inputs": {} },
             "role": "First", "worker": "worker", "inputs": "", "threads": 1, "max_threads": 1,
         });
-        let (task, dir) = (serde_json::from_value(task).unwrap(), tempfile::tempdir().unwrap());
-        let (store, hash) = (ServerCheckpoints::new(&task, dir.path()), blake3::hash(b"manifest"));
+        serde_json::from_value(task).unwrap()
+    }
+
+    #[test]
+    fn checkpoints_go_to_the_servers_that_the_cluster_has_now() {
+        let (task, dir) = (task(), tempfile::tempdir().unwrap());
+        let (changes, cluster) = watch::channel(task.cluster.clone());
+        let store = ServerCheckpoints::new(&task, cluster, dir.path());
+        assert_eq!(store.connect().unwrap().servers.len(), 1);
+
+        changes.send_modify(|cluster| cluster.servers.push("http://127.0.0.1:2".into()));
+        assert_eq!(store.connect().unwrap().servers.len(), 2);
+    }
+
+    #[test]
+    fn an_attempt_lists_the_checkpoint_that_it_has_published_itself() {
+        let (task, dir, hash) = (task(), tempfile::tempdir().unwrap(), blake3::hash(b"manifest"));
+        let (_changes, cluster) = watch::channel(task.cluster.clone());
+        let store = ServerCheckpoints::new(&task, cluster, dir.path());
         store.put(hash, b"manifest").unwrap();
         store.publish(&[hash], &[hash]).unwrap();
 

@@ -11,6 +11,7 @@ use fabric_engine::{MemoryNeeds, Mesh, Placement, RunControl, SpareCores, serve_
 use fabric_model::Census;
 use fabric_records::Run;
 use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
+use tokio::sync::watch;
 
 use super::checkpoints::ServerCheckpoints;
 use super::task::{BUNDLE, Instruction, Report, TASK, Task};
@@ -19,15 +20,17 @@ use crate::error::{At, Kind, Result};
 use crate::gang::windows::{Helper, Totals, WindowLeader};
 use crate::gang::{Gang, room_for};
 use crate::process::local;
-use crate::{Cause, Hash, RunResult, bundle};
+use crate::{Cause, ClusterFile, Hash, RunResult, bundle};
 
 /// A process stays for another run only after one that took less than this.
 const SHORT_RUN: Duration = Duration::from_secs(2);
 
-/// The cores that a task has been given and has not taken up. A sampled run's fluid pass and its windows take
-/// turns on the same cores, so each counts them for itself.
-#[derive(Clone, Default)]
-struct NewCores {
+/// What the worker changes while a task is under way.
+#[derive(Clone)]
+struct Updates {
+    cluster: watch::Sender<ClusterFile>,
+    /// The cores that it has been given and has not taken up. A sampled run's fluid pass and its windows take
+    /// turns on the same cores, so each counts them for itself.
     for_run: SpareCores,
     for_windows: SpareCores,
 }
@@ -42,17 +45,19 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     #[cfg(target_os = "linux")]
     let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
     fabric_durable::treat_files_as_scratch();
-    let ((sender, further_folders), cores) = (channel(), NewCores::default());
-    let given = cores.clone();
-    let watcher = thread::Builder::new().spawn(move || follow_instructions(&sender, &given));
     let (mut dir, mut task) = (dir.to_owned(), Task::read(dir)?);
+    let ((sender, further_folders), (for_run, for_windows)) = (channel(), Default::default());
+    let updates =
+        Updates { cluster: watch::Sender::new(task.cluster.clone()), for_run, for_windows };
+    let given = updates.clone();
+    let watcher = thread::Builder::new().spawn(move || follow_instructions(&sender, &given));
     if watcher.is_err() || !start_pool(task.max_threads) {
         report(&no_thread());
         return Ok(());
     }
     loop {
         let began = Instant::now();
-        let Some(outcome) = task.play_role(&dir, &cores)? else { return Ok(()) };
+        let Some(outcome) = task.play_role(&dir, &updates)? else { return Ok(()) };
         report(&outcome);
         if !matches!(outcome, Report::Done(_)) || began.elapsed() >= SHORT_RUN {
             return Ok(());
@@ -65,11 +70,12 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
 }
 
 /// Ends the process when its worker has gone.
-fn follow_instructions(folders: &Sender<String>, cores: &NewCores) {
-    let pools = [&cores.for_run, &cores.for_windows];
+fn follow_instructions(folders: &Sender<String>, updates: &Updates) {
+    let pools = [&updates.for_run, &updates.for_windows];
     for line in io::stdin().lines().map_while(io::Result::ok) {
         match serde_json::from_str(&line) {
             Ok(Instruction::Cores(count)) => pools.iter().for_each(|pool| pool.give(count)),
+            Ok(Instruction::Servers(cluster)) => _ = updates.cluster.send_replace(cluster),
             Ok(Instruction::Next(name)) => {
                 pools.iter().for_each(|pool| _ = pool.take(usize::MAX));
                 _ = folders.send(name);
@@ -112,8 +118,8 @@ impl Task {
     }
 
     /// Returns how the attempt has ended, unless it is another worker's.
-    fn play_role(&self, dir: &Path, cores: &NewCores) -> Result<Option<Report>> {
-        cores.for_windows.give(self.threads);
+    fn play_role(&self, dir: &Path, updates: &Updates) -> Result<Option<Report>> {
+        updates.for_windows.give(self.threads);
         let wanted = self.job.job_options.followers;
         // A leader can do with fewer followers, but a follower does not know how many will come.
         let needed = if matches!(self.role, Role::Follower(_)) { wanted } else { wanted.min(1) };
@@ -128,25 +134,25 @@ impl Task {
             return serve_as_follower(&mesh).map(|()| None).map_err(local);
         }
         if let Role::Helper(invitation) = &self.role {
-            return self.help(&gang, invitation, &cores.for_windows).map(|()| None);
+            return self.help(&gang, invitation, &updates.for_windows).map(|()| None);
         }
         // This comes first, because the cluster hands out no run while a leader gathers its followers.
         let mesh = match (followers > 0).then(|| gang.lead(followers, &self.role)).transpose() {
             Ok(mesh) => mesh,
             Err(error) => return Ok(Some(Report::Failed(Cause::Lost, error.to_string()))),
         };
-        let outcome = self.execute(mesh, dir, cores);
+        let outcome = self.execute(mesh, dir, updates);
         Ok(Some(outcome.unwrap_or_else(|error| Report::Failed(Cause::WorkerFault, error.message))))
     }
 
     /// An error is one of the worker's own disk.
-    fn execute(&self, mesh: Option<Mesh>, dir: &Path, cores: &NewCores) -> Result<Report> {
+    fn execute(&self, mesh: Option<Mesh>, dir: &Path, updates: &Updates) -> Result<Report> {
         let mut job = self.load()?;
         let earlier = job.files.remove(&bundle::to_measure_again());
         let earlier =
             earlier.and_then(|it| bundle::open(it.contents(), &job, &dir.join("earlier")));
         let failed = |error| Report::Failed(cause_of(&error, &job), error.to_string());
-        let run = match earlier.map_or_else(|| self.run(&job, mesh, dir, cores), Ok) {
+        let run = match earlier.map_or_else(|| self.run(&job, mesh, dir, updates), Ok) {
             Ok(run) => run,
             Err(error) => return Ok(failed(error)),
         };
@@ -181,7 +187,7 @@ impl Task {
         job: &Job,
         mesh: Option<Mesh>,
         dir: &Path,
-        cores: &NewCores,
+        updates: &Updates,
     ) -> Result<Run, fabric_study::Error> {
         let told = AtomicU8::new(0);
         let on_progress = |share: f64| {
@@ -192,7 +198,8 @@ impl Task {
         };
         let control =
             RunControl { on_progress: &on_progress, should_stop: &AtomicBool::new(false) };
-        let (scenario, store) = (job.load()?, ServerCheckpoints::new(self, dir));
+        let (scenario, cluster) = (job.load()?, updates.cluster.subscribe());
+        let store = ServerCheckpoints::new(self, cluster.clone(), dir);
         let interval = self.job.job_options.checkpoint_every;
         let recovery = Recovery { store: Some(&store), interval, may_resume: false };
         let prepared = PreparedRun::new(&scenario, &job.label, job.seed)?.with(recovery);
@@ -200,11 +207,12 @@ impl Task {
         let threads = if mesh.is_some() { 1 } else { useful.clamp(1, self.threads) };
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
         report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
-        let (max_threads, spare) = (useful.clamp(threads, self.max_threads), cores.for_run.clone());
+        let (max_threads, spare) =
+            (useful.clamp(threads, self.max_threads), updates.for_run.clone());
         let placement =
             mesh.map_or(Placement::Growing { threads, max_threads, spare }, Placement::Machines);
         let on_begin = &|| report(&Report::CanGrow);
-        let windows = WindowLeader::new(&self.cluster, self.attempt, &cores.for_windows, on_begin);
+        let windows = WindowLeader::new(cluster, self.attempt, &updates.for_windows, on_begin);
         let mut run =
             prepared.with_windows_on(&windows).run(&dir.join("run"), &placement, &control)?;
         if let totals @ Totals { helped: helped @ 1.., .. } = windows.totals() {

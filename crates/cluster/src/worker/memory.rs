@@ -25,6 +25,8 @@ pub(super) struct Memory {
     learnt_limit: Option<(u64, Instant)>,
     /// The most that any run of each sweep has held.
     peaks: HashMap<Hash, u64>,
+    /// The partitions of split runs that did not fit, and when.
+    refused: HashMap<Hash, Instant>,
 }
 
 /// Measures one process. Most runs are over before it is first asked.
@@ -56,7 +58,13 @@ impl Memory {
         system.refresh_processes_specifics(only_own, true, ProcessRefreshKind::nothing());
         let group = system.process(own).and_then(|it| it.cgroup_limits()).map(|it| it.total_memory);
         let limit = group.into_iter().chain(operators_limit).fold(system.total_memory(), u64::min);
-        Ok(Self { system, limit, learnt_limit: None, peaks: HashMap::new() })
+        Ok(Self {
+            system,
+            limit,
+            learnt_limit: None,
+            peaks: HashMap::new(),
+            refused: HashMap::new(),
+        })
     }
 
     /// Notes that one of a `sweep`'s runs holds so many `bytes`.
@@ -66,6 +74,11 @@ impl Memory {
         }
         let peak = self.peaks.entry(sweep).or_default();
         *peak = bytes.max(*peak);
+    }
+
+    /// Keeps the worker out of a split run for a while, since it could not hold this `partition`.
+    pub fn refuse(&mut self, partition: Hash) {
+        self.refused.insert(partition, Instant::now());
     }
 
     pub fn note_kill(&mut self, held: u64) {
@@ -81,12 +94,16 @@ impl Memory {
     }
 
     /// The sweeps of which one more run would not fit beside a run of each of these, once all have grown.
+    /// The partitions that it refuses are among them.
     pub fn too_large(&mut self, under_way: &[Hash], held: u64) -> Vec<Hash> {
+        self.refused.retain(|_, at| at.elapsed() < KEEP_LEARNT_LIMIT_FOR);
+        let refused = Vec::from_iter(self.refused.keys().copied());
         if under_way.is_empty() {
-            return Vec::new();
+            return refused;
         }
         let expected = under_way.iter().filter_map(|sweep| self.peaks.get(sweep)).sum();
         let free = self.budget(held).saturating_sub(expected);
-        self.peaks.iter().filter(|&(_, &peak)| peak > free).map(|(&sweep, _)| sweep).collect()
+        let sweeps = self.peaks.iter().filter(|&(_, &peak)| peak > free);
+        sweeps.map(|(&sweep, _)| sweep).chain(refused).collect()
     }
 }

@@ -25,7 +25,7 @@ use fabric_study::BUILD;
 use memory::Memory;
 use processes::IdleProcesses;
 use supervision::AttemptState;
-use tokio::sync::{Notify, Semaphore};
+use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
@@ -62,7 +62,9 @@ pub struct Options {
 
 struct Worker {
     client: Client,
-    cluster: Mutex<ClusterFile>,
+    cluster: watch::Sender<ClusterFile>,
+    /// The version of the list of servers in `cluster`.
+    members_version: AtomicU32,
     status: WorkerStatus,
     scratch: PathBuf,
     cores: Arc<Semaphore>,
@@ -94,7 +96,8 @@ pub fn work(options: Options) -> Result<()> {
     let pid = std::process::id();
     let worker = Arc::new(Worker {
         client: Client::new(&cluster)?.with_retry_timeout(Duration::MAX),
-        cluster: Mutex::new(cluster),
+        cluster: watch::Sender::new(cluster),
+        members_version: AtomicU32::new(0),
         status: WorkerStatus {
             name: name.unwrap_or_else(|| format!("{}-{pid}", machine::host_name())),
             machine: machine.or_else(machine::identity).unwrap_or_else(machine::host_name),
@@ -159,16 +162,16 @@ impl Worker {
 
     /// Spreads the workers over the servers that are added, and keeps them from being left with none.
     async fn follow_servers(&self) {
-        let mut version = 0;
         loop {
+            let version = self.members_version.load(Relaxed);
             let members = self.client.members().await;
             if let Some(members) =
                 members.ok().filter(|it| it.version > version && !it.servers.is_empty())
             {
-                let cluster = self.cluster().with(&members);
+                let cluster = self.cluster.borrow().with(&members);
                 if self.client.move_to(&cluster).is_ok() {
-                    *self.cluster() = cluster;
-                    version = members.version;
+                    self.cluster.send_replace(cluster);
+                    self.members_version.store(members.version, Relaxed);
                 }
             }
             sleep(ASK_FOR_SERVERS_EVERY).await;
@@ -223,10 +226,6 @@ impl Worker {
         let attempts = self.attempts();
         let running = attempts.iter().filter(|(_, it)| it.state.is_running.load(Relaxed));
         running.map(|(id, it)| (id.run, it.state.clone())).collect()
-    }
-
-    fn cluster(&self) -> MutexGuard<'_, ClusterFile> {
-        self.cluster.lock().expect("nothing panics while it is locked")
     }
 
     fn idle_processes(&self) -> MutexGuard<'_, IdleProcesses> {

@@ -35,6 +35,8 @@ pub(super) struct TaskProcess {
 pub(super) struct TaskKind {
     pub sweep: Hash,
     pub threads: usize,
+    /// The version of the list of servers that it began with. An idle process hears of no later one.
+    pub servers: u32,
 }
 
 /// The processes that wait for another task.

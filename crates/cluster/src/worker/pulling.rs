@@ -98,7 +98,7 @@ impl Worker {
     /// Gives the cores for which there is no other work to the runs that can grow.
     fn share_idle_cores(&self) {
         let mut running = self.running();
-        running.retain(|(_, state)| state.can_grow.load(Relaxed));
+        running.retain(|(_, state)| state.can_grow());
         while let Some((_, state)) = running.iter().min_by_key(|(_, it)| it.threads.load(Relaxed))
             && let Ok(core) = self.cores.clone().try_acquire_owned()
         {

@@ -28,8 +28,10 @@ pub(super) struct AttemptState {
     pub sweep: Hash,
     pub is_interactive: bool,
     pub is_helper: bool,
-    /// Whether it would use cores that are idle.
-    pub can_grow: AtomicBool,
+    /// Whether it leads a sampled run.
+    pub has_windows: AtomicBool,
+    /// Whether it has given up cores for want of memory.
+    is_narrowed: AtomicBool,
     pub began: Instant,
     /// The other workers of a split run would take it for dead.
     is_split: bool,
@@ -65,7 +67,8 @@ impl AttemptState {
             sweep,
             is_interactive,
             is_helper: matches!(role, Role::Helper(_)),
-            can_grow: AtomicBool::new(false),
+            has_windows: AtomicBool::new(false),
+            is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
             is_split: job.job_options.followers > 0,
             tenths: AtomicU8::new(0),
@@ -82,6 +85,20 @@ impl AttemptState {
     /// Whether it is a helper that has no window, and only keeps its fabric for the next.
     pub fn is_idle(&self) -> bool {
         self.is_helper && self.threads.load(Relaxed) == 0
+    }
+
+    /// Whether it would use cores that are idle.
+    pub fn can_grow(&self) -> bool {
+        self.is_interactive && self.has_windows.load(Relaxed) && !self.is_narrowed.load(Relaxed)
+    }
+
+    /// Leaves its next process only so many `threads` of its `cores`, and gives it no more later.
+    pub fn narrow(&self, cores: &mut Cores, threads: usize) {
+        self.is_narrowed.store(true, Relaxed);
+        *self.new_cores() = Cores::default();
+        cores.keep_only(threads);
+        self.threads.store(cores.count(), Relaxed);
+        self.bytes.store(0, Relaxed);
     }
 
     pub fn give(&self, cores: Cores) {
@@ -148,11 +165,12 @@ impl Worker {
     pub(super) async fn supervise(
         &self,
         dir: &Arc<TempDir>,
-        mut cores: Cores,
+        cores: &mut Cores,
         state: &AttemptState,
     ) -> Result<RunResult, AttemptFailure> {
-        let kind = TaskKind { sweep: state.sweep, threads: cores.count() };
-        let idle = self.idle_processes().take(kind);
+        let servers = self.members_version.load(Relaxed);
+        let kind = TaskKind { sweep: state.sweep, threads: cores.count(), servers };
+        let (idle, mut cluster) = (self.idle_processes().take(kind), self.cluster.subscribe());
         let mut process = TaskProcess::with_task(dir, idle).await?;
         let pid = process.pid;
         let mut ticks = interval_at(Instant::now() + MEASURE_EVERY, MEASURE_EVERY);
@@ -181,12 +199,17 @@ impl Worker {
                     state.threads.store(cores.count(), Relaxed);
                     continue;
                 }
+                _ = cluster.changed() => {
+                    let cluster = cluster.borrow().clone();
+                    _ = process.tell(&Instruction::Servers(cluster)).await;
+                    continue;
+                }
                 () = state.evicted.notified(), if outcome.is_none() => return Err(crowded()),
             };
             match serde_json::from_str(&line) {
                 Ok(Report::Threads(count)) => used = count,
                 Ok(Report::Freed(count)) => used = used.saturating_sub(count),
-                Ok(Report::CanGrow) => state.can_grow.store(state.is_interactive, Relaxed),
+                Ok(Report::CanGrow) => state.has_windows.store(true, Relaxed),
                 Ok(Report::MostlyWaiting) => used = 0,
                 Ok(Report::Tenths(done)) => state.tenths.store(done, Relaxed),
                 Ok(Report::Note(note)) => tracing::info!("{note}"),

@@ -35,6 +35,8 @@ pub(super) enum Instruction {
     Next(String),
     /// Use so many more cores.
     Cores(usize),
+    /// The cluster has these servers now.
+    Servers(ClusterFile),
 }
 
 /// One line of JSON.

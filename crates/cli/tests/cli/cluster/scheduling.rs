@@ -123,3 +123,31 @@ fn a_missing_input_counts_against_a_run_only_if_every_server_is_up() {
         (!cluster.runs()[0].state.is_pending()).then_some(())
     });
 }
+
+#[test]
+fn a_worker_that_cannot_hold_its_partition_is_left_out_and_is_not_counted_as_lost() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.test_dir.write("large.toml", LARGE);
+    let _small = cluster.start(&format!("{WORKER} --memory-mb 10 --name small"));
+    wait_for("both workers", || (cluster.status().workers.len() == 2).then_some(()));
+    cluster.call("run large.toml --processes 2 --out o").exits(0);
+    let mut causes = causes(&cluster.runs()[0]);
+    // The small worker may have been the first leader.
+    causes.retain(|&cause| cause != Cause::OutOfMemory);
+    assert_eq!(causes, [Cause::Crowded, Cause::Committed]);
+}
+
+#[test]
+fn a_sampled_run_is_too_large_only_once_it_has_been_tried_on_one_core() {
+    const SAMPLED: &str = r#"schemes = ["dcqcn"]
+engine = "sampled"
+topology = { kind = "clos", hosts_per_leaf = 16, leaves = 16, spines = 8 }
+training = [{ collective = "all-to-all", ranks = 256, bytes = "32MiB", iterations = 6 }]
+"#;
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("sampled.toml", SAMPLED);
+    let worker = cluster.start("cluster worker --threads 2 --scratch c --memory-mb 120");
+    cluster.call("run sampled.toml --out o").exits(3).complains("no worker has more");
+    assert!(worker.complained().contains("goes on with 1 of its cores"), "{}", worker.complained());
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::OutOfMemory]);
+}

@@ -95,6 +95,12 @@ impl<T: Clone> Board<T> {
         self.open_to(false, now).map(|(_, it)| threads_for(it.cost, cost_per_core)).sum()
     }
 
+    /// How many cores of helpers have windows.
+    pub fn helping(&self) -> usize {
+        let copies = self.windows.values().flat_map(|it| it.copies.values());
+        copies.filter(|it| it.helper.is_some()).map(|it| it.threads).sum()
+    }
+
     /// Any task that has this `start`.
     pub fn task_with(&self, start: Hash) -> Option<T> {
         self.windows.values().find(|it| it.start == start).map(|it| it.task.clone())

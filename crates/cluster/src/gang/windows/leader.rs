@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use fabric_engine::SpareCores;
 use fabric_model::Experiment;
 use fabric_sampled::{Error, Sample, WindowExecutor, WindowTask};
+use tokio::sync::watch;
 
 use super::board::{Board, Taker, Ticket};
 use super::thread_limits::ThreadLimits;
@@ -41,7 +42,7 @@ pub(crate) struct WindowLeader<'a> {
 }
 
 struct Shared {
-    cluster: ClusterFile,
+    cluster: watch::Receiver<ClusterFile>,
     attempt: AttemptId,
     board: Mutex<Board<Arc<Posted>>>,
     /// Helpers wait here in turn while nobody is free to send them a state.
@@ -60,12 +61,12 @@ struct Posted {
 
 impl<'a> WindowLeader<'a> {
     pub fn new(
-        cluster: &ClusterFile,
+        cluster: watch::Receiver<ClusterFile>,
         attempt: AttemptId,
         idle_cores: &'a SpareCores,
         on_begin: &'a (dyn Fn() + Sync),
     ) -> Self {
-        let (cluster, board) = (cluster.clone(), Mutex::new(Board::new(1)));
+        let board = Mutex::new(Board::new(1));
         let (line, is_over, under_way, limits) = Default::default();
         let shared = Arc::new(Shared { cluster, attempt, board, line, is_over });
         Self { shared, idle_cores, under_way, limits, on_begin }
@@ -167,7 +168,8 @@ impl Shared {
 
     fn listen(self: Arc<Self>) -> io::Result<()> {
         let keys = endpoint::make_keys()?;
-        let endpoint = Endpoint::<Hello>::open(&self.cluster, self.attempt, &keys)?;
+        let cluster = self.cluster.borrow().clone();
+        let endpoint = Endpoint::<Hello>::open(&cluster, self.attempt, &keys)?;
         let invitation = Invitation { address: endpoint.address()?, keys };
         spawn(&self, |shared| shared.keep_offering(invitation))?;
         while !self.is_over.load(Relaxed) {
@@ -184,18 +186,23 @@ impl Shared {
     /// The helpers that have come go on even if no server answers.
     fn keep_offering(&self, invitation: Invitation) -> io::Result<()> {
         let runtime = single_threaded_runtime().map_err(io::Error::other)?;
-        let client = Client::new(&self.cluster).map_err(io::Error::other)?;
+        let mut cluster = self.cluster.clone();
+        let client = Client::new(&cluster.borrow_and_update()).map_err(io::Error::other)?;
         let client = client.with_retry_timeout(Duration::ZERO);
-        let mut offer = OfferWindows { attempt: self.attempt, invitation, cores: 0 };
+        let mut offer = OfferWindows { attempt: self.attempt, invitation, cores: 0, helping: 0 };
         let mut emptied_at = None::<Instant>;
         while !self.is_over.load(Relaxed) {
             offer.cores = self.board().wanted(Instant::now());
+            offer.helping = self.board().helping();
             if offer.cores == 0 && emptied_at.is_some_and(|at| at.elapsed() < EMPTY_OFFER_INTERVAL)
             {
                 thread::sleep(OFFER_INTERVAL / 10);
                 continue;
             }
             emptied_at = None;
+            if cluster.has_changed().unwrap_or(false) {
+                client.move_to(&cluster.borrow_and_update()).map_err(io::Error::other)?;
+            }
             if let Ok(share) = runtime.block_on(client.call(&offer)) {
                 self.board().cores = share;
                 emptied_at = (offer.cores == 0).then(Instant::now);
