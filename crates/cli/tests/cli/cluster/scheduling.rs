@@ -19,6 +19,13 @@ fn causes(run: &RunRecord) -> Vec<Cause> {
     run.attempts.iter().filter_map(|attempt| Some(attempt.ending.as_ref()?.cause)).collect()
 }
 
+fn wait_for_workers(cluster: &Cluster, count: usize) {
+    wait_for("the workers", || {
+        let status = cluster.remote.call(&fabric_cluster::api::GetStatus {}).ok()?;
+        (status.workers.len() == count).then_some(())
+    });
+}
+
 /// The letter by which Linux gives a process's state, such as `T` for stopped.
 fn state_of(pid: u32) -> Option<char> {
     let status = std::fs::read_to_string(format!("/proc/{pid}/status")).ok()?;
@@ -59,10 +66,7 @@ fn a_run_that_fits_no_worker_says_so_and_moves_to_a_larger_one_if_there_is_one()
     cluster.call("run large.toml --out o").exits(3).complains(too_large);
 
     let _large = cluster.start(&format!("{WORKER} --name large"));
-    wait_for("both workers", || {
-        let status = cluster.remote.call(&fabric_cluster::api::GetStatus {}).ok()?;
-        (status.workers.len() == 2).then_some(())
-    });
+    wait_for_workers(&cluster, 2);
     cluster.call("sweep large.toml --seeds 3 --metrics-only --out sweep").exits(0);
     let (runs, moved) = (cluster.runs(), [Cause::OutOfMemory, Cause::Committed]);
     assert!(runs.iter().all(|run| run.attempts.last().unwrap().worker == "large"));
@@ -129,7 +133,7 @@ fn a_worker_that_cannot_hold_its_partition_is_left_out_and_is_not_counted_as_los
     let cluster = Cluster::new("--servers 1 --workers 1");
     cluster.test_dir.write("large.toml", LARGE);
     let _small = cluster.start(&format!("{WORKER} --memory-mb 10 --name small"));
-    wait_for("both workers", || (cluster.status().workers.len() == 2).then_some(()));
+    wait_for_workers(&cluster, 2);
     cluster.call("run large.toml --processes 2 --out o").exits(0);
     let mut causes = causes(&cluster.runs()[0]);
     // The small worker may have been the first leader.
@@ -141,12 +145,14 @@ fn a_worker_that_cannot_hold_its_partition_is_left_out_and_is_not_counted_as_los
 fn a_sampled_run_is_too_large_only_once_it_has_been_tried_on_one_core() {
     const SAMPLED: &str = r#"schemes = ["dcqcn"]
 engine = "sampled"
-topology = { kind = "clos", hosts_per_leaf = 16, leaves = 16, spines = 8 }
-training = [{ collective = "all-to-all", ranks = 256, bytes = "32MiB", iterations = 6 }]
+coverage = "100%"
+topology = { kind = "clos", hosts_per_leaf = 16, leaves = 8, spines = 8 }
+training = [{ collective = "all-to-all", ranks = 128, bytes = "32MiB", iterations = 6 }]
 "#;
     let cluster = Cluster::new("--servers 1 --workers 0");
     cluster.test_dir.write("sampled.toml", SAMPLED);
-    let worker = cluster.start("cluster worker --threads 2 --scratch c --memory-mb 120");
+    let worker = cluster.start("cluster worker --threads 2 --scratch c --memory-mb 100");
+    wait_for_workers(&cluster, 1);
     cluster.call("run sampled.toml --out o").exits(3).complains("no worker has more");
     assert!(worker.complained().contains("goes on with 1 of its cores"), "{}", worker.complained());
     assert_eq!(causes(&cluster.runs()[0]), [Cause::OutOfMemory]);
