@@ -30,9 +30,13 @@ impl Load {
         Counted(self.clone())
     }
 
+    pub fn requests(&self) -> u32 {
+        self.0.load(Relaxed)
+    }
+
     /// The least time between the starts of two batches.
     pub fn interval(&self) -> Duration {
-        INTERVAL_PER_REQUEST * self.0.load(Relaxed)
+        INTERVAL_PER_REQUEST * self.requests()
     }
 }
 

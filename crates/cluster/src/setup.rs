@@ -177,11 +177,13 @@ pub(crate) fn staged_toml(path: &Path, file: &impl Serialize) -> Result<AtomicFi
 /// An authority's certificate, and one for each host. The authority's key is thrown away, so nobody
 /// can ever make another. A server that is added later has an authority of its own.
 pub(crate) fn certify(hosts: &[String]) -> Result<(String, Vec<KeyPair>), rcgen::Error> {
+    // A handshake with the library's default, P-384, costs a server several times as much.
+    let new_key = || rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256);
     let mut params = CertificateParams::default();
     params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
     params.key_usages = vec![rcgen::KeyUsagePurpose::KeyCertSign];
     params.distinguished_name.push(DnType::CommonName, "fabric-bench cluster");
-    let authority = CertifiedIssuer::self_signed(params, rcgen::KeyPair::generate()?)?;
+    let authority = CertifiedIssuer::self_signed(params, new_key()?)?;
     let pairs = hosts.iter().map(|host| {
         let mut params = CertificateParams::new([host.clone()])?;
         params.distinguished_name.push(DnType::CommonName, host);
@@ -189,7 +191,7 @@ pub(crate) fn certify(hosts: &[String]) -> Result<(String, Vec<KeyPair>), rcgen:
         // A server is also a client of etcd, and etcd's members are clients of each other.
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
-        let key = rcgen::KeyPair::generate()?;
+        let key = new_key()?;
         let certificate = params.signed_by(&key, &authority)?.pem();
         Ok(KeyPair { certificate, key: key.serialize_pem() })
     });

@@ -2,7 +2,7 @@
 //! file descriptor and some memory, so without a limit anyone could exhaust both.
 
 use std::cmp::Reverse;
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -13,23 +13,28 @@ pub(crate) struct UnauthenticatedConnections(Arc<Mutex<Table>>);
 
 struct Table {
     capacity: usize,
-    /// Each connection's source address and the means to close it, oldest first.
-    connections: BTreeMap<u64, (IpAddr, Close)>,
+    /// The means to close each connection, by its source address and oldest first.
+    connections: BTreeMap<IpAddr, BTreeMap<u64, Close>>,
+    count: usize,
     last_id: u64,
 }
 
 type Close = Box<dyn FnOnce() + Send>;
 
 /// One connection's entry in the table. Drop it when the connection closes or authenticates.
-pub(crate) struct ConnectionSlot(UnauthenticatedConnections, u64);
+pub(crate) struct ConnectionSlot(UnauthenticatedConnections, IpAddr, u64);
 
 impl UnauthenticatedConnections {
     /// Allows `limit` connections, or a quarter of the process's limit on open files if that is
     /// less.
     pub fn with_limit(limit: usize) -> Self {
         let files = getrlimit(Resource::Nofile).current.map_or(usize::MAX, |files| files as usize);
-        let table =
-            Table { capacity: limit.min(files / 4), connections: BTreeMap::new(), last_id: 0 };
+        let table = Table {
+            capacity: limit.min(files / 4),
+            connections: BTreeMap::new(),
+            count: 0,
+            last_id: 0,
+        };
         Self(Arc::new(Mutex::new(table)))
     }
 
@@ -39,21 +44,16 @@ impl UnauthenticatedConnections {
     pub fn admit(&self, from: IpAddr, close: impl FnOnce() + Send + 'static) -> ConnectionSlot {
         let table = &mut *self.table();
         table.last_id += 1;
-        table.connections.insert(table.last_id, (from, Box::new(close)));
-        if table.connections.len() > table.capacity {
-            let mut count_by_address = HashMap::<_, usize>::new();
-            table
-                .connections
-                .values()
-                .for_each(|(from, _)| *count_by_address.entry(*from).or_default() += 1);
-            let first = table
-                .connections
-                .iter()
-                .min_by_key(|(_, (from, _))| Reverse(count_by_address[from]));
-            let first = *first.expect("the newcomer is there").0;
-            table.connections.remove(&first).into_iter().for_each(|(_, close)| close());
+        table.count += 1;
+        table.connections.entry(from).or_default().insert(table.last_id, Box::new(close));
+        if table.count > table.capacity {
+            let oldest = table.connections.iter().filter_map(|(&address, connections)| {
+                Some((Reverse(connections.len()), *connections.first_key_value()?.0, address))
+            });
+            let (_, id, address) = oldest.min().expect("the newcomer is there");
+            table.remove(address, id).into_iter().for_each(|close| close());
         }
-        ConnectionSlot(self.clone(), table.last_id)
+        ConnectionSlot(self.clone(), from, table.last_id)
     }
 
     fn table(&self) -> MutexGuard<'_, Table> {
@@ -61,9 +61,21 @@ impl UnauthenticatedConnections {
     }
 }
 
+impl Table {
+    fn remove(&mut self, from: IpAddr, id: u64) -> Option<Close> {
+        let connections = self.connections.get_mut(&from)?;
+        let close = connections.remove(&id)?;
+        if connections.is_empty() {
+            self.connections.remove(&from);
+        }
+        self.count -= 1;
+        Some(close)
+    }
+}
+
 impl Drop for ConnectionSlot {
     fn drop(&mut self) {
-        self.0.table().connections.remove(&self.1);
+        self.0.table().remove(self.1, self.2);
     }
 }
 

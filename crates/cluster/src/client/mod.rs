@@ -1,5 +1,6 @@
 //! Asking a cluster, through whichever server answers.
 
+mod backoff;
 mod deletion;
 mod remote;
 mod results;
@@ -13,7 +14,9 @@ use std::time::{Duration, Instant};
 pub use remote::Remote;
 pub(crate) use results::upload_again;
 
-use tokio::sync::watch;
+use backoff::Backoff;
+use tokio::sync::{Notify, watch};
+use tokio::time::{sleep, timeout};
 
 use crate::ClusterFile;
 use crate::api::{Call, JobOptions, ShareMembers};
@@ -25,6 +28,10 @@ use crate::server_client::ServerClient;
 const RETRY_TIMEOUT: Duration = Duration::from_secs(20);
 /// A warning is logged once a call has been failing for this long.
 const WARN_AFTER: Duration = Duration::from_secs(5);
+/// A worker's heartbeat may wait this long, then meet a silent server, and still be in time for its lease.
+const MAX_BACKOFF: Duration = Duration::from_secs(2);
+/// The pause grows for so many rounds of the servers, each as slow as the last one.
+const MAX_ROUNDS_COUNTED: u32 = 4;
 
 /// A cluster's client. Clones share their connections, and their choice of server.
 #[derive(Clone)]
@@ -32,6 +39,9 @@ pub struct Client {
     server_clients: watch::Sender<Arc<[ServerClient]>>,
     current: Arc<AtomicUsize>,
     retry_timeout: Duration,
+    max_backoff: Duration,
+    /// Wakes the calls that are backing off, when another has been answered.
+    answered: Arc<Notify>,
     /// How the jobs that it submits are to be run.
     pub job_options: JobOptions,
     /// Whether somebody is waiting for the batches that it submits, if they are small.
@@ -51,6 +61,8 @@ impl Client {
             server_clients: watch::Sender::new(server_clients),
             current,
             retry_timeout: RETRY_TIMEOUT,
+            max_backoff: MAX_BACKOFF,
+            answered: Arc::default(),
             job_options: JobOptions::default(),
             is_interactive: false,
             settings: String::new(),
@@ -61,6 +73,11 @@ impl Client {
     /// Returns a client that retries for this long. It always tries every server at least once.
     pub fn with_retry_timeout(&self, retry_timeout: Duration) -> Self {
         Self { retry_timeout, ..self.clone() }
+    }
+
+    /// Returns a client that stays away from silent servers for up to this long, or until they answer a clone.
+    pub(crate) fn with_max_backoff(&self, max_backoff: Duration) -> Self {
+        Self { max_backoff, ..self.clone() }
     }
 
     /// Has this client and its clones go on with the servers of `cluster`, from one chosen at random.
@@ -90,16 +107,19 @@ impl Client {
         &self,
         steps: impl Fn(ServerClient) -> F,
     ) -> Result<T> {
-        let (started, mut has_warned) = (Instant::now(), false);
+        let (started, mut spent, mut has_warned) = (Instant::now(), Duration::ZERO, false);
         loop {
             let (mut errors, servers) = (Vec::new(), self.server_clients.borrow().clone());
-            let first = self.current.load(Relaxed);
+            let (first, round) = (self.current.load(Relaxed), Instant::now());
             for index in (first..first + servers.len()).map(|index| index % servers.len()) {
                 match steps(servers[index].clone()).await {
                     Err(error) if error.kind.is_transient() || error.kind == Kind::OtherBuild => {
                         errors.push(error)
                     }
-                    answer => return answer,
+                    answer => {
+                        self.answered.notify_waiters();
+                        return answer;
+                    }
                 }
                 let next = (index + 1) % servers.len();
                 _ = self.current.compare_exchange(index, next, Relaxed, Relaxed);
@@ -115,10 +135,12 @@ impl Client {
             if started.elapsed() > WARN_AFTER && !std::mem::replace(&mut has_warned, true) {
                 tracing::warn!("still trying: {last_error}");
             }
-            // At random, so that a thousand workers do not all come back at once.
+            // Servers that refuse at once are back, and may soon have their quorum.
+            spent = (spent + round.elapsed()).min(MAX_ROUNDS_COUNTED * round.elapsed());
             let asked = errors.iter().filter_map(|error| error.retry_after_ms).max().unwrap_or(0);
-            let (least, most) = (100 + u64::from(asked) / 2, 500 + u64::from(asked) * 3 / 2);
-            tokio::time::sleep(Duration::from_millis(fastrand::u64(least..most))).await;
+            let Backoff { least, unless_answered } =
+                Backoff::new(Duration::from_millis(asked.into()), spent, self.max_backoff);
+            _ = tokio::join!(sleep(least), timeout(unless_answered, self.answered.notified()));
         }
     }
 }

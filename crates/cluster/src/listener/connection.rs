@@ -20,8 +20,8 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, ReadBuf, Take};
 use tokio::net::TcpStream;
 use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 
+use super::handshakes::Handshakes;
 use super::token::{Token, unauthorized};
 use crate::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
 use crate::unauthenticated::{ConnectionSlot, UnauthenticatedConnections};
@@ -36,7 +36,7 @@ const LINGER: Duration = Duration::from_secs(5);
 
 /// What all connections share.
 pub(super) struct ListenerState {
-    pub tls: Option<TlsAcceptor>,
+    pub tls: Option<Handshakes>,
     pub token: Token,
     pub routes: TowerToHyperService<Router>,
     pub unauthenticated: UnauthenticatedConnections,
@@ -77,8 +77,8 @@ impl Connection {
         match &self.state.tls {
             None => self.serve_http(&mut socket).await,
             Some(tls) => match tls.accept(&mut socket).await {
-                Ok(stream) => self.serve_http(stream).await,
-                Err(_) => return,
+                Some(stream) => self.serve_http(stream).await,
+                None => return,
             },
         }
         self.drain_before_close(socket).await;

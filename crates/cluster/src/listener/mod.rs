@@ -2,6 +2,7 @@
 //! on every request before any route sees it.
 
 mod connection;
+mod handshakes;
 mod token;
 
 use std::net::TcpListener;
@@ -16,6 +17,7 @@ use crate::error::{Kind, Result};
 use crate::process::{local, raise_open_file_limit, shutdown_signal, single_threaded_runtime};
 use crate::unauthenticated::UnauthenticatedConnections;
 use connection::ListenerState;
+use handshakes::Handshakes;
 use token::Token;
 
 /// The limit on connections that have not yet authenticated. It is high enough for a thousand
@@ -54,7 +56,7 @@ impl HttpListener {
         let tls =
             tls.map_err(|why| Kind::Invalid.because(format!("the certificate is wrong: {why}")))?;
         let state = Arc::new(ListenerState {
-            tls: tls.map(|config| Arc::new(config).into()),
+            tls: tls.map(Handshakes::new),
             token: Token::new(&self.token),
             routes: TowerToHyperService::new(routes.with_state(())),
             unauthenticated: UnauthenticatedConnections::with_limit(MAX_UNAUTHENTICATED),

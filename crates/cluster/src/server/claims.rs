@@ -72,7 +72,7 @@ impl Server {
     async fn wait_for_work(&self, worker: &WorkerStatus, room: &Room) -> Wait<'_> {
         let is_idle = room.suspendable.is_empty();
         let _first_in_line = if is_idle { &self.lines.idle } else { &self.lines.busy }.lock().await;
-        let turn = self.admission.claims.acquire().await.expect("it is never closed");
+        let turn = self.admission.turn(&self.admission.claims).await;
         loop {
             {
                 let mut mirror = self.mirror();

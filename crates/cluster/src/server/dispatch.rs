@@ -41,6 +41,10 @@ impl Server {
     }
 
     pub(super) async fn heartbeat(self: Arc<Self>, beat: Heartbeat) -> Result<Vec<AttemptId>> {
+        self.in_time::<Heartbeat>(self.renew_and_compare(beat)).await
+    }
+
+    async fn renew_and_compare(&self, beat: Heartbeat) -> Result<Vec<AttemptId>> {
         let Heartbeat { worker, attempts, next_claim, trouble } = beat;
         check_report(&attempts, trouble.as_deref())?;
         self.ledger()?.renew(worker).await?;

@@ -170,11 +170,13 @@ impl Server {
             if self.check_health().is_err() {
                 self.lacking().forget();
             }
+            let began = Instant::now();
             tokio::select! {
                 sent = self.send_heartbeat(&mut lease) => self.mirror().last_error = sent.err(),
                 _ = ledgers.changed() => lease = None,
             }
             let is_healthy = self.mirror().last_error.is_none();
+            self.admission.adapt(is_healthy.then(|| began.elapsed()));
             let is_healthy = is_healthy && self.check_health().is_ok();
             sleep(if is_healthy { HEARTBEAT_INTERVAL } else { RETRY_AFTER }).await;
         }

@@ -36,6 +36,9 @@ use crate::{AttemptId, Client, ClusterFile, Hash, WorkerId, machine};
 
 const HEARTBEAT_EVERY: Duration = Duration::from_secs(2);
 const ASK_FOR_SERVERS_EVERY: Duration = Duration::from_secs(15);
+/// While the servers are silent, only the calls for the lease keep trying. The others wait up to this long
+/// for one of those to be answered.
+const MAX_BACKOFF: Duration = Duration::from_secs(60);
 const TIME_TO_LEAVE: Duration = Duration::from_secs(2);
 /// Enough to begin a run. What one will need in all is not known.
 const MIN_ROOM_BYTES: u64 = 16 << 20;
@@ -62,6 +65,8 @@ pub struct Options {
 
 struct Worker {
     client: Client,
+    /// The clone of `client` that takes the lease and keeps it.
+    lease_client: Client,
     cluster: watch::Sender<ClusterFile>,
     /// The version of the list of servers in `cluster`.
     members_version: AtomicU32,
@@ -94,8 +99,10 @@ pub fn work(options: Options) -> Result<()> {
     private.prefix(SCRATCH_PREFIX).permissions(Permissions::from_mode(SCRATCH_MODE));
     let scratch = private.tempdir_in(&scratch).at(&scratch)?;
     let pid = std::process::id();
+    let lease_client = Client::new(&cluster)?.with_retry_timeout(Duration::MAX);
     let worker = Arc::new(Worker {
-        client: Client::new(&cluster)?.with_retry_timeout(Duration::MAX),
+        client: lease_client.with_max_backoff(MAX_BACKOFF),
+        lease_client,
         cluster: watch::Sender::new(cluster),
         members_version: AtomicU32::new(0),
         status: WorkerStatus {
@@ -145,7 +152,7 @@ impl Worker {
     async fn serve(self: &Arc<Self>, lease: &mut Option<WorkerId>) -> Result<()> {
         let join = Join { build: BUILD.into(), status: self.status.clone() };
         loop {
-            let id = *lease.insert(self.client.call(&join).await?);
+            let id = *lease.insert(self.lease_client.call(&join).await?);
             tracing::info!("joined, with {} threads", self.status.threads);
             let ended = tokio::try_join!(
                 self.keep_lease(id),
@@ -181,7 +188,7 @@ impl Worker {
     async fn keep_lease(&self, worker: WorkerId) -> Result<()> {
         loop {
             sleep(HEARTBEAT_EVERY).await;
-            let to_drop = self.client.on_any_server(|server_client| async move {
+            let to_drop = self.lease_client.on_any_server(|server_client| async move {
                 let report =
                     |(&id, held): (_, &RunningAttempt)| (id, held.state.tenths.load(Relaxed));
                 let attempts = self.attempts().iter().map(report).collect();
