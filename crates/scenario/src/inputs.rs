@@ -178,7 +178,11 @@ impl Inputs {
 
     /// Whether a run or a live fabric has been simulated with these files already.
     pub fn are_of_stored_run(&self) -> bool {
-        self.cache.is_stored
+        let is_in_run_folder = |(path, (local_name, _)): (&PathBuf, &(String, Bytes))| {
+            path.ends_with(local_name) && path.with_file_name("summary.json").is_file()
+        };
+        let is_on_disk = matches!(self.cache.reach, DiskAccess::Any) && !self.by_path.is_empty();
+        self.cache.is_stored || (is_on_disk && self.by_path.iter().all(is_in_run_folder))
     }
 
     /// Returns a file as it is on the disk. That does not make it an input of the run.

@@ -14,6 +14,16 @@ fn import(flows: impl AsRef<[u8]>) -> Result<Scenario, Error> {
     Scenario::load(&Request { flows, ..request(folder.write("s.toml", SMALL), &[]) })
 }
 
+#[test]
+fn a_doubtful_file_is_read_as_its_run_read_it_only_in_the_folder_of_that_run() {
+    let folder = Folder::new();
+    let path = folder.write("input-1.txt", "src\tdst\tbytes\tstart_ns\n0\t1\t64\t12.345\n");
+    let load = || folder.load(SMALL, &[&format!("flows=[{{file='{}'}}]", path.display())]);
+    assert!(load().is_err());
+    folder.write("summary.json", "{}");
+    assert_eq!(first_run(load()).flows.iter().next().unwrap().delay.as_picos(), 12_345);
+}
+
 fn describe(run: &Experiment) -> Vec<String> {
     let line = |flow: &fabric_model::workload::Flow| {
         let (message, after) = (flow.message, &flow.after);
