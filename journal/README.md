@@ -253,3 +253,6 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Leads on Python and plug-ins](632-leads-on-python-and-plug-ins.md)
 - [The leads and admitted limits of the servers](640-the-leads-and-admitted-limits-of-the-servers.md)
 - [What a log determines](650-what-a-log-determines.md)
+- [Turns and rounds only in large runs](601-shortcuts-only-in-large-runs.md)
+- [Servers that fall behind shed handshakes and shrink their limits](660-overload.md)
+- [What became of the queue's admitted faults](661-admitted-faults-of-the-queue.md)

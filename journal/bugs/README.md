@@ -750,3 +750,32 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [An upgraded server could not start if `store` or `etcd` was a volume](upgraded-server-cannot-start-if-its-store-is-a-volume.md)
 - [A waiting command hung once its servers had been replaced](waiting-command-hangs-once-its-servers-are-replaced.md)
 - [Windows lacked the last CNPs of idle QPs](windows-lack-the-last-cnps-of-idle-qps.md)
+- [Busy servers never recovered from a pause](busy-servers-never-recover-from-a-pause.md)
+- [Cancelling a sweep that had ended hid its verdict](cancelling-an-ended-sweep-hides-its-verdict.md)
+- [`cluster down` missed its Slurm tasks after the token was changed](down-misses-slurm-tasks-after-a-new-token.md)
+- [An earlier run with three decimals between tabs could not be repeated](earlier-run-with-three-decimals-between-tabs-cannot-be-repeated.md)
+- [Estimates passed a scheme that deadlocks](estimates-pass-a-scheme-that-deadlocks.md)
+- [Estimates passed a slowdown that `two-sites` fails](estimates-pass-a-slowdown-that-two-sites-fails.md)
+- [The fluid model's credit starved the end of a message](fluid-credit-starves-the-end-of-a-message.md)
+- [The fluid engine refused `random_faults` only after some runs](fluid-engine-refuses-random-faults-only-after-some-runs.md)
+- [A gap of a job's traffic missed the job's own tag](gap-of-a-jobs-traffic-misses-the-jobs-own-tag.md)
+- [The import denied the newest presets](import-denies-the-newest-presets.md)
+- [The import dropped the second line of a cable in silence](import-drops-the-second-line-of-a-cable-in-silence.md)
+- [The import garbled variables in lists of JSON and YAML](import-garbles-variables-in-json-and-yaml-lists.md)
+- [The import ignored the NICs' map from DSCP](import-ignores-the-nics-map-from-dscp.md)
+- [The import refused a script with one computed value](import-refuses-a-script-with-one-computed-value.md)
+- [The import refused values that NCCL runs with](import-refuses-values-that-nccl-runs-with.md)
+- [The import took the DSCP map of one uplink over that of all other ports](import-takes-the-dscp-map-of-one-uplink-over-all-other-ports.md)
+- [The windows of one sampled `run` took every free core](interactive-windows-take-every-free-core.md)
+- [The last delivery of a read got the interval of a collective](last-delivery-of-a-read-gets-the-interval-of-a-collective.md)
+- [Any number of flaps counted as slowing two collectives](many-flaps-count-as-slowing-two-collectives.md)
+- [One small worker failed every split run](one-small-worker-fails-every-split-run.md)
+- [A fetch that had been cut short could not be repeated](repeated-fetch-is-refused-after-a-full-disk.md)
+- [A restart of the only large worker failed every run that needed it](restart-of-the-large-worker-fails-the-whole-queue.md)
+- [A run stored no checkpoints on servers that were added after it began](run-stores-no-checkpoints-on-servers-added-after-it-began.md)
+- [A sampled run was sure of half the tail of repeated reads under HPCC](sampled-run-halves-the-tail-of-repeated-reads-under-hpcc.md)
+- [A sampled run that fitted its worker failed for memory on many cores](sampled-run-that-fits-fails-for-memory-on-a-worker-with-many-cores.md)
+- [The Slurm script of an earlier release was taken for a user's file](slurm-script-of-95afe40e-is-taken-for-a-users-file.md)
+- [A solo vouched for a read that a job slows](solo-vouches-for-a-read-that-a-job-slows.md)
+- [A cluster refused a sweep that varied a long value](sweep-that-varies-a-long-value-is-refused-by-a-cluster.md)
+- [A switch without a file got safe headroom in place of the others'](switch-without-a-file-gets-safe-headroom-in-place-of-the-others.md)
