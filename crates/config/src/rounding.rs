@@ -12,7 +12,8 @@ use fabric_model::settings::{
 };
 use fabric_model::units::{Bytes, Duration};
 use fabric_model::{Experiment, Fabric};
-use fabric_scenario::{Error, Scenario};
+use fabric_scenario::{Chip, Error, Scenario};
+use itertools::Itertools;
 
 use crate::{classes, nvidia};
 
@@ -151,10 +152,13 @@ impl Roundings {
 
     fn round_ecn(&mut self, fabric: &Fabric) {
         let switch = &fabric.settings.switch;
-        let (step, reason) = if is_spectrum(switch) {
-            (switch.cell * 64, format!("a Spectrum marks in steps of 64 cells of {}", switch.cell))
-        } else {
-            (switch.cell, whole_cells(switch))
+        let chip = Chip::of(switch.preset.as_deref());
+        let (step, reason) = match chip.marking_cells {
+            Some(cells) => (
+                switch.cell * cells,
+                format!("a Spectrum marks in steps of {cells} cells of {}", switch.cell),
+            ),
+            None => (switch.cell, whole_cells(switch)),
         };
         for ecn in fabric.ecn.by_rate() {
             let table = match fabric.ecn.by_rate() {
@@ -172,8 +176,16 @@ impl Roundings {
                     }
                 }
             }
-            self.round_to_percent(&format!("{table}.pmax"), ecn.pmax);
+            self.round_pmax(&format!("{table}.pmax"), ecn.pmax, chip);
         }
+    }
+
+    fn round_pmax(&mut self, key: &str, pmax: f64, chip: &Chip) {
+        let Some(nearest) = chip.nearest_marking(pmax) else {
+            return self.round_to_percent(key, pmax);
+        };
+        let steps = chip.marking_percentages.iter().join(", ");
+        self.change(key, pmax, nearest, &format!("the chip marks only with {steps}%"));
     }
 
     fn round_to_percent(&mut self, key: &str, share: f64) {
@@ -185,8 +197,10 @@ impl Roundings {
 
     fn round_alphas(&mut self, fabric: &Fabric) {
         let switch = &fabric.settings.switch;
-        let reason = "a dynamic threshold is a power of two from 1/128 to 64";
-        let rounded = |alpha| nearest_power_of_two(alpha, ALPHA_EXPONENTS);
+        let of_chip = Chip::of(switch.preset.as_deref()).max_alpha;
+        let most = of_chip.unwrap_or(ALPHA_EXPONENTS.end().exp2());
+        let reason = &format!("a dynamic threshold is a power of two from 1/128 to {most}");
+        let rounded = |alpha| nearest_power_of_two(alpha, ALPHA_EXPONENTS).min(most);
         self.change("switch.lossy_alpha", switch.lossy_alpha, rounded(switch.lossy_alpha), reason);
         if switch.xoff.is_some() || fabric.settings.priorities.lossless.is_empty() {
             return;

@@ -52,6 +52,14 @@ impl Chip {
             .find(|chip| chip.name == name || chip.models.iter().any(|it| name.contains(it)))
     }
 
+    /// Returns the probability nearest to `pmax` with which it can mark, if it has only some. That is 0 only
+    /// if `pmax` is.
+    pub fn nearest_marking(&self, pmax: f64) -> Option<f64> {
+        let steps = self.marking_percentages.iter().map(|&percent| f64::from(percent) / 100.0);
+        let steps = steps.filter(|&step| step > 0.0 || pmax == 0.0);
+        steps.min_by(|a, b| (a - pmax).abs().total_cmp(&(b - pmax).abs()))
+    }
+
     /// Returns the percentage with which it marks if it is configured with this `percent`. Its driver
     /// rounds down.
     pub fn marking_in_force(&self, percent: u8) -> u8 {

@@ -213,7 +213,15 @@ pub fn accounts(experiment: &Experiment, label: &str) -> Vec<Account> {
     let of =
         |settings: &Settings| leaves(&serde_json::to_value(settings).expect("it is plain data"));
     let usual = of(&Settings::default());
-    for leaf in of(settings) {
+    let mut given = of(settings);
+    for (_, tier, _) in settings.switch.tiers() {
+        let key = format!("switch.{tier}");
+        given.retain(|leaf| !leaf.0.starts_with(&key));
+        let reason = "The export has one kind of switch, and refuses a tier's table. Export each tier \
+                      from a scenario that has that tier's keys in `[switch]`.";
+        add(&key, "{...}".to_owned(), false, missing(reason));
+    }
+    for leaf in given {
         let outcome = facts.setting(&leaf.0).unwrap_or_else(|| {
             Outcome(Fate::Unknown, Vec::new()).but(ALL, "The export does not know this setting.")
         });
@@ -410,6 +418,7 @@ impl Facts<'_> {
             interface swp1 qos pfc` with these values.";
         let switch = &self.settings.switch;
         let is_static = switch.xoff.is_some();
+        let sizes_own_buffer = is_static || switch.headroom != Headroom::Auto;
         Some(match key {
             "alpha" => written(SWITCHES).only_if(!is_static),
             "alpha_scales_with_rate" => written(&[Sonic])
@@ -425,8 +434,17 @@ impl Facts<'_> {
                      chip. In the simulation, ports shared that memory.",
                 )
                 .only_if(is_static),
-            "headroom" if is_static || switch.headroom != Headroom::Auto => written(SWITCHES),
-            "reserve" | "xon_offset" if is_static => written(SWITCHES),
+            "headroom" if sizes_own_buffer => written(SWITCHES),
+            "xon_offset" if is_spectrum(switch) => match sizes_own_buffer {
+                true => written(&[Nvue]),
+                false => written(&[]).but(&[Nvue], OWN_BUFFER),
+            }
+            .but(
+                &[Sonic],
+                "NVIDIA's driver has no XON offset, so a port resumes by its profile's `xon`.",
+            ),
+            "xon_offset" if sizes_own_buffer => written(SWITCHES),
+            "reserve" if is_static => written(SWITCHES),
             "headroom" | "reserve" | "xon_offset" => written(&[Sonic]).but(&[Nvue], OWN_BUFFER),
             "shared_headroom" => written(&[Sonic])
                 .but(

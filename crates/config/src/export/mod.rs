@@ -15,12 +15,12 @@ mod ports;
 mod sonic;
 
 use std::fmt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::str::FromStr;
 
 use fabric_model::Experiment;
 use fabric_model::invalid::Invalid;
-use fabric_scenario::{Error, Resolved, Scenario};
+use fabric_scenario::{Error, Request, Resolved, Scenario};
 
 pub use coverage::{Account, Fate, Gap, Omission, accounts, omissions};
 
@@ -86,6 +86,14 @@ impl File {
     fn of_lines(path: impl Into<PathBuf>, lines: &[String]) -> Self {
         Self::new(path, lines.join("\n") + "\n")
     }
+}
+
+/// Returns whether the export refuses the first scheme of the scenario at `path`, because its tiers have
+/// switches of different kinds.
+pub fn has_mixed_switches(path: &Path) -> bool {
+    let request = Request { scenario: Some(path.to_owned()), ..Request::default() };
+    let built = Scenario::load(&request).and_then(|it| it.build(&it.labels()[0], it.seed()));
+    built.is_ok_and(|experiment| experiment.fabric.settings.switch.tiers().next().is_some())
 }
 
 /// One scheme of a scenario, rounded to what hardware accepts and ready to be written.

@@ -23,22 +23,28 @@ pub(super) fn qps_per_port(fabric: &Fabric) -> usize {
     }
 }
 
-/// Returns `nccl.env`, and another file for each further priority that a job has.
+/// Returns `nccl.env` for a shell, the same as `nccl.conf` for NCCL itself,
+/// and another file for each further priority that a job has.
 pub(super) fn files(export: &Export) -> Vec<File> {
     let fabric = &export.experiment.fabric;
     let mut priorities = Vec::from_iter(jobs(fabric).map(|job| job.priority).unique());
     if priorities.is_empty() {
         priorities.extend(classes::of_data(&export.experiment).iter().next());
     }
-    let file = |(index, &priority): (usize, &Priority)| {
+    let file = |path: String, priority: Priority| {
         let heading = export.heading(&format!("NCCL's variables for jobs on priority {priority}"));
-        let variables = variables(fabric, priority).into_iter();
-        let lines =
-            heading.into_iter().chain(variables.map(|(name, it)| format!("NCCL_{name}={it}")));
-        let suffix = if index == 0 { String::new() } else { format!("-priority-{priority}") };
-        File::of_lines(format!("nccl{suffix}.env"), &Vec::from_iter(lines))
+        // A shell would end an assignment at a semicolon, but NCCL would keep quotes in the value.
+        let line =
+            |(name, value): (&str, String)| match path.ends_with(".env") && value.contains(';') {
+                true => format!("NCCL_{name}=\"{value}\""),
+                false => format!("NCCL_{name}={value}"),
+            };
+        let lines = heading.into_iter().chain(variables(fabric, priority).into_iter().map(line));
+        File::of_lines(&path, &Vec::from_iter(lines))
     };
-    priorities.iter().enumerate().map(file).chain(ranks(export)).collect()
+    let first = ["nccl.env", "nccl.conf"].map(|path| file(path.to_owned(), priorities[0]));
+    let further = priorities[1..].iter().map(|&it| file(format!("nccl-priority-{it}.env"), it));
+    first.into_iter().chain(further).chain(ranks(export)).collect()
 }
 
 fn variables(fabric: &Fabric, priority: Priority) -> Vec<(&'static str, String)> {
@@ -130,9 +136,7 @@ fn overrides(nccl: &NcclSettings) -> Vec<(&'static str, String)> {
         NcclAlgorithm::Ring => ("ALGO", "allreduce:ring".to_owned()),
         NcclAlgorithm::Tree => ("ALGO", "allreduce:tree".to_owned()),
     }));
-    // A shell would end the assignment at a semicolon.
-    let quoted = |list: String| if list.contains(';') { format!("\"{list}\"") } else { list };
-    all.extend(nccl.proto.map(|protocols| ("PROTO", quoted(protocols.to_string()))));
+    all.extend(nccl.proto.map(|protocols| ("PROTO", protocols.to_string())));
     let fifo_class = nccl.ib_fifo_priority.map(classes::traffic_class_byte);
     all.extend(fifo_class.map(|class| ("IB_FIFO_TC", class.to_string())));
     all

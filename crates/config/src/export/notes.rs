@@ -19,7 +19,7 @@ fn files_of(format: Format) -> (&'static str, &'static str) {
         Format::Sonic => ("sonic/SWITCH/config_db.json", "a patch for each SONiC switch"),
         Format::Nvue => ("nvue/SWITCH.sh", "NVUE commands for each Cumulus Linux switch"),
         Format::Mlxconfig => ("mlxconfig.sh, mlnx_qos.sh", "commands for each NVIDIA NIC"),
-        Format::Nccl => ("nccl.env", "NCCL's variables"),
+        Format::Nccl => ("nccl.env, nccl.conf", "NCCL's variables"),
     }
 }
 
@@ -174,7 +174,8 @@ fn instructions(export: &Export) -> Vec<String> {
          `nvue/topology.dot` belongs in `/etc/ptm.d/`.",
         "NICs: run `mlxconfig.sh` once and reset the NIC, and run `mlnx_qos.sh` after every boot. DCQCN's \
          parameters have no effect on a NIC that has `USER_PROGRAMMABLE_CC` set.",
-        "NCCL: export the variables to every rank, or copy them into `/etc/nccl.conf`. `ranks.csv` gives the \
+        "NCCL: export the variables of `nccl.env` to every rank from a shell, or copy `nccl.conf` to \
+         `/etc/`. That file has no quotes, which NCCL would keep in a value. `ranks.csv` gives the \
          hosts on which the jobs were simulated, for your scheduler. A random placement changes with \
          the seed.",
         "No file places a load. If there is storage or background traffic, `placement.csv` gives the hosts \

@@ -13,7 +13,7 @@ use super::ports::{self, SwitchPort};
 use super::{Export, File};
 use crate::{classes, names};
 
-/// The XOFF and XON thresholds that a Spectrum has in a port's own buffer unless it is told otherwise.
+/// The XOFF threshold that a Spectrum has in a port's own buffer unless it is told otherwise.
 const USUAL_THRESHOLD: Bytes = Bytes(19_456);
 
 /// The commands for one switch, while they are being written.
@@ -149,23 +149,20 @@ impl Script<'_> {
         self.set(format!("qos pfc default-global switch-priority {lossless}"));
         // A static threshold is one in the port's own buffer, with no share of the pool. Otherwise NVIDIA
         // advises leaving that buffer to the switch, so it is sized only if the scenario has sized it.
-        let thresholds = match switch.xoff {
-            Some(xoff) => {
-                let xon = switch.reserve + xoff.saturating_sub(switch.xon_offset);
-                Some((switch.reserve + xoff, xon))
-            }
-            None => {
-                (switch.headroom != Headroom::Auto).then_some((USUAL_THRESHOLD, USUAL_THRESHOLD))
-            }
+        let threshold = match switch.xoff {
+            Some(xoff) => Some(switch.reserve + xoff),
+            None => (switch.headroom != Headroom::Auto).then_some(USUAL_THRESHOLD),
         };
-        let kinds = self.grouped(|port| Some((port.metres, thresholds.map(|_| port.headroom))));
+        // NVUE's XON threshold is no depth, but how far below XOFF a port resumes.
+        let gap = switch.xon_offset.min(switch.xoff.unwrap_or(USUAL_THRESHOLD));
+        let kinds = self.grouped(|port| Some((port.metres, threshold.map(|_| port.headroom))));
         for (number, ((metres, headroom), ports)) in (1..).zip(kinds) {
             let profile = format!("qos pfc pfc-{number}");
             self.set(format!("{profile} switch-priority {lossless}"));
             self.set(format!("{profile} cable-length {metres}"));
-            if let Some(((xoff, xon), headroom)) = thresholds.zip(headroom) {
+            if let Some((xoff, headroom)) = threshold.zip(headroom) {
                 self.set(format!("{profile} xoff-threshold {}", xoff.0.max(1)));
-                self.set(format!("{profile} xon-threshold {}", xon.0.max(1)));
+                self.set(format!("{profile} xon-threshold {}", gap.0.max(1)));
                 self.set(format!("{profile} port-buffer {}", (xoff + headroom).0.max(1)));
             }
             self.set(format!("interface {ports} qos pfc profile pfc-{number}"));

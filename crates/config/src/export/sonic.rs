@@ -26,6 +26,8 @@ const MAP_NAME: &str = "AZURE";
 const INGRESS_POOL: &str = "ingress_lossless_pool";
 const LOSSLESS_EGRESS_POOL: &str = "egress_lossless_pool";
 const LOSSY_EGRESS_POOL: &str = "egress_lossy_pool";
+/// NVIDIA's driver takes this `dynamic_th` to mean that there is no limit.
+const UNLIMITED: i32 = 7;
 
 type Row = BTreeMap<String, String>;
 
@@ -96,6 +98,7 @@ impl Patch<'_> {
             let name = names::port(topology, switch, port.id, PortStyle::Sonic);
             self.add_link(&name, port, metres);
             self.add_priority_groups(&name, port, metres);
+            self.add_port_profiles(&name);
             self.add_queues(&name, port);
             self.add_pfc(&name);
         }
@@ -122,7 +125,20 @@ impl Patch<'_> {
         ] {
             self.set("BUFFER_POOL", pool, &[("type", &side), ("mode", &mode), ("size", &size)]);
         }
-        self.add_profile("ingress_lossy_profile", INGRESS_POOL, ("static_th", &whole));
+        // NVIDIA's driver refuses a profile whose kind of threshold is not that of its pool.
+        let no_limit: (_, &dyn Display) = match is_spectrum(settings) && settings.xoff.is_none() {
+            true => ("dynamic_th", &UNLIMITED),
+            false => ("static_th", &whole),
+        };
+        self.add_profile("ingress_lossy_profile", INGRESS_POOL, no_limit);
+        if is_spectrum(settings) {
+            self.add_profile("ingress_lossless_profile", INGRESS_POOL, no_limit);
+            self.add_profile(
+                "egress_lossy_port_profile",
+                LOSSY_EGRESS_POOL,
+                ("dynamic_th", &UNLIMITED),
+            );
+        }
         self.add_profile("egress_lossless_profile", LOSSLESS_EGRESS_POOL, ("static_th", &whole));
         let lossy_exponent = exponent(settings.lossy_alpha);
         self.add_profile(
@@ -189,6 +205,21 @@ impl Patch<'_> {
         self.set("DEVICE_NEIGHBOR", name, &[("name", &peer), ("port", &peer_port)]);
     }
 
+    /// A Spectrum also limits what a whole port takes of each pool, and the model does not.
+    fn add_port_profiles(&mut self, name: &str) {
+        if is_spectrum(&self.fabric.settings.switch) {
+            for (table, profiles) in [
+                ("BUFFER_PORT_INGRESS_PROFILE_LIST", "ingress_lossless_profile"),
+                (
+                    "BUFFER_PORT_EGRESS_PROFILE_LIST",
+                    "egress_lossless_profile,egress_lossy_port_profile",
+                ),
+            ] {
+                self.set(table, name, &[("profile_list", &profiles)]);
+            }
+        }
+    }
+
     fn add_priority_groups(&mut self, name: &str, port: &SwitchPort, metres: u64) {
         if let Some(group) = self.lossy_group() {
             self.set(
@@ -217,12 +248,9 @@ impl Patch<'_> {
             (false, _) => (switch.reserve, Bytes::ZERO),
         };
         // A profile's `xoff` is the size of the headroom, and not the depth at which a pause starts.
-        for (field, bytes) in [
-            ("size", size),
-            ("xon", xon),
-            ("xoff", port.headroom),
-            ("xon_offset", switch.xon_offset),
-        ] {
+        let sizes = [("size", size), ("xon", xon), ("xoff", port.headroom)];
+        let offset = (!is_spectrum(switch)).then_some(("xon_offset", switch.xon_offset));
+        for (field, bytes) in sizes.into_iter().chain(offset) {
             self.set("BUFFER_PROFILE", &profile, &[(field, &bytes.0)]);
         }
         let groups = classes::all().map(|it| self.lossless().contains(it).then(|| profile.clone()));
@@ -282,7 +310,9 @@ impl Patch<'_> {
                 (.., Some(limit)) => ("egress_limited_profile".to_owned(), limit, "drop"),
                 _ => return "egress_lossy_profile".to_owned(),
             };
-        self.add_profile(&name, LOSSY_EGRESS_POOL, ("static_th", &limit.0));
+        // A Spectrum takes a static threshold only in a static pool, which this one is.
+        let pool = if is_spectrum(switch) { LOSSLESS_EGRESS_POOL } else { LOSSY_EGRESS_POOL };
+        self.add_profile(&name, pool, ("static_th", &limit.0));
         self.set("BUFFER_PROFILE", &name, &[("packet_discard_action", &action)]);
         name
     }

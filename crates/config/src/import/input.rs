@@ -81,7 +81,7 @@ fn is_part_of_export(path: &Path) -> Result<bool, Error> {
 /// Returns whether `path` is one of the files of NCCL's variables that `config export` writes, in its place.
 fn is_nccl_file_of_export(path: &Path) -> Result<bool, Error> {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
-    let has_name = name == "nccl.env" || name.starts_with("nccl-priority-");
+    let has_name = name == "nccl.env" || name == "nccl.conf" || name.starts_with("nccl-priority-");
     path.parent().filter(|_| has_name).map_or(Ok(false), is_export)
 }
 

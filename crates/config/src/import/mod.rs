@@ -108,7 +108,7 @@ fn import_with(
     let classes = sonic::Classes::of(&ports, &nics, &variables, &mut draft, notes)?;
     let headrooms = sonic::buffers(&ports, &classes, &chip, &mut draft, notes)?;
     links::set_headrooms(&mut links, &headrooms, &switches, &mut draft, notes)?;
-    let trimming = sonic::queues(&ports, &classes, &nics, others, &mut draft, notes)?;
+    let trimming = sonic::queues(&ports, &classes, &nics, &chip, others, &mut draft, notes)?;
     nics.describe(classes.data, trimming.is_some(), &mut draft, notes)?;
     variables.describe(|dscp| classes.priority_of(dscp), &mut draft, notes)?;
     switches.note_unread(notes);

@@ -80,7 +80,8 @@ fn each_field_arrives_with_its_meaning_and_its_unit() {
     assert_eq!(rack.fabric.headrooms(tor), [Bytes(200_000); 3]);
     rack.notes(NoteKind::Check, "differ in headroom");
     let ecn = &rack.fabric.ecn.by_rate()[0];
-    assert_eq!((ecn.kmin, ecn.kmax, ecn.pmax), (Bytes(150_000), Bytes(1_500_000), 0.2));
+    assert_eq!((ecn.kmin, ecn.kmax, ecn.pmax), (Bytes(150_000), Bytes(1_500_000), 0.1));
+    rack.notes(NoteKind::Check, "is 20, but a tomahawk-3 rounds that down to 10%");
     assert_eq!(settings.priorities.lossless.iter().join(","), "3,4");
     assert_eq!(settings.priorities.weights, [1, 1, 1, 50, 50, 1, 1, 1]);
     assert_eq!(settings.watchdog.restoration(), Duration::from_millis(600));

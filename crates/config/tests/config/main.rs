@@ -1,5 +1,6 @@
 //! Scenarios as the configuration of real switches and NICs.
 
+mod chip_limits;
 mod export;
 mod import;
 mod import_fabrics;

@@ -5,7 +5,7 @@ use fabric_model::ecn::PortEcn;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::EcnSettings;
 use fabric_model::units::{Bytes, Rate};
-use fabric_scenario::{Scenario, canonical_key};
+use fabric_scenario::{Chip, Scenario, canonical_key};
 
 use super::key_path::KeyPath;
 use crate::values::Values;
@@ -14,7 +14,7 @@ use crate::{Axis, Error, Overrides, Planner};
 /// The ranges of Kmin and Kmax on a 100 Gb/s port. Other ports' are in proportion to their speed.
 const KMIN_RANGE: [Bytes; 2] = [Bytes(10_000), Bytes(1_000_000)];
 const KMAX_RANGE: [Bytes; 2] = [Bytes(20_000), Bytes(4_000_000)];
-const PMAX_VALUES: &str = "0.01,0.02,0.05,0.1,0.2,0.5,1.0";
+const PMAX_VALUES: [f64; 7] = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0];
 /// A Kmin at or above `queue_limit` marks nothing before PFC acts, so the range ends at this share.
 const MAX_SHARE_OF_QUEUE_LIMIT: f64 = 0.9;
 /// On the slowest links this keeps the ends of a range at least a byte apart.
@@ -119,7 +119,9 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
         }
     }
     if !speeds.is_empty() {
-        axes.push(axis("set.switch.ecn.pmax".to_owned(), PMAX_VALUES));
+        let chip = Chip::of(fabric.settings.switch.preset.as_deref());
+        let values = PMAX_VALUES.map(|it| format!("{:?}", chip.nearest_marking(it).unwrap_or(it)));
+        axes.push(axis("set.switch.ecn.pmax".to_owned(), &values.join(",")));
     }
     axes.retain(|axis| {
         !fabric.all_tiers(|own| match axis.key.rsplit('.').next() {

@@ -8,6 +8,7 @@ use fabric_model::Fabric;
 use fabric_model::ids::{Priority, PrioritySet};
 use fabric_model::settings::EcnSettings;
 use fabric_model::units::{Bytes, Duration, Rate};
+use fabric_scenario::Chip as Preset;
 use itertools::Itertools;
 
 use super::classes::{BUFFER_PROFILE, Classes, listed, trims};
@@ -16,6 +17,7 @@ use super::port::SwitchPort;
 use super::profiles::Threshold;
 use crate::classes::all;
 use crate::import::draft::{Draft, list};
+use crate::import::hardware::Chip;
 use crate::import::input::Error;
 use crate::import::nic::Nics;
 use crate::import::notes::{Notes, some_of};
@@ -43,12 +45,13 @@ pub(in crate::import) fn queues(
     ports: &[SwitchPort],
     classes: &Classes,
     nics: &Nics,
+    chip: &Chip,
     others: OtherQueues,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<Option<TrimmingDepths>, Error> {
     let schedule = describe_schedule(ports, classes, nics, draft, notes)?;
-    describe_ecn(ports, classes, draft, notes)?;
+    describe_ecn(ports, classes, Preset::of(chip.preset), draft, notes)?;
     describe_lossy_limit(ports, classes, draft, notes)?;
     if classes.lossless.is_empty() {
         draft.set_text("watchdog.action", "off", "there is no PFC to watch");
@@ -192,6 +195,7 @@ fn marking(
 fn describe_ecn(
     ports: &[SwitchPort],
     classes: &Classes,
+    chip: &Preset,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<(), Error> {
@@ -243,7 +247,14 @@ fn describe_ecn(
         };
         draft.set_text(&format!("{table}.kmin"), kmin, "WRED_PROFILE green_min_threshold");
         draft.set_text(&format!("{table}.kmax"), kmax, "WRED_PROFILE green_max_threshold");
-        let pmax = f64::from(percent) / 100.0;
+        let in_force = chip.marking_in_force(percent);
+        if in_force != percent {
+            notes.check(format!(
+                "green_drop_probability is {percent}, but a {} rounds that down to {in_force}%, which is used.",
+                chip.name
+            ));
+        }
+        let pmax = f64::from(in_force) / 100.0;
         draft.set(
             &format!("{table}.pmax"),
             format_args!("{pmax:?}"),

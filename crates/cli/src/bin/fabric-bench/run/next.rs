@@ -60,8 +60,8 @@ impl NextStep {
             return Self::new("to see what failed the check", [format!("check {dir}")]);
         }
         let run = results.runs().iter().find(|run| run.scheme() == chosen.scheme);
-        let resolved = run.expect("a ranked scheme has runs").dir().join("scenario.toml");
-        let resolved = quoted_path(&resolved);
+        let file = run.expect("a ranked scheme has runs").dir().join("scenario.toml");
+        let resolved = quoted_path(&file);
         // A folder that was resumed alone has no flags, but each of its runs has a whole scenario.
         let inputs = if is_folder { vec![resolved.clone()] } else { inputs(args) };
         let again = |verb: &str, schemes: &[String], more: Vec<String>| -> Vec<String> {
@@ -121,7 +121,7 @@ impl NextStep {
         // The run's own scenario has all the user's flags applied.
         let is_unchanged =
             inputs.len() == 1 && args.what.scenario.is_some() && is_own(&chosen.scheme);
-        Self::export(if is_unchanged { &inputs[0] } else { &resolved }, chosen, results.dir())
+        Self::export(inputs.first().filter(|_| is_unchanged), &file, chosen, results.dir())
     }
 
     fn advise(words: Vec<String>, has_only_those_on_sale: bool) -> Self {
@@ -142,7 +142,12 @@ impl NextStep {
         Self::new("to decide what is unsure, with more packets", words)
     }
 
-    fn export(scenario: &str, chosen: &SchemeResult, dir: &Path) -> Self {
+    /// The export of the scenario that was `given`, or else of the run's own `file`, unless it would be refused.
+    fn export(given: Option<&String>, file: &Path, chosen: &SchemeResult, dir: &Path) -> Self {
+        let scenario = given.cloned().unwrap_or_else(|| quoted_path(file));
+        if fabric_config::export::has_mixed_switches(file) {
+            return Self::new("to see each tier's switches", [format!("describe {scenario}")]);
+        }
         let words = [
             format!("config export {scenario}"),
             flag("scheme", &chosen.scheme),

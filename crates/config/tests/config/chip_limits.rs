@@ -1,0 +1,90 @@
+//! An export has only what each chip's driver, and NCCL, take.
+
+use fabric_config::export::{Export, Fate, Format, omissions};
+use serde_json::Value;
+
+use crate::import::Imported;
+use crate::load;
+
+fn export(sets: &[&str]) -> Export {
+    let scenario = |overrides: &Vec<(String, String)>| {
+        let more = overrides.iter().map(|(key, value)| format!("{key}={value}"));
+        let all = Vec::from_iter(sets.iter().map(|&set| set.to_owned()).chain(more));
+        Ok::<_, fabric_scenario::Error>(Box::new(load("starter", "dcqcn", &all)))
+    };
+    Export::new("dcqcn", scenario).unwrap()
+}
+
+fn text(export: &Export, path: &str) -> String {
+    let file = export.files(&Format::ALL).into_iter().find(|it| it.path.ends_with(path));
+    String::from_utf8(file.unwrap().contents).unwrap()
+}
+
+fn patch(export: &Export) -> Value {
+    serde_json::from_str(&text(export, "leaf-0/config_db.json")).unwrap()
+}
+
+fn rows<'a>(patch: &'a Value, table: &str) -> impl Iterator<Item = &'a Value> {
+    patch[table].as_object().unwrap().values()
+}
+
+#[test]
+fn a_tomahawk_gets_one_of_its_marking_probabilities_and_an_alpha_of_at_most_eight() {
+    for (chip, percent, exponent) in [("tomahawk-3", "25", "3"), ("spectrum-3", "20", "4")] {
+        let preset = format!("switch.preset={chip}");
+        let patch = patch(&export(&[&preset, "switch.ecn.pmax=0.2", "switch.lossy_alpha=16"]));
+        assert!(rows(&patch, "WRED_PROFILE").all(|it| it["green_drop_probability"] == percent));
+        assert_eq!(patch["BUFFER_PROFILE"]["egress_lossy_profile"]["dynamic_th"], exponent);
+    }
+    let almost_all = r#"{"WRED_PROFILE": {"roce": {"green_drop_probability": "99"}}}"#;
+    assert_eq!(Imported::rack_with("e", almost_all).fabric.ecn.by_rate()[0].pmax, 0.75);
+}
+
+#[test]
+fn a_spectrums_patch_has_only_profiles_that_its_driver_takes_and_all_that_its_ports_name() {
+    let limited = ["priorities.lossless=[]", "switch.queue_limit=1MB"];
+    for sets in [&[][..], &["switch.xoff=200kB"], &limited] {
+        let export = export(&[&["switch.preset=spectrum-4"], sets].concat());
+        let patch = patch(&export);
+        for profile in rows(&patch, "BUFFER_PROFILE") {
+            let pool = &patch["BUFFER_POOL"][profile["pool"].as_str().unwrap()];
+            assert_eq!(profile.get("static_th").is_some(), pool["mode"] == "static", "{profile}");
+            assert!(profile.get("xon_offset").is_none(), "{profile}");
+        }
+        for side in ["INGRESS", "EGRESS"] {
+            for port in rows(&patch, &format!("BUFFER_PORT_{side}_PROFILE_LIST")) {
+                let mut names = port["profile_list"].as_str().unwrap().split(',');
+                assert!(names.all(|name| patch["BUFFER_PROFILE"].get(name).is_some()), "{port}");
+            }
+        }
+        let offset =
+            export.accounts().into_iter().find(|it| it.key == "switch.xon_offset").unwrap();
+        let is_reported = offset.gaps.iter().any(|gap| gap.formats == [Format::Sonic]);
+        assert!(is_reported || offset.fate == Fate::Unused);
+    }
+}
+
+#[test]
+fn nvues_xon_threshold_is_the_gap_below_xoff() {
+    for set in ["switch.xoff=192000B", "switch.headroom=192000B"] {
+        let export = export(&["switch.preset=spectrum-4", "switch.xon_offset=9600B", set]);
+        assert!(text(&export, "leaf-0.sh").contains("xon-threshold 9600\n"), "{set}");
+    }
+}
+
+#[test]
+fn a_list_of_protocols_is_quoted_only_for_a_shell() {
+    let export = export(&["nccl.proto='simple;allreduce:ll'"]);
+    assert!(text(&export, "nccl.env").contains("NCCL_PROTO=\"simple;allreduce:ll\"\n"));
+    assert!(text(&export, "nccl.conf").contains("NCCL_PROTO=simple;allreduce:ll\n"));
+}
+
+#[test]
+fn a_tiers_table_is_one_omission() {
+    let scenario = load("starter", "dcqcn", &["switch.spine.preset=tomahawk-4"]);
+    let omitted = omissions(&scenario.build("dcqcn", 1).unwrap(), "dcqcn");
+    let settings = omitted.iter().flat_map(|it| &it.settings);
+    assert_eq!(settings.filter(|it| it.starts_with("switch.spine")).count(), 1);
+    assert!(fabric_config::export::has_mixed_switches("two-sites".as_ref()));
+    assert!(!fabric_config::export::has_mixed_switches("starter".as_ref()));
+}
