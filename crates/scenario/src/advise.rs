@@ -10,7 +10,6 @@ use serde_json::Value as Json;
 
 use crate::document::TomlNode;
 use crate::error::Error;
-use crate::request::Request;
 
 /// What `fabric-bench advise` may and may not change. No other command uses this table.
 #[derive(Debug, Clone, Default, PartialEq, Deserialize, JsonSchema)]
@@ -64,11 +63,7 @@ fn list_of_values(_: &mut schemars::SchemaGenerator) -> schemars::Schema {
 impl VariedKey {
     /// Returns each value as `--set` takes it.
     pub fn values(&self) -> Vec<String> {
-        let written = |value: &Json| {
-            value
-                .as_str()
-                .map_or_else(|| value.to_string(), |text| Request::exact_text(&text.into()))
-        };
+        let written = |value: &Json| value.as_str().map_or_else(|| value.to_string(), Into::into);
         self.values.iter().map(written).collect()
     }
 }

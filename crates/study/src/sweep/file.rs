@@ -2,7 +2,6 @@
 
 use std::path::{Path, PathBuf};
 
-use fabric_scenario::Request;
 use serde::Deserialize;
 use toml::Value;
 
@@ -48,16 +47,14 @@ fn read_axes<'de, D: serde::Deserializer<'de>>(from: D) -> Result<Vec<Axis>, D::
 
 /// TOML reads a dotted key as tables within tables.
 fn gather(prefix: &str, table: toml::Table, axes: &mut Vec<Axis>) -> Result<(), String> {
+    let written = |value: &Value| value.as_str().map_or_else(|| value.to_string(), str::to_owned);
     for (name, value) in table {
         let key = format!("{prefix}{name}");
         match value {
             Value::Table(inner) => gather(&format!("{key}."), inner, axes)?,
             Value::String(text) => axes.push(Axis { key, values: text.parse()? }),
             Value::Array(list) if !list.is_empty() => {
-                axes.push(Axis {
-                    key,
-                    values: Values::List(list.iter().map(Request::exact_text).collect()),
-                });
+                axes.push(Axis { key, values: Values::List(list.iter().map(written).collect()) });
             }
             _ => return Err(format!("`{key}` needs a list of values, or a range in quotes")),
         }
