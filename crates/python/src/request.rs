@@ -29,8 +29,11 @@ fn value_of(name: &str, given: &Bound<'_, PyAny>) -> PyResult<Value> {
     } else if let Ok(flag) = given.cast::<PyBool>() {
         flag.is_true().into()
     } else if let Ok(real) = given.cast::<PyFloat>() {
-        let number = serde_json::Number::from_f64(real.value());
-        number.ok_or_else(|| wrong(name, format_args!("{given} is not a finite number")))?.into()
+        match real.value() {
+            real if real.is_nan() => return Err(wrong(name, "nan is not a number")),
+            real if real.is_infinite() => real.to_string().into(),
+            real => real.into(),
+        }
     } else if given.is_instance_of::<PyString>() {
         given.extract::<String>().map_err(|why| wrong(name, why))?.into()
     } else if let Ok(items) = given.cast::<PyList>() {

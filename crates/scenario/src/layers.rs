@@ -12,6 +12,7 @@ use crate::faults::FAULT_KEYS;
 use crate::inputs::FileCache;
 use crate::loads::LOAD_KEYS;
 use crate::request::Request;
+use crate::request::typed::Omission;
 use crate::source::{Location, Source};
 use crate::{aliases, earlier_versions, node_names, plugins, presets, profiles, topology};
 
@@ -25,6 +26,8 @@ pub(crate) struct LayerStack {
     tables: Vec<TomlNode>,
     /// The locations of the assignments that nothing may override.
     varied: Vec<Location>,
+    /// The keys that the request omits and that no layer had. They may be misspelt.
+    pub unmatched: Vec<Omission>,
     /// Whether any of the layers is a profile.
     has_profile: bool,
     /// Set only for the resolved scenario of an earlier version.
@@ -40,6 +43,7 @@ impl LayerStack {
         let mut layers = Self {
             tables: Vec::new(),
             varied: Vec::new(),
+            unmatched: Vec::new(),
             has_profile: false,
             legacy_ecn: None,
             implied_profile: None,
@@ -121,9 +125,10 @@ impl LayerStack {
             let earlier = sets.filter(|(_, set)| {
                 omission.earlier_sets.contains(set) && !request.varied.contains(set)
             });
-            omission.apply(
-                files.iter_mut().chain(earlier.map(|it| it.0).take(omission.earlier_sets.len())),
-            )?;
+            let earlier = earlier.map(|it| it.0).take(omission.earlier_sets.len());
+            if !omission.apply(files.iter_mut().chain(earlier))? {
+                self.unmatched.push(omission.clone());
+            }
         }
         Ok(())
     }

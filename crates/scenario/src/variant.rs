@@ -49,6 +49,7 @@ impl Variant {
                 Self::read(label, &table.location, layers, root, cache)?;
             }
         }
+        layers.unmatched.iter().try_for_each(|it| it.check(|label| base_of(label, root, cache)))?;
         let location = root.location_of("schemes");
         if labels.is_empty() {
             return Err(Error::new("no scheme is chosen", "list one or more").at(location));

@@ -99,16 +99,22 @@ impl Planner {
     pub fn load_point(&self, point: &Overrides) -> Result<Scenario, fabric_scenario::Error> {
         let mut request = self.request.clone();
         for (key, value) in point {
-            let (path, assignment) = (KeyPath::new(key), format!("{key}={value}"));
+            let assignment = format!("{key}={value}");
             let own = Vec::from_iter(keys_of(&assignment).iter().map(|key| KeyPath::new(key)));
-            let is_covered =
-                |key: &String| own.iter().any(|own| own.stands_for(&KeyPath::new(key)));
+            let is_covered = |key: &str| own.iter().any(|own| own.stands_for(&KeyPath::new(key)));
+            let is_apart = |key: &str| !is_covered(key) && !own.contains(&KeyPath::new(key));
+            // One table may have keys that go below the point, keys that it replaces and keys that go above it.
+            let varied = request.varied.clone();
+            request.divide_sets(|set| match varied.contains(set) {
+                true => vec![set.clone()],
+                false if *set == assignment => Vec::new(),
+                false => {
+                    part_of(set, &is_apart).into_iter().chain(part_of(set, &is_covered)).collect()
+                }
+            });
             let first_covered =
-                request.sets.iter().position(|it| keys_of(it).iter().any(is_covered));
-            let mut above = request.sets.split_off(first_covered.unwrap_or(request.sets.len()));
-            above.retain(|set| key_of(set) != path);
-            request.sets.push(assignment.clone());
-            request.sets.extend(above);
+                request.sets.iter().position(|it| keys_of(it).iter().any(|key| is_covered(key)));
+            request.sets.insert(first_covered.unwrap_or(request.sets.len()), assignment.clone());
             request.varied.push(assignment);
         }
         self.loader.load(&request)
@@ -144,6 +150,28 @@ fn keys_of(assignment: &str) -> Vec<String> {
         add_keys(key.trim().to_owned(), value.trim().parse().ok().as_ref(), &mut keys);
     }
     keys
+}
+
+/// Returns the part of an `assignment` that sets the `wanted` keys, if there is any. A list is one value.
+fn part_of(assignment: &str, wanted: &dyn Fn(&str) -> bool) -> Option<String> {
+    let Some((key, text)) = assignment.split_once('=') else { return Some(assignment.to_owned()) };
+    let Ok(whole @ Value::Table(_)) = text.trim().parse() else {
+        return wanted(key.trim()).then(|| assignment.to_owned());
+    };
+    let mut part = whole.clone();
+    let has_any = keep_keys(key.trim(), &mut part, wanted);
+    has_any.then(|| if part == whole { assignment.to_owned() } else { format!("{key}={part}") })
+}
+
+/// Leaves only the `wanted` keys in the `value` of `key`, and returns whether any is left.
+fn keep_keys(key: &str, value: &mut Value, wanted: &dyn Fn(&str) -> bool) -> bool {
+    match value {
+        Value::Table(table) if !table.is_empty() => {
+            table.retain(|name, inner| keep_keys(&format!("{key}.{name}"), inner, wanted));
+            !table.is_empty()
+        }
+        _ => wanted(key),
+    }
 }
 
 /// Adds `key` to `keys`, or the keys inside it if its `value` is a table or a list of tables.

@@ -114,6 +114,10 @@ impl TomlNode {
                 let number = i128::from_str_radix(digits.as_str(), digits.radix());
                 Value::Integer(number.map_err(|_| bad_number())?)
             }
+            // Only a key that takes this word can be infinite, as a plug-in's parameter can.
+            DeValue::Float(digits) if digits.as_str().ends_with("inf") => {
+                Value::String(digits.as_str().trim_start_matches('+').to_owned())
+            }
             DeValue::Float(digits) => {
                 let number = digits.as_str().parse().ok().filter(|real: &f64| real.is_finite());
                 Value::Float(number.ok_or_else(bad_number)?)

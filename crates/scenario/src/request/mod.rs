@@ -1,6 +1,6 @@
 //! A scenario file, and the flags that change it.
 
-mod typed;
+pub(crate) mod typed;
 
 use std::collections::BTreeMap;
 use std::path::PathBuf;

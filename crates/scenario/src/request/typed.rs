@@ -4,14 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::LazyLock;
 
 use fabric_model::schemes::AnyScheme;
+use serde::Deserialize;
 use serde_json::Value as Json;
-use toml::de::DeValue;
 
 use crate::aliases::canonical_key;
 use crate::document::{TomlNode, UNSET, Value};
 use crate::error::Error;
 use crate::request::Request;
 use crate::requirements::{LIFTED, Metric};
+use crate::source::Location;
 
 /// Every key, and whether it takes [`UNSET`].
 static KEYS: LazyLock<BTreeMap<String, bool>> = LazyLock::new(crate::schema::optional_keys);
@@ -45,6 +46,14 @@ impl Request {
         Ok(())
     }
 
+    /// Replaces each of the `sets` by its `parts`. A key that was unset after it stays unset.
+    pub fn divide_sets(&mut self, parts: impl Fn(&String) -> Vec<String>) {
+        let earlier = self.omissions.iter_mut().map(|it| &mut it.earlier_sets);
+        for sets in earlier.chain([&mut self.sets]) {
+            *sets = sets.iter().flat_map(&parts).collect();
+        }
+    }
+
     fn omit(&mut self, paths: Vec<Vec<String>>) {
         let omission = |path| Omission { path, earlier_sets: self.sets.clone() };
         self.omissions.extend(paths.into_iter().map(omission));
@@ -65,14 +74,20 @@ impl Request {
         }
     }
 
+    /// Returns the value that `--set` reads from `text`, unless it refuses that.
+    pub fn value_of_text(text: &str) -> Option<Json> {
+        let node = TomlNode::parse_value(text.trim(), &Location::flag("--set", text)).ok()?;
+        Json::deserialize(&node).ok()
+    }
+
     /// Returns what `--set` reads as exactly this `value`. A string has quotes only if it needs them.
-    pub fn exact_text(value: &toml::Value) -> String {
+    fn exact_text(value: &toml::Value) -> String {
         let is_bare = |text: &&str| {
             let is_plain = |c: char| !c.is_control() && !"\"'[{".contains(c);
             !text.is_empty()
                 && text.trim() == *text
                 && text.chars().all(is_plain)
-                && DeValue::parse(text).is_err()
+                && Self::value_of_text(text).is_some_and(|read| read == *text)
         };
         value.as_str().filter(is_bare).map_or_else(|| value.to_string(), str::to_owned)
     }
@@ -140,20 +155,31 @@ fn listed_name(path: &[&str]) -> String {
 }
 
 impl Omission {
-    /// Takes the key out of these `layers`. It refuses a key that none has and that no scenario can have.
+    /// Takes the key out of these `layers`, and returns whether any had it.
     pub(crate) fn apply<'a>(
         &self,
-        layers: impl Iterator<Item = &'a mut TomlNode>,
+        mut layers: impl Iterator<Item = &'a mut TomlNode>,
+    ) -> Result<bool, Error> {
+        let path = Vec::from_iter(self.path.iter().map(String::as_str));
+        layers.try_fold(false, |was_found, layer| Ok(remove(layer, &path, 0)? || was_found))
+    }
+
+    /// Refuses a key that the scenario cannot have. `base_of` gives the scheme that a label stands for.
+    pub(crate) fn check(
+        &self,
+        base_of: impl Fn(&str) -> Result<AnyScheme, Error>,
     ) -> Result<(), Error> {
         let path = Vec::from_iter(self.path.iter().map(String::as_str));
-        let mut is_known = match path[..] {
-            ["scheme", _] | ["scheme", _, "set"] => true,
-            ["scheme", label, _] if AnyScheme::named(label).is_none() => true,
-            _ => KEYS.contains_key(&listed_name(&path)),
+        let is_listed = |path: &[&str]| KEYS.contains_key(&listed_name(path));
+        let is_known = match &path[..] {
+            ["scheme", label, inner @ ..] => match (base_of(label)?, inner) {
+                (_, [] | ["base" | "set"]) => true,
+                (_, ["set", ..]) => is_listed(&path),
+                (AnyScheme::Plugin(plugin), _) => plugin.allowed(&inner.join(".")).is_some(),
+                (base, _) => is_listed(&[&["scheme", base.name()], inner].concat()),
+            },
+            _ => is_listed(&path),
         };
-        for layer in layers {
-            is_known |= remove(layer, &path, 0)?;
-        }
         let keys = Vec::from_iter(KEYS.keys().map(String::as_str));
         if is_known { Ok(()) } else { Err(Error::unknown("key", &path.join("."), &keys)) }
     }
