@@ -40,6 +40,13 @@ pub fn of_verdict_in(dir: &Path) -> &'static [&'static str] {
     if dir.join(DESIGNS).exists() { OF_DESIGNS } else { OF_COMPARISON }
 }
 
+/// Whether a comparison came after any sweep or search in `dir`. Each replaces only the other's page.
+pub fn is_comparison_latest(dir: &Path) -> bool {
+    dir.join(VERDICT).exists()
+        && read_plain(&dir.join(PAGE))
+            .is_ok_and(|page| fabric_report::is_page_of_comparison(&String::from_utf8_lossy(&page)))
+}
+
 /// What the verdict in `dir` judged. It is `None` if that file is missing or unreadable, or is of
 /// an earlier version, which did not say.
 pub fn stored_scope(dir: &Path) -> Option<Scope> {

@@ -7,6 +7,7 @@ use std::path::{Path, PathBuf};
 use fabric_records::read_plain;
 use serde::{Deserialize, Serialize};
 
+use crate::error::At;
 use crate::reports::{self, DESIGNS, PAGE, TABLE_AS_PARQUET, VERDICTS_OF_SWEEP};
 use crate::sweep::SweepFolder;
 use crate::{Error, SearchKind, files};
@@ -31,13 +32,16 @@ pub struct Printed {
     pub text: String,
     /// The file of the cluster that has the runs, if one does.
     pub cluster: Option<PathBuf>,
-    /// A hash of the text and of the results that it is about. So a later command need not remove the text.
+    /// A hash of the text and of the results that it is about. An earlier release replaces only the results.
     hash: String,
 }
 
 impl StudyKind {
     /// The kind of the latest command that left results in `dir`, unless that compared only schemes.
     pub fn latest_in(dir: &Path) -> Option<Self> {
+        if reports::is_comparison_latest(dir) {
+            return None;
+        }
         let state = SweepFolder(dir.to_owned()).state::<serde_json::Value>().ok().flatten();
         let is_attached = Self::Sweep.printed(dir).is_some();
         let searches = match SearchKind::latest_in(dir) {
@@ -87,6 +91,12 @@ impl StudyKind {
         let results = read_unchanged(dir, self.main_file())?;
         Ok(blake3::Hasher::new().update(&results).update(text.as_bytes()).finalize().to_string())
     }
+}
+
+/// Removes what was printed about the table in `dir`. A later command may write the same table of runs that are
+/// somewhere else.
+pub(crate) fn forget_printed(dir: &Path) -> Result<(), Error> {
+    fabric_durable::remove_file(&dir.join(PRINTED)).at(dir)
 }
 
 /// Reads the report in `dir`, unless it has changed since it was written.

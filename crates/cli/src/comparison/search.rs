@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use fabric_records::{Found, Run};
+use fabric_study::reports;
 use fabric_study::sweep::SweepFolder;
 
 use crate::{Error, Result, SweepHandle};
@@ -43,7 +44,7 @@ pub(super) fn ensure_not_of_sweep(dir: &Path, runs: &[Run]) -> Result<()> {
     let is_unfinished = !runs.is_empty()
         && runs.iter().all(|run| run.dir.starts_with(dir.join(SweepFolder::RUNS)))
         && SweepHandle::new(dir).last_status().is_ok();
-    if is_unfinished || dir.join("sweep.csv").exists() {
+    if is_unfinished || (dir.join("sweep.csv").exists() && !reports::is_comparison_latest(dir)) {
         return Err(Error::invalid_input(
             "this folder's report.html is a sweep's; name a folder of runs below it, or repeat the sweep's command",
         ));

@@ -27,6 +27,6 @@ mod why;
 pub use advice::advice_html;
 pub use designs::designs_html;
 pub use document::{headline_of_page, prepare};
-pub use report::html;
+pub use report::{html, is_page_of_comparison};
 pub use sweep::{Sweep, SweepRun};
 pub use sweep_points::{SweepSummary, best_run_of_page};

@@ -42,6 +42,11 @@ struct Scheme<'a> {
     distributions: Distributions,
 }
 
+/// Whether [`html()`] made this `page`, in any release. No other page's data has this field.
+pub fn is_page_of_comparison(page: &str) -> bool {
+    page.contains(r#"],"size_classes":["#)
+}
+
 /// The report, as a page that needs no other file.
 pub fn html(comparison: &Comparison) -> String {
     let schemes = comparison.variants.iter().map(|variant| Scheme {

@@ -227,7 +227,8 @@ impl Table<'_> {
             (reports::TABLE_AS_PARQUET, parquet::encode(&columns).at(dir)?),
             (page, self.html().into_bytes()),
         ];
-        Ok(reports::in_folder(dir).write(&files)?)
+        reports::in_folder(dir).write(&files)?;
+        crate::stored::forget_printed(dir)
     }
 
     fn rows(&self) -> impl Iterator<Item = Row<'_>> {
