@@ -24,6 +24,12 @@ class Options(TypedDict, total=False):
     cluster: StrPath
 
 
+class Written(str):
+    """A list or a table as its text, by which a frame can be grouped. As an argument it is that `value`."""
+
+    value: Any
+
+
 def request(options: Options, **own: object) -> dict[str, Any]:
     """Returns those of the `options`, and of a function's `own` arguments, that are not None."""
     for name in options.keys() - Options.__annotations__.keys():
@@ -52,6 +58,8 @@ def installed_command() -> str:
 
 def _plain(value: Any) -> Any:
     """Returns `value` as None, a string, a bool, a number, or a list or a dict of those."""
+    if isinstance(value, Written):
+        return value.value
     if hasattr(value, "tolist"):  # NumPy's numbers and arrays, and pandas' series
         value = value.tolist()
     if value is None or isinstance(value, (str, bool, int, float)):

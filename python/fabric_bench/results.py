@@ -6,6 +6,7 @@ pandas and pyarrow are imported when a frame is first asked for, because they ta
 from __future__ import annotations
 
 import json
+import math
 import os
 import shutil
 import tempfile
@@ -18,7 +19,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 
 from ._library import native
 from ._progress import Observer
-from ._request import StrPath
+from ._request import StrPath, Written
 from .errors import InputError
 
 if TYPE_CHECKING:
@@ -116,8 +117,10 @@ class Results(_Displayed):
 
     def table(self, name: str) -> pd.DataFrame:
         """Returns a table such as `messages` or `pauses` over all the runs, with columns `scheme` and `seed`."""
-        runs = ((run.dir, run.summary.get("digest"), {"scheme": run.scheme, "seed": run.seed}) for run in self.runs)
-        return _table(name, runs)
+        import pandas as pd
+
+        labels = pd.DataFrame([{"scheme": run.scheme, "seed": run.seed} for run in self.runs])
+        return _table(name, ((run.dir, run.summary.get("digest")) for run in self.runs), labels)
 
     def text(self, verbose: bool = False) -> str:
         """Returns what the command prints: one screen, or every figure and assumption."""
@@ -182,6 +185,8 @@ class _Study(_Stored):
         names = table.column_names
         names = [_label(name, names[position + 1 :]) for position, name in enumerate(names)]
         frame: pd.DataFrame = table.rename_columns(names).to_pandas()
+        for key in names[: names.index("scheme")]:
+            frame[key] = _settings(frame[key])
         return frame
 
 
@@ -191,7 +196,8 @@ class SweepResults(_Study):
     @cached_property
     def verdicts(self) -> list[dict[str, Any]]:
         """The `settings` and the `verdict` of each point. The command writes them only with `--verdicts`."""
-        return list(self._json("verdicts.json"))
+        points = self._json("verdicts.json")
+        return [it | {"settings": {key: _setting(text) for key, text in it["settings"].items()}} for it in points]
 
     def table(self, name: str) -> pd.DataFrame:
         """Returns a table over all the runs that have a digest, with the varied settings, `scheme` and `seed`.
@@ -206,7 +212,7 @@ class SweepResults(_Study):
         folders = [folder / run for run in runs["run"]]
         if not all(it.exists() for it in folders):
             raise InputError(f"{folder} lacks the tables of some runs; searches and `metrics_only` keep none")
-        return _table(name, zip(folders, runs["digest"], runs.loc[:, :"seed"].to_dict("records"), strict=True))
+        return _table(name, zip(folders, runs["digest"], strict=True), runs.loc[:, :"seed"])
 
     @cached_property
     def _fetched(self) -> Folder:
@@ -297,26 +303,46 @@ def _from_json(text: str | bytes) -> Any:
     return json.loads(text, object_hook=lambda it: it | {key: figure(it[key]) for key in it.keys() & _FIGURES})
 
 
+def _setting(text: str) -> Any:
+    """Returns the value that a stored sweep names by this `text`."""
+    return float(text) if text in ("inf", "-inf") else json.loads(native.setting_json(text))
+
+
+def _settings(column: pd.Series[Any]) -> pd.Series[Any]:
+    """Returns the values of a varied key. A run of a search has none if it left that key alone."""
+    import pandas as pd
+
+    values = {text: _setting(text) for text in column.dropna().unique()}
+    for text, value in values.items():
+        if isinstance(value, (list, dict)):
+            values[text] = Written(text)
+            values[text].value = value
+    cells = pd.Series([values.get(text, math.nan) for text in column], dtype=object)
+    # pandas would make plain strings of the texts, and floats of whole numbers beside a gap.
+    kept = (Written, int) if column.hasnans else Written
+    return cells if any(isinstance(it, kept) for it in values.values()) else cells.infer_objects()
+
+
 def _label(key: str, columns: list[str]) -> str:
     """Returns the name of the column of a varied `key`, in a table that has these other `columns`."""
     return f"vary.{key}" if key in columns else key
 
 
-def _table(name: str, runs: Iterable[tuple[Path, str | None, dict[Any, Any]]]) -> pd.DataFrame:
-    """Joins a table of several runs, each with its digest and its labels. No row becomes a Python object."""
+def _table(name: str, runs: Iterable[tuple[Path, str | None]], labels: pd.DataFrame) -> pd.DataFrame:
+    """Joins a table of several runs, each with its digest and its row of `labels`. No row becomes a Python object."""
     import pandas as pd
     import pyarrow as pa
     import pyarrow.parquet as pq
 
-    parts = []
-    for folder, digest, labels in runs:
+    parts = {}
+    for position, (folder, digest) in enumerate(runs):
         if file := native.table_file(folder, name, digest):
             with file.open("rb") as contents:
-                part = pq.ParquetFile(contents).read()
-            for position, (key, value) in enumerate(labels.items()):
-                part = part.add_column(position, _label(key, part.column_names), pa.repeat(value, len(part)))
-            parts.append(part)
+                parts[position] = pq.ParquetFile(contents).read()
     if not parts:
         return pd.DataFrame()
-    frame: pd.DataFrame = pa.concat_tables(parts, promote_options="permissive").to_pandas()
+    frame: pd.DataFrame = pa.concat_tables(parts.values(), promote_options="permissive").to_pandas()
+    labels = labels.iloc[pd.Index(list(parts)).repeat([len(it) for it in parts.values()])].reset_index(drop=True)
+    for position, key in enumerate(labels.columns):
+        frame.insert(position, _label(key, list(frame.columns)), labels[key])
     return frame

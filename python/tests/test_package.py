@@ -16,6 +16,7 @@ import sysconfig
 import threading
 import time
 from contextlib import contextmanager
+from functools import partial
 from pathlib import Path
 
 import fabric_bench as fb
@@ -167,7 +168,7 @@ def test_a_sweep_has_the_commands_digests_and_labels_its_tables():
     command("sweep incast.toml --vary nic.qps=1,2 --out o")
     results = fb.sweep(INCAST, {"nic.qps": range(1, 3)})
     assert digests(results) == digests(fb.open("o"))
-    assert [point["settings"] for point in results.verdicts] == [{"nic.qps": "1"}, {"nic.qps": "2"}]
+    assert [point["settings"] for point in results.verdicts] == [{"nic.qps": 1}, {"nic.qps": 2}]
     assert results.table("messages").groupby(["nic.qps", "scheme", "seed"]).ngroups == 4
     assert "hpcc" in str(results) and "<html" in results.html()
 
@@ -217,12 +218,20 @@ def test_a_cluster_from_the_wheel_runs_a_plug_in():
         sweep = sweep if isinstance(sweep, str) else bytes(sweep).hex()
         printed = command(f"sweeps attach {sweep} --cluster c/cluster.toml --out a").stdout
         tables = [it.table("messages") for it in (swept, fb.open("s"), fb.open("a"))]
+        command(
+            "tune incast.toml --scheme dcqcn --objective read_p99 --budget 3 --seeds 1 --fresh-seeds 2 "
+            "--cluster c/cluster.toml --out t"
+        )
+        tuned = fb.open("t")
+        assert len(tuned.table("messages")) == 8 * len(tuned.metrics)
     finally:
         command("cluster down --dir c")
     assert results.runs[0].summary["saved"]
     expected = fb.sweep(INCAST, QPS).table("messages")
     assert len(expected) > 0 and all(table.equals(expected) for table in [*tables, swept.table("messages")])
     assert f"{fb.open('a')}\n" == printed
+    os.remove("c/cluster.toml")
+    assert fb.sweep(INCAST, QPS, out="a").table("messages").equals(expected)
     assert digests(results) == digests(fb.run(INCAST, schemes=["dctcp"]))
 
 
@@ -277,11 +286,87 @@ def test_a_string_stays_that_string():
         assert resolved(INCAST, {"name": name}) == resolved(INCAST | {"name": name})
     vary = {"reads.0.servers": ["0-2,7", "3", 3]}
     Path("s.toml").write_text(tomli_w.dumps(reading_from(2)))
-    Path("plan.toml").write_text(tomli_w.dumps({"scenario": "s.toml", "vary": vary}))
+    planned = {"reads.0.servers": ["0-2,7", '"3"', 3]}
+    Path("plan.toml").write_text(tomli_w.dumps({"scenario": "s.toml", "vary": planned}))
     command("sweep --plan plan.toml --out o")
     for sweep in fb.sweep("s.toml", vary), fb.open("o"):
         senders = sweep.table("messages").groupby("reads.0.servers")["src"].nunique()
-        assert senders.to_dict() == {"0-2,7": 4, '"3"': 1, "3": 3}
+        assert senders.to_dict() == {"0-2,7": 4, "3": 1, 3: 3}
+
+
+def test_a_listed_string_in_a_file_is_read_as_the_flag_reads_it():
+    Path("plan.toml").write_text('scenario = "incast.toml"\n[vary]\nreads.servers = ["2", "4"]\nswitch.alpha = ["0.5"]')
+    command("sweep --plan plan.toml --out o")
+    assert digests(fb.open("o")) == digests(fb.sweep(INCAST, {"reads.servers": [2, 4], "switch.alpha": [0.5]}))
+    scenario = INCAST | {"requirements": {"read_p99": "5ms"}}
+    listed = {"advise.vary": [{"key": "switch.alpha", "values": ["0.5"]}]}
+    assert fb.advise(scenario, set=listed, budget=12, fresh_seeds=2).outcome == "meets"
+
+
+@pytest.mark.parametrize(
+    "vary",
+    [
+        {"reads.servers": [2, 4], "nic.repace": [False], "switch.alpha": [0.5, 1]},
+        {"reads.servers": ["3", 3], "priorities.lossless": [[], [3]], "nic": [{"qps": 2}]},
+    ],
+)
+def test_the_settings_of_a_point_run_as_that_point(vary):
+    sweep = fb.sweep(INCAST, vary, schemes="dcqcn")
+    assert sweep.verdicts[0]["settings"] == {key: values[0] for key, values in vary.items()}
+    frames = (frame[list(vary)].drop_duplicates() for frame in (sweep.metrics, sweep.table("messages")))
+    for points in [it["settings"] for it in sweep.verdicts], *(frame.to_dict("records") for frame in frames):
+        assert [digests(fb.run(INCAST, "dcqcn", set=point))[0] for point in points] == digests(sweep)
+    assert sweep.metrics.groupby(list(vary)).ngroups == len(sweep.verdicts)
+
+
+def test_a_point_replaces_only_its_own_keys_of_what_is_set():
+    assert digests(fb.sweep(INCAST, QPS, set={"nic.qps": 2})) == digests(fb.sweep(INCAST, QPS))
+    links = {"topology.links": [{"a": "host-0", "b": "leaf-0", "rate": "400Gbps"}]}
+    nested = {"switch": {"buffer": "8MB", "ecn": {"kmin": "5kB", "by_rate": {"400Gbps": {"kmin": "20kB"}}}}}
+    expected = resolved(INCAST, links | {"switch.ecn.kmin": "6kB", "switch.ecn.by_rate.400Gbps.kmin": "20kB"})
+    sweep = fb.sweep(
+        INCAST, {"switch.ecn.kmin": ["6kB"]}, schemes="dcqcn", set=links | nested | {"switch.buffer": None}
+    )
+    assert (sweep.dir / "runs" / sweep.metrics["run"][0] / "scenario.toml").read_text() == expected
+
+
+def build_window_law():
+    law = """#include "fabric_bench.h"
+        struct state { int n; };
+        FB_LAW("A fixed window")
+        FB_PARAMETER(cap, FB_SIZE, 2048, 1, __builtin_inf(), "2KiB,inf")
+        void on_start(struct state *s, struct fb_qp *qp) { qp->window = cap; }"""
+    Path("law.c").write_text(law)
+    subprocess.run([EXAMPLES / "plugins/build", "law.c", "law.wasm"], check=True)
+
+
+def test_none_is_refused_for_an_unknown_scheme_or_parameter():
+    build_window_law()
+    scenario = INCAST | {"schemes": ["law.wasm"], "scheme": {"mine": {"base": "dctcp"}}}
+    for key in "dctpc", "dctpc.gain", "dctpc.set.nic.qps", "mine.gian", "law.cpa":
+        with pytest.raises(fb.InputError, match=key.split(".")[0]):
+            fb.run(scenario, set={f"scheme.{key}": None})
+    known = {f"scheme.{key}": None for key in ("hpcc", "dctcp.gain", "mine.gain", "mine.set.nic.qps", "law.cap")}
+    assert digests(fb.run(scenario, set=known)) == digests(fb.run(scenario))
+
+
+def test_a_plug_ins_parameter_can_be_set_and_tuned_to_infinity():
+    build_window_law()
+    flags = "--objective read_p99 --budget 6 --seeds 1 --fresh-seeds 2 --set reads.servers=1 --out o"
+    assert "cap=inf" in command(f"tune incast.toml --scheme law.wasm {flags}").stdout
+    sweep = fb.sweep(INCAST, {"scheme.law.cap": [math.inf]}, schemes="law.wasm")
+    assert sweep.verdicts[0]["settings"] == {"scheme.law.cap": math.inf}
+    assert digests(sweep) == digests(fb.run(INCAST, "law.wasm", set={"scheme.law.cap": "inf"}))
+    with pytest.raises(fb.InputError, match="alpha"):
+        fb.run(INCAST, set={"switch.alpha": math.inf})
+
+
+def test_a_folder_opens_as_the_later_of_a_run_and_a_study():
+    scenario = INCAST | {"requirements": {"read_p99": "5ms"}}
+    for study in partial(fb.sweep, vary=QPS), partial(fb.advise, budget=12, fresh_seeds=2), partial(fb.sweep, vary=QPS):
+        assert digests(study(scenario, out="o")) == digests(fb.open("o"))
+        latest = fb.run(INCAST, set={"reads.bytes": "64KiB"}, out="o", resume=Path("o/hpcc").exists())
+        assert type(fb.open("o")) is fb.Results and digests(fb.open("o")) == digests(latest)
 
 
 def test_an_infinite_figure_is_a_number():

@@ -78,6 +78,12 @@ mod native {
         })
     }
 
+    /// Returns the JSON of the value that a sweep or a search names by this `text`.
+    #[pyfunction]
+    fn setting_json(text: &str) -> String {
+        fabric_scenario::Request::value_of_text(text).unwrap_or_else(|| text.into()).to_string()
+    }
+
     #[pyfunction]
     fn fetch_runs(
         cluster: PathBuf,
