@@ -13,15 +13,13 @@ These have no script in `known-issues/` yet.
 
 ## Estimates that are unsure, but not right
 
-About 28 bugs of the estimates were closed by making their marks unsure, and their figures are still wrong. Three figures became worse, and nobody has traced why: a peak queue after flaps, a tree beside a checkpoint, and collectives with slow receivers.
-The fluid peak buffer of an all-to-all on 64 hosts is worse too. `validate fluid` was not run after the last rules.
+[Journal 600](600-making-estimates-right.md#what-is-still-wrong) lists the figures that are still wrong.
 
-Work that never landed also reported that the fluid model's DCQCN loses bytes from its counter, that reads to a job's hosts are up to twice too slow, and that small experts under DCQCN are a fifth too slow.
+Work that never landed also reported that reads to a job's hosts are up to twice too slow, and that small experts under DCQCN are a fifth too slow.
 It found a cut on Kestrel that an answer confirmed by `--survive link` fails, with 7.27 ms against 6.85.
 
 ## Leads
 
-- The start of a fault disturbs a fluid run by itself, and the cause is not traced. Under `ideal`, a `slow_link` at the link's own rate cost 45 GPU-hours, where c35146c9 gave none. Such a fault is now no event, but a slight one probably still has that noise.
 - A server that cannot write its own file can forget added servers once its disk is emptied.
 - After a rollback with memory and with clocks left behind, a later disk's deletion can take the result of a run that was queued at the snapshot.
 - The proof before a removal ignores an unread earlier ledger on the leaving server.

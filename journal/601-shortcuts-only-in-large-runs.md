@@ -35,3 +35,13 @@ A run has turns and rounds only if it has long steps, or plans over 100 GB. With
 [Dilated rings](280-dilated-rings.md) keep both in any run. Without rounds one was 24% too slow, with or without turns.
 
 A large run still has these errors. Small drawn scenarios show them only with `fluid_steps = "long"`, which `validate fluid` uses for its runs as if large.
+
+## Sure marks
+
+The method is that of [journal 530](530-gaps.md). A cell counts the scenarios in which packets contradict a sure mark.
+
+| Scenarios | Build | Fluid | Sampled | Sampled marks that are unsure |
+|---|---|--:|--:|--:|
+| 20001 to 20500, and 22001 to 22900 | Before journal 600 | 4 of 1,294 | 8 of 1,294 | 56% |
+| 21001 to 21300, and 23001 to 23700, with default settings | The same | 5 of 975 | 7 of 975 | 45% |
+| 30001 to 30600, held out | With this change, and before five smaller ones | 1 of 551 | 0 of 551 | 58% |

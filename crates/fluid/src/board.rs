@@ -77,7 +77,7 @@ pub(crate) struct QueueCell {
     pub drain_time: Real,
     /// Serve: whether the class is paused, and stays so in the next step.
     pub is_paused: Flag,
-    /// Serve: whether the class has been paused since the link became congested.
+    /// Serve: whether the class has been paused or slowed for a time since the link became congested.
     pub was_paused: Flag,
     /// Serve: whether the class is lossless, and the switch holds enough to pause any of its peers.
     pub may_pause: Flag,

@@ -8,7 +8,7 @@ use fabric_model::ids::{NodeId, PortId};
 use fabric_model::invalid::Invalid;
 use fabric_model::settings::{Balance, NicSettings, PathSelection};
 use fabric_model::topology::Topology;
-use fabric_model::units::{Duration, Rate};
+use fabric_model::units::{Duration, Rate, Time};
 use fabric_model::{Fabric, SliceLayout};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
@@ -26,6 +26,8 @@ pub(crate) struct Link {
     pub width: f64,
     /// The bytes that the link sends in a step.
     pub capacity: f64,
+    /// Whether a `slow_link` that will end holds any of its ports back.
+    pub is_slowed: bool,
     /// The link of the other direction.
     pub reverse: LinkId,
     /// Whether a NIC sends on the link. Its data then waits in the QPs, and not in a queue.
@@ -212,6 +214,12 @@ impl Links {
                 shares += ports.len() as f64;
                 least_per_share = least_per_share.min(of_node / ports.len() as f64);
             }
+            let ending = || parts[0].1.iter().copied().filter(|it| it.until != Time::NEVER);
+            link.is_slowed = ending().next().is_some()
+                && link.ports.iter().any(|&(node, port)| {
+                    fabric.share_of_rate(node, port, ending())
+                        < fabric.share_of_rate(node, port, std::iter::empty())
+                });
             link.width = working_ports.max(1) as f64;
             // Those who send to a group cannot see which of its switches is short of capacity further on. Each gets its
             // usual share as long as it has any, so the slowest sets the pace here too.

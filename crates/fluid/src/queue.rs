@@ -247,6 +247,9 @@ impl Queue {
             self.waiting += joined;
         }
         self.joining = 0;
+        if place.link.is_slowed {
+            place.cell.was_paused.set(true);
+        }
         if place.link.capacity == 0.0 {
             // A dead link loses its bytes. Its pause must still come to an end.
             (self.ahead, self.waiting, self.head_sent) = (0, 0, 0);

@@ -121,3 +121,15 @@ fn a_short_message_keeps_its_share_of_credit_to_its_end() {
         reads = [{ servers = '1', clients = '0', bytes = '512KiB' }]";
     assert_near(("credit", text), FLUID, ReadP99, 0.15);
 }
+
+#[test]
+fn acks_in_the_queue_of_a_slow_link_speed_up_when_it_recovers() {
+    let text = "seed = 22578
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, leaf_uplinks = 4 }
+        training = [{ ranks = '26,20,19,14,5,17,0,2,27,21,3,23,6,28,15,25', bytes = '8MiB', iterations = 2, collective = 'reduce-scatter' }]
+        fluid_steps = 'long'
+        faults = [{ kind = 'slow_link', a = 'leaf-0', b = 'spine-0', rate = '10Gbps', at = '0us', for = '5ms' }]";
+    for engine in [FLUID, SAMPLED] {
+        assert_near(("dcqcn", text), engine, CollectiveTime, 0.15);
+    }
+}
