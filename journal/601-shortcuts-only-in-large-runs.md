@@ -45,3 +45,7 @@ The method is that of [journal 530](530-gaps.md). A cell counts the scenarios in
 | 20001 to 20500, and 22001 to 22900 | Before journal 600 | 4 of 1,294 | 8 of 1,294 | 56% |
 | 21001 to 21300, and 23001 to 23700, with default settings | The same | 5 of 975 | 7 of 975 | 45% |
 | 30001 to 30600, held out | With this change, and before five smaller ones | 1 of 551 | 0 of 551 | 58% |
+| 31001 to 31262, held out, with default settings | Before the last of those | 2 of 256 | 3 of 256 | 45% |
+
+The last three are 31194, 31239 and 31257, all tails under a DCQCN. They are not traced, and the fluid figures of the last two were nearer before these changes.
+`validate fluid` exited with 0 before these changes. Its run after them was stopped at 18 minutes, without a result.
