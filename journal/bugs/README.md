@@ -779,3 +779,23 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A solo vouched for a read that a job slows](solo-vouches-for-a-read-that-a-job-slows.md)
 - [A cluster refused a sweep that varied a long value](sweep-that-varies-a-long-value-is-refused-by-a-cluster.md)
 - [A switch without a file got safe headroom in place of the others'](switch-without-a-file-gets-safe-headroom-in-place-of-the-others.md)
+- [Designs with different prices of energy were compared](designs-with-other-prices-of-energy-are-compared.md)
+- [Estimates surely failed a ring across a slow link](estimates-surely-fail-a-ring-across-a-slow-link.md)
+- [Exported protocols were invalid in nccl.conf](exported-protocols-are-invalid-in-nccl-conf.md)
+- [Mixed switches were told to run an export that is refused](mixed-switches-are-told-to-run-an-export-that-is-refused.md)
+- [NVUE's XON threshold got a depth in place of a gap](nvue-xon-threshold-is-a-gap-but-gets-a-depth.md)
+- [A nested `set` refused a sweep that dotted keys ran](python-nested-set-refuses-a-sweep-that-dotted-keys-run.md)
+- [`None` for a key of a misspelt scheme was ignored](python-none-for-a-misspelt-scheme-is-ignored.md)
+- [Python's `open` gave the study from before a later run](python-open-gives-the-study-before-a-later-run.md)
+- [A point of a sweep ran as another scenario in Python](python-point-of-a-sweep-runs-as-another-scenario.md)
+- [Python's `table` asked an earlier cluster for the runs of a local sweep](python-table-of-a-local-sweep-asks-an-earlier-cluster.md)
+- [Python's `table` raised an error of Arrow for a search on a cluster](python-table-of-a-search-raises-an-arrow-error.md)
+- [Quoted numbers in an earlier plan changed their meaning](quoted-numbers-in-an-earlier-plan-change-their-meaning.md)
+- [Searches dropped a plug-in's infinite value](searches-drop-a-plug-ins-infinite-value.md)
+- [A SONiC export for a Spectrum had profiles that its driver refuses](sonic-export-for-a-spectrum-has-profiles-that-its-driver-refuses.md)
+- [The SONiC patch removed a profile that a Spectrum still named](sonic-patch-removes-a-profile-that-a-spectrum-still-names.md)
+- [A Spectrum was given an XON offset that it lacks](spectrum-is-given-an-xon-offset-that-it-lacks.md)
+- [A sweep said that a chip passes which no switch had](sweep-names-a-chip-that-no-tier-has.md)
+- [A sweep was refused if `--set` gave one of its values](sweep-refuses-the-value-that-set-also-gives.md)
+- [A Tomahawk could not mark with the exported Pmax](tomahawk-cannot-mark-with-the-exported-pmax.md)
+- [A Tomahawk was exported with an alpha above eight](tomahawk-is-exported-with-an-alpha-above-eight.md)

@@ -265,8 +265,7 @@ impl LayerStack {
             let Some(table) = in_force.get(format!("switch.{prefix}").trim_end_matches('.')) else {
                 continue;
             };
-            // A preset also has settings that no tier can replace.
-            for (key, value) in table.entries()?.iter().filter(|(key, _)| *key != "preset") {
+            for (key, value) in table.entries()? {
                 let is_set = |name: &str, key: &str| {
                     let own = in_force.get(&format!("switch.{name}.{prefix}{key}"));
                     own.is_some_and(|it| match &it.value {

@@ -242,3 +242,16 @@ fn advice_prices_two_purchases_by_the_parts_that_they_need_together() {
         assert_eq!(advice["best"]["price"], price);
     }
 }
+
+#[test]
+fn designs_with_different_prices_of_energy_are_refused() {
+    let priced = |kwh| {
+        format!("{}[prices]\nswitch = 100\nwatts.switch = 500\nyears = 1\nkwh = {kwh}\n", design(2))
+    };
+    let test_dir = TestDir::with_scenario(&priced(0.3));
+    test_dir.write("other.toml", priced(0.1));
+    test_dir
+        .call("run scenario.toml other.toml --out o")
+        .exits(2)
+        .complains("because of `prices.kwh`");
+}

@@ -454,6 +454,9 @@ fn a_varied_value_for_all_switches_is_refused_if_every_tier_has_its_own() {
         sweep(varied).exits(2).complains("would not be simulated");
     }
     sweep("switch.ecn.pmax=0.2,0.3").exits(0);
+    sweep("switch.preset=tomahawk-2,jericho-3 --set switch.leaf.preset=jericho-3")
+        .exits(2)
+        .complains("would not be simulated");
     sweep("switch.xoff=20kB,2MB --set switch.leaf.alpha=0.5 --set switch.spine.alpha=0.5")
         .exits(2)
         .complains("would not be simulated");

@@ -19,6 +19,9 @@ pub struct Bill {
     pub currency: Option<String>,
     /// For how many years the cost includes energy, if it does.
     pub years: Option<f64>,
+    /// The price of a kilowatt-hour, if it does.
+    #[serde(skip)]
+    pub kwh: Option<f64>,
 }
 
 /// The sums of a [`Bill`]. A sum is `None` if the user gave no figure for it.

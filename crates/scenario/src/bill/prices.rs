@@ -214,6 +214,12 @@ impl Prices {
             energy,
             cost: price.into_iter().chain(energy).reduce(|a, b| a + b),
         };
-        Ok(Bill { items, totals, currency: self.currency.clone(), years: self.years })
+        Ok(Bill {
+            items,
+            totals,
+            currency: self.currency.clone(),
+            years: self.years,
+            kwh: self.kwh,
+        })
     }
 }
