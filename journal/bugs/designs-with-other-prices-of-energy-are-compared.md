@@ -1,4 +1,4 @@
-# Designs with different prices of energy were compared
+# Designs with different prices of energy were compared without a word
 
 ## How it showed
 
@@ -10,8 +10,8 @@ Only the currency, the years and the priced parts were compared.
 
 ## Fix
 
-Another `prices.kwh` is refused too.
+Another `prices.kwh` gets a note, as the manual promises for any other assumption. A refusal was tried, but designs for two sites may rightly differ in it.
 
 ## Test
 
-`designs_with_different_prices_of_energy_are_refused`.
+`different_prices_of_energy_get_a_note`.

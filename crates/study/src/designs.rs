@@ -45,7 +45,11 @@ impl DesignPlan {
                 format!("Besides their fabrics, {first_name} and {name} differ in {keys}. Check that you mean that.")
             }));
         }
-        Ok(Self { bills: bills(designs)?, notes })
+        let bills = bills(designs)?;
+        if bills.array_windows().any(|[ours, theirs]| ours[0].1.kwh != theirs[0].1.kwh) {
+            notes.push("The designs' costs rest on different values of `prices.kwh`. Check that you mean that.".to_owned());
+        }
+        Ok(Self { bills, notes })
     }
 }
 
@@ -156,7 +160,7 @@ fn bills(designs: &[(&str, &Scenario)]) -> Result<Vec<Vec<(String, Bill)>>, Erro
         if let Some(key) = differently_priced(ours, theirs) {
             return Err(Error::Refused(format!(
                 "the costs of {first_name} and {name} cannot be compared, because of `prices.{key}`; price the \
-                 same things on the same terms, or keep [prices] in only one file"
+                 same things in the same currency, or keep [prices] in only one file"
             )));
         }
     }
@@ -170,9 +174,6 @@ fn differently_priced(ours: &Bill, theirs: &Bill) -> Option<&'static str> {
     }
     if ours.years != theirs.years {
         return Some("years");
-    }
-    if ours.kwh != theirs.kwh {
-        return Some("kwh");
     }
     let mut pairs = itertools::iproduct!(&ours.items, &theirs.items);
     let lone = pairs.find(|(a, b)| a.part == b.part && a.price.is_some() != b.price.is_some());

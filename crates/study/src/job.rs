@@ -105,7 +105,12 @@ impl Job {
             return true;
         }
         let other = Self { scenario: String::from_utf8_lossy(toml).into_owned(), ..self.clone() };
-        other.load().is_ok_and(|it| it.resolved(&self.label, it.seed()).toml == self.scenario)
+        // An earlier version's scenario implies this key, which changes no result.
+        let matters = |line: &&str| !line.contains("unsent_before_ports");
+        other.load().is_ok_and(|it| {
+            let resolved = it.resolved(&self.label, it.seed()).toml;
+            resolved.lines().filter(matters).eq(self.scenario.lines().filter(matters))
+        })
     }
 
     /// Reads and checks the scenario, without opening any file on this machine.

@@ -244,14 +244,10 @@ fn advice_prices_two_purchases_by_the_parts_that_they_need_together() {
 }
 
 #[test]
-fn designs_with_different_prices_of_energy_are_refused() {
-    let priced = |kwh| {
-        format!("{}[prices]\nswitch = 100\nwatts.switch = 500\nyears = 1\nkwh = {kwh}\n", design(2))
-    };
-    let test_dir = TestDir::with_scenario(&priced(0.3));
-    test_dir.write("other.toml", priced(0.1));
-    test_dir
-        .call("run scenario.toml other.toml --out o")
-        .exits(2)
-        .complains("because of `prices.kwh`");
+fn different_prices_of_energy_get_a_note() {
+    let test_dir = three_designs(PRICES);
+    let notes = || verdict(&test_dir, "one.toml two.toml --out o --resume")["notes"].to_string();
+    assert!(!notes().contains("`prices.kwh`"));
+    test_dir.write("two.toml", design(2) + &PRICES.replace("0.5", "0.1"));
+    assert!(notes().contains("`prices.kwh`"));
 }
