@@ -14,7 +14,9 @@ use std::{env, fs, io, process};
 /// Every target. A new one is a file and a line here.
 pub const TARGETS: &[Target] = &[
     files::scenario::TARGET,
-    files::settings::TARGET,
+    files::settings::PACKET,
+    files::settings::FLUID,
+    files::settings::SAMPLED,
     files::sweep::TARGET,
     files::imports::TOPOLOGY,
     files::imports::FAT_TREE,
@@ -29,6 +31,10 @@ pub const TARGETS: &[Target] = &[
     files::imports::SIZES,
     files::imports::FAULTS,
     files::configuration::TARGET,
+    files::calibration::LOGS,
+    files::calibration::FIT,
+    files::plugin::MODULE,
+    files::plugin::DECLARATION,
     files::reference::TARGET,
     files::parquet::TARGET,
     files::folder::TARGET,

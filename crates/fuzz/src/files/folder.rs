@@ -28,7 +28,7 @@ const TEXTS: [&str; 2] = ["summary.json", "scenario.toml"];
 static GOOD: LazyLock<BTreeMap<PathBuf, Vec<u8>>> = LazyLock::new(|| {
     let out = tempfile::tempdir().unwrap();
     let scenario = trial::load(&trial::request("busy.toml"), None).unwrap();
-    let run = trial::run_for(&scenario, &out.path().join("run"), Duration::MAX);
+    let run = trial::run_for(&scenario, &out.path().join("run"), Duration::MAX).unwrap();
     let files = fs::read_dir(run.dir).unwrap().map(Result::unwrap);
     files.map(|it| (it.file_name().into(), fs::read(it.path()).unwrap())).collect()
 });

@@ -1,10 +1,12 @@
 //! Targets for what users write, and for what is read from a disk.
 
+pub mod calibration;
 pub mod cells;
 pub mod configuration;
 pub mod folder;
 pub mod imports;
 pub mod parquet;
+pub mod plugin;
 pub mod reference;
 pub mod scenario;
 pub mod settings;

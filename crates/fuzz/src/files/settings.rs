@@ -9,12 +9,33 @@ use fabric_scenario::Request;
 use super::trial;
 use crate::{Target, words};
 
-pub const TARGET: Target = Target {
+pub const PACKET: Target = Target {
     name: "settings",
-    run,
+    run: |input| run(&[], input),
     seeds: || (0..AnyScheme::all().len() as u8).map(|scheme| vec![scheme]).collect(),
     words: Vec::new,
 };
+
+pub const FLUID: Target = Target {
+    name: "settings-fluid",
+    run: |input| run(&["engine=fluid", MODELLED_FAULTS], input),
+    ..PACKET
+};
+
+/// Its load is thin and long, so that the windows leave some of it out.
+pub const SAMPLED: Target = Target {
+    name: "settings-sampled",
+    run: |input| {
+        let load =
+            "background=[{ hosts = '8-11', bytes = '10kB', load = 0.005, duration = '20ms' }]";
+        run(&["engine=sampled", "coverage=30%", MODELLED_FAULTS, load], input);
+    },
+    ..PACKET
+};
+
+/// The sample's faults without its pause storm, which the fluid model refuses.
+const MODELLED_FAULTS: &str =
+    "faults=[{ kind = 'link_down', a = 13, b = 16, at = '4us', for = '50us' }]";
 
 const MAX_SETTINGS: usize = 12;
 
@@ -44,17 +65,25 @@ fn extremes(kind: &str) -> Vec<String> {
         return lists.chain(words("[] [0,1,2,3,4,5,6,7] [1,65535,1,65535,1,1,1,1]")).collect();
     }
     words(match kind.trim_start_matches('[').split(']').next().unwrap() {
-        "integer" => "0 1 2 3 4 8 255 65535 4294967295 9223372036854775807 none",
-        "number" => "0 1e-308 1e-9 0.01 0.5 0.999999999 1 1.000000001 2 1e9 1e308 -1 nan inf none",
+        "integer" | "integer or string" => {
+            "0 1 2 3 4 8 255 65535 4294967295 9223372036854775807 none"
+        }
+        "number" | "PerPart" => {
+            "0 1e-308 1e-9 0.01 0.5 0.999999999 1 1.000000001 2 1e9 1e308 -1 nan inf none"
+        }
         "boolean" => "true false",
         "Bytes" | "SizeList" => "0 1B 2B 64B 1KiB 4097B 32KiB 1MB 4GiB 1TB 1000TB none",
         "Duration" => "0 1ps 999ps 1ns 100ns 1us 30us 100us 1ms 1s 999999s 1000000s none",
         "Rate" => "0bps 1bps 1kbps 1Mbps 7Gbps 400Gbps 100Tbps none",
-        "Lengths" => "0 1mm 5m 100000km 0-100000km 3m-1m [] [0] none",
+        "Length" | "Lengths" => "0 1mm 5m 100000km 0-100000km 3m-1m [] [0] none",
         "Hosts" | "HostList" => "0 1 2 4 12 all 0-1 0-11 0-4294967295 [] [0] [11] 4294967295",
         "Priority" | "NodeId" => "0 1 3 6 7 12 16 21 none",
+        "Nodes" => "0 12 16 21 leaf-0-3 spine-0-3 0-11 0-4294967295",
+        "Coverage" => "auto 0% 1e-308% 0.001% 1% 99.999999% 100%",
+        "AckEvery" => "auto 1 2 256 65535 1B 16KiB 1000TB",
+        "Protocols" => "simple ll ll128 ^ll128 ll;allreduce:ll128",
         "QpCount" => "1 2 255 65535 per-message",
-        "Headroom" => "0 0% 1e308% 1B 1000TB 0bdp 1e308bdp",
+        "Headroom" | "SharedHeadroom" => "0 0% 1e308% 1B 1000TB 0bdp 1e308bdp by-cable by-port",
         "Distribution" => r#"sizes.txt [["0B",0],["0B",100]] [["0B",0],["1000TB",100]] none"#,
         "string or number" => "0 1e308 nan <0 <0ps >1000000s >1e308 <1e-308% >0GB/s none",
         "string" => "none \"\" é bystander storage hpcc-ns3 spectrum-3 faults.csv",
@@ -62,7 +91,8 @@ fn extremes(kind: &str) -> Vec<String> {
     })
 }
 
-fn run(input: &[u8]) {
+/// Applies the assignments of an `input` after those of the `base`.
+fn run(base: &[&str], input: &[u8]) {
     let (schemes, Some((&scheme, rest))) = (AnyScheme::all(), input.split_first()) else { return };
     let scheme = schemes[usize::from(scheme) % schemes.len()].name();
     let own = format!("scheme.{scheme}.");
@@ -77,6 +107,7 @@ fn run(input: &[u8]) {
 
     // Keeping those that are accepted lets the extremes pile up.
     let mut request = Request { schemes: vec![scheme.into()], ..trial::request("busy.toml") };
+    request.sets.extend(base.iter().map(|&set| set.to_owned()));
     let mut accepted = trial::load(&request, None).expect("the sample suits every scheme");
     for set in sets.filter(|set| !is_large(set)) {
         super::narrate(("try", &set));

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use fabric_engine::{Placement, RunControl};
 use fabric_measure::Setup;
 use fabric_model::Experiment;
+use fabric_model::settings::Engine;
 use fabric_model::units::Duration;
 use fabric_records::Run;
 use fabric_scenario::{Error, Loader, Request, Scenario};
@@ -20,6 +21,8 @@ pub static SAMPLES: Dir = include_dir!("$CARGO_MANIFEST_DIR/samples");
 
 /// A run is interrupted after this long. Long runs are no fault, so long as they can be stopped.
 const PATIENCE: WallTime = WallTime::from_millis(100);
+/// A sampled run has several stages, and the last would never be reached in that time.
+const PATIENCE_WITH_WINDOWS: WallTime = WallTime::from_secs(2);
 
 pub fn sample(name: &str) -> &'static [u8] {
     SAMPLES.get_file(name).expect("there is such a sample").contents()
@@ -64,19 +67,31 @@ pub fn exercise(scenario: &Scenario) {
 }
 
 pub fn run_if_small(scenario: &Scenario, then: impl FnOnce(Run)) {
-    if is_small(&scenario.build(&scenario.labels()[0], scenario.seed()).unwrap()) {
-        let out = tempfile::tempdir().unwrap();
-        then(run_for(scenario, &out.path().join("run"), PATIENCE));
+    let experiment = scenario.build(&scenario.labels()[0], scenario.seed()).unwrap();
+    if !is_small(&experiment) {
+        return;
+    }
+    let is_sampled = experiment.fabric.settings.engine == Engine::Sampled;
+    let patience = if is_sampled { PATIENCE_WITH_WINDOWS } else { PATIENCE };
+    let out = tempfile::tempdir().unwrap();
+    match run_for(scenario, &out.path().join("run"), patience) {
+        Ok(run) => then(run),
+        Err(fabric_study::Error::Refused(reason)) => super::narrate(reason),
+        Err(error) => panic!("{error:?}"),
     }
 }
 
-pub fn run_for(scenario: &Scenario, dir: &Path, patience: WallTime) -> Run {
+pub fn run_for(
+    scenario: &Scenario,
+    dir: &Path,
+    patience: WallTime,
+) -> Result<Run, fabric_study::Error> {
     fabric_durable::treat_files_as_scratch();
     let (began, should_stop) = (Instant::now(), &AtomicBool::new(false));
     let on_progress = &|_| should_stop.store(began.elapsed() > patience, Ordering::Relaxed);
-    let ready = PreparedRun::new(scenario, &scenario.labels()[0], scenario.seed()).unwrap();
+    let ready = PreparedRun::new(scenario, &scenario.labels()[0], scenario.seed())?;
     let ready = ready.with(Recovery { interval: Some(Recovery::NEVER), ..Recovery::default() });
-    ready.run(dir, &Placement::Threads(1), &RunControl { on_progress, should_stop }).unwrap()
+    ready.run(dir, &Placement::Threads(1), &RunControl { on_progress, should_stop })
 }
 
 pub fn report(it: &Comparison) {

@@ -88,6 +88,13 @@ impl Logs {
     }
 }
 
+/// Reads the `text` of one log as a calibration does, and returns the sizes of all its tests. It simulates nothing.
+pub fn measured_sizes(path: &Path, text: &str) -> Result<Vec<u64>, Error> {
+    let mut logs = Logs::default();
+    logs.add_text(path, text)?;
+    Ok(logs.tests.into_iter().flat_map(|it| it.times.into_keys()).collect())
+}
+
 fn header_at(line: &str) -> Option<usize> {
     nccl_tests::header_at(line).or_else(|| perftest::header_at(line))
 }

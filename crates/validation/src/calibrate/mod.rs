@@ -31,6 +31,7 @@ use crate::Error;
 use crate::scratch::on_threads;
 pub use counters::CounterComparison;
 use logs::Logs;
+pub use logs::measured_sizes;
 pub use outcome::{Calibration, SizeComparison, TestComparison};
 use parameter::Parameter;
 use rack::Rack;
