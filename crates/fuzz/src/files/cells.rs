@@ -160,9 +160,21 @@ mod tests {
         then(&forged);
     }
 
+    fn read_after(forge: impl FnOnce(&Run)) {
+        let dir = folder::good_folder();
+        forge(&Run::open_unverified(dir.path()).unwrap());
+        folder::open_forged(dir.path()).unwrap();
+        folder::read_every_way(dir.path());
+    }
+
     #[test]
     fn pauses_that_end_before_they_start_can_be_explained() {
         with_all::<PauseRow>("until_ns", "2", |run| folder::read_every_way(&run.dir));
+    }
+
+    #[test]
+    fn faults_on_nodes_that_the_scenario_lacks_can_be_read() {
+        read_after(|run| change_fabric(run, 6));
     }
 
     #[test]

@@ -30,7 +30,9 @@ pub(crate) struct Routes {
 pub(crate) struct Outages(FxHashSet<(u32, u32)>);
 
 impl Outages {
+    /// Leaves out any of the `pairs` that the `topology` lacks, since they may come from damaged records.
     pub fn between(pairs: impl Iterator<Item = (NodeId, NodeId)>, topology: &Topology) -> Self {
+        let pairs = pairs.filter(|&(a, b)| a.max(b).index() < topology.node_count());
         let routing_nodes = pairs.map(|(a, b)| {
             (topology.route_target(a).routing_node, topology.route_target(b).routing_node)
         });
