@@ -36,7 +36,8 @@ pub(super) fn of(
     let other_loads = tag.and_then(|tag| other_loads(cx, metric, tag, job));
     let mut pairs = FxHashSet::default();
     let own_pair = |it: &fabric_records::MessageRow| {
-        (it.uses_network() && cx.is_under(&it.tag, tag)).then_some((it.src, it.dst))
+        let joins_hosts = [it.src, it.dst].iter().all(|&end| fabric.topology.is_host(NodeId(end)));
+        (joins_hosts && it.uses_network() && cx.is_under(&it.tag, tag)).then_some((it.src, it.dst))
     };
     cx.run_index
         .records

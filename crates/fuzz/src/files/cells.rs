@@ -148,13 +148,16 @@ mod tests {
 
     use super::*;
 
+    fn position<R: Row>(column: &str) -> u8 {
+        R::COLUMNS.iter().position(|name| *name == column).unwrap() as u8
+    }
+
     /// Gives every row of a good run this `value` in one column.
     fn with_all<R: Row>(column: &str, value: &str, then: impl FnOnce(&Run)) {
         let dir = folder::good_folder();
         let run = Run::open_unverified(dir.path()).unwrap();
-        let column = R::COLUMNS.iter().position(|name| *name == column).unwrap();
         let value = words(EDGES).iter().position(|edge| edge == value).unwrap();
-        edit_table(&run, R::TABLE, [0, 0, column as u8, 1, value as u8]);
+        edit_table(&run, R::TABLE, [0, 0, position::<R>(column), 1, value as u8]);
         let forged = folder::open_forged(dir.path()).unwrap();
         forged.verify().unwrap();
         then(&forged);
@@ -175,6 +178,12 @@ mod tests {
     #[test]
     fn faults_on_nodes_that_the_scenario_lacks_can_be_read() {
         read_after(|run| change_fabric(run, 6));
+    }
+
+    #[test]
+    fn a_message_from_no_host_can_be_explained() {
+        let edit = [0, 0, position::<MessageRow>("src"), 3, 164];
+        read_after(|run| edit_table(run, MessageRow::TABLE, edit));
     }
 
     #[test]
