@@ -239,6 +239,7 @@ fn mark_cycles(reasons: &mut [PauseReason], run_index: &RunIndex) {
         let egress = ((row.node, row.port), row.priority);
         if let Some(&position) =
             run_index.pauses_during(egress, Span::at(row.paused_since_ns)).last()
+            && run_index.link(egress.0).is_some()
         {
             reasons[position as usize] = PauseReason::Cycle;
         }

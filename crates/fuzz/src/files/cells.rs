@@ -143,7 +143,7 @@ fn edit_summary(path: &Path, [_, field, _, action, value]: Edit) {
 
 #[cfg(test)]
 mod tests {
-    use fabric_records::{MessageRow, PauseRow, Row};
+    use fabric_records::{MessageRow, PauseRow, Row, WatchdogRow};
     use fabric_validation::Export;
 
     use super::*;
@@ -184,6 +184,18 @@ mod tests {
     fn a_message_from_no_host_can_be_explained() {
         let edit = [0, 0, position::<MessageRow>("src"), 3, 164];
         read_after(|run| edit_table(run, MessageRow::TABLE, edit));
+    }
+
+    #[test]
+    fn a_deadlock_on_an_unknown_link_can_be_explained() {
+        let deadlock = words(WORDS).iter().position(|word| word == "deadlock").unwrap() as u8;
+        for table in ["nodes", "ports"] {
+            read_after(|run| {
+                edit_table(run, table, [0, 6, 0, 7, 0]);
+                let edit = [0, 0, position::<WatchdogRow>("incident"), 1, deadlock];
+                edit_table(run, WatchdogRow::TABLE, edit);
+            });
+        }
     }
 
     #[test]
