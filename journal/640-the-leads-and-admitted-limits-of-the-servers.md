@@ -39,8 +39,26 @@ In the reverse case, most servers are rolled back with their memory and delete t
 | A removed server hands over what it has before it ends | Servers with different lists exchange no records |
 | **The working majority overrules the other list** | Chosen. The other servers then join one at a time, and their records are merged |
 
-A server that has not caught up cannot tell such a list from a true removal in its absence, unless its own list has removed one of that list's servers.
-So if the operator has not removed the failed servers, one that returns just as a restored server restarts can still expel that one. Its folder keeps its files.
+A trial broke that rule in both directions. Old images of the first servers overruled a cluster that had never stopped, and restored servers that had just restarted were expelled, or waited for ever.
+The list that is in use now stays: the one with which an operator has had most servers go on, or else the later one if most of its servers are working, or else the earlier one if most of its are. Only that rule was built.
+
+| Option | Why not |
+|---|---|
+| Only `--trust-this-disk` lets a list overrule | A restore of every disk and file needs no flag, and would lose results again |
+| A later list wins if most of its servers are not on the earlier one | The same loss follows when those servers had failed and are mended |
+| The flag makes a new version of the list | A cluster whose servers have never changed would then ignore the addresses and copies in its files |
+
+These gaps are left, from reasoning alone.
+
+- After a restore without the flag, a later disk that returns just as a restored server restarts can still expel that one. Its folder keeps its files.
+- Old images that cannot hear the working cluster work as one of their own. When they give way, what only the removed ones have saved stays in their folders.
+- If the later list's servers have all restarted and wait, old images overrule them. Their results are denied until they are started again.
+
+## Authorities without an endorsement
+
+c35146c9 added authorities that no key has signed. To believe any caller while a server's disk is empty would let the token into etcd again, and an old disk looks like a current one.
+So each server signs what its own file could not vouch for, as soon as it starts. A server that loses its disk before its first start with this version has signed nothing.
+If every server that its file names has gone too, it needs the `authority` of the team's `cluster.toml` in its file.
 
 ## A deleted run that returns after its witnesses restart
 

@@ -37,15 +37,30 @@ impl ServerFile {
 
     /// Whether this file names each authority of `members`, or one from which endorsements lead to it.
     pub(crate) fn can_vouch_for(&self, members: &Members) -> bool {
+        self.first_unvouched(members).is_none()
+    }
+
+    /// Returns `members` with the endorsements that this file needs to vouch for them, if its key can give those.
+    pub(crate) fn endorse_all(&self, mut members: Members) -> Option<Members> {
+        while let Some(authority) = self.first_unvouched(&members).map(str::to_owned) {
+            members.endorsements.push(self.endorse(&authority)?);
+            if self.first_unvouched(&members) == Some(&authority) {
+                return None;
+            }
+        }
+        Some(members)
+    }
+
+    fn first_unvouched<'a>(&self, members: &'a Members) -> Option<&'a str> {
         let own = self.clone().authorities().take();
         let named = self.added.iter().map(|it| &it.authority).chain([&own]).flatten();
         let mut trusted = BTreeSet::from_iter(named.flat_map(|it| certificates_in(it)));
-        members.authorities.iter().flat_map(|it| certificates_in(it)).all(|authority| {
+        members.authorities.iter().flat_map(|it| certificates_in(it)).find(|&authority| {
             let is_sound = |it: &Endorsement| it.check(authority, &trusted).is_some();
             let is_endorsed =
                 trusted.contains(authority) || members.endorsements.iter().any(is_sound);
             trusted.insert(authority);
-            is_endorsed
+            !is_endorsed
         })
     }
 }

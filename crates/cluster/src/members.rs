@@ -44,9 +44,9 @@ pub(crate) struct Members {
     /// Up to this version, it takes the place of the lists that were chosen before disks were restored.
     #[serde(default)]
     pub overrules: Option<u32>,
-    /// Those of the added servers' authorities.
+    /// Those of the added servers' authorities. Appending one makes a greater list of the same version.
     #[serde(default)]
-    pub endorsements: BTreeSet<Endorsement>,
+    pub endorsements: Vec<Endorsement>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -105,7 +105,8 @@ impl Members {
         let latest = self.version.max(rival.version);
         let mut next =
             Self { version: latest.saturating_add(1), overrules: Some(latest), ..self.clone() };
-        next.endorsements.extend(rival.endorsements.iter().cloned());
+        let unknown = rival.endorsements.iter().filter(|it| !self.endorsements.contains(it));
+        next.endorsements.extend(unknown.cloned());
         if let Some((all, theirs)) = next.authorities.as_mut().zip(rival.authorities.as_ref()) {
             for certificate in certificates_in(theirs) {
                 if !all.contains(certificate) {

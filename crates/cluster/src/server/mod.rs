@@ -210,8 +210,8 @@ impl Server {
         dir: &Path,
         disk: Disk,
     ) -> Result<Self> {
-        *file.authorities() = members.authorities.clone();
         let membership = Membership::open(&file, path, members.clone(), dir)?;
+        *file.authorities() = members.authorities.clone();
         let awaited = membership.awaited(&file.added_after(&members));
         let machine = file.own_machine();
         let keep_free_bytes = file.keep_free_mb.map(|it| it.saturating_mul(1 << 20));

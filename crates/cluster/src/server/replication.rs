@@ -275,6 +275,7 @@ impl Server {
 
     /// Notes it in the records if this server has caught up only on the operator's word.
     pub(super) async fn record_trust(&self) -> Result<()> {
+        self.note_going_on().await;
         let record = {
             let replica = self.replica();
             let is_due =

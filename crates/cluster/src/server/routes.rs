@@ -74,6 +74,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::list_pinned)
         .answer(Server::vote)
         .answer(Server::get_votes)
+        .answer(Server::get_upheld_list)
         .answer(Server::object_to_list)
         .answer(Server::share_members)
         .answer(|server, _: ListUnsound| async move { Ok(server.unsound().clone()) })

@@ -175,7 +175,7 @@ impl Server {
                 _ = self.agree_on(&list.members, next.clone()).await;
             }
             before = votes;
-            self.overrule_rival().await;
+            self.settle_with_rival().await;
             sleep(TIME_TO_AGREE.mul_f64(1.0 + fastrand::f64())).await;
         }
     }

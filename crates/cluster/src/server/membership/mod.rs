@@ -55,6 +55,10 @@ pub(super) struct Membership {
     has_seen_first_change: AtomicBool,
     /// A list that has yet to be overruled.
     rival: std::sync::Mutex<Option<Members>>,
+    /// Whether an operator has had it go on without servers that it has yet to hear.
+    has_gone_on: AtomicBool,
+    /// Its settings as they were first written, which is all that a replacement may have.
+    first_file: ServerFile,
     /// Where its settings are.
     own_file: PathBuf,
 }
@@ -76,6 +80,8 @@ impl Membership {
             list: watch::Sender::new(ServerList::new(file, members)?),
             stored_version: stored.version().into(),
             began_empty: stored.members.is_none() && !crate::store::has_files(&dir.join("store")),
+            has_gone_on: AtomicBool::new(!stored.gone_on.with.is_empty()),
+            first_file: ServerFile { added: Vec::new(), ..file.clone() },
             stored: Arc::new(stored.into()),
             has_seen_first_change: AtomicBool::new(false),
             rival: None.into(),
@@ -151,6 +157,8 @@ impl Server {
             self.on_each_list(|| self.share_with_peers()),
             self.on_each_list(|| self.ask_added_servers()),
             self.on_each_list(|| self.store_list()),
+            self.on_each_list(|| self.forget_going_on()),
+            self.endorse_lists(),
             self.note_added_servers(),
             self.finish_agreements(),
             self.finish_removals(),
@@ -201,11 +209,28 @@ impl Server {
         }
     }
 
-    /// Goes on with `members`, if they are a later list than this server's.
+    /// Signs the authorities for which this server's first file could not vouch. The others keep the
+    /// signatures in their list, so it believes them if it comes back with an old or empty disk.
+    async fn endorse_lists(&self) {
+        let mut lists = self.lists();
+        loop {
+            let members = lists.borrow_and_update().members.clone();
+            if let Some(endorsed) = self.membership.first_file.endorse_all(members) {
+                _ = self.take_up(endorsed);
+            }
+            _ = lists.changed().await;
+        }
+    }
+
+    /// Goes on with `members`, if they are a later list than this server's and no rival of it.
     fn take_up(&self, members: Members) -> Result<()> {
         if members.version == 0 || self.note_if_rival(&members) || members <= self.list().members {
             return Ok(());
         }
+        self.go_on_with(members)
+    }
+
+    fn go_on_with(&self, members: Members) -> Result<()> {
         self.check_members(&members)?;
         let list = ServerList::new(&self.file, members)?;
         let mut replica = self.replica();

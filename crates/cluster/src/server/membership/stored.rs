@@ -1,10 +1,11 @@
 //! What a server's disk has of the list of servers, and of the choice of the next.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
 use fabric_records::{add_checksum, has_valid_checksum};
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
 
 use super::has_same_keys;
 use crate::ServerFile;
@@ -14,12 +15,21 @@ use crate::votes::Votes;
 
 const LIST: &str = "store/members.json";
 const VOTES: &str = "store/votes.json";
+const GONE_ON: &str = "store/gone-on.json";
+
+/// What is kept of `--trust-this-disk` until the absent servers have been heard.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct GoneOn {
+    /// The servers that went on, this one included. It is empty if none is absent.
+    pub with: BTreeSet<usize>,
+}
 
 /// Every method may wait for the disk.
 pub(super) struct Stored {
     dir: PathBuf,
     pub members: Option<Members>,
     pub votes: Votes,
+    pub gone_on: GoneOn,
 }
 
 impl Stored {
@@ -31,7 +41,8 @@ impl Stored {
                 && votes.accepted.as_ref().is_none_or(|(_, it)| has_same_keys(file, it))
         };
         let votes = read(&dir.join(VOTES)).filter(is_current).unwrap_or_default();
-        Self { dir: dir.to_owned(), members, votes }
+        let gone_on = members.as_ref().and_then(|_| read(&dir.join(GONE_ON))).unwrap_or_default();
+        Self { dir: dir.to_owned(), members, votes, gone_on }
     }
 
     /// The list with which the `founders` begin. If their files have new keys and the default number of
@@ -57,6 +68,12 @@ impl Stored {
             self.members = Some(members.clone());
         }
         Ok(())
+    }
+
+    /// It holds in memory even if the disk refuses it.
+    pub fn keep_gone_on(&mut self, with: BTreeSet<usize>) -> Result<()> {
+        self.gone_on = GoneOn { with };
+        write(&self.dir.join(GONE_ON), &self.gone_on)
     }
 
     pub fn keep_votes(&mut self, votes: Votes) -> Result<()> {

@@ -12,10 +12,10 @@ use super::{Cluster, own_addresses};
 use crate::harness::{INCAST, Running, TestDir, signal, wait_for};
 
 /// The running servers, by number.
-type Servers = BTreeMap<usize, Running>;
+pub(super) type Servers = BTreeMap<usize, Running>;
 
 impl Cluster {
-    fn start_servers(&self, numbers: impl IntoIterator<Item = usize>) -> Servers {
+    pub(super) fn start_servers(&self, numbers: impl IntoIterator<Item = usize>) -> Servers {
         numbers.into_iter().map(|it| (it, self.start_server(&format!("server-{it}")))).collect()
     }
 

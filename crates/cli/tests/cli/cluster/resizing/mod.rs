@@ -2,6 +2,7 @@
 
 mod last_copies;
 mod lists;
+mod old_lists;
 mod placement;
 
 use std::fs;
