@@ -176,7 +176,7 @@ impl Roundings {
                     }
                 }
             }
-            self.round_pmax(&format!("{table}.pmax"), ecn.pmax, chip);
+            self.round_pmax(&format!("{table}.pmax"), ecn.pmax, Chip::limiting_pmax(fabric));
         }
     }
 

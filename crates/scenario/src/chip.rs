@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 
+use fabric_model::Fabric;
 use serde::Deserialize;
 
 use crate::presets::PRESETS;
@@ -42,6 +43,20 @@ impl Chip {
     /// Returns the chip of a `preset`. Without a preset, it is one that has no limits of its own.
     pub fn of(preset: Option<&str>) -> &'static Self {
         CHIPS.iter().find(|chip| Some(chip.name) == preset).unwrap_or(&UNKNOWN)
+    }
+
+    /// Returns the chip that limits the Pmax which the tiers of `fabric` share, or else one without limits.
+    pub fn limiting_pmax(fabric: &Fabric) -> &'static Self {
+        let topology = &fabric.topology;
+        let has_own = |tier| {
+            fabric.settings.switch.tiers().any(|(it, _, own)| it == tier && own.ecn.pmax.is_some())
+        };
+        topology
+            .nodes()
+            .filter(|&node| !topology.is_host(node) && !has_own(topology.tier(node)))
+            .map(|switch| Self::of(fabric.switch_settings(switch).preset.as_deref()))
+            .find(|chip| !chip.marking_percentages.is_empty())
+            .unwrap_or(&UNKNOWN)
     }
 
     /// Returns the chip that has this `name`, or that is in the model of switch with this `name`.

@@ -363,8 +363,12 @@ fn included_by(file: &TomlNode, cache: &FileCache) -> Result<Vec<TomlNode>, Erro
     let layer = |name: String| {
         let (_, source) =
             cache.read(&location.locate(Path::new(&name))).map_err(|it| it.at(location))?;
-        let layer = TomlNode::parse(&source)?;
+        let mut layer = TomlNode::parse(&source)?;
         refuse_include(&layer)?;
+        // The place of the merged table tells whether the scenario itself asks for servers.
+        if let Some((included, own)) = layer.get_mut("servers").zip(file.get("servers")) {
+            included.location = own.location.clone();
+        }
         // What is missing from the whole is blamed on the lowest layer, which should be the scenario.
         Ok(TomlNode { location: file.location.clone(), ..layer })
     };

@@ -263,6 +263,8 @@ fn a_fitted_scale_up_rate_makes_no_servers_of_plain_hosts() {
         digest("job.toml --set servers.gpus=8", "c"),
         digest("scenario.toml --set servers.scale_up_rate=900Gbps", "d")
     );
+    test_dir.write("empty.toml", format!("include = ['rack.toml']\n{plain}[servers]\n"));
+    assert_eq!(digest("empty.toml", "e"), test_dir.run_folder("d", "dcqcn", 1).digest());
 }
 
 #[test]

@@ -419,6 +419,12 @@ impl Facts<'_> {
         let switch = &self.settings.switch;
         let is_static = switch.xoff.is_some();
         let sizes_own_buffer = is_static || switch.headroom != Headroom::Auto;
+        let is_cut = sizes_own_buffer && !is_static && switch.xon_offset > nvue::USUAL_THRESHOLD;
+        let cut = format!(
+            "NVUE's XON threshold cannot be more than the XOFF threshold of the port's own buffer, so \
+             it is written as {} B. A port resumes sooner than it was simulated to.",
+            nvue::USUAL_THRESHOLD.0
+        );
         Some(match key {
             "alpha" => written(SWITCHES).only_if(!is_static),
             "alpha_scales_with_rate" => written(&[Sonic])
@@ -436,6 +442,7 @@ impl Facts<'_> {
                 .only_if(is_static),
             "headroom" if sizes_own_buffer => written(SWITCHES),
             "xon_offset" if is_spectrum(switch) => match sizes_own_buffer {
+                true if is_cut => written(&[]).but(&[Nvue], &cut),
                 true => written(&[Nvue]),
                 false => written(&[]).but(&[Nvue], OWN_BUFFER),
             }
@@ -443,6 +450,7 @@ impl Facts<'_> {
                 &[Sonic],
                 "NVIDIA's driver has no XON offset, so a port resumes by its profile's `xon`.",
             ),
+            "xon_offset" if is_cut => written(&[Sonic]).but(&[Nvue], &cut),
             "xon_offset" if sizes_own_buffer => written(SWITCHES),
             "reserve" if is_static => written(SWITCHES),
             "headroom" | "reserve" | "xon_offset" => written(&[Sonic]).but(&[Nvue], OWN_BUFFER),

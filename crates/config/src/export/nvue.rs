@@ -14,7 +14,7 @@ use super::{Export, File};
 use crate::{classes, names};
 
 /// The XOFF threshold that a Spectrum has in a port's own buffer unless it is told otherwise.
-const USUAL_THRESHOLD: Bytes = Bytes(19_456);
+pub(super) const USUAL_THRESHOLD: Bytes = Bytes(19_456);
 
 /// The commands for one switch, while they are being written.
 struct Script<'a> {

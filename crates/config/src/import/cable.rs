@@ -1,8 +1,10 @@
 //! Cables, as one file describes them.
 
+use std::cmp::Ordering;
 use std::collections::BTreeMap;
 use std::fmt;
 
+use fabric_model::topology::Medium;
 use fabric_model::units::{Duration, Length, Rate};
 
 use super::input::{Error, Source};
@@ -95,13 +97,23 @@ impl Cable {
         fn differ<T: PartialEq>(a: Option<T>, b: Option<T>) -> bool {
             a.zip(b).is_some_and(|(a, b)| a != b)
         }
-        let disagrees = differ(self.rate, other.rate)
+        let conflict = self.length_against_delay_of(other).or(other.length_against_delay_of(self));
+        let disagrees = conflict.is_some()
+            || differ(self.rate, other.rate)
             || differ(self.delay, other.delay)
             || differ(self.length, other.length);
         self.rate = self.rate.into_iter().chain(other.rate).min_by_key(|it| it.as_bps() as u64);
-        self.delay = self.delay.max(other.delay);
+        self.delay = self.delay.max(other.delay).filter(|_| conflict != Some(Ordering::Greater));
         self.length = self.length.max(other.length);
         disagrees
+    }
+
+    /// Compares its length, if it has no delay, with the delay in an `other` account, unless the two agree.
+    /// A list of cables gives whole metres, so they agree if they are within one.
+    fn length_against_delay_of(&self, other: &Self) -> Option<Ordering> {
+        let length = self.length.filter(|_| self.delay.is_none() && self.length != other.length)?;
+        let implied = Medium::usual_length(other.delay?);
+        ((length.as_metres() - implied.as_metres()).abs() > 1.0).then(|| length.cmp(&implied))
     }
 
     pub(super) fn devices(&self) -> [String; 2] {

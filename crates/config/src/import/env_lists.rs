@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use yaml_rust2::parser::{Event, Parser};
 
+use super::expansion::is_computed;
 use super::shell::{Word, is_of_name};
 
 /// Each is sought in the file's text, so a hostile file with more could take very long.
@@ -21,19 +22,39 @@ pub(super) fn variables(text: &str) -> Vec<Variable<'_>> {
         let value = value.split(" [").next()?.split('\x1b').next()?;
         Some((name, Word { text: value.trim().trim_end_matches('.'), line }))
     });
-    // The parser returns copies, but a word is a part of its file.
-    let in_file = |copy: &str| text.find(copy).map(|at| &text[at..at + copy.len()]);
-    let listed =
-        in_yaml(text).variables.into_iter().take(MAX_VARIABLES).filter_map(|(name, value)| {
-            Some((in_file(&name)?, Word { text: in_file(&value.text)?, line: value.line }))
-        });
+    let found = in_yaml(text).variables;
+    let of_nccl =
+        found.iter().filter_map(|(name, value)| Some((name.strip_prefix("NCCL_")?, value)));
+    let listed = of_nccl.take(MAX_VARIABLES).filter_map(|(name, value)| {
+        Some((in_file(text, name)?, Word { text: in_file(text, &value.text)?, line: value.line }))
+    });
     listed.chain(logged).collect()
+}
+
+/// Returns the names and the plain values that YAML or JSON gives to the scripts in it. Only its capitals
+/// tell a variable from any other key.
+pub(super) fn environment(text: &str) -> Vec<(&str, &str)> {
+    let Found { variables, items } = in_yaml(text);
+    let mapped = variables.iter().map(|(name, value)| (name.as_str(), value.text.as_str()));
+    // An item with several words may be a whole script.
+    let items = items.iter().filter(|item| !item.text.contains(char::is_whitespace));
+    mapped
+        .chain(items.filter_map(|item| item.text.split_once('=')))
+        .filter(|(name, value)| !name.contains(char::is_lowercase) && !is_computed(value))
+        .take(MAX_VARIABLES)
+        .filter_map(|(name, value)| in_file(text, name).zip(in_file(text, value)))
+        .collect()
+}
+
+/// The parser returns copies, but a word is a part of its file's `text`.
+fn in_file<'a>(text: &'a str, copy: &str) -> Option<&'a str> {
+    text.find(copy).map(|at| &text[at..at + copy.len()])
 }
 
 /// Returns the lines on which a list in YAML or JSON has an item such as `NCCL_IB_TC=106`. Such an item is
 /// an argument or a part of an environment, whatever quotes it has.
 pub(super) fn items(text: &str) -> BTreeSet<usize> {
-    in_yaml(text).lines_of_items
+    in_yaml(text).items.iter().filter(|it| it.text.starts_with("NCCL_")).map(|it| it.line).collect()
 }
 
 pub(super) fn recognises(text: &str) -> bool {
@@ -44,7 +65,8 @@ pub(super) fn recognises(text: &str) -> bool {
 struct Found {
     /// The variables of mappings.
     variables: Vec<(String, Scalar)>,
-    lines_of_items: BTreeSet<usize>,
+    /// The items of lists that have an equals sign.
+    items: Vec<Scalar>,
 }
 
 #[derive(Clone)]
@@ -55,7 +77,7 @@ struct Scalar {
 
 /// Returns the variables in as much of `text` as is YAML. Aliases are not followed.
 fn in_yaml(text: &str) -> Found {
-    if !text.contains("NCCL_") {
+    if !text.contains("NCCL_") && !text.contains("${") {
         return Found::default();
     }
     let (mut parser, mut found) = (Parser::new_from_str(text), Found::default());
@@ -74,9 +96,7 @@ fn in_yaml(text: &str) -> Found {
             }
             Event::SequenceEnd => {
                 let items = open.pop().into_iter().flatten().flatten();
-                let settings =
-                    items.filter(|it| it.text.starts_with("NCCL_") && it.text.contains('='));
-                found.lines_of_items.extend(settings.map(|it| it.line));
+                found.items.extend(items.filter(|it| it.text.contains('=')));
                 None
             }
             Event::Scalar(text, ..) => Some(Scalar { text, line: place.line() }),
@@ -98,8 +118,7 @@ fn in_mapping(items: &[Option<Scalar>]) -> Vec<(String, Scalar)> {
         entries().find(|(key, _)| key.text.eq_ignore_ascii_case(wanted)).map(|(_, value)| value)
     };
     let variable = |(name, value): (&Scalar, &Scalar)| {
-        let name = name.text.strip_prefix("NCCL_")?;
-        name.chars().all(is_of_name).then(|| (name.to_owned(), value.clone()))
+        name.text.chars().all(is_of_name).then(|| (name.text.clone(), value.clone()))
     };
     entries().chain(get("name").or(get("key")).zip(get("value"))).filter_map(variable).collect()
 }

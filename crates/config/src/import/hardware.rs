@@ -3,6 +3,7 @@
 //! SONiC names only the model of a switch. A graph can say more in the attributes of its devices, as the
 //! one from `config export` does.
 
+use std::collections::BTreeMap;
 use std::fmt::Display;
 use std::str::FromStr;
 
@@ -33,6 +34,18 @@ pub(super) struct Chip {
     pub buffer: Option<Bytes>,
     /// Whether it is one of NVIDIA's, even if it has no preset.
     pub is_spectrum: bool,
+    /// The chip that the graph names for each switch.
+    named: BTreeMap<String, String>,
+}
+
+impl Chip {
+    /// Returns the chip of one `switch`, whose file may give its `model`. If nothing names it, it is the fabric's.
+    pub fn of_switch(&self, switch: &str, model: Option<&str>) -> &'static Preset {
+        match [self.named.get(switch).map(String::as_str), model] {
+            [None, None] => Preset::of(self.preset),
+            names => names.into_iter().flatten().find_map(Preset::find).unwrap_or(Preset::of(None)),
+        }
+    }
 }
 
 /// Adds the settings of the hardware to `draft`.
@@ -46,7 +59,7 @@ pub(super) fn describe(
     let (mut chips, mut unknown) = (Tally::of("switch"), Vec::new());
     let named =
         all.iter().filter_map(|it| Some((it.name.as_str(), it.attributes.get("chip")?.as_str())));
-    for (switch, model) in named.chain(switches.models()) {
+    for (switch, model) in named.clone().chain(switches.models()) {
         match Preset::find(model) {
             Some(preset) => chips.add(switch, Some(preset.name)),
             None => unknown.push(model),
@@ -99,7 +112,8 @@ pub(super) fn describe(
     describe_servers(devices, draft, notes)?;
     note_unread_attributes(devices, notes);
     let buffer = attribute(&all, "buffer_bytes", notes)?.map(Bytes);
-    Ok(Chip { preset: chip, buffer, is_spectrum })
+    let named = named.map(|(switch, chip)| (switch.to_owned(), chip.to_owned())).collect();
+    Ok(Chip { preset: chip, buffer, is_spectrum, named })
 }
 
 fn note_unread_attributes(devices: &Devices, notes: &mut Notes) {

@@ -8,7 +8,7 @@ use fabric_model::units::{Bytes, Duration, ParseError};
 
 use super::draft::Draft;
 use super::env_lists;
-use super::expansion::Expansions;
+use super::expansion::{Expansions, is_computed};
 use super::input::{Error, Source};
 use super::nccl_numbers::{COUNTS, FLAGS, Number, SIZES, range_of};
 use super::notes::{Notes, first_of};
@@ -19,6 +19,9 @@ use super::shell::{self, Changes, Word, is_of_name, unquoted};
 const PREFIXES: [&str; 5] = ["-e", "-x", "APPTAINERENV_", "SINGULARITYENV_", "\\n"];
 /// These words only hand the variables that follow them to another program.
 const EXPORTS: [&str; 6] = ["export", "readonly", "declare", "-x", "-e", "--env"];
+
+/// The variables whose values are lists.
+const LISTS: [&str; 2] = ["ALGO", "PROTO"];
 
 /// Each variable's value is sought in the rest of its word, so a hostile word could take very long.
 const MAX_IN_A_WORD: usize = 1000;
@@ -39,6 +42,9 @@ impl<'a> Value<'a> {
     /// Returns the list that the variable `name` holds. A shell ends an unquoted value at a semicolon, but
     /// `nccl.conf` does not. No command has a colon in its name, so one there shows that the list goes on.
     fn whole_list(self, name: &str) -> &'a str {
+        if !LISTS.contains(&name) {
+            return self.text;
+        }
         let line = self.source.text.lines().nth(self.line - 1).unwrap_or_default().trim();
         let value =
             line.strip_prefix("NCCL_").and_then(|it| it.strip_prefix(name)?.strip_prefix('='));
@@ -218,10 +224,19 @@ fn expanded<'a>(
     expansions: &mut Expansions<'a>,
 ) -> (Word<'a>, bool) {
     let (word, is_certain) = given;
-    if range_of(name).is_none() && !["ALGO", "PROTO"].contains(&name) {
+    if range_of(name).is_none() && !LISTS.contains(&name) {
         return given;
     }
+    // A launcher may have a default such as `auto`, which it tests for and never gives to NCCL.
+    let is_invalid = |list: &str| match name {
+        "ALGO" => list.parse::<Algorithms>().is_err(),
+        "PROTO" => list.parse::<Protocols>().is_err(),
+        _ => false,
+    };
     match expansions.expand(&format!("NCCL_{name}"), word) {
+        Some(text) if is_computed(word.text) && !text.is_empty() && is_invalid(text) => {
+            (Word { text, ..word }, false)
+        }
         Some(text) => (Word { text, ..word }, is_certain && !text.contains('\\')),
         None => (word, false),
     }
@@ -323,11 +338,11 @@ impl<'a> Variables<'a> {
         let mut all = BTreeMap::new();
         for (name, found) in values {
             let used = *all.entry(name).or_insert(found);
-            if used.text != found.text {
+            let [used_text, found_text] = [used, found].map(|it| it.whole_list(name));
+            if used_text != found_text {
                 let (first, other) = (used.source.path.display(), found.source.path.display());
                 notes.check(format!(
-                    "NCCL_{name} is {} in {first}, which is used, but {} in {other}.",
-                    used.text, found.text
+                    "NCCL_{name} is {used_text} in {first}, which is used, but {found_text} in {other}."
                 ));
             }
         }

@@ -216,6 +216,13 @@ fn dscp_entry(value: &str) -> Option<(u8, Priority)> {
     dscp.parse().ok().filter(|&dscp| dscp < 64).zip(classes::all().nth(priority))
 }
 
+/// Returns whether a `value` of [`DSCP_OPTION`] deletes an entry that the driver's usual map lacks. That map
+/// gives eight DSCP values to each priority.
+fn deletes_unusual_entry(value: &str) -> bool {
+    value.starts_with("del,")
+        && dscp_entry(value).is_some_and(|(dscp, _)| !value.ends_with(&format!(",{}", dscp / 8)))
+}
+
 /// Returns what giving this `value` to the setting `name` changes. Each DSCP value has an entry of its own.
 fn subject<'a>(name: &'a str, value: &str) -> (&'a str, Option<u8>) {
     (name, dscp_entry(value).map(|(dscp, _)| dscp))
@@ -263,7 +270,11 @@ fn in_force<'a>(
             }
             let Some(text) = expansions.expand(name, value) else { continue };
             let value = (Word { text, ..value }, is_certain);
-            let position = *positions.entry((device, subject(name, text))).or_insert(values.len());
+            let key = (device, subject(name, text));
+            if !positions.contains_key(&key) && deletes_unusual_entry(text) {
+                continue;
+            }
+            let position = *positions.entry(key).or_insert(values.len());
             match values.get_mut(position) {
                 // Deleting another entry than the one in force changes nothing.
                 Some((_, (earlier, _)))

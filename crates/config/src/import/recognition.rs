@@ -13,7 +13,7 @@ pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<So
     for &InputFile { ref path, ref contents, is_optional, is_exported_nccl } in files {
         let is_plausible = contents.len() as u64 <= MAX_BYTES && !contents.contains(&0);
         let text = String::from_utf8_lossy(if is_plausible { contents } else { &[] });
-        let text = text.trim_start_matches('\u{feff}').to_owned();
+        let text = with_line_feeds(text.trim_start_matches('\u{feff}'));
         let has_nvue = lines_of(&text).any(|(_, line)| calls_nvue(line));
         nvue.extend(has_nvue.then(|| path.display()));
         if let Some(kind) = kind_of(&text) {
@@ -45,6 +45,14 @@ pub(super) fn recognise(files: &[InputFile], notes: &mut Notes) -> Result<Vec<So
         ));
     }
     Ok(sources)
+}
+
+/// Returns `text`, with line feeds if it is a host's file whose lines all end in lone carriage returns. Where
+/// lines end in line feeds, such a return is a part of one, as in a progress bar.
+fn with_line_feeds(text: &str) -> String {
+    let has_only_returns = text.contains('\r') && !text.trim_end().contains('\n');
+    let fed = has_only_returns.then(|| text.replace('\r', "\n"));
+    fed.filter(|it| kind_of(it) == Some(Kind::Host)).unwrap_or_else(|| text.to_owned())
 }
 
 /// Returns whether `line` has an `nv set` command, perhaps after `sudo` or `ssh`.

@@ -91,6 +91,7 @@ impl<'a> Splitter<'a> {
     fn add(&mut self, piece: Word<'a>) {
         let Word { text, line } = piece;
         let (mut start, mut next, mut literal_brackets) = (0, 0, 0_usize);
+        let mut is_in_list = false;
         while let Some(&byte) = text.as_bytes().get(next) {
             let (at, before) = (next, &text.as_bytes()[start..next]);
             next += 1;
@@ -99,7 +100,13 @@ impl<'a> Splitter<'a> {
             match (before.last(), byte) {
                 (Some(b'='), b'"' | b'\'') => next += plain_value_length(&text[next..], byte),
                 (Some(b'<' | b'>'), b'&') => {}
+                (_, b'=') => is_in_list = self.begins_whole_list(before),
+                // No command has a colon in its name.
+                (_, b';')
+                    if is_in_list
+                        && text[next..].trim_start_matches(is_of_name).starts_with(':') => {}
                 (_, b';' | b'&' | b'|') => {
+                    is_in_list = false;
                     self.push(up_to(at));
                     self.end_command();
                     start = next;
@@ -127,6 +134,18 @@ impl<'a> Splitter<'a> {
             }
         }
         self.push(Word { text: &text[start..], line });
+    }
+
+    /// Returns whether the text `before` an equals sign names one of NCCL's lists where no shell would divide
+    /// it at a semicolon, which is in quotes or as an item of YAML.
+    fn begins_whole_list(&self, before: &[u8]) -> bool {
+        match before.strip_suffix(b"NCCL_ALGO").or(before.strip_suffix(b"NCCL_PROTO")) {
+            Some([]) => {
+                self.words.last().is_some_and(|it| it.text == "-" || it.text.ends_with(','))
+            }
+            Some([.., last]) => b"\"'[,".contains(last),
+            None => false,
+        }
     }
 
     fn push(&mut self, word: Word<'a>) {

@@ -56,11 +56,24 @@ impl Part {
     }
 }
 
-/// Returns what each byte of `script` is part of.
-pub(super) fn parts(script: &str) -> Vec<Part> {
+fn scanned(script: &str) -> Scanner<'_> {
     let (text, parts) = (script.as_bytes(), vec![Part::Command; script.len()]);
     let mut scanner = Scanner { text, parts, ..Scanner::default() };
     scanner.scan(0..text.len(), Enclosure::default(), 0);
+    scanner
+}
+
+/// Returns the bodies of the functions of `script` that are in no other.
+pub(super) fn outermost_functions(script: &str) -> Vec<Range<usize>> {
+    let mut bodies = Vec::from_iter(scanned(script).functions.into_values());
+    bodies.sort_by_key(|body| body.start);
+    bodies.dedup_by(|later, earlier| later.start < earlier.end);
+    bodies
+}
+
+/// Returns what each byte of `script` is part of.
+pub(super) fn parts(script: &str) -> Vec<Part> {
+    let mut scanner = scanned(script);
     // A function is defined before its calls, so the last call is the outermost.
     let printed = std::mem::take(&mut scanner.printed);
     for Printed { range, function } in printed.into_iter().rev() {

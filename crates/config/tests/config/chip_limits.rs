@@ -88,3 +88,27 @@ fn a_tiers_table_is_one_omission() {
     assert!(fabric_config::export::has_mixed_switches("two-sites".as_ref()));
     assert!(!fabric_config::export::has_mixed_switches("starter".as_ref()));
 }
+
+#[test]
+fn an_xon_offset_that_nvue_cuts_is_reported() {
+    for (offset, is_cut) in [("switch.xon_offset=9600B", false), ("switch.xon_offset=57600B", true)]
+    {
+        let export = export(&["switch.preset=spectrum-4", "switch.headroom=192000B", offset]);
+        let account =
+            export.accounts().into_iter().find(|it| it.key == "switch.xon_offset").unwrap();
+        assert_eq!(account.gaps.iter().any(|gap| gap.formats == [Format::Nvue]), is_cut);
+        assert_eq!(account.fate == Fate::Written(&[]), is_cut);
+    }
+}
+
+#[test]
+fn a_tier_of_tomahawks_limits_the_pmax_that_it_shares() {
+    let sets =
+        ["switch.ecn.pmax=0.2", "switch.spine.preset=tomahawk-4", "switch.spine.ecn.pmax=0.1"];
+    for (sets, expected) in [(&sets[..2], Some("0.25")), (&sets[..], None)] {
+        let rounded =
+            fabric_config::rounding::round(&load("starter", "dcqcn", sets), "dcqcn").unwrap();
+        let change = rounded.changes.iter().find(|it| it.key.ends_with("pmax"));
+        assert_eq!(change.map(|it| it.to.as_str()), expected);
+    }
+}

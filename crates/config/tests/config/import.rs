@@ -132,7 +132,7 @@ fn a_patch_changes_only_its_own_switch_and_the_difference_is_reported() {
         assert_eq!(rack.fabric.ecn.by_rate()[0].kmin, Bytes(150_000));
         rack.notes(
             NoteKind::Check,
-            "5 of 8 ports. Others have 9kB to 1.5MB at 20% (tor-b:Ethernet0",
+            "5 of 8 ports. Others have 9kB to 1.5MB at 10% (tor-b:Ethernet0",
         );
     }
     let first = Imported::of(&[&[("ecn.json", patch)], &RACK[..]].concat());

@@ -113,3 +113,43 @@ fn an_nvidia_switch_without_a_preset_has_its_shared_headroom_beside_its_pool() {
         );
     }
 }
+
+#[test]
+fn the_longer_counts_of_a_length_and_a_delay_on_two_lines_of_a_cable() {
+    let import = |first: &str, second: &str| {
+        let lines = format!("h1:eth1 -- leaf:swp1 [{first}]; leaf:swp1 -- h1:eth1 [{second}]");
+        Imported::of(&[("a", &format!("graph {{ h2:eth1 -- leaf:swp2; {lines} }}"))])
+    };
+    let delay = |it: &Imported| it.fabric.topology.ports(it.node("h1"))[0].cable.delay;
+    for (long, short) in
+        [(r#"length="300m""#, r#"delay="25ns""#), (r#"delay="2us""#, r#"length="3m""#)]
+    {
+        for imported in [import(long, short), import(short, long)] {
+            assert_eq!(delay(&imported), delay(&import(long, long)), "{long}");
+            imported.notes(NoteKind::Check, "two rates or lengths");
+        }
+    }
+}
+
+#[test]
+fn only_a_tomahawks_own_ports_have_their_pmax_rounded() {
+    let switch = |name: &str, model: &str| {
+        let mut file = leaf();
+        file["DEVICE_METADATA"]["localhost"] = json!({"hostname": name, "hwsku": model});
+        file["WRED_PROFILE"]["roce"] = json!({
+            "ecn": "ecn_all", "wred_green_enable": "true", "green_min_threshold": "150000",
+            "green_max_threshold": "1500000", "green_drop_probability": "20",
+        });
+        for port in PORTS {
+            file["QUEUE"][format!("{port}|3")] = json!({"wred_profile": "roce"});
+        }
+        file.to_string()
+    };
+    let graph = two_leaves("").replace("gpu23:eth1 -- leaf2:Ethernet12", "");
+    let (nvidia, tomahawk) = ("Mellanox-SN2700", "DellEMC-Z9332f-O32");
+    for (larger, smaller, pmax) in [(nvidia, tomahawk, 0.2), (tomahawk, nvidia, 0.1)] {
+        let (first, second) = (switch("leaf1", larger), switch("leaf2", smaller));
+        let imported = Imported::of(&[("a", &graph), ("b", &first), ("c", &second)]);
+        assert_eq!(imported.fabric.ecn.by_rate()[0].pmax, pmax, "{larger}");
+    }
+}

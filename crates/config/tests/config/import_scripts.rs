@@ -52,6 +52,12 @@ fn a_value_that_the_script_alone_decides_is_worked_out() {
         ("NCCL_IB_TIMEOUT=16\nNCCL_IB_TIMEOUT=${NCCL_IB_TIMEOUT:-22}", "NCCL_IB_TIMEOUT=16"),
         ("T=\"16\"; U=$T\nmpirun -x NCCL_IB_TIMEOUT=${U:-22} job\nU=3", "NCCL_IB_TIMEOUT=16"),
         ("export NCCL_ALGO=${ALGO:-\"Tree\"}", "NCCL_ALGO=Tree"),
+        (": \"${T:=16}\"\nNCCL_IB_TIMEOUT=${T:-22}", "NCCL_IB_TIMEOUT=16"),
+        ("T=16\necho T=3\nlog T=$T --T=4\nNCCL_IB_TIMEOUT=$T", "NCCL_IB_TIMEOUT=16"),
+        ("T=16\nf() {\n export NCCL_IB_TIMEOUT=${T:-22}\n}\nf", "NCCL_IB_TIMEOUT=16"),
+        ("run: NCCL_IB_TIMEOUT=${T:-22} job\nenv:\n  T: 16", "NCCL_IB_TIMEOUT=16"),
+        ("run: NCCL_IB_TIMEOUT=${T:-22} job\nenv:\n- T=16", "NCCL_IB_TIMEOUT=16"),
+        ("env:\n  NCCL_IB_TIMEOUT: ${NCCL_IB_TIMEOUT:-22}", "NCCL_IB_TIMEOUT=22"),
         ("MTU=1500\nip link set eth2 mtu $MTU", "ip link set eth2 mtu 1500"),
         ("P=0,0,0,0,1,0,0,0\nmlnx_qos -i $1 -f \"$P\"", "mlnx_qos -i eth2 -f 0,0,0,0,1,0,0,0"),
         ("mlxconfig -d a set RPG_AI_RATE_P1=${AI:-50}", "mlxconfig -d a set RPG_AI_RATE_P1=50"),
@@ -72,6 +78,13 @@ fn a_value_that_only_running_the_script_would_give_is_reported_and_the_rest_is_i
         "if big; then T=22; else T=16; fi; export NCCL_IB_TIMEOUT=${T:-18}",
         "for T in 16 22; do NCCL_IB_TIMEOUT=${T:-18} job; done",
         "T=1; export NCCL_IB_TIMEOUT=${T}6",
+        "P=LL; P+=128; export NCCL_PROTO=$P",
+        "T=4; let T=T*4; export NCCL_IB_TIMEOUT=$T",
+        "T=4; ((T*=4)); export NCCL_IB_TIMEOUT=$T",
+        "T=4; (( T |= 16 )); export NCCL_IB_TIMEOUT=$T",
+        "T=4; ((++T)); export NCCL_IB_TIMEOUT=$T",
+        "f() { export NCCL_IB_TIMEOUT=${T:-22}; }; T=16; f",
+        "f() { export NCCL_IB_TIMEOUT=${1:-22}; }; f 16",
         "ip link set eth2 mtu $MTU",
         "mlnx_qos -i eth2 --pfc $PFC",
         "mlxconfig -d a set RPG_AI_RATE_P1=$2",
@@ -116,6 +129,9 @@ fn the_nics_map_from_dscp_counts_unless_the_switches_have_one() {
         (&["set,26,2", "set,48,7", "set,26,5"], 5, 7),
         (&["set,26,5", "del,26,3"], 5, 6),
         (&["set,26,5", "del,26,5"], 0, 6),
+        (&["del,26,5"], 3, 6),
+        (&["del,26,3"], 0, 6),
+        (&["del,26,4", "set,26,5"], 5, 6),
     ] {
         let Imported { fabric, import } = Imported::of(&[("s.sh", &script(entries))]);
         let priorities = [fabric.loads[0].priority, fabric.settings.nic.cnp_priority];
@@ -132,5 +148,54 @@ fn an_mtu_must_have_room_for_the_largest_headers_of_roce() {
     for (mtu, payload) in [(4191, 2048), (4192, 4096)] {
         let imported = Imported::of(&[("s.sh", &format!("ip link set eth2 mtu {mtu}"))]);
         assert_eq!(imported.fabric.settings.packet.payload, Bytes(payload));
+    }
+}
+
+#[test]
+fn a_default_gives_way_to_a_value_however_the_file_sets_it() {
+    for start in [
+        "env:\n- name: NCCL_IB_TC\n  value: \"160\"\ncommand:\n- bash\n- -c\n- |\n  ",
+        "#!/bin/bash\n#SBATCH --export=ALL,NCCL_IB_TC=160\n",
+        "declare -ix NCCL_IB_TC=160\n",
+        "export NCCL_IB_TC=160 ARGS=\"-a -b\"\n",
+    ] {
+        let script = format!("{start}export NCCL_IB_TC=${{NCCL_IB_TC:-106}}\n");
+        assert_eq!(settings(&script), settings("NCCL_IB_TC=160"), "{script}");
+    }
+}
+
+#[test]
+fn a_default_that_nccl_would_refuse_is_left_out() {
+    let script = "A=${A:-auto}\nif [ $A != auto ]; then export NCCL_ALGO=$A NCCL_PROTO=$A; fi";
+    assert_eq!(settings(script), settings("NCCL_DEBUG=INFO"));
+    Imported::of(&[("s.sh", script)]).notes(NoteKind::LeftOut, "NCCL_ALGO=auto");
+}
+
+#[test]
+fn a_semicolon_ends_a_list_only_where_a_shell_would_see_it() {
+    for (file, algorithm) in [
+        (r#"{"Env": ["NCCL_ALGO=ring;allreduce:tree"]}"#, "tree"),
+        ("environment:\n  - NCCL_ALGO=ring;broadcast:ring;allreduce:tree", "tree"),
+        ("docker run -e 'NCCL_ALGO=ring;allreduce:tree' trainer", "tree"),
+        ("export NCCL_ALGO=ring;allreduce:tree", "ring"),
+        ("bash -c 'NCCL_ALGO=ring;job'", "ring"),
+    ] {
+        assert_eq!(settings(file), settings(&format!("NCCL_ALGO={algorithm}")), "{file}");
+    }
+}
+
+#[test]
+fn lines_may_end_in_lone_carriage_returns() {
+    let script = "export NCCL_DEBUG=INFO\r# The class of RoCE\rexport NCCL_IB_TC=160\r";
+    assert_eq!(settings(script), settings("NCCL_IB_TC=160"));
+}
+
+#[test]
+fn two_files_disagree_only_if_their_whole_lists_do() {
+    for (list, disagrees) in [("simple;allreduce:ll", false), ("simple", true)] {
+        let quoted = format!("NCCL_PROTO=\"{list}\"");
+        let files = [("a.env", quoted.as_str()), ("nccl.conf", "NCCL_PROTO=simple;allreduce:ll")];
+        let notes = Imported::of(&files).import.notes;
+        assert_eq!(notes.iter().any(|it| it.text.contains("NCCL_PROTO is")), disagrees, "{list}");
     }
 }

@@ -106,8 +106,9 @@ impl Servers {
         else {
             return Ok(servers);
         };
-        let is_included =
-            !rate.location.is_flag() && !rate.location.has_source_of(&include.location);
+        let is_included = [table, rate]
+            .iter()
+            .all(|it| !it.location.is_flag() && !it.location.has_source_of(&include.location));
         Ok(if is_included && table.entries()?.len() == 1 { None } else { servers })
     }
 

@@ -119,7 +119,7 @@ fn ecn_axes(fabric: &Fabric) -> Vec<Axis> {
         }
     }
     if !speeds.is_empty() {
-        let chip = Chip::of(fabric.settings.switch.preset.as_deref());
+        let chip = Chip::limiting_pmax(fabric);
         let values = PMAX_VALUES.map(|it| format!("{:?}", chip.nearest_marking(it).unwrap_or(it)));
         axes.push(axis("set.switch.ecn.pmax".to_owned(), &values.join(",")));
     }

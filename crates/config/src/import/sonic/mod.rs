@@ -314,10 +314,7 @@ impl<'a> Switches<'a> {
     pub fn models(&self) -> impl Iterator<Item = (&str, &str)> {
         let own = self.own.iter().map(|(name, switch)| (name.as_str(), switch));
         let all = own.chain(self.common.iter().map(|switch| ("the others", switch)));
-        all.filter_map(|(name, switch)| {
-            let field = |field| switch.db.get("DEVICE_METADATA", "localhost", field);
-            Some((name, field("hwsku").or(field("platform"))?.text))
-        })
+        all.filter_map(|(name, switch)| Some((name, switch.model()?)))
     }
 
     /// Returns what any switch's `DEVICE_NEIGHBOR_METADATA` says that `device` is, such as `Server`.

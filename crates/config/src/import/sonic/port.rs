@@ -34,6 +34,11 @@ pub(super) fn is_whole(db: &ConfigDb) -> bool {
 }
 
 impl<'a> Switch<'a> {
+    pub fn model(&self) -> Option<&str> {
+        let field = |field| self.db.get("DEVICE_METADATA", "localhost", field);
+        Some(field("hwsku").or(field("platform"))?.text)
+    }
+
     pub fn new(db: ConfigDb<'a>, lookup: Option<Lookup<'a>>) -> Self {
         let tables = ["PORT", "PORT_QOS_MAP", "DEVICE_NEIGHBOR", "BUFFER_PG", "QUEUE"];
         let lengths = || db.keys("CABLE_LENGTH").flat_map(|group| db.fields("CABLE_LENGTH", group));

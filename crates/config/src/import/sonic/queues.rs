@@ -51,7 +51,7 @@ pub(in crate::import) fn queues(
     notes: &mut Notes,
 ) -> Result<Option<TrimmingDepths>, Error> {
     let schedule = describe_schedule(ports, classes, nics, draft, notes)?;
-    describe_ecn(ports, classes, Preset::of(chip.preset), draft, notes)?;
+    describe_ecn(ports, classes, chip, draft, notes)?;
     describe_lossy_limit(ports, classes, draft, notes)?;
     if classes.lossless.is_empty() {
         draft.set_text("watchdog.action", "off", "there is no PFC to watch");
@@ -135,6 +135,21 @@ enum Marking {
     Ramp { kmin: Bytes, kmax: Bytes, percent: u8 },
 }
 
+impl Marking {
+    /// Returns what a `chip` does if it is configured in this way.
+    fn on(self, chip: &Preset, notes: &mut Notes) -> Self {
+        let Self::Ramp { kmin, kmax, percent } = self else { return self };
+        let in_force = chip.marking_in_force(percent);
+        if in_force != percent {
+            notes.check(format!(
+                "green_drop_probability is {percent}, but a {} rounds that down to {in_force}%.",
+                chip.name
+            ));
+        }
+        Self::Ramp { kmin, kmax, percent: in_force }
+    }
+}
+
 impl fmt::Display for Marking {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
@@ -195,18 +210,19 @@ fn marking(
 fn describe_ecn(
     ports: &[SwitchPort],
     classes: &Classes,
-    chip: &Preset,
+    chip: &Chip,
     draft: &mut Draft,
     notes: &mut Notes,
 ) -> Result<(), Error> {
     let (mut by_rate, mut uneven) = (BTreeMap::new(), Vec::new());
     for port in ports {
         let used = marking(port, classes.data, notes)?;
+        let chip = chip.of_switch(&port.end.device, port.switch.model());
         by_rate
             .entry(port.rate.as_bps() as u64)
             .or_insert((port.rate, Tally::of("port")))
             .1
-            .add(port, used);
+            .add(port, used.map(|it| it.on(chip, notes)));
         for class in classes.lossless.iter() {
             uneven.extend((marking(port, class, notes)? != used).then_some(class));
         }
@@ -247,14 +263,7 @@ fn describe_ecn(
         };
         draft.set_text(&format!("{table}.kmin"), kmin, "WRED_PROFILE green_min_threshold");
         draft.set_text(&format!("{table}.kmax"), kmax, "WRED_PROFILE green_max_threshold");
-        let in_force = chip.marking_in_force(percent);
-        if in_force != percent {
-            notes.check(format!(
-                "green_drop_probability is {percent}, but a {} rounds that down to {in_force}%, which is used.",
-                chip.name
-            ));
-        }
-        let pmax = f64::from(in_force) / 100.0;
+        let pmax = f64::from(percent) / 100.0;
         draft.set(
             &format!("{table}.pmax"),
             format_args!("{pmax:?}"),
