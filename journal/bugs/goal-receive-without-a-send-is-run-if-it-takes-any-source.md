@@ -16,3 +16,4 @@ The check finds a maximum matching. The maximum flow of the crate `petgraph` was
 ## Test
 
 `receives_are_refused_only_if_no_order_of_matching_serves_them_all`.
+The engine's test `a_receive_whose_message_a_wildcard_took_leaves_the_run_incomplete` had such a schedule. It now has a third rank, whose send comes too late for the wildcard.

@@ -1,4 +1,4 @@
-//! Workers as a Slurm job array. Its tasks are found by their job's name and folder, so there is no
+//! Workers as a Slurm job array. Its tasks are found by their job's name, so there is no
 //! list of job ids to go stale.
 
 use std::fs;
@@ -93,7 +93,7 @@ impl Array {
         }
         let mut squeue = Command::new("squeue");
         squeue.args(["--noheader", "--all", "--array", "--me"]);
-        squeue.arg("--Format=ArrayJobID:|,ArrayTaskID:|,State:|,RestartCnt:|,ReasonList:|,Name:|,WorkDir:|");
+        squeue.arg("--Format=ArrayJobID:|,ArrayTaskID:|,State:|,RestartCnt:|,ReasonList:|,Name:|");
         let unclear = |line| Kind::Local.because(format!("squeue said `{line}`"));
         let listed = call(&mut squeue)?;
         let own = listed.lines().filter(|line| self.is_own(line));
@@ -104,13 +104,14 @@ impl Array {
     }
 
     /// Whether a `line` of squeue's is about one of this array's tasks. A job's name comes from the token
-    /// at the time, and its folder may have been moved, so either one identifies it.
+    /// at the time, so the folder has an empty file for each name that it has used.
     fn is_own(&self, line: &str) -> bool {
-        let mut fields =
-            line.trim_end().trim_end_matches('|').splitn(7, '|').skip(5).map(str::trim);
-        let (Some(name), Some(dir)) = (fields.next(), fields.next()) else { return false };
-        let is_here = || Some(fs::canonicalize(dir).ok()? == self.dir.canonicalize().ok()?);
-        name == self.job_name || name.starts_with(JOB_PREFIX) && is_here() == Some(true)
+        let name = line.split('|').nth(5).unwrap_or_default().trim();
+        name == self.job_name || name.starts_with(JOB_PREFIX) && self.note_of_job(name).is_file()
+    }
+
+    fn note_of_job(&self, name: &str) -> PathBuf {
+        self.dir.join(format!(".{name}"))
     }
 
     /// Cancels every task, waits for them to end, and counts them.
@@ -143,6 +144,8 @@ impl Array {
             .dir
             .join(format!("fabric-bench-{}", Hash::of(fabric_study::BUILD.as_bytes()).short()));
         outputs(&self.dir).write(&[(SCRIPT_NAME, SCRIPT)]).map_err(of_output)?;
+        let note = self.note_of_job(&self.job_name);
+        fabric_durable::write(&note, &[]).at(&note)?;
         if !program.exists() {
             let staged = AtomicFile::replacing(&program).at(&program)?;
             fs::copy(fabric_engine::program::path().map_err(local)?, staged.staged_path())
@@ -237,9 +240,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let (cluster_file, job_name) = (PathBuf::new(), "fabric-new".into());
         let array = Array { dir: dir.path().to_owned(), cluster_file, job_name };
-        let is_own = |name, dir| array.is_own(&format!("7|1|RUNNING|0|n1|{name}|{dir}|"));
-        let here = dir.path().to_str().unwrap();
-        assert!(is_own("fabric-old", here) && is_own("fabric-new", "/moved"));
-        assert!(!is_own("fabric-old", "/") && !is_own("analysis", here));
+        fs::write(array.note_of_job("fabric-old"), "").unwrap();
+        let is_own = |name| array.is_own(&format!("7|1|RUNNING|0|n1|{name}|"));
+        assert!(is_own("fabric-old") && is_own("fabric-new"));
+        assert!(!is_own("fabric-other") && !is_own("analysis"));
     }
 }

@@ -38,7 +38,8 @@ impl Worker {
             // The attempt is the leader's, and so is saying how it ended.
             let cause = self.run_task(assignment, cores, state).await.err().map(|it| it.0);
             if !state.is_helper && matches!(cause, Some(Cause::OutOfMemory | Cause::Crowded)) {
-                self.give_partition_back(attempt, state).await;
+                self.memory().refuse(state.sweep, cause == Some(Cause::OutOfMemory));
+                self.give_partition_back(attempt).await;
             }
             return;
         }
@@ -74,8 +75,7 @@ impl Worker {
     }
 
     /// Says that this follower could not hold its partition, which its leader takes for a lost worker.
-    async fn give_partition_back(&self, attempt: AttemptId, state: &AttemptState) {
-        self.memory().refuse(state.sweep);
+    async fn give_partition_back(&self, attempt: AttemptId) {
         let reason = format!("{} had too little memory for its partition", self.status.name);
         tracing::warn!("run {}: {reason}", attempt.run.short());
         // The leader's report may end this task first.

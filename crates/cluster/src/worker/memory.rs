@@ -76,9 +76,12 @@ impl Memory {
         *peak = bytes.max(*peak);
     }
 
-    /// Keeps the worker out of a split run for a while, since it could not hold this `partition`.
-    pub fn refuse(&mut self, partition: Hash) {
-        self.refused.insert(partition, Instant::now());
+    /// Keeps the worker out of a split run for a while, since it could not hold this `partition`, unless other
+    /// runs were in the way.
+    pub fn refuse(&mut self, partition: Hash, was_alone: bool) {
+        if was_alone {
+            self.refused.insert(partition, Instant::now());
+        }
     }
 
     pub fn note_kill(&mut self, held: u64) {
@@ -105,5 +108,19 @@ impl Memory {
         let free = self.budget(held).saturating_sub(expected);
         let sweeps = self.peaks.iter().filter(|&(_, &peak)| peak > free);
         sweeps.map(|(&sweep, _)| sweep).chain(refused).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_idle_worker_refuses_only_a_partition_that_did_not_fit_alone() {
+        let (mut memory, partition) = (Memory::new(None).unwrap(), Hash::of(b"partition"));
+        memory.refuse(partition, false);
+        assert_eq!(memory.too_large(&[], 0), []);
+        memory.refuse(partition, true);
+        assert_eq!(memory.too_large(&[], 0), [partition]);
     }
 }

@@ -89,7 +89,8 @@ fn a_last_calc_counts_in_the_length_of_the_run() {
 #[test]
 fn a_receive_whose_message_a_wildcard_took_leaves_the_run_incomplete() {
     let greedy = "recv 1b from -1; r: recv 1b from 0; s: send 1b to 0; s requires r";
-    let results = goal(&["send 1b to 1", greedy]).run();
+    let too_late = "c: calc 100000; s: send 1b to 1; s requires c";
+    let results = goal(&["send 1b to 1", greedy, too_late]).run();
     assert_eq!(results.summary().status, Status::Incomplete);
     assert_eq!(results.messages()[1].outcome, Outcome::Unfinished);
 }
