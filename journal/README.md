@@ -257,3 +257,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Servers that fall behind shed handshakes and shrink their limits](660-overload.md)
 - [What became of the queue's admitted faults](661-admitted-faults-of-the-queue.md)
 - [Leads on the import and the export](620-leads-on-import-and-export.md)
+- [Fuzzing again: the new readers held, and three forged run folders did not](670-fuzzing-again.md)

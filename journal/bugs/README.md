@@ -799,3 +799,23 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A sweep was refused if `--set` gave one of its values](sweep-refuses-the-value-that-set-also-gives.md)
 - [A Tomahawk could not mark with the exported Pmax](tomahawk-cannot-mark-with-the-exported-pmax.md)
 - [A Tomahawk was exported with an alpha above eight](tomahawk-is-exported-with-an-alpha-above-eight.md)
+- [A deadlock on a link that the tables lack made `explain` panic](deadlock-on-an-unknown-link-panics.md)
+- [An empty `[servers]` was dropped beside a fitted file](empty-servers-table-is-dropped-beside-a-fitted-file.md)
+- [A recorded fault on a node that the scenario lacks made `report` panic](fault-outside-the-scenario-panics.md)
+- [The import cut a list of algorithms at its semicolon](import-cuts-a-list-of-algorithms-at-its-semicolon.md)
+- [The import deleted an entry of the map from DSCP that the driver keeps](import-deletes-a-dscp-entry-that-the-driver-keeps.md)
+- [The import dropped settings after lone carriage returns](import-drops-settings-after-lone-carriage-returns.md)
+- [The import of an export said that its two files for NCCL disagreed](import-of-an-export-says-that-its-nccl-files-disagree.md)
+- [The import refused a script whose algorithm defaulted to `auto`](import-refuses-a-script-whose-algorithm-defaults-to-auto.md)
+- [The import took the default of a variable that the same file set](import-takes-a-default-over-the-value-that-is-set.md)
+- [A message from a host that does not exist made the explanation of a miss panic](message-from-no-host-panics.md)
+- [`cluster down` cancelled the Slurm workers of another cluster](new-cluster-takes-the-slurm-tasks-of-a-renamed-folder.md)
+- [The NVUE export cut the XON offset in silence](nvue-export-cuts-the-xon-offset-in-silence.md)
+- [Old images of the first servers overruled the working cluster](old-images-of-the-first-servers-overrule-the-working-cluster.md)
+- [One Tomahawk halved the imported Pmax of switches without a preset](one-tomahawk-halves-the-imported-pmax-of-all-switches.md)
+- [A replaced server could not join a cluster that had grown before its upgrade](replaced-server-cannot-join-a-cluster-that-grew-before-its-upgrade.md)
+- [A restart after a restore let a later disk expel servers](restart-after-a-restore-lets-a-later-disk-expel-servers.md)
+- [Restored servers and a later disk waited for each other](restored-servers-and-a-later-disk-wait-for-each-other.md)
+- [A short delay on a cable's second line overruled its length](short-delay-overrules-a-cables-length-in-silence.md)
+- [`tune` gave tiers of Tomahawks a Pmax that they lack](tune-gives-tiers-of-tomahawks-a-pmax-that-they-lack.md)
+- [An upgraded cluster that had grown split in two](upgraded-cluster-that-had-grown-splits-in-two.md)

@@ -15,3 +15,7 @@ A sampled run that outgrows its worker goes on from its checkpoint with half as 
 ## Test
 
 `cluster::scheduling::a_sampled_run_is_too_large_only_once_it_has_been_tried_on_one_core`.
+
+## Still open
+
+An outside trial of this fix saw the script fail in 2 of 5 tries, so the bug stays among the known issues.
