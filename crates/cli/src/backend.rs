@@ -80,7 +80,8 @@ impl Backend {
                 Ok(RunFolders { runs, missing })
             }
             Self::Cluster(cluster) => {
-                let (runs, missing) = cluster.run_and_fetch(all, first, &control)?;
+                let (runs, missing) =
+                    cluster.run_and_fetch(all, first, has_auto_seeds, &control)?;
                 let mut folders = RunFolders { runs, missing };
                 // A cluster may answer with a result that it made long ago, for somebody else.
                 for run in &mut folders.runs {

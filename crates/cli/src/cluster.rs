@@ -45,6 +45,7 @@ impl Cluster {
         &self,
         planned: &[PlannedRun],
         first: usize,
+        has_auto_seeds: bool,
         control: &BatchControl<'_>,
     ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
         let remote = &self.0;
@@ -54,6 +55,7 @@ impl Cluster {
             name: planned.first().map_or("", |run| run.scenario.name()).to_owned(),
             varied: Vec::new(),
             jobs: planned.iter().map(job).collect(),
+            has_auto_seeds,
         };
         let outcomes = remote.run(&batch, control)?;
         if control.should_stop.load(std::sync::atomic::Ordering::Relaxed) {

@@ -46,7 +46,8 @@ pub use cancel::CancellationToken;
 #[cfg(feature = "cluster")]
 pub use cluster::fetch_runs;
 pub use comparison::{
-    ComparisonPlan, MissingRun, Results, RunResult, Simulated, find_run_folders, find_runs,
+    ComparisonPlan, MissingRun, Results, RunResult, Simulated, Withdrawn, find_run_folders,
+    find_runs,
 };
 pub use conformance::{ConformanceCheck, check_conformance};
 pub use error::{Error, Result};

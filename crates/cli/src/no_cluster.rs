@@ -30,6 +30,7 @@ impl Cluster {
         &self,
         _: &[PlannedRun],
         _: usize,
+        _: bool,
         _: &BatchControl<'_>,
     ) -> Result<(Vec<Run>, Vec<MissingRun>)> {
         match *self {}

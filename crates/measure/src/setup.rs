@@ -51,21 +51,22 @@ impl Setup {
 }
 
 /// The requirements of a `run` that has no [`Setup`], as when this version refuses the topology that an earlier
-/// one wrote. It is `None` if the run's hashes vouch for its scenario, but the requirements are not understood.
+/// one wrote. It is `None` if the run's hashes show that it never had a scenario.
 ///
 /// # Errors
-/// If the run has no hashes, and its scenario is missing, empty or not understood. That may be damage, and
-/// a run that had lost its requirements would pass.
+/// If its scenario is missing or cut short, or its requirements are not understood. A run that had lost its
+/// requirements would pass.
 pub fn stated_requirements(run: &Run) -> Result<Option<Vec<Requirement>>, fabric_records::Error> {
     let unreadable = |cause| fabric_records::Error::Read(run.scenario(), cause);
     let bytes = read_plain(&run.scenario()).map_err(|error| unreadable(error.into()))?;
     let text = String::from_utf8_lossy(&bytes);
-    match requirements_in(&text).ok().filter(|_| !text.trim().is_empty()) {
-        None if !run.has_hashes() => {
-            Err(unreadable("it is empty or damaged, so the run's requirements are unknown".into()))
-        }
-        stated => Ok(stated),
-    }
+    let problem = match requirements_in(&text) {
+        Ok(stated) => return Ok(Some(stated)),
+        Err(_) if !run.has_hashes() => "it is empty or damaged".to_owned(),
+        Err(_) if text.trim().is_empty() => return Ok(None),
+        Err(error) => error.problem().to_string(),
+    };
+    Err(unreadable(format!("{problem}, so the run's requirements are unknown").into()))
 }
 
 /// Loads the `scenario.toml` of a run's folder.

@@ -2,9 +2,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric_measure::phrases::listed_briefly;
+use fabric_measure::phrases::{counted, listed_briefly};
 use fabric_measure::units::Bytes;
 use fabric_model::Experiment;
+use fabric_model::workload::LoadKind;
 use fabric_scenario::{Bill, Requirement, Resolved, Scenario};
 use fabric_verdict::requirement_title;
 use toml::{Table, Value};
@@ -44,6 +45,7 @@ impl DesignPlan {
             notes.extend(keys.map(|keys| {
                 format!("Besides their fabrics, {first_name} and {name} differ in {keys}. Check that you mean that.")
             }));
+            notes.extend(other_storage(&runs, [first_name, name]));
         }
         let bills = bills(designs)?;
         if bills.array_windows().any(|[ours, theirs]| ours[0].1.kwh != theirs[0].1.kwh) {
@@ -101,6 +103,32 @@ fn other_load(both: &[Experiment; 2], keys: &BTreeSet<String>) -> Option<String>
     };
     (differ(payloads) && (differ(background) || keys.iter().any(is_about_bytes)))
         .then(|| format!("one sends {} and the other {}{remark}", Bytes(ours), Bytes(theirs)))
+}
+
+/// Returns a note on each job whose checkpoints go to different numbers of hosts in `both` runs. Those are
+/// hardware that a design may buy, but each then takes in another share of the bytes.
+fn other_storage(both: &[Experiment; 2], [first, second]: [&str; 2]) -> Vec<String> {
+    let [ours, theirs] = both.each_ref().map(|run| {
+        let jobs = run.fabric.loads.iter().filter_map(|load| match &load.kind {
+            LoadKind::Job(job) => Some((&run.tags[load.tag.0 as usize], &job.storage().hosts)),
+            _ => None,
+        });
+        let mut by_tag = BTreeMap::<_, BTreeSet<_>>::new();
+        for (tag, hosts) in jobs {
+            by_tag.entry(tag).or_default().extend(hosts.iter().copied());
+        }
+        by_tag
+    });
+    let notes = ours.into_iter().filter_map(|(tag, hosts)| {
+        let [ours, theirs] = [&hosts, theirs.get(tag)?].map(|it| it.len() as u64);
+        (ours != theirs).then(|| {
+            format!(
+                "The checkpoints of `{tag}` go to {} in {first}, and to {theirs} in {second}. Check that you mean that.",
+                counted(ours, "storage host")
+            )
+        })
+    });
+    notes.collect()
 }
 
 /// Returns the keys of the [`premises`] in which two designs differ, each of which comes with one of its runs.

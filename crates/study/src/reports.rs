@@ -1,5 +1,5 @@
 //! The pages, tables and verdicts in an output folder. They can all be made again from runs, so
-//! any command may replace those of another.
+//! any command may replace those of another. Only a comparison of designs has its folder to itself.
 //!
 //! A command may be killed at any moment, and an earlier command's reports would then be taken for
 //! those of its runs. So it removes the reports that it is to replace before its first run.
@@ -14,7 +14,8 @@ use fabric_records::read_plain;
 use fabric_verdict::Scope;
 use serde::Deserialize;
 
-use crate::Key;
+use crate::error::At;
+use crate::{Error, Key, files};
 
 /// The page of a comparison, a sweep or a search.
 pub const PAGE: &str = "report.html";
@@ -22,6 +23,8 @@ pub const PAGE: &str = "report.html";
 pub const VERDICT: &str = "verdict.json";
 /// The verdict on several designs, each of which has a comparison in a folder beside it.
 pub const DESIGNS: &str = "designs.json";
+/// Names the folders of those designs, from before their first run.
+const PLANNED_DESIGNS: &str = ".fabric-bench-designs";
 /// The page of a search's runs, if the search has another for its answer.
 pub(crate) const PAGE_OF_RUNS: &str = "runs.html";
 pub(crate) const TABLE_AS_CSV: &str = "sweep.csv";
@@ -38,6 +41,31 @@ pub(crate) const OF_SWEEP: &[&str] = &[TABLE_AS_CSV, TABLE_AS_PARQUET, PAGE, VER
 /// The names of the verdict in `dir` and of its page.
 pub fn of_verdict_in(dir: &Path) -> &'static [&'static str] {
     if dir.join(DESIGNS).exists() { OF_DESIGNS } else { OF_COMPARISON }
+}
+
+/// Notes that `dir` is to compare the designs in the folders with these `names`.
+pub fn plan_designs(dir: &Path, names: &[&str]) -> Result<(), Error> {
+    fabric_durable::create_dir_all(dir).at(dir)?;
+    files::write_json(&dir.join(PLANNED_DESIGNS), &names)
+}
+
+/// Whether `dir` compares designs, even if their command was stopped or their verdict has been withdrawn. Any other
+/// report there would be about only one of them.
+pub fn compares_designs(dir: &Path) -> bool {
+    let planned = files::read_json::<Vec<String>>(&dir.join(PLANNED_DESIGNS));
+    dir.join(DESIGNS).exists()
+        || planned.into_iter().flatten().flatten().any(|name| dir.join(name).exists())
+}
+
+/// Refuses an output folder that [compares designs](compares_designs).
+pub fn ensure_not_of_designs(dir: &Path) -> Result<(), Error> {
+    if compares_designs(dir) {
+        return Err(Error::Refused(format!(
+            "{} compares designs; name them all again, or give another --out",
+            dir.display()
+        )));
+    }
+    Ok(())
 }
 
 /// Whether a comparison came after any sweep or search in `dir`. Each replaces only the other's page.

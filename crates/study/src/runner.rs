@@ -32,6 +32,8 @@ pub struct Batch {
     pub varied: Vec<String>,
     /// Each job, with its values for those keys. A key that it does not set has an empty one.
     pub jobs: Vec<(Job, Vec<String>)>,
+    /// Whether it is a round of `--seeds auto`, whose verdict has wider intervals.
+    pub has_auto_seeds: bool,
 }
 
 /// A batch without its scenarios: what it takes to lay out its table, on any machine.
@@ -43,6 +45,9 @@ pub struct BatchManifest {
     pub varied: Vec<String>,
     /// Its jobs, in order.
     pub jobs: Vec<JobEntry>,
+    /// See [`Batch::has_auto_seeds`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_auto_seeds: bool,
 }
 
 /// One job of an [`BatchManifest`].
@@ -67,7 +72,12 @@ impl Batch {
             seed: job.seed,
             values: values.clone(),
         });
-        BatchManifest { name: self.name.clone(), varied: self.varied.clone(), jobs: jobs.collect() }
+        BatchManifest {
+            name: self.name.clone(),
+            varied: self.varied.clone(),
+            jobs: jobs.collect(),
+            has_auto_seeds: self.has_auto_seeds,
+        }
     }
 
     /// One job's values, as in `switch.buffer=8MB nic.qps=2`.
@@ -76,12 +86,15 @@ impl Batch {
         Vec::from_iter(set.map(|(key, value)| format!("{key}={value}"))).join(" ")
     }
 
-    /// The same for the same name, jobs and build.
+    /// The same for the same name, jobs, build and way of choosing seeds.
     pub fn id(&self) -> Key {
         let mut hasher = blake3::Hasher::new();
         hasher.update(blake3::hash(self.name.as_bytes()).as_bytes());
         for (job, _) in &self.jobs {
             hasher.update(job.key().as_bytes());
+        }
+        if self.has_auto_seeds {
+            hasher.update(b"automatic seeds");
         }
         hasher.finalize()
     }

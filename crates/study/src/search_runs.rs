@@ -83,9 +83,13 @@ impl<'a> SearchRuns<'a> {
             self.add(candidate);
         }
         if self.all.jobs.len() > first {
-            let Batch { name, varied, jobs } = &self.all;
-            let batch =
-                Batch { name: name.clone(), varied: varied.clone(), jobs: jobs[first..].into() };
+            let Batch { name, varied, jobs, .. } = &self.all;
+            let batch = Batch {
+                name: name.clone(),
+                varied: varied.clone(),
+                jobs: jobs[first..].into(),
+                has_auto_seeds: false,
+            };
             self.run_batch(&batch)?;
         }
         let mut outcomes = self.outcomes[first..].iter();

@@ -34,8 +34,8 @@ pub(crate) struct Timeouts {
 pub(crate) struct Exposure {
     /// How many collectives and sends of one iteration wait for a timeout, on average, until any QP has moved.
     pub per_iteration: f64,
-    /// How many QPs use those links, if a timeout moves each of them to another plane for good.
-    pub movable_qps: Option<f64>,
+    /// How often the job waits for a timeout in all, if that moves a QP to another plane for good.
+    pub until_moved: Option<f64>,
     /// For how long one iteration keeps the busiest bad link of a host busy. Another of its links gets that on top.
     pub displaced_ns: f64,
 }
@@ -62,6 +62,40 @@ impl Timeouts {
     }
 }
 
+/// A collective or a send that crosses the bad links, before any of its QPs has moved.
+struct ExposedCall {
+    /// How often an iteration makes it.
+    count: f64,
+    /// The mean number of its losses that only a timeout repairs.
+    losses: f64,
+    /// The mean number of its QPs that have such a loss, if they can move.
+    struck_qps: f64,
+}
+
+/// Returns the chance of at least one of some independent events, given their `mean` number.
+fn chance_of_any(mean: f64) -> f64 {
+    -(-mean).exp_m1()
+}
+
+/// Returns how many `calls` of one iteration wait for a timeout, while this `share` of their QPs has not moved.
+/// The timeouts of one call run at the same time, so several cost no more than one.
+fn waits_per_iteration(calls: &[ExposedCall], share: f64) -> f64 {
+    calls.iter().map(|it| it.count * chance_of_any(share * it.losses)).sum()
+}
+
+/// Returns how many `calls` wait for a timeout until so many `qps` have moved. Each moves all the QPs that it struck.
+fn waits_until_moved(calls: &[ExposedCall], qps: f64) -> f64 {
+    let struck: f64 = calls.iter().map(|it| it.count * it.struck_qps).sum();
+    let (mut left, mut waits) = (qps, 0.0);
+    while left > 0.0 {
+        let share = left / qps;
+        let moved = (share * struck / waits_per_iteration(calls, share)).max(1.0);
+        waits += (left / moved).min(1.0);
+        left -= moved;
+    }
+    waits
+}
+
 /// The links of one fault of the kind `bit_errors`.
 struct BadLinks<'a> {
     fault: &'a Fault,
@@ -86,10 +120,11 @@ impl<'a> BadLinks<'a> {
             return Exposure::default();
         };
         let Load { first_id, priority, tag, .. } = *load;
-        let (mut per_iteration, mut qps, mut busy_ns) = (0.0, BTreeMap::new(), BTreeMap::new());
+        let (mut qps, mut busy_ns) = (BTreeMap::new(), BTreeMap::new());
+        let mut calls = Vec::new();
         for PlannedCall { communicator, plan, count, .. } in job.planned_calls() {
             let launch = Launch { communicator, plan, first_id, priority, tag };
-            let mut losses = 0.0;
+            let mut call = ExposedCall { count: f64::from(count), losses: 0.0, struck_qps: 0.0 };
             for crossing @ &Crossing { src, dst, channel, bytes, .. } in
                 &launch.crossings(&fabric.topology)
             {
@@ -97,19 +132,22 @@ impl<'a> BadLinks<'a> {
                 if share == 0.0 {
                     continue;
                 }
-                losses += self.unrevealed_losses(crossing);
-                qps.insert((src, dst, channel), self.movable_qps(crossing).map(|it| it * share));
+                let losses = self.unrevealed_losses(crossing);
+                let movable = self.movable_qps(crossing).map(|it| it * share);
+                call.losses += losses;
+                call.struck_qps += movable.map_or(0.0, |qps| qps * chance_of_any(losses / qps));
+                qps.insert((src, dst, channel), movable);
                 for (host, peer) in [(src, dst), (dst, src)] {
                     *busy_ns.entry((host, host == src)).or_insert(0.0) +=
                         f64::from(count) * bytes * self.nanos_per_byte(host, peer);
                 }
             }
-            // The timeouts of one collective run at the same time, so several cost no more than one.
-            per_iteration += f64::from(count) * -(-losses).exp_m1();
+            calls.extend((call.losses > 0.0).then_some(call));
         }
         let displaced_ns = busy_ns.into_values().fold(0.0, f64::max);
         let movable_qps = qps.into_values().sum::<Option<f64>>().filter(|&it| it > 0.0);
-        Exposure { per_iteration, movable_qps, displaced_ns }
+        let until_moved = movable_qps.map(|qps| waits_until_moved(&calls, qps));
+        Exposure { per_iteration: waits_per_iteration(&calls, 1.0), until_moved, displaced_ns }
     }
 
     /// Returns how many QPs a connection has, if they outlast its messages and have another plane to move to.

@@ -287,9 +287,9 @@ impl<'a> StruckRun<'a> {
         let all_ns = working_ns + waiting_ns;
         let after_repair_ns = (waiting_ns / all_ns).powi(2) * timeout_ns / 2.0;
         let staying_ns = lasts_ns * (1.0 - healthy_ns / all_ns) + after_repair_ns;
-        let Some(qps) = expected.movable_qps else { return staying_ns };
+        let Some(waits) = expected.until_moved else { return staying_ns };
         // Once each QP has had its timeout, the job only lacks that link.
-        let moving_ns = qps * timeout_ns * all_ns / waiting_ns;
+        let moving_ns = waits * timeout_ns * all_ns / waiting_ns;
         if moving_ns >= lasts_ns {
             return staying_ns;
         }

@@ -13,7 +13,7 @@ use fabric_records::Run;
 use fabric_study::sweep::Table;
 use fabric_study::{BatchManifest, Outcome};
 use fabric_verdict::advice::name_seeds;
-use fabric_verdict::{Comparison, Verdict};
+use fabric_verdict::{Comparison, RunResult, Verdict};
 use tokio::runtime::Handle;
 
 use crate::highlights::Highlights;
@@ -134,7 +134,10 @@ fn headline_of(outline: &BatchManifest, outcomes: &[Outcome]) -> Option<Headline
     let measured = Vec::from_iter(outcomes.iter().filter_map(Outcome::measured));
     match measured.first() {
         Some(first) if outline.varied.is_empty() => {
-            let results = Vec::from_iter(measured.iter().map(|run| run.result()));
+            let has_auto_seeds = outline.has_auto_seeds;
+            let results = Vec::from_iter(
+                measured.iter().map(|run| RunResult { has_auto_seeds, ..run.result() }),
+            );
             let verdict = Verdict::of_planned(&results, &first.requirements, planned(outline));
             // Each look of `--seeds auto` is a sweep, which a later one with more seeds may overturn.
             let seeds = (verdict.seeds.len() > 1)
@@ -290,7 +293,10 @@ impl Source for Cluster {
             && outcomes.len() <= MAX_RUNS_IN_A_REPORT
             && !self.lack_tables(&done)?
         {
-            return self.with_runs(done.into_iter(), |runs| {
+            return self.with_runs(done.into_iter(), |mut runs| {
+                for run in &mut runs {
+                    run.summary.auto_seeds = outline.has_auto_seeds;
+                }
                 let comparison = Comparison::of(&runs).map_err(Error::unavailable)?;
                 let planned =
                     Vec::from_iter(planned(&outline).map(|(it, seed)| (it.to_owned(), seed)));

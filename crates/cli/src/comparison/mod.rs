@@ -9,6 +9,7 @@ mod selection;
 mod simulated;
 
 pub use crate::missing_run::MissingRun;
+pub use outdated::Withdrawn;
 pub use plan::ComparisonPlan;
 pub use results::{Results, RunResult};
 pub use search::{find_run_folders, find_runs};

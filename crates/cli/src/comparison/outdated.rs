@@ -16,7 +16,8 @@ use crate::{Error, Result};
 
 /// The verdicts and pages that have been removed, which can be put back if no run begins.
 #[derive(Default)]
-pub(super) struct Withdrawn {
+#[doc(hidden)]
+pub struct Withdrawn {
     folders: Vec<Removed>,
     /// Names the reports that could not be removed.
     refusals: Vec<String>,
@@ -33,13 +34,21 @@ struct Removed {
 impl Withdrawn {
     /// Removes the reports in `out`, and any others that cover one of the `runs`, which lie below it.
     /// Those others may be edited or another user's, which is no reason not to do the runs.
-    pub fn before(runs: &[&Path], out: &Path) -> Result<Self> {
+    pub(super) fn before(runs: &[&Path], out: &Path) -> Result<Self> {
         let mut withdrawn = Self::default();
         if runs.is_empty() {
             return Ok(withdrawn);
         }
         let scope = reports::stored_scope(out).unwrap_or_default();
         withdrawn.folders.push(Removed { is_own: true, ..Removed::take(out, &scope)? });
+        let others = Self::covering(runs, out);
+        withdrawn.folders.extend(others.folders);
+        Ok(Self { refusals: others.refusals, ..withdrawn })
+    }
+
+    /// Removes only the verdicts that cover one of the `runs`, which are to lie below `out`, with their pages.
+    pub fn covering(runs: &[&Path], out: &Path) -> Self {
+        let mut withdrawn = Self::default();
         for (dir, scope) in covering(runs, out) {
             match Removed::take(&dir, &scope) {
                 Ok(removed) => withdrawn.folders.push(removed),
@@ -50,7 +59,7 @@ impl Withdrawn {
                 }
             }
         }
-        Ok(withdrawn)
+        withdrawn
     }
 
     /// Tells of the reports that are now out of date, and that this command does not make again.
@@ -104,13 +113,13 @@ fn are_runs_sound(dir: &Path, scope: &Scope) -> bool {
         && further_down.all(|it| Run::open(&it).is_ok_and(|run| is_sound(&run)))
 }
 
-/// Each folder but `out` whose verdict covers one of the `runs`, with what that judged.
+/// Each folder whose verdict covers one of the `runs`, with what that judged.
 fn covering(runs: &[&Path], out: &Path) -> Vec<(PathBuf, Scope)> {
     let Some(real_out) = real_path(out) else { return Vec::new() };
     let runs = runs.iter().filter_map(|run| Some(real_out.join(run.strip_prefix(out).ok()?)));
     let mut below = BTreeMap::<PathBuf, Vec<String>>::new();
     for run in runs {
-        for dir in run.ancestors().filter(|&dir| dir != real_out) {
+        for dir in run.ancestors() {
             let place = run.strip_prefix(dir).unwrap_or(&run).to_string_lossy().into_owned();
             below.entry(dir.to_owned()).or_default().push(place);
         }

@@ -208,12 +208,7 @@ impl ComparisonPlan {
 
 /// Refuses a folder whose report may not be replaced.
 fn ensure_room_for_report(out: &Path) -> Result<()> {
-    if out.join(reports::DESIGNS).exists() {
-        return Err(Error::InvalidInput(format!(
-            "{} compares designs; name them all again, or give another --out",
-            out.display()
-        )));
-    }
+    reports::ensure_not_of_designs(out)?;
     Ok(reports::in_folder(out).check(&[reports::PAGE, reports::VERDICT])?)
 }
 

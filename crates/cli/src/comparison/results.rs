@@ -72,7 +72,7 @@ impl Results {
 
     fn open_selected(dir: &Path, lead: Lead) -> Result<Self> {
         ensure_not_of_sweep(dir, &[])?;
-        if dir.join(reports::DESIGNS).exists() {
+        if reports::compares_designs(dir) {
             return Err(Error::invalid_input(
                 "this folder's report.html compares designs; name one design's folder, or repeat the `run` \
                  command with --resume to judge them all again",

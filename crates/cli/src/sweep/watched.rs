@@ -142,7 +142,7 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let folder = SweepFolder(dir.path().to_owned());
         let lock = &folder.lock().unwrap();
-        let batch = Batch { name: String::new(), varied: Vec::new(), jobs: Vec::new() };
+        let batch = Batch::default();
         let control = BatchControl { on_progress: &|_| (), should_stop: &Default::default() };
         for is_local in [true, false] {
             let takeover = &Takeover::new(&|| Ok(()));

@@ -251,3 +251,46 @@ fn different_prices_of_energy_get_a_note() {
     test_dir.write("two.toml", design(2) + &PRICES.replace("0.5", "0.1"));
     assert!(notes().contains("`prices.kwh`"));
 }
+
+#[test]
+fn designs_whose_checkpoints_go_to_other_numbers_of_hosts_get_a_note() {
+    let test_dir = TestDir::new();
+    for (name, hosts) in [("one.toml", 1), ("four.toml", 4), ("also-four.toml", 4)] {
+        let design = format!(
+            "schemes = ['dcqcn']\nservers = {{ count = 4, gpus = 1 }}\nstorage.hosts = {hosts}\n\
+             topology.kind = 'rail-optimised'\n[[jobs]]\nranks = 4\niterations = 1\ncheckpoint.every = 1\n\
+             model = {{ parameters = 1e5, layers = 2, hidden = 64, sequence = 64 }}"
+        );
+        test_dir.write(name, design);
+    }
+    let notes = |designs| verdict(&test_dir, designs)["notes"].to_string();
+    assert!(notes("one.toml four.toml").contains("1 storage host in one, and to 4 in four"));
+    assert!(!notes("four.toml also-four.toml").contains("storage"));
+}
+
+#[test]
+fn no_other_command_writes_a_report_among_designs_that_have_no_verdict_yet() {
+    let test_dir = three_designs(PRICES);
+    test_dir.call("run one.toml two.toml --out o").exits(0);
+    let assert_refusals = || {
+        let before = test_dir.contents();
+        for command in [
+            "run o --resume --require",
+            "report o",
+            "run two.toml --out o",
+            "sweep two.toml --vary nic.qps=1,2 --out o",
+            "advise two.toml --out o",
+        ] {
+            test_dir.call(command).exits(2).complains("compares designs");
+        }
+        assert!(test_dir.contents() == before);
+    };
+    assert_refusals();
+    // A kill before the second design leaves this.
+    std::fs::remove_dir_all(test_dir.path("o/two")).unwrap();
+    for name in ["o/designs.json", "o/report.html"] {
+        std::fs::remove_file(test_dir.path(name)).unwrap();
+    }
+    assert_refusals();
+    test_dir.call("run one.toml two.toml --out o --resume").exits(0).prints("Only two meets");
+}

@@ -288,7 +288,14 @@ impl Ended {
 
     #[track_caller]
     pub fn complains(self, text: &str) -> Self {
-        assert!(self.stderr.contains(text), "{}: no `{text}` in\n{}", self.args, self.stderr);
+        // Where a line breaks depends on the length of the temporary folder's path.
+        let unwrapped = Vec::from_iter(self.stderr.split_whitespace()).join(" ");
+        assert!(
+            self.stderr.contains(text) || unwrapped.contains(text),
+            "{}: no `{text}` in\n{}",
+            self.args,
+            self.stderr
+        );
         self
     }
 }

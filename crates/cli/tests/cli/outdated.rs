@@ -181,11 +181,30 @@ fn a_run_without_hashes_that_has_lost_its_scenario_gets_no_verdict() {
         .call(&format!("{RUN} --scheme hpcc --set requirements.read_p99=10us --out o"))
         .exits(0);
     let run = test_dir.run_folder("o", "hpcc", 1);
+    let scenario = fs::read_to_string(run.path("scenario.toml")).unwrap();
     run.make_as_before_hashes();
-    fs::write(run.path("scenario.toml"), "").unwrap();
-    test_dir.call("report o").exits(3).complains("requirements are unknown");
+    for cut in [scenario.split_once("[requirements]").unwrap().0, ""] {
+        fs::write(run.path("scenario.toml"), cut).unwrap();
+        test_dir.call("report o").exits(3).complains("requirements are unknown");
+    }
     fs::remove_file(run.path("scenario.toml")).unwrap();
     test_dir.call("report o").exits(3).complains("seed-1/scenario.toml");
+}
+
+#[test]
+fn a_run_whose_requirements_are_not_understood_gets_no_verdict() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    test_dir
+        .call(&format!("{RUN} --scheme hpcc --set requirements.read_p99=10us --out o"))
+        .exits(0);
+    let run = test_dir.run_folder("o", "hpcc", 1);
+    let scenario = fs::read_to_string(run.path("scenario.toml")).unwrap();
+    run.doctor("scenario.toml", scenario.replace("read_p99", "read_p9999"));
+    test_dir
+        .call("report o")
+        .exits(3)
+        .complains("read_p9999")
+        .complains("requirements are unknown");
 }
 
 #[test]

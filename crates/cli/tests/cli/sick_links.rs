@@ -367,9 +367,12 @@ fn lost_kv_caches_take_nothing_off_the_cost_of_restarts() {
 
 #[test]
 fn bit_errors_on_one_of_two_planes_cost_what_a_long_run_loses() {
-    for (parameters, iterations, action) in
-        [(16_384, 2000, "resend"), (16_384, 2000, "probe"), (2_000_000, 400, "resend")]
-    {
+    for (parameters, iterations, action, ber) in [
+        (16_384, 2000, "resend", 1e-6),
+        (16_384, 2000, "probe", 1e-6),
+        (2_000_000, 400, "resend", 1e-6),
+        (2_000_000, 100, "resend", 1e-4),
+    ] {
         let run = |iterations: u32, rest: &str| {
             let test_dir = TestDir::with_scenario(&format!(
                 "schemes = ['pfc-only']\nservers = {{ count = 4, gpus = 1 }}\ntopology.kind = 'multi-plane'\n\
@@ -382,12 +385,13 @@ fn bit_errors_on_one_of_two_planes_cost_what_a_long_run_loses() {
             let summary = test_dir.run_folder("o", "pfc-only", 1).summary();
             (summary["fabric_time_ns"].as_f64().unwrap(), test_dir)
         };
-        let fault =
-            "faults = [{ kind = 'bit_errors', a = 0, b = 'leaf-0', ber = 1e-6, at = '2ms' }]";
+        let fault = &format!(
+            "faults = [{{ kind = 'bit_errors', a = 0, b = 'leaf-0', ber = {ber}, at = '2ms' }}]"
+        );
         let long_ns = run(iterations, fault).0;
         let lost_ns = long_ns - run(iterations, "").0;
         let rate = format!(
-            "{{ kind = 'bit_errors', of = 'host_links', ber = 1e-6, per_year = 1, for = '{long_ns}ns' }}"
+            "{{ kind = 'bit_errors', of = 'host_links', ber = {ber}, per_year = 1, for = '{long_ns}ns' }}"
         );
         let (_, short) =
             run(12, &format!("failures = {{ at = '2ms', restart = '1h', rates = [{rate}] }}"));
@@ -395,7 +399,7 @@ fn bit_errors_on_one_of_two_planes_cost_what_a_long_run_loses() {
         let priced_ns = gpu_hours(&short).unwrap() * 3.6e12 / 32.0;
         assert!(
             (0.5..2.0).contains(&(priced_ns / lost_ns)),
-            "{parameters}, {action}: {priced_ns} for {lost_ns}"
+            "{parameters}, {action}, {ber}: {priced_ns} for {lost_ns}"
         );
     }
 }

@@ -1,6 +1,6 @@
 //! `run --until`, which stops at a simulated time, and `run --require`, which is a gate for CI.
 
-use crate::harness::{INCAST, TestDir};
+use crate::harness::{INCAST, Row, TestDir};
 
 /// One short flow, two that would take minutes, and one that starts after a second.
 fn endless() -> TestDir {
@@ -69,4 +69,19 @@ fn the_gate_opens_only_for_a_whole_run_that_meets_every_requirement() {
     run("--require --set requirements.overflow=none --until 5us").exits(1);
     run("--require --out none").exits(2).complains("nothing to check");
     assert!(!test_dir.path("none").exists());
+}
+
+#[test]
+fn a_sweep_says_that_a_limit_fails_only_where_a_whole_run_missed_it() {
+    let test_dir = TestDir::with_scenario(INCAST);
+    for (limit, of_whole_run, count) in [("1s", "pass", None), ("1us", "fail", Some("1"))] {
+        let flags =
+            format!("--vary until=5us,1s --set requirements.read_max={limit} --out {limit}");
+        let ended = test_dir.call(&format!("sweep scenario.toml --scheme hpcc {flags}")).exits(0);
+        let printed = ended.stdout;
+        assert_eq!(printed.split_once("fails at ").map(|it| &it.1[..1]), count, "{printed}");
+        let mut table = csv::Reader::from_path(test_dir.path(limit).join("sweep.csv")).unwrap();
+        let marks = table.deserialize::<Row>().map(|row| row.unwrap()["requirements"].clone());
+        assert_eq!(Vec::from_iter(marks), ["", of_whole_run]);
+    }
 }

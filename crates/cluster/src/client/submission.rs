@@ -74,7 +74,8 @@ impl<'a> Submission<'a> {
             values: Vec::new(),
         });
         let (name, varied) = ("measuring again".to_owned(), Vec::new());
-        let outline = BatchManifest { name, varied, jobs: entries.collect() };
+        let outline =
+            BatchManifest { name, varied, jobs: entries.collect(), has_auto_seeds: false };
         let id = Hash::of(&json(&outline));
         Ok(Self { id, outline, jobs, files: self.files.clone() })
     }

@@ -1,7 +1,9 @@
 //! A sweep's runs, as its page and its summary need them.
 
 use fabric_measure::{Metrics, Provenances, Requirement};
-use fabric_verdict::{Assessment, RequirementStatus, WatchdogActions, overall_status, shortfall};
+use fabric_verdict::{
+    Assessment, RequirementStatus, Termination, WatchdogActions, overall_status, shortfall,
+};
 
 use super::sweep_page::Words;
 
@@ -32,6 +34,8 @@ pub struct SweepRun {
     pub trouble: Option<String>,
     /// Whether it has no result, as when it has not run yet. Its `trouble` then says why.
     pub is_missing: bool,
+    /// How it ended, if it has.
+    pub termination: Option<Termination>,
     /// Its figures, if it has any.
     pub metrics: Metrics,
     /// What those figures were taken from.
@@ -45,12 +49,20 @@ pub struct SweepRun {
 }
 
 impl SweepRun {
-    /// Whether this one run passes, if it has a result and any requirements.
+    /// Whether its figures are those of its whole load. In a run that was stopped, all that was left counts as lost.
+    pub(super) fn is_whole(&self) -> bool {
+        !self.is_missing
+            && matches!(self.termination, None | Some(Termination::Finished | Termination::Stuck))
+    }
+
+    /// Whether this one run passes, if it has a result and any requirements. One that `until` stopped has no result.
     pub fn status(&self) -> Option<RequirementStatus> {
         let run = [(&self.metrics, &self.sources)];
         let assessments =
             Vec::from_iter(self.requirements.iter().map(|it| Assessment::of(it, &run)));
-        (!self.is_missing && !assessments.is_empty())
+        let was_stopped =
+            matches!(self.termination, Some(Termination::Stopped | Termination::Interrupted));
+        (!self.is_missing && !was_stopped && !assessments.is_empty())
             .then(|| overall_status(&run, &assessments, self.trouble.is_some()))
     }
 }

@@ -113,11 +113,20 @@ impl Sweep {
 
     fn point(&self, indices: Vec<usize>) -> Point<'_> {
         let runs = Vec::from_iter(indices.iter().map(|&index| &self.runs[index]));
-        let figures = Vec::from_iter(runs.iter().map(|run| (&run.metrics, &run.sources)));
+        let whole = || runs.iter().filter(|run| run.is_whole());
+        let figures = Vec::from_iter(whole().map(|run| (&run.metrics, &run.sources)));
         // A run that has no result yet does not know its requirements.
         let requirements = runs.iter().map(|run| &run.requirements).find(|it| !it.is_empty());
-        let assess = |requirement| Assessment::of(requirement, &figures);
-        let undelivered = runs.iter().filter_map(|run| run.metrics.get(Metric::Undelivered));
+        let assess = |requirement| {
+            let assessment = Assessment::of(requirement, &figures);
+            let status = match figures.len() {
+                0 => RequirementStatus::Unsure,
+                count if count < runs.len() => assessment.status.max(RequirementStatus::Unsure),
+                _ => assessment.status,
+            };
+            Assessment { status, ..assessment }
+        };
+        let undelivered = whole().filter_map(|run| run.metrics.get(Metric::Undelivered));
         let assessments = Vec::from_iter(requirements.into_iter().flatten().map(assess));
         let has_trouble = runs.iter().any(|run| run.trouble.is_some());
         Point {

@@ -123,6 +123,10 @@ impl Requirements {
 /// Reads the requirements in the `text` of a resolved scenario, whatever may be wrong with the rest of it.
 pub fn requirements_in(text: &str) -> Result<Vec<Requirement>, Error> {
     let root = TomlNode::parse(&Source::file(Path::new("scenario.toml"), text.to_owned()))?;
+    // Tables are written in the order of their names, so a text that was cut before its requirements lacks this one.
+    if root.get("topology").is_none() {
+        return Err(Error::new("the scenario has no topology", "it may have been cut short"));
+    }
     Ok(root.get("requirements").map(Requirements::read).transpose()?.unwrap_or_default().0)
 }
 

@@ -13,9 +13,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_explain::{Inquiry, IterationEnds, Rerun, RerunFigures, Reruns};
-use fabric_measure::{JobIterations, Metrics, Setup, load_scenario};
+use fabric_measure::{JobIterations, Metrics, Requirement, Setup, load_scenario};
 use fabric_model::Experiment;
-use fabric_records::{Records, Run, RunWriter, Summary};
+use fabric_records::{Records, Run, RunWriter, Summary, scratch_dir};
 use fabric_verdict::Termination;
 
 use crate::cores::run_on_cores;
@@ -104,7 +104,10 @@ fn counted_work(summary: &Summary) -> f64 {
 struct Repeater<'a> {
     run: &'a Run,
     original: Experiment,
+    /// Has only the requirements whose causes are wanted.
     setup: Setup,
+    /// All that the run itself required, since a sampled run chose its windows by those.
+    requirements: Vec<Requirement>,
     effort: Effort,
     should_stop: &'a AtomicBool,
 }
@@ -120,7 +123,8 @@ impl<'a> Repeater<'a> {
         let requirements = inquiries.iter().map(|it| it.requirement.clone()).collect();
         let setup = Setup { requirements, ..Setup::given(&scenario, run)? };
         let original = scenario.build(&run.summary.scheme, run.summary.seed)?;
-        Ok(Self { run, original, setup, effort, should_stop })
+        let requirements = scenario.requirements().to_vec();
+        Ok(Self { run, original, setup, requirements, effort, should_stop })
     }
 
     /// Does one rerun after another until no more are `wanted`, and notes each in the `outcome`.
@@ -220,8 +224,10 @@ impl<'a> Repeater<'a> {
         measure: impl FnOnce(&Summary, &Records) -> Result<T, Error>,
     ) -> Result<Option<(Summary, Option<T>)>, Error> {
         // If this process is killed, the prefix keeps the folder from being taken for a run.
-        let scratch = tempfile::Builder::new().prefix(fabric_durable::STAGING_PREFIX).tempdir();
-        let scratch = scratch.at(&std::env::temp_dir())?;
+        let scratch = tempfile::Builder::new()
+            .prefix(fabric_durable::STAGING_PREFIX)
+            .tempdir_in(scratch_dir());
+        let scratch = scratch.at(&scratch_dir())?;
         let dir = scratch.path().join("rerun");
         let Summary { scenario, scheme, simulated_time_ns, .. } = &self.run.summary;
         let summary = fabric_engine::initial_summary(experiment, scenario, scheme);
@@ -240,7 +246,7 @@ impl<'a> Repeater<'a> {
         let control = RunControl { on_progress, should_stop };
         let simulation = fabric_sampled::Simulation {
             experiment,
-            requirements: &self.setup.requirements,
+            requirements: &self.requirements,
             placement,
             control: &control,
             checkpoints: None,

@@ -37,6 +37,7 @@ impl SweepFolder {
     /// Refuses a folder in which a sweep's state or table would replace a file that is not its own,
     /// or in which its runs would be made and removed behind a link, among other files.
     pub(crate) fn check(&self) -> Result<(), Error> {
+        reports::ensure_not_of_designs(&self.0)?;
         let runs = self.0.join(Self::RUNS);
         if runs.is_symlink() && !holds_only_runs(&runs) {
             return Err(Error::Refused(format!(

@@ -5,7 +5,7 @@ use std::path::Path;
 
 use fabric_measure::{Metric, MetricKey, Requirement, maximum_note, show};
 use fabric_report::SweepRun;
-use fabric_verdict::WatchdogActions;
+use fabric_verdict::{Termination, WatchdogActions};
 
 use super::parquet;
 use super::parquet::Cells;
@@ -101,6 +101,7 @@ impl Row<'_> {
             values: self.job.values.to_vec(),
             trouble: self.warning(),
             is_missing: measured.is_none(),
+            termination: measured.map(|it| Termination::of(&it.summary)),
             metrics: measured.map(|it| it.metrics.clone()).unwrap_or_default(),
             sources: measured.map(|it| it.judged_sources()).unwrap_or_default(),
             requirements: self.requirements().to_vec(),
@@ -195,6 +196,7 @@ impl Table<'_> {
 
     /// Does as [`Self::write`], but first removes any verdicts that are not beside this same table.
     pub fn replace(&self, dir: &Path) -> Result<(), Error> {
+        reports::ensure_not_of_designs(dir)?;
         let own = csv(&self.columns(), self.outcomes.len()).at(dir)?;
         let outputs = reports::in_folder(dir);
         let may_be_stale = match fabric_records::read_plain(&dir.join(reports::TABLE_AS_CSV)) {
@@ -347,7 +349,12 @@ mod tests {
     fn a_manifest_with_too_few_values_gives_empty_cells() {
         let (key, label) = (blake3::hash(b""), "hpcc".to_owned());
         let jobs = vec![JobEntry { key, label, seed: 1, values: Vec::new() }];
-        let manifest = BatchManifest { name: "forged".into(), varied: vec!["a.b".into()], jobs };
+        let manifest = BatchManifest {
+            name: "forged".into(),
+            varied: vec!["a.b".into()],
+            jobs,
+            has_auto_seeds: false,
+        };
         let table = Table { manifest: &manifest, outcomes: &[Outcome::Pending] };
         assert!(
             matches!(&table.columns()[0], (name, Cells::Text(cells)) if name == "a.b" && *cells == [None])

@@ -40,6 +40,8 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
         warnings.extend_from_slice(plan.warnings());
     }
     output.warn(&warnings);
+    outputs.check(reports::OF_DESIGNS)?;
+    reports::plan_designs(&out, &Vec::from_iter(named.iter().map(|&(name, _)| name)))?;
     outputs.remove(reports::OF_DESIGNS)?;
     if !args.recovery.resume {
         choice::announce(args.cluster.as_deref());
