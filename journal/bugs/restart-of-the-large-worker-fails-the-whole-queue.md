@@ -14,4 +14,4 @@ A server remembers for five minutes how much memory the workers that left had, a
 
 ## Test
 
-`server::matching::tests::a_run_waits_for_a_larger_worker_that_has_just_left_but_not_for_ever`.
+`server::sizes::tests::a_run_waits_for_a_larger_worker_that_has_just_left_but_not_for_ever`.

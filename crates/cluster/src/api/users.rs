@@ -71,6 +71,9 @@ pub struct ServerStatus {
     /// Files that it keeps although no record uses them, since no deletion names them either.
     #[serde(default)]
     pub unnamed: u64,
+    /// The most memory of the workers that it has seen in the last few minutes.
+    #[serde(default)]
+    pub largest_worker_bytes: u64,
 }
 
 /// Runs that were asked for together. A `run` with one job is a sweep too.

@@ -43,6 +43,9 @@ pub struct Heartbeat {
     pub attempts: Vec<(AttemptId, u8)>,
     /// It is no longer waiting for the answer to any claim below this one.
     pub next_claim: u64,
+    /// The runs that it keeps suspended.
+    #[serde(default)]
+    pub suspended: Vec<Hash>,
     /// Why it takes no runs.
     pub trouble: Option<String>,
 }
@@ -119,6 +122,9 @@ pub struct Interrupt {
     pub cause: Cause,
     /// The same in words.
     pub reason: String,
+    /// How many workers a split run had, if those were fewer than it asks for.
+    #[serde(default)]
+    pub partial_gang: Option<usize>,
 }
 
 /// Give back the lease, and every run.

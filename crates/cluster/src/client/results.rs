@@ -208,13 +208,23 @@ impl Client {
     }
 }
 
-/// Opens the run in `dir`, if it is intact and has this `summary` but for the count of copies, which it updates.
+impl RunResult {
+    /// Whether it has been fetched to `dir`.
+    pub fn is_in(&self, dir: &Path) -> bool {
+        open_if_same(dir, &self.measured.summary).is_some()
+    }
+}
+
+/// Opens the run in `dir`, if it has this `summary` but for the count of copies.
+fn open_if_same(dir: &Path, summary: &Summary) -> Option<Run> {
+    let run = ensure_plain_folder(dir).and_then(|()| Run::open(dir)).ok()?;
+    let Summary { saved, copies, .. } = run.summary;
+    (run.summary == Summary { saved, copies, ..summary.clone() }).then_some(run)
+}
+
+/// Opens the run in `dir`, if it is intact and has this `summary`, and updates its count of copies.
 fn fetched_before(dir: &Path, summary: Summary) -> Result<Run> {
-    let is_same = |run: &Run| {
-        let Summary { saved, copies, .. } = run.summary;
-        run.summary == Summary { saved, copies, ..summary.clone() } && run.verify().is_ok()
-    };
-    let run = ensure_plain_folder(dir).and_then(|()| Run::open(dir)).ok().filter(is_same);
+    let run = open_if_same(dir, &summary).filter(|run| run.verify().is_ok());
     let exists = || Kind::Invalid.because(fabric_records::Error::Exists(dir.to_owned()));
     let mut run = run.ok_or_else(exists)?;
     if run.summary != summary {

@@ -3,9 +3,12 @@
 
 pub(crate) mod keys;
 mod rendezvous;
+mod suspensions;
 
 use std::sync::Arc;
 use std::time::Duration;
+
+pub(crate) use suspensions::{Suspension, Suspensions};
 
 use crate::api::{OfferWindows, RequestId, WorkerStatus};
 use crate::batcher::{Batcher, Load};
@@ -128,8 +131,8 @@ impl Ledger {
     }
 
     pub async fn end_lease(&self, worker: WorkerId) -> Result<()> {
-        let delete = Op::delete(keys::worker(worker));
-        self.etcd.transact_in_batch(Vec::new(), vec![delete]).await.map(drop)
+        let ops = [keys::worker, keys::suspended].map(|key| Op::delete(key(worker)));
+        self.etcd.transact_in_batch(Vec::new(), ops.into()).await.map(drop)
     }
 
     pub async fn worker(&self, worker: WorkerId) -> Result<WorkerStatus> {

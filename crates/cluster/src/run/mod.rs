@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use fabric_records::Status;
+use fabric_records::{Status, Summary};
 use fabric_study::MeasuredRun;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
@@ -16,7 +16,7 @@ const MAX_CRASHES: usize = 3;
 /// Or after this many crashes and lost workers. Most workers are lost through no fault of the run.
 /// A worker with a fault of its own counts as lost once, however often it takes the run.
 const MAX_CRASHES_AND_LOSSES: usize = 6;
-/// A run that is too large for the disks or the memory of a few workers must not be tried for ever.
+/// A run that is too large for the disks of a few workers must not be tried for ever.
 const MAX_WORKER_FAULTS: usize = 50;
 /// A run's entry must fit in one of etcd's requests. So it lists only this many ended attempts that do
 /// not count against it. The limits above bound the others.
@@ -63,7 +63,7 @@ pub struct RunRecord {
     /// How many early attempts are no longer listed. None of them counted against it.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub attempts_dropped: usize,
-    /// Set by the commit. Only one without its tables is ever replaced, by one that has them.
+    /// Set by the commit. A later attempt can only make the files that it lacks.
     pub result: Option<RunResult>,
     /// Names it for a deletion. A server adds it if it is [asked to](crate::api::Versioned).
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -181,6 +181,8 @@ pub struct Ending {
 pub enum Cause {
     /// Its result became the run's.
     Committed,
+    /// It made the files that the run's result lacked: its tables, or all of them if no copy was sound.
+    Remade,
     /// The scenario is wrong, and would be so on any worker.
     #[serde(rename = "unsound")]
     InvalidScenario,
@@ -195,11 +197,20 @@ pub enum Cause {
     Crowded,
     /// It needs more memory than its worker has.
     OutOfMemory,
+    /// The leader of a split run lacked memory, while workers that might have followed it were busy or away.
+    TooFewFollowers,
     /// No server that is up has one of its inputs. A server records this as a crash if every server
     /// is up, and otherwise releases the attempt.
     MissingInput,
     /// It was stopped for a reason that says nothing against the run.
     Released,
+}
+
+impl Cause {
+    /// Whether the attempt's files were kept.
+    pub(crate) fn is_success(self) -> bool {
+        matches!(self, Self::Committed | Self::Remade)
+    }
 }
 
 impl State {
@@ -271,9 +282,9 @@ impl RunRecord {
         self.attempts.iter().filter(|it| it.ending.is_none()).map(|it| it.id).collect()
     }
 
-    /// The attempt whose result it has.
+    /// The attempt whose files its result has.
     pub(crate) fn committed_by(&self) -> Option<AttemptId> {
-        let last = self.attempts.iter().rfind(|it| it.cause() == Some(Cause::Committed));
+        let last = self.attempts.iter().rfind(|it| it.cause().is_some_and(Cause::is_success));
         last.filter(|_| self.result.is_some()).map(|it| it.id)
     }
 
@@ -282,10 +293,16 @@ impl RunRecord {
         self.workers_of(Cause::Crashed)
     }
 
-    /// The workers of the attempts that count against it, and that this `cause` has ended.
+    /// The workers of the attempts that have not been forgiven, and that this `cause` has ended.
     pub(crate) fn workers_of(&self, cause: Cause) -> Vec<WorkerId> {
         let counted = self.attempts[self.attempts_forgiven..].iter();
         counted.filter(|it| it.cause() == Some(cause)).map(|it| it.id.worker).collect()
+    }
+
+    /// How many of the last attempts that have ended, in a row, had this `cause`.
+    pub(crate) fn streak_of(&self, cause: Cause) -> usize {
+        let causes = self.attempts.iter().rev().filter_map(Attempt::cause);
+        causes.take_while(|&it| it == cause).count()
     }
 
     /// Queues a run that has no result. One that failed or was cancelled starts afresh.
@@ -311,7 +328,7 @@ impl RunRecord {
         self.attempts.push(Attempt { id, worker: worker.to_owned(), started, ending: None });
         self.state = State::Running;
         let is_spare = |&at: &usize| {
-            self.attempts[at].cause().is_some_and(|cause| cause != Cause::Committed)
+            self.attempts[at].cause().is_some_and(|cause| !cause.is_success())
                 && (at < self.attempts_forgiven || self.attempts[at].fault().is_none())
         };
         let spare = Vec::from_iter((0..self.attempts.len()).rev().filter(is_spare));
@@ -359,8 +376,8 @@ impl RunRecord {
     fn failures_if_over_limit(&self) -> Option<usize> {
         let counted = &self.attempts[self.attempts_forgiven..];
         let count = |cause| counted.iter().filter(|it| it.fault() == Some(cause)).count();
-        let [crashes, losses] = [Cause::Crashed, Cause::Lost].map(count);
-        let worker_faults = count(Cause::WorkerFault) + count(Cause::OutOfMemory);
+        let [crashes, losses, worker_faults] =
+            [Cause::Crashed, Cause::Lost, Cause::WorkerFault].map(count);
         let faulted_attempts = counted.iter().filter(|it| it.fault() == Some(Cause::WorkerFault));
         let faulty_workers = BTreeSet::from_iter(faulted_attempts.map(|it| it.id.worker)).len();
         let is_over_limit = crashes >= MAX_CRASHES
@@ -371,14 +388,23 @@ impl RunRecord {
 
     /// Takes the result of an attempt that is still open. Saying so twice changes nothing.
     pub(crate) fn commit(&mut self, id: AttemptId, mut result: RunResult) -> Result<()> {
-        if self.attempts.iter().any(|it| it.id == id && it.cause() == Some(Cause::Committed)) {
+        result.measured.summary.attempts = (self.attempts.len() + self.attempts_dropped) as u32;
+        self.succeed(id, Cause::Committed, result)
+    }
+
+    /// Does as [`Self::commit`], for an earlier result [with new files](RunResult::with_files_of).
+    pub(crate) fn remake(&mut self, id: AttemptId, result: RunResult) -> Result<()> {
+        self.succeed(id, Cause::Remade, result)
+    }
+
+    fn succeed(&mut self, id: AttemptId, cause: Cause, result: RunResult) -> Result<()> {
+        if self.attempts.iter().any(|it| it.id == id && it.cause().is_some_and(Cause::is_success)) {
             return Ok(());
         }
-        let summary = &mut result.measured.summary;
-        if !self.end(id, summary.status, Cause::Committed, summary.reason.as_deref()) {
+        let summary = &result.measured.summary;
+        if !self.end(id, summary.status, cause, summary.reason.as_deref()) {
             return Err(Kind::Gone.because("the attempt has ended"));
         }
-        summary.attempts = (self.attempts.len() + self.attempts_dropped) as u32;
         self.keep(result);
         Ok(())
     }
@@ -435,6 +461,23 @@ impl RunResult {
         (Self { figures: apart.as_deref().map(Hash::of), ..self }, apart)
     }
 
+    /// This result, with the files of a run that was simulated `again`. It fails unless that had the same outcome.
+    pub(crate) fn with_files_of(self, again: Self) -> Result<Self> {
+        let (own, other) = (&self.measured.summary, &again.measured.summary);
+        if (&own.digest, own.status) != (&other.digest, other.status) {
+            return Err(Kind::Invalid.because("its digest differs from that of the run's result"));
+        }
+        let measured = match (self.figures, again.figures) {
+            (None, None) => self.measured,
+            // The file of figures may be among those that are lost.
+            _ => MeasuredRun {
+                summary: Summary { loads: again.measured.summary.loads, ..self.measured.summary },
+                ..again.measured
+            },
+        };
+        Ok(Self { measured, ..again })
+    }
+
     /// The stored files that hold it.
     pub(crate) fn files(&self) -> BTreeSet<Hash> {
         [self.bundle].into_iter().chain(self.figures).collect()
@@ -442,10 +485,11 @@ impl RunResult {
 }
 
 impl Attempt {
-    /// "under way", "finished", or why it is incomplete.
+    /// "under way", what it achieved, or why it is incomplete.
     pub fn outcome(&self) -> String {
         match self.ending.as_ref().map(|ending| &ending.reason) {
             None => "under way".into(),
+            _ if self.cause() == Some(Cause::Remade) => "made the result's files again".into(),
             Some(None) => "finished".into(),
             Some(Some(reason)) => format!("incomplete: {reason}"),
         }
@@ -456,9 +500,15 @@ impl Attempt {
     fn fault(&self) -> Option<Cause> {
         let Ending { cause, was_backup, .. } = *self.ending.as_ref()?;
         let counts = match cause {
-            Cause::InvalidScenario | Cause::Crashed | Cause::OutOfMemory => true,
+            Cause::InvalidScenario | Cause::Crashed => true,
             Cause::Lost | Cause::WorkerFault => !was_backup,
-            Cause::Committed | Cause::Crowded | Cause::MissingInput | Cause::Released => false,
+            Cause::Committed
+            | Cause::Remade
+            | Cause::Crowded
+            | Cause::OutOfMemory
+            | Cause::TooFewFollowers
+            | Cause::MissingInput
+            | Cause::Released => false,
         };
         counts.then_some(cause)
     }

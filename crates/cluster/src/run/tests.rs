@@ -140,3 +140,21 @@ fn a_run_lists_a_bounded_number_of_attempts_and_forgets_none_that_count() {
     assert_eq!(record.attempts.len(), MAX_UNCOUNTED_ATTEMPTS + 3);
     assert_eq!(record.attempts.len() + record.attempts_dropped, 3006);
 }
+
+#[test]
+fn workers_that_are_too_small_or_too_few_never_use_up_a_runs_tries() {
+    let mut record = queued();
+    for cause in [Cause::OutOfMemory, Cause::TooFewFollowers] {
+        assert!((0..100).all(|_| end_an_attempt(&mut record, cause) == State::Queued));
+    }
+}
+
+#[test]
+fn a_result_takes_only_the_files_of_a_second_simulation_and_only_if_the_digests_agree() {
+    let (first, mut again) = (RunResult { is_metrics_only: true, ..result("a") }, result("b"));
+    again.measured.summary.wall_seconds = 2.0;
+    assert_eq!(first.clone().with_files_of(again.clone()).unwrap(), result("b"));
+
+    again.measured.summary.digest = Some("another".into());
+    assert_eq!(first.with_files_of(again).unwrap_err().kind, Kind::Invalid);
+}

@@ -119,19 +119,35 @@ impl Server {
     pub(super) async fn commit_result(
         &self,
         id: AttemptId,
-        mut result: RunResult,
+        result: RunResult,
         bundle: Option<Blob>,
     ) -> Result<()> {
         let (ledger, request) = (self.ledger()?, RequestId::of(&id));
+        let run = ledger.slot(id.run).await?.run;
+        let mut earlier = None;
+        if run.as_ref().is_some_and(|run| run.attempts.len() > 1) {
+            self.read().await?;
+            earlier = self.last_record(id.run).await?.and_then(|it| it.result);
+        }
+        let (take, mut result): (fn(&mut _, _, _) -> _, _) = match earlier {
+            Some(earlier) => (RunRecord::remake, earlier.with_files_of(result)?),
+            None => (RunRecord::commit, result),
+        };
         let mut files = result.files();
-        files.extend(ledger.slot(id.run).await?.run.iter().flat_map(RunRecord::files));
+        files.extend(run.iter().flat_map(RunRecord::files));
         self.replicate_with(files, Some((id.run, request)), bundle).await?.record_in(&mut result);
         self.change(id.run, &[Fence::leased(id.worker)], |run| match run {
             _ if self.replica().catalog.knows(id.run, request) => Ok(()),
-            Some(run) => run.commit(id, result.clone()),
+            Some(run) => take(run, id, result.clone()),
             None => Err(Kind::Gone.because("the attempt has ended")),
         })
         .await
+    }
+
+    /// A run as it last ended, with its result even if that is lost.
+    async fn last_record(&self, run: Hash) -> Result<Option<RunRecord>> {
+        let last = self.replica().catalog.run(run).and_then(|entry| entry.record);
+        Ok(self.stored_runs(Vec::from_iter(last)).await?.pop())
     }
 
     /// Takes out of the ledger those of `runs` that have ended, or that no sweep wants.
@@ -220,8 +236,7 @@ impl Server {
         if let Some(attempt) = run.committed_by() {
             return Ok(self.replica().catalog.commit(RequestId::of(&attempt), run));
         }
-        let last = self.replica().catalog.run(run.key).and_then(|entry| entry.record);
-        let before = self.stored_runs(Vec::from_iter(last)).await?.pop();
+        let before = self.last_record(run.key).await?;
         let (id, catalog) = (RequestId::default(), &self.replica().catalog);
         Ok(match before.filter(|it| it.result.is_some()) {
             Some(before) if before.state.has_result() => {

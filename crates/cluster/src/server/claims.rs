@@ -11,8 +11,9 @@ use super::limits::{check_limit, json_bytes};
 use super::matching::{Match, Work};
 use super::rendezvous::MAX_INVITATION_BYTES;
 use crate::AttemptId;
-use crate::api::{Assignment, Claim, OfferWindows, Role, Room, WorkerStatus};
+use crate::api::{Assignment, Claim, OfferWindows, Role, WorkerStatus};
 use crate::error::Result;
+use crate::ledger::Suspensions;
 
 const LONG_POLL: Duration = Duration::from_secs(5);
 /// Some work suits a worker only after a while, and nothing announces that.
@@ -38,9 +39,16 @@ impl Server {
     pub(super) async fn claim(self: Arc<Self>, claim: Claim) -> Result<Option<Assignment>> {
         let (Claim { worker, room, .. }, deadline) = (&claim, Instant::now() + LONG_POLL);
         let status = self.worker_status(*worker).await?;
-        while let Ok(wait) = timeout_at(deadline, self.wait_for_work(&status, room)).await {
+        while let Ok(wait) = timeout_at(deadline, self.wait_for_work(&claim, &status)).await {
             let assignment = match wait {
                 Wait::Matched(found, _turn) => self.assign(&claim, &status, *found).await?,
+                // The worker may have more room by now, and must say so.
+                Wait::RendezvousOpened
+                    if self.mirror().rendezvous_slots.are_too_large_for(room) =>
+                {
+                    sleep(STAND_ASIDE_FOR).await;
+                    break;
+                }
                 Wait::RendezvousOpened => timeout_at(deadline, self.send_to_rendezvous(&claim))
                     .await
                     .unwrap_or(Ok(None))?,
@@ -69,7 +77,11 @@ impl Server {
         Ok(self.mirror().cores_for(offer.attempt.run))
     }
 
-    async fn wait_for_work(&self, worker: &WorkerStatus, room: &Room) -> Wait<'_> {
+    async fn wait_for_work(
+        &self,
+        Claim { worker, room, .. }: &Claim,
+        status: &WorkerStatus,
+    ) -> Wait<'_> {
         let is_idle = room.suspendable.is_empty();
         let _first_in_line = if is_idle { &self.lines.idle } else { &self.lines.busy }.lock().await;
         let turn = self.admission.turn(&self.admission.claims).await;
@@ -81,7 +93,7 @@ impl Server {
                 }
                 let servers = &self.list().clients;
                 let place = (servers.range(..self.file.index()).count(), servers.len());
-                if let Some(found) = mirror.find_work(place, worker, room) {
+                if let Some(found) = mirror.find_work(place, *worker, status, room) {
                     return Wait::Matched(found.into(), turn);
                 }
                 if mirror.has_work(!is_idle) {
@@ -95,13 +107,23 @@ impl Server {
         }
     }
 
-    /// Returns `None` if another server has handed the run out meanwhile.
+    /// Returns `None` if another server has meanwhile handed the run out, or has suspended a run as this one would.
     async fn assign(
         &self,
         &Claim { worker, claim, .. }: &Claim,
         status: &WorkerStatus,
-        Match { work, sweep, is_interactive, threads, suspends }: Match,
+        Match { work, sweep, is_interactive, threads, suspends, suspensions }: Match,
     ) -> Result<Option<Assignment>> {
+        let may_suspend = async {
+            let Some((runs, seen)) = suspensions else { return Ok(true) };
+            self.ledger()?.put_suspensions(worker, &Suspensions { claim, runs }, seen).await
+        };
+        if let refused @ (Ok(false) | Err(_)) = may_suspend.await {
+            if let Work::Attempt { run, .. } = work {
+                self.mirror().queue.release(run);
+            }
+            return refused.map(|_| None);
+        }
         let (attempt, begun) = match work {
             Work::Attempt { run, open_attempt_count } => {
                 let (attempt, _counted) =

@@ -45,7 +45,8 @@ impl Server {
     }
 
     async fn renew_and_compare(&self, beat: Heartbeat) -> Result<Vec<AttemptId>> {
-        let Heartbeat { worker, attempts, next_claim, trouble } = beat;
+        let Heartbeat { worker, attempts, next_claim, suspended, trouble } = beat;
+        check_limit("suspended runs", suspended.len(), 2 * MAX_THREADS)?;
         check_report(&attempts, trouble.as_deref())?;
         self.ledger()?.renew(worker).await?;
         let status = self.worker_status(worker).await?;
@@ -60,6 +61,13 @@ impl Server {
         let open: Vec<_> = records.flat_map(|it| it.open_attempts()).collect();
         let ended = in_doubt.into_iter().filter(|id| !open.contains(id));
 
+        let (left, seen) = {
+            let known = &self.mirror().suspended;
+            (known.after_heartbeat(worker, &suspended, next_claim), known.revision)
+        };
+        if let Some(left) = left {
+            self.ledger()?.put_suspensions(worker, &left, seen).await?;
+        }
         let progress: Vec<_> = attempts.into_iter().filter(|&(_, tenths)| tenths > 0).collect();
         if status.progress != progress || status.trouble != trouble {
             self.ledger()?
@@ -88,12 +96,12 @@ impl Server {
     }
 
     pub(super) async fn interrupt(self: Arc<Self>, interrupt: Interrupt) -> Result<()> {
-        if interrupt.cause == Cause::Committed {
+        if interrupt.cause.is_success() {
             return Err(Kind::Invalid.because("only a commit commits"));
         }
         let reason: String = interrupt.reason.chars().take(MAX_REASON_CHARS).collect();
         self.ledger()?.close_rendezvous(interrupt.attempt).await?;
-        let Interrupt { attempt, mut cause, .. } = interrupt;
+        let Interrupt { attempt, mut cause, partial_gang, .. } = interrupt;
         if cause == Cause::MissingInput {
             let probes = join_all(Vec::from_iter(
                 self.other_servers().map(|it| async move { it.probe().await }),
@@ -101,10 +109,13 @@ impl Server {
             let are_all_up = probes.await.iter().all(Result::is_ok);
             cause = if are_all_up { Cause::Crashed } else { Cause::Released };
         }
-        if cause == Cause::OutOfMemory && !self.mirror().has_larger_worker_than(attempt.worker) {
-            return self
-                .end_run(attempt, cause, &format!("{reason}, and no worker has more"))
-                .await;
+        if cause == Cause::OutOfMemory {
+            let judged = self.mirror().judge_lack_of_memory(attempt, partial_gang);
+            let Some(judged) = judged else {
+                let reason = format!("{reason}, and no worker has more");
+                return self.end_run(attempt, cause, &reason).await;
+            };
+            cause = judged;
         }
         self.end_attempt(attempt, cause, &reason).await
     }
@@ -191,8 +202,6 @@ impl Mirror {
 mod tests {
     use super::*;
     use crate::Hash;
-    use crate::api::{Invitation, OfferWindows};
-    use crate::config::KeyPair;
     use crate::server::offers::Offer;
     use crate::server::queue::PendingRun;
 
@@ -206,10 +215,7 @@ mod tests {
         assert_eq!(ended(&mirror), [0, 0]);
 
         for (attempt, expected) in attempts.into_iter().zip([[0, 1], [0, 0]]) {
-            let keys = KeyPair { certificate: String::new(), key: String::new() };
-            let invitation = Invitation { address: ([127, 0, 0, 1], 1).into(), keys };
-            let offer = OfferWindows { attempt, invitation, cores: 0, helping: 0 };
-            mirror.offers.insert(run, Offer::after(None, offer));
+            mirror.offers.insert(run, Offer::of(attempt, 0));
             assert_eq!(ended(&mirror), expected);
         }
     }

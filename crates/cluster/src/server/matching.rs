@@ -1,12 +1,13 @@
 //! Which work suits a worker that asks for some. It does no I/O.
 
 use std::cmp::Reverse;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use super::mirror::Mirror;
 use super::offers::Offer;
 use super::queue::Turn;
 use crate::api::{Invitation, Room, WorkerStatus};
+use crate::ledger::Suspension;
 use crate::{AttemptId, Hash, WorkerId};
 
 /// An idle worker may start a backup attempt (speculative execution) at a run that is under way
@@ -20,8 +21,6 @@ const TOO_FAR_TO_OVERTAKE: u8 = 7;
 const WAIT_FOR_A_LARGE_WORKER: Duration = Duration::from_millis(100);
 /// It waits this long for a free core, before it suspends another run.
 const WAIT_FOR_A_FREE_CORE: Duration = Duration::from_millis(250);
-/// A run that fits only a worker that has left waits this long for it, which allows for a reboot or a requeue.
-const WAIT_FOR_A_RETURN: Duration = Duration::from_secs(300);
 
 /// What a worker is to be given. A run is reserved for it.
 pub(super) struct Match {
@@ -30,14 +29,8 @@ pub(super) struct Match {
     pub is_interactive: bool,
     pub threads: usize,
     pub suspends: Vec<Hash>,
-}
-
-/// How much of the cluster an owner has.
-struct Share {
-    /// The runs under way.
-    runs: usize,
-    /// Those, and one for each core of their helpers.
-    with_helpers: usize,
+    /// If there are any, all that the worker then has suspended, and the revision on which the choice rests.
+    pub suspensions: Option<(Vec<Suspension>, i64)>,
 }
 
 pub(super) enum Work {
@@ -54,17 +47,20 @@ impl Mirror {
     pub fn find_work(
         &mut self,
         place: (usize, usize),
+        id: WorkerId,
         worker: &WorkerStatus,
         room: &Room,
     ) -> Option<Match> {
-        let takes = |turn: &Turn<'_>| self.has_room_for(turn, room);
+        let takes = |turn: &Turn<'_>| self.has_room_for(turn, id, room);
         let leads = |turn: &Turn<'_>| takes(turn) && self.is_large_enough(turn, worker);
         let fresh = self.queue.next(place, leads, |run| self.is_eligible(run, worker));
         // A helper's memory says nothing of what a whole run needs, so a worker notes it under the run's key.
         let windows = self.offered().map(|turn| Turn { sweep: turn.run, ..turn });
         let windows = windows.filter(|turn| !room.held.contains(&turn.run) && takes(turn));
+        let mut shares = None;
         let windows = windows.min_by_key(|it| {
-            (!it.is_interactive, self.share_of(it.owner).with_helpers, self.offers[&it.run].served)
+            let shares = shares.get_or_insert_with(|| self.shares(|_, _| false));
+            (!it.is_interactive, shares[it.owner], self.offers[&it.run].served)
         });
         let (turn, open_attempt_count) = match (fresh, windows) {
             (Some(fresh), None) => (fresh, Some(0)),
@@ -81,7 +77,10 @@ impl Mirror {
             }
         };
         let Turn { run, sweep, is_interactive, .. } = turn;
-        let suspends = self.queue.victims(turn.owner, &room.suspendable);
+        let mut suspends = match room.suspendable.is_empty() {
+            true => Vec::new(),
+            false => self.victims(turn.owner, id, &room.suspendable).collect(),
+        };
         let (work, threads) = if let Some(open_attempt_count) = open_attempt_count {
             self.queue.reserve(run);
             (
@@ -93,39 +92,20 @@ impl Mirror {
             let threads = offer.serve(worker.threads);
             (Work::Windows(offer.left.attempt, offer.left.invitation.clone()), threads)
         };
-        Some(Match { work, sweep, is_interactive, threads, suspends })
+        suspends.truncate(threads);
+        let suspensions = (!suspends.is_empty()).then(|| {
+            let for_windows_of = matches!(work, Work::Windows(..)).then_some(run);
+            let mut all = self.suspended.on(id, |run| !room.suspendable.contains(run));
+            all.extend(suspends.iter().map(|&run| Suspension { run, for_windows_of }));
+            (all, self.suspended.revision)
+        });
+        Some(Match { work, sweep, is_interactive, threads, suspends, suspensions })
     }
 
     /// Whether any run or window waits, or with `only_interactive` any that may suspend another.
     pub fn has_work(&self, only_interactive: bool) -> bool {
         let counts = |turn: &Turn<'_>| !only_interactive || may_suspend(turn);
         self.offered().any(|it| counts(&it)) || self.queue.next((0, 1), counts, |_| true).is_some()
-    }
-
-    pub fn has_larger_worker_than(&self, worker: WorkerId) -> bool {
-        let small = self.workers.get(&worker);
-        let mut sizes = self.workers.values().map(|it| it.memory_bytes).chain(self.awaited_sizes());
-        small.is_none_or(|small| sizes.any(|bytes| has_more_memory(bytes, small)))
-    }
-
-    /// Whether the next run of `sweep` fits none of the workers, and waits for one that has left.
-    pub fn awaits_larger_worker(&self, sweep: Hash) -> bool {
-        self.queue.next((0, 1), |it| it.sweep == sweep, |_| true).is_some_and(|turn| {
-            !self.workers.is_empty()
-                && !self.workers.values().any(|it| self.is_eligible(turn.run, it))
-        })
-    }
-
-    /// Notes that a worker with so many `bytes` of memory was last seen `at` this time.
-    pub fn note_departure(&mut self, bytes: u64, at: Instant) {
-        self.departed.retain(|_, at| at.elapsed() < WAIT_FOR_A_RETURN);
-        self.departed.insert(bytes, at);
-    }
-
-    /// The memory of the workers that have left, and that may be back soon.
-    fn awaited_sizes(&self) -> impl Iterator<Item = u64> {
-        let recent = self.departed.iter().filter(|(_, at)| at.elapsed() < WAIT_FOR_A_RETURN);
-        recent.map(|(&bytes, _)| bytes)
     }
 
     /// For how long a run or a window has always been waiting for a core.
@@ -144,24 +124,6 @@ impl Mirror {
         turn.map_or(1, |turn| self.cores_for_each_run(turn.sweep, turn.is_interactive))
     }
 
-    fn windows_go_first(&self, windows: &Turn<'_>, fresh: &Turn<'_>) -> bool {
-        let [own, other] = [windows, fresh].map(|turn| self.share_of(turn.owner));
-        let has_more = own.runs > other.runs || own.with_helpers > other.with_helpers;
-        windows.is_interactive && !fresh.is_interactive && !has_more
-    }
-
-    fn share_of(&self, owner: &str) -> Share {
-        let runs = self.queue.owners().get(owner).map_or(0, |&(running, _)| running);
-        let is_own = |run: &&Hash| {
-            self.queue.turn_of(**run, Duration::ZERO).is_some_and(|it| it.owner == owner)
-        };
-        let offers = self.offers.keys().filter(is_own).filter_map(|&run| self.offer_of(run));
-        Share {
-            runs,
-            with_helpers: offers.map(|it| it.left.helping).fold(runs, usize::saturating_add),
-        }
-    }
-
     fn offered(&self) -> impl Iterator<Item = Turn<'_>> {
         let offers = self.offers.keys().filter_map(|&run| self.offer_of(run));
         let offers = offers.filter(|it| it.left.cores > 0);
@@ -169,14 +131,15 @@ impl Mirror {
     }
 
     /// A run's offer, if its leader is still at work.
-    fn offer_of(&self, run: Hash) -> Option<&Offer> {
+    pub fn offer_of(&self, run: Hash) -> Option<&Offer> {
         let offer = self.offers.get(&run).filter(|offer| offer.is_fresh())?;
         self.queue.pending(run)?.open.contains(&offer.left.attempt).then_some(offer)
     }
 
-    fn has_room_for(&self, turn: &Turn<'_>, Room { too_large, suspendable, .. }: &Room) -> bool {
+    fn has_room_for(&self, turn: &Turn<'_>, worker: WorkerId, room: &Room) -> bool {
+        let Room { too_large, suspendable, .. } = room;
         let has_core = suspendable.is_empty()
-            || may_suspend(turn) && !self.queue.victims(turn.owner, suspendable).is_empty();
+            || may_suspend(turn) && self.victims(turn.owner, worker, suspendable).next().is_some();
         has_core && !too_large.contains(&turn.sweep)
     }
 
@@ -196,26 +159,6 @@ impl Mirror {
         (cores / (queued + running).max(1)).max(1)
     }
 
-    /// A broken machine is always free, and would use up a sound run's tries in an instant. So a run
-    /// goes back to a machine on which it crashed only when no other takes runs. The same holds for a
-    /// worker with no more memory than one on which it ran out, but not while a larger one may return.
-    fn is_eligible(&self, run: Hash, worker: &WorkerStatus) -> bool {
-        let Some(run) = self.queue.pending(run) else { return false };
-        let is_too_small = |bytes| {
-            let mut too_small = run.too_large_for.iter().filter_map(|id| self.workers.get(id));
-            too_small.any(|small| !has_more_memory(bytes, small))
-        };
-        if is_too_small(worker.memory_bytes) && !self.awaited_sizes().all(is_too_small) {
-            return false;
-        }
-        let is_suspect = |it: &WorkerStatus| {
-            let mut crashes = run.crashed_on.iter().filter_map(|id| self.workers.get(id));
-            crashes.any(|crash| crash.machine == it.machine) || is_too_small(it.memory_bytes)
-        };
-        let mut taking_runs = self.workers.values().filter(|it| it.trouble.is_none());
-        !is_suspect(worker) || taking_runs.all(is_suspect)
-    }
-
     /// Of the runs on other machines with the fewest attempts, the one with the longest to go.
     /// A sampled run gets none while its leader is at work, since they would take the cores of its helpers.
     fn run_for_backup_attempt(&self, idle: &WorkerStatus) -> Option<(Hash, usize)> {
@@ -224,6 +167,7 @@ impl Mirror {
                 || open.len() >= MAX_OPEN_ATTEMPTS
                 || self.offer_of(open[0].run).is_some()
                 || !self.is_eligible(open[0].run, idle)
+                || self.is_too_small(open[0].run, idle.memory_bytes)
             {
                 return None;
             }
@@ -242,11 +186,6 @@ impl Mirror {
     }
 }
 
-/// Machines of one kind report slightly different sizes, and a run must not try each of them.
-fn has_more_memory(bytes: u64, other: &WorkerStatus) -> bool {
-    bytes.saturating_sub(other.memory_bytes) > other.memory_bytes / 16
-}
-
 fn may_suspend(turn: &Turn<'_>) -> bool {
     turn.is_interactive && turn.waited >= WAIT_FOR_A_FREE_CORE
 }
@@ -255,8 +194,6 @@ fn may_suspend(turn: &Turn<'_>) -> bool {
 mod tests {
     use super::*;
     use crate::SweepRequest;
-    use crate::api::OfferWindows;
-    use crate::config::KeyPair;
     use crate::server::queue::PendingRun;
 
     #[test]
@@ -279,49 +216,27 @@ mod tests {
         mirror.queue.set(second, Some(PendingRun { too_large_for: vec![small], ..pending(1) }));
         std::thread::sleep(BACKUP_ATTEMPT_AFTER);
 
-        let small = mirror.workers[&small].clone();
-        assert!(mirror.find_work((0, 1), &small, &Room::default()).is_none());
+        let status = mirror.workers[&small].clone();
+        assert!(mirror.find_work((0, 1), small, &status, &Room::default()).is_none());
         mirror.queue.set(second, None);
-        assert!(mirror.find_work((0, 1), &small, &Room::default()).is_some());
-    }
-
-    fn wanted_by(owner: &str, is_interactive: bool) -> PendingRun {
-        let sweep = Hash::of(owner.as_bytes());
-        let request = SweepRequest { sweep, owner: owner.into(), position: 0, is_interactive };
-        PendingRun { wanted_by: vec![request], ..PendingRun::default() }
+        assert!(mirror.find_work((0, 1), small, &status, &Room::default()).is_some());
     }
 
     #[test]
     fn an_interactive_runs_windows_share_the_free_cores_with_another_owners_sweep() {
         let (mut mirror, run) = (Mirror::default(), Hash::of(b"sampled"));
         let attempt = AttemptId { worker: WorkerId(1), claim: 0, run };
-        mirror.queue.set(run, Some(PendingRun { open: vec![attempt], ..wanted_by("ann", true) }));
-        let keys = KeyPair { certificate: String::new(), key: String::new() };
-        let invitation = Invitation { address: ([127, 0, 0, 1], 1).into(), keys };
-        let offer = OfferWindows { attempt, invitation, cores: 100, helping: 0 };
-        mirror.offers.insert(run, Offer::after(None, offer));
-        (0..3).for_each(|it| mirror.queue.set(Hash::of(&[it]), Some(wanted_by("bob", false))));
+        mirror
+            .queue
+            .set(run, Some(PendingRun { open: vec![attempt], ..PendingRun::of("ann", true) }));
+        mirror.offers.insert(run, Offer::of(attempt, 100));
+        (0..3).for_each(|it| mirror.queue.set(Hash::of(&[it]), Some(PendingRun::of("bob", false))));
 
         let are_windows = [(); 7].map(|()| {
-            let found = mirror.find_work((0, 1), &WorkerStatus::default(), &Room::default());
+            let found =
+                mirror.find_work((0, 1), WorkerId(2), &WorkerStatus::default(), &Room::default());
             matches!(found.unwrap().work, Work::Windows(..))
         });
         assert_eq!(are_windows, [false, true, false, true, false, true, true]);
-    }
-
-    #[test]
-    fn a_run_waits_for_a_larger_worker_that_has_just_left_but_not_for_ever() {
-        let (mut mirror, run, id) = (Mirror::default(), Hash::of(b"large"), WorkerId(1));
-        let small = WorkerStatus { memory_bytes: 100, ..WorkerStatus::default() };
-        mirror.workers.insert(id, small.clone());
-        mirror
-            .queue
-            .set(run, Some(PendingRun { too_large_for: vec![id], ..wanted_by("ann", false) }));
-        for (ago, waits) in [(Duration::ZERO, true), (WAIT_FOR_A_RETURN, false)] {
-            mirror.note_departure(200, Instant::now() - ago);
-            assert_eq!(mirror.has_larger_worker_than(id), waits);
-            assert_eq!(mirror.awaits_larger_worker(Hash::of(b"ann")), waits);
-            assert_eq!(mirror.find_work((0, 1), &small, &Room::default()).is_none(), waits);
-        }
     }
 }

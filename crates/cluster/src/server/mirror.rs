@@ -13,6 +13,8 @@ use super::leases::Leases;
 use super::offers::Offer;
 use super::queue::{PendingRun, Queue};
 use super::rendezvous::RendezvousSlots;
+use super::shares::Suspended;
+use super::sizes::Departures;
 use super::{Server, lock};
 use crate::api::{ServerStatus, WorkerStatus};
 use crate::error::{Kind, Result};
@@ -29,14 +31,17 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The server that ends a run gets this long to clear its entry, before the others do.
 const TIME_TO_CLEAR: Duration = Duration::from_secs(1);
+/// No run is handed out while a split run gathers its workers. So one that had too few rests for twice as many
+/// seconds after each attempt.
+const MAX_REST_DOUBLINGS: usize = 6;
 
 #[derive(Default)]
 pub(super) struct Mirror {
     pub queue: Queue,
     pub rendezvous_slots: RendezvousSlots,
     pub workers: HashMap<WorkerId, WorkerStatus>,
-    /// When a worker with so many bytes of memory last left.
-    pub departed: BTreeMap<u64, Instant>,
+    pub departures: Departures,
+    pub suspended: Suspended,
     pub leases: Leases,
     /// By run.
     pub offers: BTreeMap<Hash, Offer>,
@@ -85,13 +90,23 @@ impl Mirror {
                 let (open, crashed_on) = (run.open_attempts(), run.crashed_on());
                 let is_ending = !run.state.is_pending();
                 let (wanted_by, too_large_for) = (Vec::new(), run.workers_of(Cause::OutOfMemory));
-                let run = PendingRun { wanted_by, open, crashed_on, too_large_for, is_ending };
+                let doublings = run.streak_of(Cause::TooFewFollowers).min(MAX_REST_DOUBLINGS);
+                let rests_until =
+                    (doublings > 0).then(|| Instant::now() + Duration::from_secs(1 << doublings));
+                let run = PendingRun {
+                    wanted_by,
+                    open,
+                    crashed_on,
+                    too_large_for,
+                    rests_until,
+                    is_ending,
+                };
                 self.attempted.insert(key, (run, Instant::now()));
             }
         } else if is_in(keys::WORKERS) && is_gone {
             let worker = WorkerId(entry.key_part(2)?);
             if let Some(status) = self.workers.remove(&worker) {
-                self.note_departure(status.memory_bytes, Instant::now());
+                self.departures.note(status.memory_bytes, Instant::now());
             }
             self.leases.end(worker);
         } else if is_in(keys::WORKERS) {
@@ -112,6 +127,12 @@ impl Mirror {
             if !is_gone {
                 self.offers.insert(run, Offer::after(earlier, entry.parse()?));
             }
+        } else if is_in(keys::SUSPENDED) && is_gone {
+            self.suspended.by_worker.remove(&WorkerId(entry.key_part(2)?));
+        } else if is_in(keys::SUSPENDED) {
+            self.suspended.by_worker.insert(WorkerId(entry.key_part(2)?), entry.parse()?);
+        } else if is_in(keys::LAST_SUSPENSION) {
+            self.suspended.revision = if is_gone { 0 } else { entry.revision };
         } else if is_in(keys::RENDEZVOUS) {
             self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
         }
@@ -193,6 +214,7 @@ impl Server {
             let member = lock(&self.member);
             (member.pid, member.is_leader)
         };
+        let largest_worker_bytes = self.mirror().largest_worker_seen();
         let status = ServerStatus {
             name: server_name(self.file.index()),
             url: self.url(),
@@ -209,6 +231,7 @@ impl Server {
             lacking: self.lacking().count,
             unobtainable: self.unobtainable.load(Relaxed),
             unnamed: self.unnamed.load(Relaxed),
+            largest_worker_bytes,
         };
         etcd.apply(&[Op::put_for(held, self.own_key(), &status)]).await
     }
@@ -243,6 +266,8 @@ impl Server {
         self.read_for_query().await?;
         self.record_trust().await?;
         self.take_in_unrecorded_results().await?;
+        let is_first = self.mirror().boot.is_none();
+        let recalled = if is_first { self.recall_largest_worker().await } else { None };
         let page = ledger.etcd.whole_range(live.clone()).await?;
         let mut fresh = Mirror { boot: Some(boot), ..Mirror::default() };
         page.entries.iter().try_for_each(|entry| fresh.apply(entry, false))?;
@@ -253,9 +278,9 @@ impl Server {
             fresh.changed_runs.extend(wanted.map(|(run, _)| run));
             fresh.began_at = catalog.time();
             // In a new ledger every worker must join again, and a small one may be first.
-            fresh.departed = std::mem::take(&mut mirror.departed);
-            for worker in mirror.workers.values() {
-                fresh.note_departure(worker.memory_bytes, Instant::now());
+            fresh.departures = std::mem::take(&mut mirror.departures);
+            for bytes in mirror.workers.values().map(|it| it.memory_bytes).chain(recalled) {
+                fresh.departures.note(bytes, Instant::now());
             }
             *mirror = fresh;
         }

@@ -27,6 +27,8 @@ mod replication;
 mod routes;
 mod runs;
 mod scrub;
+mod shares;
+mod sizes;
 mod status;
 mod store_health;
 mod sweeps;
@@ -261,6 +263,7 @@ impl Server {
             self.send_heartbeats(),
             self.follow_ledger(),
             self.tidy_ledger(),
+            self.keep_largest_worker(),
             self.carry_over_sweeps(),
             self.scrub(),
             self.probe_store(),

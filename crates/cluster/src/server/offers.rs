@@ -25,6 +25,13 @@ impl Offer {
         Self { was_empty: offer.cores == 0, left: offer, since, served, heard }
     }
 
+    #[cfg(test)]
+    pub fn of(attempt: crate::AttemptId, cores: usize) -> Self {
+        let keys = crate::config::KeyPair { certificate: String::new(), key: String::new() };
+        let invitation = crate::api::Invitation { address: ([127, 0, 0, 1], 1).into(), keys };
+        Self::after(None, OfferWindows { attempt, invitation, cores, helping: 0 })
+    }
+
     pub fn is_fresh(&self) -> bool {
         self.heard.elapsed() < LIFETIME
     }

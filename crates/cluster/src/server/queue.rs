@@ -17,6 +17,8 @@ pub(super) struct Queue {
     sweep_queues: BTreeMap<Hash, SweepQueue>,
     /// When this server first saw each open attempt.
     open: BTreeMap<AttemptId, Instant>,
+    /// When it last saw one end.
+    last_ended: Option<Instant>,
     /// Runs that this server is handing out.
     reserved: HashMap<Hash, Instant>,
     waiting: usize,
@@ -33,11 +35,25 @@ pub(super) struct PendingRun {
     pub crashed_on: Vec<WorkerId>,
     /// The workers that have too little memory for it.
     pub too_large_for: Vec<WorkerId>,
+    /// If its last attempt had too few followers, when the next may begin.
+    pub rests_until: Option<Instant>,
     /// It has ended in the ledger, and its record is on its way to the stores.
     pub is_ending: bool,
 }
 
 impl PendingRun {
+    /// The run of a sweep that is named after its `owner`.
+    #[cfg(test)]
+    pub fn of(owner: &str, is_interactive: bool) -> Self {
+        let sweep = Hash::of(owner.as_bytes());
+        let request = SweepRequest { sweep, owner: owner.into(), position: 0, is_interactive };
+        Self { wanted_by: vec![request], ..Self::default() }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.rests_until.is_some_and(|until| Instant::now() < until)
+    }
+
     fn is_taken(&self) -> bool {
         self.is_ending || !self.open.is_empty()
     }
@@ -78,7 +94,10 @@ impl Queue {
         let before =
             self.entries.get(&run).map(|it| it.pending_run.open.clone()).unwrap_or_default();
         let after = pending_run.as_ref().map_or(&[][..], |pending_run| &pending_run.open);
-        before.iter().filter(|id| !after.contains(id)).for_each(|id| _ = self.open.remove(id));
+        for id in before.iter().filter(|id| !after.contains(id)) {
+            self.open.remove(id);
+            self.last_ended = Some(Instant::now());
+        }
         after.iter().for_each(|&id| _ = self.open.entry(id).or_insert_with(Instant::now));
         self.replace(
             run,
@@ -123,20 +142,15 @@ impl Queue {
         Some(Turn { run, sweep, owner, is_interactive, waited })
     }
 
-    /// Those of `runs` that an interactive run of `owner` may suspend. Another owner's run is among
-    /// them only if that owner has more under way, and nobody with fewer is waiting.
-    pub fn victims(&self, owner: &str, runs: &[Hash]) -> Vec<Hash> {
-        let owners = self.owners();
-        let running = |owner: &str| owners.get(owner).map_or(0, |&(running, _)| running);
-        let mut waiting = self.sweep_queues.values().filter(|queue| !queue.waiting.is_empty());
-        let is_next = waiting.all(|queue| running(&queue.owner) >= running(owner));
-        let gives_way = |it: &SweepRequest| {
-            !it.is_interactive
-                && (it.owner == owner || is_next && running(&it.owner) > running(owner))
-        };
-        let is_victim =
-            |&run: &Hash| self.pending(run).is_some_and(|it| it.wanted_by.iter().all(gives_way));
-        runs.iter().copied().filter(is_victim).collect()
+    /// The owner of each sweep that has runs waiting.
+    pub fn waiting_owners(&self) -> impl Iterator<Item = &str> {
+        self.sweep_queues.values().filter(|it| !it.waiting.is_empty()).map(|it| &*it.owner)
+    }
+
+    /// Whether no other attempt has been open since this one began.
+    pub fn was_alone(&self, id: AttemptId) -> bool {
+        let is_later = |&began: &Instant| self.last_ended.is_none_or(|ended| ended <= began);
+        self.open.len() == 1 && self.open.get(&id).is_some_and(is_later)
     }
 
     /// How many runs each owner has under way, and their last turn.
@@ -331,23 +345,6 @@ mod tests {
 
         assert_eq!((0..60).filter(|_| bobs.contains(&take(&mut queue))).count(), 30);
         assert_eq!(queue.counts_of(Hash::of(b"a")), (90, 10));
-    }
-
-    #[test]
-    fn an_interactive_run_suspends_only_sweeps_of_its_owner_or_of_one_who_has_more() {
-        let mut queue = Queue::default();
-        let [anns, bobs, own] = [("ann", "a", 2), ("bob", "b", 1), ("cy", "run", 1)].map(|it| {
-            let runs = submit(&mut queue, it.0, it.1, it.2);
-            runs.iter().for_each(|&run| queue.reserve(run));
-            runs[0]
-        });
-        assert_eq!(queue.victims("cy", &[anns, bobs, own]), [anns]);
-        assert_eq!(queue.victims("bob", &[anns, bobs, own]), [anns, bobs]);
-
-        // An owner who has nothing under way comes first.
-        submit(&mut queue, "dee", "d", 1);
-        assert_eq!(queue.victims("bob", &[anns, bobs, own]), [bobs]);
-        assert_eq!(queue.victims("eve", &[anns, bobs, own]), [anns, bobs]);
     }
 
     #[test]

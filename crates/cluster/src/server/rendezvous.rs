@@ -40,17 +40,25 @@ impl RendezvousSlots {
         self.rendezvous.is_some()
     }
 
-    /// The hash is the key under which a worker notes the memory of its partition.
+    pub fn are_too_large_for(&self, room: &Room) -> bool {
+        self.partition().is_some_and(|partition| room.too_large.contains(&partition))
+    }
+
+    /// The key under which a worker notes the memory of its partition. That says nothing of a sweep's other runs,
+    /// or of a split into more parts.
+    fn partition(&self) -> Option<Hash> {
+        let Rendezvous { attempt, followers, .. } = self.rendezvous.as_ref()?;
+        Some(Hash::of(format!("{} {followers}", attempt.run).as_bytes()))
+    }
+
     fn offer(&mut self, worker: WorkerId, room: &Room) -> Option<(AttemptId, Invitation, Hash)> {
         let Rendezvous { attempt, followers, invitation } = self.rendezvous.as_ref()?;
         let is_new = attempt.worker != worker && !self.sent.contains(&worker);
         let has_room = self.sent.len() < followers.saturating_mul(OVERBOOKING);
-        // What a partition needs says nothing of a sweep's other runs, or of a split into more parts.
-        let partition = Hash::of(format!("{} {followers}", attempt.run).as_bytes());
-        let fits = !room.too_large.contains(&partition);
+        let fits = !self.are_too_large_for(room);
         let invitation = invitation.as_ref().filter(|_| is_new && has_room && fits)?;
         self.sent.push(worker);
-        Some((*attempt, invitation.clone(), partition))
+        Some((*attempt, invitation.clone(), self.partition()?))
     }
 }
 

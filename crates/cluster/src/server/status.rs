@@ -74,8 +74,8 @@ impl Server {
         if mirror.rendezvous_slots.are_open() {
             return Some("waiting until a split run has gathered its workers".into());
         }
-        if mirror.awaits_larger_worker(sweep) {
-            return Some("waiting a few minutes for a worker with more memory to come back".into());
+        if let Some(reason) = mirror.awaited_by(sweep) {
+            return Some(reason.into());
         }
         let busy = mirror.queue.owners().into_iter().filter(|&(_, (running, _))| running > 0);
         let owners = Vec::from_iter(busy.map(|(owner, _)| owner)).join(", ");

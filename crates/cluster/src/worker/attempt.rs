@@ -52,7 +52,8 @@ impl Worker {
                 if cause == Cause::MissingInput {
                     tokio::time::sleep(WAIT_FOR_INPUT).await;
                 }
-                _ = self.client.call(&Interrupt { attempt, cause, reason }).await;
+                let partial_gang = state.partial_gang.get().copied();
+                _ = self.client.call(&Interrupt { attempt, cause, reason, partial_gang }).await;
             }
         }
     }
@@ -80,7 +81,8 @@ impl Worker {
         tracing::warn!("run {}: {reason}", attempt.run.short());
         // The leader's report may end this task first.
         let (client, cause) = (self.client.clone(), Cause::Crowded);
-        let report = async move { client.call(&Interrupt { attempt, cause, reason }).await };
+        let interrupt = Interrupt { attempt, cause, reason, partial_gang: None };
+        let report = async move { client.call(&interrupt).await };
         _ = tokio::spawn(report).await;
     }
 

@@ -141,6 +141,9 @@ impl Task {
             Ok(mesh) => mesh,
             Err(error) => return Ok(Some(Report::Failed(Cause::Lost, error.to_string()))),
         };
+        if let Some(size) = mesh.as_ref().map(Mesh::size).filter(|&size| size <= followers) {
+            report(&Report::PartialGang(size));
+        }
         let outcome = self.execute(mesh, dir, updates);
         Ok(Some(outcome.unwrap_or_else(|error| Report::Failed(Cause::WorkerFault, error.message))))
     }

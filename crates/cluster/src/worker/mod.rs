@@ -110,7 +110,8 @@ pub fn work(options: Options) -> Result<()> {
             machine: machine.or_else(machine::identity).unwrap_or_else(machine::host_name),
             pid,
             threads,
-            memory_bytes: memory.limit,
+            // A run whose estimate is over the second limit is refused.
+            memory_bytes: memory.limit.min(fabric_engine::MemoryNeeds::available()),
             ..WorkerStatus::default()
         },
         scratch: scratch.path().to_owned(),
@@ -194,7 +195,10 @@ impl Worker {
                 let attempts = self.attempts().iter().map(report).collect();
                 let next_claim = self.claims().first_unanswered();
                 let trouble = self.check_disk().err().map(|error| error.message);
-                server_client.call(&Heartbeat { worker, attempts, next_claim, trouble }).await
+                let suspended = self.running().into_iter().filter(|(_, it)| it.is_suspended());
+                let suspended = suspended.map(|(run, _)| run).collect();
+                let beat = Heartbeat { worker, attempts, next_claim, suspended, trouble };
+                server_client.call(&beat).await
             });
             let to_drop = to_drop.await?;
             self.drop_attempts(|id| to_drop.contains(id));

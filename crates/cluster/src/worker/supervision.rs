@@ -5,7 +5,7 @@ use std::os::unix::process::ExitStatusExt;
 use std::path::Path;
 use std::process::ExitStatus;
 use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::Relaxed};
-use std::sync::{Arc, Mutex, MutexGuard};
+use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
 use rustix::process::{Pid, Signal, kill_process};
@@ -35,6 +35,8 @@ pub(super) struct AttemptState {
     pub began: Instant,
     /// The other workers of a split run would take it for dead.
     is_split: bool,
+    /// See [`crate::api::Interrupt::partial_gang`].
+    pub partial_gang: OnceLock<usize>,
     pub tenths: AtomicU8,
     /// Whether its process has yet to end.
     pub is_running: AtomicBool,
@@ -71,6 +73,7 @@ impl AttemptState {
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
             is_split: job.job_options.followers > 0,
+            partial_gang: OnceLock::new(),
             tenths: AtomicU8::new(0),
             is_running: AtomicBool::new(true),
             bytes: AtomicU64::new(0),
@@ -113,10 +116,11 @@ impl AttemptState {
 
     pub fn can_be_suspended(&self) -> bool {
         self.is_running.load(Relaxed)
-            && !(self.is_interactive
-                || self.is_split
-                || self.is_idle()
-                || *self.is_suspended.borrow())
+            && !(self.is_interactive || self.is_split || self.is_idle() || self.is_suspended())
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        *self.is_suspended.borrow()
     }
 
     pub fn suspend(self: Arc<Self>) -> Suspension {
@@ -211,6 +215,7 @@ impl Worker {
                 Ok(Report::Freed(count)) => used = used.saturating_sub(count),
                 Ok(Report::CanGrow) => state.has_windows.store(true, Relaxed),
                 Ok(Report::MostlyWaiting) => used = 0,
+                Ok(Report::PartialGang(size)) => _ = state.partial_gang.set(size),
                 Ok(Report::Tenths(done)) => state.tenths.store(done, Relaxed),
                 Ok(Report::Note(note)) => tracing::info!("{note}"),
                 Ok(Report::Done(result)) => outcome = Some(Ok(*result)),

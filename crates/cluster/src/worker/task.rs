@@ -51,6 +51,8 @@ pub(super) enum Report {
     /// It holds a partition of a split run, which mostly waits for the other workers. If that counted
     /// as a busy core, one split run could stop all other work for as long as it took.
     MostlyWaiting,
+    /// It leads a split run on only so many workers.
+    PartialGang(usize),
     Tenths(u8),
     /// Something for the worker's log.
     Note(String),

@@ -2,6 +2,9 @@
 
 use std::fs;
 
+use fabric_cluster::Cause;
+
+use super::scheduling::causes;
 use super::{Cluster, bundle};
 use crate::harness::names_in;
 
@@ -49,4 +52,18 @@ fn cancelling_a_sweep_that_has_ended_changes_nothing() {
     let cancel = format!("sweeps cancel {}", cluster.sweep_of(1));
     cluster.call(&cancel).exits(0).prints("has ended already");
     cluster.call("sweeps list").exits(0).prints("ended");
+}
+
+#[test]
+fn a_result_that_gets_its_tables_is_not_committed_again_and_its_fetch_can_be_repeated() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.call("sweep scenario.toml --scheme hpcc --metrics-only --out figures").exits(0);
+    let fetch = format!("runs fetch {} --out", cluster.runs()[0].key);
+    cluster.call(&format!("{fetch} f")).exits(0);
+    cluster.call(&format!("{SWEEP} 1")).exits(0);
+    for out in ["f", "g"] {
+        cluster.call(&format!("{fetch} {out}")).exits(0);
+        cluster.test_dir.call(&format!("check {out}")).exits(0);
+    }
+    assert_eq!(causes(&cluster.runs()[0]), [Cause::Committed, Cause::Remade]);
 }

@@ -1,5 +1,6 @@
 //! Runs that wait for memory or for a core, and runs that do not wait.
 
+use fabric_cluster::api::{Claim, Interrupt, Join};
 use fabric_cluster::{Cause, RunRecord, State};
 
 use super::servers::kill;
@@ -15,7 +16,7 @@ switch = { buffer = "256MB" }
 background = [{ hosts = "all", bytes = "16KiB", load = 0.1, duration = "10us" }]
 "#;
 
-fn causes(run: &RunRecord) -> Vec<Cause> {
+pub(super) fn causes(run: &RunRecord) -> Vec<Cause> {
     run.attempts.iter().filter_map(|attempt| Some(attempt.ending.as_ref()?.cause)).collect()
 }
 
@@ -107,8 +108,6 @@ fn a_run_that_a_worker_refuses_by_its_estimate_of_memory_has_not_crashed() {
 
 #[test]
 fn a_missing_input_counts_against_a_run_only_if_every_server_is_up() {
-    use fabric_cluster::api::{Claim, Interrupt, Join};
-
     let (cluster, build) = (Cluster::with_workers(0), || fabric_study::BUILD.to_owned());
     cluster.queue_run();
     let try_once = || {
@@ -116,7 +115,10 @@ fn a_missing_input_counts_against_a_run_only_if_every_server_is_up() {
             cluster.remote.call(&Join { build: build(), status: Default::default() }).ok()?;
         let claim = Claim { build: build(), worker, claim: 0, room: Default::default() };
         let (attempt, reason) = (cluster.remote.call(&claim).ok()??.attempt, String::new());
-        cluster.remote.call(&Interrupt { attempt, cause: Cause::MissingInput, reason }).ok()
+        cluster
+            .remote
+            .call(&Interrupt { attempt, cause: Cause::MissingInput, reason, partial_gang: None })
+            .ok()
     };
     cluster.kill_server("server-3");
     (0..3).for_each(|_| wait_for("an attempt", try_once));
@@ -156,4 +158,34 @@ training = [{ collective = "all-to-all", ranks = 128, bytes = "32MiB", iteration
     cluster.call("run sampled.toml --out o").exits(3).complains("no worker has more");
     assert!(worker.complained().contains("goes on with 1 of its cores"), "{}", worker.complained());
     assert_eq!(causes(&cluster.runs()[0]), [Cause::OutOfMemory]);
+}
+
+#[test]
+fn a_run_waits_for_the_large_worker_although_everything_was_restarted() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.test_dir.write("large.toml", LARGE);
+    let note = cluster.test_dir.path("c/server-1/largest-worker");
+    wait_for("the server to note its worker", || note.exists().then_some(()));
+    cluster.test_dir.call("cluster down --dir c").exits(0);
+    cluster.up(0);
+
+    let _small = cluster.start(&format!("{WORKER} --memory-mb 10"));
+    let sweep = cluster.start("sweep large.toml --metrics-only --out o");
+    let run = cluster.run_where("an attempt to end", |run| !causes(run).is_empty());
+    assert_eq!(run.state, State::Queued);
+    cluster.up(1);
+    sweep.wait().exits(0);
+}
+
+#[test]
+fn a_run_that_one_worker_refuses_by_its_estimate_goes_to_one_with_a_higher_limit() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let _busy = cluster.start(&format!("sweep scenario.toml --scheme hpcc {ENDLESS} --out long"));
+    cluster.run_where("the long run", |run| run.state == State::Running);
+    let (long, worker) = (cluster.sweep_of(1), format!("{WORKER} {}", super::THERE));
+    let _small = cluster.test_dir.start_under("env FABRIC_BENCH_MEMORY=1kB", &worker);
+    let sweep = cluster.start("sweep scenario.toml --scheme hpcc --seed 5 --out o");
+    cluster.run_where("its refusal", |run| run.seed == 5 && !causes(run).is_empty());
+    cluster.call(&format!("sweeps cancel {long}")).exits(0);
+    sweep.wait().exits(0);
 }

@@ -148,7 +148,15 @@ fn what_etcd_could_not_hold_is_refused_for_good_and_not_put_off() {
     for refusal in [
         join(WorkerStatus { name: long.clone(), ..WorkerStatus::default() }).err(),
         join(WorkerStatus { threads: usize::MAX, ..WorkerStatus::default() }).err(),
-        remote.call(&Heartbeat { worker, attempts: Vec::new(), next_claim: 0, trouble }).err(),
+        remote
+            .call(&Heartbeat {
+                worker,
+                attempts: Vec::new(),
+                next_claim: 0,
+                suspended: Vec::new(),
+                trouble,
+            })
+            .err(),
         remote.call(&FindRun { key: long.clone() }).err(),
         remote.call(&FindSweep { id: long.clone() }).err(),
         list(ListRuns { after: Some(long.clone()), ..ListRuns::default() }),

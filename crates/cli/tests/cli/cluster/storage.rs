@@ -171,7 +171,7 @@ fn a_result_without_tables_is_served_until_a_sweep_that_needs_them_has_replaced_
     cluster.run_where("its submission", |run| !run.wanted_by.is_empty());
     let attempt = cluster.begin_attempt();
     let (cause, reason) = (Cause::InvalidScenario, String::new());
-    cluster.remote.call(&Interrupt { attempt, cause, reason }).unwrap();
+    cluster.remote.call(&Interrupt { attempt, cause, reason, partial_gang: None }).unwrap();
     failed.wait().exits(3);
     assert_eq!(now().result, first.result);
 

@@ -634,7 +634,7 @@ fn a_lost_result_returns_with_a_sound_copy_although_its_rerun_was_cancelled_or_h
             cluster.remote.call(&CancelSweep { sweep: cluster.sweep_of(1) }).unwrap();
         } else {
             let (cause, reason) = (Cause::InvalidScenario, String::new());
-            cluster.remote.call(&Interrupt { attempt, cause, reason }).unwrap();
+            cluster.remote.call(&Interrupt { attempt, cause, reason, partial_gang: None }).unwrap();
         }
         again.wait().exits(3);
         assert!(cluster.run_where("its end", |run| run.state == state).result.is_none());

@@ -112,6 +112,7 @@ fn an_idle_worker_repeats_a_slow_run_and_the_slow_one_is_told_to_drop_it() {
         worker: slow.worker,
         attempts: vec![(slow, 0)],
         next_claim: slow.claim + 1,
+        suspended: Vec::new(),
         trouble: None,
     };
     wait_for("word to drop it", || cluster.remote.call(&beat).unwrap().pop());
@@ -130,6 +131,7 @@ fn a_run_whose_answer_never_reached_its_worker_is_handed_out_again() {
         worker: unheard.worker,
         attempts: vec![],
         next_claim: unheard.claim + 1,
+        suspended: Vec::new(),
         trouble: None,
     };
     wait_for("its release", || cluster.remote.call(&beat).unwrap().pop());
@@ -341,7 +343,13 @@ fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
     let status = WorkerStatus { machine: "broken".into(), trouble, ..WorkerStatus::default() };
     let trouble = status.trouble.clone();
     let broken = cluster.remote.call(&Join { build: BUILD.into(), status }).unwrap();
-    let beat = Heartbeat { worker: broken, attempts: Vec::new(), next_claim: 0, trouble };
+    let beat = Heartbeat {
+        worker: broken,
+        attempts: Vec::new(),
+        next_claim: 0,
+        suspended: Vec::new(),
+        trouble,
+    };
     let _run = cluster.start(&format!("run scenario.toml --scheme hpcc {ENDLESS} --out o"));
     let sound = cluster.start("cluster worker --threads 1 --scratch s");
     let child_but = |killed: u32| {
@@ -442,7 +450,10 @@ fn a_checkpoint_that_is_not_stored_forgives_no_crash() {
     let cluster = Cluster::new("--servers 1 --workers 0");
     let _run = cluster.start("run scenario.toml --scheme hpcc --out o");
     let (attempt, reason) = (cluster.take_a_run().attempt, "it crashed".into());
-    cluster.remote.call(&Interrupt { attempt, cause: Cause::Crashed, reason }).unwrap();
+    cluster
+        .remote
+        .call(&Interrupt { attempt, cause: Cause::Crashed, reason, partial_gang: None })
+        .unwrap();
     let (attempt, blob) = (cluster.take_a_run().attempt, Hash::of(b"state"));
     let publish = PublishCheckpoints { attempt, checkpoints: vec![blob], needed: vec![blob] };
 

@@ -1,0 +1,41 @@
+//! The runs that are suspended for interactive work.
+//!
+//! Servers that decided at the same moment would each take a core from the same owner. So a change is made only
+//! by a server that has seen the one before.
+
+use serde::{Deserialize, Serialize};
+
+use super::{Ledger, keys};
+use crate::error::Result;
+use crate::etcd::{Guard, Op};
+use crate::{Hash, WorkerId};
+
+/// Those of one worker.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Suspensions {
+    /// The worker's claim that brought the last of them.
+    pub claim: u64,
+    pub runs: Vec<Suspension>,
+}
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Suspension {
+    pub run: Hash,
+    /// The sampled run whose helper has its core, if a helper has.
+    pub for_windows_of: Option<Hash>,
+}
+
+impl Ledger {
+    /// Returns false if any worker's have changed since the revision that was `seen`, or if this one has gone.
+    pub async fn put_suspensions(
+        &self,
+        worker: WorkerId,
+        suspensions: &Suspensions,
+        seen: i64,
+    ) -> Result<bool> {
+        let last = || keys::LAST_SUSPENSION.to_owned();
+        let guards = [Guard::Unchanged(last(), seen), Guard::Present(keys::worker(worker))];
+        let ops = [Op::put(keys::suspended(worker), suspensions), Op::put(last(), &worker)];
+        Ok(self.etcd.transact(&guards, &ops).await?.is_some())
+    }
+}
