@@ -56,6 +56,8 @@ pub struct WindowEnd {
     pub deadlocks: u64,
     /// The cycles of pauses that may or may not lock it.
     pub untested_cycles: u64,
+    /// Whether it began with the run and the load ended in it, so that its records are all those of a packet run.
+    pub is_whole_run: bool,
 }
 
 /// What a window reports while it runs, in order of time.
@@ -84,7 +86,7 @@ pub fn run_window(
     let useful = crate::useful_threads(&fabric.topology);
     let interval = barrier_interval(fabric);
     let (mut cycles, mut work, mut from) = (CycleFinder::default(), Work::default(), start.now);
-    let mut drained_at = None;
+    let (mut drained_at, mut is_done) = (None, false);
     let mut run = |states, until: Time, on_event: &mut dyn FnMut(WindowEvent)| {
         let growth = Some(Growth { max_threads: cores.most(fabric).min(useful), spare });
         let budget =
@@ -107,10 +109,10 @@ pub fn run_window(
                 on_event(WindowEvent::Records(records));
                 // As in a run, an epoch that has begun keeps its last barrier.
                 let end_of_epoch = from.next_multiple(EPOCH);
-                from = report.next_event;
+                (from, is_done) = (report.next_event, report.progress.busy_hosts == 0);
                 if now < end_of_epoch {
                     from = from.clamp(now, end_of_epoch - Duration::from_picos(1));
-                } else if report.progress.busy_hosts == 0 {
+                } else if is_done {
                     drained_at = Some(now);
                 }
             }
@@ -126,7 +128,9 @@ pub fn run_window(
     // A watchdog would act on a cycle that lasts, but without one this is the only sign of a deadlock.
     let ends_in_cycle = has_cycle(&end.nodes, fabric);
     let mut out = Outbox::default();
-    end.nodes.into_iter().for_each(|node| node.finish_without_workload(fabric, until, &mut out));
+    let is_whole_run = is_done && start.now == Time::ZERO;
+    let finish = if is_whole_run { Node::finish } else { Node::finish_without_workload };
+    end.nodes.into_iter().for_each(|node| finish(node, fabric, until, &mut out));
     out.records.iter().for_each(|record| cycles.observe(record, fabric));
     on_event(WindowEvent::Records(out.records));
     let test = DeadlockTest { experiment, control, threads, work, progress: 1.0 };
@@ -139,6 +143,7 @@ pub fn run_window(
         transmissions: work.transmissions,
         deadlocks: count(Incident::Deadlock),
         untested_cycles: count(Incident::UntestedCycle) + u64::from(ends_in_cycle),
+        is_whole_run,
     })
 }
 

@@ -46,7 +46,10 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
         source.basis = if sampled(key).is_some() { Engine::Sampled } else { Engine::Fluid };
         let ends =
             within_a_step(on_any_critical_path(ends, key.metric, &measured), key.metric, run);
-        intervals.insert(key, gaps::widen(ends, key, source, &measured, run));
+        // A window that held the whole run has had the luck of a packet run.
+        let unlucky =
+            sampled(key).map_or(Some(fluid), |it| (it.high != Some(it.low)).then_some(it.figure));
+        intervals.insert(key, gaps::widen(ends, unlucky, key, source, &measured, run));
     }
     for (key, time) in measured.iter().filter(|it| it.0.metric == Metric::IterationTime) {
         let more = error_of_checkpoint(time, &sources[key], &intervals, &measured, run);
@@ -148,11 +151,9 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
             [1.0 / FLUID_TRANSFER_ERROR, FLUID_TRANSFER_ERROR]
                 .map(|it| figure + network * (it - 1.0))
         }
-        CollectiveTime
-        | BusBandwidth
-        | BusBandwidthMin
-        | ExposedCommunication
-        | CriticalCollectiveTime => within(FLUID_TRANSFER_ERROR),
+        CollectiveTime | BusBandwidth | ExposedCommunication | CriticalCollectiveTime => {
+            within(FLUID_TRANSFER_ERROR)
+        }
         LastDelivery if !are_jobs.is_empty() && !are_jobs.contains(&false) => {
             within(FLUID_TRANSFER_ERROR)
         }
@@ -168,20 +169,17 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
         // The fluid model keeps only the totals of a connection's slices, which hide the slowest.
         SlowdownP99 if are_jobs.contains(&true) => [figure / FLUID_TAIL_ERROR, f64::INFINITY],
         ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | SlowdownP50
-        | SlowdownP99 | IterationP99 | Throughput => within(FLUID_TAIL_ERROR),
+        | SlowdownP99 | IterationP99 | BusBandwidthMin | Throughput => within(FLUID_TAIL_ERROR),
         PausedShare | PausedShareMax | PauseFrames | LongestPause | Deadlocks
             if run.lossless_priorities.is_empty() =>
         {
             [0.0; 2]
         }
         // The fluid model shares a link evenly among equal QPs. With packets, their phases can favour a few.
-        Fairness | FairnessMin | VictimShare => {
-            [0.0, (figure + FLUID_SHARE_ERROR).min(figure.max(1.0))]
-        }
-        PausedShare | PausedShareMax => [
-            (figure - FLUID_SHARE_ERROR).max(0.0),
-            (figure + FLUID_SHARE_ERROR).min(figure.max(1.0)),
-        ],
+        Fairness | FairnessMin => [0.0, (figure + FLUID_SHARE_ERROR).min(figure.max(1.0))],
+        VictimShare => [0.0, figure + FLUID_SHARE_ERROR],
+        // One pause can be all of a share, and packets need not have that pause.
+        PausedShare | PausedShareMax => [0.0, (figure + FLUID_SHARE_ERROR).min(figure.max(1.0))],
         // A message is lost only with its packets.
         Undelivered if figure == 0.0 && run.drops.total() == 0 => [0.0; 2],
         // Only packets show whether headroom is enough, and whether a cycle of pauses locks.

@@ -39,6 +39,11 @@ pub enum Effect {
         #[serde(default)]
         count: Option<u64>,
     },
+    /// A message can end earlier or later than in the fluid model, by a limited time.
+    Luck {
+        /// That time.
+        ns: u64,
+    },
     /// Times, bandwidths, queues and pauses can be worse by any amount.
     Worse,
     /// They can be better by any amount.

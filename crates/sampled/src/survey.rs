@@ -58,11 +58,18 @@ pub(crate) struct BusyTimes {
     /// A time is kept whenever the transfers have added up to this much more.
     stride: Duration,
     to_next: Duration,
+    /// The longest time of a message that belongs to no read, write or job.
+    longest_message: Duration,
 }
 
 impl Default for BusyTimes {
     fn default() -> Self {
-        Self { times: Vec::new(), stride: Duration::from_micros(1), to_next: Duration::ZERO }
+        Self {
+            times: Vec::new(),
+            stride: Duration::from_micros(1),
+            to_next: Duration::ZERO,
+            longest_message: Duration::ZERO,
+        }
     }
 }
 
@@ -110,9 +117,19 @@ impl Survey {
             if part.tag < MAX_TAGS {
                 let count = self.busy_times.len().max(part.tag as usize + 1);
                 self.busy_times.resize_with(count, BusyTimes::default);
-                self.busy_times[part.tag as usize].add(span);
+                let own = &mut self.busy_times[part.tag as usize];
+                own.add(span);
+                if part.kind == PartKind::Messages {
+                    own.longest_message = own.longest_message.max(span.length());
+                }
             }
         }
+    }
+
+    /// Returns the longest time of a message with one of these `tags` that belongs to no read, write or job.
+    pub fn longest_message(&self, tags: &[u32]) -> Duration {
+        let own = tags.iter().filter_map(|&tag| self.busy_times.get(tag as usize));
+        own.map(|it| it.longest_message).max().unwrap_or_default()
     }
 
     /// Returns whether it is known that no message with this `tag` has crossed the network.

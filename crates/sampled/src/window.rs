@@ -59,6 +59,8 @@ pub(crate) struct WindowResult {
     /// The number of each promise that was broken, with one way in which it was.
     pub(crate) broken_promises: Vec<(u8, String)>,
     pub(crate) transmissions: u64,
+    /// See [`WindowEnd::is_whole_run`].
+    pub(crate) is_whole_run: bool,
 }
 
 /// Returns how long after a hand-over the packets' queues and pauses can be relied on.
@@ -97,12 +99,28 @@ impl PacketWindow<'_> {
                 if let Some(meter) = &mut meter {
                     meter.add(&batch);
                 }
-                records.extend(batch.into_iter().filter_map(|it| kept(it, measured.from, fabric)));
+                // A window that begins with the run may turn out to hold all of it.
+                match measured.from {
+                    Time::ZERO => records.extend(batch),
+                    from => {
+                        records.extend(batch.into_iter().filter_map(|it| kept(it, from, fabric)))
+                    }
+                }
             }
         };
         let end =
             run_window(experiment, &start, measured.from..self.until, threads, &control, on_event)?;
-        let WindowEnd { state, pairs_in_flight, transmissions, deadlocks, untested_cycles } = end;
+        let WindowEnd {
+            state,
+            pairs_in_flight,
+            transmissions,
+            deadlocks,
+            untested_cycles,
+            is_whole_run,
+        } = end;
+        if measured.from == Time::ZERO && !is_whole_run {
+            records = records.into_iter().filter_map(|it| kept(it, Time::ZERO, fabric)).collect();
+        }
         let progress = meter.expect("the window has warmed up").finish(&state);
         let settled = self.until - warm_up(fabric);
         let timeouts =
@@ -116,6 +134,7 @@ impl PacketWindow<'_> {
             transmissions,
             deadlocks,
             untested_cycles,
+            is_whole_run,
             ..measured
         })
     }
@@ -157,6 +176,7 @@ impl PacketWindow<'_> {
             untested_cycles: 0,
             broken_promises: broken.collect(),
             transmissions: 0,
+            is_whole_run: false,
         })
     }
 

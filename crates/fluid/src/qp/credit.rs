@@ -3,7 +3,8 @@
 
 use std::collections::VecDeque;
 
-use fabric_model::schemes::{CcEvent, GrantConfig};
+use fabric_model::schemes::{CcEvent, CreditRules, GrantConfig};
+use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::control::{Control, in_window};
@@ -27,9 +28,14 @@ pub(super) struct Credit {
 }
 
 impl Credit {
-    /// Gives a QP that was idle what it may send unasked.
-    pub fn wake(&mut self, config: &GrantConfig, control: &Control) {
-        self.balance = self.balance.max(control.path.line_rate.bytes_in(config.speculative) as u64);
+    /// Gives a QP that was idle what it may send unasked. Under RCCC it may do so only until it has heard from the
+    /// receiver, which takes the time `to_answer`.
+    pub fn wake(&mut self, config: &GrantConfig, to_answer: Picos, control: &Control) {
+        let unasked = match config.rules {
+            CreditRules::StreamOffsets => config.speculative,
+            CreditRules::Rccc { .. } => config.speculative.min(Duration::from_picos(to_answer)),
+        };
+        self.balance = self.balance.max(control.path.line_rate.bytes_in(unasked) as u64);
     }
 
     /// Takes in the grants that have arrived.

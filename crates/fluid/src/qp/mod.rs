@@ -219,7 +219,8 @@ impl Qp {
         if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting)
             && self.messages.is_empty()
         {
-            credit.wake(config, &self.control);
+            let round_trip = self.route.there(cx.net.packet) + self.route.back;
+            credit.wake(config, round_trip + cx.net.step, &self.control);
         }
         self.end += cx.net.on_wire(ready.message.bytes);
         self.posted += 1;

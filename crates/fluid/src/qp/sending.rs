@@ -111,7 +111,10 @@ impl Qp {
         }
         if let Some(credit) = &mut self.credit {
             credit.catch_up(&mut self.control, cx);
-            bytes = bytes.min(credit.balance as f64);
+            // A limit is spread over the step, which must not delay a rest that has all its credit.
+            if credit.balance < self.end - self.sent {
+                bytes = bytes.min(credit.balance as f64);
+            }
         }
         if bytes < 1.0 {
             self.pacer.held_until = NEVER;

@@ -12,8 +12,10 @@ const OF_EARLIER_VERSION: &str =
     "an earlier version made the estimate, and did not record what it left out";
 
 /// Returns the interval with these `ends`, widened by every gap of the `run` that can move its figure.
+/// `unlucky` is that figure, if [luck](Effect::Luck) can have moved it.
 pub(super) fn widen<'a>(
     mut ends: [f64; 2],
+    unlucky: Option<f64>,
     key: &MetricKey,
     source: &Provenance,
     figures: &Metrics,
@@ -32,7 +34,13 @@ pub(super) fn widen<'a>(
     for gap in estimation.gaps.iter().filter(applies) {
         let before = ends;
         for &effect in &gap.effects {
-            let [low, high] = reach(effect, ends, key.metric, source, figures, run);
+            let [low, high] = match (effect, unlucky) {
+                (Effect::Luck { ns }, Some(figure)) => {
+                    let of = (source.load.as_deref(), key.metric);
+                    with_luck(figure, ns as f64, of, figures, run).unwrap_or(ends)
+                }
+                _ => reach(effect, ends, key.metric, source, figures, run),
+            };
             ends = [ends[0].min(low), ends[1].max(high)];
         }
         if ends != before
@@ -65,7 +73,7 @@ fn counts(metric: Metric, effect: Effect) -> bool {
         Effect::Undelivered => metric == Metric::Undelivered,
         Effect::Deadlocks => metric == Metric::Deadlocks,
         Effect::Pauses => metric == Metric::PauseFrames,
-        Effect::Stall { .. } | Effect::Worse | Effect::Better => false,
+        Effect::Stall { .. } | Effect::Luck { .. } | Effect::Worse | Effect::Better => false,
     }
 }
 
@@ -114,6 +122,28 @@ fn reach(
     }
 }
 
+/// Returns the least and the most that a `figure` becomes if one message ends so many `ns` earlier or later.
+fn with_luck(
+    figure: f64,
+    ns: f64,
+    of @ (tag, metric): (Option<&str>, Metric),
+    figures: &Metrics,
+    run: &Summary,
+) -> Option<[f64; 2]> {
+    use Metric::*;
+    let after = |ns: f64| match metric {
+        SlowdownP99 => Some(ns * f64::INFINITY),
+        Throughput | VictimShare => {
+            let own = figures.get(MetricKey { load: tag.map(str::to_owned), metric: LastDelivery });
+            let time = own.or(figures.get(LastDelivery)).filter(|it| it.is_normal())?;
+            Some(figure * time / (time + ns).max(0.0))
+        }
+        _ => Stall { ns, slowed_collectives: 1.0 }.applied_to(figure, of, figures, run),
+    };
+    let (a, b) = after(-ns).zip(after(ns))?;
+    Some([a.min(b).max(0.0), a.max(b)])
+}
+
 /// A time for which the traffic of a load stands still once.
 #[derive(Clone, Copy)]
 pub struct Stall {
@@ -140,10 +170,11 @@ impl Stall {
         });
         let iterations = own.map(|load| load.operations).min().unwrap_or(1).max(1) as f64;
         let slowed_share = (self.slowed_collectives / iterations).min(1.0);
+        let of_load = |metric| figures.get(MetricKey { load: tag.map(str::to_owned), metric });
         // A mean bandwidth, if this share of the collectives has the stall.
         let bandwidth = |share: f64| {
-            let time =
-                figures.get(MetricKey { load: tag.map(str::to_owned), metric: CollectiveTime })?;
+            // A collective that has the mean bandwidth takes less than the mean time, but no less than this.
+            let time = of_load(CollectiveTime)? * of_load(BusBandwidthMin)? / of_load(metric)?;
             Some(figure * (1.0 - share + share * time / (time + self.ns).max(0.0)))
                 .filter(|it| !it.is_nan())
         };

@@ -179,9 +179,20 @@ impl<'a> FabricEvidence<'a> {
         let is_cut_for_good = !faults.is_empty() && faults.iter().all(|it| it.until == Time::NEVER);
         let failed =
             if key.load.is_none() { self.sum(|it| it.failed_messages as f64) } else { 0.0 };
+        let failed = failed + self.cut_off(key) as f64;
         let is_sure =
             failed > 0.0 || (fluid > 0.0 && is_cut_for_good && self.run.summary.drops.total() == 0);
         Range::exactly(fluid.max(failed)).including(f64::from(u8::from(is_sure)))
+    }
+
+    /// Returns the least number of messages that a packet run still has under way at the time in `until`.
+    fn cut_off(&self, key: &MetricKey) -> usize {
+        let stop = self.run.experiment.fabric.settings.stop_time();
+        let tags = key.load.as_ref().map(|it| self.run.tags_under(it));
+        let whole = self.samples.iter().find(|it| it.is_exact() && it.window.span.until >= stop);
+        let parts = whole.into_iter().flat_map(|it| &it.packets.progress);
+        let own = parts.filter(|(part, _)| tags.as_ref().is_none_or(|it| it.contains(&part.tag)));
+        own.filter(|(_, progress)| progress.is_unfinished).count()
     }
 
     /// The share is that of one operation. If a window held it, the figure is the largest share in any window, or halfway
@@ -214,7 +225,11 @@ impl<'a> FabricEvidence<'a> {
         };
         let Range { figure, low, high } = range.widened(NOISE_OF_SHARES);
         let (low, high) = (low - MIN_NOISE_OF_SHARES, high + MIN_NOISE_OF_SHARES);
-        let range = Range { figure, low: low.max(0.0), high: high.min(1.0) };
+        // Packets need not have the longest pause, even if a window had it, because that inherited its queue.
+        let longest = self.run.metrics.get(Metric::LongestPause).unwrap_or_default();
+        let of_one_pause = worst.map_or(0.0, |it| longest / it.length().as_nanos().max(1) as f64);
+        let range =
+            Range { figure, low: low.min(figure - of_one_pause).max(0.0), high: high.min(1.0) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
         if is_untested { self.run.with_fluid_interval(range, key) } else { range }

@@ -18,9 +18,10 @@ mod tails;
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use fabric_measure::estimates::FLUID_TAIL_ERROR;
 use fabric_measure::{Better, Metric, MetricKey};
 use fabric_model::units::Time;
-use fabric_records::{Estimate, Gap, Load, LoadKind, MessageCounts, SampledWindow, Sampling};
+use fabric_records::{Estimate, Gap, SampledWindow, Sampling};
 
 pub(crate) use fluid_run::FluidRun;
 
@@ -54,10 +55,10 @@ pub(crate) fn combine(
     let coverage = (covered / run.survey.transmissions().max(1.0)).min(1.0);
     let fabric = FabricEvidence::of(run, samples, solos, coverage)?;
     let of_key = |(key, fluid): (&MetricKey, f64)| {
-        let range = of_whole_run(run, samples, key)
+        let range = of_whole_run(samples, key)
             .or_else(|| fabric.estimate(key, fluid))
             .or_else(|| estimate(run, samples, solos, key, fluid))?;
-        Some((key.clone(), range))
+        (range.figure.is_finite() && range.low.is_finite()).then(|| (key.clone(), range))
     };
     let finished = run.metrics.iter().filter(|(key, fluid)| {
         fluid.is_finite() && run.sources.get(key).is_none_or(|it| it.never_finished.is_none())
@@ -93,7 +94,7 @@ pub(crate) fn combine(
     let watchdog = std::array::from_fn(|kind| all.iter().map(|it| it.packets.watchdog[kind]).sum());
     Ok(Combined {
         sampling,
-        gaps: crate::gaps::windows::find(&all, !run.stalls.is_empty()),
+        gaps: crate::gaps::windows::find(&all, !run.stalls.is_empty(), &run.experiment.fabric),
         watchdog,
     })
 }
@@ -114,22 +115,11 @@ fn worst_of_loads(key: &MetricKey, own: Range, all: &BTreeMap<MetricKey, Range>)
     of_loads.fold(own, |worst, (_, &range)| worst.zip(range, worse))
 }
 
-/// Returns the exact figure, if one window has had all the network's traffic from start to end. A window measures neither
-/// the operations of jobs nor the messages inside scale-up domains, so with those it knows only the fabric's figures.
-fn of_whole_run(run: &FluidRun<'_>, samples: &[Sample], key: &MetricKey) -> Option<Range> {
-    use Metric::*;
-    let sample =
-        samples.iter().find(|it| it.is_exact() && it.window.span.until >= run.survey.end())?;
-    let [fluid, packets] = [&sample.fluid, &sample.packets.progress]
-        .map(|it| it.values().map(|it| it.bytes).sum::<i64>());
-    let is_job =
-        |load: &Load| matches!(load.kind, LoadKind::Collective { .. } | LoadKind::Job { .. });
-    let MessageCounts { total, delivered, delivered_bytes, .. } = run.summary.messages;
-    let is_measured =
-        matches!(key.metric, PauseFrames | LongestPause | PeakQueue | PeakBuffer | TrimmedPackets)
-            || (packets as u64 == delivered_bytes && !run.summary.loads.iter().any(is_job));
-    let figure = sample.packets.figures.get(key)?;
-    (packets == fluid && delivered == total && is_measured).then(|| Range::exactly(figure))
+/// Returns the exact figure, if one window has had the whole run and delivered all of it.
+fn of_whole_run(samples: &[Sample], key: &MetricKey) -> Option<Range> {
+    let mut exact = samples.iter().filter(|it| it.is_exact()).map(|it| &it.packets);
+    let whole = exact.find(|it| it.is_whole_run && it.failed_messages == 0)?;
+    whole.figures.get(key).map(Range::exactly)
 }
 
 /// Returns the estimate of a figure of the load, unless no window has had any of that load.
@@ -175,7 +165,13 @@ fn estimate(
                 let longest = run.metrics.get(&key)?;
                 Some(estimate(run, samples, solos, &key, longest)?.map(|it| fluid + it - longest))
             });
-            tails.fold(range, |range, tail| range.including(tail.low).including(tail.high))
+            // So can the last of other messages, since windows measure only their mean pace.
+            let longest = run.survey.longest_message(&run.tags_under(tag)).as_nanos() as f64;
+            let last =
+                Range::exactly(longest).widened(FLUID_TAIL_ERROR).map(|it| fluid + it - longest);
+            tails
+                .chain([last])
+                .fold(range, |range, tail| range.including(tail.low).including(tail.high))
         }
         CollectiveTime | ExposedCommunication | CriticalCollectiveTime => {
             stretch_of(tag)?.map(|it| fluid * it)

@@ -94,6 +94,10 @@ pub(super) fn mean(all: &[Measured], fluid_deviation: f64, hidden: f64) -> Optio
     let margin = STANDARD_ERRORS * (trust * noise + hidden * hidden).sqrt();
     let margin = margin.max(SHARE_OF_CORRECTION * trust * mean.abs());
     // The fluid model is now and then much further off than a normal prior allows, so the windows may be right.
-    let range = Range::of_logarithm(trust * mean, margin).including(libm::exp(mean));
+    let mut range = Range::of_logarithm(trust * mean, margin).including(libm::exp(mean));
+    // Windows that contradict that model do not vouch for it on the other side either.
+    if (1.0 - trust) * mean.abs() > margin {
+        range = range.including(UNMEASURED.low).including(UNMEASURED.high);
+    }
     (weights > 0.0).then_some(range)
 }

@@ -99,7 +99,7 @@ pub(super) fn estimate(
         .including(of_windows.filter(|_| !is_alone).map_or(figure, |it| figure.max(fluid * it)));
     let stalled = weight + (1.0 - weight) * unseen_cuts;
     let range = range.including(figure * stalled).widened(NOISE);
-    // Parts of operations, or operations that are faster than the percentile, do not test it.
+    // Parts of operations, or operations that are faster than the percentile, do not test it. A median needs one of about its own time.
     // Nor does one of a series, if each begins with the rates that the last has left.
     let inherits_rates = |own: &Operation| {
         run.keeps_rates_while_idle()
@@ -108,8 +108,10 @@ pub(super) fn estimate(
                 .flatten()
                 .any(|it| it.receiver == own.receiver && it.span.from != own.span.from)
     };
+    let telling =
+        uncorrected / NOISE..=if percent > 50.0 { f64::INFINITY } else { uncorrected * NOISE };
     let tests_it =
-        |it: &Operation| time(it) * NOISE >= uncorrected && is_whole(it) && !inherits_rates(it);
+        |it: &Operation| telling.contains(&time(it)) && is_whole(it) && !inherits_rates(it);
     let untested_share = if loads.iter().flatten().any(tests_it) { 0.0 } else { 1.0 - weight };
     let untested =
         run.with_fluid_interval(Range::exactly(figure), &MetricKey::of_load(tag, metric));

@@ -5,7 +5,7 @@ use fabric_model::{Fabric, SliceLayout};
 use fabric_records::Effect;
 
 use super::usage::{SwitchUsage, Usage};
-use super::{ANY_OVERFLOW, Gaps};
+use super::{ANY_OVERFLOW, ANY_SPEED, Gaps};
 
 pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let (settings, priorities) = (&fabric.settings, &usage.observed.priorities);
@@ -16,6 +16,12 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
         priorities.iter().any(|&it| settings.trims(it)),
         "switches can trim at times that had no packets",
         &[Effect::Trims],
+    );
+    let is_held_back = fabric.needs.depends_on_prompt_acks() || fabric.needs.granting.is_some();
+    gaps.add_if(
+        !is_held_back && at_any_switch(&|it| it.has_trimmed),
+        "senders keep a queue full that trims, and their phases decide whose packets get through",
+        ANY_SPEED,
     );
     gaps.add_if(
         pauses && fabric.topology.has_valley(),

@@ -8,19 +8,23 @@
 //! | `settings` | Every setting, and a plug-in's handlers |
 //! | `faults` | Every fault |
 //! | `buffers` | Whether a switch can run out of room |
+//! | `cuts` | What an unlucky ECN mark can cost |
 //! | `resolution` | What happens in less than a step |
 //! | `windows` | What packets did in the windows, and the fluid model did not |
 //!
 //! See `journal/530-gaps.md`.
 
 mod buffers;
+mod cuts;
 mod faults;
 mod resolution;
 mod settings;
 mod usage;
 pub(crate) mod windows;
 
+use fabric_measure::estimates::FLUID_TAIL_ERROR;
 use fabric_model::Experiment;
+use fabric_model::units::Duration;
 use fabric_records::{Effect, Estimation, Gap};
 
 pub(crate) use faults::{Stall, stalls};
@@ -38,13 +42,30 @@ pub(crate) fn of_pass(experiment: &Experiment, usage: &Usage) -> Estimation {
     let mut gaps = Gaps::default();
     faults::find(&experiment.fabric, usage, &mut gaps);
     buffers::find(&experiment.fabric, usage, &mut gaps);
+    cuts::find(&experiment.fabric, usage, &mut gaps);
     settings::find(experiment, usage, &mut gaps);
     resolution::find(&experiment.fabric, usage, &mut gaps);
+    gaps.add_if(
+        experiment.fabric.settings.until.is_some_and(|it| may_last(it, usage, &gaps)),
+        "packets may not have finished at the time in `until`",
+        &[Effect::Worse, Effect::Undelivered],
+    );
     Estimation {
         step_ns: usage.observed.step.as_nanos(),
         step_bytes: usage.switches.iter().map(|it| it.step_bytes as u64).max().unwrap_or(0),
         gaps: gaps.0,
     }
+}
+
+/// Returns whether a packet run can last as long as `until`, given these other `gaps`.
+fn may_last(until: Duration, usage: &Usage, gaps: &Gaps) -> bool {
+    let more = gaps.0.iter().flat_map(|gap| &gap.effects).map(|effect| match *effect {
+        Effect::Stall { longer_ns: ns, .. } | Effect::Luck { ns } => ns as f64,
+        Effect::Worse => f64::INFINITY,
+        _ => 0.0,
+    });
+    let end = (usage.end + usage.observed.step).as_nanos() as f64;
+    end * FLUID_TAIL_ERROR + more.sum::<f64>() >= until.as_nanos() as f64
 }
 
 #[derive(Default)]

@@ -33,6 +33,7 @@ pub(super) struct SwitchUsage {
     pub was_paused_by_switch: bool,
     /// Whether the switch paused any of its peers.
     pub has_paused: bool,
+    pub has_trimmed: bool,
 }
 
 impl SwitchUsage {
@@ -67,6 +68,7 @@ impl Usage {
                 longest_drain: Duration::ZERO,
                 was_paused_by_switch: false,
                 has_paused: false,
+                has_trimmed: false,
             };
             for record in records {
                 match &record.event {
@@ -79,6 +81,7 @@ impl Usage {
                         let in_step = link.cable.rate.bytes_in(observed.step)
                             + fabric.largest_frame().as_f64();
                         switch.has_paused |= totals.pause_frames_sent > 0;
+                        switch.has_trimmed |= totals.trimmed_packets > 0;
                         switch.step_bytes += in_step;
                         switch.step_bytes_of_port = switch.step_bytes_of_port.max(in_step);
                         switch.peak_queue = switch.peak_queue.max(totals.peak_queue.as_f64());

@@ -133,3 +133,20 @@ fn acks_in_the_queue_of_a_slow_link_speed_up_when_it_recovers() {
         assert_near(("dcqcn", text), engine, CollectiveTime, 0.15);
     }
 }
+
+#[test]
+fn a_window_that_holds_a_whole_job_gives_its_exact_figures() {
+    let text = "topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 4 }
+        servers = { count = 8, gpus = 2 }
+        training = [{ ranks = '0-15', bytes = '1MiB' }]";
+    for metric in [CollectiveTime, BusBandwidthMin, SlowdownP99, LastDelivery] {
+        assert_near(("hpcc", text), SAMPLED, metric, 0.0);
+    }
+}
+
+#[test]
+fn the_rest_of_a_message_that_has_its_credit_leaves_at_line_rate() {
+    let text = "topology = { kind = 'star', hosts = 16, rate = '400Gbps' }
+        training = [{ ranks = 8, collective = 'all-gather', bytes = '4MiB', iterations = 4 }]";
+    assert_near(("credit", text), FLUID, CollectiveTime, 0.1);
+}

@@ -1,5 +1,6 @@
 //! Tests of the hand-over and of whole fluid and sampled runs.
 
+mod contradictions;
 mod deadlocks;
 mod figures;
 mod gaps;

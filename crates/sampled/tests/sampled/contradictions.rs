@@ -1,0 +1,163 @@
+//! Scenarios in which luck, or something that no window shows, takes packets far from the estimates.
+
+use fabric_measure::Metric::{self, *};
+
+use crate::gaps::{FLUID, SAMPLED, interval, run_under};
+
+/// Asserts that the intervals of both engines hold the packets' figure for a `metric`.
+#[track_caller]
+fn assert_held(scheme: &str, text: &str, metric: Metric) {
+    let figure = run_under(scheme, text, &[]).metrics.get(metric).unwrap();
+    for engine in [FLUID, SAMPLED] {
+        let [low, high] = interval(&run_under(scheme, text, engine), metric);
+        assert!((low..=high).contains(&figure), "{engine:?}: {low} to {high} for {figure}");
+    }
+}
+
+/// Returns a file in which each of these `pairs` has a flow of so many `bytes`, and the line of a scenario that names it.
+fn flows(pairs: impl Iterator<Item = (u32, u32)>, bytes: u64) -> (tempfile::TempDir, String) {
+    let folder = tempfile::tempdir().unwrap();
+    let rows = String::from_iter(pairs.map(|(src, dst)| format!("{src},{dst},{bytes},0\n")));
+    let path = folder.path().join("flows.csv");
+    std::fs::write(&path, format!("src,dst,bytes,start_ns\n{rows}")).unwrap();
+    (folder, format!("flows = [{{ file = '{}' }}]", path.display()))
+}
+
+#[test]
+fn one_cut_more_or_less_can_move_the_end_of_a_small_incast() {
+    let (_file, flows) = flows((0..8).map(|it| (2 * it, if it < 7 { 14 } else { 6 })), 1_000_000);
+    for seed in [2, 31194] {
+        let text = format!(
+            "seed = {seed}
+             topology = {{ kind = 'multi-plane', rate = '200Gbps', servers_per_leaf = 8 }}
+             servers = {{ count = 16, gpus = 2, nics = 1 }}
+             storage = {{ hosts = 8, attach = 'own-network' }}
+             {flows}"
+        );
+        assert_held("dcqcn", &text, LastDelivery);
+    }
+}
+
+#[test]
+fn cuts_that_lower_the_target_rate_can_move_the_tail_of_later_reads() {
+    let text = "seed = 31257
+        topology = { kind = 'rail-optimised', rate = '400Gbps', servers_per_leaf = 4, oversubscription = 2 }
+        servers = { count = 8, gpus = 4 }
+        storage = { hosts = 8, attach = 'own-leaves' }
+        reads = [{ servers = 'storage', clients = '0,1,2,3', count = 12, bytes = '1MiB', every = '300us' }]";
+    assert_held("dcqcn-paper", text, ReadP99);
+}
+
+#[test]
+fn a_queue_that_is_shorter_than_a_step_can_mark() {
+    let text = "seed = 910326
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 8, spines = 4, core = 4, pods = 2, rate = '100Gbps' }
+        training = [{ ranks = '2,21,9,5,16,23,25,11,24,12,15,3,8,29,31,26', bytes = '16MiB', iterations = 2, collective = 'broadcast', compute = '500us' }]
+        profile = 'ideal'
+        nic.recovery = 'selective-repeat'
+        routing.balance = 'spray'";
+    assert_held("dcqcn-paper", text, CollectiveTime);
+}
+
+#[test]
+fn luck_is_no_gap_of_a_figure_that_is_far_longer_than_a_recovery() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ clients = '0', servers = '4-15', bytes = '4MB' }]";
+    assert_eq!(run_under("dcqcn", text, FLUID).sources[&ReadP99.into()].unbounded, None);
+}
+
+#[test]
+fn the_mean_pace_of_windows_does_not_test_the_last_message() {
+    let (_file, flows) = flows((1..16).map(|it| (it, 0)), 5_000_000);
+    let text = format!("topology = {{ kind = 'star', hosts = 16 }}\n{flows}");
+    let [fluid, sampled] =
+        [FLUID, SAMPLED].map(|it| interval(&run_under("hpcc", &text, it), LastDelivery)[1]);
+    assert!(sampled >= fluid, "{sampled} for {fluid}");
+}
+
+#[test]
+fn packets_need_not_have_the_one_pause_of_the_fluid_model() {
+    let text = "seed = 30061
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, leaf_uplinks = 4, rate = '100Gbps' }
+        training = [{ ranks = '11,17,14,28,29,2,27,9,0,18,3,13,30,31,23,16', bytes = '16MiB', iterations = 2, algorithm = 'halving-doubling', stragglers = { ranks = 2, delay = '100us', jitter = '200us' } }]
+        reads = [{ servers = '26,28,17,10,20,12,5,7,15,25,21,1', clients = '18,14,24,27', count = 12, bytes = '64KiB', every = '2ms' }]
+        nccl.p2p_net_chunksize = '16KiB'
+        nic = { efficiency = 0.9, recovery = 'selective-repeat' }";
+    assert_held("rccc", text, PausedShare);
+}
+
+#[test]
+fn a_broadcast_under_credit_may_have_a_qp_for_each_message() {
+    let text = "seed = 910336
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, leaf_uplinks = 4, rate = '800Gbps', length = '3m' }
+        training = [{ ranks = '18,6,19,30,26,24,22,25', bytes = '16MiB', iterations = 4, collective = 'broadcast', compute = '500us' }]
+        dependencies.receiver_learns = 'at-ack'
+        nic.qps = 'per-message'
+        requirements = { collective_time = 'under 1300us' }";
+    assert_held("credit", text, CollectiveTime);
+}
+
+#[test]
+fn an_rccc_sender_stops_speculating_when_it_hears_from_its_receiver() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ servers = '4-15', clients = '0', bytes = '4MiB' }]
+        nic.base_rtt = '80us'
+        switch.buffer = '128MB'";
+    assert_held("rccc", text, PeakQueue);
+}
+
+#[test]
+fn senders_without_a_window_can_starve_a_job_at_a_queue_that_trims() {
+    let text = "seed = 78014
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 8, spines = 4, core = 4, pods = 2, rate = '400Gbps' }
+        training = [{ ranks = '22,29,8,16,23,4,20,5,17,18,13,30,15,2,3,21', bytes = '1MiB', iterations = 1, collective = 'reduce-scatter' }]
+        background = [{ hosts = '15,26,12,25,1,13,19,10,23,9,8,20,21,2,5,14', load = 0.9, duration = '1ms', pairs = true, bytes = '2MB' }]
+        priorities.lossless = []
+        switch.trimming.enabled = true
+        nic = { recovery = 'selective-repeat', rto = '10ms', timeout_action = 'probe' }";
+    assert_held("pfc-only", text, CollectiveTime);
+}
+
+#[test]
+fn a_timeout_can_stall_every_collective_of_a_job_with_stragglers() {
+    let text = "seed = 78110
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, leaf_uplinks = 4, rate = '400Gbps' }
+        training = [{ ranks = '4,27,21,25,14,15,13,11', bytes = '8MiB', iterations = 2, collective = 'gather', stragglers = { ranks = 2, delay = '100us', jitter = '200us' } }]
+        nic.ack_priority = 6
+        faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '50us' }]";
+    assert_held("dcqcn", text, BusBandwidth);
+}
+
+#[test]
+fn hpcc_keeps_the_rates_of_queues_that_only_windows_have_had() {
+    let text = "seed = 110575
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '400Gbps' }
+        training = [{ ranks = '11,4,18,0,3,27,30,6,29,21,19,1,22,31,24,15', bytes = '8MiB', iterations = 4, collective = 'all-to-all' }]";
+    assert_held("hpcc", text, BusBandwidthMin);
+}
+
+#[test]
+fn one_read_that_had_no_window_can_move_a_median() {
+    let text = "seed = 100205
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, leaf_uplinks = 4, rate = '100Gbps' }
+        inference = [{ prefill = '10,11,27,5,31,3,21,17', decode = '2,13,7,16,1,6,28,29', model = { name = 'deepseek-v3', layers = 2 }, batch = 4, tokens = 4, layer_time = '100us', count = 8, prompts = [128, 512], every = '300us' }]
+        nic = { recovery = 'selective-repeat', slow_receivers = [{ hosts = '0-7', rate = '10Gbps' }] }";
+    assert_held("swift", text, ReadP50);
+}
+
+#[test]
+fn packets_can_be_under_way_at_a_stop_that_the_fluid_model_has_beaten() {
+    let (_file, flows) = flows((0..8).map(|it| (2 * it, (2 * it + 8) % 16)), 100);
+    let text = format!(
+        "topology = {{ kind = 'rail-only', rate = '400Gbps', servers_per_leaf = 8, oversubscription = 2 }}
+         servers = {{ count = 16, gpus = 2, domain = 4 }}
+         nic.slow_receivers = [{{ hosts = '0-15', rate = '1Gbps' }}]
+         until = '7271ns'
+         {flows}"
+    );
+    assert_eq!(run_under("swift", &text, FLUID).metrics.get(Undelivered), Some(0.0));
+    assert!(run_under("swift", &text, SAMPLED).metrics.get(Undelivered) > Some(0.0));
+    for metric in [Undelivered, LastDelivery] {
+        assert_held("swift", &text, metric);
+    }
+}
