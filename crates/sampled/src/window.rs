@@ -191,9 +191,11 @@ impl PacketWindow<'_> {
 
 /// Returns a temporary folder for runs that are only measured.
 pub(crate) fn scratch_folder() -> Result<tempfile::TempDir, Error> {
+    let parent = fabric_records::scratch_dir();
     // If this process is killed, the prefix keeps the folder from being taken for a run.
-    let scratch = tempfile::Builder::new().prefix(fabric_durable::STAGING_PREFIX).tempdir();
-    Ok(scratch.map_err(|error| fabric_records::Error::Write(std::env::temp_dir(), error.into()))?)
+    let scratch =
+        tempfile::Builder::new().prefix(fabric_durable::STAGING_PREFIX).tempdir_in(&parent);
+    Ok(scratch.map_err(|error| fabric_records::Error::Write(parent, error.into()))?)
 }
 
 /// Returns what measuring needs to know of a run of `experiment`.

@@ -179,20 +179,17 @@ impl<'a> FabricEvidence<'a> {
         let is_cut_for_good = !faults.is_empty() && faults.iter().all(|it| it.until == Time::NEVER);
         let failed =
             if key.load.is_none() { self.sum(|it| it.failed_messages as f64) } else { 0.0 };
-        let failed = failed + self.cut_off(key) as f64;
+        let failed = failed.max(self.at_stop(key).unwrap_or_default());
         let is_sure =
             failed > 0.0 || (fluid > 0.0 && is_cut_for_good && self.run.summary.drops.total() == 0);
         Range::exactly(fluid.max(failed)).including(f64::from(u8::from(is_sure)))
     }
 
-    /// Returns the least number of messages that a packet run still has under way at the time in `until`.
-    fn cut_off(&self, key: &MetricKey) -> usize {
+    /// Returns the figure of a window that lasted from the start until the time in `until`, if one did.
+    fn at_stop(&self, key: &MetricKey) -> Option<f64> {
         let stop = self.run.experiment.fabric.settings.stop_time();
-        let tags = key.load.as_ref().map(|it| self.run.tags_under(it));
-        let whole = self.samples.iter().find(|it| it.is_exact() && it.window.span.until >= stop);
-        let parts = whole.into_iter().flat_map(|it| &it.packets.progress);
-        let own = parts.filter(|(part, _)| tags.as_ref().is_none_or(|it| it.contains(&part.tag)));
-        own.filter(|(_, progress)| progress.is_unfinished).count()
+        let whole = self.samples.iter().find(|it| it.is_exact() && it.window.span.until >= stop)?;
+        whole.packets.figures.get(key)
     }
 
     /// The share is that of one operation. If a window held it, the figure is the largest share in any window, or halfway
@@ -232,7 +229,11 @@ impl<'a> FabricEvidence<'a> {
             Range { figure, low: low.min(figure - of_one_pause).max(0.0), high: high.min(1.0) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
-        if is_untested { self.run.with_fluid_interval(range, key) } else { range }
+        // Parts of the worst operation do not bound the share of the whole.
+        if is_untested || worst.is_some_and(|it| !is_seen(it)) {
+            return Range { high: self.run.with_fluid_interval(range, key).high, ..range };
+        }
+        range
     }
 
     /// Returns whether the share is one of a collective. A window holds only a part of that, or does not know

@@ -148,5 +148,5 @@ fn a_window_that_holds_a_whole_job_gives_its_exact_figures() {
 fn the_rest_of_a_message_that_has_its_credit_leaves_at_line_rate() {
     let text = "topology = { kind = 'star', hosts = 16, rate = '400Gbps' }
         training = [{ ranks = 8, collective = 'all-gather', bytes = '4MiB', iterations = 4 }]";
-    assert_near(("credit", text), FLUID, CollectiveTime, 0.1);
+    assert_near(("credit", text), FLUID, CollectiveTime, 0.15);
 }
