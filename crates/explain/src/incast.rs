@@ -65,9 +65,9 @@ pub struct Incast {
     pub half_backed_off_after_ns: Option<u64>,
     /// When all of them had.
     pub all_backed_off_after_ns: Option<u64>,
-    /// Whether its first drop or trim may be among those that the run has no record of.
+    /// Whether its deadline may be a drop, a trim or a pause that the run's records cannot tie to it.
     #[serde(skip)]
-    pub(super) lacks_losses: bool,
+    pub(super) lacks_records: bool,
     /// The lowest and the highest id of its messages.
     #[serde(skip)]
     pub(super) ids: (u64, u64),
@@ -82,8 +82,8 @@ pub struct Incast {
 pub enum BackoffTiming {
     /// It did not fill its queue, and caused no pause, drop or trim.
     NoPauseNeeded,
-    /// Its deadline is not known, because an earlier version condensed the run and kept no record of its later
-    /// drops or trims.
+    /// Its deadline is not known, because the run is condensed, and its records do not show whose a pause was,
+    /// or when its later drops or trims were.
     Unknown,
     /// Its queue was already causing pauses when it started, so no sender could have prevented
     /// them.
@@ -112,7 +112,7 @@ impl Incast {
     /// The answer for this incast.
     pub fn timeliness(&self) -> BackoffTiming {
         match self.backed_off_in_time {
-            _ if self.lacks_losses => BackoffTiming::Unknown,
+            _ if self.lacks_records => BackoffTiming::Unknown,
             None => BackoffTiming::NoPauseNeeded,
             Some(_) if self.first_pause_after_ns == Some(0) => BackoffTiming::AlreadyPaused,
             Some(_) if self.is_minor => BackoffTiming::OtherTraffic,

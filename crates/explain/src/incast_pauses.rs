@@ -20,6 +20,8 @@ pub(super) struct IncastPauses {
     /// For each incast, the first moment while it was under way at which one of its own pauses was
     /// in force, and the queue at which that pause began.
     pub first: Vec<Option<(u64, EgressQueue)>>,
+    /// For each incast, the first moment at which a pause was in force that may or may not be its own.
+    pub first_in_doubt: Vec<Option<u64>>,
     claims: Vec<Claim>,
 }
 
@@ -28,6 +30,8 @@ struct Claim {
     incast: usize,
     tree: u32,
     at_ns: u64,
+    /// Whether that depends on which of a condensed run's transfers were between two slices.
+    is_in_doubt: bool,
 }
 
 /// The incasts, and when each pause tree's origin was pausing its neighbours.
@@ -77,13 +81,18 @@ impl IncastPauses {
             }
         }
 
+        let mut first_in_doubt = vec![None; incasts.len()];
+        for claim in claims.extract_if(.., |claim| claim.is_in_doubt) {
+            let earliest = first_in_doubt[claim.incast].get_or_insert(claim.at_ns);
+            *earliest = claim.at_ns.min(*earliest);
+        }
         let mut first = vec![None; incasts.len()];
         for claim in &claims {
             let found = (claim.at_ns, pause_trees.trees[claim.tree as usize].origin);
             let earliest = first[claim.incast].get_or_insert(found);
             *earliest = found.min(*earliest);
         }
-        Ok(Self { first, claims })
+        Ok(Self { first, first_in_doubt, claims })
     }
 
     /// The total length of the pauses that were in force while an incast that owns them was under
@@ -121,7 +130,7 @@ impl Matcher<'_> {
         let pausing = &self.pausing[tree.number as usize];
         let first = incast.span().among(pausing, |&span| span).first()?;
         let at_ns = first.from_ns.max(incast.start_ns);
-        Some(Claim { incast: position, tree: tree.number, at_ns })
+        Some(Claim { incast: position, tree: tree.number, at_ns, is_in_doubt: false })
     }
 
     /// The claims on `trees` that began inside the fabric, for times within `part`.
@@ -148,19 +157,21 @@ impl Matcher<'_> {
             let incasts = sending(during).flat_map(|qp| self.incasts_on(qp, during));
             let claims = incasts.unique().filter_map(|position| self.claim(position, tree));
             let in_part = claims.filter(|claim| part.touches(Span::at(claim.at_ns)));
-            Vec::from_iter(in_part.filter(|&Claim { at_ns, .. }| {
-                self.are_mostly_incasts(&Vec::from_iter(sending(Span::at(at_ns))), at_ns)
+            Vec::from_iter(in_part.filter_map(|claim| {
+                self.if_mostly_incasts(&Vec::from_iter(sending(Span::at(claim.at_ns))), claim)
             }))
         };
         trees.par_iter().flat_map_iter(claims_on).collect()
     }
 
-    /// Whether more than half of the `qps` that have a message under way at `at_ns` carry incasts.
-    fn are_mostly_incasts(&self, qps: &[&QpTraffic], at_ns: u64) -> bool {
-        let now = Span::at(at_ns);
-        let in_use = qps.iter().filter(|qp| !qp.during(now).is_empty());
-        let of_incasts = qps.iter().filter(|qp| self.incasts_on(qp, now).next().is_some());
-        2 * of_incasts.count() > in_use.count()
+    /// Keeps a `claim` if more than half of the `qps` that have a message under way at its time carry incasts.
+    fn if_mostly_incasts(&self, qps: &[&QpTraffic], claim: Claim) -> Option<Claim> {
+        let now = Span::at(claim.at_ns);
+        let of_incasts = qps.iter().filter(|qp| self.incasts_on(qp, now).next().is_some()).count();
+        let at_most = qps.iter().filter(|qp| !qp.during(now).is_empty()).count();
+        let at_least = qps.iter().filter(|qp| qp.during(now).iter().any(|it| it.count == 1));
+        (2 * of_incasts > at_least.count())
+            .then_some(Claim { is_in_doubt: 2 * of_incasts <= at_most, ..claim })
     }
 
     /// The positions of the incasts that `qp` carries messages of during `span`, each once.

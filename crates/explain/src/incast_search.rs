@@ -33,6 +33,10 @@ pub(super) fn incasts(analysis: &Analysis, loads: &Loads) -> Result<(Vec<Incast>
     for (incast, first) in incasts.iter_mut().zip(&pauses.first) {
         incast.first_pause_after_ns = first.map(|(at_ns, _)| at_ns - incast.start_ns);
     }
+    for (incast, doubt_ns) in incasts.iter_mut().zip(&pauses.first_in_doubt) {
+        let deadline_ns = incast.deadline_after_ns().map_or(u64::MAX, |it| incast.start_ns + it);
+        incast.lacks_records |= doubt_ns.is_some_and(|it| it < deadline_ns);
+    }
     note_minor(&mut incasts, &by_receiver, &pauses, analysis)?;
     let paused_ns = pauses.paused_ns(&incasts, analysis);
 
@@ -255,7 +259,8 @@ fn note_drops_and_trims(
     for incast in incasts {
         let until_ns = |first: Option<u64>| incast.start_ns + first.unwrap_or(incast.duration_ns);
         let has_drops = lists_overflows || of_drops.reaches(until_ns(incast.first_drop_after_ns));
-        incast.lacks_losses = !has_drops || !of_trims.reaches(until_ns(incast.first_trim_after_ns));
+        incast.lacks_records =
+            !has_drops || !of_trims.reaches(until_ns(incast.first_trim_after_ns));
     }
     Ok(())
 }

@@ -225,3 +225,36 @@ fn commands_answer_alike_on_both_forms_of_random_scenarios_with_faults() {
         assert!(assert_same_answers(&random_mix(seed), CONDENSE).is_object());
     }
 }
+
+#[test]
+fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
+    let scenario = "schemes = ['hpcc']
+        seed = 50
+        servers = { count = 8, gpus = 2 }
+        storage = { hosts = 6, attach = 'own-leaves' }
+        topology = { kind = 'rail-optimised', rate = '100Gbps', servers_per_leaf = 4, spines = 2 }
+        records.queue_floor = '4kB'
+        nic = { rto = '300us', qps = 3, recovery = 'selective-repeat', path_selection = 'fixed' }
+        switch = { xoff = '15kB' }
+        faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '1ms', for = '1ms' }]
+        reads = [
+            { servers = 'storage', clients = '0-2', count = 6, within = '4ms', bytes = '256KiB' },
+            { servers = 'storage', clients = '0-2', count = 12, within = '4ms', bytes = '1KiB', tag = 'small' },
+        ]
+        training = [{ ranks = '0,5,10,15', bytes = '128KiB', iterations = 80 }]
+        [[jobs]]
+        ranks = '0-15'
+        iterations = 3
+        model = { parameters = 4e5, layers = 2, hidden = 64, sequence = 64 }
+        parallelism = { tensor = 2, pipeline = 2, micro_batches = 4 }
+        compute = { forward = '50us' }";
+    let [whole, condensed] = ["", "--set records.max_slice_rows=6000"].map(|flags| {
+        let incasts = Form::of(scenario, flags).json["verdict"]["incasts"].take();
+        Vec::from_iter(incasts.as_array().unwrap().iter().map(|it| it["answer"].clone()))
+    });
+    let changed =
+        Vec::from_iter(whole.iter().zip(&condensed).filter(|(right, said)| right != said));
+    assert!(changed.iter().any(|&(right, _)| right == "too_late"), "{changed:?}");
+    assert!(changed.iter().all(|&(_, said)| said == "unknown"), "{changed:?}");
+    assert!(changed.len() < whole.len() / 4, "{changed:?}");
+}

@@ -72,7 +72,7 @@ fn overview(incasts: &[Incast], has_pauses: bool) -> Vec<String> {
                  have built it."
             ),
             BackoffTiming::Unknown => {
-                format!("The run has too few records of drops and trims to judge {which}.")
+                format!("The run has too few records of drops, trims or slices to judge {which}.")
             }
             BackoffTiming::NoPauseNeeded if has_pauses => {
                 format!("No pause was traced to {which}: {senders} backed off{already_slow}.")

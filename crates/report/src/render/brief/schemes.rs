@@ -81,7 +81,7 @@ fn count(variant: &Variant, timing: BackoffTiming) -> usize {
 fn backoff_sentences(variant: &Variant) -> String {
     let (all, unknown) = (variant.incasts().count(), count(variant, BackoffTiming::Unknown));
     let not_judged = |noun| {
-        format!("Too few drops and trims are recorded to judge {}.", counted(unknown as u64, noun))
+        format!("The condensed records are too few to judge {}.", counted(unknown as u64, noun))
     };
     match (all - unknown, unknown) {
         (_, 0) => judged_backoffs(variant, all),
