@@ -31,6 +31,8 @@ pub(super) struct HeadroomShortfall {
     /// The port's slice, counted from 1, if the buffer is sliced.
     slice: Option<usize>,
     shortfalls: PortShortfalls,
+    /// The keys that set its headroom and its pool.
+    keys: [&'static str; 2],
 }
 
 impl<'a> HeadroomShortfalls<'a> {
@@ -64,7 +66,8 @@ impl<'a> HeadroomShortfalls<'a> {
         let port = self.run_index.link((drop.node, drop.port))?.port;
         let slice = (settings.slices > 1).then(|| settings.slice_of(port_id) + 1);
         let is_short = shortfalls != PortShortfalls::default();
-        is_short.then_some(HeadroomShortfall { port, slice, shortfalls })
+        let keys = self.fabric.settings.switch.headroom_keys(topology.tier(NodeId(drop.node)));
+        is_short.then_some(HeadroomShortfall { port, slice, shortfalls, keys })
     }
 
     /// Says where headroom dropped the most packets and why, if it dropped any.
@@ -88,12 +91,12 @@ impl<'a> HeadroomShortfalls<'a> {
 
 impl fmt::Display for HeadroomShortfall {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self { port, slice, shortfalls } = *self;
+        let Self { port, slice, shortfalls, keys: [own_key, pool_key] } = *self;
         let sizes = |it: Shortfall| (Bytes::from(it.given.0), Bytes::from(it.needed.0));
         if let Some((given, needed)) = shortfalls.own.map(sizes) {
             write!(
                 formatter,
-                "`switch.headroom` gives {port} only {given}, but up to {needed} can arrive there \
+                "`{own_key}` gives {port} only {given}, but up to {needed} can arrive there \
                  after it has sent XOFF. "
             )?;
         }
@@ -103,7 +106,7 @@ impl fmt::Display for HeadroomShortfall {
         let slice = slice.map(|number| format!("slice {number} of ")).unwrap_or_default();
         let pool = format!("The shared headroom pool of {slice}{}", port.node_name);
         let size = format!(
-            "`switch.shared_headroom` gives it {given}, but its ports can take {needed} if they \
+            "`{pool_key}` gives it {given}, but its ports can take {needed} if they \
              pause together"
         );
         match shortfalls.own {

@@ -110,25 +110,27 @@ pub fn buffer_sentences(fabric: &Fabric) -> Vec<String> {
             Bytes::from(allowance.0)
         ));
     }
-    if let Some(rule) = settings.shared_headroom
+    let keys_at = |switch| settings.headroom_keys(fabric.topology.tier(switch));
+    let short_pool = fabric.worst_headroom_shortfall(|port| port.pool).map(|(switch, ..)| switch);
+    if let Some(rule) = short_pool.map_or(settings, |it| fabric.switch_settings(it)).shared_headroom
         && rule != fabric_model::settings::SharedHeadroom::ByPort
         && !fabric.settings.priorities.lossless.is_empty()
     {
-        let outlook = match fabric.worst_headroom_shortfall(|port| port.pool) {
+        let outlook = match short_pool {
             Some(_) => {
                 "It can run out if many ports pause together, and lossless packets are then dropped"
             }
             None if short_port.is_some() => "It holds all that the ports' own limits let them take",
             None => "It is enough for all ports to pause together",
         };
-        sentences.push(format!(
-            "Headroom is a shared pool (switch.shared_headroom is {rule}). {outlook}."
-        ));
+        let key = short_pool.map_or("switch.shared_headroom", |it| keys_at(it)[1]);
+        sentences.push(format!("Headroom is a shared pool ({key} is {rule}). {outlook}."));
     }
     if let Some((switch, ..)) = short_port {
         sentences.push(format!(
-            "A port's headroom (switch.headroom is {}) is less than the worst case, so lossless \
+            "A port's headroom ({} is {}) is less than the worst case, so lossless \
              packets can be dropped.",
+            keys_at(switch)[0],
             fabric.switch_settings(switch).headroom
         ));
     }

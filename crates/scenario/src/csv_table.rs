@@ -171,7 +171,9 @@ impl<'a, const N: usize> CsvTable<'a, N> {
         }
         let mut long_fields = row.iter().filter(|field| field.contains(['\r', '\n']));
         let closed = long_fields.try_fold(text, |rest, field| {
-            Some(rest.split_once(&format!("\"{}\"", field.replace('"', "\"\"")))?.1)
+            // The reader adds any spaces after the closing quote to the field.
+            let opened = format!("\"{}", field.trim_end_matches(' ').replace('"', "\"\""));
+            rest.split_once(&opened)?.1.trim_start_matches(' ').strip_prefix('"')
         });
         closed.map(drop).ok_or_else(|| {
             Error::new("this row opens a quote that is not closed", "close the quote, or remove it")

@@ -321,10 +321,11 @@ fn short_headroom(fabric: &Fabric, written: &TomlNode) -> Option<Warning> {
     given.find(|node| !profiles::contains(&node.location))?;
     let (switch, port, Shortfall { given, needed }) =
         fabric.worst_headroom_shortfall(|it| it.own)?;
+    let [key, _] = fabric.settings.switch.headroom_keys(fabric.topology.tier(switch));
     let switch = fabric.topology.name(switch);
     let (given, needed) = rounded_apart(given, needed);
     let text = format!(
-        "`switch.headroom` gives port {} of {switch} only {given}, but up to {needed} can \
+        "`{key}` gives port {} of {switch} only {given}, but up to {needed} can \
          arrive there after it has sent XOFF, so lossless packets may be dropped; \"auto\" gives \
          enough",
         port.number()
@@ -335,6 +336,7 @@ fn short_headroom(fabric: &Fabric, written: &TomlNode) -> Option<Warning> {
 fn short_shared_headroom(fabric: &Fabric) -> Option<Warning> {
     let (switch, port, Shortfall { given, needed }) =
         fabric.worst_headroom_shortfall(|it| it.pool)?;
+    let [_, key] = fabric.settings.switch.headroom_keys(fabric.topology.tier(switch));
     let settings = fabric.switch_settings(switch);
     let switch = fabric.topology.name(switch);
     let owner = match settings.slices {
@@ -343,7 +345,7 @@ fn short_shared_headroom(fabric: &Fabric) -> Option<Warning> {
     };
     let (given, needed) = rounded_apart(given, needed);
     let text = format!(
-        "`switch.shared_headroom` gives {owner} only {given}, but its ports can take {needed} if \
+        "`{key}` gives {owner} only {given}, but its ports can take {needed} if \
          they pause together, so lossless packets may be dropped; \"auto\" gives enough"
     );
     Some(Warning { keys: &["switch.shared_headroom", "switch"], text })

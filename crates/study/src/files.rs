@@ -1,7 +1,6 @@
 //! Small files that a crash leaves whole or not at all.
 
-use std::fs::File;
-use std::io::{self, ErrorKind, Read};
+use std::io::{self, ErrorKind};
 use std::path::Path;
 
 use fabric_records::{FolderLock, read_plain};
@@ -30,9 +29,7 @@ pub(crate) fn read_json<T: DeserializeOwned>(path: &Path) -> Result<Option<T>, E
 /// Reads a file that a user wrote by hand. It may be a pipe, but not an endless one.
 pub fn read_small_text(path: &Path) -> io::Result<String> {
     const MAX_BYTES: u64 = 1 << 20;
-    let mut file = File::open(path)?.take(MAX_BYTES + 1);
-    let text = io::read_to_string(&mut file);
-    if file.limit() == 0 { Err(io::Error::other("it holds more than 1 MiB")) } else { text }
+    fabric_opener::read_text(path, MAX_BYTES).map_err(|error| io::Error::other(error.problem))
 }
 
 /// Reads TOML as [`read_small_text`] does, unless it is nested too deeply to be parsed.

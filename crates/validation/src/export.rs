@@ -56,7 +56,8 @@ fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
     let to_port = destination_port(fabric.seed);
 
     messages.sort_by_key(|message| (message.acked_ns, message.id));
-    for MessageRow { id, src, dst, bytes, connection, start_ns, acked_ns, .. } in messages {
+    for message in messages {
+        let MessageRow { id, src, dst, bytes, connection, start_ns, acked_ns, .. } = message;
         let (Some(start), Some(acked)) = (start_ns, acked_ns) else { continue };
         let from_port = ports.get(&(src, dst, connection));
         let (src, dst) = (NodeId(src), NodeId(dst));
@@ -66,11 +67,11 @@ fn write_completions(run: &Run, out: &mut impl Write) -> Result<(), Error> {
         else {
             return Err(Error::about(&run.dir, format!("message {id} cannot be of this run")));
         };
-        let ideal =
-            match fabric.topology.scale_up().filter(|_| fabric.topology.share_domain(src, dst)) {
-                Some(scale_up) => scale_up.ideal_completion_time(Bytes(bytes)).as_nanos(),
-                None => ideal_ns(&paths.between(src, dst), Bytes(bytes), &fabric),
-            };
+        // The reference simulator has neither scale-up domains nor messages on several paths.
+        let ideal = match message.uses_network() && fabric.settings.max_paths_at_once() <= 1.0 {
+            true => ideal_ns(&paths.between(src, dst), Bytes(bytes), &fabric),
+            false => message.ideal_ns,
+        };
         let (src, dst) = (address(src), address(dst));
         writeln!(out, "{src:08x} {dst:08x} {from_port} {to_port} {bytes} {start} {took} {ideal}")
             .map_err(refused)?;

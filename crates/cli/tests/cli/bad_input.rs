@@ -147,6 +147,23 @@ fn a_million_threads_is_only_a_ceiling() {
 fn an_endless_file_of_settings_is_refused() {
     let test_dir = TestDir::with_scenario(INCAST);
     for args in ["sweep --plan /dev/zero", "cluster status --cluster /dev/zero"] {
-        refused(&test_dir, args).complains("more than 1 MiB");
+        refused(&test_dir, args).complains("more than 1048576 bytes");
+    }
+}
+
+#[test]
+fn a_sweep_file_is_read_in_the_encodings_of_windows() {
+    let test_dir = TestDir::with_scenario(
+        "topology = { kind = 'star', hosts = 3 }\nreads = [{ servers = 2, clients = 1, bytes = '1kB' }]",
+    );
+    let plan =
+        "# 5 \u{b5}s\nscenario = 'scenario.toml'\nschemes = ['dcqcn']\nvary.nic.qps = [1, 2]\n";
+    let wide = format!("\u{feff}{plan}").encode_utf16().flat_map(u16::to_le_bytes).collect();
+    for saved in [wide, Vec::from_iter(plan.chars().map(|it| it as u8))] {
+        std::fs::write(test_dir.path("plan.toml"), saved).unwrap();
+        test_dir
+            .call("sweep --plan plan.toml --out out --threads 1")
+            .exits(0)
+            .prints("2 of 2 runs");
     }
 }

@@ -211,3 +211,18 @@ fn the_messages_of_one_htsim_connection_share_a_qp_under_its_profile() {
         assert_eq!(connections, [1, 2], "{engine}");
     }
 }
+
+#[test]
+fn a_sprayed_message_is_not_exported_as_faster_than_its_ideal() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']
+        topology = { kind = 'clos', leaves = 2, hosts_per_leaf = 1, spines = 4, rate = '400Gbps', leaf_spine.rate = '100Gbps' }
+        nic = { recovery = 'selective-repeat', path_selection = 'oblivious' }
+        reads = [{ servers = '1', clients = '0', bytes = '4MB' }]",
+    );
+    test_dir.call("run scenario.toml --threads 1 --out o").exits(0);
+    let text = test_dir.run_folder("o", "pfc-only", 1).export("hpcc-fct");
+    let fields = Vec::from_iter(text.lines().last().unwrap().split(' '));
+    let [took, ideal] = [6, 7].map(|column| fields[column].parse::<u64>().unwrap());
+    assert!((ideal..2 * ideal).contains(&took), "{text}");
+}

@@ -33,12 +33,10 @@ fn firmware(export: &Export) -> File {
     of_port.push(("cnp_dscp", classes::dscp(nic.cnp_priority).into()));
     of_port.push(("cnp_802p_prio", u8::from(nic.cnp_priority).into()));
 
-    let mut assignments = Vec::new();
-    for port in 1..=port_count(fabric) {
-        let spelt =
-            |(name, value): &(&str, u32)| format!("{}_P{port}={value}", name.to_uppercase());
-        assignments.extend(of_port.iter().map(spelt));
-    }
+    let at_port = |port: usize| {
+        of_port.iter().map(move |(name, value)| format!("{}_P{port}={value}", name.to_uppercase()))
+    };
+    let mut assignments = Vec::from_iter(at_port(1));
     let features = [
         ("RDMA_SELECTIVE_REPEAT_EN", nic.recovery == Recovery::SelectiveRepeat),
         ("ROCE_ADAPTIVE_ROUTING_EN", fabric.settings.routing.balance == Balance::AdaptivePacket),
@@ -58,17 +56,24 @@ fn firmware(export: &Export) -> File {
     lines.push(r#"device=${1:?"name the NIC, as in mlx5_0"}"#.to_owned());
     lines
         .push(format!("mlxconfig -y -d \"$device\" set \\\n    {}", assignments.join(" \\\n    ")));
+    let mut set_if_known = |reason: &str, name: &str, assignments: String| {
+        lines.extend([
+            format!("# {reason}"),
+            format!(r#"if mlxconfig -d "$device" query | grep -q {name}; then"#),
+            format!(r#"    mlxconfig -y -d "$device" set {assignments}"#),
+            "fi".to_owned(),
+        ]);
+    };
+    for port in 2..=port_count(fabric) {
+        let reason = "A GPU's links may be on separate NICs, which do not have this port.";
+        set_if_known(reason, &format!("CNP_DSCP_P{port}"), at_port(port).join(" \\\n        "));
+    }
     let mut optional = Vec::from_iter(features.iter().filter(|it| !it.1).map(|it| (it.0, 0)));
     if nvidia::dcqcn_of(&fabric.scheme).is_some() {
         optional.extend(nvidia::DCQCN_SWITCHES);
     }
     for (name, value) in optional {
-        lines.extend([
-            "# An older NIC does not have this setting.".to_owned(),
-            format!(r#"if mlxconfig -d "$device" query | grep -q {name}; then"#),
-            format!(r#"    mlxconfig -y -d "$device" set {name}={value}"#),
-            "fi".to_owned(),
-        ]);
+        set_if_known("An older NIC does not have this setting.", name, format!("{name}={value}"));
     }
     File::of_lines("mlxconfig.sh", &lines)
 }

@@ -173,6 +173,8 @@ impl<'a> Expansions<'a> {
             }
             let values = self.assigned.get(name);
             match values.and_then(|it| it.range(..=address(text)).next_back()) {
+                // Without a colon, the default is only for a variable that is not set at all.
+                Some((_, Some(""))) if !rest.starts_with(':') => return None,
                 Some((_, Some(""))) | None => text = unquoted(default?),
                 Some((_, &value)) => return value,
             }

@@ -399,3 +399,16 @@ fn nics_are_told_to_run_the_dcqcn_whose_parameters_they_are_given() {
     assert!(commands.contains("set ROCE_CC_LEGACY_DCQCN=1"), "{commands}");
     assert!(commands.contains("set USER_PROGRAMMABLE_CC=0"), "{commands}");
 }
+
+#[test]
+fn the_firmware_script_sets_the_ports_that_a_nic_has() {
+    let script = text(&export("dcqcn", &["servers.gpus=1", "servers.nics=2"]), "mlxconfig.sh");
+    for (ports, has_second) in [("CNP_DSCP_P1", false), ("CNP_DSCP_P1 CNP_DSCP_P2", true)] {
+        let stand_in = format!("mlxconfig() {{ [ $3 = query ] && echo {ports} || echo $*; }}");
+        let words = ["-ec", &format!("{stand_in}\n{script}"), "sh", "mlx5_0"];
+        let ran = std::process::Command::new("sh").args(words).output().unwrap();
+        let commands = String::from_utf8(ran.stdout).unwrap();
+        assert!(ran.status.success() && commands.contains("RPG_AI_RATE_P1="), "{commands}");
+        assert_eq!(commands.contains("_P2="), has_second, "{commands}");
+    }
+}

@@ -199,3 +199,10 @@ fn two_files_disagree_only_if_their_whole_lists_do() {
         assert_eq!(notes.iter().any(|it| it.text.contains("NCCL_PROTO is")), disagrees, "{list}");
     }
 }
+
+#[test]
+fn a_default_replaces_an_empty_variable_only_after_a_colon() {
+    let with = |value| settings(&format!("X=\nexport NCCL_PROTO=LL NCCL_IB_TC={value}"));
+    assert_eq!(with("${X:-136}"), with("136"));
+    assert_eq!(with("${X-136}"), settings("NCCL_PROTO=LL"));
+}

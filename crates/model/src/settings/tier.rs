@@ -93,6 +93,20 @@ impl SwitchSettings {
         }
     }
 
+    /// Returns the keys that decide the headroom and the shared headroom of the switches of `tier`.
+    pub fn headroom_keys(&self, tier: Tier) -> [&'static str; 2] {
+        let own = self.tiers().find(|it| it.0 == tier).map(|(.., own)| own);
+        let [headroom, shared] = match tier {
+            Tier::Host | Tier::Leaf => ["switch.leaf.headroom", "switch.leaf.shared_headroom"],
+            Tier::Spine => ["switch.spine.headroom", "switch.spine.shared_headroom"],
+            Tier::Core => ["switch.core.headroom", "switch.core.shared_headroom"],
+        };
+        [
+            own.and_then(|it| it.headroom).map_or("switch.headroom", |_| headroom),
+            own.and_then(|it| it.shared_headroom).map_or("switch.shared_headroom", |_| shared),
+        ]
+    }
+
     /// Returns whether any switch may have less headroom than the worst case needs.
     pub fn limits_headroom(&self) -> bool {
         let all = [Tier::Leaf, Tier::Spine, Tier::Core].map(|tier| self.of_tier(tier));

@@ -55,9 +55,15 @@ pub(super) fn recognises(source: &Arc<Source>) -> bool {
     is_csv(source) || (!has_count(source) && find_header(source, &COLUMNS, 2).is_some())
 }
 
-/// HPCC's files begin with a count, and may end with a line that names their fields.
+/// HPCC's files begin with a count and then their records, and may end with a line that names their fields.
 fn has_count(source: &Arc<Source>) -> bool {
-    source.lines().next().is_some_and(|line| line.text.parse::<u64>().is_ok())
+    let mut lines = source.lines();
+    let Some(Ok(count)) = lines.next().map(|line| line.text.parse::<u64>()) else { return false };
+    let header = find_header(source, &REQUIRED, REQUIRED.len()).filter(|_| count > 0);
+    header.is_none_or(|(start, _)| {
+        let mut above = lines.take_while(|line| line.offset() < start);
+        above.any(|line| line.words().all(|word| word.text.parse::<f64>().is_ok()))
+    })
 }
 
 /// Returns whether the header names any column only in another spelling.

@@ -46,7 +46,7 @@ pub(super) fn read(
         let is_record = |line: &Token| {
             numbers(*line).is_some_and(|it| it.len() == usual_length.unwrap_or(it.len().max(5)))
         };
-        collector.warnings.extend(warning_of_uncounted(lines.take_while(is_record), "flow"));
+        collector.warnings.extend(warning_of_uncounted(lines.filter(is_record), "flow"));
         return Ok(());
     }
 

@@ -32,6 +32,8 @@ fn flows_are_the_same_however_they_were_saved() {
         "sep=;\r\nID;Src;Dst;Bytes;Start ns;After;\r\n1;0;1;1.000.000;2,5;;\r\n;;;;;;\r\n2;1;2;4096;0;1;\r\n",
         "\tid\tsrc\tdst\tbytes\tstart_ns\tafter\n0\t1\t0\t1\t1E+06\t2.5\t\n1\t2\t1\t2\t4096\t0\t1\n",
         "id,src,dst,bytes,start_ns,priority,after\n1.0,0.0,1.0,1000000.0,2.5,3.0,\n2,1,2,4096,0,,1.0\n",
+        "2027\nid,src,dst,bytes,start_ns,after\n1,0,1,1000000,2.5,\n2,1,2,4096,0,1\n",
+        "id,src,dst,bytes,start_ns,after,note\n1,0,1,1000000,2.5,,\"a\nb \" \n2,1,2,4096,0,1,\n",
         "Flows of May\n\nafter,id,src,dst,bytes,start_ns\n,1,0,1,\"1,000,000\",2.5\n1,2,1,2,\"4,096\",0\n,,,,,\n",
     ] {
         assert_eq!(flows_of(saved), clean, "{saved}");

@@ -126,3 +126,12 @@ fn an_oversubscription_that_no_whole_number_of_uplinks_gives() {
         of(&[&pods[..], &["topology.spine_oversubscription=7"]].concat()).contains("is 7, but")
     );
 }
+
+#[test]
+fn too_little_headroom_is_blamed_on_the_key_that_is_in_force() {
+    for table in ["switch", "switch.leaf"] {
+        for key in ["headroom", "shared_headroom"] {
+            assert_warns(&[&format!("{table}.{key}=10%")], &format!("`{table}.{key}` gives"));
+        }
+    }
+}
