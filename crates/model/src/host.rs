@@ -46,11 +46,23 @@ impl Host {
         cx: &mut Context<'_>,
     ) -> Vec<(MessageId, Time)> {
         self.nic.learn_deliveries(history);
+        for id in history.iter().filter_map(|record| record.failed_message_to(cx.node)) {
+            self.nic.note_failure(id);
+        }
         let starts = self.runner.resume(workload, history, cx);
         self.post_due(cx);
         self.settle(cx);
         self.nic.schedule_tx(cx);
         starts
+    }
+
+    /// See [`crate::Node::learn_failure`].
+    pub fn learn_failure(&mut self, id: MessageId, cx: &mut Context<'_>) {
+        if self.nic.note_failure(id) {
+            self.runner.learn_failure(id, cx);
+            self.settle(cx);
+            self.nic.schedule_tx(cx);
+        }
     }
 
     /// See [`crate::Node::take_over`].

@@ -73,7 +73,8 @@ impl Node {
     }
 
     /// Gives a restarted NIC, which has advanced to `now`, its `workload` as it was at the start of
-    /// the run, and the records that its predecessors have left. The NIC carries on from there, and
+    /// the run, and the records that its predecessors have left, with those of the senders whose messages
+    /// to it have failed. The NIC carries on from there, and
     /// delivers nothing that they delivered. Returns the messages that were already due, and that
     /// it has now posted, each with the time at which it first was.
     ///
@@ -89,6 +90,14 @@ impl Node {
     ) -> Vec<(MessageId, Time)> {
         let AnyDevice::Host(host) = &mut self.device else { panic!("only hosts have workloads") };
         host.resume(workload, history, &mut Context { fabric, node: self.id, now, out })
+    }
+
+    /// Tells a host, which has advanced to `now`, that a message of the workload to it has failed. If
+    /// [`Fabric::nics_can_restart`], this takes the place of the out-of-band event. It may be repeated.
+    pub fn learn_failure(&mut self, fabric: &Fabric, now: Time, id: MessageId, out: &mut Outbox) {
+        if let AnyDevice::Host(host) = &mut self.device {
+            host.learn_failure(id, &mut Context { fabric, node: self.id, now, out });
+        }
     }
 
     /// Gives each of a host's unfinished messages its whole time to give up again, from `now`. That is

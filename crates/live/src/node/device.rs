@@ -49,7 +49,7 @@ impl<'a> Device<'a> {
         } else {
             Node::restarted(fabric, id, u32::from_le_bytes(crate::random()))
         };
-        // Out-of-band events have no cable to travel on, so `send` discards them.
+        // Out-of-band events have no cable to travel on, so `send` discards them. Failures travel as outcomes.
         node.expect_no_out_of_band_events();
         let cables_up = vec![is_first; links.neighbours.len()];
         let mut device = Self {
@@ -83,7 +83,11 @@ impl<'a> Device<'a> {
         let id = self.node.id();
         let entries = EventLog::read(&folder.node(id))?.unwrap_or_default();
         let history = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
-            Entry::Record(record) | Entry::Copy(record) if record.node == id => Some(record),
+            Entry::Record(record) | Entry::Copy(record)
+                if record.node == id || record.failed_message_to(id).is_some() =>
+            {
+                Some(record)
+            }
             _ => None,
         }));
         let workload = plan::workload(folder, id)?;
@@ -123,6 +127,11 @@ impl<'a> Device<'a> {
     /// Gives each unfinished message its whole time to give up again, from `now`.
     pub fn renew_deadlines(&mut self, now: Time) {
         self.node.renew_deadlines(now);
+    }
+
+    /// Tells the load that a message to this host has failed at its sender.
+    pub fn learn_failure(&mut self, now: Time, id: MessageId) {
+        self.node.learn_failure(self.fabric, now, id, &mut self.out);
     }
 
     pub fn post(&mut self, now: Time, datagram: Datagram) -> Result<()> {

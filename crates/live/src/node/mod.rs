@@ -275,6 +275,11 @@ impl<'a> Process<'a> {
                 }
                 device.advance((self.now, until), &mut self.links, &mut self.event_log)?;
                 self.now = until;
+                while !device.awaits_history
+                    && let Some(id) = self.outcomes.take_failed_incoming(until)
+                {
+                    device.learn_failure(until, id);
+                }
             }
             if let Some(nic_adapter) = &mut self.nic_adapter {
                 if is_catching_up {

@@ -6,6 +6,9 @@
 //! later frame on the same connection. So nobody learns of a delivery from an ACK before the switches
 //! on its way have a copy, and no node ever waits for another to store one.
 //!
+//! A failure also goes to every switch and from there to the message's receiver, whose load may be waiting
+//! for it. The sender's way to that host is usually broken, so no single path would do.
+//!
 //! Outcomes are never taken back, so neighbours that meet simply tell each other all that they have.
 //!
 //! Since nobody waits, any one keeper may have the only copy, and no node can tell that its own disk is
@@ -24,8 +27,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration as WallTime;
 
-use fabric_model::ids::NodeId;
-use fabric_model::record::{Event, Record};
+use fabric_model::ids::{MessageId, NodeId};
+use fabric_model::record::{Ending, Event, Record};
 use fabric_model::units::{Bytes, Duration, Time};
 
 use super::links::Links;
@@ -44,6 +47,8 @@ pub(super) struct Outcomes<'a> {
     /// In the order in which this node learnt of them.
     kept: Vec<Record>,
     keys: BTreeSet<OutcomeKey>,
+    /// The messages to this host that have failed, and of which its load may not know.
+    failed_incoming: BTreeSet<(Time, MessageId)>,
     peers: BTreeMap<NodeId, Peer>,
     /// The time of this host's latest outcome that it has had to learn from a neighbour.
     latest_forgotten: Option<Time>,
@@ -92,6 +97,7 @@ impl<'a> Outcomes<'a> {
             node,
             kept: Vec::new(),
             keys: BTreeSet::new(),
+            failed_incoming: BTreeSet::new(),
             peers: peers.collect(),
             latest_forgotten: None,
             listening_since: WallTime::ZERO,
@@ -108,8 +114,18 @@ impl<'a> Outcomes<'a> {
     /// Keeps `record` if it is an outcome, and returns whether it is a new one.
     pub fn keep(&mut self, record: &Record) -> bool {
         let is_new = outcome_key(record).is_some_and(|key| self.keys.insert(key));
-        self.kept.extend(is_new.then(|| record.clone()));
+        if is_new {
+            self.kept.push(record.clone());
+            self.failed_incoming
+                .extend(record.failed_message_to(self.node).map(|id| (record.at, id)));
+        }
         is_new
+    }
+
+    /// Removes and returns a message to this host that had failed by `now`.
+    pub fn take_failed_incoming(&mut self, now: Time) -> Option<MessageId> {
+        self.failed_incoming.first().filter(|&&(at, _)| at <= now)?;
+        self.failed_incoming.pop_first().map(|(_, id)| id)
     }
 
     /// Whether any shows that a NIC has run as this host.
@@ -220,12 +236,17 @@ impl<'a> Outcomes<'a> {
                 continue;
             };
             let unshared = &self.kept[std::mem::replace(&mut exchange.shared, self.kept.len())..];
-            let wanted = Vec::from_iter(unshared.iter().filter(|it| hosts.contains(&it.node)));
+            let is_host = |&id: &NodeId| self.plan.fabric.topology.is_host(id);
+            let is_wanted = |record: &&Record| {
+                hosts.contains(&record.node)
+                    || matches!(record.event, Event::Ended { message, ending: Ending::Failed, .. }
+                        if message.dst == neighbour.id || !is_host(&neighbour.id))
+            };
+            let wanted = Vec::from_iter(unshared.iter().filter(is_wanted));
             for chunk in wanted.chunks(OUTCOMES_PER_MESSAGE) {
                 let records = chunk.iter().copied().cloned().collect();
                 neighbour.send_message(&Message::Outcomes { records, unheard: None });
             }
-            let is_host = |&id: &NodeId| self.plan.fabric.topology.is_host(id);
             let is_leaf_switch = is_host(&neighbour.id) && !is_host(&self.node);
             let must_wait = exchange.told_unheard.is_none() && is_leaf_switch && !has_caught_up;
             if must_wait || exchange.unproven_since.is_some() || is_nobody(&exchange.told_unheard) {

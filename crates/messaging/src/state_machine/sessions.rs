@@ -16,6 +16,8 @@ pub struct Session {
     position: Option<u64>,
     /// The position after which it began to receive, or 0.
     started_after: u64,
+    /// Whether it is owed an `error`. That ends its connection, but may first wait for the backups.
+    is_ending: bool,
     /// Replies that have not reached its socket, and the bytes of their payloads.
     unwritten: usize,
     unwritten_bytes: usize,
@@ -24,7 +26,9 @@ pub struct Session {
 impl Session {
     /// Leaves room for the answers to its requests.
     fn wants_messages(&self) -> bool {
-        self.unwritten < UNREAD_REPLIES / 2 && self.unwritten_bytes < CLIENT_BUFFER_BYTES
+        !self.is_ending
+            && self.unwritten < UNREAD_REPLIES / 2
+            && self.unwritten_bytes < CLIENT_BUFFER_BYTES
     }
 }
 
@@ -32,7 +36,8 @@ impl StateMachine {
     /// Returns whether the request was taken. If not, it and those behind it must be offered again.
     pub fn handle_request(&mut self, client: ClientId, request: &Request, now_ns: u64) -> bool {
         self.is_needed = true;
-        if !self.is_open() || self.session(client).unwritten >= UNREAD_REPLIES {
+        let session = self.session(client);
+        if session.is_ending || session.unwritten >= UNREAD_REPLIES || !self.is_open() {
             return false;
         }
         let reply = match *request {
@@ -184,6 +189,7 @@ impl StateMachine {
 
     fn reply_at(&mut self, lsn: u64, client: ClientId, reply: Reply) {
         let session = self.session(client);
+        session.is_ending |= matches!(reply, Reply::Error(_));
         session.unwritten += 1;
         session.unwritten_bytes += reply.payload().len();
         let round = self.round;

@@ -415,3 +415,21 @@ fn streams_the_outbox_and_the_inbox_fill_at_their_limits_and_have_room_again_as_
     state.apply(Entry::Ended { stream: streams[1], outcome: Failed, at_ns: 0 });
     assert!(!state.outbox.has_room(streams[0]));
 }
+
+#[test]
+fn an_ack_behind_a_refused_recv_frees_nothing_although_the_inbox_has_reached_it_since() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    receiver.asks(Request::Receive { after: Some(2) });
+    receiver.gets(&sender.posts(&["a", "b"], 0).at(0)).at(1);
+    receiver.state_machine.handle_request(0, &Request::Acknowledge { position: 2 }, 1);
+    assert_eq!((receiver.received(), receiver.state_machine.state().inbox.acknowledged()), (2, 0));
+}
+
+#[test]
+fn a_client_whose_ack_was_refused_is_sent_no_message() {
+    let (mut sender, mut receiver) = (TestEndpoint::new(0), TestEndpoint::new(1));
+    receiver.gets(&sender.posts(&["a", "b"], 0).at(0)).at(1);
+    receiver.asks(Request::Receive { after: Some(1) }).asks(Request::Acknowledge { position: 1 });
+    receiver.at(2);
+    assert!(matches!(receiver.replies[..], [Reply::Receiving { .. }, Reply::Error(_)]));
+}

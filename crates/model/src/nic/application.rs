@@ -2,7 +2,7 @@
 
 use super::Nic;
 use crate::context::Context;
-use crate::ids::TagId;
+use crate::ids::{MessageId, TagId};
 use crate::record::{Event, Record};
 use crate::units::Bytes;
 use crate::verbs::WorkRequest;
@@ -41,6 +41,12 @@ impl Nic {
             }
         }
         self.receiver.await_history(false);
+    }
+
+    /// Notes that the sender of a message to this host has given up, and returns whether the workload
+    /// still waits for that message. It will not be told if the message arrives after all.
+    pub fn note_failure(&mut self, id: MessageId) -> bool {
+        self.receiver.note_failure(id)
     }
 
     /// See [`crate::Node::expect_no_out_of_band_events`].

@@ -312,6 +312,11 @@ impl Receiver {
         }
     }
 
+    /// Does as [`Self::accept_failure`] where NICs can restart. The report names no QP, and may be a repeat.
+    pub fn note_failure(&mut self, id: MessageId) -> bool {
+        !self.cold.delivered.contains(&id) && self.cold.known_failed.insert(id)
+    }
+
     /// Handles a sender's report that it has given up on a message, and returns whether to announce
     /// the message as failed. A message whose ACKs alone were lost has been delivered, and has not
     /// failed.

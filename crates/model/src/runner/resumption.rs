@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::WorkloadRunner;
 use crate::context::Context;
-use crate::ids::MessageId;
+use crate::ids::{MessageId, NodeId};
 use crate::record::{Ending, Event, Record};
 use crate::units::Time;
 use crate::workload::{CompletionStatus, Outcome, Workload};
@@ -21,7 +21,7 @@ use crate::workload::{CompletionStatus, Outcome, Workload};
 /// What the workload is told of a message.
 #[derive(Clone, Copy)]
 enum Replayed {
-    Delivered(MessageId),
+    Received(MessageId, CompletionStatus),
     Ended(MessageId, CompletionStatus),
 }
 
@@ -45,7 +45,24 @@ impl Replay {
     }
 }
 
+impl Record {
+    /// Returns the message, if this is a sender's record that one to `host` has failed.
+    pub fn failed_message_to(&self, host: NodeId) -> Option<MessageId> {
+        match self.event {
+            Event::Ended { message, ending: Ending::Failed, .. } if message.dst == host => {
+                Some(message.id)
+            }
+            _ => None,
+        }
+    }
+}
+
 impl WorkloadRunner {
+    /// See [`crate::Node::learn_failure`].
+    pub(crate) fn learn_failure(&mut self, id: MessageId, cx: &mut Context<'_>) {
+        self.complete(Outcome::of(id, CompletionStatus::Failed), cx);
+    }
+
     /// See [`crate::Node::resume`].
     pub(crate) fn resume(
         &mut self,
@@ -55,12 +72,17 @@ impl WorkloadRunner {
     ) -> Vec<(MessageId, Time)> {
         let mut outcomes = Replay::default();
         let (mut endings, mut ended_operations) = (BTreeMap::new(), BTreeSet::new());
-        let mut delivered = BTreeSet::new();
+        let mut received = BTreeSet::new();
         for record in history {
             let at = record.at.min(cx.now);
+            if let Some(id) = record.failed_message_to(cx.node)
+                && received.insert(id)
+            {
+                outcomes.add(at, Replayed::Received(id, CompletionStatus::Failed));
+            }
             match &record.event {
-                &Event::Delivered { id, .. } if delivered.insert(id) => {
-                    outcomes.add(at, Replayed::Delivered(id));
+                &Event::Delivered { id, .. } if received.insert(id) => {
+                    outcomes.add(at, Replayed::Received(id, CompletionStatus::Succeeded));
                 }
                 Event::Ended { message, ending: Ending::Acked, .. } => {
                     endings.insert(message.id, (at, CompletionStatus::Succeeded));
@@ -79,9 +101,8 @@ impl WorkloadRunner {
         loop {
             let (next_start, mut due) = (workload.next_start(), Vec::new());
             let now = match outcomes.take_due(next_start) {
-                Some((at, Replayed::Delivered(id))) => {
-                    let outcome = Outcome::of(id, CompletionStatus::Succeeded);
-                    workload.on_message_completed(at, outcome, loads, &mut due);
+                Some((at, Replayed::Received(id, status))) => {
+                    workload.on_message_completed(at, Outcome::of(id, status), loads, &mut due);
                     at
                 }
                 Some((at, Replayed::Ended(id, status))) => {

@@ -62,6 +62,33 @@ fn the_record_of_a_scaled_fabric_describes_the_hardware_that_was_run() {
 }
 
 #[test]
+fn a_scaled_fabric_runs_exactly_as_a_measuring_run_of_the_smaller_hardware() {
+    let scenario = |scale: u32| {
+        let [gbps, slow_gbps, buffer, xoff, receive_buffer, kmin, kmax] =
+            [100, 40, 4000, 120, 800, 40, 400].map(|value| value / scale);
+        format!(
+            r#"schemes = ["dcqcn"]
+            topology = {{ kind = "star", hosts = 5, rate = "{gbps}Gbps" }}
+            switch = {{ buffer = "{buffer}kB", xoff = "{xoff}kB", ecn = {{ kmin = "{kmin}kB", kmax = "{kmax}kB" }} }}
+            nic = {{ receive_buffer = "{receive_buffer}kB", rto = "5ms" }}
+            watchdog.bound = "10ms"
+            faults = [{{ kind = "slow_link", a = 0, b = 5, at = "30us", for = "50us", rate = "{slow_gbps}Gbps" }}]
+            reads = [{{ servers = "1-4", clients = "0", bytes = "100kB" }}]"#
+        )
+    };
+    let live = Live::up(&scenario(1), &format!("{PATIENT} --scale 4"));
+    live.wait_for_simulated_time(600);
+    live.down_and_check();
+    live.test_dir.write("smaller.toml", scenario(4));
+    live.test_dir.call("run smaller.toml --out out").exits(0);
+    for table in ["messages", "pauses"] {
+        let measured = live.test_dir.run_folder("out", "dcqcn", 1).export(table);
+        assert!(measured.lines().count() > 1, "there are no {table}");
+        assert_eq!(live.rows(table), Vec::from_iter(measured.lines().skip(1)), "{table}");
+    }
+}
+
+#[test]
 fn a_fabric_of_clients_alone_keeps_what_nobody_saw_and_exports_its_messages() {
     let live = Live::up("schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 3 }", PATIENT);
     let test_dir = &live.test_dir;

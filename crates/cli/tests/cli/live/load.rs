@@ -68,6 +68,34 @@ fn the_load_is_delivered_once_though_its_senders_and_receivers_restart() {
 }
 
 #[test]
+fn a_job_fails_as_in_a_measuring_run_once_a_message_or_only_its_clear_to_send_has_failed() {
+    const PIPELINE: &str = "[[jobs]]
+        ranks = '0-3'
+        iterations = 2
+        model = { parameters = 3e5, layers = 4, hidden = 128, sequence = 128 }
+        parallelism = { pipeline = 4, micro_batches = 1 }
+        compute = { forward = '100us' }";
+    const OUTAGE: &str = "nic.give_up_after = '1ms'
+        faults = [{ kind = 'link_down', a = 3, b = 5, at = '0us', for = '2ms' }]";
+    for load in [PIPELINE, ALL_REDUCE] {
+        let live = Live::up(&format!("{OUTAGE}\n{TWO_RACKS}{load}"), "--pace 2ms --silence 60s");
+        live.wait_for_simulated_time(4000);
+        live.down_and_check();
+        _ = live.test_dir.call("run machine-0/record/scenario.toml --out out");
+        let measured = live.test_dir.run_folder("out", "pfc-only", 1).export("messages");
+        assert_eq!(live.column("messages", "outcome"), column(&measured, "outcome"));
+
+        // A rank learns the same again, from its own disk or from its neighbours.
+        let before = live.rows("messages");
+        live.replace_disk(1, &Default::default());
+        live.call("up").exits(0);
+        live.wait_for_simulated_time(live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000 + 200);
+        live.down_and_check();
+        assert_eq!(live.rows("messages"), before);
+    }
+}
+
+#[test]
 fn the_load_carries_on_after_the_whole_fabric_was_down() {
     for load in [READS, ALL_REDUCE] {
         let live = Live::up(&format!("{TWO_RACKS}{load}"), "--pace 200us");
