@@ -17,6 +17,7 @@ docs/client-protocol.md describes the protocol.
 
 import collections
 import functools
+import hmac
 import io
 import json
 import os
@@ -81,7 +82,8 @@ class WatchedSocket(io.RawIOBase):
 class Connection:
     """Lines and payloads. OSError means that the connection is lost.
 
-    Another fabric may have taken over the address, so give `fabric_id` and `host` if you know them.
+    Another fabric may have taken over the address, so give `fabric_id` and `host` if you know them. With both,
+    the token is not sent, and whoever listens there must prove that they know it.
     """
 
     def __init__(self, address, token=None, on_silence=None, fabric_id=None, host=None):
@@ -100,12 +102,19 @@ class Connection:
                 self.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), 3)
         self.watched = WatchedSocket(self.socket)
         self.reader = io.BufferedReader(self.watched)
-        version = f"1@{fabric_id}" if fabric_id else "1"
-        self.write(f"hello {version} {token or ''}")
-        if (words := self.read())[0] != "welcome":
+        nonce = os.urandom(16).hex() if token and fabric_id and host is not None else None
+        version = ("2" if nonce else "1") + (f"@{fabric_id}" if fabric_id else "")
+        self.write(f"hello {version} {nonce or token or ''}")
+        if (words := self.read())[0] not in ("welcome", "challenge"):
             raise ConnectionError("that is not a NIC")
         if host is not None and words[1] != str(host):
             raise Refused(f"the NIC at {address} serves host {words[1]}, and not host {host}")
+        if nonce:
+            texts = (f"{role} {host} {nonce} {words[-1]}".encode() for role in ("client", "nic"))
+            ours, theirs = (hmac.digest(token.encode().rstrip(), text, "sha256").hex() for text in texts)
+            self.write(f"proof {ours}")
+            if not hmac.compare_digest(self.read()[-1].encode(), theirs.encode()):
+                raise Refused(f"the NIC at {address} cannot prove that it knows the token")
         self.watched.on_silence = on_silence
         self.socket.setblocking(on_silence is None)
 
@@ -169,7 +178,9 @@ class Client:
             time.sleep(0.1)
         for node in fabric["nodes"]:
             if node["client"] and str(host) in (str(node["id"]), node.get("name")):
-                return cls(node["client"], fabric["token"], patience, fabric.get("id"), node["id"])
+                # Given both ids, a client asks for a proof that the NICs of earlier builds cannot give.
+                known_host = node["id"] if fabric.get("proves_token") or "id" not in fabric else None
+                return cls(node["client"], fabric["token"], patience, fabric.get("id"), known_host)
         raise Refused(f"the fabric in {folder} has no host {host}")
 
     def send(self, dst, payload, priority=3, key=None):

@@ -6,7 +6,7 @@ use std::os::unix::fs::FileExt;
 
 use serde::{Deserialize, Serialize};
 
-const CHECKSUM_BYTES: usize = 8;
+pub(crate) const CHECKSUM_BYTES: usize = 8;
 /// It divides a sector, so a number at a multiple of it is never torn.
 pub(crate) const NUMBER_BYTES: usize = size_of::<u64>() + CHECKSUM_BYTES;
 

@@ -4,8 +4,8 @@
 //! any order, and they are then dropped. Damage before that point is an error.
 
 use std::collections::BTreeMap;
-use std::fs::{self, File};
-use std::io;
+use std::fs::File;
+use std::io::{self, BufReader, Read};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
@@ -21,6 +21,9 @@ use serde::{Deserialize, Serialize};
 use crate::checksum::{self, NUMBER_BYTES};
 use crate::folder;
 use crate::folder::EVENT_LOG;
+
+/// A page begins with its length and its checksum.
+const PAGE_HEADER_BYTES: usize = size_of::<u32>() + checksum::CHECKSUM_BYTES;
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Entry {
@@ -112,16 +115,21 @@ impl EventLog {
         dir.join(EVENT_LOG).exists()
     }
 
-    /// Opens it to add to, less any torn end. Also returns what it holds.
-    pub fn open(dir: &Path) -> Result<(Self, Vec<Entry>)> {
+    /// Opens it to add to, less any torn end. It first gives `visit` each entry that it holds.
+    pub fn open(dir: &Path, visit: impl FnMut(Entry)) -> Result<Self> {
         let path = dir.join(EVENT_LOG);
         let file = folder::open(&path)?;
-        let (entries, length) = load(&path)?;
+        let length = scan_file(&path, visit)?;
         let lengths = Lengths { written: length.into(), synced: Mutex::new(0) };
         let resumed = file.set_len(length).and_then(|()| lengths.sync(&file));
         // No page may reach the disk before the start does.
         resumed.and_then(|()| file.sync_data()).context("cannot write the event log")?;
-        Ok((Self { file, lengths: lengths.into(), unwritten: Vec::new() }, entries))
+        Ok(Self { file, lengths: lengths.into(), unwritten: Vec::new() })
+    }
+
+    /// Gives `visit` each entry in `dir`. Only one page is in memory at a time.
+    pub fn scan(dir: &Path, visit: impl FnMut(Entry)) -> Result<()> {
+        scan_file(&dir.join(EVENT_LOG), visit).map(drop)
     }
 
     /// The entries in `dir`, or nothing if that node never ran here.
@@ -134,14 +142,15 @@ impl EventLog {
         let exists = path.try_exists().with_context(|| {
             format!("cannot read {}. If its disk is lost, move its folder away", path.display())
         })?;
-        exists.then(|| Ok(load(path)?.0)).transpose()
+        let mut entries = Vec::new();
+        exists.then(|| scan_file(path, |entry| entries.push(entry)).map(|_| entries)).transpose()
     }
 
     /// Returns the last row of each message that the event log in `dir` says was never posted.
     pub fn unsent_messages(dir: &Path) -> Result<BTreeMap<MessageId, Event>> {
         let mut unsent = BTreeMap::new();
-        for entry in Self::read(dir)?.unwrap_or_default() {
-            let Entry::Record(Record { event, .. }) = entry else { continue };
+        Self::scan(dir, |entry| {
+            let Entry::Record(Record { event, .. }) = entry else { return };
             match event {
                 Event::Ended { message, posting: None, ending: Ending::Unfinished(_) } => {
                     unsent.insert(message.id, event);
@@ -149,7 +158,7 @@ impl EventLog {
                 Event::Ended { message, .. } => _ = unsent.remove(&message.id),
                 _ => {}
             }
-        }
+        })?;
         Ok(unsent)
     }
 
@@ -210,9 +219,10 @@ fn page_of(entries: &[Entry]) -> Result<Vec<u8>> {
     Ok([&(body.len() as u32).to_le_bytes()[..], &checksum::compute(&body), &body].concat())
 }
 
-fn load<E: DeserializeOwned>(path: &Path) -> Result<(Vec<E>, u64)> {
-    let bytes = fs::read(path).with_context(|| format!("cannot read {}", path.display()))?;
-    parse(&bytes).map_err(|offset| {
+/// Gives `visit` each entry of the file, and returns where its whole pages end.
+fn scan_file<E: DeserializeOwned>(path: &Path, visit: impl FnMut(E)) -> Result<u64> {
+    let end = File::open(path).and_then(|file| scan_pages(BufReader::new(file), visit));
+    end.with_context(|| format!("cannot read {}", path.display()))?.map_err(|offset| {
         anyhow!(
             "{} is corrupt at byte {offset}. Put this node's latest folder back. If that is lost, \
              delete this file: no message is harmed, but the record will lack this node's rows",
@@ -221,32 +231,52 @@ fn load<E: DeserializeOwned>(path: &Path) -> Result<(Vec<E>, u64)> {
     })
 }
 
-/// The entries of the pages that are whole, and where the pages end; or the
-/// offset of the damage.
-fn parse<E: DeserializeOwned>(bytes: &[u8]) -> Result<(Vec<E>, u64), u64> {
-    fn page<E: DeserializeOwned>(bytes: &[u8]) -> Option<(Vec<E>, &[u8])> {
-        let (length, rest) = bytes.split_first_chunk()?;
-        let (sum, rest) = rest.split_first_chunk()?;
-        let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
-        Some((postcard::from_bytes(body).ok().filter(|_| checksum::compute(body) == *sum)?, rest))
+/// Gives `visit` the entries of the pages that are whole. Returns where those end, or else the offset
+/// of the damage.
+fn scan_pages<E: DeserializeOwned>(
+    mut from: impl Read,
+    mut visit: impl FnMut(E),
+) -> io::Result<Result<u64, u64>> {
+    let mut read_up_to = |count: usize| {
+        let mut bytes = Vec::new();
+        from.by_ref().take(count as u64).read_to_end(&mut bytes).map(|_| bytes)
+    };
+    let (start, mut end) = (read_up_to(NUMBER_BYTES)?, NUMBER_BYTES as u64);
+    let Some(synced) = checksum::read_number(&start) else {
+        let is_new = start.iter().all(|&byte| byte == 0) && read_up_to(1)?.is_empty();
+        return Ok(if is_new { Ok(end) } else { Err(0) });
+    };
+    while let Some((length, sum)) = read_up_to(PAGE_HEADER_BYTES)?.split_first_chunk() {
+        let length = u32::from_le_bytes(*length) as usize;
+        let body = read_up_to(length)?;
+        let is_whole = body.len() == length && checksum::compute(&body) == sum;
+        let Some(entries) = postcard::from_bytes::<Vec<E>>(&body).ok().filter(|_| is_whole) else {
+            break;
+        };
+        entries.into_iter().for_each(&mut visit);
+        end += (PAGE_HEADER_BYTES + length) as u64;
     }
-    let is_new = [0; NUMBER_BYTES].starts_with(bytes);
-    if is_new {
-        return Ok((Vec::new(), NUMBER_BYTES as u64));
-    }
-    let synced = checksum::read_number(bytes).ok_or(0_u64)?;
-    let (mut entries, mut unread) = (Vec::new(), &bytes[NUMBER_BYTES..]);
-    while let Some((more, rest)) = page(unread) {
-        entries.extend(more);
-        unread = rest;
-    }
-    let length = (bytes.len() - unread.len()) as u64;
-    if length < synced { Err(length) } else { Ok((entries, length)) }
+    Ok(if end < synced { Err(end) } else { Ok(end) })
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
+
+    fn parse(bytes: &[u8]) -> Result<Vec<Entry>, u64> {
+        let mut entries = Vec::new();
+        scan_pages(bytes, |entry| entries.push(entry)).unwrap().map(|_| entries)
+    }
+
+    #[test]
+    fn a_page_is_handed_over_before_the_next_is_read() {
+        let ((bytes, synced), mut entries) = (half_synced(), Vec::<Entry>::new());
+        let unreadable = File::open("/").unwrap();
+        scan_pages(bytes[..synced].chain(unreadable), |entry| entries.push(entry)).unwrap_err();
+        assert_eq!(entries, [entry(1), entry(2)]);
+    }
 
     fn entry(peer: u32) -> Entry {
         Entry::Link { at: Time::ZERO, peer: NodeId(peer), is_up: true }
@@ -255,7 +285,7 @@ mod tests {
     /// An event log of four pages, of which the first two have been synced; and where those end.
     fn half_synced() -> (Vec<u8>, usize) {
         let dir = tempfile::tempdir().unwrap();
-        let (mut event_log, _) = EventLog::open(dir.path()).unwrap();
+        let mut event_log = EventLog::open(dir.path(), drop).unwrap();
         let sync = event_log.syncing(dir.path()).unwrap();
         let mut write = |peers: [u32; 2]| {
             for peer in peers {
@@ -275,23 +305,23 @@ mod tests {
         for bit in 0..synced * 8 {
             let mut bytes = intact.clone();
             bytes[bit / 8] ^= 1 << (bit % 8);
-            assert!(parse::<Entry>(&bytes).is_err(), "bit {bit}");
+            assert!(parse(&bytes).is_err(), "bit {bit}");
         }
-        assert!((1..synced).all(|length| parse::<Entry>(&intact[..length]).is_err()));
+        assert!((1..synced).all(|length| parse(&intact[..length]).is_err()));
     }
 
     #[test]
     fn a_power_loss_may_leave_a_hole_in_what_was_not_synced() {
         let (mut bytes, synced) = half_synced();
         bytes[synced..][..4].fill(0);
-        assert_eq!(parse::<Entry>(&bytes).unwrap().0, [entry(1), entry(2)]);
+        assert_eq!(parse(&bytes).unwrap(), [entry(1), entry(2)]);
     }
 
     #[test]
     fn a_page_torn_by_a_crash_does_not_hide_what_the_next_process_writes() {
         let dir = tempfile::tempdir().unwrap();
         let live = |peer| {
-            let (mut event_log, _) = EventLog::open(dir.path()).unwrap();
+            let mut event_log = EventLog::open(dir.path(), drop).unwrap();
             event_log.add(entry(peer));
             event_log.flush().unwrap();
             event_log.file

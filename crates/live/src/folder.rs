@@ -20,6 +20,7 @@ pub(crate) const WARNING_FILE: &str = "warning";
 const GONE: &str = "gone";
 /// An empty file that says that the fabric has got past its start.
 const UNDER_WAY: &str = "locks/under-way";
+const PLUGIN_FAILED: &str = "locks/plug-in-failed";
 const ASKED_FOR_ID: &str = "locks/asked-for-id";
 
 /// The folder given as `--dir`.
@@ -155,6 +156,19 @@ impl Folder {
         if self.is_load_left_out() { Ok(()) } else { mark(&self.path(LOAD_LEFT_OUT)) }
     }
 
+    /// Whether the fabric's present plug-in has ended a NIC on this machine.
+    pub(crate) fn has_plugin_failed(&self) -> bool {
+        self.path(PLUGIN_FAILED).exists()
+    }
+
+    pub(crate) fn mark_plugin_failed(&self) -> Result<()> {
+        mark(&self.path(PLUGIN_FAILED))
+    }
+
+    pub(crate) fn unmark_plugin_failed(&self) -> Result<()> {
+        unmark(&self.path(PLUGIN_FAILED))
+    }
+
     /// Whether the first machine, which chooses a new fabric's id, has asked this folder for one.
     pub(crate) fn was_asked_for_id(&self) -> bool {
         self.path(ASKED_FOR_ID).exists()
@@ -255,6 +269,9 @@ pub(crate) const LOAD_LEFT_OUT: &str = "load-left-out";
 pub(crate) const AGREED_ID: &str = "fabric-id";
 
 pub(crate) const EVENT_LOG: &str = "diary";
+
+/// The file in a node's folder that has the fingerprint of the plan with which the node last ran.
+pub(crate) const FINGERPRINT_FILE: &str = "fingerprint";
 
 pub(crate) const GUARD_FILE: &str = "marks";
 

@@ -176,7 +176,7 @@ mod tests {
         let (folder, node) = (Folder::at(dir.path()).unwrap(), NodeId(0));
         let plan = Plan::make(&folder, &crate::Options::default()).unwrap();
         std::fs::create_dir_all(folder.node(node)).unwrap();
-        let (mut event_log, _) = EventLog::open(&folder.node(node)).unwrap();
+        let mut event_log = EventLog::open(&folder.node(node), drop).unwrap();
         let event = Event::PortTotals { port: PortId(99), totals: Box::default() };
         event_log.add(Entry::Record(Record { at: Time::ZERO, node, event }));
         event_log.flush().unwrap();

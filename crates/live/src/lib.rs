@@ -12,6 +12,7 @@
 mod checksum;
 mod client_rows;
 mod control;
+mod corrected_law;
 mod event_log;
 mod folder;
 mod gaps;

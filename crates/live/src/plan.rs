@@ -1,6 +1,7 @@
 //! All that the nodes of a fabric are told when they start.
 
 use std::fs;
+use std::path::Path;
 use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
@@ -13,12 +14,12 @@ use fabric_scenario::{Loader, Request, Scenario, Shipped};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::folder::{AGREED_ID, DIRECTORY, Folder, PLAN, WORKLOADS};
+use crate::folder::{AGREED_ID, DIRECTORY, FINGERPRINT_FILE, Folder, PLAN, WORKLOADS};
 use crate::layout::{Layout, Spread};
 use crate::node::fabric_id_in;
 use crate::plan_file::{self, Essentials, NodeFormat};
 use crate::tuning::{Timing, check_pause_bound};
-use crate::{checksum, token};
+use crate::{checksum, corrected_law, token};
 
 /// The id of such a fabric has these bits of its fingerprint, and the others are random.
 const FINGERPRINT_BITS: u128 = !(u128::MAX >> 32);
@@ -143,11 +144,14 @@ impl Plan {
             plan.save(folder, &experiment, &origin, asked.build)?;
             return Ok(plan);
         };
-        let essence = |plan: &Self| (plan.fingerprint, plan.layout.this_machine);
+        let is_same_place = saved.layout.this_machine == plan.layout.this_machine
+            && (options.spread.machines.is_empty()
+                || saved.layout.machines == plan.layout.machines);
+        if is_same_place && corrected_law::is_correction(folder, &saved, &plan, experiment)? {
+            return corrected_law::adopt(folder, saved, plan, origin, asked.build);
+        }
         ensure!(
-            essence(&saved) == essence(&plan)
-                && (options.spread.machines.is_empty()
-                    || saved.layout.machines == plan.layout.machines),
+            is_same_place && saved.fingerprint == plan.fingerprint,
             "{} holds a different fabric; give the same options as before or only --dir, or else \
              another --dir",
             folder.root().display()
@@ -185,8 +189,7 @@ impl Plan {
             })?,
         };
         if !plan.take_agreed_id(folder) {
-            let id_of = |node| fabric_id_in(&folder.node(node)).filter(|&id| plan.may_have_id(id));
-            let found = plan.local_nodes().find_map(id_of);
+            let found = plan.local_nodes().find_map(|node| plan.own_id_in(&folder.node(node)));
             plan.id = found.unwrap_or(plan.id);
         }
         Ok(plan)
@@ -229,6 +232,26 @@ impl Plan {
     /// Whether a fabric of several machines that has this `id` was made with the same options.
     fn may_have_id(&self, id: u128) -> bool {
         (id ^ self.fingerprint) & FINGERPRINT_BITS == 0
+    }
+
+    /// The fabric's id in the node's folder `dir`, if that fabric has the same options.
+    fn own_id_in(&self, dir: &Path) -> Option<u128> {
+        fabric_id_in(dir).filter(|&id| self.may_have_id(id) || self.has_stamped(dir))
+    }
+
+    fn has_stamped(&self, dir: &Path) -> bool {
+        fs::read(dir.join(FINGERPRINT_FILE)).is_ok_and(|it| it == self.fingerprint.to_le_bytes())
+    }
+
+    /// An upgrade or a corrected law changes the fingerprint, and the id then no longer shows it. So this
+    /// stores it in the node's folder `dir`, which may be all that is left of a machine.
+    pub(crate) fn stamp_node_dir(&self, dir: &Path) -> Result<()> {
+        if self.layout.machines.len() == 1 || self.may_have_id(self.id) || self.has_stamped(dir) {
+            return Ok(());
+        }
+        let path = dir.join(FINGERPRINT_FILE);
+        fabric_durable::write(&path, &self.fingerprint.to_le_bytes())
+            .with_context(|| format!("cannot write {}", path.display()))
     }
 
     /// Takes the id that is stored in `folder`, if it has none yet. Returns whether it has one now.
@@ -380,15 +403,13 @@ impl Plan {
 
     /// Returns the plan of a fabric whose id has yet to be agreed.
     fn new(
-        Experiment { fabric, flows, steps, .. }: &Experiment,
+        experiment @ Experiment { fabric, flows, .. }: &Experiment,
         origin: &Origin,
         timing: Timing,
         layout: Layout,
         token: Option<String>,
     ) -> Result<Self> {
-        let asked = (fabric, flows, steps, timing, &layout.homes, layout.base_port);
-        let hash = blake3::hash(&postcard::to_stdvec(&asked)?);
-        let fingerprint = u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32"));
+        let fingerprint = fingerprint(experiment, timing, &layout)?;
         Ok(Self {
             id: fingerprint,
             is_id_agreed: false,
@@ -412,7 +433,7 @@ impl Plan {
         build: &str,
     ) -> Result<()> {
         folder.write(WORKLOADS, &encode_workloads(experiment)?)?;
-        folder.write("origin", &checksum::encode(origin))?;
+        origin.write(folder)?;
         let earlier_id = folder.path(AGREED_ID);
         fabric_durable::remove_file(&earlier_id)
             .with_context(|| format!("cannot remove {}", earlier_id.display()))?;
@@ -462,6 +483,7 @@ impl Plan {
         let directory = json!({
             "id": id,
             "token": self.token,
+            "proves_token": true,
             "has_given_names": self.fabric.topology.has_given_names(),
             "nodes": nodes,
         });
@@ -472,6 +494,10 @@ impl Plan {
 impl Origin {
     pub fn read(folder: &Folder) -> Result<Self> {
         checksum::decode(&fs::read(folder.path("origin"))?).context("the file `origin` is damaged")
+    }
+
+    pub fn write(&self, folder: &Folder) -> Result<()> {
+        folder.write("origin", &checksum::encode(self))
     }
 
     fn experiment(&self) -> Result<Experiment> {
@@ -485,6 +511,18 @@ impl Origin {
         experiment.fabric.nics_can_restart = true;
         Ok(experiment)
     }
+}
+
+/// Returns a hash of all that the machines of one fabric must have been asked alike.
+pub(crate) fn fingerprint(
+    experiment: &Experiment,
+    timing: Timing,
+    layout: &Layout,
+) -> Result<u128> {
+    let Experiment { fabric, flows, steps, .. } = experiment;
+    let asked = (fabric, flows, steps, timing, &layout.homes, layout.base_port);
+    let hash = blake3::hash(&postcard::to_stdvec(&asked)?);
+    Ok(u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it has 32")))
 }
 
 /// Returns the file that has each node's share of the scenario's load.

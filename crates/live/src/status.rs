@@ -119,7 +119,8 @@ pub fn status(folder: &Folder, plan: &Plan) -> Vec<NodeStatus> {
 }
 
 impl NodeStatus {
-    pub(crate) fn of(folder: &Folder, plan: &Plan, id: NodeId) -> Self {
+    /// How node `id` is. One on another machine reads as down.
+    pub fn of(folder: &Folder, plan: &Plan, id: NodeId) -> Self {
         let pid = folder.process(id).map(|pid| pid.as_raw_pid() as u32);
         let last = StatusReport::read(folder, id).unwrap_or_default();
         let current = if pid == Some(last.pid) { last } else { StatusReport::default() };
@@ -148,6 +149,16 @@ impl NodeStatus {
             warning,
             unanswered_host,
         }
+    }
+
+    /// Says whom this NIC must hear from before it answers its clients, if anybody.
+    pub fn hold_up(&self, plan: &Plan) -> Option<String> {
+        let for_backup =
+            |id| format!("waits for {}, which keeps a copy of its journal", plan.name(id));
+        let for_host = |id| {
+            format!("serves nobody until every host has answered, and {} has not", plan.name(id))
+        };
+        self.awaited_backup.map(for_backup).or_else(|| self.unanswered_host.map(for_host))
     }
 
     pub(crate) fn is_ready(&self) -> bool {

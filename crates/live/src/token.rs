@@ -12,7 +12,7 @@ use crate::layout::Layout;
 /// Nothing slows down an attacker who guesses.
 const MIN_LENGTH_BEYOND_LOOPBACK: usize = 16;
 
-/// The file in a user's home that has the token of all their fabrics of several machines on loopback.
+/// The file in a user's home that has the secret behind the tokens of their fabrics of several machines on loopback.
 const USERS_TOKEN: &str = ".fabric-bench/loopback-token";
 
 const REMEDY: &str =
@@ -29,8 +29,18 @@ pub(crate) fn choose(layout: &Layout, given: Option<&str>) -> Result<String> {
     match given {
         Some(token) => Ok(token.to_owned()),
         None if layout.machines.len() == 1 => Ok(draw()),
-        None => of_user().with_context(|| format!("several machines need one token, {REMEDY}")),
+        None => of_user()
+            .map(|secret| derive(&secret, layout))
+            .with_context(|| format!("several machines need one token, {REMEDY}")),
     }
+}
+
+/// A client that is given one fabric's token must not get into the user's other fabrics with it.
+fn derive(secret: &str, layout: &Layout) -> String {
+    let addresses = String::from_iter(layout.machines.iter().map(|address| format!("{address} ")));
+    let material = format!("{addresses}{} {secret}", layout.base_port);
+    let key = blake3::derive_key("fabric-bench live loopback token 1", material.as_bytes());
+    blake3::Hash::from(key).to_hex()[..32].to_owned()
 }
 
 fn draw() -> String {

@@ -41,7 +41,8 @@ pub(crate) struct Timing {
     pub pace: Duration,
     /// A neighbour that says nothing for this long is gone.
     pub silence: WallTime,
-    /// The longest base round trip between any two hosts. Clients may take longer paths than the load does.
+    /// The longest base round trip between any two hosts. Clients may take longer paths than the load does,
+    /// and `nic.base_rtt` may be less than the cables take.
     pub longest_rtt: Duration,
 }
 
@@ -63,7 +64,7 @@ impl Timing {
             pace: pace.unwrap_or_else(|| rounded(affordable)),
             // The more processes share a core, the longer a healthy one may have to wait for it.
             silence: silence.unwrap_or((tick * 200).max(WallTime::from_secs(2))),
-            longest_rtt: fabric.longest_base_rtt(),
+            longest_rtt: fabric.longest_base_rtt().max(fabric.longest_round_trip()),
         }
     }
 
@@ -162,6 +163,18 @@ mod tests {
     use fabric_scenario::{Request, Scenario};
 
     use super::*;
+
+    #[test]
+    fn a_low_base_rtt_does_not_shorten_the_round_trip_by_which_nodes_compare_clocks() {
+        let longest_rtt = |setting| {
+            let text = Some(format!("topology = {{ kind = 'star', hosts = 2 }}\n{setting}"));
+            let scenario =
+                Scenario::load(&Request { text, allows_no_load: true, ..Request::default() });
+            Timing::new(&scenario.unwrap().build("dcqcn", 1).unwrap().fabric, 1, None, None)
+                .longest_rtt
+        };
+        assert_eq!(longest_rtt("nic.base_rtt = '100ns'"), longest_rtt(""));
+    }
 
     #[test]
     fn timeouts_allow_for_clients_on_longer_paths_than_the_scenarios_load_takes() {

@@ -49,6 +49,23 @@ pub enum Error {
         /// Who knows better, and what.
         evidence: String,
     },
+    /// No copy of the journal has got as far as a note outside the nodes' disks says.
+    #[error(
+        "this NIC, its leaves and its backups all came back with an old or empty disk. Its journal \
+         had reached LSN {noted_lsn}, and no copy has more than {own_lsn}. It refuses to run, since \
+         it would use inbox positions again and could deliver a message twice. Put back the latest \
+         folder of this NIC or of one of its backups, and restart it. To accept the loss instead, \
+         run `live down`, delete {}, or all the files like it if every node was restored, and run `live up`",
+        note.display()
+    )]
+    RolledBack {
+        /// How far the latest copy has got.
+        own_lsn: u64,
+        /// How far the note says that the journal had got.
+        noted_lsn: u64,
+        /// The note's file.
+        note: PathBuf,
+    },
     /// Another process has run as this endpoint, and has written a later history.
     #[error(
         "this process has its journal up to LSN {own_lsn}, but another process of the same NIC \

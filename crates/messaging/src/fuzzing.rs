@@ -10,7 +10,7 @@ pub use crate::state::DurableState;
 pub use crate::state_machine::{Effect, StateMachine};
 
 pub fn read_hello(from: &mut impl BufRead) -> io::Result<String> {
-    Request::read_hello(from).map(|(token, _)| token)
+    crate::protocol::greeting::Hello::read(from).map(|hello| hello.rest)
 }
 
 pub fn read_request(from: &mut impl BufRead) -> io::Result<Request> {

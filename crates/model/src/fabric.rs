@@ -182,6 +182,16 @@ impl Fabric {
         length.map_or(self.base_rtt, |it| round_trips.of(it).base_rtt)
     }
 
+    /// Returns how long the longest unloaded round trip really takes, whatever `nic.base_rtt` tells the schemes.
+    pub fn longest_round_trip(&self) -> Duration {
+        let round_trips = self.round_trips();
+        let length = match &self.leaf_distances {
+            Some(distances) => round_trips.of_all_hosts(distances),
+            None => round_trips.of_fabric(),
+        };
+        self.latency().round_trip(length.round_trip)
+    }
+
     fn round_trips(&self) -> RoundTrips<'_> {
         let frames = (self.data_header, self.ack_frame);
         RoundTrips { topology: &self.topology, settings: &self.settings, frames }

@@ -88,7 +88,7 @@ impl RoundTrips<'_> {
 
     /// Returns the longest round trip of the fabric, with its longest link and any loss, whether or not
     /// a shortest path has them.
-    fn of_fabric(self) -> PathLength {
+    pub fn of_fabric(self) -> PathLength {
         let lengths = self.topology.cables().map(|cable| self.length_of(cable));
         let round_trip = Paths::new(self.topology).longest(|it| self.length_of(it).round_trip);
         PathLength { round_trip, ..lengths.fold(PathLength::default(), PathLength::union) }

@@ -13,7 +13,7 @@ use fabric_model::{CheckDepth, Fabric, Node, Outbox};
 use super::links::Links;
 use super::neighbour::Neighbour;
 use super::work_requests::work_request_for;
-use crate::event_log::{Entry, EventLog};
+use crate::event_log::{Entry, EventLog, outcome_key};
 use crate::folder::Folder;
 use crate::plan;
 
@@ -81,15 +81,16 @@ impl<'a> Device<'a> {
     ) -> Result<()> {
         self.awaits_history = false;
         let id = self.node.id();
-        let entries = EventLog::read(&folder.node(id))?.unwrap_or_default();
-        let history = Vec::from_iter(entries.into_iter().filter_map(|entry| match entry {
-            Entry::Record(record) | Entry::Copy(record)
-                if record.node == id || record.failed_message_to(id).is_some() =>
+        let mut history = Vec::new();
+        EventLog::scan(&folder.node(id), |entry| {
+            if let Entry::Record(record) | Entry::Copy(record) = entry
+                && (record.node == id || record.failed_message_to(id).is_some())
+                && (outcome_key(&record).is_some()
+                    || matches!(record.event, Event::OperationEnded(_)))
             {
-                Some(record)
+                history.push(record);
             }
-            _ => None,
-        }));
+        })?;
         let workload = plan::workload(folder, id)?;
         let starts = self.node.resume(self.fabric, now, workload, &history, &mut self.out);
         self.first_due.extend(starts);

@@ -2,7 +2,8 @@
 //!
 //! A NIC must serve while a plane is dead, although that plane's leaf may be the only one to know that every
 //! copy of the journal has been rolled back. So the NIC notes its leaves' answers outside its own folder, and
-//! the note stands in for a leaf that is down. An old note only shows less, so it is never synced, and a
+//! the note stands in for a leaf that is down, or that has been rolled back too.
+//! An old note only shows less, so it is never synced, and a
 //! failure to write it stops nothing.
 
 use std::fs::File;

@@ -115,7 +115,13 @@ pub fn serve(folder: &Folder, id: NodeId, build: &str, should_stop: &AtomicBool)
     let ended = catch_unwind(|| serve_until_stopped(folder, id, build, should_stop));
     ended.unwrap_or_else(|panic| match panic.downcast_ref::<String>() {
         // A plug-in's failure unwinds without a word. Any other panic is in the log already.
-        Some(problem) if problem.starts_with(plugin::FAILURE) => bail!("{problem}"),
+        Some(problem) if problem.starts_with(plugin::FAILURE) => {
+            folder.mark_plugin_failed()?;
+            bail!(
+                "{problem}. To keep the fabric's messages, correct the law, run `live down`, and \
+                 repeat `live up` with the same options"
+            )
+        }
         _ => resume_unwind(panic),
     })
 }
@@ -166,7 +172,8 @@ fn serve_until_stopped(
 
 /// Whether the error is a NIC's refusal to serve from a journal that has lost confirmed data.
 fn is_refusal(error: &anyhow::Error) -> bool {
-    matches!(error.downcast_ref(), Some(fabric_messaging::Error::Behind { .. }))
+    use fabric_messaging::Error::{Behind, RolledBack};
+    matches!(error.downcast_ref(), Some(Behind { .. } | RolledBack { .. }))
 }
 
 impl<'a> Process<'a> {
@@ -174,14 +181,22 @@ impl<'a> Process<'a> {
         let dir = folder.make_node_dir(id)?;
         let rollback_guard = RollbackGuard::open(&dir, plan, id)?;
         let key = Key::of(plan);
-        let (event_log, entries) = EventLog::open(&dir)?;
+        plan.stamp_node_dir(&dir)?;
+        let mut outcomes = Outcomes::new(plan, id, folder.is_replacement(id));
+        let (mut last_entry_at, mut was_switched_on) = (Time::ZERO, false);
+        let event_log = EventLog::open(&dir, |entry| {
+            last_entry_at = last_entry_at.max(entry.at());
+            was_switched_on |= matches!(entry, Entry::Started { .. });
+            if let Entry::Record(record) | Entry::Copy(record) = &entry {
+                outcomes.keep(record);
+            }
+        })?;
         let is_host = plan.fabric.topology.is_host(id);
         let nic_adapter =
             is_host.then(|| NicAdapter::open(folder, plan, id, key.clone())).transpose()?;
         let last_reported = StatusReport::read(folder, id).unwrap_or_default().now;
-        let times =
-            entries.iter().map(Entry::at).chain(nic_adapter.as_ref().map(NicAdapter::latest_time));
-        let after_last_entry = match times.max().unwrap_or_default() {
+        let journal_time = nic_adapter.as_ref().map_or(Time::ZERO, NicAdapter::latest_time);
+        let after_last_entry = match last_entry_at.max(journal_time) {
             Time::ZERO => Time::ZERO,
             time => time.next_multiple(plan.timing.step),
         };
@@ -193,7 +208,7 @@ impl<'a> Process<'a> {
             now,
             device: None,
             started_from_zero_at: None,
-            was_switched_on: entries.iter().any(|entry| matches!(entry, Entry::Started { .. })),
+            was_switched_on,
             links: Links::open(folder, plan, id, key, now)?,
             pacer: Pacer::new(plan.timing, now),
             build,
@@ -201,7 +216,7 @@ impl<'a> Process<'a> {
             backups: Backups::new(&dir, plan, id),
             nic_adapter,
             event_log,
-            outcomes: Outcomes::new(plan, id, &entries, folder.is_replacement(id)),
+            outcomes,
             may_mark_under_way_at: plan
                 .can_load_be_taken_over()
                 .then(|| founding::time_to_join(plan)),

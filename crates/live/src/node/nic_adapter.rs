@@ -9,7 +9,7 @@ use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result};
 use fabric_messaging::{
-    Config, Endpoint, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Progress, Witness,
+    Config, Endpoint, Error, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Witness,
 };
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
@@ -48,6 +48,8 @@ pub(super) struct NicAdapter<'a> {
     /// Whether anything has shown that an earlier process may have run as this NIC.
     may_have_restarted: bool,
     peer_check: Option<PeerCheck>,
+    /// Whether the other hosts' answers would let it serve.
+    has_heard_enough_peers: bool,
     leaves: Leaves,
     leaf_cache: LeafCache,
     warning: RollbackWarning,
@@ -94,15 +96,17 @@ impl<'a> NicAdapter<'a> {
             ));
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
+        let leaf_cache = LeafCache::open(folder, plan.id, host)?;
         Ok(Self {
             folder,
             host,
             key,
             endpoint,
-            may_have_restarted: had_journal,
+            may_have_restarted: had_journal || leaf_cache.progress().lsn > 0,
             peer_check: None,
             leaves: Leaves::new(plan, host),
-            leaf_cache: LeafCache::open(folder, plan.id, host)?,
+            leaf_cache,
+            has_heard_enough_peers: false,
             warning,
             gone_hosts: BTreeSet::new(),
             read_gone_hosts_at: WallTime::ZERO,
@@ -217,8 +221,35 @@ impl<'a> NicAdapter<'a> {
             let why = "was said to be gone for good";
             self.warning.note_unheard(plan.name(gone), why).context(CANNOT_WARN)?;
         }
-        self.endpoint.set_peer_answers(answers);
+        self.has_heard_enough_peers = answers == PeerAnswers::FromAll
+            || (answers == PeerAnswers::FromAllThatAreUp && !self.needs_every_host());
+        // An old journal must not get a new epoch, or it would outrank a later copy that is put back.
+        self.endpoint.set_peer_answers(if self.is_behind_note() {
+            PeerAnswers::Pending
+        } else {
+            answers
+        });
         Ok(())
+    }
+
+    /// Whether the journal is older than one that this machine has seen the leaves confirm.
+    fn is_behind_note(&self) -> bool {
+        self.endpoint.lsn() < self.leaf_cache.progress().lsn
+    }
+
+    /// Refuses a journal that only the note shows to be old. Other hosts are heard first, because
+    /// an operator can overrule the note, and cannot overrule them.
+    fn check_note(&self) -> Result<(), Error> {
+        let is_last_word =
+            self.endpoint.has_caught_up() && (self.has_heard_enough_peers || self.is_serving());
+        if !(is_last_word && self.is_behind_note()) {
+            return Ok(());
+        }
+        Err(Error::RolledBack {
+            own_lsn: self.endpoint.lsn(),
+            noted_lsn: self.leaf_cache.progress().lsn,
+            note: self.folder.leaf_cache(self.host),
+        })
     }
 
     /// Tells the endpoint what its leaves know. For one that is down, that is what the leaves last said.
@@ -286,10 +317,7 @@ impl<'a> NicAdapter<'a> {
         if let Some(freshness) = self.endpoint.freshness() {
             self.warning.assess(freshness, device.has_restarted).context(CANNOT_WARN)?;
         }
-        if self.is_serving() && self.endpoint.lsn() < self.leaf_cache.progress().lsn {
-            self.warning.note_rollback().context(CANNOT_WARN)?;
-            self.leaf_cache.set(Progress::default());
-        }
+        self.check_note()?;
         // A dead plane must not stop a NIC, although its leaf may be the only one to know of a later journal.
         if !had_caught_up
             && self.is_serving()

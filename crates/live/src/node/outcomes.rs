@@ -81,7 +81,7 @@ struct Exchange {
 }
 
 impl<'a> Outcomes<'a> {
-    pub fn new(plan: &'a Plan, node: NodeId, entries: &[Entry], is_replacement: bool) -> Self {
+    pub fn new(plan: &'a Plan, node: NodeId, is_replacement: bool) -> Self {
         let (fabric, topology) = (&plan.fabric, &plan.fabric.topology);
         let hosts_at = |id| neighbours(fabric, id).into_iter().filter(|&it| topology.is_host(it));
         let backups = BTreeMap::from_iter(hosts_at(node).map(|it| (it, plan.backups_of(it))));
@@ -92,7 +92,7 @@ impl<'a> Outcomes<'a> {
             (id, Peer { hosts, unheard: None, exchange: Exchange::default() })
         };
         let peers = neighbours(fabric, node).into_iter().filter(|_| plan.has_load).map(peer);
-        let mut outcomes = Self {
+        Self {
             plan,
             node,
             kept: Vec::new(),
@@ -102,13 +102,7 @@ impl<'a> Outcomes<'a> {
             latest_forgotten: None,
             listening_since: WallTime::ZERO,
             is_replacement,
-        };
-        for entry in entries {
-            if let Entry::Record(record) | Entry::Copy(record) = entry {
-                outcomes.keep(record);
-            }
         }
-        outcomes
     }
 
     /// Keeps `record` if it is an outcome, and returns whether it is a new one.

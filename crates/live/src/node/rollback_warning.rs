@@ -22,9 +22,6 @@ const UNPROVEN_COPY: &str = "This NIC or its leaf came back with an old or empty
     had restarted. The NIC took the latest copy of its journal that it found, but cannot prove \
     that there was no later one. If a backup lost its disk too, confirmed messages or \
     acknowledgements may be missing.";
-const ROLLED_BACK: &str = "This NIC, its leaves and its backups all came back with old disks. Its \
-    journal had got further than any copy that is left, so confirmed messages or acknowledgements \
-    may be missing.";
 
 pub(super) struct RollbackWarning {
     dir: PathBuf,
@@ -62,23 +59,14 @@ impl RollbackWarning {
         self.remove(JOURNAL_LOST_FILE)
     }
 
-    /// Records that the NIC will serve without an answer from `node`, and `why`.
+    /// Records that the NIC will serve without an answer from `node`, and `why`. A warning that is there
+    /// already stays.
     pub fn note_unheard(&self, node: NodeName, why: &str) -> io::Result<()> {
         let text = format!(
             "This NIC cannot prove that its journal is the latest. It began to serve without an \
              answer from {node}, which {why}."
         );
-        self.warn_once(&text)
-    }
-
-    /// Records that the NIC serves a journal which is older than one that its leaves once knew.
-    pub fn note_rollback(&self) -> io::Result<()> {
-        self.warn_once(ROLLED_BACK)
-    }
-
-    /// A warning that is there already stays.
-    fn warn_once(&self, text: &str) -> io::Result<()> {
-        if self.dir.join(WARNING_FILE).exists() { Ok(()) } else { self.write(WARNING_FILE, text) }
+        if self.dir.join(WARNING_FILE).exists() { Ok(()) } else { self.write(WARNING_FILE, &text) }
     }
 
     fn write(&self, name: &str, text: &str) -> io::Result<()> {

@@ -128,7 +128,8 @@ fn is_same_schedule(staging: &Staging<'_>, experiment: &Experiment) -> Result<bo
 }
 
 /// Another build may have chosen other backups. Each of a host's backups on this machine therefore gets
-/// the latest copy of its journal that any folder here has, unless its own is as late.
+/// the latest copy of its journal that any folder here has, unless its own is as late. The host gets it if
+/// its backups are all on other machines.
 fn fill_new_backups(staging: &Staging<'_>) -> Result<()> {
     let Staging { folder, plan } = *staging;
     let topology = &plan.fabric.topology;
@@ -138,13 +139,22 @@ fn fill_new_backups(staging: &Staging<'_>) -> Result<()> {
         copies.extend(topology.nodes().map(copy_at));
         // If every copy is damaged, the NIC says so when it starts.
         let Ok(Some(latest)) = latest_copy(&copies, plan.id, host.0) else { continue };
-        for backup in plan.backups_of(host).into_iter().filter(|&id| plan.layout.is_here(id)) {
-            let rivals = [copy_at(backup), latest.clone()];
+        let backups = plan.backups_of(host).into_iter().filter(|&id| plan.layout.is_here(id));
+        let mut keepers = Vec::from_iter(backups.map(|id| (id, copy_at(id))));
+        // A journal that is corrupt or foreign is left for its NIC to report.
+        if keepers.is_empty()
+            && plan.layout.is_here(host)
+            && latest_copy(&copies[..1], plan.id, host.0).is_ok()
+        {
+            keepers.push((host, Endpoint::journal_path(&folder.node(host))));
+        }
+        for (keeper, path) in keepers {
+            let rivals = [staging.latest(&path), latest.clone()];
             if latest_copy(&rivals, plan.id, host.0)?.as_ref() != Some(&rivals[0]) {
                 let journal = fs::read(&latest)
                     .with_context(|| format!("cannot read {}", latest.display()))?;
-                folder.make_node_dir(backup)?;
-                staging.write(&rivals[0], &journal)?;
+                folder.make_node_dir(keeper)?;
+                staging.write(&path, &journal)?;
             }
         }
     }

@@ -17,6 +17,7 @@ pub use sender::{Ending, Sender};
 use watched::{StayedAway, WatchedSocket};
 
 use crate::limits::HELLO_TIMEOUT;
+use crate::protocol::greeting::{check_host, greet_with_proofs};
 use crate::protocol::{Reply, Request};
 use crate::server::tune;
 
@@ -27,7 +28,8 @@ const RETRY_EVERY: Duration = Duration::from_millis(50);
 pub struct Nic {
     /// Its port for clients.
     pub address: SocketAddr,
-    /// The fabric's token, if it has one.
+    /// The fabric's token, if it has one. If the fabric's id and the host are known too, it is not sent,
+    /// and the NIC must prove that it knows it.
     pub token: Option<String>,
     /// The id of its fabric, if that is known. Another fabric may have taken over the address.
     pub fabric_id: Option<u128>,
@@ -77,7 +79,7 @@ impl Client {
 
 /// Connects, says hello and waits for the welcome.
 fn greet(nic: &Nic) -> io::Result<TcpStream> {
-    let mut socket = TcpStream::connect_timeout(&nic.address, HELLO_TIMEOUT)?;
+    let socket = TcpStream::connect_timeout(&nic.address, HELLO_TIMEOUT)?;
     if socket.local_addr()? == nic.address {
         // The system lent us the absent NIC's own port, and we have connected to ourselves.
         socket2::SockRef::from(&socket).set_linger(Some(Duration::ZERO))?;
@@ -85,18 +87,19 @@ fn greet(nic: &Nic) -> io::Result<TcpStream> {
     }
     tune(&socket)?;
     socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
+    // A NIC says nothing after its welcome until it is asked, so no byte is lost with this buffer.
+    let mut reader = BufReader::new(&socket);
+    if let Some((token, ids)) = nic.token.as_ref().zip(nic.fabric_id.zip(nic.host)) {
+        return greet_with_proofs((&mut reader, &socket), ids, token).map(|()| socket);
+    }
     let mut hello = Vec::new();
     let token = nic.token.clone().unwrap_or_default();
     Request::Hello { token, fabric_id: nic.fabric_id }.write(&mut hello)?;
-    socket.write_all(&hello)?;
-    // A NIC says nothing after its welcome until it is asked, so no byte is lost with this buffer.
-    match (read_reply(&mut BufReader::new(&socket))?, nic.host) {
-        (Reply::Welcome { host }, Some(wanted)) if host != wanted => Err(io::Error::new(
-            ErrorKind::InvalidData,
-            format!("it serves host {host}, and not host {wanted}"),
-        )),
-        _ => Ok(socket),
+    (&socket).write_all(&hello)?;
+    if let (Reply::Welcome { host }, Some(wanted)) = (read_reply(&mut reader)?, nic.host) {
+        check_host(host, wanted)?;
     }
+    Ok(socket)
 }
 
 fn read_reply(from: &mut impl BufRead) -> io::Result<Reply> {

@@ -1,5 +1,6 @@
 //! What a client and its NIC say to each other. docs/client-protocol.md is the reference.
 
+pub(crate) mod greeting;
 mod text;
 
 use std::fmt;

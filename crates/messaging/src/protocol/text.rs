@@ -8,7 +8,7 @@ use bytes::Bytes;
 use super::{Incoming, Outcome, Outgoing, Reply, Request, State};
 use crate::limits::{KEY_BYTES, LINE_BYTES, MESSAGE_BYTES, TOKEN_BYTES};
 
-const VERSION: &str = "1";
+pub(super) const VERSION: &str = "1";
 
 const STATES: [(&str, State); 4] = [
     ("unknown", State::Unknown),
@@ -38,20 +38,6 @@ pub fn token_as_carried(token: &str) -> io::Result<&str> {
 }
 
 impl Request {
-    /// Reads a connection's first request, and returns its token and the fabric that it names. No
-    /// payload is read before it.
-    pub(crate) fn read_hello(from: &mut impl BufRead) -> io::Result<(String, Option<u128>)> {
-        let line = read_line(from)?;
-        let mut words = Words(&line);
-        let (verb, word) = (words.next(), words.next());
-        let (version, id) = word.split_once('@').map_or((word, None), |it| (it.0, Some(it.1)));
-        if (verb, version) != ("hello", VERSION) {
-            return Err(garbage(format!("begin with `hello {VERSION}`, and the token if any")));
-        }
-        let fabric_id = id.map(|id| u128::from_str_radix(id, 16)).transpose();
-        Ok((words.rest(), fabric_id.map_err(|_| garbage("a fabric's id is a hex number"))?))
-    }
-
     /// Reads any request but the first.
     pub(crate) fn read(from: &mut impl BufRead) -> io::Result<Self> {
         let line = read_line(from)?;
@@ -158,7 +144,7 @@ impl Reply {
     }
 }
 
-fn garbage(problem: impl ToString) -> io::Error {
+pub(super) fn garbage(problem: impl ToString) -> io::Error {
     io::Error::new(ErrorKind::InvalidData, problem.to_string())
 }
 
@@ -175,7 +161,7 @@ fn check_length(length: usize) -> io::Result<()> {
 }
 
 /// The next line that is not blank, so that someone typing may end a payload with a new line.
-fn read_line(from: &mut impl BufRead) -> io::Result<String> {
+pub(super) fn read_line(from: &mut impl BufRead) -> io::Result<String> {
     let (mut from, mut line) = (from.take(LINE_BYTES as u64), Vec::new());
     while line.trim_ascii().is_empty() {
         line.clear();
@@ -190,20 +176,20 @@ fn read_line(from: &mut impl BufRead) -> io::Result<String> {
 }
 
 /// What is left of a line.
-struct Words<'a>(&'a str);
+pub(super) struct Words<'a>(pub &'a str);
 
 impl<'a> Words<'a> {
-    fn next(&mut self) -> &'a str {
+    pub(super) fn next(&mut self) -> &'a str {
         let word;
         (word, self.0) = self.0.split_once(' ').unwrap_or((self.0, ""));
         word
     }
 
-    fn rest(&mut self) -> String {
+    pub(super) fn rest(&mut self) -> String {
         std::mem::take(&mut self.0).to_owned()
     }
 
-    fn number<T: FromStr>(&mut self) -> io::Result<T> {
+    pub(super) fn number<T: FromStr>(&mut self) -> io::Result<T> {
         self.next().parse().map_err(|_| garbage("a number is missing or out of range"))
     }
 

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
-use constant_time_eq::constant_time_eq;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Shared, tune};
 use crate::limits::{self, CLIENT_BUFFER_BYTES, CLIENTS, HELLO_TIMEOUT};
+use crate::protocol::greeting::Hello;
 use crate::protocol::{Reply, Request};
 use crate::state_machine::{ClientId, StateMachine};
 
@@ -130,18 +130,11 @@ impl Connection {
     fn read_requests(self: &Arc<Self>, id: ClientId, shared: &Shared) -> io::Result<()> {
         let mut reader = BufReader::new(&self.socket);
         self.socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
-        let (token, fabric_id) = Request::read_hello(&mut reader)?;
-        // The folder of another fabric has another token too, but that would not tell its user what is wrong.
-        if fabric_id.is_some_and(|id| id != shared.fabric_id) {
-            return Err(io::Error::new(ErrorKind::InvalidData, "it belongs to another fabric"));
-        }
-        if shared
-            .token
-            .as_ref()
-            .is_some_and(|ours| !constant_time_eq(ours.as_ref(), token.as_ref()))
-        {
-            return Err(io::Error::new(ErrorKind::InvalidData, "the token is missing or wrong"));
-        }
+        let welcome = Hello::read(&mut reader)?.admit(
+            (&mut reader, &self.socket),
+            (shared.fabric_id, shared.host),
+            shared.token.as_deref(),
+        )?;
         self.socket.set_read_timeout(None)?;
         while shared.is_stuck() {
             let mut queues = self.queues.lock();
@@ -152,8 +145,6 @@ impl Connection {
         }
         self.queues.lock().is_authenticated = true;
         // The state machine counts the replies that it makes, so this one goes round the queue.
-        let mut welcome = Vec::new();
-        Reply::Welcome { host: shared.host }.write(&mut welcome)?;
         (&self.socket).write_all(&welcome)?;
         shared.clients.lock().insert(id, self.clone());
         while self.wait_for_room(shared) {

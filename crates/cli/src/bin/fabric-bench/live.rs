@@ -279,13 +279,7 @@ fn status(plan: &Plan, nodes: &[NodeStatus], json: bool) -> Outcome {
             node.client.map_or("-".to_owned(), |address| address.to_string()),
             format!("{}/{}", node.neighbours_up, node.neighbours),
             format!("{}us", node.fabric_time_ns / 1000),
-            match node.awaited_backup {
-                Some(backup) => {
-                    let backup = plan.name(backup);
-                    format!("waits for {backup}, which keeps a copy of its journal")
-                }
-                None => node.error.clone().unwrap_or_default(),
-            },
+            node.awaited_backup.and(node.hold_up(plan)).or(node.error.clone()).unwrap_or_default(),
         ]
     }));
     print_line(table.trim_fmt())

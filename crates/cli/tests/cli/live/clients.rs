@@ -1,6 +1,8 @@
 //! Who is let in: tokens, other users of the machine, and `examples/client.py`.
 
 use std::fs;
+use std::io::{Read, Write};
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::process::Command;
 
@@ -8,6 +10,7 @@ use fabric_messaging::limits::TOKEN_BYTES;
 use serde_json::{Value, json};
 
 use super::{Live, TWO_RACKS};
+use crate::harness::wait_for;
 
 const EXAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../examples");
 
@@ -126,4 +129,32 @@ except TimeoutError:
 "#,
     );
     live.expect(2, 0..1);
+}
+
+#[test]
+fn whoever_listens_on_the_port_of_a_dead_nic_gets_no_token_and_no_payload_and_is_not_believed() {
+    let live = Live::up(TWO_RACKS, "");
+    live.kill(0);
+    let listener = wait_for("its port", || TcpListener::bind(live.address(0, "client")).ok());
+    let impostor = std::thread::spawn(move || {
+        let mut heard = Vec::new();
+        for mut socket in listener.incoming().take(2).map(Result::unwrap) {
+            socket.write_all(b"challenge 0 00\nwelcome 0 00\ndelivered k 0\n").unwrap();
+            _ = socket.read_to_end(&mut heard);
+        }
+        String::from_utf8(heard).unwrap()
+    });
+    let send = live.test_dir.call("send --dir machine-0 --host 0 --to 2 --key k secret");
+    send.exits(2).complains("cannot prove");
+    let (code, printed) = live.python_client("machine-0:0 send 2 secret");
+    assert!(code == 2 && printed.contains("cannot prove"), "{printed}");
+    let heard = impostor.join().unwrap();
+    assert!(!heard.contains(&live.token()) && !heard.contains("secret"), "{heard}");
+
+    // What it has heard does not let it in either.
+    live.call("restart 0").exits(0);
+    let (mut socket, mut answer) = (TcpStream::connect(live.address(0, "client")).unwrap(), vec![]);
+    socket.write_all(heard.as_bytes()).unwrap();
+    _ = socket.read_to_end(&mut answer);
+    assert!(answer.ends_with(b"error the token is missing or wrong\n"));
 }

@@ -447,16 +447,26 @@ fn a_nic_refuses_an_old_journal_although_the_only_leaf_that_knows_better_is_down
 }
 
 #[test]
-fn a_nic_warns_if_every_disk_of_the_fabric_has_been_rolled_back() {
+fn a_nic_refuses_to_serve_if_every_disk_has_been_rolled_back_until_the_loss_is_accepted() {
     let live = Live::up(TWO_RACKS, "");
     live.deliver((0, 2), 0..1);
     let old = Vec::from_iter((0..8).map(|id| live.copy_disk(id)));
     live.deliver((0, 2), 1..2);
-    live.call("down").exits(0);
-    (0..).zip(&old).for_each(|(id, disk)| live.replace_disk(id, disk));
-    live.call("up")
-        .exits(0)
-        .complains("host-2: This NIC, its leaves and its backups all came back");
+    let latest = Vec::from_iter((0..8).map(|id| live.copy_disk(id)));
+    let restore = |disks: &[_]| {
+        live.call("down").exits(0);
+        (0..).zip(disks).for_each(|(id, disk)| live.replace_disk(id, disk));
+    };
+    restore(&old);
+    live.call("up").exits(3).complains("its leaves and its backups all came back");
+    assert_eq!(live.node(2)["is_serving"], false);
+    restore(&latest);
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..2);
+    restore(&old);
+    live.accept_the_loss();
+    live.call("up").exits(0);
+    live.expect_unread(2, 0..1);
 }
 
 #[test]

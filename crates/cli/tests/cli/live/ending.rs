@@ -30,3 +30,38 @@ fn a_nic_whose_plug_in_fails_says_so() {
     let error = live.node(0)["error"].to_string();
     assert!(error.contains("the plug-in's `on_ack` set the window to 0"), "{error}");
 }
+
+#[test]
+fn a_fabric_takes_a_corrected_law_and_delivers_what_it_had_accepted() {
+    const UP: &str = "up scenario.toml --scheme mine.wasm";
+    let live = Live::new(TWO_RACKS, 1);
+    build_mine(&live.test_dir, &on_ack("qp->window = 0;"));
+    live.call(UP).exits(0);
+    build_mine(&live.test_dir, &on_ack("s->count++;"));
+    live.call(UP).exits(2).complains("a different fabric");
+    live.post((0, 2), 3..4);
+    wait_for("its end", || (live.node(0)["state"] == "down").then_some(()));
+    live.call(UP).exits(2).complains("Run `live down`");
+    live.call("down").exits(0);
+    live.call(&format!("{UP} --scale 2")).exits(2).complains("a different fabric");
+    live.call(UP).exits(0);
+    live.deliver((0, 2), 3..5);
+    live.expect(2, 3..5);
+    live.down_and_check();
+    let recorded = std::fs::read_to_string(live.test_dir.path("machine-0/record/scenario.toml"));
+    assert!(recorded.unwrap().contains("ran another plug-in for its first"));
+}
+
+#[test]
+fn a_client_says_whom_its_nic_waits_for_and_carries_on() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    [1, 2, 5].into_iter().for_each(|id| live.kill(id));
+    live.call("restart 5").exits(0);
+    let _restart = live.test_dir.start("live restart 2 --dir machine-0");
+    wait_for("its warning", || live.node(2)["warning"].as_str().map(drop));
+    let send = live.test_dir.start("send --dir machine-0 --host 2 --to 0 hello");
+    wait_for("the reason", || send.complained().contains("host-1 has not").then_some(()));
+    live.call("gone 1").exits(0);
+    send.wait().exits(0).prints("delivered");
+}

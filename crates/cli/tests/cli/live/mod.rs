@@ -569,6 +569,12 @@ fn several_machines_on_loopback_share_a_token_that_only_their_user_can_read() {
     let send = format!("send --to-nic {} --to 2 hello", live.address(0, "client"));
     live.test_dir.call(&send).exits(2).complains("the token is missing or wrong");
 
+    let other = format!("--dir other --machines {here},{there} --machine 0 --base-port 21000");
+    live.start_at_home(&format!("live up scenario.toml {other} --wait 0s")).wait().exits(3);
+    live.test_dir.call("live down --dir other").exits(0);
+    let listed = std::fs::read_to_string(live.test_dir.path("other/fabric.json")).unwrap();
+    assert!(!listed.contains(&live.token()), "another fabric has the same token");
+
     // Each folder has its own copy of the token.
     std::fs::remove_file(kept).unwrap();
     live.test_dir.call("live down --dir machine-1").exits(0);

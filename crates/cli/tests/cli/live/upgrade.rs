@@ -147,6 +147,51 @@ fn an_earlier_versions_fabric_of_two_machines_carries_on_although_it_had_no_toke
 }
 
 #[test]
+fn an_upgraded_fabric_carries_on_although_its_machines_have_kept_only_their_nodes_folders() {
+    let fabric = Earlier::of("c35146c9", &["pair-0", "pair-1"]);
+    let (live, test_dir) = (&fabric.live, &fabric.live.test_dir);
+    let ups = [0, 1].map(|it| live.start_at_home(&format!("live up --dir pair-{it}")));
+    let said = ups.map(|up| up.wait().exits(0).stdout);
+    let pace = said[0].split_once("pace: ").unwrap().1.split(' ').next().unwrap();
+    let nodes = live.nodes();
+    let [first, second] = [&nodes[0], nodes.last().unwrap()]
+        .map(|node| node["link"].as_str().unwrap().parse::<SocketAddr>().unwrap().ip());
+    for dir in &live.dirs {
+        test_dir.call(&format!("live down --dir {dir}")).exits(0);
+        let (dir, lost) = (test_dir.path(dir), test_dir.path(&format!("lost-{dir}")));
+        fs::rename(&dir, &lost).unwrap();
+        fs::create_dir(&dir).unwrap();
+        fs::rename(lost.join("nodes"), dir.join("nodes")).unwrap();
+    }
+    let up = format!(
+        "live up lost-pair-0/record/scenario.toml --pace {pace} --machines {first},{second}"
+    );
+    let ups = [0, 1].map(|it| live.start_at_home(&format!("{up} --machine {it} --dir pair-{it}")));
+    ups.into_iter().for_each(|up| _ = up.wait().exits(0));
+    assert_eq!(fabric.receive(2, 1), "1 unread");
+}
+
+#[test]
+fn the_upgrade_finds_a_journals_only_copy_at_a_former_backup_on_its_hosts_own_machine() {
+    let fabric = Earlier::of("c35146c9", &["pair-0", "pair-1"]);
+    let live = &fabric.live;
+    let folders = |dir| {
+        let nodes = fs::read_dir(live.test_dir.path(&format!("{dir}/nodes"))).unwrap();
+        Vec::from_iter(nodes.map(|node| node.unwrap().path()))
+    };
+    for folders in live.dirs.iter().map(folders) {
+        folders.iter().for_each(|it| _ = fs::remove_file(it.join("backup-2")));
+        if let Some(own) = folders.iter().find(|it| it.ends_with("2")) {
+            let other = folders.iter().find(|&it| it != own).unwrap();
+            fs::rename(own.join("journal"), other.join("backup-2")).unwrap();
+        }
+    }
+    let ups = [0, 1].map(|it| live.start_at_home(&format!("live up --dir pair-{it}")));
+    ups.into_iter().for_each(|up| _ = up.wait().exits(0));
+    assert_eq!(fabric.receive(2, 1), "1 unread");
+}
+
+#[test]
 fn an_earlier_versions_fabric_takes_the_token_that_it_is_given_after_this_builds_down() {
     let fabric = Earlier::of("578639dc", &["machine-0"]);
     let live = &fabric.live;

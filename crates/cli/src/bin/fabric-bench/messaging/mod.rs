@@ -10,13 +10,16 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 use std::{env, fs};
 
-use fabric_live::Folder;
+use fabric_live::{Folder, NodeStatus, Plan};
 use fabric_messaging::client::Nic;
+use fabric_model::ids::NodeId;
 use serde_json::Value;
 
-use crate::exit::Failure;
+use crate::exit::{Failure, eprint_line};
 
 const LOOK_UP_EVERY: Duration = Duration::from_millis(100);
+/// How often a client looks whether its NIC is waiting for another node.
+const HOLD_UP_PERIOD: Duration = Duration::from_secs(3);
 
 /// Which NIC to talk to.
 #[derive(clap::Args)]
@@ -43,7 +46,11 @@ impl NicArgs {
         let (name, token, fabric_id, host) = match self.dir.as_ref().zip(self.host.as_ref()) {
             Some((dir, host)) => {
                 let found = self.look_up_once_founded(dir, host)?;
-                (found.address, found.token, found.fabric_id, Some(found.id))
+                let (dir, id) = (dir.clone(), NodeId(found.id));
+                _ = std::thread::Builder::new().spawn(move || report_hold_ups(&dir, id));
+                // Given both ids, a client asks for a proof that the NICs of earlier builds cannot give.
+                let host = (found.proves_token || found.fabric_id.is_none()).then_some(found.id);
+                (found.address, found.token, found.fabric_id, host)
             }
             None => (self.to_nic.clone().unwrap_or_default(), None, None, None),
         };
@@ -95,6 +102,21 @@ impl NicArgs {
     }
 }
 
+/// Says whom the NIC of `host` waits for, whenever that changes. Only its own machine's folder shows that.
+fn report_hold_ups(dir: &Path, host: NodeId) -> anyhow::Result<()> {
+    std::thread::sleep(HOLD_UP_PERIOD);
+    let folder = Folder::at(dir)?;
+    let (plan, mut reported) = (Plan::read(&folder, fabric_study::BUILD)?, None);
+    loop {
+        let hold_up = NodeStatus::of(&folder, &plan, host).hold_up(&plan);
+        if let Some(reason) = hold_up.as_ref().filter(|_| hold_up != reported) {
+            eprint_line(format_args!("warning: {} {reason}; see `live status`", plan.name(host)));
+        }
+        reported = hold_up;
+        std::thread::sleep(HOLD_UP_PERIOD);
+    }
+}
+
 /// What a fabric's folder says about one host.
 struct ListedHost {
     id: u32,
@@ -106,6 +128,8 @@ struct ListedHost {
     fabric_id: Option<u128>,
     /// False while the fabric's machines have yet to agree on its id.
     is_founded: bool,
+    /// Whether its NIC can prove that it knows the token.
+    proves_token: bool,
 }
 
 /// Finds a `host` by its id or its name in the fabric's folder `dir`.
@@ -127,6 +151,7 @@ fn look_up(dir: &Path, host: &str) -> Result<ListedHost, Failure> {
             token: fabric["token"].as_str().map(str::to_owned),
             fabric_id: fabric["id"].as_str().and_then(|id| u128::from_str_radix(id, 16).ok()),
             is_founded: fabric.get("id") != Some(&Value::Null),
+            proves_token: fabric["proves_token"] == true,
         })
     });
     listed.ok_or_else(|| Failure::bad_input(format!("{} has no host {host}", path.display())))
