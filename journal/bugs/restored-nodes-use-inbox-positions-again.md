@@ -16,8 +16,9 @@ The NIC refuses any journal that is behind the note. It reserves no epoch first,
 
 ## Test
 
-`live::confirming::a_nic_refuses_to_serve_if_every_disk_has_been_rolled_back_until_the_loss_is_accepted` replaces the test that asked for a warning. Two tests of empty disks in `live::disks` now demand the refusal first, and then all that they did before.
+`live::confirming::a_nic_refuses_to_serve_if_every_disk_has_been_rolled_back_until_the_loss_is_accepted` replaces the test that asked for a warning. `a_nic_refuses_its_first_client_if_every_disk_has_been_emptied` is new.
+`what_a_nic_does_again_after_losing_its_last_commit_is_recorded_once` forges a commit that no leaf had heard of, so it now clears the note along with the leaf's file.
 
 ## Cost
 
-After every copy of a journal has been restored or lost, `live up` exits with 3 until the note is deleted.
+After every copy of a journal has been restored, `live up` exits with 3 until the note is deleted. If every copy is empty, the NIC refuses at its first request or message.

@@ -55,7 +55,7 @@ pub enum Error {
          had reached LSN {noted_lsn}, and no copy has more than {own_lsn}. It refuses to run, since \
          it would use inbox positions again and could deliver a message twice. Put back the latest \
          folder of this NIC or of one of its backups, and restart it. To accept the loss instead, \
-         run `live down`, delete {}, or all the files like it if every node was restored, and run `live up`",
+         run `live down`, delete {} and that file of any other such host, and run `live up`",
         note.display()
     )]
     RolledBack {

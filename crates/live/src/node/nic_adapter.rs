@@ -238,11 +238,13 @@ impl<'a> NicAdapter<'a> {
     }
 
     /// Refuses a journal that only the note shows to be old. Other hosts are heard first, because
-    /// an operator can overrule the note, and cannot overrule them.
+    /// an operator can overrule the note, and cannot overrule them. A NIC without a journal refuses only once
+    /// it is needed, so that a copy which is put back before then mends it.
     fn check_note(&self) -> Result<(), Error> {
-        let is_last_word =
-            self.endpoint.has_caught_up() && (self.has_heard_enough_peers || self.is_serving());
-        if !(is_last_word && self.is_behind_note()) {
+        if !(self.endpoint.is_asking_peers()
+            && self.has_heard_enough_peers
+            && self.is_behind_note())
+        {
             return Ok(());
         }
         Err(Error::RolledBack {

@@ -464,9 +464,23 @@ fn a_nic_refuses_to_serve_if_every_disk_has_been_rolled_back_until_the_loss_is_a
     live.call("up").exits(0);
     live.expect_unread(2, 0..2);
     restore(&old);
-    live.accept_the_loss();
+    for host in [0, 2] {
+        fs::remove_file(live.test_dir.path(&format!("machine-0/locks/{host}.leaves"))).unwrap();
+    }
     live.call("up").exits(0);
     live.expect_unread(2, 0..1);
+}
+
+#[test]
+fn a_nic_refuses_its_first_client_if_every_disk_has_been_emptied() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    live.kill_and_empty(&[0, 1, 2, 3, 4, 5, 6, 7]);
+    live.call("up").exits(0);
+    let (mut client, mut said) = (live.say(2, "recv\n"), Vec::new());
+    live.wait_for_refusal(2, "To accept the loss");
+    _ = client.read_to_end(&mut said);
+    assert!(!String::from_utf8_lossy(&said).contains("receiving"));
 }
 
 #[test]

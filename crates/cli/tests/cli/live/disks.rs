@@ -278,15 +278,6 @@ impl Live {
         Vec::from_iter(restarts).into_iter().for_each(|restart| _ = restart.wait());
     }
 
-    /// Checks that the fabric does not start from its old disks, and then tells it that it may.
-    pub(super) fn accept_the_loss(&self) {
-        self.call("up").exits(3).complains("To accept the loss");
-        self.call("down").exits(0);
-        for host in 0..4 {
-            fs::remove_file(self.test_dir.path(&format!("machine-0/locks/{host}.leaves"))).unwrap();
-        }
-    }
-
     pub(super) fn wait_for_refusal(&self, host: u32, evidence: &str) {
         wait_for("it to stop", || (self.node(host)["state"] == "down").then_some(()));
         let error = self.node(host)["error"].to_string();
@@ -354,7 +345,6 @@ fn a_nic_says_so_if_its_disk_its_leafs_and_its_backups_are_all_empty() {
             lost.extend([0, 1, 3]);
         }
         live.kill_and_empty(&lost);
-        live.accept_the_loss();
         live.call("up").exits(0);
         assert!(live.node(2)["error"].as_str().unwrap().contains("every copy of that is lost"));
     }
@@ -365,7 +355,6 @@ fn the_warning_that_every_copy_is_lost_is_printed_and_lasts_until_it_is_dismisse
     let live = Live::up(TWO_RACKS, "");
     live.deliver((0, 2), 0..1);
     live.kill_and_empty(&[0, 1, 2, 3, 4, 5, 6, 7]);
-    live.accept_the_loss();
     let warning = "warning: host-2: This NIC came back with an empty disk";
     live.call("up").exits(0).complains(warning);
     live.call("restart 2").exits(0).complains(warning);

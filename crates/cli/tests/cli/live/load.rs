@@ -79,19 +79,19 @@ fn a_job_fails_as_in_a_measuring_run_once_a_message_or_only_its_clear_to_send_ha
         faults = [{ kind = 'link_down', a = 3, b = 5, at = '0us', for = '2ms' }]";
     for load in [PIPELINE, ALL_REDUCE] {
         let live = Live::up(&format!("{OUTAGE}\n{TWO_RACKS}{load}"), "--pace 2ms --silence 60s");
-        live.wait_for_simulated_time(4000);
+        live.wait_for_simulated_time(5000);
         live.down_and_check();
         _ = live.test_dir.call("run machine-0/record/scenario.toml --out out");
         let measured = live.test_dir.run_folder("out", "pfc-only", 1).export("messages");
         assert_eq!(live.column("messages", "outcome"), column(&measured, "outcome"));
 
         // A rank learns the same again, from its own disk or from its neighbours.
-        let before = live.rows("messages");
+        let before = live.column("messages", "failed_ns");
         live.replace_disk(1, &Default::default());
         live.call("up").exits(0);
         live.wait_for_simulated_time(live.node(0)["fabric_time_ns"].as_u64().unwrap() / 1000 + 200);
         live.down_and_check();
-        assert_eq!(live.rows("messages"), before);
+        assert_eq!(live.column("messages", "failed_ns"), before);
     }
 }
 

@@ -343,6 +343,7 @@ fn what_a_nic_does_again_after_losing_its_last_commit_is_recorded_once() {
     [0, 4].iter().chain(&backups).for_each(|&id| live.kill(id));
     // As if neither the leaf nor any backup had yet heard of the commit that ended the message.
     live.spoil(4, "marks", Vec::clear);
+    live.test_dir.write("machine-0/locks/0.leaves", "");
     live.spoil(0, "journal", |journal| *journal.last_mut().unwrap() ^= 1);
     let journal = std::fs::read(live.disk(0).join("journal")).unwrap();
     for backup in backups {
