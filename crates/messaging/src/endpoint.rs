@@ -157,6 +157,11 @@ impl Endpoint {
         self.state_machine.is_asking_peers()
     }
 
+    /// Whether every backup that can be reached has said how far its copy has got.
+    pub fn have_backups_answered(&self) -> bool {
+        self.state_machine.have_backups_answered()
+    }
+
     /// Whether it has caught up, and has a journal or has been asked to serve.
     pub fn is_in_use(&self) -> bool {
         self.state_machine.has_caught_up() && !self.state_machine.is_unused()

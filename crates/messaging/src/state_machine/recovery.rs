@@ -97,6 +97,11 @@ impl StateMachine {
         !self.is_unused() || self.doubt_round.is_some()
     }
 
+    /// Whether every backup that can be reached has said how far its copy has got.
+    pub fn have_backups_answered(&self) -> bool {
+        self.backups.iter().all(Backup::has_answered_or_is_unreachable)
+    }
+
     /// Moves on through the stages, as far as the leaf's and the backups' answers allow.
     pub(super) fn recover(&mut self, now_ns: u64) -> Result<(), Error> {
         let Some(leaf) = self.leaf_progress else { return Ok(()) };
@@ -110,7 +115,7 @@ impl StateMachine {
             self.highest_epoch = self.highest_epoch.max(known.epoch);
         }
         // What a peer knows may be in a copy that has been put back at a backup since it was asked.
-        let have_backups_answered = self.backups.iter().all(Backup::has_answered_or_is_unreachable);
+        let have_backups_answered = self.have_backups_answered();
         if self.has_caught_up() && have_backups_answered {
             self.check_peer_evidence();
         }
@@ -268,8 +273,7 @@ impl StateMachine {
     fn has_heard_two_backups(&self, leaf: LeafProgress) -> bool {
         let stands_in = self.backups.len() <= QUORUM && self.state.lsn >= leaf.progress.lsn;
         let answers = self.backups.iter().filter(|backup| backup.held.is_some()).count();
-        self.backups.iter().all(Backup::has_answered_or_is_unreachable)
-            && answers + usize::from(stands_in) >= QUORUM
+        self.have_backups_answered() && answers + usize::from(stands_in) >= QUORUM
     }
 
     /// Whether two backups have all that they have ever stored. As with a leaf, an LSN of 0 proves nothing.
