@@ -60,12 +60,16 @@ pub struct ServerFile {
     pub(crate) added: Vec<AddedServer>,
 }
 
+#[serde_with::serde_as]
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct Joining {
     /// The certificate that has signed this server's, which the others must come to trust.
     pub authority: Option<String>,
-    pub endorsement: Option<Endorsement>,
+    /// One for each server, since any of them may be removed before this one starts.
+    #[serde(default, rename = "endorsement")]
+    #[serde_as(as = "serde_with::OneOrMany<_>")]
+    pub endorsements: Vec<Endorsement>,
 }
 
 /// A certificate and its key, as PEM.

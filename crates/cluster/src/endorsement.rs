@@ -1,6 +1,6 @@
 //! Shows that a new server's authority was made by somebody who has a server's file, and not just the token.
 //!
-//! Each authority's key is thrown away, so `add-server` signs the new authority with a server's own key.
+//! Each authority's key is thrown away, so `add-server` signs the new authority with the servers' own keys.
 
 use std::collections::BTreeSet;
 
@@ -14,6 +14,7 @@ use webpki::{ALL_VERIFICATION_ALGS, EndEntityCert, KeyUsage, anchor_from_trusted
 use crate::ServerFile;
 use crate::config::cryptography;
 use crate::members::Members;
+use crate::revocation::Serial;
 
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -66,6 +67,10 @@ impl ServerFile {
 }
 
 impl Endorsement {
+    pub fn serial(&self) -> Option<Serial> {
+        Serial::of(&self.signer)
+    }
+
     fn check(&self, authority: &str, trusted: &BTreeSet<&str>) -> Option<()> {
         let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).ok();
         let (signer, roots) =

@@ -45,6 +45,7 @@ mod placement;
 pub mod process;
 mod replica;
 pub mod resize;
+mod revocation;
 mod run;
 pub mod server;
 mod server_client;

@@ -7,8 +7,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 
+use crate::ServerFile;
 use crate::endorsement::{Endorsement, certificates_in};
 use crate::error::{Kind, Result};
+use crate::revocation::Serial;
 
 /// How many servers hold each file, unless the operator says otherwise.
 pub const DEFAULT_COPIES: usize = 3;
@@ -63,7 +65,9 @@ pub(crate) enum Change {
         index: usize,
         addresses: Addresses,
         authority: Option<String>,
-        endorsement: Option<Endorsement>,
+        #[serde(default)]
+        endorsements: Vec<Endorsement>,
+        certificate: Option<Serial>,
         machine: Option<String>,
     },
     /// With `has_file`, a server that has never joined is kept from doing so.
@@ -84,13 +88,42 @@ impl Members {
         self.servers.contains_key(&index) || self.removed.contains(&index)
     }
 
+    /// Whether the server of this `file` is on the list. After a restore, another may have got its number.
+    pub fn has(&self, file: &ServerFile) -> bool {
+        let listed = self.servers.get(&file.index());
+        listed.is_some_and(|it| file.joins.is_none() || it.api == file.own_addresses().api)
+    }
+
+    /// Fails, and says why, unless the server of this `file` is on the list.
+    pub fn check_has(&self, file: &ServerFile) -> Result<()> {
+        let index = file.index();
+        match self.servers.get(&index) {
+            _ if self.has(file) => Ok(()),
+            Some(Addresses { api, .. }) => Err(Kind::Invalid.because(format!(
+                "the cluster has another {}, at {api}; make a new file with `add-server`",
+                server_name(index)
+            ))),
+            None if self.removed.contains(&index) => Err(Kind::Invalid.because(removal_of(index))),
+            None => Err(Kind::Unavailable.because(
+                "the cluster has gone on from before this server was added; start it again, and it joins",
+            )),
+        }
+    }
+
     fn successor(&self) -> Self {
         Self { version: self.version.saturating_add(1), leaving: None, ..self.clone() }
     }
 
-    /// Whether this has a server that `other` has removed, and so cannot have followed from that.
-    pub fn revives_a_server_of(&self, other: &Self) -> bool {
-        self.overrules < Some(other.version) && !self.indices().is_disjoint(&other.removed)
+    /// Whether no changes can have led from `other` to this. None takes an authority away, brings a removed
+    /// server back, or gives a number to a second server. The first list is left out, since it may be edited.
+    pub fn cannot_follow(&self, other: &Self) -> bool {
+        let is_lacking = |one| self.authorities.as_ref().is_some_and(|all| !all.contains(one));
+        let is_reused = |(index, theirs)| self.servers.get(index).is_some_and(|it| it != theirs);
+        let has_other_servers =
+            !self.indices().is_disjoint(&other.removed) || other.servers.iter().any(is_reused);
+        other.version > 0
+            && (other.authorities.iter().flat_map(|it| certificates_in(it)).any(is_lacking)
+                || self.overrules < Some(other.version) && has_other_servers)
     }
 
     /// Whether this lacks a server that `other` has not begun to remove.
@@ -192,8 +225,15 @@ impl Members {
             Change::Add { .. } if self.servers.len() >= MAX_SERVERS => {
                 format!("a cluster has at most {MAX_SERVERS} servers")
             }
-            Change::Add { index, ref addresses, ref authority, ref endorsement, ref machine } => {
-                next.endorsements.extend(endorsement.clone());
+            Change::Add {
+                index,
+                ref addresses,
+                ref authority,
+                ref endorsements,
+                ref machine,
+                ..
+            } => {
+                next.endorsements.extend(endorsements.clone());
                 next.joined_on.extend(machine.clone().map(|it| (index, it)));
                 next.servers.insert(index, addresses.clone());
                 next.newcomer = Some(index);
@@ -212,4 +252,33 @@ pub(crate) fn removal_of(index: usize) -> String {
 
 pub(crate) fn server_name(index: usize) -> String {
     format!("server-{}", index.saturating_add(1))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn with_server(members: &Members, index: usize, api: &str, key: &str) -> Members {
+        let add = Change::Add {
+            index,
+            addresses: Addresses { api: api.into(), etcd: None },
+            authority: Some(format!("{key}-----END CERTIFICATE-----\n")),
+            endorsements: Vec::new(),
+            certificate: None,
+            machine: None,
+        };
+        members.with(&add).unwrap().unwrap()
+    }
+
+    #[test]
+    fn lists_that_give_one_number_to_other_hosts_or_keys_are_rivals_until_one_overrules() {
+        for (authorities, host) in [(None, "other"), (Some(String::new()), "delta")] {
+            let first = Members { authorities, ..Members::default() };
+            let lost = with_server(&first, 3, "delta", "lost");
+            let used = with_server(&first, 3, host, "used");
+            assert!(lost.cannot_follow(&used) && used.cannot_follow(&lost));
+            let next = with_server(&used.overruling(&lost), 4, "echo", "next").without(3);
+            assert!(!next.cannot_follow(&lost) && !next.cannot_follow(&used));
+        }
+    }
 }

@@ -40,17 +40,21 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
     let index = last.map_or(0, |last| last + 1);
     let others = known.iter().map(|&index| ServerFile::read(&server_file(dir, index)));
     let others = others.collect::<Result<Vec<_>>>()?;
-    let mut file = others[0].clone();
+    let listed = Vec::from_iter(others.iter().filter(|it| members.has(it)));
+    let problem = format!("{} has the file of no server that the cluster has", dir.display());
+    let mut file = listed.first().copied().ok_or(Kind::Invalid.because(problem))?.clone();
     let addresses = moved_to(host, file.own_addresses())?;
     let (authority, mut pairs) =
         certify(&[host.to_owned()]).map_err(|why| Kind::Invalid.because(why))?;
     let authority = members.authorities.as_ref().and(Some(authority));
-    let endorsement = authority.as_deref().and_then(|it| file.endorse(it));
+    let endorsements =
+        Vec::from_iter(listed.iter().filter_map(|it| it.endorse(authority.as_ref()?)));
     let change = Change::Add {
         index,
         addresses: addresses.clone(),
         authority: authority.clone(),
-        endorsement: endorsement.clone(),
+        endorsements: endorsements.clone(),
+        certificate: None,
         machine: None,
     };
     let members = members.after(&change)?.expect("the index is new");
@@ -64,7 +68,7 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
         .map(|it| (it.name, Some(it.machine).filter(|it| machine::is_name(it))));
     file.machine = machine_of_new_server(index, &Vec::from_iter(in_files.chain(in_use)));
     file.added.clear();
-    file.joins = Some(Joining { authority: authority.clone(), endorsement });
+    file.joins = Some(Joining { authority: authority.clone(), endorsements });
     file.cluster = file.cluster.with(&members);
     *file.authorities() = members.authorities.clone();
     if file.runs_etcd() {

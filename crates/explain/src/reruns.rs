@@ -120,6 +120,29 @@ impl Reruns {
         })
     }
 
+    /// Returns a file with all that the `earlier` and the `later` file of one run have. Reruns of different
+    /// code do not mix, so those of this `measuring` stay, or else the later ones. A damaged file adds nothing.
+    pub fn merge(earlier: Vec<u8>, later: Vec<u8>, measuring: &str) -> Vec<u8> {
+        let parse =
+            |json| serde_json::from_slice::<Self>(json).ok().filter(|_| has_valid_checksum(json));
+        let (mut merged, mut other) = match (parse(&earlier), parse(&later)) {
+            (Some(earlier), Some(later)) if earlier.reruns_of == later.reruns_of => {
+                (earlier, later)
+            }
+            (Some(_), _) => return earlier,
+            (None, _) => return later,
+        };
+        if merged.measuring == other.measuring {
+            other.done.retain(|it| !merged.done.contains(it));
+            merged.done.append(&mut other.done);
+        } else if merged.done.is_empty() || merged.measuring != measuring && !other.done.is_empty()
+        {
+            (merged.measuring, merged.done) = (other.measuring, other.done);
+        }
+        merged.control = merged.control.or(other.control);
+        add_checksum(&serde_json::to_vec(&merged).expect("it is plain data"))
+    }
+
     /// Whether the file at `path` holds reruns, and is not the user's own.
     pub fn are_in(path: &Path) -> bool {
         path.ends_with(Self::FILE) && read_plain(path).is_ok_and(|it| it.starts_with(FILE_START))

@@ -360,19 +360,38 @@ fn a_running_server_keeps_a_result_that_was_made_after_a_rollback_with_memory_an
     knows_both.add(again.clone());
     assert_eq!(knows_both.catalog.results_to_keep_from(&deletion), []);
     assert_eq!(history.catalog.results_to_keep_from(&deletion), [again.name]);
-    let own = Standing::new(Boot(1), "build", "machine", Disk::Unverified, Memory::default());
-    let mut restarted =
-        Replica::open(0, [0, 1, 2].into(), own, [(again.name, again.record.clone())]);
-    let mut admits_at = |second| {
-        restarted
-            .admit(later.records.last().unwrap().clone(), std::time::Duration::from_secs(second))
-            .is_some()
-    };
-    assert_eq!([admits_at(1), admits_at(10)], [false, true]);
+    let sealed = later.records.last().unwrap();
+    assert_eq!(kept_after_a_restart([&[&again], &[&again], &[sealed]], sealed), [again.name]);
+    assert_eq!(kept_after_a_restart([&[&again], &[sealed, &again], &[sealed]], sealed), []);
 
     history.add(again.confirmed());
     history.merge(later);
     assert_eq!(history.state("a"), Some(State::Finished));
     history.delete("a");
     assert_eq!(history.state("a"), None);
+}
+
+/// Starts three servers with these `stores`, and returns what the first keeps from the `deletion`. It must
+/// put that off for as long as the second stalls.
+fn kept_after_a_restart(stores: [&[&Sealed]; 3], deletion: &Sealed) -> Vec<Name> {
+    let mut servers = [0, 1, 2].map(|index| {
+        let (boot, machine) = (Boot(index as u64 + 1), index.to_string());
+        let own = Standing::new(boot, "build", &machine, Disk::Unverified, Memory::default());
+        let records = stores[index].iter().map(|it| (it.name, it.record.clone()));
+        Replica::open(index, [0, 1, 2].into(), own, records)
+    });
+    let mut admits_after = |peers: &[usize], second| {
+        let now = std::time::Duration::from_secs(second);
+        for &peer in peers {
+            let (question, _) = servers[0].question(peer);
+            let answer = servers[peer].answer(&question);
+            servers[0].receive(peer, &question, &answer, now);
+        }
+        servers[0].admit(deletion.clone(), now).is_some()
+    };
+    assert!(!admits_after(&[1, 2], 1));
+    assert!(!admits_after(&[2], 2));
+    assert!(!admits_after(&[2], 1000));
+    assert!(admits_after(&[1], 1001));
+    servers[0].catalog.results_to_keep_from(&deletion.record)
 }

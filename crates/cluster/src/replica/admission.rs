@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use super::{Boot, Disk, Peer, Replica, SILENCE};
+use super::{Boot, Disk, Peer, Replica};
+use crate::Hash;
 use crate::api::RequestId;
-use crate::catalog::{Record, Sealed};
+use crate::catalog::{Name, Record, Sealed};
 
 impl Replica {
     /// Returns what to store for a peer's record, which is a deletion if the record is proved to be
@@ -34,12 +35,40 @@ impl Replica {
     }
 
     /// A server that has just started cannot tell which of its results were confirmed. So it puts such a
-    /// deletion off until the others have had time to show whether most stores have that result.
+    /// deletion off until every server that it catches up from has said whether it has that result.
     fn may_take_a_confirmed_result(&mut self, sealed: &Sealed, now: Duration) -> bool {
-        !self.own.is_caught_up
-            && sealed.record.is_deletion()
-            && self.unsettled.values().any(|it| sealed.record.takes_for_unconfirmed(&it.record))
-            && now < *self.put_off_until.entry(sealed.name).or_insert(now + SILENCE)
+        if self.own.is_caught_up
+            || !sealed.record.is_deletion()
+            || !self.unsettled.values().any(|it| sealed.record.takes_for_unconfirmed(&it.record))
+        {
+            return false;
+        }
+        let round = *self.contested.entry(sealed.record.subject).or_insert(self.round + 1);
+        self.round = self.round.max(round);
+        self.obstacle(now).is_some()
+            || self.answering(now).any(|(peer, _)| self.peers[peer].polled < round)
+    }
+
+    pub(super) fn contested_records(&self) -> Vec<Name> {
+        if self.own.is_caught_up || self.contested.is_empty() {
+            return Vec::new();
+        }
+        let names = self.unsettled.keys().map(|&position| self.feed[position]);
+        names.filter(|Name(subject, ..)| self.contested.contains_key(subject)).collect()
+    }
+
+    /// Whether the store has this record, and none that replaces it.
+    pub(super) fn upholds(&self, name @ Name(subject, ..): Name) -> bool {
+        let Some(position) = self.held.get(&name) else { return false };
+        let settled = self.catalog.live_records_of(subject).find(|it| it.0 == name).map(|it| &it.1);
+        let record = self.unsettled.get(position).map(|it| &it.record).or(settled);
+        record.is_some_and(|record| !self.records_of(subject).any(|it| it.replaces(record)))
+    }
+
+    /// A subject's records, settled or not.
+    fn records_of(&self, subject: Hash) -> impl Iterator<Item = &Arc<Record>> {
+        let unsettled = self.unsettled.values().map(|it| &it.record);
+        self.catalog.records_of(subject).chain(unsettled.filter(move |it| it.subject == subject))
     }
 
     /// The latest boot of each peer. A silent one counts, unless an operator has said to go on
@@ -57,8 +86,7 @@ impl Replica {
 
     /// A deletion that has most servers for witnesses against `record`, of this one and `others`.
     fn deletion_against(&self, record: &Record, others: &[Boot]) -> Option<&Arc<Record>> {
-        let unsettled = self.unsettled.values().map(|it| &it.record);
-        self.catalog.records_of(record.subject).chain(unsettled).find(|deletion| {
+        self.records_of(record.subject).find(|deletion| {
             let boots = others.iter().chain([&self.own.boot]);
             let witnesses =
                 boots.filter(|it| deletion.has_witness_against(record, RequestId(it.0)));

@@ -25,11 +25,13 @@ use serde::{Deserialize, Serialize};
 pub use standing::Disk;
 pub(crate) use standing::{Boot, Memory, Standing, majority, names};
 
+use crate::Hash;
 use crate::api::RequestId;
 use crate::catalog::{Catalog, Name, Record, Sealed};
 use crate::error::{Kind, Result};
 use crate::machine;
 use crate::members::server_name;
+use crate::revocation::Serial;
 
 /// A server that has not answered for this long counts as away.
 const SILENCE: Duration = Duration::from_secs(5);
@@ -53,13 +55,16 @@ pub(crate) struct Replica {
     list_since: u64,
     /// Whether the cluster has several machines, and the servers that answer are on one.
     lacks_second_machine: bool,
+    /// Whether it has caught up as a last survivor, or from one.
+    is_rescued: bool,
     /// The catalog has no unsettled record from this position on.
     shown_before: usize,
     obsolete: Vec<Name>,
     /// The peers' records that a deletion may take, each with the first round after it turned up.
     in_doubt: HashMap<Name, u64>,
-    /// The peers' deletions that wait for a result to be found in most stores.
-    put_off_until: HashMap<Name, Duration>,
+    /// The runs whose deletions wait until the peers have said which results they have, each with the
+    /// first round in which they were asked.
+    contested: HashMap<Hash, u64>,
     pub catalog: Catalog,
 }
 
@@ -71,6 +76,8 @@ struct Peer {
     cursor: Option<Cursor>,
     /// The last round in which this store had the whole of that feed, and the peer's standing then.
     heard: Option<(u64, Standing)>,
+    /// The last round in which it said which contested records it has.
+    polled: u64,
     /// Its boots, in the order in which this server learnt of them.
     boots: VecDeque<Boot>,
 }
@@ -101,6 +108,9 @@ pub(crate) struct Question {
     round: u64,
     /// How many boots of that server the caller had heard of.
     known_boots: usize,
+    /// Records that a deletion is about to take, unless most stores have them.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    contested: Vec<Name>,
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -110,6 +120,9 @@ pub(crate) struct Answer {
     next: Cursor,
     /// Whether the names reach the end of the feed.
     pub is_all: bool,
+    /// The contested records that this store has, and has nothing to replace.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    upheld: Vec<Name>,
 }
 
 /// A wait until the catalog has every record that was settled anywhere when it began.
@@ -140,10 +153,11 @@ impl Replica {
             round: 1,
             list_since: 1,
             lacks_second_machine: false,
+            is_rescued: false,
             shown_before: 0,
             obsolete: Vec::new(),
             in_doubt: HashMap::new(),
-            put_off_until: HashMap::new(),
+            contested: HashMap::new(),
             catalog: Catalog::default(),
         };
         replica.own.memory.machines.insert(index, replica.own.machine.clone());
@@ -199,6 +213,11 @@ impl Replica {
         }
     }
 
+    /// The other servers keep it, to revoke it if this one is removed.
+    pub fn note_own_certificate(&mut self, serial: Serial) {
+        self.own.memory.certificates.insert(self.index, serial);
+    }
+
     /// Notes that a later list may have been chosen.
     pub fn note_pending_change(&mut self) {
         self.own.has_pending_change = true;
@@ -226,6 +245,10 @@ impl Replica {
         self.own.disk = Disk::LastSurvivor;
         self.try_to_catch_up();
         self.settle_all();
+    }
+
+    pub fn is_rescued(&self) -> bool {
+        self.is_rescued
     }
 
     pub fn standing(&self) -> &Standing {
@@ -297,6 +320,7 @@ impl Replica {
             since: *cursor,
             round: self.round,
             known_boots: boots.len(),
+            contested: self.contested_records(),
         };
         (question, offers.take(if takes_offers { MAX_OFFERS } else { 0 }).collect())
     }
@@ -317,12 +341,19 @@ impl Replica {
             names: self.feed[start..end].iter().copied().filter(|&it| self.holds(it)).collect(),
             next: Cursor { boot: self.own.boot, position: end },
             is_all: since.is_some() && end == self.feed.len(),
+            upheld: question.contested.iter().copied().filter(|&it| self.upholds(it)).collect(),
         }
     }
 
     /// Takes in a peer's answer, and returns the names of the records to copy from it before
     /// [`Self::complete`]. It returns `None` while this server may not catch up.
-    pub fn receive(&mut self, peer: usize, answer: &Answer, now: Duration) -> Option<Vec<Name>> {
+    pub fn receive(
+        &mut self,
+        peer: usize,
+        question: &Question,
+        answer: &Answer,
+        now: Duration,
+    ) -> Option<Vec<Name>> {
         let standing = &answer.standing;
         if standing.servers != self.own.servers {
             return None;
@@ -330,6 +361,15 @@ impl Replica {
         self.learn_boots(peer, standing);
         self.own.memory.machines.insert(peer, standing.machine.clone());
         self.assume_machines(&standing.memory.machines);
+        for (&server, serial) in &standing.memory.certificates {
+            if server == peer || !self.own.memory.certificates.contains_key(&server) {
+                self.own.memory.certificates.insert(server, serial.clone());
+            }
+        }
+        if self.is_current(peer, question) {
+            self.note_holder(peer, &answer.upheld);
+            self.peers[peer].polled = question.round;
+        }
         if standing.is_caught_up {
             self.own.memory.high_water_marks.insert(peer, standing.high_water_mark);
         }
@@ -347,22 +387,14 @@ impl Replica {
 
     /// Notes that the store has, or can do without, every record that the `answer` names.
     pub fn complete(&mut self, peer: usize, question: &Question, answer: Answer) {
-        let is_known = self.peers[peer].boots.len() == question.known_boots;
-        let is_member = self.own.servers.contains(&peer);
-        if question.standing.boot != self.own.boot || !is_known || !is_member {
+        if !self.is_current(peer, question) {
             return;
         }
         if self.peers[peer].cursor.is_some_and(|it| it.boot != answer.next.boot) {
             self.forget(peer);
         }
         self.peers[peer].cursor = Some(answer.next);
-        for name in &answer.names {
-            let Some(&position) = self.held.get(name) else { continue };
-            if let Some(unsettled) = self.unsettled.get_mut(&position) {
-                unsettled.holders.insert(peer);
-                self.settle(position);
-            }
-        }
+        self.note_holder(peer, &answer.names);
         if answer.is_all {
             self.peers[peer].heard = Some((question.round, answer.standing));
             self.try_to_catch_up();
@@ -543,8 +575,10 @@ impl Replica {
             return;
         }
         let copied = self.others().filter_map(|it| Some((it, &self.peers[it].heard.as_ref()?.1)));
-        let copied = copied.chain([(self.index, &self.own)]).collect();
+        let copied = BTreeMap::from_iter(copied.chain([(self.index, &self.own)]));
+        let has_survivor = copied.values().any(|it| it.disk == Disk::LastSurvivor);
         self.own.is_caught_up = standing::obstacle(copied, &self.own).is_none();
+        self.is_rescued = has_survivor && self.own.is_caught_up;
     }
 
     /// A server that has yet to catch up keeps the boots on its disk, for an operator's next try.
@@ -575,7 +609,25 @@ impl Replica {
         }
     }
 
+    /// Whether `peer` is still on the list, and neither server has started again since the `question`.
+    fn is_current(&self, peer: usize, question: &Question) -> bool {
+        question.standing.boot == self.own.boot
+            && self.peers[peer].boots.len() == question.known_boots
+            && self.own.servers.contains(&peer)
+    }
+
+    fn note_holder(&mut self, peer: usize, names: &[Name]) {
+        for name in names {
+            let Some(&position) = self.held.get(name) else { continue };
+            if let Some(unsettled) = self.unsettled.get_mut(&position) {
+                unsettled.holders.insert(peer);
+                self.settle(position);
+            }
+        }
+    }
+
     fn forget(&mut self, peer: usize) {
+        self.peers[peer].polled = 0;
         self.peers[peer].cursor = None;
         self.peers[peer].heard = None;
         for unsettled in self.unsettled.values_mut() {

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::api::RequestId;
 use crate::members::server_name;
+use crate::revocation::Serial;
 
 /// What the operator says of a server's disk. It holds for one start.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -59,6 +60,8 @@ pub(crate) struct Standing {
 pub(crate) struct Memory {
     pub high_water_marks: BTreeMap<usize, i64>,
     pub machines: BTreeMap<usize, String>,
+    #[serde(default)]
+    pub certificates: BTreeMap<usize, Serial>,
     /// The boots that it knew of when it last had caught up, its own included.
     #[serde(default)]
     pub boots: BTreeSet<RequestId>,

@@ -61,6 +61,8 @@ pub(super) fn start(file: &ServerFile, dir: &Path, data: &Path, more: &[String])
         // Naming an authority is what makes etcd require a certificate of its clients. With
         // `client-cert-auth` as well, it logs a warning for every request.
         command.arg("--peer-client-cert-auth");
+        let revoked = dir.join(crate::revocation::LIST);
+        command.args(["client", "peer"].map(|it| format!("--{it}-crl-file={}", revoked.display())));
     }
     spawn(command.args(more))
 }

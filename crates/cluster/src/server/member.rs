@@ -1,6 +1,6 @@
 //! Runs this server's etcd member, and takes the steps that [`Founding`] decides on.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -17,6 +17,7 @@ use crate::error::{At, Result};
 use crate::etcd::{Etcd, Op, Range};
 use crate::ledger::{Ledger, keys};
 use crate::members::{Members, server_name};
+use crate::revocation::{self, Serial};
 
 const QUORUM_DEADLINE: Duration = Duration::from_secs(2);
 const WATCH_INTERVAL: Duration = Duration::from_millis(500);
@@ -65,6 +66,8 @@ struct Progress {
     versions: BTreeMap<usize, u32>,
     /// The last version for which etcd was found to have no member of a removed server.
     tidy_version: u32,
+    /// The certificates that its member has been told to refuse.
+    revoked: BTreeSet<Serial>,
     /// Since when this server's member has been the next to start again.
     due_since: Option<Instant>,
 }
@@ -93,7 +96,7 @@ impl Server {
                 members = etcd_clients(&list)?;
                 continue;
             }
-            if !members.contains_key(&index) {
+            if !list.members.has(&self.file) {
                 self.leave_ledger(&list.members, &members, &mut etcd).await;
                 return Ok(());
             }
@@ -147,13 +150,14 @@ impl Server {
     async fn keep_to_teams_etcd(&self) -> Result<()> {
         let ledger = Arc::new(Ledger::new(&self.file, 0, &self.admission.load)?);
         self.ledger.send_replace(Some(ledger.clone()));
-        while self.list().clients.contains_key(&self.file.index()) {
+        while self.is_listed() {
             self.sleep_unless_the_list_changes(WATCH_INTERVAL).await;
             if ledger.etcd.is_damaged.swap(false, Relaxed) {
                 tracing::warn!("the ledger is damaged, so it is begun again");
                 _ = ledger.etcd.apply(&[Op::Delete(Range::under(""))]).await;
             }
         }
+        self.ledger.send_replace(None);
         Ok(())
     }
 
@@ -191,6 +195,14 @@ impl Server {
             let staying = Vec::from_iter(peer_urls(list).into_values());
             if keep_only(&members[&own], &staying).await.is_ok() {
                 progress.tidy_version = list.version;
+            }
+        }
+        // Until its member is out, a removed server needs its certificate to take it out.
+        let revoked = self.revoked();
+        if progress.tidy_version >= list.version && progress.revoked != revoked {
+            match revocation::write_list(&self.dir, &revoked) {
+                Ok(()) => progress.revoked = revoked,
+                Err(error) => self.note_trouble(format!("cannot revoke a certificate: {error}")),
             }
         }
     }
@@ -344,6 +356,7 @@ impl Server {
             format!("--initial-cluster-state={state}"),
             format!("--initial-cluster-token={}{generation:x}", self.file.etcd.prefix),
         ];
+        revocation::write_list(&self.dir, &self.revoked())?;
         let child = etcd_process::start(&list.file, &self.dir, &data, &flags)?;
         let ledger = Ledger::new(&list.file, generation, &self.admission.load)?;
         let mut member = lock(&self.member);

@@ -183,10 +183,9 @@ impl Server {
         }
     }
 
-    /// Whether this server is being removed, or has been.
+    /// Whether this server is being removed, or is no longer on the list.
     pub(super) fn is_leaving(&self) -> bool {
-        let (members, own) = (&self.list().members, self.file.index());
-        members.leaving == Some(own) || members.removed.contains(&own)
+        self.list().members.leaving == Some(self.file.index()) || !self.is_listed()
     }
 
     pub(super) async fn list_pinned(self: Arc<Self>, _: ListPinned) -> Result<BTreeSet<Hash>> {

@@ -229,12 +229,15 @@ impl Server {
     }
 
     pub(super) async fn replicate_records(&self) {
+        if let Some(serial) = self.file.serial() {
+            self.replica().note_own_certificate(serial);
+        }
         self.replication.is_open.store(true, Relaxed);
         let exchanges = async {
             let mut lists = self.lists();
             loop {
                 let peers = Vec::from_iter(self.replica().others());
-                let is_alone = peers.is_empty();
+                let is_alone = peers.is_empty() || !self.is_listed();
                 let exchanges = join_all(peers.into_iter().map(|peer| self.keep_exchanging(peer)));
                 tokio::select! { _ = exchanges, if !is_alone => {}, _ = lists.changed() => {} }
             }
@@ -359,7 +362,9 @@ impl Server {
         }
         let (exchange, client) = (Exchange { question, offers }, self.client_of(peer)?);
         let answer = client.call_although_unhealthy(&exchange).await?;
-        let Some(lacking) = self.replica().receive(peer, &answer, self.uptime()) else {
+        let Some(lacking) =
+            self.replica().receive(peer, &exchange.question, &answer, self.uptime())
+        else {
             return Ok(false);
         };
         // Their makers are mostly about to offer them. A busy server would otherwise copy each from every peer.

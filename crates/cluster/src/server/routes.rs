@@ -61,6 +61,9 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::list_checkpoints)
         .answer(Server::collect_garbage)
         .answer(Server::change_members)
+        .answer(Server::find_lacking_records)
+        .answer(Server::merge_records)
+        .answer(Server::take_over_files)
         .route_layer(from_fn_with_state(server.clone(), require_quorum))
         // A server that is only slow must not cost its workers their leases.
         .answer(Server::heartbeat)

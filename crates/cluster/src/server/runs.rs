@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use fabric_study::Reruns;
+use fabric_study::{MEASURING, Reruns};
 use jiff::Timestamp;
 
 use super::Server;
@@ -13,7 +13,7 @@ use crate::api::{
     Versioned,
 };
 use crate::catalog::{AsOf, Catalog, Name, Search};
-use crate::error::{Error, Kind, Result};
+use crate::error::{At, Error, Kind, Result};
 use crate::ledger::keys;
 use crate::process::run_blocking;
 use crate::replica::Reading;
@@ -100,6 +100,10 @@ impl Server {
         check_result(&result)?;
         check_name(&owner)?;
         let (key, summary) = (result.bundle, result.measured.summary.clone());
+        let reruns = match reruns {
+            Some(file) => Some(self.with_saved_reruns(key, file).await?),
+            None => None,
+        };
         let files = result.files().into_iter().chain(reruns).collect();
         let copies = self.replicate(files, Some((key, request))).await?;
         copies.record_in(&mut result);
@@ -121,6 +125,25 @@ impl Server {
         }
         self.load_figures(&mut run).await?;
         Ok(run)
+    }
+
+    /// Returns a stored file that has the reruns in `file`, and those that were saved with `run` before.
+    async fn with_saved_reruns(&self, run: Hash, file: Hash) -> Result<Hash> {
+        self.read().await?;
+        let before = self.catalogued(&[run]).await?.pop().flatten();
+        let saved = before.and_then(|it| it.inputs.get(Reruns::FILE).copied());
+        let Some(saved) = saved.filter(|&it| it != file) else { return Ok(file) };
+        if let Err(error) = self.ensure_local_copy(saved, self.file.index()).await {
+            return if self.is_lost(saved).await? { Ok(file) } else { Err(error) };
+        }
+        self.ensure_local_copy(file, self.file.index()).await?;
+        let store = self.store.clone();
+        run_blocking(move || {
+            let read = |file| std::fs::read(store.path(file)).at(&store.path(file));
+            let merged = Reruns::merge(read(saved)?, read(file)?, MEASURING);
+            store.admit_contents(&merged).map(|()| Hash::of(&merged))
+        })
+        .await
     }
 
     pub(super) async fn delete_runs(

@@ -99,6 +99,36 @@ fn a_run_that_is_saved_before_and_after_its_reruns_is_one_result() {
 }
 
 #[test]
+fn saving_a_run_again_adds_to_its_saved_reruns_and_takes_none_away() {
+    use fabric_explain::{Rerun, Reruns};
+    use fabric_study::MEASURING;
+
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    let open = |out: &str| {
+        fabric_records::Run::open(&cluster.test_dir.run_folder(out, "hpcc", 1).path("")).unwrap()
+    };
+    let run = open("o");
+    for (scheme, measuring) in [("a", "other"), ("b", MEASURING), ("c", MEASURING), ("d", "other")]
+    {
+        _ = fs::remove_file(run.dir.join(Reruns::FILE));
+        let mut reruns = Reruns::of(&run, measuring).unwrap();
+        if scheme == "a" {
+            reruns.add_control(&run, vec![vec![7]]).unwrap();
+        }
+        let rerun = Rerun { scheme: Some(scheme.into()), ..Rerun::default() };
+        reruns.add(&run, rerun, &[], Some(Default::default())).unwrap();
+        cluster.call("save o").exits(0);
+    }
+    fs::write(run.dir.join(Reruns::FILE), r#"{"reruns_of":"cut short"#).unwrap();
+    cluster.call("save o").exits(0);
+
+    cluster.call(&format!("runs fetch {} --out back", cluster.runs()[0].key)).exits(0);
+    let reruns = Reruns::of(&open("back"), MEASURING).unwrap();
+    assert_eq!((reruns.simulated(), reruns.control()), (2, Some(&vec![vec![7]])));
+}
+
+#[test]
 fn files_whose_names_are_not_utf_8_are_saved_under_those_names() {
     use std::os::unix::ffi::OsStrExt;
 

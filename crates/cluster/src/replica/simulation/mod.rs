@@ -384,7 +384,7 @@ impl World {
                 Work::Receive { peer, answer: self.replica(peer).answer(&question), question }
             }
             Work::Receive { peer, question, answer } => {
-                match self.replica(server).receive(peer, &answer, now) {
+                match self.replica(server).receive(peer, &question, &answer, now) {
                     Some(names) => Work::Fetch { peer, question, answer, names },
                     None => Work::Ask { peer },
                 }

@@ -12,9 +12,9 @@ use tokio::time::sleep;
 use super::addition::AnnounceList;
 use crate::api::{Call, ChangeMembers, GetPeerStatus};
 use crate::error::{Error, Kind, Result};
-use crate::members::{Members, server_name};
+use crate::members::{Change, Members, server_name};
 use crate::replica::majority;
-use crate::server::Server;
+use crate::server::{Server, lock};
 use crate::votes::{Ballot, Votes};
 
 /// A proposer gets this long, and up to as long again, before another server finishes its work.
@@ -54,6 +54,13 @@ impl Server {
         let members = self.list().members.clone();
         let Some(next) = members.with(&change)? else { return Ok(members) };
         self.check_proposal(&next)?;
+        if let Change::Add { certificate: Some(serial), .. } = &change
+            && self.revoked().contains(serial)
+        {
+            let problem =
+                "that is a removed server's certificate; make a new file with `add-server`";
+            return Err(Kind::Invalid.because(problem));
+        }
         // A new server joins etcd only once the others' members trust it, and only the last one waits.
         let up = self.ask_each(self.servers_up(), &GetPeerStatus {}).await;
         if let Some((&index, _)) = up.iter().find(|it| it.1.members_version < members.version) {
@@ -127,6 +134,7 @@ impl Server {
             return Err(overtaken());
         }
         self.membership.has_seen_first_change.fetch_or(version == 0, Relaxed);
+        *lock(&self.membership.checked_against) = list.members.indices();
         if !self.replica().standing().is_caught_up {
             let name = server_name(self.file.index());
             return Err(Kind::Unavailable.because(format!("{name} is catching up")));

@@ -6,6 +6,7 @@
 
 mod addition;
 mod agreement;
+mod departure;
 mod own_file;
 mod removal;
 mod rivals;
@@ -22,12 +23,14 @@ use futures_util::future::join_all;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
-use super::Server;
+use super::{Server, lock};
 use crate::added::AddedServer;
-use crate::api::{Call, GetPeerStatus, PeerStatus, ShareMembers};
-use crate::error::{Error, Kind, Result};
+use crate::api::{Call, ShareMembers};
+use crate::error::{Kind, Result};
 use crate::members::{Members, removal_of};
 use crate::process::run_blocking;
+use crate::replica::majority;
+use crate::revocation::Serial;
 use crate::server_client::ServerClient;
 use crate::{ClusterFile, ServerFile};
 pub(super) use start::starting_members;
@@ -53,6 +56,8 @@ pub(super) struct Membership {
     began_empty: bool,
     /// Whether it has been asked to vote on a change of the first list, which was then still the latest.
     has_seen_first_change: AtomicBool,
+    /// The servers of the list under which it last began to catch up, or was asked to vote.
+    checked_against: std::sync::Mutex<BTreeSet<usize>>,
     /// A list that has yet to be overruled.
     rival: std::sync::Mutex<Option<Members>>,
     /// Whether an operator has had it go on without servers that it has yet to hear.
@@ -77,6 +82,7 @@ impl Membership {
     pub fn open(file: &ServerFile, own_file: &Path, members: Members, dir: &Path) -> Result<Self> {
         let stored = Stored::read(file, dir);
         Ok(Self {
+            checked_against: members.indices().into(),
             list: watch::Sender::new(ServerList::new(file, members)?),
             stored_version: stored.version().into(),
             began_empty: stored.members.is_none() && !crate::store::has_files(&dir.join("store")),
@@ -125,6 +131,10 @@ impl Server {
         self.membership.list.borrow().clone()
     }
 
+    pub(super) fn is_listed(&self) -> bool {
+        self.list().members.has(&self.file)
+    }
+
     pub(super) fn lists(&self) -> watch::Receiver<Arc<ServerList>> {
         self.membership.list.subscribe()
     }
@@ -165,26 +175,6 @@ impl Server {
         );
     }
 
-    /// Waits until the others can do without this server, which has been removed. Until most of them
-    /// have stored the list, a loss of power would leave them waiting for it.
-    pub(super) async fn leave_the_cluster(&self) -> Error {
-        loop {
-            let list = self.list();
-            let answers = self.ask_each(self.other_indices().collect(), &GetPeerStatus {}).await;
-            if PeerStatus::most_have_stored(&list.members, answers.values()) {
-                let is_removed = list.members.knows(self.file.index());
-                _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
-                return match is_removed {
-                    true => Kind::Invalid.because(removal_of(self.file.index())),
-                    false => Kind::Unavailable.because(
-                        "the cluster has gone on from before this server was added; start it again, and it joins",
-                    ),
-                };
-            }
-            sleep(SHARE_EVERY / 5).await;
-        }
-    }
-
     /// Fails unless this server could work with these `members`.
     fn check_members(&self, members: &Members) -> Result<()> {
         self.file.check_members(members)?;
@@ -195,15 +185,32 @@ impl Server {
     /// Fails unless the servers may choose `next`, which anybody with the token may have proposed.
     fn check_proposal(&self, next: &Members) -> Result<()> {
         self.check_members(next)?;
-        let problem = "no server's key has signed the new server's authority. Remove that server, and \
-                       make a new file with this version's `add-server`";
-        self.list().file.can_vouch_for(next).then_some(()).ok_or(Kind::Invalid.because(problem))
+        let problem = "no server's key has signed the new server's authority, or only that of a \
+                       removed one. Remove the new server, and make a new file with this version's \
+                       `add-server`";
+        self.can_vouch_for(next).then_some(()).ok_or(Kind::Invalid.because(problem))
+    }
+
+    /// Whether the keys of servers that have not been removed lead to every new authority of `members`.
+    fn can_vouch_for(&self, members: &Members) -> bool {
+        let (mut members, revoked) = (members.clone(), self.revoked());
+        members.endorsements.retain(|it| it.serial().is_some_and(|it| !revoked.contains(&it)));
+        self.list().file.can_vouch_for(&members)
+    }
+
+    /// The certificates of the servers that have been removed.
+    pub(super) fn revoked(&self) -> BTreeSet<Serial> {
+        let (list, replica) = (self.list(), self.replica());
+        let known = &replica.standing().memory.certificates;
+        let removed = list.members.removed.iter().filter_map(|index| known.get(index));
+        // An operator may have given all servers one certificate.
+        removed.filter(|&it| Some(it) != known.get(&self.file.index())).cloned().collect()
     }
 
     /// A caller has shown only the token. If its list is true but has an authority without an endorsement,
     /// this server gets it by calling the others.
     fn take_up_from_caller(&self, members: Members) -> Result<()> {
-        match self.list().file.can_vouch_for(&members) {
+        match self.can_vouch_for(&members) {
             true => self.take_up(members),
             false => self.check_members(&members),
         }
@@ -237,8 +244,12 @@ impl Server {
         if list.members > self.list().members {
             let Members { version, servers, newcomer, .. } = &list.members;
             tracing::info!("version {version} of the list has {} servers", servers.len());
-            if servers.contains_key(&self.file.index()) {
-                if self.membership.may_have_founded_again() {
+            if list.members.has(&self.file) {
+                // Servers whose disks are all old catch up from each other, and may be a minority by now.
+                let mut checked_against = lock(&self.membership.checked_against);
+                let staying = checked_against.iter().filter(|it| servers.contains_key(it)).count();
+                if staying < majority(servers.len()) || self.membership.may_have_founded_again() {
+                    *checked_against = list.members.indices();
                     replica.catch_up_again();
                 }
                 replica.take_up(list.members.indices(), newcomer.is_some());
@@ -294,7 +305,7 @@ impl Server {
     async fn store_list(&self) {
         let list = self.list();
         let has_begun = list.members.version > 0 || self.replica().standing().is_caught_up;
-        if has_begun && list.clients.contains_key(&self.file.index()) {
+        if has_begun && list.members.has(&self.file) {
             _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
         }
     }

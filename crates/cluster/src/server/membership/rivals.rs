@@ -41,9 +41,9 @@ impl Server {
         };
         let is_in_use = || self.membership.has_gone_on.load(Relaxed) || is_working();
         let is_rival = if other > own {
-            other.revives_a_server_of(own) || other.drops_a_server_of(own) && is_in_use()
+            other.cannot_follow(own) || other.drops_a_server_of(own) && is_in_use()
         } else {
-            own.revives_a_server_of(other)
+            own.cannot_follow(other)
         };
         if is_rival && self.check_members(other).is_ok() {
             *lock(&self.membership.rival) = Some(other.clone());
@@ -58,19 +58,24 @@ impl Server {
         let Some(rival) = rival.filter(|it| self.note_if_rival(it)) else { return };
         tracing::warn!("version {} of the list may be from before a restore", rival.version);
         let own = &list.members;
+        let theirs = self.statuses_of(&rival).await;
+        let is_working =
+            PeerStatus::most_have_stored(&rival, theirs.iter().filter(|it| it.is_caught_up));
         let answers = self.ask_each(Vec::from_iter(own.indices()), &GetUpheldList {}).await;
         let upholders = answers.values().filter(|(list, upholds)| *upholds && list == own);
-        let is_upheld = upholders.count() >= majority(own.servers.len());
+        let is_caught_up = self.replica().standing().is_caught_up;
+        let may_follow = rival.version > own.version && !rival.cannot_follow(own);
+        // The operator's word may have come back with an old disk. So for servers that have just started, it
+        // counts only if that lets them work, and not against servers that work already.
+        let is_upheld = upholders.count() >= majority(own.servers.len())
+            && (is_caught_up || answers.len() == own.servers.len() && !(may_follow && is_working));
         let companions = self.membership.stored.lock().await.gone_on.with.clone();
         let has_it = |index| answers.get(index).is_some_and(|it| it.0 == rival);
-        let may_follow = rival.version > own.version && !rival.revives_a_server_of(own);
-        if may_follow
-            && !is_upheld
-            && (companions.iter().any(has_it) || self.most_work_with(&rival).await)
-        {
+        let could_work = !is_caught_up && theirs.len() == rival.servers.len();
+        if may_follow && !is_upheld && (is_working || could_work || companions.iter().any(has_it)) {
             self.replica().catch_up_again();
             _ = self.go_on_with(rival);
-        } else if is_upheld && !self.replica().standing().is_caught_up {
+        } else if is_upheld && !is_caught_up {
             // They cannot vote until the rival's servers answer under their list. The majorities stay the same.
             _ = self.take_up(own.overruling(&rival));
         } else {
@@ -78,11 +83,10 @@ impl Server {
         }
     }
 
-    async fn most_work_with(&self, members: &Members) -> bool {
-        let Ok(list) = ServerList::new(&self.file, members.clone()) else { return false };
+    async fn statuses_of(&self, members: &Members) -> Vec<PeerStatus> {
+        let Ok(list) = ServerList::new(&self.file, members.clone()) else { return Vec::new() };
         let calls = list.clients.values().map(|it| it.call_although_unhealthy(&GetPeerStatus {}));
-        let answers = join_all(Vec::from_iter(calls)).await;
-        PeerStatus::most_have_stored(members, answers.iter().flatten().filter(|it| it.is_caught_up))
+        join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
     }
 
     pub(in crate::server) async fn get_upheld_list(
@@ -104,7 +108,8 @@ impl Server {
     /// Notes it on the disk if an operator has had this server go on without some others.
     pub(in crate::server) async fn note_going_on(&self) {
         let is_trusted = self.replica().standing().disk == Disk::Trusted;
-        if is_trusted && self.misses_a_server() {
+        let is_rescued = self.replica().is_rescued();
+        if (is_trusted || is_rescued) && self.misses_a_server() {
             self.keep_companions(self.servers_up().into_iter().collect()).await;
         }
     }

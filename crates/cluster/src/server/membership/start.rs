@@ -13,7 +13,7 @@ use super::Stored;
 use crate::api::{Call, ChangeMembers, ShareMembers};
 use crate::error::{Kind, Result};
 use crate::listener::HttpListener;
-use crate::members::{Change, Members, removal_of};
+use crate::members::{Change, Members};
 use crate::process::{shutdown_signal, single_threaded_runtime};
 use crate::server_client::ServerClient;
 use crate::{Client, ServerFile};
@@ -36,10 +36,7 @@ pub(in crate::server) fn starting_members(
             stored.keep_list(&members).map(|()| members)?
         }
     };
-    match members.servers.contains_key(&file.index()) {
-        true => Ok(Some(members)),
-        false => Err(Kind::Invalid.because(removal_of(file.index()))),
-    }
+    members.check_has(file).map(|()| Some(members))
 }
 
 fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
@@ -48,7 +45,8 @@ fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
         index: file.index(),
         addresses: file.own_addresses(),
         authority,
-        endorsement: file.joins.as_ref().and_then(|joining| joining.endorsement.clone()),
+        endorsements: file.joins.iter().flat_map(|joining| joining.endorsements.clone()).collect(),
+        certificate: file.serial(),
         machine: Some(file.own_machine()),
     });
     let client = Client::new(&file.cluster)?.with_retry_timeout(SAY_WHY_EVERY);

@@ -17,7 +17,7 @@ const LIST: &str = "store/members.json";
 const VOTES: &str = "store/votes.json";
 const GONE_ON: &str = "store/gone-on.json";
 
-/// What is kept of `--trust-this-disk` until the absent servers have been heard.
+/// What is kept of `--trust-this-disk` or `--last-survivor` until the absent servers have been heard.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct GoneOn {
     /// The servers that went on, this one included. It is empty if none is absent.

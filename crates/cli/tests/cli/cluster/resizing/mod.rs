@@ -1,5 +1,6 @@
 //! Adding servers to a running cluster, and removing them.
 
+mod keys;
 mod last_copies;
 mod lists;
 mod old_lists;

@@ -3,13 +3,13 @@
 use std::fs;
 
 use fabric_records::add_checksum;
-use rustix::process::Signal;
+use rustix::process::{Pid, Resource, Rlimit, Signal, prlimit};
 use serde_json::{Map, Value};
 
 use super::super::stores::TeamEtcd;
 use super::lists::Servers;
 use super::{Cluster, own_addresses};
-use crate::harness::{INCAST, TestDir, signal, wait_for};
+use crate::harness::{Ended, INCAST, Running, TestDir, signal, wait_for};
 
 /// A cluster that has worked and is stopped. The folder `image` has a copy of it.
 fn with_image(count: usize) -> (TeamEtcd, Cluster) {
@@ -22,6 +22,11 @@ fn with_image(count: usize) -> (TeamEtcd, Cluster) {
     drop(servers);
     cluster.copy("c", "image");
     (etcd, cluster)
+}
+
+pub(super) fn end_of(mut server: Running) -> Ended {
+    wait_for("its end", || server.child.try_wait().unwrap());
+    server.wait()
 }
 
 impl Cluster {
@@ -46,6 +51,31 @@ impl Cluster {
         for name in [format!("server-{number}"), format!("server-{number}.toml")] {
             self.copy(&format!("image/{name}"), &format!("c/{name}"));
         }
+    }
+
+    /// Goes back to the image, and keeps what the cluster has now in the folder `later`.
+    fn restore_all(&self) {
+        fs::rename(self.test_dir.path("c"), self.test_dir.path("later")).unwrap();
+        self.copy("image", "c");
+    }
+
+    /// Starts two servers with these `flags`, and kills them once both have noted that they go on alone.
+    fn go_on_with_two<T>(&self, flags: [&str; 2], meanwhile: impl Fn() -> T) -> T {
+        let _two = [1, 2].map(|it| {
+            let args = format!("c/server-{it}.toml --dir c/server-{it} {}", flags[it - 1]);
+            self.test_dir.start(&format!("cluster server {args}"))
+        });
+        for number in [1, 2] {
+            let note = self.test_dir.path(&format!("c/server-{number}/store/gone-on.json"));
+            wait_for("its note", || note.exists().then_some(()));
+            wait_for("its answer", || self.runs_at(number - 1));
+        }
+        meanwhile()
+    }
+
+    fn start_later(&self, number: usize) -> Running {
+        let folder = format!("later/server-{number}");
+        self.test_dir.start(&format!("cluster server {folder}.toml --dir {folder}"))
     }
 
     /// Waits until this `field` of a server's stored list has at least `count` entries, and returns the list.
@@ -131,4 +161,165 @@ fn a_list_that_an_operator_has_trusted_outlasts_a_restart_before_a_later_disk_re
     let _all = cluster.start_servers(1..=4);
     cluster.wait_until_up_to_date(4);
     cluster.assert_fetches(&runs);
+}
+
+#[test]
+fn old_images_that_have_worked_alone_hand_their_results_over_before_they_give_way() {
+    let (_etcd, cluster) = with_image(3);
+    let mut added = cluster.replace_first_two();
+    (3..=5).for_each(|it| _ = cluster.stored_list_with(it, "removed", 2));
+    added.remove(&3);
+    added.values().for_each(|it| signal(it.child.id(), Signal::STOP));
+    cluster.copy("c", "later");
+    (1..=3).for_each(|it| cluster.restore_from_image(it));
+    cluster.copy("image/cluster.toml", "c/cluster.toml");
+    let mut first = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+    first.remove(&3);
+    let runs = cluster.save_runs(2, 1);
+
+    added.values().for_each(|it| signal(it.child.id(), Signal::CONT));
+    let _third = cluster.start_later(3);
+    for server in first.into_values() {
+        end_of(server).exits(2).complains("has been removed");
+    }
+    cluster.copy("later/cluster.toml", "c/cluster.toml");
+    cluster.assert_fetches(&runs);
+}
+
+#[test]
+fn servers_whose_list_is_overruled_hand_their_results_over_before_they_end() {
+    let (_etcd, cluster) = with_image(3);
+    let servers = cluster.replace_first_two();
+    (3..=5).for_each(|it| _ = cluster.stored_list_with(it, "removed", 2));
+    let runs = cluster.save_runs(2, 1);
+    drop(servers);
+    cluster.restore_all();
+    let _restored = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+
+    for server in [4, 5].map(|it| cluster.start_later(it)) {
+        end_of(server).exits(3);
+    }
+    cluster.assert_fetches(&runs);
+}
+
+#[test]
+fn a_later_disk_does_not_expel_a_restored_server_that_has_yet_to_catch_up() {
+    let (_etcd, cluster) = with_image(3);
+    let servers = cluster.replace_first_two();
+    cluster.stored_list_with(3, "removed", 2);
+    drop(servers);
+    cluster.restore_all();
+    let mut restored = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+    restored.remove(&1);
+    cluster.save_runs(2, 1);
+
+    // It cannot store that record, and its later file has it ask the added servers for their list.
+    let wrapper = "env --ignore-signal=XFSZ prlimit --fsize=0:";
+    let first = cluster
+        .test_dir
+        .start_under(wrapper, "cluster server later/server-1.toml --dir c/server-1");
+    cluster.wait_until_it_says(0, "copying");
+    end_of(cluster.start_later(4)).exits(3);
+    let unlimited = Rlimit { current: None, maximum: None };
+    prlimit(Some(Pid::from_child(&first.child)), Resource::Fsize, unlimited).unwrap();
+    assert_eq!(wait_for("the first server", || cluster.runs_at(0)).len(), 2);
+}
+
+#[test]
+fn a_server_whose_number_was_used_again_after_a_restore_hands_its_results_over_and_ends() {
+    let (_etcd, cluster) = with_image(3);
+    let grow = || {
+        let mut servers = cluster.start_servers(1..=3);
+        (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+        cluster.add_server();
+        servers.extend(cluster.start_servers([4]));
+        (1..=4).for_each(|it| _ = cluster.stored_list_with(it, "endorsements", 1));
+        cluster.wait_until_up_to_date(4);
+        servers
+    };
+    let mut servers = grow();
+    servers.remove(&1);
+    let runs = cluster.save_runs(2, 1);
+    cluster.wait_for_copies(1, &runs[..1], &[4]);
+    drop(servers);
+    cluster.restore_all();
+    let mut servers = grow();
+
+    for _twice in 0..2 {
+        end_of(cluster.start_later(4)).exits(2).complains("another server-4");
+    }
+    cluster.wait_until_up_to_date(4);
+    cluster.assert_fetches(&runs);
+    assert!(servers.values_mut().all(|it| it.child.try_wait().unwrap().is_none()));
+}
+
+#[test]
+fn a_rescued_list_outlasts_a_restart_before_a_later_disk_returns() {
+    let (_etcd, cluster) = with_image(3);
+    let servers = cluster.replace_first_two();
+    cluster.stored_list_with(3, "removed", 2);
+    drop(servers);
+    cluster.restore_all();
+    fs::remove_dir_all(cluster.test_dir.path("c/server-2")).unwrap();
+    let runs = cluster.go_on_with_two(["--last-survivor", ""], || cluster.save_runs(2, 1));
+
+    let _all = (cluster.start_servers(1..=2), cluster.start_later(3));
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+    cluster.assert_fetches(&runs);
+}
+
+#[test]
+fn old_disks_that_were_once_trusted_take_up_the_later_list() {
+    let (_etcd, cluster) = with_image(3);
+    let trusted = ["--trust-this-disk"; 2];
+    cluster.go_on_with_two(trusted, || ());
+    fs::remove_dir_all(cluster.test_dir.path("image")).unwrap();
+    cluster.copy("c", "image");
+    let mut added = cluster.go_on_with_two(trusted, || {
+        (4..=6).for_each(|_| _ = cluster.add_server());
+        let added = cluster.start_servers(4..=6);
+        cluster.wait_until_up_to_date(5);
+        cluster.remove_server_in_the_end(3);
+        (4..=6).for_each(|it| _ = cluster.stored_list_with(it, "removed", 1));
+        added
+    });
+    for have_all_restarted in [false, true] {
+        if have_all_restarted {
+            added.clear();
+            added = cluster.start_servers(4..=6);
+        }
+        (1..=2).for_each(|it| cluster.restore_from_image(it));
+        let _old = cluster.start_servers(1..=2);
+        (0..5).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+    }
+}
+
+#[test]
+fn an_old_image_that_has_caught_up_alone_does_so_again_under_the_later_list() {
+    let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
+    cluster.stored_list_with(1, "removed", 0);
+    cluster.test_dir.call("cluster down --dir c").exits(0);
+    cluster.copy("c", "image");
+    let mut servers = cluster.start_servers([1]);
+    cluster.wait_until_up_to_date(1);
+    (2..=3).for_each(|_| _ = cluster.add_server());
+    servers.extend(cluster.start_servers(2..=3));
+    cluster.wait_until_up_to_date(3);
+    signal(servers[&3].child.id(), Signal::STOP);
+    let runs = cluster.save_runs(1, 1);
+    servers.retain(|&number, _| number == 3);
+
+    cluster.restore_from_image(1);
+    servers.extend(cluster.start_servers([1]));
+    signal(servers[&3].child.id(), Signal::CONT);
+    let client = cluster.client_of(0);
+    wait_for("it to wait for the second", || {
+        let error = cluster.remote.wait(client.call(&fabric_cluster::api::GetStatus {})).err()?;
+        error.message.contains("(server-2 must answer").then_some(())
+    });
+    servers.extend(cluster.start_servers([2]));
+    assert_eq!(wait_for("its answer", || cluster.runs_at(0)).len(), runs.len());
 }

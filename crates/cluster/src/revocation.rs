@@ -1,0 +1,64 @@
+//! Revoking the certificates of servers that have been removed.
+//!
+//! The first servers share an authority, so no authority can be dropped. Each server tells the others the
+//! serial number of its certificate, and they refuse that number once the list has removed the server.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use rcgen::{
+    CertificateParams, CertificateRevocationListParams, Issuer, KeyIdMethod, RevokedCertParams,
+};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::{Deserialize, Serialize};
+use serde_with::base64::Base64;
+use serde_with::serde_as;
+
+use crate::ServerFile;
+use crate::error::{At, Kind, Result};
+
+/// The certificate revocation list in a server's folder. etcd reads it for every new connection.
+pub(crate) const LIST: &str = "revoked.crl";
+
+/// A certificate's serial number, which is a hash of its key.
+#[serde_as]
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Serial(#[serde_as(as = "Base64")] Vec<u8>);
+
+impl Serial {
+    pub fn of(pem: &str) -> Option<Self> {
+        let certificate = CertificateDer::from_pem_slice(pem.as_bytes()).ok()?;
+        Some(Self(webpki::EndEntityCert::try_from(&certificate).ok()?.serial().into()))
+    }
+}
+
+impl ServerFile {
+    /// Returns `None` if the server has no certificate of its own.
+    pub(crate) fn serial(&self) -> Option<Serial> {
+        let for_etcd = self.etcd.client.as_ref().filter(|_| self.runs_etcd());
+        Serial::of(&self.tls.as_ref().or(for_etcd)?.certificate)
+    }
+}
+
+/// Writes the [`LIST`] in `dir`. No authority's key is left, and etcd checks no signature, so any key may sign.
+pub(crate) fn write_list(dir: &Path, revoked: &BTreeSet<Serial>) -> Result<()> {
+    let issuer = CertificateParams::default();
+    let entry = |Serial(serial): &Serial| RevokedCertParams {
+        serial_number: serial.clone().into(),
+        revocation_time: issuer.not_before,
+        reason_code: None,
+        invalidity_date: None,
+    };
+    let list = CertificateRevocationListParams {
+        this_update: issuer.not_before,
+        next_update: issuer.not_after,
+        crl_number: 1.into(),
+        issuing_distribution_point: None,
+        revoked_certs: revoked.iter().map(entry).collect(),
+        key_identifier_method: KeyIdMethod::Sha256,
+    };
+    let list = rcgen::KeyPair::generate().and_then(|key| list.signed_by(&Issuer::new(issuer, key)));
+    let (list, path) = (list.map_err(|error| Kind::Local.because(error))?, dir.join(LIST));
+    fabric_durable::write(&path, list.der()).at(&path)
+}

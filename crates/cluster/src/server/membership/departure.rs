@@ -1,0 +1,185 @@
+//! How a server ends once the list lacks it.
+//!
+//! A removal is proved for the files that the cluster had at that time. After a restore, the server may have
+//! saved others under a rival list. So it first hands over every record and file that the cluster lacks.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use super::{SHARE_EVERY, ServerList};
+use crate::api::{Call, GetPeerStatus, LONG_DEADLINE, MAX_REQUEST_BYTES, MAX_RUNS, PeerStatus};
+use crate::catalog::{Name, Sealed};
+use crate::error::{Error, Kind, Result};
+use crate::process::run_blocking;
+use crate::server::Server;
+use crate::server_client::ServerClient;
+use crate::transfer::chunks_of;
+use crate::{Client, Hash};
+
+/// Each request has its server go through the whole catalog.
+const FILES_IN_A_REQUEST: usize = 20_000;
+
+/// Asks which of these records the cluster lacks.
+#[derive(Serialize, Deserialize)]
+pub(in crate::server) struct OfferRecords(Vec<Name>);
+
+/// Has the cluster merge the records that have these texts, as those of any disk that returns.
+#[derive(Serialize, Deserialize)]
+pub(in crate::server) struct MergeRecords(Vec<String>);
+
+/// Has the cluster put on two machines those of these files that it uses. The answer is the ones that it could not.
+#[derive(Serialize, Deserialize)]
+pub(in crate::server) struct OfferFiles(BTreeSet<Hash>);
+
+impl Call for OfferRecords {
+    const PATH: &str = "/api/peer/offer-records";
+    const DEADLINE: Duration = LONG_DEADLINE;
+    type Reply = Vec<Name>;
+}
+
+impl Call for MergeRecords {
+    const PATH: &str = "/api/peer/merge";
+    const DEADLINE: Duration = LONG_DEADLINE;
+    type Reply = ();
+}
+
+impl Call for OfferFiles {
+    const PATH: &str = "/api/peer/offer-files";
+    const DEADLINE: Duration = LONG_DEADLINE;
+    type Reply = BTreeSet<Hash>;
+}
+
+impl Server {
+    /// Returns why this server must end, once the others can do without it. It goes back to work if the list
+    /// has it again before that, and so must be polled by the main thread.
+    pub(in crate::server) async fn leave_the_cluster(&self) -> Error {
+        let (mut lists, mut said) = (self.lists(), None);
+        loop {
+            let list = lists.borrow_and_update().clone();
+            let Err(reason) = list.members.check_has(&self.file) else {
+                match self.keep_a_ledger().await {
+                    Ok(()) => continue,
+                    Err(error) => return error,
+                }
+            };
+            let outcome = tokio::select! {
+                outcome = self.try_to_leave(&list) => outcome,
+                _ = lists.changed() => continue,
+            };
+            match outcome {
+                Ok(true) => return reason,
+                Ok(false) => {}
+                Err(error) => {
+                    if said.replace(error.message.clone()).as_ref() != Some(&error.message) {
+                        tracing::warn!("it must hand its results over before it ends: {error}");
+                    }
+                }
+            }
+            self.sleep_unless_the_list_changes(SHARE_EVERY).await;
+        }
+    }
+
+    /// Until most servers have stored the `list`, a loss of power would leave them waiting for this one.
+    /// This one stores it last, so that it begins again if it is killed.
+    async fn try_to_leave(&self, list: &Arc<ServerList>) -> Result<bool> {
+        let answers =
+            self.ask_each(Vec::from_iter(list.members.indices()), &GetPeerStatus {}).await;
+        if !PeerStatus::most_have_stored(&list.members, answers.values()) {
+            return Ok(false);
+        }
+        let cluster = Client::new(&self.file.cluster.with(&list.members))?;
+        let hand_over = |server: ServerClient| async move {
+            self.hand_records_to(&server).await?;
+            self.hand_files_to(&server).await?;
+            // What the others have stored may be a later list, which has this server again.
+            self.share_with(server).await
+        };
+        cluster.on_any_server(hand_over).await?;
+        let (is_latest, list) = (Arc::ptr_eq(list, &self.list()), list.clone());
+        if is_latest {
+            _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
+        }
+        Ok(is_latest)
+    }
+
+    /// A record that cannot be read is left out.
+    async fn hand_records_to(&self, server: &ServerClient) -> Result<()> {
+        let mut held = self.replica().held();
+        // A sweep's parts are earlier than its own record, and must arrive first.
+        held.sort_by_key(|&Name(_, time, _)| time);
+        for names in held.chunks(MAX_RUNS) {
+            let lacking = server.call(&OfferRecords(names.to_vec())).await?;
+            let records = self.store.records.clone();
+            let texts = lacking.into_iter().filter_map(move |it| Some(records.read(it).ok()?.text));
+            let texts = run_blocking(move || Ok(Vec::from_iter(texts))).await?;
+            let longest = texts.iter().map(String::len).max().unwrap_or(1);
+            for texts in texts.chunks((MAX_REQUEST_BYTES / 4 / longest).max(1)) {
+                server.call(&MergeRecords(texts.to_vec())).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// A file that is damaged is left out.
+    async fn hand_files_to(&self, server: &ServerClient) -> Result<()> {
+        let store = self.store.clone();
+        for files in run_blocking(move || Ok(store.list())).await?.chunks(FILES_IN_A_REQUEST) {
+            let wanted = server.call(&OfferFiles(files.iter().copied().collect())).await?;
+            let store = self.store.clone();
+            let sound = wanted.into_iter().filter(move |&file| store.is_intact(file));
+            let sound = run_blocking(move || Ok(BTreeSet::from_iter(sound))).await?;
+            for &file in &sound {
+                let chunks = chunks_of(&self.store.path(file)).await?;
+                server.upload(file, reqwest::Body::wrap_stream(chunks)).await?;
+            }
+            if !sound.is_empty() && !server.call(&OfferFiles(sound)).await?.is_empty() {
+                return Err(Kind::Unavailable.because("no second machine takes a copy"));
+            }
+        }
+        Ok(())
+    }
+
+    pub(in crate::server) async fn find_lacking_records(
+        self: Arc<Self>,
+        OfferRecords(mut names): OfferRecords,
+    ) -> Result<Vec<Name>> {
+        self.read().await?;
+        let replica = self.replica();
+        names.retain(|&name| !replica.holds(name) || replica.is_unsettled(name));
+        Ok(names)
+    }
+
+    pub(in crate::server) async fn merge_records(
+        self: Arc<Self>,
+        MergeRecords(texts): MergeRecords,
+    ) -> Result<()> {
+        let admit = |text| {
+            let sealed = Sealed::parse(text).ok_or(Kind::Invalid.because("that is no record"))?;
+            let doubt = "the servers that know whether a result was deleted must answer";
+            self.replica().admit(sealed, self.uptime()).ok_or(Kind::Unavailable.because(doubt))
+        };
+        // All are looked at before any fails, so that one round of questions settles every doubt.
+        let records = Vec::from_iter(texts.into_iter().map(admit));
+        self.write(records.into_iter().collect::<Result<_>>()?).await
+    }
+
+    pub(in crate::server) async fn take_over_files(
+        self: Arc<Self>,
+        OfferFiles(files): OfferFiles,
+    ) -> Result<BTreeSet<Hash>> {
+        self.read().await?;
+        let files = &files & &self.replica().catalog.files_in_use();
+        let (found, mut lacking) = (self.find_copies(&files).await, BTreeSet::new());
+        for file in files {
+            if !self.is_enough(&found.only_of(&[file].into()))
+                && !self.is_enough(&self.place([file].into()).await)
+            {
+                lacking.insert(file);
+            }
+        }
+        Ok(lacking)
+    }
+}
