@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::ServerFile;
+use crate::api::RequestId;
 use crate::endorsement::{Endorsement, certificates_in};
 use crate::error::{Kind, Result};
 use crate::revocation::Serial;
@@ -43,9 +44,9 @@ pub(crate) struct Members {
     /// The machine on which each added server joined. It counts until that server is heard itself.
     #[serde(default)]
     pub joined_on: BTreeMap<usize, String>,
-    /// Up to this version, it takes the place of the lists that were chosen before disks were restored.
+    /// The ids of the rival lists whose place it takes. Versions would not do, since a restore repeats them.
     #[serde(default)]
-    pub overrules: Option<u32>,
+    pub overruled: BTreeSet<RequestId>,
     /// Those of the added servers' authorities. Appending one makes a greater list of the same version.
     #[serde(default)]
     pub endorsements: Vec<Endorsement>,
@@ -110,6 +111,10 @@ impl Members {
         }
     }
 
+    fn id(&self) -> RequestId {
+        RequestId::of(&(self.version, &self.servers, &self.removed, &self.authorities))
+    }
+
     fn successor(&self) -> Self {
         Self { version: self.version.saturating_add(1), leaving: None, ..self.clone() }
     }
@@ -123,21 +128,21 @@ impl Members {
             !self.indices().is_disjoint(&other.removed) || other.servers.iter().any(is_reused);
         other.version > 0
             && (other.authorities.iter().flat_map(|it| certificates_in(it)).any(is_lacking)
-                || self.overrules < Some(other.version) && has_other_servers)
+                || !self.overruled.contains(&other.id()) && has_other_servers)
     }
 
     /// Whether this lacks a server that `other` has not begun to remove.
     pub fn drops_a_server_of(&self, other: &Self) -> bool {
         let is_dropped =
             |&index: &usize| !self.servers.contains_key(&index) && other.leaving != Some(index);
-        self.overrules < Some(other.version) && other.servers.keys().any(is_dropped)
+        !self.overruled.contains(&other.id()) && other.servers.keys().any(is_dropped)
     }
 
     /// A version with the same servers, which those that have the list `rival` take up too.
     pub fn overruling(&self, rival: &Self) -> Self {
         let latest = self.version.max(rival.version);
-        let mut next =
-            Self { version: latest.saturating_add(1), overrules: Some(latest), ..self.clone() };
+        let mut next = Self { version: latest.saturating_add(1), ..self.clone() };
+        next.overruled.insert(rival.id());
         let unknown = rival.endorsements.iter().filter(|it| !self.endorsements.contains(it));
         next.endorsements.extend(unknown.cloned());
         if let Some((all, theirs)) = next.authorities.as_mut().zip(rival.authorities.as_ref()) {
@@ -280,5 +285,13 @@ mod tests {
             let next = with_server(&used.overruling(&lost), 4, "echo", "next").without(3);
             assert!(!next.cannot_follow(&lost) && !next.cannot_follow(&used));
         }
+    }
+
+    #[test]
+    fn a_list_that_has_overruled_one_rival_is_a_rival_again_after_a_second_restore() {
+        let backup = with_server(&Members::default(), 0, "alpha", "");
+        let lost = with_server(&backup, 1, "bravo", "");
+        let later = backup.overruling(&lost).without(0);
+        assert!(!later.drops_a_server_of(&lost) && later.drops_a_server_of(&backup));
     }
 }

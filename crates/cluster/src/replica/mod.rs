@@ -236,6 +236,7 @@ impl Replica {
 
     /// The operator's word is needed only until this server has caught up.
     pub fn end_trust(&mut self) {
+        self.is_rescued = false;
         if self.own.disk == Disk::Trusted {
             self.own.disk = Disk::Unverified;
         }

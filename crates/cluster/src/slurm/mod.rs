@@ -138,18 +138,17 @@ impl Array {
         Ok(count)
     }
 
-    /// Writes the script, and keeps this build where the nodes can find it after an upgrade too.
+    /// Writes the script, and keeps this program where the nodes can find it after an upgrade too.
     fn install(&self) -> Result<PathBuf> {
-        let program = self
-            .dir
-            .join(format!("fabric-bench-{}", Hash::of(fabric_study::BUILD.as_bytes()).short()));
+        let own = fabric_engine::program::path().map_err(local)?;
+        let name = format!("fabric-bench-{}", Hash::of_file(&own).at(&own)?.short());
+        let program = self.dir.join(name);
         outputs(&self.dir).write(&[(SCRIPT_NAME, SCRIPT)]).map_err(of_output)?;
         let note = self.note_of_job(&self.job_name);
         fabric_durable::write(&note, &[]).at(&note)?;
         if !program.exists() {
             let staged = AtomicFile::replacing(&program).at(&program)?;
-            fs::copy(fabric_engine::program::path().map_err(local)?, staged.staged_path())
-                .at(&program)?;
+            fs::copy(own, staged.staged_path()).at(&program)?;
             staged.commit().at(&program)?;
         }
         Ok(program)
@@ -223,6 +222,18 @@ mod tests {
         fs::write(array.script(), "mine").unwrap();
         assert_eq!(array.install().unwrap_err().kind, Kind::Invalid);
         assert_eq!(fs::read(array.script()).unwrap(), b"mine");
+    }
+
+    #[test]
+    fn another_program_of_the_same_build_is_not_taken_for_this_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let (cluster_file, job_name) = (PathBuf::new(), "fabric-new".into());
+        let array = Array { dir: dir.path().to_owned(), cluster_file, job_name };
+        let earlier = format!("fabric-bench-{}", Hash::of(fabric_study::BUILD.as_bytes()).short());
+        fs::write(dir.path().join(earlier), "another protocol").unwrap();
+        let paths = [array.install().unwrap(), std::env::current_exe().unwrap()];
+        let [installed, own] = paths.map(|it| Hash::of_file(&it).unwrap());
+        assert_eq!(installed, own);
     }
 
     #[test]

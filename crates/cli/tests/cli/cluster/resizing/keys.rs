@@ -54,8 +54,14 @@ fn a_new_server_joins_only_while_a_server_that_has_signed_for_it_is_left() {
     let refused = cluster.test_dir.start("cluster server kept/server-5.toml --dir kept/server-5");
     end_of(refused).exits(2).complains("no server's key has signed");
     add(late).exits(2).complains("the file of no server that the cluster has");
-    let _fifth = cluster.start_server("server-5");
+    let fifth = cluster.start_server("server-5");
     cluster.wait_until_up_to_date(4);
+
+    cluster.remove_server_in_the_end(5);
+    end_of(fifth).exits(2);
+    cluster.copy("c/server-5.removed", "c/server-6.toml");
+    cluster.edit_file_of(6, |text| text.replace("number = 5", "number = 6"));
+    end_of(cluster.start_server("server-6")).exits(2).complains("a removed server's certificate");
 }
 
 #[test]

@@ -351,7 +351,7 @@ fn a_list_from_before_a_restore_removes_no_server_that_is_working() {
         let _fourth = (!is_removed).then(start_fourth);
         cluster.wait_until_up_to_date(if is_removed { 3 } else { 4 });
         let runs = wait_for("the first server", || cluster.runs_at(0));
-        assert_eq!(runs.len(), if is_removed { 1 } else { 2 });
+        assert_eq!(runs.len(), 2);
         cluster.assert_fetches(&runs);
     }
 }

@@ -220,8 +220,8 @@ fn a_later_disk_does_not_expel_a_restored_server_that_has_yet_to_catch_up() {
     let wrapper = "env --ignore-signal=XFSZ prlimit --fsize=0:";
     let first = cluster
         .test_dir
-        .start_under(wrapper, "cluster server later/server-1.toml --dir c/server-1");
-    cluster.wait_until_it_says(0, "copying");
+        .start_under(wrapper, "cluster server later/server-1.removed --dir c/server-1");
+    cluster.wait_until_it_says(0, "File too large");
     end_of(cluster.start_later(4)).exits(3);
     let unlimited = Rlimit { current: None, maximum: None };
     prlimit(Some(Pid::from_child(&first.child)), Resource::Fsize, unlimited).unwrap();
