@@ -7,6 +7,15 @@ use super::Cluster;
 use super::old_lists::end_of;
 use crate::harness::wait_for;
 
+const GET_VERSION: &str = "
+import http.client, ssl, sys
+tls = ssl.create_default_context(cafile='authority.pem')
+tls.verify_flags &= ~ssl.VERIFY_X509_STRICT
+tls.load_cert_chain('pair.pem')
+link = http.client.HTTPSConnection(sys.argv[1].removeprefix('https://'), context=tls)
+link.request('GET', '/version')
+assert link.getresponse().status == 200";
+
 impl Cluster {
     /// Whether the second server's etcd answers the owner of this `file`, on its ports for clients and for peers.
     fn etcd_answers(&self, file: &str) -> [bool; 2] {
@@ -16,10 +25,9 @@ impl Cluster {
         self.test_dir.write("pair.pem", pair.concat());
         self.test_dir.write("authority.pem", etcd["authority"].as_str().unwrap());
         ["endpoints", "peers"].map(|port| {
-            let mut curl = Command::new("curl");
-            curl.args("--fail --noproxy * --cacert authority.pem --cert pair.pem".split(' '));
-            curl.arg(format!("{}/version", etcd[port][1].as_str().unwrap()));
-            curl.current_dir(self.test_dir.path("")).output().unwrap().status.success()
+            let mut get = Command::new("python3");
+            get.args(["-c", GET_VERSION, etcd[port][1].as_str().unwrap()]);
+            get.current_dir(self.test_dir.path("")).output().unwrap().status.success()
         })
     }
 }
