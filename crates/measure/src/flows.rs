@@ -1,12 +1,13 @@
 //! The metrics of the messages outside reads and collectives: throughput, the fairness of their
 //! incasts, and the victims' share. Each is offered for every part of the load on its own.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use fabric_records::{Error, LoadKind, LongTable, MessageRow, Summary};
 
 use super::by_load::{FAIRNESS_METRICS, backgrounds_that_share_tags, offer_fairness};
+use super::incast::for_each_incast_by_class;
 use super::worst::WorstLoads;
 use super::{
     Backgrounds, HostGroups, JainSums, Loads, Throughput, Traffic, for_each_listed_incast,
@@ -66,29 +67,31 @@ pub fn offer_fairnesses(
     messages: &LongTable<MessageRow>,
     traffic: &Traffic,
     host_groups: &HostGroups,
-    reported_tags: &BTreeSet<&str>,
 ) -> Result<(), Error> {
     let loads = Loads::of(summary);
-    let incasts_by_group = |tag: Option<&str>| {
-        let mut groups = BTreeMap::<_, Vec<JainSums>>::new();
-        let is_own = |message: &MessageRow| {
-            tag.is_none_or(|tag| *message.tag == *tag) && loads.owner(message.id).is_none()
-        };
-        for_each_listed_incast(messages, is_own, |incast| {
-            let group = host_groups.group_of(tag, incast.receiver);
-            groups.entry(group).or_default().push(incast.shares);
-        })?;
-        Ok::<_, Error>(groups)
-    };
+    let is_listed = |message: &MessageRow| loads.owner(message.id).is_none();
     // The senders of one incast may have different tags, so incasts are also sought across tags.
-    let of_all_tags = incasts_by_group(None)?;
+    let mut of_all_tags = BTreeMap::<_, Vec<JainSums>>::new();
+    for_each_listed_incast(messages, is_listed, |incast| {
+        let group = host_groups.group_of(None, incast.receiver);
+        of_all_tags.entry(group).or_default().push(incast.shares);
+    })?;
     if of_all_tags.is_empty() {
         return Ok(());
     }
-    for &tag in reported_tags.iter().filter(|&&tag| traffic.throughput.contains_key(tag)) {
-        for (group, incasts) in incasts_by_group(Some(tag))? {
-            offer_incasts(worst, &incasts, &source_of(Some(tag), tag, group, &host_groups.names));
-        }
+    let tags = Vec::from_iter(traffic.throughput.keys().map(|it| &**it));
+    let number_of_tag = |message: &MessageRow| {
+        let number = is_listed(message).then(|| tags.binary_search(&&*message.tag))?;
+        number.ok().map(|it| it as u32)
+    };
+    let mut by_tag = BTreeMap::<_, Vec<JainSums>>::new();
+    for_each_incast_by_class(messages, number_of_tag, |number, incast| {
+        let tag = tags[number as usize];
+        let group = host_groups.group_of(Some(tag), incast.receiver);
+        by_tag.entry((tag, group)).or_default().push(incast.shares);
+    })?;
+    for ((tag, group), incasts) in by_tag {
+        offer_incasts(worst, &incasts, &source_of(Some(tag), tag, group, &host_groups.names));
     }
     for (group, incasts) in of_all_tags {
         offer_incasts(

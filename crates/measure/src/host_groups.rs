@@ -45,6 +45,10 @@ impl<'a> HostGroups<'a> {
                 by_place[place].connect(a, b);
                 of_all_tags.connect(a, b);
             })?;
+            if tags.len() > 1 {
+                let as_one = |message: &MessageRow| place_of(message).map(|_| 0);
+                for_each_that_meets_another(records, as_one, |_, a, b| of_all_tags.connect(a, b))?;
+            }
             by_place.iter_mut().chain([&mut of_all_tags]).for_each(Components::close);
             records.messages.except_slices().for_each(|message| {
                 if let Some(place) = place_of(message) {
@@ -74,8 +78,8 @@ impl<'a> HostGroups<'a> {
     }
 }
 
-/// Calls `visit` with the place and the two hosts of each message that has a place, if another such
-/// message is under way at one of those hosts at the same time. That goes by their times alone on an
+/// Calls `visit` with the place and the two hosts of each message that has a place, if another of that
+/// place is under way at one of those hosts at the same time. That goes by their times alone on an
 /// empty fabric, so that every scheme has the same groups.
 fn for_each_that_meets_another(
     records: &Records,
@@ -86,22 +90,22 @@ fn for_each_that_meets_another(
     records.messages.except_slices().for_each(|message| {
         let Some((place, from_ns)) = place_of(message).zip(message.start_ns) else { return };
         for (host, peer) in [(message.src, message.dst), (message.dst, message.src)] {
-            let place_and_peer = (place as u64) << u32::BITS | u64::from(peer);
+            let place_and_host = (place as u64) << u32::BITS | u64::from(host);
             ends.push([
-                host.into(),
+                place_and_host,
                 from_ns,
                 from_ns.saturating_add(message.ideal_ns),
-                place_and_peer,
+                peer.into(),
             ]);
         }
     })?;
-    for (host, own) in &ends.sort().iter().chunk_by(|&[host, ..]| host) {
+    for (place_and_host, own) in &ends.sort().iter().chunk_by(|&[it, ..]| it) {
         let (mut own, mut busy_until_ns) = (own.peekable(), 0);
-        while let Some([_, from_ns, until_ns, place_and_peer]) = own.next() {
+        while let Some([_, from_ns, until_ns, peer]) = own.next() {
             if from_ns < busy_until_ns
                 || own.peek().is_some_and(|&[_, next_ns, ..]| next_ns < until_ns)
             {
-                visit((place_and_peer >> u32::BITS) as usize, host as u32, place_and_peer as u32);
+                visit((place_and_host >> u32::BITS) as usize, place_and_host as u32, peer as u32);
             }
             busy_until_ns = busy_until_ns.max(until_ns);
         }

@@ -88,12 +88,21 @@ pub fn for_each_listed_incast(
     is_standalone: impl Fn(&MessageRow) -> bool,
     mut visit: impl FnMut(ListedIncast),
 ) -> Result<(), Error> {
+    for_each_incast_by_class(messages, |it| is_standalone(it).then_some(0), |_, it| visit(it))
+}
+
+/// Does so for the messages of each class on their own, and gives each incast with its class.
+pub(crate) fn for_each_incast_by_class(
+    messages: &LongTable<MessageRow>,
+    class_of: impl Fn(&MessageRow) -> Option<u32>,
+    mut visit: impl FnMut(u32, ListedIncast),
+) -> Result<(), Error> {
     // Most messages start alone. Counting them by a hash rules those out, for a byte each.
     let counters = messages.len().min(MAX_COUNTERS).next_power_of_two();
     let counter_of = |message: &MessageRow| {
-        let start_ns =
-            message.start_ns.filter(|_| message.uses_network() && is_standalone(message))?;
-        Some((FxBuildHasher.hash_one((message.dst, start_ns)) as usize % counters, start_ns))
+        let start_ns = message.start_ns.filter(|_| message.uses_network())?;
+        let key = (u64::from(class_of(message)?) << u32::BITS | u64::from(message.dst), start_ns);
+        Some((FxBuildHasher.hash_one(key) as usize % counters, key))
     };
     let (mut counts, mut candidates) = (vec![0_u8; counters], messages.sorter());
     messages.for_each(|message| {
@@ -102,18 +111,18 @@ pub fn for_each_listed_incast(
         }
     })?;
     let mut place = 0;
-    messages.for_each(|message @ &MessageRow { dst, src, .. }| {
-        if let Some((counter, start_ns)) = counter_of(message)
+    messages.for_each(|message @ &MessageRow { src, .. }| {
+        if let Some((counter, (class_and_dst, start_ns))) = counter_of(message)
             && usize::from(counts[counter]) >= MIN_INCAST_SOURCES
         {
             place += 1;
             let bits = share(message).map_or(NO_SHARE, f64::to_bits);
-            candidates.push([dst.into(), start_ns, src.into(), place, bits]);
+            candidates.push([class_and_dst, start_ns, src.into(), place, bits]);
         }
     })?;
     let candidates = candidates.sort();
-    let groups = candidates.iter().chunk_by(|&[dst, start_ns, ..]| (dst, start_ns));
-    for ((dst, start_ns), group) in &groups {
+    let groups = candidates.iter().chunk_by(|&[it, start_ns, ..]| (it, start_ns));
+    for ((class_and_dst, start_ns), group) in &groups {
         let (mut shares, mut shares_of_senders) = (JainSums::default(), JainSums::default());
         let mut senders = 0;
         for (_, own) in &group.chunk_by(|&[_, _, src, ..]| src) {
@@ -125,13 +134,8 @@ pub fn for_each_listed_incast(
             }
         }
         if senders >= MIN_INCAST_SOURCES as u64 {
-            visit(ListedIncast {
-                receiver: dst as u32,
-                start_ns,
-                senders,
-                shares,
-                shares_of_senders,
-            });
+            let (class, receiver) = ((class_and_dst >> u32::BITS) as u32, class_and_dst as u32);
+            visit(class, ListedIncast { receiver, start_ns, senders, shares, shares_of_senders });
         }
     }
     Ok(())

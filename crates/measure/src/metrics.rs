@@ -98,7 +98,7 @@ impl Measures {
         }
         let messages = records.messages.except_slices();
         flows::offer_throughputs(&mut of_loads, run, messages, &traffic, backgrounds, host_groups)?;
-        flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups, tags)?;
+        flows::offer_fairnesses(&mut of_loads, run, messages, &traffic, host_groups)?;
         flows::offer_write_fairnesses(&mut of_loads, run, messages, &mut traffic)?;
 
         let (mut metrics, mut sources) = (Metrics::default(), Provenances::new());
@@ -245,7 +245,12 @@ pub(crate) fn note_lost_operations(
             None => by_tag.values().sum(),
         };
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
-        sources.entry(key.clone()).or_insert_with(of_load).lost_operations = Some(lost);
+        let source = sources.entry(key.clone()).or_insert_with(of_load);
+        source.lost_operations = Some(lost);
+        let jobs = summary.loads.iter().filter(|it| key.load.as_ref() == Some(&it.tag));
+        let tags = jobs.filter_map(|it| Some(&it.checkpoints()?.writes.tag));
+        source.lost_checkpoints =
+            tags.filter_map(|tag| Some((tag.clone(), *by_tag.get(tag.as_str())?))).collect();
     }
     Ok(())
 }

@@ -55,6 +55,9 @@ pub struct Provenance {
     /// lost with them. A job's iterations count under its own tag, and not under those of its traffic.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub lost_operations: Option<u64>,
+    /// If it counts those of a job, how many checkpoints were lost besides, by their tag.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub lost_checkpoints: BTreeMap<String, u64>,
     /// If the figure counts drops, how many lossless queues reached `switch.queue_limit`. A real switch
     /// drops packets there, where the model pauses, so the figure then meets no requirement.
     #[serde(skip_serializing_if = "Option::is_none")]

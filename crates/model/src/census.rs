@@ -194,6 +194,7 @@ impl Counter<'_> {
         times: f64,
     ) {
         const MAX_SERVERS: u64 = 16;
+        let is_relayed = storage.sender_for(host) != host;
         let (host, servers) = (storage.sender_for(host), storage.hosts_per_write());
         let indexes = (0..servers).step_by(servers.div_ceil(MAX_SERVERS) as usize);
         let links = Vec::from_iter(indexes.map(|it| self.links(host, storage.host(offset, it))));
@@ -203,6 +204,9 @@ impl Counter<'_> {
         let rest = Bytes(bytes.0 % block.0);
         if rest > Bytes::ZERO {
             self.add(Batch { messages: copies, bytes_each: rest }, links);
+        }
+        if is_relayed {
+            self.total.messages += copies * bytes.0.div_ceil(block.0) as f64;
         }
     }
 

@@ -3,6 +3,7 @@
 //! A key is made from one configuration's runs alone, so no other can change it.
 
 use std::cmp::Ordering;
+use std::collections::BTreeMap;
 
 use fabric_measure::{Figure, Metrics, Provenances};
 use fabric_scenario::{Metric, MetricKey};
@@ -77,10 +78,18 @@ pub fn lost_operations((metrics, sources): (&Metrics, &Provenances), tag: Option
 pub fn unexcused_losses(run: (&Metrics, &Provenances), assessments: &[Assessment]) -> u64 {
     let limits = || assessments.iter().filter(|it| it.requirement.metric == Metric::Undelivered);
     let is_kept = |limit: &Assessment| limit.status == RequirementStatus::Pass;
+    let mut covered = BTreeMap::<&str, (u64, bool)>::new();
+    for limit in limits() {
+        let Some(tag) = limit.requirement.load.as_deref() else { continue };
+        let key = MetricKey { load: Some(tag.to_owned()), metric: Metric::Undelivered };
+        let checkpoints = run.1.get(&key).into_iter().flat_map(|it| &it.lost_checkpoints);
+        let checkpoints = checkpoints.map(|(tag, &lost)| (tag.as_str(), lost));
+        for (tag, lost) in checkpoints.chain([(tag, lost_operations(run, Some(tag)))]) {
+            covered.entry(tag).or_insert((lost, true)).1 &= is_kept(limit);
+        }
+    }
     let of_loads = |kept: bool| {
-        let tags = limits().filter(|it| is_kept(it) == kept);
-        let tags = tags.filter_map(|it| it.requirement.load.as_deref());
-        tags.map(|tag| lost_operations(run, Some(tag))).fold(0, u64::saturating_add)
+        covered.values().filter(|it| it.1 == kept).map(|it| it.0).fold(0, u64::saturating_add)
     };
     match limits().find(|it| it.requirement.load.is_none()).map(is_kept) {
         Some(true) => of_loads(false),

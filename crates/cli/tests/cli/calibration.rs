@@ -301,3 +301,31 @@ fn every_reader_limits_what_it_unpacks_and_decodes_text_alike() {
         .exits(2)
         .complains("not a plain file");
 }
+
+#[test]
+fn a_slow_nic_does_not_count_as_latency_too() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 2, rate = '100Gbps', length = '3m' }",
+    );
+    let write_logs = |[latency_ns, interval_ns]: [f64; 2]| {
+        let (micros, gbps) = (latency_ns / 1e3, 65536.0 * 8.0 / interval_ns);
+        let text = format!(
+            "RDMA_Write Latency Test\n#bytes #iterations t_typical[usec]\n65536 1000 {micros:.2}\n\
+             RDMA_Write BW Test\n#bytes #iterations BW average[Gb/sec]\n65536 1000 {gbps:.2}\n"
+        );
+        test_dir.write("perftest.txt", &text);
+    };
+    write_logs([12000.0, 9000.0]);
+    let truth =
+        "--set nic.send_latency=600ns --set nic.receive_latency=600ns --set nic.efficiency=0.6";
+    let simulated = calibrated(&test_dir, &format!("perftest.txt {truth}"));
+    let nanos = |found: &Value, column: &str| {
+        [0, 1].map(|test| found["tests"][test]["sizes"][0][column].as_f64().unwrap())
+    };
+    let times = nanos(&simulated, "before_ns");
+    write_logs(times);
+    let found = calibrated(&test_dir, "perftest.txt");
+    for (fitted, time) in nanos(&found, "after_ns").into_iter().zip(times) {
+        assert!((fitted / time - 1.0).abs() < 0.02, "{found}");
+    }
+}

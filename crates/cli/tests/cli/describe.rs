@@ -58,7 +58,8 @@ fn cables_and_latencies_are_shown() {
 fn the_estimated_counts_are_close_to_those_of_a_run_for_every_kind_of_load() {
     const RAILS: &str = "servers.count = 4\nstorage.hosts = 4\n\
                          topology = { kind = 'rail-optimised', servers_per_leaf = 2 }\n";
-    const LOADS: [&str; 7] = [
+    const LOADS: [&str; 8] = [
+        "servers.nics = 2\n[[training]]\nranks = 32\nbytes = '1kB'\ncheckpoint = { bytes = '4MB', block = '16kB' }",
         "[[training]]\nranks = 32\nbytes = ['1MB', '8MB']\ncheckpoint.bytes = '10MB'",
         "nccl.schedule = 'ideal'\n[[training]]\nranks = 32\nbytes = '4MB'\niterations = 2",
         "[[jobs]]\nranks = 32\nparallelism = { tensor = 4, pipeline = 2, data = 4 }\n\

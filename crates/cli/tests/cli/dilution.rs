@@ -220,3 +220,30 @@ fn work_that_finished_does_not_make_up_for_work_that_never_does() {
     }
     assert!(metrics.get(MetricKey::of_load("control", Throughput)) > Some(1.0));
 }
+
+#[test]
+fn flows_of_other_tags_change_no_figure_of_a_tag() {
+    let metrics_with = |rows: &str| {
+        let test_dir = TestDir::with_scenario(
+            "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 16 }\nflows = [{ file = 'f.csv' }]",
+        );
+        test_dir.write("f.csv", &format!("src,dst,bytes,start_ns,tag\n{rows}"));
+        let json = test_dir.call("run scenario.toml --json --threads 1 --out o").exits(0).stdout;
+        serde_json::from_str::<serde_json::Value>(&json).unwrap()["runs"][0]["metrics"].take()
+    };
+    let incast = |rest: &str| String::from_iter((2..9).map(|src| format!("{src},0,{rest}\n")));
+
+    let lone = (5..55).map(|it| format!("10,11,1000000,{},data\n", it * 200_000));
+    let bridged = incast("1000000,0,data") + &String::from_iter(lone) + "2,10,100,50000000,data\n";
+    let [alone, pinged] =
+        ["", "15,10,100,50000000,ping\n"].map(|it| metrics_with(&[&bridged, it].concat()));
+    assert!(alone["data.throughput"].is_f64());
+    assert_eq!(alone["data.throughput"], pinged["data.throughput"]);
+
+    let fair = (1..9).map(|it| incast(&format!("100000,{it}000000,fair")));
+    let mixed = incast("500,0,unfair") + "1,0,1000000,0,unfair\n" + &String::from_iter(fair);
+    let tenants = String::from_iter((50..90).map(|it| format!("14,15,100,{it}000000,t{it}\n")));
+    let [few, many] = ["", &tenants].map(|it| metrics_with(&[&mixed, it].concat()));
+    assert!(few["fairness"].as_f64().unwrap() < 0.5);
+    assert_eq!(few["fairness"], many["fairness"]);
+}

@@ -353,3 +353,23 @@ fn the_collectives_of_an_iteration_are_those_of_the_job_that_misses() {
     let missed = &crate::harness::report(&test_dir, "")["standings"][0]["requirements"][0];
     assert!(missed["evidence"].as_str().unwrap().contains("host-5"), "{missed}");
 }
+
+#[test]
+fn a_limit_on_a_jobs_losses_covers_its_checkpoints() {
+    let scenario = "schemes = ['dcqcn']
+        topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 3, spines = 2 }
+        faults = [{ kind = 'crash', a = 9, at = '0us' }]
+        [[jobs]]
+        tag = 'llm'
+        ranks = '0-7'
+        iterations = 2
+        model = { parameters = 1e6, layers = 2, hidden = 256, sequence = 128 }
+        compute = { forward = '20us' }
+        checkpoint = { servers = '8-9', every = 2, blocking = false, bytes = '2MB' }
+        [requirements]
+        llm.undelivered = 1000\n";
+    for (more, code) in [("", 0), ("llm-checkpoint.undelivered = 0", 1)] {
+        let test_dir = TestDir::with_scenario(&[scenario, more].concat());
+        test_dir.call("run scenario.toml --require --threads 1 --out o").exits(code);
+    }
+}

@@ -237,11 +237,7 @@ impl Client {
                     continue;
                 }
                 if update.changed.iter().any(|(run, _)| !own_runs.contains(run)) {
-                    return Err(Kind::Unavailable.because(format!(
-                        "the cluster has been upgraded to another build, which goes on with the \
-                         sweep. Repeat this command with that build, or use `sweeps attach {}`",
-                        sweep.short()
-                    )));
+                    return Err(Kind::OtherBuild.because("its runs have other ids"));
                 }
                 let (waiting, mut settled): (Vec<_>, Vec<_>) =
                     update.changed.into_iter().partition(|(_, state)| state.is_pending());
@@ -270,7 +266,7 @@ impl Client {
             }
         };
         tokio::select! {
-            followed = follow => followed,
+            followed = follow => followed.map_err(|error| while_waiting_for(sweep, error)),
             () = stopped(watch) => Ok::<_, crate::Error>(()),
         }?;
         let mut results = ended.values().filter_map(Outcome::measured);
@@ -281,6 +277,18 @@ impl Client {
             |entry: &JobEntry| ended.get(&entry.key.into()).cloned().unwrap_or(Outcome::Pending);
         Ok(outline.jobs.iter().map(outcome).collect())
     }
+}
+
+/// The cluster has accepted the `sweep`, so a difference of builds is no fault of the request.
+fn while_waiting_for(sweep: Hash, error: crate::Error) -> crate::Error {
+    if error.kind != Kind::OtherBuild {
+        return error;
+    }
+    Kind::Unavailable.because(format!(
+        "the cluster has been upgraded to another build, which goes on with the sweep. Repeat this \
+         command with that build, or use `sweeps attach {}`",
+        sweep.short()
+    ))
 }
 
 fn outcome(state: State, record: Option<RunRecord>) -> Outcome {
@@ -315,5 +323,16 @@ fn tally(outline: &BatchManifest, ended: &HashMap<Hash, Outcome>) -> RunCounts {
 async fn stopped(watch: &BatchControl<'_>) {
     while !watch.should_stop.load(Relaxed) {
         sleep(MIN_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn another_protocol_is_no_bad_input_to_a_command_that_waits() {
+        let error = while_waiting_for(Hash::of(b"sweep"), Kind::OtherBuild.because("protocol 1"));
+        assert!(!error.kind.is_client_error() && error.message.contains("sweeps attach"));
     }
 }

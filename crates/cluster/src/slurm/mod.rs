@@ -3,11 +3,13 @@
 
 use std::fs;
 use std::io::ErrorKind;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
 use fabric_durable::{AtomicFile, OutputError, Outputs};
+use rustix::process::geteuid;
 use serde::{Deserialize, Serialize};
 
 use crate::error::{At, Kind, Result};
@@ -88,11 +90,11 @@ impl Array {
 
     /// In order of index. A folder that has submitted none needs no Slurm to say so.
     pub fn tasks(&self) -> Result<Vec<Task>> {
-        if !self.script().exists() {
-            return Ok(Vec::new());
-        }
+        let Ok(script) = self.script().metadata() else { return Ok(Vec::new()) };
+        let users = [script.uid(), self.dir.metadata().at(&self.dir)?.uid(), geteuid().as_raw()];
         let mut squeue = Command::new("squeue");
-        squeue.args(["--noheader", "--all", "--array", "--me"]);
+        squeue.args(["--noheader", "--all", "--array", "--user"]);
+        squeue.arg(users.map(|it| it.to_string()).join(","));
         squeue.arg("--Format=ArrayJobID:|,ArrayTaskID:|,State:|,RestartCnt:|,ReasonList:|,Name:|");
         let unclear = |line| Kind::Local.because(format!("squeue said `{line}`"));
         let listed = call(&mut squeue)?;
@@ -110,8 +112,10 @@ impl Array {
         name == self.job_name || name.starts_with(JOB_PREFIX) && self.note_of_job(name).is_file()
     }
 
+    /// It is named after the folder's inode too, which a renamed folder keeps and a copy does not.
     fn note_of_job(&self, name: &str) -> PathBuf {
-        self.dir.join(format!(".{name}"))
+        let inode = self.dir.metadata().map_or(0, |it| it.ino());
+        self.dir.join(format!(".{name}-{inode}"))
     }
 
     /// Cancels every task, waits for them to end, and counts them.
@@ -134,7 +138,10 @@ impl Array {
             std::thread::sleep(POLL_INTERVAL);
             tasks = self.tasks()?;
         }
-        _ = outputs(&self.dir).remove(&[SCRIPT_NAME]);
+        // Slurm may hide another user's tasks, and that user must still find them.
+        if self.script().metadata().is_ok_and(|it| it.uid() == geteuid().as_raw()) {
+            _ = outputs(&self.dir).remove(&[SCRIPT_NAME]);
+        }
         Ok(count)
     }
 
@@ -255,5 +262,21 @@ mod tests {
         let is_own = |name| array.is_own(&format!("7|1|RUNNING|0|n1|{name}|"));
         assert!(is_own("fabric-old") && is_own("fabric-new"));
         assert!(!is_own("fabric-other") && !is_own("analysis"));
+    }
+
+    #[test]
+    fn a_renamed_folder_keeps_its_tasks_and_a_copy_has_none() {
+        let dir = tempfile::tempdir().unwrap();
+        let [first, copy, renamed] = ["first", "copy", "renamed"].map(|name| {
+            let dir = dir.path().join(name);
+            fs::create_dir(&dir).unwrap();
+            Array { dir, cluster_file: PathBuf::new(), job_name: format!("fabric-{name}") }
+        });
+        let note = first.note_of_job(&first.job_name);
+        fs::write(&note, "").unwrap();
+        fs::copy(&note, copy.dir.join(note.file_name().unwrap())).unwrap();
+        fs::rename(&first.dir, &renamed.dir).unwrap();
+        let task = "7|1|RUNNING|0|n1|fabric-first|";
+        assert!(renamed.is_own(task) && !copy.is_own(task));
     }
 }

@@ -1,7 +1,8 @@
 //! Works out the values that a script gives as `$NAME` or `${NAME:-default}`, where the script alone
 //! decides them.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use super::env_lists;
 use super::input::Source;
@@ -25,6 +26,8 @@ const MAX_VALUE: usize = 256;
 #[derive(Clone, Copy)]
 enum Change<'a> {
     Lasting(&'a str),
+    /// It lasts until its function returns.
+    Local(&'a str),
     /// It may last, or it may be only for one program.
     Possible(&'a str),
     Unread,
@@ -46,7 +49,9 @@ fn changes_of_commands<'a>(commands: &[Vec<Word<'a>>]) -> BTreeMap<usize, Change
     for command in commands {
         if command.iter().all(declares) {
             let made = command.iter().filter_map(assignment);
-            changes.extend(made.map(|(name, value)| (address(name), Change::Lasting(value))));
+            let is_local = command.iter().any(|word| ["local", "declare"].contains(&word.text));
+            let change = if is_local { Change::Local } else { Change::Lasting };
+            changes.extend(made.map(|(name, value)| (address(name), change(value))));
         }
         let named = shell::arguments(command, &CHANGERS).unwrap_or_default();
         changes.extend(named.iter().map(|word| (address(word.text), Change::Unread)));
@@ -96,16 +101,44 @@ pub(super) fn is_computed(text: &str) -> bool {
     text.contains(['$', '`'])
 }
 
+/// Returns whether a `value` that is a slice of `script` is the default of a variable there.
+pub(super) fn is_default(script: &str, value: &str) -> bool {
+    let before = script.get(..address(value).wrapping_sub(address(script))).unwrap_or_default();
+    let name = before.trim_end_matches(['"', '\'']).strip_suffix(['-', '=']).unwrap_or_default();
+    name.trim_end_matches(':').trim_end_matches(is_of_name).ends_with("${")
+}
+
+/// The addresses at which each of some parts of a script starts and ends. None is in another.
+struct Scopes(BTreeMap<usize, usize>);
+
+/// Stands for the whole script among the starts of [`Scopes`].
+const GLOBAL: usize = 0;
+
+impl Scopes {
+    fn of(script: &str, ranges: Vec<Range<usize>>) -> Self {
+        let start = address(script);
+        Self(ranges.into_iter().map(|range| (start + range.start, start + range.end)).collect())
+    }
+
+    /// Returns the start and the end of the one that holds `text`, a slice of the script.
+    fn around(&self, text: &str) -> Option<(usize, usize)> {
+        let (&start, &end) = self.0.range(..=address(text)).next_back()?;
+        (address(text) < end).then_some((start, end))
+    }
+}
+
 /// The variables of one script, and the settings whose values have been worked out from them.
 pub(super) struct Expansions<'a> {
     source: &'a Source,
-    /// For each variable, the address at which each of its assignments ends, and its value from there on.
+    /// For each variable and the start of its scope, the address at which each of its assignments ends, and its value from there on.
     /// Two assignments may be in branches of which one runs, so the value is unknown once they differ.
-    assigned: BTreeMap<&'a str, BTreeMap<usize, Option<&'a str>>>,
+    assigned: BTreeMap<(&'a str, usize), BTreeMap<usize, Option<&'a str>>>,
     /// For each variable, the address of the last place that may change it.
     last_changes: BTreeMap<&'a str, usize>,
-    /// The addresses at which each outermost function starts and ends.
-    functions: BTreeMap<usize, usize>,
+    /// The variables that are local to some function, and so are seen by those that it calls.
+    locals: BTreeSet<&'a str>,
+    functions: Scopes,
+    subshells: Scopes,
     known: Vec<String>,
     unknown: Vec<String>,
 }
@@ -113,47 +146,65 @@ pub(super) struct Expansions<'a> {
 impl<'a> Expansions<'a> {
     pub fn of(source: &'a Source, commands: &[Vec<Word<'a>>]) -> Self {
         let script = source.text.as_str();
-        let (changes, start) = (changes(script, commands), address(script));
-        let bodies = shell_text::outermost_functions(script).into_iter();
+        let changes = changes(script, commands);
         let mut all = Self {
             source,
             assigned: BTreeMap::new(),
             last_changes: changes.iter().map(|&(name, _)| (name, address(name))).collect(),
-            functions: bodies.map(|body| (start + body.start, start + body.end)).collect(),
+            locals: BTreeSet::new(),
+            functions: Scopes::of(script, shell_text::outermost_functions(script)),
+            subshells: Scopes::of(script, shell_text::outermost_subshells(script)),
             known: Vec::new(),
             unknown: Vec::new(),
         };
         for (name, value) in env_lists::environment(script) {
-            all.assign(name, &script[..0], Some(value));
+            all.assign((name, GLOBAL), &script[..0], Some(value));
         }
         for (name, change) in changes {
-            match change {
-                Change::Lasting(value) => all.assign(name, value, all.value_of(unquoted(value))),
-                // Whether it lasts makes no difference if the variable has that value already.
-                Change::Possible(value) => {
-                    let is_set = all.assigned.contains_key(name);
-                    all.assign(name, value, all.value_of(unquoted(value)).filter(|_| is_set));
+            let shell = all.subshells.around(name).map_or(GLOBAL, |(start, _)| start);
+            match (change, all.functions.around(name)) {
+                (Change::Local(value), Some((function, _))) => {
+                    all.assign((name, function), value, all.value_of(unquoted(value)));
+                    all.locals.insert(name);
                 }
-                Change::Unread => all.assign(name, name, None),
+                (Change::Lasting(value) | Change::Local(value), _) => {
+                    all.assign((name, shell), value, all.value_of(unquoted(value)));
+                }
+                // Whether it lasts makes no difference if the variable has that value already.
+                (Change::Possible(value), _) => {
+                    let given = all.value_of(unquoted(value));
+                    let is_same = all.value_at(name) == Some(given);
+                    all.assign((name, GLOBAL), value, given.filter(|_| is_same));
+                }
+                (Change::Unread, _) => all.assign((name, GLOBAL), name, None),
             }
         }
         all
     }
 
     /// Returns whether the variable `name`, a slice of the script, is in a function whose callers may set it.
-    fn depends_on_caller(&self, name: &str) -> bool {
-        let function = self.functions.range(..=address(name)).next_back();
-        function.filter(|&(_, &end)| address(name) < end).is_some_and(|(_, end)| {
+    fn depends_on_caller(&self, name: &'a str) -> bool {
+        self.functions.around(name).is_some_and(|(start, end)| {
             name.starts_with(|it: char| it.is_ascii_digit())
-                || self.last_changes.get(name).is_some_and(|last| last > end)
+                || self.last_changes.get(name).is_some_and(|&last| last > end)
+                || self.locals.contains(name) && !self.assigned.contains_key(&(name, start))
         })
     }
 
-    /// Records that the variable `name` has this `value` after some `text` of the script.
-    fn assign(&mut self, name: &'a str, text: &str, value: Option<&'a str>) {
-        let values = self.assigned.entry(name).or_default();
+    /// Records that a `variable`, with the start of its scope, has this `value` after some `text` of the script.
+    fn assign(&mut self, variable: (&'a str, usize), text: &str, value: Option<&'a str>) {
+        let values = self.assigned.entry(variable).or_default();
         let agrees = values.last_key_value().is_none_or(|(_, earlier)| *earlier == value);
         values.insert(address(text) + text.len(), value.filter(|_| agrees));
+    }
+
+    /// Returns the value, if it is known, of the variable `name`, a slice of the script. `None` if it is unset there.
+    fn value_at(&self, name: &'a str) -> Option<Option<&'a str>> {
+        let inner = [&self.functions, &self.subshells].map(|it| Some(it.around(name)?.0));
+        let latest = inner.into_iter().flatten().chain([GLOBAL]).filter_map(|scope| {
+            Some(*self.assigned.get(&(name, scope))?.range(..address(name)).next_back()?.1)
+        });
+        latest.reduce(|one, other| one.filter(|_| one == other))
     }
 
     /// Returns what `text`, which is a slice of the script, stands for if only its file sets variables.
@@ -171,12 +222,11 @@ impl<'a> Expansions<'a> {
             if self.depends_on_caller(name) {
                 return None;
             }
-            let values = self.assigned.get(name);
-            match values.and_then(|it| it.range(..=address(text)).next_back()) {
+            match self.value_at(name) {
                 // Without a colon, the default is only for a variable that is not set at all.
-                Some((_, Some(""))) if !rest.starts_with(':') => return None,
-                Some((_, Some(""))) | None => text = unquoted(default?),
-                Some((_, &value)) => return value,
+                Some(Some("")) if !rest.starts_with(':') => return None,
+                Some(Some("")) | None => text = unquoted(default?),
+                Some(value) => return value,
             }
         }
         Some(text)

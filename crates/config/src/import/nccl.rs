@@ -8,7 +8,7 @@ use fabric_model::units::{Bytes, Duration, ParseError};
 
 use super::draft::Draft;
 use super::env_lists;
-use super::expansion::{Expansions, is_computed};
+use super::expansion::{Expansions, is_computed, is_default};
 use super::input::{Error, Source};
 use super::nccl_numbers::{COUNTS, FLAGS, Number, SIZES, range_of};
 use super::notes::{Notes, first_of};
@@ -329,12 +329,16 @@ impl<'a> Variables<'a> {
     pub fn read(sources: impl Iterator<Item = &'a Source>, notes: &mut Notes) -> Self {
         let mut sources = Vec::from_iter(sources);
         // An export's `nccl.env` is for its first job, and `nccl-priority-4.env` for another.
-        sources.sort_by_key(|source| source.path.as_os_str().len());
+        sources.sort_by_key(|it| it.is_exported_nccl.then(|| it.path.as_os_str().len()));
         let mut files = Vec::from_iter(sources.iter().map(|it| variables_of(it, notes)));
         let exported = files.iter_mut().zip(&sources).filter(|it| it.1.is_exported_nccl);
         remove_choices_of_jobs(&mut Vec::from_iter(exported.map(|it| it.0)), notes);
         let mut values = Vec::from_iter(files.into_iter().flat_map(|it| it.0));
-        values.sort_by_key(|(_, value)| !value.is_certain);
+        // NCCL prefers its environment to its own file, and a default is only for what nothing has set.
+        values.sort_by_key(|&(_, Value { text, source, is_certain, .. })| {
+            let is_own_file = source.path.extension().is_some_and(|it| it == "conf");
+            (!is_certain, is_own_file, is_default(&source.text, text))
+        });
         let mut all = BTreeMap::new();
         for (name, found) in values {
             let used = *all.entry(name).or_insert(found);

@@ -65,10 +65,19 @@ fn scanned(script: &str) -> Scanner<'_> {
 
 /// Returns the bodies of the functions of `script` that are in no other.
 pub(super) fn outermost_functions(script: &str) -> Vec<Range<usize>> {
-    let mut bodies = Vec::from_iter(scanned(script).functions.into_values());
-    bodies.sort_by_key(|body| body.start);
-    bodies.dedup_by(|later, earlier| later.start < earlier.end);
-    bodies
+    outermost(scanned(script).functions.into_values().collect())
+}
+
+/// Returns the subshells and the substitutions of `script` that are in no other.
+pub(super) fn outermost_subshells(script: &str) -> Vec<Range<usize>> {
+    let Scanner { subshells, substitutions, .. } = scanned(script);
+    outermost([subshells, substitutions].concat())
+}
+
+fn outermost(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {
+    ranges.sort_by_key(|range| range.start);
+    ranges.dedup_by(|later, earlier| later.start < earlier.end);
+    ranges
 }
 
 /// Returns what each byte of `script` is part of.
@@ -149,6 +158,7 @@ struct Scanner<'a> {
     printed: Vec<Printed>,
     /// The outermost substitutions so far, but for those in single quotes.
     substitutions: Vec<Range<usize>>,
+    subshells: Vec<Range<usize>>,
     /// The body of each function, by its name.
     functions: BTreeMap<&'a [u8], Range<usize>>,
     /// The start and the end of each function whose output is captured.
@@ -293,6 +303,8 @@ impl<'a> Scanner<'a> {
         let end = self.scan(rest.start + 1..rest.end, brackets, depth + 1);
         if self.text[..rest.start].ends_with(b"=") {
             self.mark(rest.start..end, Part::Uncertain);
+        } else {
+            self.subshells.push(rest.start..end);
         }
         end
     }

@@ -206,3 +206,30 @@ fn a_default_replaces_an_empty_variable_only_after_a_colon() {
     assert_eq!(with("${X:-136}"), with("136"));
     assert_eq!(with("${X-136}"), settings("NCCL_PROTO=LL"));
 }
+
+#[test]
+fn a_variable_ends_with_its_function_or_its_subshell() {
+    let export = "export NCCL_IB_TIMEOUT=${T:-22}";
+    for (script, value) in [
+        (format!("wait() {{ local T=5; sleep $T; }}\n{export}"), 22),
+        (format!("( T=5; sleep $T )\n{export}"), 22),
+        (format!("(\n  T=5\n  {export}\n)"), 5),
+        (format!("start() {{\n  local T=5\n  {export}\n}}"), 5),
+    ] {
+        assert_eq!(settings(&script), settings(&format!("NCCL_IB_TIMEOUT={value}")), "{script}");
+    }
+}
+
+#[test]
+fn a_value_beats_a_default_and_that_beats_nccls_own_file_whatever_their_names() {
+    let all = [
+        ("the-longest-name.sh", "export NCCL_IB_TIMEOUT=16"),
+        ("a-long-name.sh", "export NCCL_IB_TIMEOUT=\"${NCCL_IB_TIMEOUT:-17}\""),
+        ("nccl.conf", "NCCL_IB_TIMEOUT=18"),
+    ];
+    for (&[winner, loser], value) in all.array_windows().zip([16, 17]) {
+        for files in [[winner, loser], [loser, winner]] {
+            assert_eq!(settings_from(&files), settings(&format!("NCCL_IB_TIMEOUT={value}")));
+        }
+    }
+}

@@ -122,6 +122,7 @@ pub(crate) fn forecast(
     *metrics = metrics.iter().filter(|(key, _)| can_forecast(key.metric)).map(forecast).collect();
     for source in sources.values_mut() {
         (source.never_finished, source.of_finished, source.lost_operations) = (None, None, None);
+        source.lost_checkpoints.clear();
     }
     Ok(())
 }

@@ -31,7 +31,26 @@ pub(super) fn fit_all(
     points: &[Point<'_>],
     found: &mut Calibration,
 ) -> Result<BTreeSet<Parameter>, Error> {
-    let mut determined = BTreeSet::new();
+    let (settings, notes) = (found.settings.len(), found.notes.len());
+    let determined = fit_others(rack, points, BTreeSet::new(), found)?;
+    let is_efficiency = |it: &&String| NicEfficiency.keys().iter().any(|key| it.starts_with(key));
+    let Some(efficiency) = found.settings[settings..].iter().find(is_efficiency).cloned() else {
+        return Ok(determined);
+    };
+    // The latencies that were fitted before it have made up for the slower sending.
+    found.settings.truncate(settings);
+    found.settings.push(efficiency);
+    found.notes.truncate(notes);
+    fit_others(rack, points, BTreeSet::from([NicEfficiency]), found)
+}
+
+/// Goes through the stages once, for the parameters that are not yet `determined`.
+fn fit_others(
+    rack: &Rack,
+    points: &[Point<'_>],
+    mut determined: BTreeSet<Parameter>,
+    found: &mut Calibration,
+) -> Result<BTreeSet<Parameter>, Error> {
     for (path, parameters) in STAGES {
         let own = Vec::from_iter(points.iter().filter(|it| it.path == path && it.is_fitted));
         let mut open =

@@ -148,3 +148,19 @@ fn workers_reach_servers_elsewhere_over_tls_and_one_that_is_refused_is_not_reque
     let log = std::fs::read_to_string(user.test_dir.path("c/slurm/1.log")).unwrap();
     assert!(log.contains("it is not requeued"), "{log}");
 }
+
+#[test]
+fn root_cancels_the_tasks_of_the_folders_owner() {
+    const NOBODY: u32 = 65534;
+    let Some(user) = User::new() else { return };
+    user.call(&format!("{UP} --workers 1 --sbatch=--hold")).exits(0);
+    let name = user.slurm.ask("squeue -h -o %j");
+    user.slurm.ask(&format!(
+        "sbatch --uid={NOBODY} --hold --array=2 --output=/dev/null --wrap=true -J {}",
+        name.trim()
+    ));
+    assert_eq!(user.slurm.ask("squeue -h").lines().count(), 2);
+    std::os::unix::fs::chown(user.test_dir.path("c/slurm"), Some(NOBODY), None).unwrap();
+    user.call("cluster down --dir c").exits(0);
+    assert_eq!(user.slurm.ask("squeue -h"), "");
+}
