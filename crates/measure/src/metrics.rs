@@ -122,6 +122,7 @@ impl Measures {
         note_lost_operations(run, &records.messages, &metrics, &mut sources)?;
         note_queues_at_limit(&mut sources, congestion.lossless_queues_at_limit);
         let metrics = crate::estimates::apply(run, metrics, &mut sources);
+        crate::provenance::note_untested_cycles(&mut sources, run);
         Ok(Self { metrics, sources, traffic, congestion, jobs })
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use fabric_records::Engine;
+use fabric_records::{Engine, Summary};
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use crate::phrases::counted;
@@ -64,6 +64,15 @@ pub struct Provenance {
     pub queues_at_limit: Option<u64>,
 }
 
+/// Takes the upper end off the count of deadlocks, if a `run` has none but has a cycle that could not be tested.
+pub(crate) fn note_untested_cycles(sources: &mut Provenances, run: &Summary) {
+    if run.watchdog.untested_cycles > 0 && run.watchdog.deadlocks == 0 {
+        let source = sources.entry(Metric::Deadlocks.into()).or_default();
+        source.interval.get_or_insert([Figure(0.0); 2])[1] = Figure(f64::INFINITY);
+        source.unbounded.get_or_insert_with(|| "a cycle of pauses could not be tested".to_owned());
+    }
+}
+
 /// Marks the figures that count drops, if `count` lossless queues have reached `switch.queue_limit`.
 pub fn note_queues_at_limit(sources: &mut Provenances, count: u64) {
     if count > 0 {
@@ -74,6 +83,17 @@ pub fn note_queues_at_limit(sources: &mut Provenances, count: u64) {
 }
 
 impl Provenance {
+    /// If the figure is an estimate, its engine and its interval, as in "sampled, 5 ms to 7 ms".
+    pub fn basis_in_words(&self, metric: Metric) -> Option<String> {
+        let ([Figure(low), Figure(high)], basis) = (self.interval?, self.basis);
+        let [least, most] = [low, high].map(|it| crate::show(metric.unit(), it));
+        Some(match high.is_finite() {
+            _ if least == most => basis.to_string(),
+            true => format!("{basis}, {least} to {most}"),
+            false => format!("{basis}, {least} or more"),
+        })
+    }
+
     /// Whether the figure meets no requirement, whatever it is.
     pub fn fails_every_limit(&self) -> bool {
         self.never_finished.is_some() || self.queues_at_limit.is_some()

@@ -309,6 +309,10 @@ impl MeasuredRun {
         self.measuring.as_deref() == Some(MEASURING)
     }
 
+    pub(crate) fn was_stopped_by_until(&self) -> bool {
+        self.summary.reason.as_deref() == Some(Summary::TIME_LIMIT)
+    }
+
     /// The run, as a verdict takes it.
     pub fn result(&self) -> RunResult {
         let Self { summary, metrics, diagnoses, broken_promises, hardware, .. } = self.clone();

@@ -56,7 +56,8 @@ impl<'a> SearchRuns<'a> {
     }
 
     /// Returns the search's `answer`, with a line for each scheme whose plug-in or model failed in some run.
-    /// If every run failed so, those lines are the error, because no answer can rest on such runs.
+    /// If every run failed so, those lines are the error, because no answer can rest on such runs. It is an
+    /// error too if `until` stopped every run.
     pub fn with_failures<Answer>(
         &self,
         answer: Result<Answer, Error>,
@@ -65,6 +66,13 @@ impl<'a> SearchRuns<'a> {
             failed_schemes(self.outcomes.iter().filter_map(|it| Some(&it.measured()?.summary)));
         if !lines.is_empty() && self.outcomes.iter().all(|it| it.failure().is_some()) {
             return Err(Error::Runner(lines.join("\n").into()));
+        }
+        let was_stopped =
+            |it: &Outcome| it.measured().is_some_and(MeasuredRun::was_stopped_by_until);
+        if !self.outcomes.is_empty() && self.outcomes.iter().all(was_stopped) {
+            return Err(Error::Refused(
+                "`until` stopped every run before its load had ended, so none can be judged; give a later time, or none".into(),
+            ));
         }
         Ok((answer?, lines))
     }

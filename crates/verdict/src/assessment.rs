@@ -113,13 +113,7 @@ impl Assessment {
 
     /// If the worst figure is an estimate, its engine and its interval, as in "sampled, 5 ms to 7 ms".
     pub fn basis_in_words(&self) -> Option<String> {
-        let ([Figure(low), Figure(high)], basis) = (self.source.interval?, self.source.basis);
-        let [least, most] = [low, high].map(|it| show(self.requirement.metric.unit(), it));
-        let words = match high.is_finite() {
-            _ if least == most => basis.to_string(),
-            true => format!("{basis}, {least} to {most}"),
-            false => format!("{basis}, {least} or more"),
-        };
+        let words = self.source.basis_in_words(self.requirement.metric)?;
         let reason =
             self.source.unbounded.as_ref().filter(|_| self.status == RequirementStatus::Unsure);
         Some(reason.map_or(words.clone(), |reason| format!("{words}, because {reason}")))

@@ -54,7 +54,8 @@ pub(crate) fn why_unsure(result: &SchemeResult) -> Option<String> {
     let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
     let each = unsure.filter_map(|it| Some(format!("{} ({})", it.title(), it.basis_in_words()?)));
     let of_requirements = listed(each).map(|it| format!("It may or may not meet {it}."));
+    let basis = if result.watchdog.untested_cycles > 0 { "runs" } else { "estimates" };
     let of_delivery = (result.delivery == RequirementStatus::Unsure)
-        .then(|| format!("Its estimates cannot tell {DELIVERY}."));
+        .then(|| format!("Its {basis} cannot tell {DELIVERY}."));
     of_requirements.into_iter().chain(of_delivery).reduce(|text, next| text + " " + &next)
 }

@@ -17,6 +17,10 @@ use fabric_model::workload::job::PlannedCall;
 use fabric_model::workload::{CLEAR_TO_SEND_BYTES, Crossing, Launch, Load, LoadKind};
 use fabric_records::{Error, Records};
 
+use crate::overlapping_timeouts::{
+    ByKindOfQp, ExposedCall, waits_per_iteration, waits_until_moved,
+};
+
 /// The most shares that are remembered at once, which bounds the memory that a large fabric takes.
 const MAX_KNOWN_SHARES: usize = 4_000_000;
 
@@ -62,40 +66,6 @@ impl Timeouts {
     }
 }
 
-/// A collective or a send that crosses the bad links, before any of its QPs has moved.
-struct ExposedCall {
-    /// How often an iteration makes it.
-    count: f64,
-    /// The mean number of its losses that only a timeout repairs.
-    losses: f64,
-    /// The mean number of its QPs that have such a loss, if they can move.
-    struck_qps: f64,
-}
-
-/// Returns the chance of at least one of some independent events, given their `mean` number.
-fn chance_of_any(mean: f64) -> f64 {
-    -(-mean).exp_m1()
-}
-
-/// Returns how many `calls` of one iteration wait for a timeout, while this `share` of their QPs has not moved.
-/// The timeouts of one call run at the same time, so several cost no more than one.
-fn waits_per_iteration(calls: &[ExposedCall], share: f64) -> f64 {
-    calls.iter().map(|it| it.count * chance_of_any(share * it.losses)).sum()
-}
-
-/// Returns how many `calls` wait for a timeout until so many `qps` have moved. Each moves all the QPs that it struck.
-fn waits_until_moved(calls: &[ExposedCall], qps: f64) -> f64 {
-    let struck: f64 = calls.iter().map(|it| it.count * it.struck_qps).sum();
-    let (mut left, mut waits) = (qps, 0.0);
-    while left > 0.0 {
-        let share = left / qps;
-        let moved = (share * struck / waits_per_iteration(calls, share)).max(1.0);
-        waits += (left / moved).min(1.0);
-        left -= moved;
-    }
-    waits
-}
-
 /// The links of one fault of the kind `bit_errors`.
 struct BadLinks<'a> {
     fault: &'a Fault,
@@ -124,7 +94,7 @@ impl<'a> BadLinks<'a> {
         let mut calls = Vec::new();
         for PlannedCall { communicator, plan, count, .. } in job.planned_calls() {
             let launch = Launch { communicator, plan, first_id, priority, tag };
-            let mut call = ExposedCall { count: f64::from(count), losses: 0.0, struck_qps: 0.0 };
+            let mut call = ExposedCall::new(count);
             for crossing @ &Crossing { src, dst, channel, bytes, .. } in
                 &launch.crossings(&fabric.topology)
             {
@@ -132,26 +102,30 @@ impl<'a> BadLinks<'a> {
                 if share == 0.0 {
                     continue;
                 }
-                let losses = self.unrevealed_losses(crossing);
-                let movable = self.movable_qps(crossing).map(|it| it * share);
-                call.losses += losses;
-                call.struck_qps += movable.map_or(0.0, |qps| qps * chance_of_any(losses / qps));
+                let movable = self.movable_qps(crossing).map(|qps| qps.map(|it| it * share));
+                call.add(self.unrevealed_losses(crossing), movable.unwrap_or_default());
                 qps.insert((src, dst, channel), movable);
                 for (host, peer) in [(src, dst), (dst, src)] {
                     *busy_ns.entry((host, host == src)).or_insert(0.0) +=
                         f64::from(count) * bytes * self.nanos_per_byte(host, peer);
                 }
             }
-            calls.extend((call.losses > 0.0).then_some(call));
+            calls.extend(call.has_losses().then_some(call));
         }
         let displaced_ns = busy_ns.into_values().fold(0.0, f64::max);
-        let movable_qps = qps.into_values().sum::<Option<f64>>().filter(|&it| it > 0.0);
-        let until_moved = movable_qps.map(|qps| waits_until_moved(&calls, qps));
-        Exposure { per_iteration: waits_per_iteration(&calls, 1.0), until_moved, displaced_ns }
+        let movable_qps = qps
+            .into_values()
+            .try_fold([0.0; 2], |sum, it| Some([sum[0] + it?[0], sum[1] + it?[1]]));
+        let until_moved =
+            movable_qps.map(|qps| waits_until_moved(&calls, qps)).filter(|&it| it > 0.0);
+        Exposure { per_iteration: waits_per_iteration(&calls, [1.0; 2]), until_moved, displaced_ns }
     }
 
     /// Returns how many QPs a connection has, if they outlast its messages and have another plane to move to.
-    fn movable_qps(&self, &Crossing { src, dst, channel, window, .. }: &Crossing) -> Option<f64> {
+    fn movable_qps(
+        &self,
+        &Crossing { src, dst, channel, window, .. }: &Crossing,
+    ) -> Option<ByKindOfQp> {
         let fabric = self.tracer.fabric();
         // A QP that probes finds its path alive and stays, and one that sprays goes on using every plane.
         let nic = &fabric.settings.nic;
@@ -162,7 +136,7 @@ impl<'a> BadLinks<'a> {
         let port = fabric.topology.ports_towards(src, dst).next()?;
         fabric.topology.ports_of_other_planes((src, port), dst, |_| true).first()?;
         // Clear-to-sends have a QP of their own.
-        Some((fabric.pool_size((src, dst), channel)? + u64::from(window.is_some())) as f64)
+        Some([fabric.pool_size((src, dst), channel)? as f64, f64::from(window.is_some())])
     }
 
     /// Returns for how long an average byte between a `host` and a `peer` occupies a bad link of that host.
@@ -175,7 +149,7 @@ impl<'a> BadLinks<'a> {
     }
 
     /// Returns the mean number of losses on a connection that only a timeout repairs.
-    fn unrevealed_losses(&mut self, crossing: &Crossing) -> f64 {
+    fn unrevealed_losses(&mut self, crossing: &Crossing) -> ByKindOfQp {
         let Crossing { src, dst, channel, messages, bytes, last, window } = *crossing;
         let (fabric, ber) = (self.tracer.fabric(), self.ber);
         let (there, back) = (self.share_from(src, dst), self.share_from(dst, src));
@@ -191,7 +165,7 @@ impl<'a> BadLinks<'a> {
         let of_ends = there * chance(last_payload + header) + back * chance(ack);
         let of_clear_to_send = window.map_or(0.0, |_| back * chance(CLEAR_TO_SEND_BYTES + header));
         let naks = bytes / payload.as_f64() * there * chance(payload + header);
-        without_successor as f64 * of_ends + of_clear_to_send + naks * back * chance(ack)
+        [without_successor as f64 * of_ends + naks * back * chance(ack), of_clear_to_send]
     }
 
     /// Returns the share of the packets from `node` to the host `dst` that cross a bad link, over all hashes.

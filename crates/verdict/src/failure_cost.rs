@@ -74,7 +74,14 @@ impl FailureCost {
         let runs = Vec::from_iter(variant.seeds.iter().filter_map(StruckRun::of));
         let first = runs.first()?;
         let kinds = Vec::from_iter(first.plan.kinds.iter().enumerate().map(|(index, kind)| {
-            KindCost::of(kind, &Vec::from_iter(runs.iter().filter(|it| it.plan.drawn == index)))
+            let mut cost = KindCost::of(
+                kind,
+                &Vec::from_iter(runs.iter().filter(|it| it.plan.drawn == index)),
+            );
+            if first.plan.kinds.iter().filter(|it| it.name == kind.name).count() > 1 {
+                cost.kind += &format!(" in `failures.rates.{index}`");
+            }
+            cost
         }));
         let gpus = first.run.jobs.iter().map(|job| u64::from(job.ranks)).sum();
         let sum: Option<f64> = kinds.iter().map(|it| it.gpu_hours_per_year).sum();

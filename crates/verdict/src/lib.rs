@@ -19,6 +19,7 @@ mod lead;
 mod mishaps;
 mod on_sale;
 mod out_of_reach;
+mod overlapping_timeouts;
 mod pass;
 mod prediction;
 mod queue_limit;

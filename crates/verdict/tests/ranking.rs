@@ -101,9 +101,22 @@ fn the_call_is_the_least_sure_of_those_that_the_leader_has_against_each_rival_al
         let rivals = verdict.schemes[1..].iter().filter(|it| it.rank.is_some());
         let calls = rivals.map(|rival| {
             let alone = among(&runs, [&verdict.schemes[0].scheme, &rival.scheme], &requirements);
-            // If the first place may be luck, the intervals are wider, and nothing else differs.
+            // If the first place may be luck, the intervals depend on the number of schemes, but not on their figures.
+            let leader = &verdict.schemes[0].scheme;
+            let ranked = verdict.schemes.iter().filter(|it| it.rank.is_some()).count();
+            let copies = if verdict.certainty < Certainty::TradeOff { ranked - 2 } else { 0 };
+            let of = |scheme| runs.iter().filter(move |run| &run.scheme == scheme).cloned();
+            let copy =
+                |it| of(leader).map(move |run| RunResult { scheme: format!("z{it}"), ..run });
+            let padded = of(leader).chain(of(&rival.scheme)).chain((0..copies).flat_map(copy));
+            let padded = Verdict::of(&Vec::from_iter(padded), &requirements);
+            let same = padded.schemes.iter().find(|it| it.scheme == rival.scheme).unwrap();
+            assert_eq!(same.gaps, rival.gaps, "case {number}");
             for (alone, gap) in alone.schemes[1].gaps.iter().zip_eq(&rival.gaps) {
-                assert!(alone == gap || verdict.certainty < Certainty::TradeOff, "case {number}");
+                assert!(alone.is_sure || !gap.is_sure, "case {number}");
+                if let Some(([low, high], [least, most])) = alone.interval.zip(gap.interval) {
+                    assert!(least.0 <= low.0 && high.0 <= most.0, "case {number}");
+                }
                 assert_eq!(
                     (alone.figure, alone.leader, alone.lead),
                     (gap.figure, gap.leader, gap.lead)

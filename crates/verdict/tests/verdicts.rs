@@ -809,5 +809,7 @@ fn more_rivals_need_more_evidence_for_a_gap_while_the_first_place_may_be_luck() 
     let (best, next) = (reads("best", &[5.0; 4]), reads("next", &[5.4, 5.9, 5.5, 6.0]));
     assert_eq!(judge([best.clone(), next.clone()], &[]).certainty, Certainty::Clear);
     let near = (0..8).flat_map(|it| reads(&format!("near-{it}"), &[4.9, 5.3, 4.8, 5.4])).collect();
-    assert!(!result(&judge([best, next, near], &[]), "next").gaps[0].is_sure);
+    let crowded = judge([best, next, near], &[]);
+    assert!(!result(&crowded, "next").gaps[0].is_sure);
+    assert_eq!(crowded.certainty, Certainty::TooClose);
 }

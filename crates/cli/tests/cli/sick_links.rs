@@ -419,4 +419,9 @@ fn automatic_seeds_go_on_until_every_kind_of_failure_has_run() {
     ));
     test_dir.call("run scenario.toml --seeds 5 --require --out five").exits(0);
     test_dir.call("run scenario.toml --seeds auto --require --out o").exits(1);
+    let verdict = std::fs::read_to_string(test_dir.path("o/verdict.json")).unwrap();
+    assert!(
+        verdict.contains("slow link (host links) in `failures.rates.4`")
+            && verdict.contains("\"crash (leaves)\"")
+    );
 }

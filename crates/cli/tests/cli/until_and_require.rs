@@ -85,3 +85,14 @@ fn a_sweep_says_that_a_limit_fails_only_where_a_whole_run_missed_it() {
         assert_eq!(Vec::from_iter(marks), ["", of_whole_run]);
     }
 }
+
+#[test]
+fn no_search_draws_a_conclusion_from_runs_that_were_stopped() {
+    let test_dir = TestDir::with_scenario(&format!("{INCAST}[requirements]\nread_max = '1s'"));
+    for command in ["buffer", "tune --budget 4", "advise --budget 8"] {
+        let search = format!("{command} scenario.toml --scheme hpcc --seeds 1 --until 5us");
+        test_dir.call(&search).exits(2).complains("`until` stopped every run");
+    }
+    let slow = "--scheme pfc-only --scheme hpcc --set scheme.hpcc.set.packet.payload=128B --until 250us --seeds 1";
+    test_dir.call(&format!("buffer scenario.toml {slow}")).exits(0).prints("is sure to pass");
+}

@@ -878,6 +878,16 @@ fn a_sweep_and_the_searches_do_not_hold_more_pieces_of_a_failed_iteration_agains
     let advice = std::fs::read_to_string(test_dir.path("advise/advice.json")).unwrap();
     let best = &serde_json::from_str::<Value>(&advice).unwrap()["best"];
     assert!(best["changes"].to_string().contains("nic.qps=4"), "{best}");
+
+    // A job that dies passes only under such a limit.
+    test_dir.write("scenario.toml", format!("{DEAD_RANK}requirements.b.undelivered = 1000"));
+    let swept = call("sweep", "");
+    assert!(
+        swept.contains("1 of 2 points meets the requirements: dcqcn with nic.qps=4."),
+        "{swept}"
+    );
+    let advice = call("advise", "--budget 12 --seeds 1 --fresh-seeds 2 --json");
+    assert!(advice.contains("nic.qps=4") && !advice.contains("loses more"), "{advice}");
 }
 
 #[test]

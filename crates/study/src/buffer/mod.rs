@@ -92,6 +92,8 @@ pub struct SizedScheme {
     has_watchdog_acted: bool,
     /// Whether a lossless queue reached `switch.queue_limit` with that size, on any seed.
     has_reached_queue_limit: bool,
+    /// Whether `until` stopped a run of some size, which might have passed.
+    has_stopped_runs: bool,
     largest: Bytes,
 }
 
@@ -182,8 +184,13 @@ impl Sizer {
             unsure.retain(|&size| {
                 ladder.trial(&mut trials, size).is_ok_and(|id| is_unsure(&trials, id, &seeds))
             });
+            let has_stopped_runs = search.0.keys().any(|&size| {
+                let trial = ladder.trial(&mut trials, size);
+                trial.is_ok_and(|id| trials[id].runs.values().any(|it| it.was_stopped_by_until()))
+            });
             let runs = answer.and_then(|id| trials[id].runs_on(seeds.clone())).unwrap_or_default();
             schemes.push(SizedScheme {
+                has_stopped_runs,
                 scheme: trials.catalogues[ladder.scheme].label().to_owned(),
                 search,
                 fresh_seed_failure: answer.and_then(|id| failure(&trials, id, fresh_seeds.clone())),

@@ -73,11 +73,10 @@ impl SizedScheme {
         };
         let Some((smallest, largest)) = search.passing() else {
             let largest = failures.next_back().map(because).unwrap_or_default();
-            let outcome = if self.unsure.is_empty() { "will do" } else { "is sure to pass" };
-            return format!(
-                "{scheme}: no size up to {} {outcome}.{largest}{doubt}",
-                size(self.largest)
-            );
+            let is_sure = self.unsure.is_empty() && !self.has_stopped_runs;
+            let outcome = if is_sure { "will do" } else { "is sure to pass" };
+            let limit = size(self.largest);
+            return format!("{scheme}: no size up to {limit} {outcome}.{largest}{doubt}");
         };
         let mut text = match search.just_under() {
             Some(under) => format!("{scheme}: {}.{}", size(smallest), because(under)),

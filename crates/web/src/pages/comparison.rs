@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fabric_measure::{MetricKey, show};
 use maud::html;
 
-use super::runs::{name, outcome, state};
+use super::runs::{estimate, name, outcome, state};
 use super::{Content, limits, run_address};
 use crate::source::RunDetails;
 
@@ -40,7 +40,10 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
                     } }
                 } }
                 @for key in keys {
-                    tr { th scope="row" { (key.title()) } @for run in runs { td { (figure(run, key)) } } }
+                    tr { th scope="row" { (key.title()) } @for run in runs { td {
+                        (figure(run, key))
+                        @if let Some(result) = &run.result { (estimate(key, &result.sources)) }
+                    } } }
                 }
             }
         } }

@@ -1,7 +1,7 @@
 //! The list of runs, and the page of one.
 
 use fabric_cluster::{Attempt, State};
-use fabric_measure::show;
+use fabric_measure::{MetricKey, Provenances, show};
 use fabric_records::{Status, Summary};
 use fabric_study::MeasuredRun;
 use fabric_verdict::RequirementStatus;
@@ -166,10 +166,16 @@ fn facts(summary: &Summary) -> Markup {
     }
 }
 
+/// Names the engine and the interval of a figure, if it is an estimate.
+pub(super) fn estimate(key: &MetricKey, sources: &Provenances) -> Markup {
+    let words = sources.get(key).and_then(|source| source.basis_in_words(key.metric));
+    html! { @if let Some(words) = words { " " span.soft { "(" (words) ")" } } }
+}
+
 fn figures(MeasuredRun { summary, metrics, sources, .. }: &MeasuredRun) -> Markup {
     let rows = metrics.iter().map(|(key, figure)| {
         let remark = sources.get(key).map(|source| source.remark(key.metric)).unwrap_or_default();
-        html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (remark) } }
+        html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (estimate(key, sources)) (remark) } }
     });
     html! {
         @if !summary.diagnosis.is_empty() {

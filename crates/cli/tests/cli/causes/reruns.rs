@@ -157,3 +157,25 @@ fn reruns_that_other_code_made_are_done_again() {
     test_dir.call("explain out --causes").exits(0);
     assert_cause(&reported(&test_dir), "fault");
 }
+
+#[test]
+fn a_sampled_run_is_repeated_with_the_windows_that_all_its_requirements_chose() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        engine = 'sampled'
+        coverage = '10%'
+        topology = { kind = 'star', hosts = 12 }
+        training = [{ ranks = '0-3', bytes = '8MiB', iterations = 10 }]
+        reads = [{ clients = '4', servers = '5-11', bytes = '256KiB', count = 12, within = '40ms' }]
+        faults = [{ kind = 'slow_link', a = 0, b = 12, rate = '25Gbps', at = '0s' }]
+        requirements = { training.bus_bandwidth = 'over 8GB/s', read_max = 'under 1s' }",
+    );
+    test_dir.call("run scenario.toml --out out").exits(0);
+    // The run of another build must first be repeated bit for bit.
+    let mut run = Run::open(&test_dir.path("out/dcqcn/seed-1")).unwrap();
+    run.summary.build = Some("another".into());
+    run.write_summary().unwrap();
+    fs::remove_file(run.dir.join("reruns.json")).unwrap();
+    test_dir.call("explain out --causes").exits(0);
+    assert!(run.dir.join("reruns.json").exists());
+}

@@ -199,3 +199,37 @@ fn a_design_that_has_failed_on_one_seed_is_not_unsure_because_another_was_stoppe
     };
     assert_eq!(["1us", "1s"].map(may_pass), [false, true]);
 }
+
+#[test]
+fn a_cycle_that_could_not_be_tested_opens_no_gate() {
+    let test_dir = TestDir::with_scenario(RING);
+    run(&test_dir, "scenario.toml --require --out o", 0);
+    let folder = test_dir.run_folder("o", "dcqcn", 1);
+    let mut stored = Run::open(&folder.path("")).unwrap();
+    let status = |run: &Run| {
+        let mut measured = fabric_study::MeasuredRun::of(run).unwrap();
+        // The summary no longer agrees with the watchdog's table.
+        measured.broken_promises.clear();
+        measured.result().status(&measured.requirements).word()
+    };
+    assert_eq!(status(&stored), "pass");
+    stored.summary.watchdog.untested_cycles = 1;
+    assert_eq!(status(&stored), "unsure");
+}
+
+#[test]
+fn the_pages_of_runs_give_the_engine_and_the_interval_of_an_estimate() {
+    let test_dir = TestDir::with_scenario(RING);
+    run(&test_dir, "scenario.toml --engine fluid --out results/f", 0);
+    run(&test_dir, "scenario.toml --out results/p", 0);
+    let site = crate::site::Site::serve(&test_dir, "");
+    let pages = [
+        "run?run=p/dcqcn/seed-1",
+        "run?run=f/dcqcn/seed-1",
+        "compare?run=p/dcqcn/seed-1&run=f/dcqcn/seed-1",
+    ];
+    assert_eq!(
+        pages.map(|it| site.get(&format!("/{it}")).contains("(fluid, ")),
+        [false, true, true]
+    );
+}

@@ -97,7 +97,7 @@ impl NextStep {
             return Self::new(purpose, again("run", schemes, more));
         }
         if chosen.grade == Grade::Unsure {
-            return Self::with_more_packets(again("run", schemes, seeds(args.seeds)), own, chosen);
+            return Self::to_decide(again("run", schemes, seeds(args.seeds)), own, chosen);
         }
         if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
@@ -131,7 +131,14 @@ impl NextStep {
 
     /// The command with these `words`, but with more coverage than its `own` runs had. No coverage closes a gap of
     /// the fluid model, so if one makes the `chosen` scheme unsure, the command has the packet engine.
-    fn with_more_packets(mut words: Vec<String>, own: &[Run], chosen: &SchemeResult) -> Self {
+    /// A packet run is unsure only of a cycle that its watchdog broke, so it is repeated without one.
+    fn to_decide(mut words: Vec<String>, own: &[Run], chosen: &SchemeResult) -> Self {
+        if chosen.watchdog.untested_cycles > 0
+            && own.iter().all(|it| it.summary.basis().is_packet())
+        {
+            words.push(flag("set", "watchdog.action=off"));
+            return Self::new("to see whether it deadlocks", words);
+        }
         let mut unsure =
             chosen.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);
         let has_gap = chosen.delivery == RequirementStatus::Unsure
