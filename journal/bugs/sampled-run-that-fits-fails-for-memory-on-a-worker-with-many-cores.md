@@ -16,6 +16,16 @@ A sampled run that outgrows its worker goes on from its checkpoint with half as 
 
 `cluster::scheduling::a_sampled_run_is_too_large_only_once_it_has_been_tried_on_one_core`.
 
-## Still open
+## A second cause
 
-An outside trial of this fix saw the script fail in 2 of 5 tries, so the bug stays among the known issues.
+An outside trial of this fix saw the script fail in 2 of 5 tries, even on one core. Much of what the worker measured was memory that the run had freed, which the allocator kept in eight arenas and in huge pages.
+
+| Allocator, for the whole command on one core | Peak | CPU time |
+|---|---|---|
+| As usual | 656 MB | 56 s |
+| One arena, small pages | 431 MB | 62 s |
+| The same, and freed pages are returned at once | 379 MB | 68 s |
+
+A sampled run that has lacked memory now goes on with the last of these, even if it had only one core. That costs a fifth more time. The test is `a_sampled_run_is_not_failed_for_memory_that_it_has_freed`.
+
+Such a run does not take the [early checkpoints](stalls-of-etcd-keep-a-run-from-ending.md) of a later attempt, since a checkpoint takes memory too.

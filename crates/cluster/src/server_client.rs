@@ -85,8 +85,13 @@ impl ServerClient {
 
     /// Writes a file to `path`, and checks it.
     pub async fn download(&self, hash: Hash, path: &Path) -> Result<()> {
-        // It is this machine's disk, so asking again or elsewhere would not help.
-        let own = |it: Error| if it.kind == Kind::DiskFull { Kind::Local.because(it) } else { it };
+        let own = |error: Error| match error.kind {
+            // It is this machine's disk, so asking again or elsewhere would not help.
+            Kind::DiskFull => Kind::Local.because(error),
+            // The server has just checked its copy, so the damage was done on the way.
+            Kind::MissingFile => Kind::Unavailable.because(error),
+            _ => error,
+        };
         let download =
             async { receive(self.open(FILES, hash).await?, hash, path).await.map_err(own) };
         self.with_health_checks(download).await
@@ -155,4 +160,47 @@ async fn send(request: RequestBuilder) -> Result<Response> {
         error.kind = Kind::Unavailable;
     }
     Err(error)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+
+    use axum::Router;
+
+    use super::*;
+    use crate::Client;
+    use crate::process::single_threaded_runtime;
+
+    async fn client_of(server: Router) -> Client {
+        let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let servers = vec![format!("http://{}", listener.local_addr().unwrap())];
+        tokio::spawn(axum::serve(listener, server).into_future());
+        Client::new(&ClusterFile { servers, token: "token".into(), authority: None }).unwrap()
+    }
+
+    #[test]
+    fn a_file_that_is_damaged_on_its_way_is_asked_for_again() {
+        static IS_FIRST: AtomicBool = AtomicBool::new(true);
+        let answer = async || if IS_FIRST.swap(false, Relaxed) { "round" } else { "sound" };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        single_threaded_runtime().unwrap().block_on(async {
+            let client = client_of(Router::new().fallback(answer)).await;
+            client.download(Hash::of(b"sound"), file.path()).await.unwrap();
+        });
+        assert_eq!(std::fs::read(file).unwrap(), b"sound");
+    }
+
+    #[test]
+    fn records_may_take_longer_than_other_answers_while_their_server_is_healthy() {
+        let answer = async || {
+            tokio::time::sleep(GetRevision::DEADLINE + Duration::from_secs(1)).await;
+            "[null]"
+        };
+        let server = Router::new().route("/api/runs/read", axum::routing::post(answer));
+        single_threaded_runtime().unwrap().block_on(async {
+            let client = client_of(server.fallback(async || "")).await;
+            assert_eq!(client.read(&[Hash::MIN]).await.unwrap(), [None]);
+        });
+    }
 }

@@ -11,6 +11,7 @@ use fabric_model::{Census, Experiment};
 use rustix::process::{Resource, getrlimit};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate};
 
+use crate::Placement;
 use crate::recorder::{planned_operations, thins_operations};
 
 /// The environment variable that replaces the memory which the system reports.
@@ -81,6 +82,8 @@ pub struct MemoryNeeds {
     pub bytes: f64,
     /// The bytes of each further window.
     window_bytes: f64,
+    /// Those of the `bytes` that are the state of the packet engine's nodes.
+    node_bytes: f64,
 }
 
 /// Memory that is set aside for one run, until this is dropped.
@@ -137,7 +140,15 @@ impl MemoryNeeds {
             Engine::Fluid => fluid,
             Engine::Sampled => fluid + points + window_bytes,
         };
-        Self { bytes: BASE_BYTES + all_ports + tables + paths + own, window_bytes }
+        let node_bytes = if engine == Engine::Packet { own } else { 0.0 };
+        Self { bytes: BASE_BYTES + all_ports + tables + paths + own, window_bytes, node_bytes }
+    }
+
+    /// Leaves out the nodes that `placement` puts on other machines.
+    pub fn on_this_machine(self, placement: &Placement) -> Self {
+        let Placement::Machines(mesh) = placement else { return self };
+        let node_bytes = self.node_bytes / mesh.size() as f64;
+        Self { bytes: self.bytes - self.node_bytes + node_bytes, node_bytes, ..self }
     }
 
     /// Returns the bytes of a sampled run that has so many `windows` under way.

@@ -142,7 +142,7 @@ impl<'a> PreparedRun<'a> {
             auto_seeds,
             executor,
         } = self;
-        let _memory = needs.reserve().map_err(Error::Refused)?;
+        let _memory = needs.on_this_machine(placement).reserve().map_err(Error::Refused)?;
         fabric_sampled::check_engine(&experiment, placement)?;
         let summary = Summary {
             build: Some(BUILD.to_owned()),

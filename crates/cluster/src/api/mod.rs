@@ -52,8 +52,8 @@ pub(crate) const MEASURING_HEADER: &str = "fabric-measuring";
 
 /// For requests that copy no files.
 const SHORT_DEADLINE: Duration = Duration::from_secs(20);
-/// For requests that copy files. A server that stops is noticed long before: see
-/// `ServerClient::with_health_checks`.
+/// For requests that copy files, or the figures of many runs. A server that stops is noticed long
+/// before: see `ServerClient::with_health_checks`.
 pub(crate) const LONG_DEADLINE: Duration = Duration::from_secs(3600);
 
 /// A request. Making one twice does no harm, so a caller that gets no answer asks another server.
@@ -116,9 +116,9 @@ calls! {
     "sweeps/find" FindSweep => Sweep, SHORT_DEADLINE;
     "sweeps/cancel" CancelSweep => (), LONG_DEADLINE, dated: true;
     "sweeps/forget" ForgetSweep => (), SHORT_DEADLINE, dated: true;
-    "runs/list" ListRuns => RunPage, SHORT_DEADLINE;
+    "runs/list" ListRuns => RunPage, LONG_DEADLINE;
     "runs/find" FindRun => crate::RunRecord, SHORT_DEADLINE;
-    "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, SHORT_DEADLINE;
+    "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, LONG_DEADLINE;
     "runs/verify" VerifyRun => crate::RunRecord, LONG_DEADLINE;
     "runs/save" SaveRun => crate::RunRecord, LONG_DEADLINE, dated: true;
     "runs/delete" DeleteRuns => usize, LONG_DEADLINE, dated: true;

@@ -349,10 +349,15 @@ pub struct Deleted {
     pub is_sweep_kept: bool,
 }
 
-/// Whether a run's `text` matches one `word` of a search. `seed=1` does not match `seed=12`.
+/// Whether a run's `text` matches one `word` of a search. `nic.qps=1` does not match `nic.qps=16`.
 pub fn has_word(text: &str, word: &str) -> bool {
     match word.starts_with("seed=") {
         true => text.split(' ').any(|it| it == word),
+        false if word.contains('=') && word.ends_with(|it: char| it.is_ascii_digit()) => {
+            let goes_on =
+                |rest: &str| rest.starts_with(|it: char| it.is_ascii_digit() || it == '.');
+            text.split(word).skip(1).any(|rest| !goes_on(rest))
+        }
         false => text.contains(word),
     }
 }
@@ -399,5 +404,17 @@ impl From<&Job> for JobSpec {
             varied: String::new(),
             job_options: super::JobOptions::default(),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_search_for_a_setting_matches_only_whole_numbers() {
+        let is_found = |word| has_word("nic.qps=16 load=0.5 switch.buffer=32mb", word);
+        assert_eq!(["qps=16", "qps=", "buffer=32", "load=0.5", "3"].map(is_found), [true; 5]);
+        assert_eq!(["qps=1", "buffer=3", "load=0"].map(is_found), [false; 3]);
     }
 }

@@ -27,7 +27,9 @@ impl<'a> Search<'a> {
     pub fn new(catalog: &'a Catalog, words: &str) -> Self {
         let word = |text: String| {
             let has_it = |Sweep { name, owner, settings, .. }: &&Sweep| {
-                [name, owner, settings].iter().any(|it| it.to_lowercase().contains(&text))
+                [name, owner, settings]
+                    .iter()
+                    .any(|it| crate::api::has_word(&it.to_lowercase(), &text))
             };
             let sweeps =
                 catalog.sweeps().map(|it| &it.sweep).filter(has_it).map(|it| it.id).collect();

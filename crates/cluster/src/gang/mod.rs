@@ -54,21 +54,36 @@ enum Hello {
 
 impl Gang<'_> {
     /// Leads the attempt: waits for at most `followers` workers, and connects them all to each
-    /// other.
+    /// other. If some cannot reach each other, it begins again with one fewer.
     pub fn lead(&self, followers: usize, role: &Role) -> io::Result<Mesh> {
+        let max_wait = if matches!(role, Role::First) { FIRST_WAIT } else { LATER_WAIT };
+        let mut tried = self.try_to_lead(followers, max_wait)?;
+        while let (came @ 1.., Err(_)) = tried {
+            // Other runs may keep the rendezvous to themselves by now.
+            tried = self
+                .try_to_lead(came - 1, LATER_WAIT)
+                .or_else(|_| self.try_to_lead(0, LATER_WAIT))?;
+        }
+        tried.1
+    }
+
+    /// Also returns how many followers came.
+    fn try_to_lead(
+        &self,
+        followers: usize,
+        max_wait: Duration,
+    ) -> io::Result<(usize, io::Result<Mesh>)> {
         let keys = endpoint::make_keys()?;
         let endpoint = Endpoint::open(self.cluster, self.attempt, &keys)?;
         let invitation = Some(Invitation { address: endpoint.address()?, keys });
-        let max_wait = if matches!(role, Role::First) { FIRST_WAIT } else { LATER_WAIT };
         let rendezvous = Rendezvous { attempt: self.attempt, followers, invitation };
         let (followers, streams): (Vec<_>, Vec<_>) =
             self.gather(&endpoint, rendezvous, max_wait)?.into_iter().unzip();
 
         let members: Vec<_> = [self.member(&endpoint)?].into_iter().chain(followers).collect();
-        for (rank, mut stream) in (1_usize..).zip(streams) {
-            endpoint::send(&mut stream, &(rank, &members))?;
-        }
-        connect(&endpoint, 0, &members)
+        let tell = |(rank, mut stream)| endpoint::send(&mut stream, &(rank, &members));
+        let told = (1_usize..).zip(streams).try_for_each(tell);
+        Ok((members.len() - 1, told.and_then(|()| connect(&endpoint, 0, &members))))
     }
 
     /// Joins a leader's attempt. This fails if the leader needs no more followers.
@@ -145,7 +160,8 @@ fn connect(endpoint: &Endpoint<Hello>, own: usize, members: &[Member]) -> io::Re
                 let failed = |error| io::Error::other(format!("cannot call {name}: {error}"));
                 dial(*address, &Hello::Sending(own)).map_err(failed)
             };
-            others().map(call).collect::<io::Result<Vec<_>>>()
+            // The leader comes last, so it hears from a follower only if that has reached all the others.
+            others().rev().map(call).collect::<io::Result<Vec<_>>>()
         })?;
         while incoming.len() + 1 < members.len()
             && let Some((hello, stream)) = endpoint.accept(deadline)
@@ -156,11 +172,12 @@ fn connect(endpoint: &Endpoint<Hello>, own: usize, members: &[Member]) -> io::Re
         }
         calls.join().expect("calling does not panic")
     })?;
-    let connections = others().zip(outgoing).map(|((rank, Member { name, .. }), outgoing)| {
-        let silent = || io::Error::other(format!("{name} did not call"));
-        let incoming = Box::new(incoming.remove(&rank).ok_or_else(silent)?);
-        Ok(PeerConnection { name: name.clone(), incoming, outgoing: Box::new(outgoing) })
-    });
+    let connections =
+        others().zip(outgoing.into_iter().rev()).map(|((rank, Member { name, .. }), outgoing)| {
+            let silent = || io::Error::other(format!("{name} did not call"));
+            let incoming = Box::new(incoming.remove(&rank).ok_or_else(silent)?);
+            Ok(PeerConnection { name: name.clone(), incoming, outgoing: Box::new(outgoing) })
+        });
     Mesh::new(own, connections.collect::<io::Result<_>>()?)
 }
 

@@ -49,9 +49,15 @@ impl Server {
             return Ok(None);
         }
         run.begin(id, worker, started);
-        let job = match self.job(id.run).await? {
-            Ok(job) => job,
-            Err(why) => {
+        let job = match self.job(id.run).await {
+            Err(error) if self.replica().catalog.wanted(id.run).is_none() => return Err(error),
+            Err(error) => {
+                tracing::warn!("cannot hand out run {}: {error}", id.run.short());
+                self.mirror().queue.set_aside(id.run);
+                return Ok(None);
+            }
+            Ok(Ok(job)) => job,
+            Ok(Err(why)) => {
                 run.interrupt(id, Cause::InvalidScenario, why);
                 return self.put(&ledger, &slot, run, &[]).await.map(|_| None);
             }

@@ -51,7 +51,9 @@ impl Mirror {
         worker: &WorkerStatus,
         room: &Room,
     ) -> Option<Match> {
-        let takes = |turn: &Turn<'_>| self.has_room_for(turn, id, room);
+        let takes = |turn: &Turn<'_>| {
+            !self.queue.is_set_aside(turn.sweep) && self.has_room_for(turn, id, room)
+        };
         let leads = |turn: &Turn<'_>| takes(turn) && self.is_large_enough(turn, worker);
         let fresh = self.queue.next(place, leads, |run| self.is_eligible(run, worker));
         // A helper's memory says nothing of what a whole run needs, so a worker notes it under the run's key.

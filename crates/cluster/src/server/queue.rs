@@ -10,6 +10,8 @@ use crate::{AttemptId, Hash, SweepRequest, WorkerId};
 const LOOK_AHEAD: usize = 256;
 /// A reservation normally ends within milliseconds, when the ledger's change comes back.
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
+/// A sweep whose jobs cannot be read is passed over for this long.
+const SET_ASIDE_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -75,6 +77,7 @@ struct SweepQueue {
     waiting: BTreeSet<(usize, Hash)>,
     running: usize,
     last_turn: u64,
+    set_aside_at: Option<Instant>,
 }
 
 /// A run that a worker could be given, and the sweep whose turn that would be.
@@ -180,6 +183,21 @@ impl Queue {
         if self.reserved.remove(&run).is_some() {
             self.set_reserved(run, false);
         }
+    }
+
+    /// Releases a run whose job cannot be read now. Its sweeps would otherwise always come first, and hold up the rest.
+    pub fn set_aside(&mut self, run: Hash) {
+        self.release(run);
+        for request in self.entries.get(&run).into_iter().flat_map(|it| &it.pending_run.wanted_by) {
+            if let Some(queue) = self.sweep_queues.get_mut(&request.sweep) {
+                queue.set_aside_at = Some(Instant::now());
+            }
+        }
+    }
+
+    pub fn is_set_aside(&self, sweep: Hash) -> bool {
+        let at = self.sweep_queues.get(&sweep).and_then(|it| it.set_aside_at);
+        at.is_some_and(|at| at.elapsed() < SET_ASIDE_FOR)
     }
 
     /// For callers that hung up half-way.

@@ -69,6 +69,9 @@ impl Mirror {
 
     /// Why none of the workers may take the next run of `sweep`.
     pub fn awaited_by(&self, sweep: Hash) -> Option<&'static str> {
+        if self.queue.is_set_aside(sweep) {
+            return Some("waiting until the servers can read the sweep's scenarios");
+        }
         let run = self.queue.next((0, 1), |it| it.sweep == sweep, |_| true)?.run;
         if self.queue.pending(run)?.is_resting() {
             return Some(

@@ -37,9 +37,14 @@ impl Worker {
         if let Role::Follower(_) | Role::Helper(_) = assignment.role {
             // The attempt is the leader's, and so is saying how it ended.
             let cause = self.run_task(assignment, cores, state).await.err().map(|it| it.0);
+            self.memory().refuse(state.sweep, cause == Some(Cause::OutOfMemory));
             if !state.is_helper && matches!(cause, Some(Cause::OutOfMemory | Cause::Crowded)) {
-                self.memory().refuse(state.sweep, cause == Some(Cause::OutOfMemory));
                 self.give_partition_back(attempt).await;
+            } else if cause == Some(Cause::OutOfMemory) {
+                tracing::warn!(
+                    "run {}: this worker has too little memory to help",
+                    attempt.run.short()
+                );
             }
             return;
         }
@@ -87,7 +92,7 @@ impl Worker {
     }
 
     /// A sampled run does a window on each core. So one that outgrows the worker's memory goes on from
-    /// its checkpoint with half as many, and is too large only if it has one.
+    /// its checkpoint with half as many and a frugal allocator, and is too large only if that fails on one core.
     async fn run_task(
         &self,
         Assignment { attempt, job, role, is_interactive, .. }: Assignment,
@@ -98,7 +103,17 @@ impl Worker {
         let (cluster, threads) = (self.cluster.borrow().clone(), cores.count().max(1));
         let max_threads =
             if is_interactive || state.is_helper { self.status.threads } else { threads };
-        let mut task = Task { cluster, attempt, role, worker, job, inputs, threads, max_threads };
+        let mut task = Task {
+            cluster,
+            attempt,
+            role,
+            worker,
+            job,
+            inputs,
+            threads,
+            max_threads,
+            lacked_memory: false,
+        };
         loop {
             let dir = Arc::new(tempfile::tempdir_in(&self.scratch).at(&self.scratch)?);
             let json = serde_json::to_vec(&task).expect("a task is plain data");
@@ -108,16 +123,19 @@ impl Worker {
             let result = self.supervise(&dir, &mut cores, state).await;
             let fewer = cores.count().clamp(task.threads, task.max_threads.max(task.threads)) / 2;
             let is_too_large = matches!(result, Err(AttemptFailure(Cause::OutOfMemory, _)));
-            if !(is_too_large && state.has_windows.load(Relaxed) && fewer > 0) {
+            let can_shrink = fewer > 0 || !state.is_narrowed.load(Relaxed);
+            if !(is_too_large && state.has_windows.load(Relaxed) && can_shrink) {
                 state.is_running.store(false, Relaxed);
                 return Ok((result?, dir));
             }
+            let fewer = fewer.max(1);
             tracing::info!(
                 "run {} lacks memory, and goes on with {fewer} of its cores",
                 attempt.run.short()
             );
             state.narrow(&mut cores, fewer);
             (task.threads, task.max_threads, task.role) = (fewer, fewer, Role::Successor);
+            task.lacked_memory = true;
             task.cluster = self.cluster.borrow().clone();
         }
     }

@@ -2,6 +2,7 @@
 
 use std::io;
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
 use std::time::Duration;
 
@@ -34,6 +35,8 @@ pub(super) struct ServerCheckpoints<'a> {
     servers: Mutex<(watch::Receiver<ClusterFile>, Vec<ServerClient>)>,
     /// Which servers had which checkpoints when the attempt began.
     found: OnceLock<Vec<(ServerClient, Vec<Hash>)>>,
+    /// How many times the attempt has published.
+    published: AtomicU32,
 }
 
 struct Connection<'a> {
@@ -50,6 +53,7 @@ impl<'a> ServerCheckpoints<'a> {
             runtime: OnceLock::new(),
             servers: Mutex::new((cluster, Vec::new())),
             found: OnceLock::new(),
+            published: AtomicU32::new(0),
         }
     }
 
@@ -110,6 +114,7 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     /// A checkpoint that reaches no server is not made again: the next will come soon enough.
     fn publish(&self, checkpoints: &[blake3::Hash], needed: &[blake3::Hash]) -> io::Result<()> {
         self.here.publish(checkpoints, needed)?;
+        self.published.fetch_add(1, Relaxed);
         let Connection { runtime, servers } = self.connect()?;
         let [checkpoints, needed] =
             [checkpoints, needed].map(|hashes| hashes.iter().map(|&it| it.into()).collect());
@@ -126,9 +131,17 @@ impl CheckpointStore for ServerCheckpoints<'_> {
         self.here.published().into_iter().chain(earlier).collect()
     }
 
+    /// What ended one attempt may soon end the next. So a successor begins with short intervals, and doubles them.
     fn min_interval(&self) -> Duration {
-        let is_split = self.task.job.job_options.followers > 0;
-        if is_split { self.here.min_interval() } else { MIN_INTERVAL_OF_AN_UNSPLIT_RUN }
+        let shortest = self.here.min_interval();
+        match self.task.role {
+            _ if self.task.job.job_options.followers > 0 => shortest,
+            Role::First => MIN_INTERVAL_OF_AN_UNSPLIT_RUN,
+            // A checkpoint takes memory too.
+            _ if self.task.lacked_memory => MIN_INTERVAL_OF_AN_UNSPLIT_RUN,
+            _ => (shortest * 2_u32.saturating_pow(self.published.load(Relaxed)))
+                .min(MIN_INTERVAL_OF_AN_UNSPLIT_RUN),
+        }
     }
 }
 
@@ -155,6 +168,30 @@ mod tests {
 
         changes.send_modify(|cluster| cluster.servers.push("http://127.0.0.1:2".into()));
         assert_eq!(store.connect().unwrap().servers.len(), 2);
+    }
+
+    #[test]
+    fn a_successor_takes_its_first_checkpoints_sooner() {
+        for (role, expected) in [(Role::First, [120; 5]), (Role::Successor, [10, 20, 40, 80, 120])]
+        {
+            let (task, dir) = (Task { role, ..task() }, tempfile::tempdir().unwrap());
+            let (_changes, cluster) = watch::channel(task.cluster.clone());
+            let (store, hash) =
+                (ServerCheckpoints::new(&task, cluster, dir.path()), blake3::hash(b""));
+            store.put(hash, b"").unwrap();
+            for seconds in expected {
+                assert_eq!(store.min_interval().as_secs(), seconds);
+                store.publish(&[hash], &[hash]).unwrap();
+            }
+        }
+    }
+
+    #[test]
+    fn a_run_that_has_lacked_memory_takes_no_early_checkpoint() {
+        let task = Task { role: Role::Successor, lacked_memory: true, ..task() };
+        let (_changes, cluster) = watch::channel(task.cluster.clone());
+        let store = ServerCheckpoints::new(&task, cluster, Path::new("run"));
+        assert_eq!(store.min_interval(), MIN_INTERVAL_OF_AN_UNSPLIT_RUN);
     }
 
     #[test]

@@ -25,7 +25,7 @@ pub(super) struct Memory {
     learnt_limit: Option<(u64, Instant)>,
     /// The most that any run of each sweep has held.
     peaks: HashMap<Hash, u64>,
-    /// The partitions of split runs that did not fit, and when.
+    /// The partitions of split runs and the windows of sampled runs that did not fit, and when.
     refused: HashMap<Hash, Instant>,
 }
 
@@ -76,11 +76,11 @@ impl Memory {
         *peak = bytes.max(*peak);
     }
 
-    /// Keeps the worker out of a split run for a while, since it could not hold this `partition`, unless other
-    /// runs were in the way.
-    pub fn refuse(&mut self, partition: Hash, was_alone: bool) {
+    /// Keeps the worker out of another's run for a while, since it could not hold this `part`, unless other runs
+    /// were in the way.
+    pub fn refuse(&mut self, part: Hash, was_alone: bool) {
         if was_alone {
-            self.refused.insert(partition, Instant::now());
+            self.refused.insert(part, Instant::now());
         }
     }
 
@@ -97,7 +97,7 @@ impl Memory {
     }
 
     /// The sweeps of which one more run would not fit beside a run of each of these, once all have grown.
-    /// The partitions that it refuses are among them.
+    /// The parts of runs that it refuses are among them.
     pub fn too_large(&mut self, under_way: &[Hash], held: u64) -> Vec<Hash> {
         self.refused.retain(|_, at| at.elapsed() < KEEP_LEARNT_LIMIT_FOR);
         let refused = Vec::from_iter(self.refused.keys().copied());

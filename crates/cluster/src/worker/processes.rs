@@ -17,6 +17,10 @@ use crate::Hash;
 use crate::error::{At, Result};
 use crate::process::own_command;
 
+/// The allocator's usual settings are a fifth faster, but its arenas and huge pages keep much that has been freed.
+const FRUGAL_ALLOCATOR: (&str, &str) =
+    ("_RJEM_MALLOC_CONF", "thp:default,narenas:1,dirty_decay_ms:0");
+
 /// A process that has been given a task. It is killed when this is dropped.
 pub(super) struct TaskProcess {
     pub child: Child,
@@ -37,6 +41,8 @@ pub(super) struct TaskKind {
     pub threads: usize,
     /// The version of the list of servers that it began with. An idle process hears of no later one.
     pub servers: u32,
+    /// Whether it gives the system back at once what it frees.
+    pub is_frugal: bool,
 }
 
 /// The processes that wait for another task.
@@ -45,7 +51,7 @@ pub(super) struct IdleProcesses(Vec<(TaskKind, TaskProcess)>);
 
 impl TaskProcess {
     /// Gives the task in `dir` to the `idle` process, or to a new one if there is none or it has ended.
-    pub async fn with_task(dir: &Arc<TempDir>, idle: Option<Self>) -> Result<Self> {
+    pub async fn with_task(dir: &Arc<TempDir>, kind: TaskKind, idle: Option<Self>) -> Result<Self> {
         let name = dir.path().file_name().expect("a temporary folder has a name");
         if let Some(mut process) = idle
             && process.tell(&Instruction::Next(name.display().to_string())).await.is_ok()
@@ -55,6 +61,7 @@ impl TaskProcess {
         let (path, log) = (dir.path(), dir.path().join("stderr"));
         let mut command = Command::from(own_command("attempt"));
         command.arg(path).env("TMPDIR", path).kill_on_drop(true);
+        command.envs(kind.is_frugal.then_some(FRUGAL_ALLOCATOR));
         command.stdin(Stdio::piped()).stdout(Stdio::piped());
         let mut child = command.stderr(fs::File::create(&log).at(&log)?).spawn().at(path)?;
         Ok(Self {

@@ -30,8 +30,8 @@ pub(super) struct AttemptState {
     pub is_helper: bool,
     /// Whether it leads a sampled run.
     pub has_windows: AtomicBool,
-    /// Whether it has given up cores for want of memory.
-    is_narrowed: AtomicBool,
+    /// Whether it has had to begin again for want of memory.
+    pub is_narrowed: AtomicBool,
     pub began: Instant,
     /// The other workers of a split run would take it for dead.
     is_split: bool,
@@ -173,9 +173,14 @@ impl Worker {
         state: &AttemptState,
     ) -> Result<RunResult, AttemptFailure> {
         let servers = self.members_version.load(Relaxed);
-        let kind = TaskKind { sweep: state.sweep, threads: cores.count(), servers };
+        let kind = TaskKind {
+            sweep: state.sweep,
+            threads: cores.count(),
+            servers,
+            is_frugal: state.is_narrowed.load(Relaxed),
+        };
         let (idle, mut cluster) = (self.idle_processes().take(kind), self.cluster.subscribe());
-        let mut process = TaskProcess::with_task(dir, idle).await?;
+        let mut process = TaskProcess::with_task(dir, kind, idle).await?;
         let pid = process.pid;
         let mut ticks = interval_at(Instant::now() + MEASURE_EVERY, MEASURE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);

@@ -26,6 +26,9 @@ pub(super) struct Task {
     pub threads: usize,
     /// The most that it may come to have.
     pub max_threads: usize,
+    /// Whether an earlier process of this attempt lacked memory.
+    #[serde(default)]
+    pub lacked_memory: bool,
 }
 
 /// What a worker tells a process that has begun, as one line of JSON.

@@ -67,3 +67,23 @@ fn a_result_that_gets_its_tables_is_not_committed_again_and_its_fetch_can_be_rep
     }
     assert_eq!(causes(&cluster.runs()[0]), [Cause::Committed, Cause::Remade]);
 }
+
+#[test]
+fn a_fetch_goes_on_past_a_deleted_run_and_leaves_each_other_where_it_is() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    let sweep = format!("{SWEEP} 1 --vary switch.buffer=16MB,32MB");
+    cluster.call(&sweep).exits(0);
+    let [gone, kept] = [0, 1].map(|at| cluster.runs()[at].key.short());
+    let fetch = |out: &str, code| {
+        cluster.call(&format!("runs fetch {gone} {kept} --out {out}")).exits(code);
+        cluster
+            .call(&format!("runs fetch --sweep {} --out {out}", cluster.sweep_of(2)))
+            .exits(code);
+        fabric_bench::find_runs(cluster.test_dir.path(out)).unwrap().len()
+    };
+    assert_eq!(fetch("before", 0), 2);
+    cluster.call(&format!("runs delete {gone}")).exits(0);
+    assert_eq!([fetch("before", 3), fetch("after", 3)], [2, 1]);
+    cluster.call(&sweep).exits(0);
+    assert_eq!(fetch("after", 0), 2);
+}

@@ -1,5 +1,7 @@
 //! Runs that wait for memory or for a core, and runs that do not wait.
 
+use std::fs;
+
 use fabric_cluster::api::{Claim, Interrupt, Join};
 use fabric_cluster::{Cause, RunRecord, State};
 
@@ -14,6 +16,13 @@ const LARGE: &str = r#"schemes = ["dcqcn"]
 topology = { kind = "clos", hosts_per_leaf = 64, leaves = 128, spines = 128, core = 64, pods = 8 }
 switch = { buffer = "256MB" }
 background = [{ hosts = "all", bytes = "16KiB", load = 0.1, duration = "10us" }]
+"#;
+
+const SAMPLED: &str = r#"schemes = ["dcqcn"]
+engine = "sampled"
+coverage = "100%"
+topology = { kind = "clos", hosts_per_leaf = 16, leaves = 8, spines = 8 }
+training = [{ collective = "all-to-all", ranks = 128, bytes = "32MiB", iterations = 6 }]
 "#;
 
 pub(super) fn causes(run: &RunRecord) -> Vec<Cause> {
@@ -145,12 +154,6 @@ fn a_worker_that_cannot_hold_its_partition_is_left_out_and_is_not_counted_as_los
 
 #[test]
 fn a_sampled_run_is_too_large_only_once_it_has_been_tried_on_one_core() {
-    const SAMPLED: &str = r#"schemes = ["dcqcn"]
-engine = "sampled"
-coverage = "100%"
-topology = { kind = "clos", hosts_per_leaf = 16, leaves = 8, spines = 8 }
-training = [{ collective = "all-to-all", ranks = 128, bytes = "32MiB", iterations = 6 }]
-"#;
     let cluster = Cluster::new("--servers 1 --workers 0");
     cluster.test_dir.write("sampled.toml", SAMPLED);
     let worker = cluster.start("cluster worker --threads 2 --scratch c --memory-mb 100");
@@ -188,4 +191,71 @@ fn a_run_that_one_worker_refuses_by_its_estimate_goes_to_one_with_a_higher_limit
     cluster.run_where("its refusal", |run| run.seed == 5 && !causes(run).is_empty());
     cluster.call(&format!("sweeps cancel {long}")).exits(0);
     sweep.wait().exits(0);
+}
+
+#[test]
+fn a_sweep_whose_scenarios_are_only_on_an_absent_server_holds_up_no_other() {
+    let cluster = Cluster::with_workers(0);
+    cluster.queue_run();
+    let name = |path: std::path::PathBuf| path.file_name()?.to_str()?.parse().ok();
+    let is_jobs = |path: &std::path::PathBuf| {
+        fs::read_to_string(path).is_ok_and(|it| it.starts_with(r#"{"build":"#))
+    };
+    let jobs = wait_for("the file of jobs", || {
+        let folders = fs::read_dir(cluster.test_dir.path("c/server-3/store")).ok()?.flatten();
+        let files = folders.filter_map(|it| fs::read_dir(it.path()).ok()).flatten().flatten();
+        files.map(|it| it.path()).filter(is_jobs).find_map(name)
+    });
+    // A restart empties the servers' memory.
+    super::SERVERS
+        .iter()
+        .for_each(|it| wait_for("a copy", || cluster.holds(it, jobs).then_some(())));
+    cluster.test_dir.call("cluster down --dir c").exits(0);
+    for server in ["server-1", "server-2"] {
+        fs::remove_file(cluster.stored(server, jobs)).unwrap();
+    }
+    let _servers = ["server-1", "server-2"].map(|it| {
+        cluster
+            .test_dir
+            .start(&format!("cluster server c/{it}.toml --dir c/{it} --trust-this-disk"))
+    });
+    let _worker = cluster.start(WORKER);
+    wait_for_workers(&cluster, 1);
+
+    cluster.call("sweep scenario.toml --scheme hpcc --seed 2 --seeds 3 --out o").exits(0);
+    let _third = cluster.start_server("server-3");
+    cluster.run_where("the first run", |run| run.seed == 1 && run.state == State::Finished);
+}
+
+#[test]
+fn a_helper_that_is_too_small_for_a_runs_windows_is_not_sent_them_again() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.test_dir.write("sampled.toml", SAMPLED.replace("32MiB", "4MiB"));
+    let small = cluster.start(&format!("{WORKER} --memory-mb 1"));
+    wait_for_workers(&cluster, 2);
+    cluster.call("run sampled.toml --out o").exits(0);
+    // A claim that it had sent before can bring them once more.
+    let tries = small.complained().matches("too little memory to help").count();
+    assert!((1..=2).contains(&tries), "{}", small.complained());
+}
+
+/// With the allocator's usual settings, the run takes 245 MB on one core.
+#[test]
+fn a_sampled_run_is_not_failed_for_memory_that_it_has_freed() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("sampled.toml", SAMPLED);
+    let _worker = cluster.start(&format!("{WORKER} --memory-mb 195"));
+    cluster.call("sweep sampled.toml --metrics-only --out o").exits(0);
+}
+
+#[test]
+fn a_split_runs_leader_is_not_refused_for_the_nodes_that_its_followers_hold() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    cluster.test_dir.write("large.toml", LARGE);
+    let worker = format!("{WORKER} {}", super::THERE);
+    let _workers =
+        [(); 2].map(|()| cluster.test_dir.start_under("env FABRIC_BENCH_MEMORY=300MB", &worker));
+    wait_for_workers(&cluster, 2);
+    cluster.call("run large.toml --out whole").exits(3).complains("this run needs about");
+    cluster.call("run large.toml --processes 2 --out split").exits(0);
 }

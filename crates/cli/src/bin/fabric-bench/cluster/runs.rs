@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 use clap::Subcommand;
 use fabric_bench::find_runs;
 use fabric_cluster::api::{Deleted, FindRun, FindSweep, ListRuns, VerifyRun};
-use fabric_cluster::{Attempt, Hash, Remote, RunRecord, State};
+use fabric_cluster::{Attempt, Hash, Kind, Remote, RunRecord, State};
 use fabric_measure::phrases::counted;
 use fabric_measure::show;
 use fabric_records::{Summary, run_dir};
@@ -98,8 +98,7 @@ pub fn runs(args: &Args) -> Outcome {
             if *json { print_json(&record) } else { print_line(describe(&record)) }
         }
         Command::Fetch { which, out } => {
-            let records = which.records(&remote)?;
-            let is_whole = which.is_all_in(&records, &remote)?;
+            let (records, is_whole) = which.records(&remote)?;
             let fetched = fetch(&remote, &records, out)?;
             Ok(if is_whole { fetched } else { Exit::Incomplete })
         }
@@ -133,26 +132,30 @@ pub fn save(args: &SaveArgs) -> Outcome {
 }
 
 impl Which {
-    fn records(&self, remote: &Remote) -> Result<Vec<RunRecord>, Failure> {
-        let Some(sweep) = find_sweep(remote, &self.sweep)? else {
-            let find = |key: &String| Ok(remote.call(&FindRun { key: key.clone() })?);
-            return self.runs.iter().map(find).collect();
+    /// The runs that the cluster has, and whether those are all. It says which are not there.
+    fn records(&self, remote: &Remote) -> Result<(Vec<RunRecord>, bool), Failure> {
+        let Some(id) = self.sweep.clone() else {
+            let mut records = Vec::new();
+            for key in &self.runs {
+                match remote.call(&FindRun { key: key.clone() }) {
+                    Err(error) if error.kind == Kind::NotFound => eprint_line(error),
+                    found => records.push(found?),
+                }
+            }
+            let is_whole = records.len() == self.runs.len();
+            return Ok((records, is_whole));
         };
-        let query = ListRuns { sweep: Some(sweep), limit: usize::MAX, ..ListRuns::default() };
-        Ok(remote.wait(remote.client.list(query))?.runs)
-    }
-
-    /// Returns false, and says why, if a sweep was asked for that has more runs than `records`.
-    fn is_all_in(&self, records: &[RunRecord], remote: &Remote) -> Result<bool, Failure> {
-        let Some(id) = self.sweep.clone() else { return Ok(true) };
-        let (found, wanted) = (records.len(), remote.call(&FindSweep { id })?.runs);
+        let sweep = remote.call(&FindSweep { id })?;
+        let query = ListRuns { sweep: Some(sweep.id), limit: usize::MAX, ..ListRuns::default() };
+        let records = remote.wait(remote.client.list(query))?.runs;
+        let (found, wanted) = (records.len(), sweep.runs);
         if found < wanted {
             eprint_line(format_args!(
                 "the cluster has {found} of the sweep's {}; the rest were deleted",
                 counted(wanted as u64, "run")
             ));
         }
-        Ok(found >= wanted)
+        Ok((records, found >= wanted))
     }
 }
 
@@ -196,6 +199,7 @@ fn list(remote: &Remote, args: &ListArgs) -> Outcome {
 }
 
 /// Runs that differ only in their settings would share a folder, so then each gets one of its own.
+/// A run that was fetched in other company stays where it is.
 fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
     let (mut keys, mut places) = (HashSet::new(), HashSet::new());
     let records = Vec::from_iter(records.iter().filter(|run| keys.insert(run.key)));
@@ -206,8 +210,13 @@ fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
         eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
     });
     let place = |run: &&RunRecord| {
-        let parent = if is_crowded { out.join(run.key.short()) } else { out.to_owned() };
-        (run.key, run_dir(&parent, &run.scheme, run.seed))
+        let [shared, own] = [out.to_owned(), out.join(run.key.short())]
+            .map(|parent| run_dir(&parent, &run.scheme, run.seed));
+        let (usual, other) = if is_crowded { (own, shared) } else { (shared, own) };
+        (
+            run.key,
+            if run.result.as_ref().is_some_and(|it| it.is_in(&other)) { other } else { usual },
+        )
     };
     let (wanted, mut last_error) = (Vec::from_iter(done.iter().map(place)), None);
     for (run, fetched) in done.iter().zip(remote.wait(remote.client.fetch_available(&wanted))?) {
