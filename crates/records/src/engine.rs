@@ -72,7 +72,8 @@ pub struct SampledWindow {
     pub link_transmissions: u64,
 }
 
-/// A figure of a sampled run, in its metric's unit.
+/// A figure of a sampled run, in its metric's unit. Its ends leave out the run's [gaps](crate::Gap), and so the timeouts
+/// that the figure may include.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Estimate {
     /// The fluid model's own figure.

@@ -141,7 +141,8 @@ impl RunWriter {
     }
 
     /// Does as [`Self::finish`] with the summary that `conclude` returns. That is given the run with
-    /// the `summary` so far, and can read its tables. On disk the run says `incomplete` until then.
+    /// the `summary` so far, and can read its tables. On disk the run says `incomplete` until then. If it finds that an
+    /// invariant was violated, the tables are emptied.
     pub fn finish_with<E: From<Error>>(
         mut self,
         summary: Summary,
@@ -149,6 +150,9 @@ impl RunWriter {
     ) -> Result<Summary, E> {
         let mut files = self.tables.close()?;
         let summary = conclude(Run::being_finished(&self.dir, summary)?)?;
+        if summary.reason.as_deref() == Some(Summary::INVARIANT_VIOLATED) {
+            files = empty_tables(&self.dir)?.close()?;
+        }
         files.append(&mut self.inputs);
         let tables = TABLES.iter().map(|table| table_path(&self.dir, table));
         let (path, json) =

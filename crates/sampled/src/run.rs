@@ -145,6 +145,7 @@ impl Simulation<'_> {
         });
         let threads = pass.sampler.cores.all;
         let recording = ModelRun { experiment, threads, control, checkpoints: *checkpoints };
+        let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
         let FluidPass { notes, sampler, usage, .. } = &mut pass;
         sampler.end_pass();
@@ -156,8 +157,11 @@ impl Simulation<'_> {
                 if let Some(notes) = notes {
                     let mut run = run;
                     run.summary = summary.clone();
-                    summary =
-                        with_windows(summary, self.sample(run, (notes, usage), &solos, sampler))?;
+                    summary = with_windows(
+                        summary,
+                        initial,
+                        self.sample(run, (notes, usage), &solos, sampler),
+                    )?;
                 }
             }
             summary.wall_seconds += started.elapsed().as_secs_f64();
@@ -265,8 +269,12 @@ fn unsure_keys(
     unsure.map(|(key, _)| key.clone()).collect()
 }
 
-/// Returns the final summary of a run whose fluid pass has this `summary`.
-fn with_windows(mut summary: Summary, windows: Result<Combined, Error>) -> Result<Summary, Error> {
+/// Returns the final summary of a run whose fluid pass has this `summary`, and began with the `initial` one.
+fn with_windows(
+    mut summary: Summary,
+    initial: Summary,
+    windows: Result<Combined, Error>,
+) -> Result<Summary, Error> {
     use fabric_engine::Error::{InvariantViolated, StoppedInWindow, StoppedWhileTestingCycles};
     let (reason, problem) = match windows {
         Ok(Combined { sampling, gaps, watchdog: [releases, escapes] }) => {
@@ -281,7 +289,10 @@ fn with_windows(mut summary: Summary, windows: Result<Combined, Error>) -> Resul
         Err(Error::Engine(error @ (StoppedInWindow | StoppedWhileTestingCycles))) => {
             (Summary::INTERRUPTED, error.to_string())
         }
-        Err(Error::Engine(InvariantViolated(problem))) => (Summary::INVARIANT_VIOLATED, problem),
+        Err(Error::Engine(InvariantViolated(problem))) => {
+            summary = Summary { attempts: summary.attempts, ..initial };
+            (Summary::INVARIANT_VIOLATED, problem)
+        }
         Err(error) => return Err(error),
     };
     Ok(Summary {

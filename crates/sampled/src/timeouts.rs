@@ -6,16 +6,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_measure::Loads;
 use fabric_model::Fabric;
-use fabric_model::hand_over::HandOver;
+use fabric_model::hand_over::{HandOver, QpState};
 use fabric_model::ids::NodeId;
 use fabric_model::record::{DropCause, Event, Record};
+use fabric_model::settings::Recovery;
 use fabric_model::units::{Duration, Time};
 
 use crate::parts::Part;
 
 /// Returns each part that waits for a timeout at the `end` of a window, with the length of that timeout.
 ///
-/// A message waits if its hosts lost a packet `before` that time, its QP has sent all that it can, and no packet
+/// A message waits if its hosts lost a packet `before` that time, its QP will send nothing more by itself, and no packet
 /// between those hosts is `in_flight`. The fluid model has the timeouts of lossy queues itself.
 pub(crate) fn at_end(
     (end, in_flight): (&HandOver, &BTreeSet<(NodeId, NodeId)>),
@@ -39,14 +40,28 @@ pub(crate) fn at_end(
             && oldest.posted_at <= lost_at
             && !in_flight.contains(&(src, qp.dst))
             && !in_flight.contains(&(qp.dst, src))
-            && (qp.limits.window.is_finite()
-                || qp.messages.iter().all(|it| it.sent == it.message.message.bytes))
+            && !sends_again(src, qp, end.now, fabric)
         {
             let part = Part::of(&oldest.message.message, loads);
             timeouts.insert(part, fabric.qp_timers(qp.channel).rto);
         }
     }
     timeouts
+}
+
+/// Returns whether a `qp` of `src` that gets no more answers from `now` on sends again before its timeout.
+fn sends_again(src: NodeId, qp: &QpState, now: Time, fabric: &Fabric) -> bool {
+    let paths = fabric.unloaded_paths(src, qp.dst);
+    let probes = fabric.settings.nic.recovery != Recovery::GoBackN
+        && fabric.wait_for_tail_loss_probe(qp.priority, paths, paths.base_rtt, 0).is_some();
+    let waits_for_link = fabric
+        .faults
+        .iter()
+        .any(|it| it.is_in_force(now) && it.cuts(src, qp.port, &fabric.topology));
+    let has_unsent = qp.messages.iter().any(|it| it.sent < it.message.message.bytes);
+    // A QP that lacks credit repeats its request.
+    let may_send = qp.limits.window.is_infinite() || fabric.needs.granting.is_some();
+    probes || (has_unsent && (may_send || waits_for_link))
 }
 
 /// Returns the parts that wait for a timeout in this `state` of the fluid model.

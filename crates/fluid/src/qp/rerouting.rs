@@ -145,7 +145,8 @@ impl Qp {
         // Switches pass lossless packets around until their routes have converged.
         let is_held = is_connected && cx.net.classes[usize::from(self.class)].is_lossless;
         let waits_for_link = unsent > 0 && !routing.works(self.address.src, self.address.port);
-        if is_held || waits_for_link || self.wait_for_probe(0, cx).is_some() {
+        let asks_for_credit = unsent > 0 && self.credit.is_some();
+        if is_held || waits_for_link || asks_for_credit || self.wait_for_probe(0, cx).is_some() {
             return NEVER;
         }
         let bytes = (unsent as f64).min(limits.window);

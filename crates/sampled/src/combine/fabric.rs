@@ -230,10 +230,8 @@ impl<'a> FabricEvidence<'a> {
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
         // Parts of the worst operation do not bound the share of the whole.
-        if is_untested || worst.is_some_and(|it| !is_seen(it)) {
-            return Range { high: self.run.with_fluid_interval(range, key).high, ..range };
-        }
-        range
+        let is_untested = is_untested || worst.is_some_and(|it| !is_seen(it));
+        if is_untested { self.run.with_fluid_interval(range, key) } else { range }
     }
 
     /// Returns whether the share is one of a collective. A window holds only a part of that, or does not know

@@ -177,7 +177,9 @@ fn estimate(
             stretch_of(tag)?.map(|it| fluid * it)
         }
         BusBandwidth => stretch_of(tag)?.map(|it| fluid / it),
-        BusBandwidthMin | Throughput => stretch_of(tag)?.for_a_tail().map(|it| fluid / it),
+        BusBandwidthMin => stretch_of(tag)?.for_a_tail().map(|it| fluid / it),
+        // It is that of the worst group, and windows measure only the mean pace of all.
+        Throughput => run.with_fluid_interval(stretch_of(tag)?.map(|it| fluid / it), key),
         _ => return None,
     };
     let mut range = stalls::add(range, (tag, key.metric), run, samples);

@@ -12,6 +12,12 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     let at_any_switch = |test: &dyn Fn(&SwitchUsage) -> bool| usage.switches.iter().any(test);
     let pauses = at_any_switch(&|it| may_pause(it, fabric));
     gaps.add_if(pauses, "ports can be paused at times that had no packets", &[Effect::Pauses]);
+    let ns = usage.longest_pause.as_nanos();
+    gaps.add_if(
+        ns > 0,
+        "luck decides which messages meet the longest pauses",
+        &[Effect::Luck { ns }],
+    );
     gaps.add_if(
         priorities.iter().any(|&it| settings.trims(it)),
         "switches can trim at times that had no packets",

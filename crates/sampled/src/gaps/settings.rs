@@ -33,7 +33,7 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
         nccl: _,
         dependencies: _,
         // Modelled.
-        priorities: PrioritySettings { lossless: _, strict: _, weights: _ },
+        priorities: PrioritySettings { lossless: _, strict, weights: _ },
         // `reaction` is modelled. The others are irrelevant, since a port repeats its XOFF in time.
         pfc: PfcSettings { reaction: _, quanta: _, expires: _ },
         telemetry: TelemetrySettings { header: _, sent_unit, queue_unit },
@@ -58,6 +58,12 @@ pub(super) fn find(experiment: &Experiment, usage: &Usage, gaps: &mut Gaps) {
     gaps.add_if(
         usage.observed.slows_chains,
         "a chain of messages takes a step of the fluid model for each, and these links are faster than that",
+        ANY_SPEED,
+    );
+    let data = &usage.observed.priorities;
+    gaps.add_if(
+        data.len() > 1 && data.iter().any(|&it| strict.contains(it)) && usage.has_queued(),
+        "a strict priority can starve other data, and single packets decide what gets through before that",
         ANY_SPEED,
     );
     of_packets(packet, usage, fabric, gaps);
@@ -170,7 +176,7 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
         efficiency: _,
         reaction: _,
         window_counts: _,
-        base_rtt: _,
+        base_rtt,
         base_rtt_per_qp: _,
         base_rtt_counts: _,
         path_selection,
@@ -197,6 +203,11 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
     let (settings, needs) = (&fabric.settings, &fabric.needs);
     let is_coalesced = *ack_every != AckEvery::Auto && fabric.ack_interval > 1;
     gaps.ignored_if(is_coalesced && needs.depends_on_prompt_acks(), "nic.ack_every");
+    gaps.add_if(
+        base_rtt.is_some_and(|it| it < usage.observed.step) && needs.depends_on_prompt_acks(),
+        "`nic.base_rtt` makes congestion windows too small for the steps of the fluid model",
+        ANY_SPEED,
+    );
     let has_feedback = needs.cnp_interval.is_some() || needs.granting.is_some();
     let data = &usage.observed.priorities;
     let yields = |own| data.iter().any(|&other| yields_to(own, other, &settings.priorities));

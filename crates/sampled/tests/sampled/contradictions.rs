@@ -70,9 +70,11 @@ fn luck_is_no_gap_of_a_figure_that_is_far_longer_than_a_recovery() {
 fn the_mean_pace_of_windows_does_not_test_the_last_message() {
     let (_file, flows) = flows((1..16).map(|it| (it, 0)), 5_000_000);
     let text = format!("topology = {{ kind = 'star', hosts = 16 }}\n{flows}");
-    let [fluid, sampled] =
-        [FLUID, SAMPLED].map(|it| interval(&run_under("hpcc", &text, it), LastDelivery)[1]);
-    assert!(sampled >= fluid, "{sampled} for {fluid}");
+    let runs = [FLUID, SAMPLED].map(|it| run_under("hpcc", &text, it));
+    for metric in [LastDelivery, Throughput] {
+        let [fluid, sampled] = runs.each_ref().map(|it| interval(it, metric)[1]);
+        assert!(sampled >= fluid, "{metric}: {sampled} for {fluid}");
+    }
 }
 
 #[test]
@@ -164,11 +166,57 @@ fn packets_can_be_under_way_at_a_stop_that_the_fluid_model_has_beaten() {
 
 #[test]
 fn a_part_of_a_collective_does_not_bound_its_time_paused() {
-    let text = "seed = 101041
-        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, leaf_uplinks = 4, rate = '400Gbps', length = '3m' }
-        training = [{ ranks = '20,6,22,4,13,29,7,3,11,27,23,16,9,21,5,15', bytes = '1MiB', iterations = 2, collective = 'all-reduce', algorithm = 'ring', compute = '500us' }]
-        fluid_steps = 'long'
-        nic.slow_receivers = [{ hosts = '0-7', rate = '10Gbps' }]
-        requirements = { paused_share = 'under 22%' }";
-    assert_held("nscc", text, PausedShare);
+    let text = "topology = { kind = 'star', hosts = 16 }
+        training = [{ ranks = 16, collective = 'gather', bytes = '256MiB' }]
+        switch.xoff = '300kB'";
+    let [fluid, sampled] =
+        [FLUID, SAMPLED].map(|it| interval(&run_under("pfc-only", text, it), PausedShare));
+    assert!(sampled[0] <= fluid[0] && sampled[1] >= fluid[1], "{sampled:?} for {fluid:?}");
+}
+
+#[test]
+fn a_read_can_meet_a_pause_that_it_misses_in_the_fluid_model() {
+    let (_file, flows) = flows(
+        [11, 29, 5, 30, 17, 25, 13, 23, 31, 10, 9, 7, 6, 22, 1]
+            .into_iter()
+            .map(|it| (it, 26))
+            .chain([(26, 23)]),
+        5_000_000,
+    );
+    let text = format!(
+        "seed = 110610
+         topology = {{ kind = 'star', hosts = 32, rate = '200Gbps' }}
+         reads = [{{ servers = '23,9,4,18,31,6,7,25,28,0,13,17', clients = '11,8,16,5', count = 4, bytes = '256KiB', every = '300us' }}]
+         {flows}"
+    );
+    assert_held("pfc-only", &text, ReadP99);
+}
+
+#[test]
+fn one_message_more_can_starve_behind_a_strict_priority() {
+    let (_file, flows) = flows(
+        [2, 16, 9, 8, 18, 6, 1, 0, 3, 22, 25, 20, 31, 27, 30]
+            .into_iter()
+            .map(|it| (it, 29))
+            .chain([(29, 0)]),
+        5_000_000,
+    );
+    let text = format!(
+        "seed = 101618
+         topology = {{ kind = 'clos', hosts_per_leaf = 4, leaves = 8, spines = 4, core = 4, pods = 2 }}
+         background = [{{ hosts = '28,22,27,30,24,4,20,1,19,12,9,18,29,8,2,13', load = 0.1, duration = '1ms', sizes = [['1kB', 0], ['10kB', 80], ['2MB', 100]] }}]
+         priorities = {{ lossless = [3, 4], strict = [4, 6] }}
+         {}",
+        flows.replace("file =", "priority = 4, file =")
+    );
+    assert_held("pfc-only", &text, Throughput);
+}
+
+#[test]
+fn a_congestion_window_can_be_smaller_than_a_step_resolves() {
+    let text =
+        "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, leaf_uplinks = 4 }
+        training = [{ ranks = 'all', bytes = '4MiB', collective = 'all-to-all' }]
+        nic.base_rtt = '100ns'";
+    assert_held("hpcc", text, CollectiveTime);
 }

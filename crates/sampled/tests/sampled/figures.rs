@@ -150,3 +150,23 @@ fn the_rest_of_a_message_that_has_its_credit_leaves_at_line_rate() {
         training = [{ ranks = 8, collective = 'all-gather', bytes = '4MiB', iterations = 4 }]";
     assert_near(("credit", text), FLUID, CollectiveTime, 0.15);
 }
+
+#[test]
+fn a_qp_that_will_send_again_by_itself_is_charged_no_timeout() {
+    let probes = "topology = { kind = 'star', hosts = 16 }
+        training = [{ ranks = 16, bytes = '8MiB', iterations = 3 }]
+        faults = [{ kind = 'crash', a = 9, at = '50us', for = '1ms' }]
+        nic.recovery = 'selective-repeat'
+        priorities.lossless = []";
+    assert_near(("swift", probes), SAMPLED, IterationTime, 0.2);
+    let waits_for_its_link = "topology = { kind = 'star', hosts = 16 }
+        background = [{ hosts = '0-15', load = 0.3, duration = '200us', bytes = '4kB' }]
+        faults = [{ kind = 'crash', a = 16, at = '136us', for = '1.2ms' }]";
+    assert_near(("hpcc", waits_for_its_link), SAMPLED, LastDelivery, 0.2);
+    let asks_for_credit = "topology = { kind = 'star', hosts = 16 }
+        reads = [{ servers = '4-15', clients = '0', count = 12, bytes = '64KiB' }]
+        faults = [{ kind = 'crash', a = 0, at = '150us', for = '570us' }]";
+    for engine in [FLUID, SAMPLED] {
+        assert_near(("credit", asks_for_credit), engine, LastDelivery, 0.5);
+    }
+}

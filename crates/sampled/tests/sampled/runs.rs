@@ -28,6 +28,7 @@ pub struct Outcome {
     pub metrics: Metrics,
     pub sources: Provenances,
     broken_promises: Vec<String>,
+    message_rows: usize,
 }
 
 impl Outcome {
@@ -71,6 +72,7 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
         metrics,
         sources,
         broken_promises: fabric_check::check(&run).unwrap().broken(),
+        message_rows: Records::read(&run).map_or(usize::MAX, |it| it.messages.len()),
     }
 }
 
@@ -116,6 +118,19 @@ fn the_result_is_the_same_on_any_threads_and_on_any_executor() {
     }
     let Sampling { windows, solos, .. } = alone.sampling();
     assert_eq!(worker.windows.into_inner(), windows.len() + solos.len());
+}
+
+#[test]
+fn a_run_whose_window_violates_an_invariant_has_no_results() {
+    struct Broken;
+    impl WindowExecutor for Broken {
+        fn run(&self, _: &WindowTask, _: &Experiment, _: &AtomicBool) -> Result<Sample, Error> {
+            Err(fabric_engine::Error::InvariantViolated("a queue is negative".to_owned()).into())
+        }
+    }
+    let outcome = run(&SAMPLED, &Means { executor: Some(&Broken), ..Means::default() });
+    assert_eq!(outcome.summary.reason.as_deref(), Some(Summary::INVARIANT_VIOLATED));
+    assert_eq!((outcome.summary.messages.total, outcome.message_rows), (0, 0));
 }
 
 #[test]
