@@ -26,6 +26,9 @@ pub const FLUID_FABRIC_ERROR: f64 = 4.0;
 /// By how much the fluid model may be off in a share or an index.
 const FLUID_SHARE_ERROR: f64 = 0.3;
 
+/// With fewer operations, the 99th percentile is only the slowest.
+const MIN_OPERATIONS_FOR_P99: u64 = 100;
+
 /// Returns the figures of a `run` whose tables gave the `measured` ones, and notes in `sources` what each
 /// rests on.
 pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances) -> Metrics {
@@ -136,6 +139,18 @@ fn are_jobs(key: &MetricKey, run: &Summary) -> Vec<bool> {
     run.loads.iter().filter_map(of_load).collect()
 }
 
+/// The phases of a job come at other times with packets, so a few reads or writes beside it can meet congestion that they
+/// all miss in the fluid model. Returns how many times more than theirs the worst slowdown of the run is.
+fn at_the_worst_time(key: &MetricKey, all: &Metrics, run: &Summary) -> f64 {
+    let are_few =
+        |it: &Load| Some(&it.tag) == key.load.as_ref() && it.operations < MIN_OPERATIONS_FOR_P99;
+    let applies =
+        run.loads.iter().any(are_few) && are_jobs(&key.metric.into(), run).contains(&true);
+    let own = all.get(MetricKey { load: key.load.clone(), metric: Metric::SlowdownP99 });
+    let both = all.get(Metric::SlowdownP99).zip(own).filter(|_| applies);
+    both.map_or(1.0, |(worst, own)| (worst / own).max(1.0))
+}
+
 /// Returns the least and the most that a packet run is expected to give for a fluid `figure`.
 fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) -> [f64; 2] {
     use Metric::*;
@@ -168,8 +183,12 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
         }
         // The fluid model keeps only the totals of a connection's slices, which hide the slowest.
         SlowdownP99 if are_jobs.contains(&true) => [figure / FLUID_TAIL_ERROR, f64::INFINITY],
-        ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | SlowdownP50
-        | SlowdownP99 | IterationP99 | BusBandwidthMin | Throughput => within(FLUID_TAIL_ERROR),
+        ReadP99 | ReadMax | WriteP99 | WriteMax => [
+            figure / FLUID_TAIL_ERROR,
+            figure * FLUID_TAIL_ERROR * at_the_worst_time(key, all, run),
+        ],
+        ReadP50 | WriteP50 | SlowdownP50 | SlowdownP99 | IterationP99 | BusBandwidthMin
+        | Throughput => within(FLUID_TAIL_ERROR),
         PausedShare | PausedShareMax | PauseFrames | LongestPause | Deadlocks
             if run.lossless_priorities.is_empty() =>
         {

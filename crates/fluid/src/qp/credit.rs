@@ -17,6 +17,8 @@ use crate::context::Context;
 pub(super) struct Credit {
     /// What the QP may send now.
     pub balance: u64,
+    /// The speculative credit that it keeps only if its receiver's link has room.
+    spare: u64,
     /// When each grant arrives that is on its way, with its amount, and the sum of those.
     grants: VecDeque<(Picos, u64)>,
     coming: u64,
@@ -29,13 +31,16 @@ pub(super) struct Credit {
 
 impl Credit {
     /// Gives a QP that was idle what it may send unasked. Under RCCC it may do so only until it has heard from the
-    /// receiver, which takes the time `to_answer`.
+    /// receiver, which takes the time `to_answer`. A receiver that has room then grants the rest unasked.
     pub fn wake(&mut self, config: &GrantConfig, to_answer: Picos, control: &Control) {
         let unasked = match config.rules {
             CreditRules::StreamOffsets => config.speculative,
             CreditRules::Rccc { .. } => config.speculative.min(Duration::from_picos(to_answer)),
         };
-        self.balance = self.balance.max(control.path.line_rate.bytes_in(unasked) as u64);
+        let [sure, all] =
+            [unasked, config.speculative].map(|it| control.path.line_rate.bytes_in(it) as u64);
+        self.balance = self.balance.max(sure);
+        self.spare = all.saturating_sub(self.balance);
     }
 
     /// Takes in the grants that have arrived.
@@ -72,9 +77,13 @@ impl Credit {
     /// Sends the receiver's answer on its way, which arrives `at` that time.
     pub fn grant(&mut self, link: LinkId, at: Picos, config: &GrantConfig, cx: &Context<'_>) {
         let (asked, cell) = (std::mem::take(&mut self.asked), cx.board.link(link));
+        let (spare, of_all) =
+            (std::mem::take(&mut self.spare), cx.board.asked[link as usize].get(cx.step.number));
+        if of_all <= cell.capacity {
+            self.balance += spare;
+        }
         if asked > 0 {
-            let share = cell.capacity as f64 * config.link_share
-                / cx.board.asked[link as usize].get(cx.step.number) as f64;
+            let share = cell.capacity as f64 * config.link_share / of_all as f64;
             let amount = ((self.weight as f64 * share + 0.5) as u64).clamp(1, asked);
             if amount == asked {
                 self.weight = 0;

@@ -141,7 +141,15 @@ fn with_luck(
         _ => Stall { ns, slowed_collectives: 1.0 }.applied_to(figure, of, figures, run),
     };
     let (a, b) = after(-ns).zip(after(ns))?;
-    Some([a.min(b).max(0.0), a.max(b)])
+    // No luck makes a message faster than it is on an empty fabric.
+    let slowdown = match metric {
+        ReadP50 | WriteP50 => Some(SlowdownP50),
+        ReadP99 | WriteP99 => Some(SlowdownP99),
+        _ => None,
+    };
+    let slowdown =
+        slowdown.and_then(|metric| figures.get(MetricKey { load: tag.map(str::to_owned), metric }));
+    Some([a.min(b).max(slowdown.map_or(0.0, |it| figure / it)), a.max(b)])
 }
 
 /// A time for which the traffic of a load stands still once.

@@ -229,9 +229,12 @@ impl<'a> FabricEvidence<'a> {
             Range { figure, low: low.min(figure - of_one_pause).max(0.0), high: high.min(1.0) };
         // Senders that recover together can cause pauses that the fluid model lacks, and no window then goes there.
         let is_untested = worst.is_none() && self.run.may_pause && self.run.has_lasting_rate_cuts();
-        // Parts of the worst operation do not bound the share of the whole.
-        let is_untested = is_untested || worst.is_some_and(|it| !is_seen(it));
-        if is_untested { self.run.with_fluid_interval(range, key) } else { range }
+        // Parts of the worst operation set no upper end for the share of the whole, and a lower one only if they had pauses.
+        if is_untested || worst.is_some_and(|it| !is_seen(it)) {
+            let wide = self.run.with_fluid_interval(range, key);
+            return Range { low: if paused > 0.0 { range.low } else { wide.low }, ..wide };
+        }
+        range
     }
 
     /// Returns whether the share is one of a collective. A window holds only a part of that, or does not know

@@ -171,7 +171,7 @@ fn a_part_of_a_collective_does_not_bound_its_time_paused() {
         switch.xoff = '300kB'";
     let [fluid, sampled] =
         [FLUID, SAMPLED].map(|it| interval(&run_under("pfc-only", text, it), PausedShare));
-    assert!(sampled[0] <= fluid[0] && sampled[1] >= fluid[1], "{sampled:?} for {fluid:?}");
+    assert!(sampled[1] >= fluid[1], "{sampled:?} for {fluid:?}");
 }
 
 #[test]
@@ -219,4 +219,23 @@ fn a_congestion_window_can_be_smaller_than_a_step_resolves() {
         training = [{ ranks = 'all', bytes = '4MiB', collective = 'all-to-all' }]
         nic.base_rtt = '100ns'";
     assert_held("hpcc", text, CollectiveTime);
+}
+
+#[test]
+fn a_read_can_meet_a_checkpoint_that_it_misses_in_the_fluid_model() {
+    let hosts = Vec::from_iter((0..32).map(|it| format!("h{it}")));
+    let down =
+        String::from_iter((0..32).map(|it| format!("{{ a = 'h{it}', b = 's{}' }},", it / 8)));
+    let mesh = (0..4).flat_map(|a| (0..a).map(move |b| format!("{{ a = 's{a}', b = 's{b}' }},")));
+    let text = format!(
+        "seed = 210195
+         topology.kind = 'cables'
+         topology.rate = '100Gbps'
+         topology.devices = [{{ role = 'host', names = {hosts:?} }}, {{ role = 'switch', names = ['s0', 's1', 's2', 's3'] }}]
+         topology.cables = [{down}{}]\n",
+        String::from_iter(mesh).repeat(4)
+    );
+    let loads = "training = [{ ranks = '26,1,15,25,24,29,10,0', bytes = '8MiB', iterations = 2, collective = 'reduce', checkpoint = { servers = '2,5,8,9', bytes = '16MiB', blocking = true } }]
+        inference = [{ prefill = '23,24,3,6,11,31,14,16', decode = '13,21,17,22,12,8,27,15', model = { name = 'deepseek-v3', layers = 2 }, batch = 16, tokens = 4, layer_time = '100us', count = 8, prompts = [128, 512], every = '300us' }]";
+    assert_held("nscc", &(text + loads), ReadP99);
 }
