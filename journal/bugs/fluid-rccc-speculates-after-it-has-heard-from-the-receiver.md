@@ -10,7 +10,7 @@ A NIC gives up its speculative credit at the first answer. The fluid model spent
 
 ## Fix
 
-A QP speculates for at most its own round trip and a step. The figure is 2.8 MB, and its interval holds that of packets.
+If its receiver is busy, a QP speculates for at most its own round trip and a step. Without that condition, a job on long cables became 15% slower, since an idle receiver grants unasked. The figure is 2.8 MB, and its interval holds that of packets.
 
 ## Test
 

@@ -10,7 +10,7 @@ Windows that held only parts of the worst operation narrowed the interval of its
 
 ## Fix
 
-The share keeps the fluid model's upper end, unless a window held the whole operation.
+The share keeps the fluid model's upper end, unless a window held the whole operation. It has a lower end only if windows had pauses.
 
 ## Test
 

@@ -12,6 +12,8 @@ The fluid model spread a QP's credit over the step even if it covered the whole 
 
 Credit that covers all that is left sets no limit. An all-gather went from 28% to 12% too slow. Windows that contradict the fluid model do not narrow its interval.
 
+The broadcast's mark is now unsure. Its figure is still a third too long, and we have not found why.
+
 ## Test
 
 `contradictions::a_broadcast_under_credit_may_have_a_qp_for_each_message` in the tests of `fabric-sampled`. Also `figures::the_rest_of_a_message_that_has_its_credit_leaves_at_line_rate`.

@@ -10,7 +10,7 @@ The marks were luck. Also, windows measure the mean pace of flows and background
 
 ## Fix
 
-[Luck in marks](../720-luck-in-marks.md) is a gap. Under every scheme, the longest such message keeps the fluid model's interval.
+[Luck in marks](../720-luck-in-marks.md) is a gap. Under every scheme, the longest such message keeps the fluid model's interval, and so does `throughput`, which is that of the worst group.
 
 ## Test
 
