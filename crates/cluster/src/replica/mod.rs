@@ -78,6 +78,8 @@ struct Peer {
     heard: Option<(u64, Standing)>,
     /// The last round in which it said which contested records it has.
     polled: u64,
+    /// The boot that last answered at its address, and how many boots were known when that was asked.
+    at_address: Option<(Boot, usize)>,
     /// Its boots, in the order in which this server learnt of them.
     boots: VecDeque<Boot>,
 }
@@ -332,6 +334,16 @@ impl Replica {
         self.own.is_caught_up && self.counts(&question.standing)
     }
 
+    /// Whether another server has answered at the caller's address since the caller started. The two would
+    /// each count as that one server, in majorities that need not overlap.
+    pub fn is_replaced(&self, Question { from, standing, .. }: &Question) -> bool {
+        let Some(Peer { at_address: Some((boot, known)), boots, .. }) = self.peers.get(*from)
+        else {
+            return false;
+        };
+        *boot != standing.boot && boots.iter().rev().take(*known).any(|&it| it == standing.boot)
+    }
+
     pub fn answer(&mut self, question: &Question) -> Answer {
         self.learn_boots(question.from, &question.standing);
         let since = question.since.filter(|it| it.boot == self.own.boot);
@@ -370,6 +382,7 @@ impl Replica {
         if self.is_current(peer, question) {
             self.note_holder(peer, &answer.upheld);
             self.peers[peer].polled = question.round;
+            self.peers[peer].at_address = Some((standing.boot, question.known_boots));
         }
         if standing.is_caught_up {
             self.own.memory.high_water_marks.insert(peer, standing.high_water_mark);

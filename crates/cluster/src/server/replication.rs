@@ -297,6 +297,12 @@ impl Server {
         if !self.replication.is_open.load(Relaxed) {
             return Err(Kind::Unavailable.because("it is still reading its store"));
         }
+        if self.replica().is_replaced(&question) {
+            let name = server_name(question.from);
+            let problem =
+                format!("another server answers at the address of {name}, so stop this one");
+            return Err(Kind::Unavailable.because(problem));
+        }
         if self.replica().takes_offers_from(&question) {
             let offers = self.admit(offers.into_iter().filter_map(Sealed::parse).collect());
             // A disk that is full can still say what it has.

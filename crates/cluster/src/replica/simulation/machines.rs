@@ -58,3 +58,16 @@ fn a_record_that_is_on_one_machine_is_shown_to_queries_and_confirmed_only_on_two
     assert!(world.replica(0).has_read(&mut write).unwrap());
     assert!(!world.replica(1).is_unsettled(record.name));
 }
+
+#[test]
+fn a_caller_is_refused_only_once_another_server_has_answered_at_its_address() {
+    let mut world = started_on("abc");
+    let (old, _) = world.replica(2).question(0);
+    assert!(!world.replica(0).is_replaced(&old));
+    world.start(2);
+    let (new, _) = world.replica(2).question(0);
+    world.replica(0).answer(&new);
+    assert!(!world.replica(0).is_replaced(&new));
+    run(&mut world);
+    assert_eq!([old, new].map(|it| world.replica(0).is_replaced(&it)), [true, false]);
+}

@@ -3,6 +3,7 @@
 //! Their removals were proved for other files than the cluster has now. So the list that is in use stays,
 //! and gets a version that is later than both. That is the one with which an operator has had most servers
 //! go on, or else the later one if most of its servers are working, or else the earlier one if most of its are.
+//! The servers that it lacks hand their results over: see [`super::departure`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
