@@ -10,7 +10,7 @@ The others answered any caller that gave a server's number. So both counted as t
 
 ## Fix
 
-A server exchanges no records with a caller once another has answered at that caller's address. The old one then has no quorum, and its log says to stop it.
+A server exchanges no records with a caller once another has answered at that caller's address. The old one then has no quorum, and its log says to stop it. In the same trial it was never healthy, and the replacement was unhealthy 16 times.
 
 ## Test
 
@@ -18,4 +18,4 @@ A server exchanges no records with a caller once another has answered at that ca
 
 ## Cost
 
-None. The old server is still answered until each other server has next called that address, which takes about a quarter of a second.
+None. The old server is still answered until each other server has next called that address, and may take the replacement's etcd member out in that time.

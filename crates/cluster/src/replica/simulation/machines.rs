@@ -64,6 +64,7 @@ fn a_caller_is_refused_only_once_another_server_has_answered_at_its_address() {
     let mut world = started_on("abc");
     let (old, _) = world.replica(2).question(0);
     assert!(!world.replica(0).is_replaced(&old));
+    world.machines[2].replica = None;
     world.start(2);
     let (new, _) = world.replica(2).question(0);
     world.replica(0).answer(&new);

@@ -291,7 +291,10 @@ fn a_first_server_that_has_begun_a_new_cluster_catches_up_once_it_hears_of_the_a
     added.remove(&2);
     cluster.lose(1);
 
-    let _first = cluster.test_dir.start("cluster server stale.toml --dir c/server-1");
+    // With etcd, it might answer as a cluster of its own before the third server has called it.
+    cluster.copy("stale.toml", "c/server-1.toml");
+    let has_heard = r#"grep -q '"version":[1-9]' c/server-1/store/members.json || exit 1"#;
+    let _first = cluster.start_server_after("server-1", has_heard, "");
     signal(added[&3].child.id(), Signal::CONT);
     cluster.wait_until_it_says(0, "(server-2 must answer");
     let _second = cluster.start_server("server-2");
