@@ -42,10 +42,12 @@ struct fb_hop {
     double rate;
 };
 
+/* `acked` and `sent` are offsets in the QP's stream of bytes. They are not sums of what on_sent reports: they
+ * pass over a message that fails, and do not return to 0 when a crash of the sender resets the law's state. */
 struct fb_ack {
     uint64_t acked;       /* All that has been acknowledged in order so far. */
     uint64_t newly_acked; /* What this ACK is the first to cover, in order or selectively. It may be 0. */
-    uint64_t sent;        /* All that has been sent so far. */
+    uint64_t sent;        /* Where the next packet begins. Going back lowers it, but never below `acked`. */
     uint64_t in_flight;
     uint64_t rtt;
     uint64_t coalesced; /* The full packets that it covers besides the one that caused it. */

@@ -271,12 +271,14 @@ fn a_request_is_resent_soon_after_a_short_outage_however_long_the_rto_is() {
 
 #[test]
 fn a_request_fails_in_the_end_if_its_probes_show_that_every_try_is_lost() {
-    let mut pair = impatient_pair("dcqcn");
-    pair[0].fabric.settings.nic.timeout_action = TimeoutAction::Probe;
-    pair[0].fabric.settings.switch.buffer = PAYLOAD * 100;
-    post(&mut pair[0], 0, request(0));
-    let (at, is_acked) = end_of_request(&mut pair, |_, it| it.probe().is_some()).unwrap();
-    assert!(!is_acked && (34..=35).contains(&(at / GIVE_UP_AFTER_US)), "{at}");
+    for action in [TimeoutAction::Resend, TimeoutAction::Probe] {
+        let mut pair = impatient_pair("dcqcn");
+        pair[0].fabric.settings.nic.timeout_action = action;
+        pair[0].fabric.settings.switch.buffer = PAYLOAD * 100;
+        post(&mut pair[0], 0, request(0));
+        let (at, is_acked) = end_of_request(&mut pair, |_, it| it.probe().is_some()).unwrap();
+        assert!(!is_acked && (34..=35).contains(&(at / GIVE_UP_AFTER_US)), "{action:?}: {at}");
+    }
 }
 
 /// Lets only keepalives through for 45 times the time to give up, as a strict priority can.

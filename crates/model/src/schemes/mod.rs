@@ -143,7 +143,7 @@ pub struct Ack<'a> {
     pub acked: Bytes,
     /// The bytes that this ACK acknowledges for the first time.
     pub newly_acked: Bytes,
-    /// All the bytes that this QP has sent so far: `snd_nxt`.
+    /// Where the next packet begins: `snd_nxt`. Going back lowers it, but never below `acked`.
     pub sent: Bytes,
     /// The bytes that are still in flight. Under selective repeat that leaves out the packets which
     /// are known to have arrived or to be lost.

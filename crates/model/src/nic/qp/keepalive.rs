@@ -20,7 +20,7 @@ use crate::context::Context;
 use crate::ids::PrioritySet;
 use crate::nic::tx_port::TxPort;
 use crate::packet::QpProbe;
-use crate::settings::{QpTimers, TimeoutAction};
+use crate::settings::QpTimers;
 use crate::units::{Bytes, Duration, Time};
 
 /// The RTO of a work request is at most this share of `nic.give_up_after`.
@@ -47,16 +47,24 @@ impl QueuePair {
         QpTimers { rto: timers.rto.min(max_rto), ..timers }
     }
 
+    /// Returns whether the oldest request has made no progress for half of the QP's [`PATIENCE`]. The QP then
+    /// probes whatever `nic.timeout_action` says, since resending cannot tell lost data from data that waits.
+    pub(super) fn is_losing_patience(&self, cx: &Context<'_>) -> bool {
+        self.has_work_requests
+            && self.time_without_progress(cx).ratio(self.timers(cx).give_up_after) >= PATIENCE / 2.0
+    }
+
+    fn time_without_progress(&self, cx: &Context<'_>) -> Duration {
+        let since = self.send_queue.oldest().map(|it| it.posted_at.max(self.last_progress_at));
+        since.map_or(Duration::ZERO, |since| cx.now - since)
+    }
+
     /// Returns whether the oldest request has made no progress for so long that resending it is in vain.
-    ///
-    /// Only a QP that probes can know that, and only while the answers keep making it go back. Any other also
-    /// resends data that merely waits.
+    /// The QP knows that only while the answers to its probes keep making it go back.
     pub(super) fn has_run_out_of_patience(&self, cx: &Context<'_>) -> bool {
-        let Some(oldest) = self.send_queue.oldest() else { return false };
-        let stalled_for = cx.now - oldest.posted_at.max(self.last_progress_at);
+        let stalled_for = self.time_without_progress(cx);
         let give_up_after = self.timers(cx).give_up_after;
-        cx.fabric.settings.nic.timeout_action == TimeoutAction::Probe
-            && cx.now - self.went_back_at < give_up_after
+        cx.now - self.went_back_at < give_up_after
             && stalled_for.ratio(give_up_after) >= PATIENCE
             && stalled_for >= cx.fabric.time_to_drain_buffers()
     }

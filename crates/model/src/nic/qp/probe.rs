@@ -34,8 +34,9 @@ impl QueuePair {
     /// which case the caller must not resend.
     #[cold]
     pub(super) fn send_probes(&self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> bool {
-        let settings = &cx.fabric.settings;
-        if settings.nic.timeout_action != TimeoutAction::Probe {
+        if cx.fabric.settings.nic.timeout_action != TimeoutAction::Probe
+            && !self.is_losing_patience(cx)
+        {
             return false;
         }
         let stalled_for = cx.now - self.stalled_since();
