@@ -413,6 +413,20 @@ fn resuming_keeps_a_users_files_in_folders_that_a_run_makes_too() {
 }
 
 #[test]
+fn a_users_lone_log_is_not_taken_for_that_of_a_subprocess() {
+    let test_dir = with_inputs();
+    test_dir.call("run scenario.toml --seeds 1 --out o").exits(0);
+    let log = "o/dcqcn/seed-1/processes/0/log";
+    plant(&test_dir, log);
+    test_dir.call("run scenario.toml --seeds 1 --out o --resume").exits(0);
+    assert_eq!(read(&test_dir, log), MINE);
+
+    test_dir.run_folder("o", "dcqcn", 1).make_interrupted();
+    test_dir.call("run --resume o --processes 2").exits(0);
+    assert!(test_dir.contents().into_values().flatten().any(|it| it == MINE.as_bytes()));
+}
+
+#[test]
 fn a_sweep_that_discards_a_run_keeps_a_users_files_in_folders_that_a_run_makes_too() {
     let test_dir = with_inputs();
     test_dir.call("sweep scenario.toml --out o").exits(0);

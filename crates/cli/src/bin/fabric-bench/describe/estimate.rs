@@ -161,25 +161,26 @@ mod tests {
 
     use super::*;
 
-    /// Journal 293 has the runs, with their CPU seconds and their peaks in megabytes.
+    /// Journal 293 has the runs' CPU seconds, and journal 750 their peaks in megabytes.
     #[test]
-    fn each_engines_time_and_memory_are_within_a_factor_of_two_of_what_was_measured() {
+    fn each_engines_time_and_memory_are_near_what_was_measured() {
         for (name, engine, seconds, megabytes) in [
-            ("rails", "packet", 2.5, 199.0),
+            ("rails", "packet", 2.5, 178.0),
             ("kestrel-pinned", "packet", 42.0, 408.0),
-            ("kestrel-pinned", "fluid", 12.0, 173.0),
-            ("kestrel-lean", "fluid", 3.1, 144.0),
-            ("llama-70b", "fluid", 78.0, 539.0),
-            ("llama-70b", "sampled", 260.0, 1825.0),
+            ("kestrel-pinned", "fluid", 12.0, 161.0),
+            ("kestrel-lean", "fluid", 3.1, 130.0),
+            ("llama-70b", "fluid", 78.0, 568.0),
+            ("llama-70b", "sampled", 260.0, 1416.0),
         ] {
             let path = format!("{}/../../scenarios/{name}.toml", env!("CARGO_MANIFEST_DIR"));
             let sets = vec![format!("engine={engine}")];
             let request = Request { scenario: Some(path.into()), sets, ..Request::default() };
             let experiment = Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap();
             let estimate = Estimate::of(&experiment);
-            for ratio in [estimate.seconds_on(1) / seconds, estimate.peak_bytes / 1e6 / megabytes] {
-                assert!((0.5..2.0).contains(&ratio), "{ratio} for {name} under {engine}");
-            }
+            let time = estimate.seconds_on(1) / seconds;
+            assert!((0.5..2.0).contains(&time), "time: {time} for {name} under {engine}");
+            let memory = estimate.peak_bytes / 1e6 / megabytes;
+            assert!((0.8..1.25).contains(&memory), "memory: {memory} for {name} under {engine}");
         }
     }
 }
