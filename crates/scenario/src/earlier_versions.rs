@@ -8,6 +8,7 @@ use std::path::Path;
 
 use crate::document::{TomlNode, Value};
 use crate::error::Error;
+use crate::loads::corrections_in_effect;
 use crate::source::{Location, Source};
 
 /// The profile under which such a scenario is read, unless it names one itself.
@@ -61,6 +62,7 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     }
     keep_buckets_on_all_stages(file);
     keep_traffic_of_models(file)?;
+    keep_stages_and_gathers(file)?;
     if has_two_channels_per_nic(file) {
         file.merge(&TomlNode::text(&location, "two-per-nic").under("channel_rules").under("nccl"))?;
     }
@@ -151,6 +153,31 @@ fn lacks_merges_excess(file: &TomlNode) -> bool {
         })
 }
 
+/// Does as [`keep_traffic_of_models`], for a version without `parallelism.balances_stages` and
+/// `parallelism.gathers_copies`.
+fn keep_stages_and_gathers(file: &mut TomlNode) -> Result<(), Error> {
+    if lacks_gathers_copies(file)
+        && let Some(TomlNode { value: Value::Array(jobs), .. }) = file.get_mut("jobs")
+    {
+        for job in jobs {
+            for key in corrections_in_effect(job)? {
+                let off = TomlNode::new(&job.location, Value::Boolean(false));
+                job.merge(&off.under(key).under("parallelism"))?;
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Whether a version without `parallelism.gathers_copies` resolved the jobs of this `file`.
+fn lacks_gathers_copies(file: &TomlNode) -> bool {
+    is_stored(file)
+        && file
+            .items("jobs")
+            .first()
+            .is_some_and(|it| it.get("parallelism.gathers_copies").is_none())
+}
+
 /// Whether a version that gave every NIC two channels resolved this `file` for NCCL's schedule.
 fn has_two_channels_per_nic(file: &TomlNode) -> bool {
     let schedule = file.get("nccl.schedule").map(|it| &it.value);
@@ -190,6 +217,7 @@ pub fn is_resolved_by_earlier_version(text: &str) -> bool {
             || has_textbook_collectives(&file)
             || has_two_channels_per_nic(&file)
             || lacks_merges_excess(&file)
+            || lacks_gathers_copies(&file)
             || !missing_nic_keys(&file).is_empty()
     })
 }

@@ -245,7 +245,7 @@ fn storage_inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) 
     let warning = |load: &Load| {
         let (keys, servers, clients): (&[_], _, BTreeSet<_>) = match &load.kind {
             LoadKind::Reads(plan) => (
-                &["reads"],
+                &["reads", "inference"],
                 &load.hosts,
                 plan.reads.iter().filter_map(|it| domain(&it.client)).collect(),
             ),
@@ -262,7 +262,8 @@ fn storage_inside_domains(topology: &Topology, loads: &[Load], tags: &[String]) 
         let inside = servers.iter().filter_map(domain).filter(|it| clients.contains(it)).count();
         let text = format!(
             "{inside} of the {} servers of `{}` share a scale-up domain with a client, and its messages to or \
-             from them never reach the network; to load it, add a [storage] table or list hosts in different domains",
+             from them never reach the network; to load it, list hosts in different domains, or add a [storage] \
+             table if the servers are storage",
             servers.len(),
             tags[load.tag.0 as usize],
         );

@@ -38,7 +38,7 @@ pub(super) fn file(export: &Export) -> Option<File> {
         })
     }));
     let header = ["tag", "role", "host"];
-    (!rows.is_empty()).then(|| cabling::csv("placement.csv", header, rows.into_iter()))
+    (!rows.is_empty()).then(|| cabling::csv("placement.csv", header, rows.into_iter().unique()))
 }
 
 /// Says which files have the loads' hosts, when these `formats` are exported.

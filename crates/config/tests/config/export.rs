@@ -349,6 +349,14 @@ fn the_hosts_of_reads_are_listed_whatever_the_format() {
 }
 
 #[test]
+fn a_host_of_inference_is_listed_once_for_all_lengths_of_prompt() {
+    let load = "inference=[{ prefill = '0-1', decode = '4-5', model = { name = 'llama-3-8b' }, count = 6, \
+                prompts = [10, 20, 30], batch = 1, layer_time = '1us' }]";
+    let hosts = text(&export("dcqcn", &["training=[]", "reads=[]", load]), "placement.csv");
+    assert_eq!((hosts.matches(",server,").count(), hosts.matches(",client,").count()), (2, 2));
+}
+
+#[test]
 fn the_pool_of_a_spectrum_is_written_without_its_shared_headroom() {
     for (chip, includes_headroom) in [("spectrum-3", false), ("tomahawk-3", true)] {
         let sets = [&format!("switch.preset={chip}")[..], "switch.shared_headroom=6MB"];

@@ -38,6 +38,7 @@ use crate::loader::StaticInputs;
 use crate::topology::reach;
 use background::Background;
 use hosts::{Hosts, Placement};
+pub(crate) use jobs::corrections_in_effect;
 use jobs::{Inference, Jobs};
 use pool::{HostPool, HostRequest, Role};
 use reads::Reads;
@@ -94,6 +95,8 @@ struct TrafficBuilder<'a> {
     pool: HostPool<'a>,
     /// Whether the loads could not be placed while packed background traffic had all the servers that it would like.
     is_crowded: bool,
+    /// Whether the scenario is a stored run's, which must load even if a new one would be refused.
+    is_stored: bool,
     tags: Tags,
     loads: Vec<Load>,
     next_id: u64,
@@ -244,6 +247,7 @@ impl Generators {
             scale: *load_scale,
             pool: HostPool::new(topology, requests, Random::new(placement, "placement", 0)),
             is_crowded,
+            is_stored: crate::earlier_versions::is_stored(root),
             tags: Tags::starting_with(&listed.tags),
             loads: Vec::new(),
             next_id: listed.flows.totals().next_id,

@@ -157,7 +157,7 @@ fn every_interleaved_or_overlapped_pipeline_can_run_and_sends_as_much_to_experts
 fn context_parallelism_gathers_keys_and_values_and_sums_gradients_over_its_ranks() {
     let job = small(8, "context = 4, pipeline = 2");
     let expected = [
-        ("context all-gather", (2, 8_000)),
+        ("context all-gather", (4, 16_000)),
         ("context reduce-scatter", (2, 8_000)),
         ("pipeline send", (1, 500)),
         ("data all-reduce", (1, 16_000_000)),
@@ -181,7 +181,78 @@ fn the_busiest_rank_gets_its_share_of_tokens_and_the_total_stays_the_same() {
 fn deepseek_exchanges_its_expanded_keys_and_values_in_training() {
     let keys = "ranks = 16\nmodel = { name = 'deepseek-v3', layers = 1 }\nparallelism.context = 16";
     let bytes = 2 * 128 * (192 + 128) * 4096;
-    assert_eq!(calls(&job(scenario(keys)), 0)["context all-gather"], (1, bytes));
+    assert_eq!(calls(&job(scenario(keys)), 0)["context all-gather"], (2, 2 * bytes));
+}
+
+#[test]
+fn tensor_parallelism_does_not_divide_a_head_of_keys_and_values() {
+    for (tensor, heads) in [(4, 2), (8, 1), (16, 1)] {
+        let job = job(scenario(&format!(
+            "ranks = 32\nmodel = {{ name = 'llama-3-8b', layers = 1 }}
+             parallelism = {{ tensor = {tensor}, context = 2 }}"
+        )));
+        assert_eq!(calls(&job, 0)["context reduce-scatter"], (1, 2 * heads * 256 * 8192));
+    }
+}
+
+#[test]
+fn a_tensor_group_gathers_every_copy_of_a_token_that_its_experts_get() {
+    let job = with_experts(8, "parallelism = { tensor = 4, expert = 2 }\nrouting.imbalance = 1.5");
+    for (rank, copies) in [(0, 12), (3, 12), (4, 4)] {
+        let bytes = 2 * 13 * (1 + copies) * (2 * 128 * 7168);
+        assert_eq!(calls(&job, rank)["tensor all-gather"], (4 * 13, bytes));
+        assert_eq!(calls(&job, rank)["tensor reduce-scatter"], (4 * 13, bytes));
+    }
+}
+
+#[test]
+fn no_stage_has_two_layers_more_than_another_whatever_the_virtual_stages() {
+    for (layers, chunks) in (12..=24).flat_map(|layers| (1..=3).map(move |it| (layers, it))) {
+        let job = job(scenario(&format!(
+            "ranks = 8\n{}
+             parallelism = {{ tensor = 2, pipeline = 4, micro_batches = 4, virtual_stages = {chunks} }}",
+            SMALL_MODEL.replace("layers = 4", &format!("layers = {layers}"))
+        )));
+        let held = [0, 2, 4, 6].map(|rank| calls(&job, rank)["tensor all-gather"].0 / 16);
+        assert_eq!(held.iter().sum::<u64>(), layers);
+        assert!(held.iter().all(|it| [layers / 4, layers.div_ceil(4)].contains(it)), "{held:?}");
+    }
+}
+
+#[test]
+fn an_imbalance_that_no_routing_can_give_is_refused_unless_a_run_was_stored_with_it() {
+    let mixtral = |imbalance: f64| {
+        scenario(&format!(
+            "ranks = 8\nmodel.name = 'mixtral-8x7b'\nrouting.imbalance = {imbalance:?}
+             parallelism.expert = 8"
+        ))
+    };
+    assert_refused(mixtral(4.5), "s.toml:12", "at most 4,");
+    let most = mixtral(4.0).unwrap();
+    let stored = most.resolved(&most.labels()[0], 1).toml;
+    assert!(job(load(&stored.replace("imbalance = 4.0", "imbalance = 7.0"), &[])) != job(Ok(most)));
+}
+
+#[test]
+fn a_resolved_scenario_without_the_keys_for_stages_and_gathers_gets_those_that_matter() {
+    for (model, keys, implied) in [
+        ("llama-3-8b", "tensor = 2, virtual_stages = 2", ""),
+        ("llama-3-8b", "virtual_stages = 3", ", balances_stages = false"),
+        ("llama-3-8b", "context = 2", ", gathers_copies = false"),
+        ("mixtral-8x7b", "tensor = 2", ", gathers_copies = false"),
+    ] {
+        let resolved = |it: Scenario| it.resolved(&it.labels()[0], 1).toml;
+        let [current, as_then] = ["", implied].map(|more| {
+            let keys = format!(
+                "ranks = 8\nmodel.name = '{model}'
+                 parallelism = {{ pipeline = 2, micro_batches = 2, {keys}{more} }}"
+            );
+            resolved(scenario(&keys).unwrap())
+        });
+        let earlier =
+            current.replace("balances_stages = true\n", "").replace("gathers_copies = true\n", "");
+        assert_eq!(resolved(load(&earlier, &[]).unwrap()), as_then);
+    }
 }
 
 #[test]

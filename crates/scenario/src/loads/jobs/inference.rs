@@ -6,7 +6,6 @@ use fabric_model::ids::{NodeId, Priority};
 use fabric_model::invalid::{Invalid, require};
 use fabric_model::random::Random;
 use fabric_model::settings::Settings;
-use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::job::{Job, Programs};
 use fabric_model::workload::{LoadKind, Read, Reads, Storage};
@@ -116,7 +115,7 @@ impl Inference {
         let random = Random::new(seed, "requests", builder.loads.len() as u64);
         let caches = self.caches(&shape, prefill.len(), &decode, random).map_err(located)?;
 
-        let programs = self.programs(&shape, &decode, builder.topology).map_err(located)?;
+        let programs = self.programs(&shape, &decode, builder).map_err(located)?;
         let programs = builder.scale.programs(programs);
         let mut job =
             Job::new(programs, &decode, Storage::default(), builder.topology, settings)
@@ -171,7 +170,7 @@ impl Inference {
         &self,
         shape: &Shape,
         hosts: &[NodeId],
-        topology: &Topology,
+        traffic: &TrafficBuilder,
     ) -> Result<Programs, Invalid> {
         let ranks = hosts.len() as u32;
         let expert = self.expert.unwrap_or(if shape.experts > 0 { ranks } else { 1 });
@@ -183,7 +182,10 @@ impl Inference {
             &format!("a divisor of the {ranks} decode GPUs"),
         )?;
         require(expert == 1 || shape.experts > 0, "expert", "1, or give the model some `experts`")?;
-        let routes = self.routing.routes(shape, (expert, 1), hosts, topology)?;
+        let routes = self.routing.routes(shape, (expert, 1), hosts, traffic.topology)?;
+        if !traffic.is_stored {
+            routes.check_imbalance(shape)?;
+        }
         let (ranks, communicators) = Parallelism::of_experts(expert).groups(ranks, &routes);
         let mut programs = Programs { ranks, communicators, ..Programs::default() };
         let attention = self.layer_time.scaled(ATTENTION_SHARE);

@@ -87,7 +87,8 @@ impl<'a> Iteration<'a> {
         let tokens = f64::from(parallelism.micro_batch_size)
             * f64::from(shape.sequence / parallelism.context);
         let activations = VALUE_BYTES * tokens * f64::from(shape.hidden);
-        let routed = activations * f64::from(shape.experts_per_token.max(1));
+        let routed =
+            activations * f64::from(shape.experts_per_token.max(1)) * routes.load(Place::Busiest);
         let keys = shape.kv_bytes() * tokens * f64::from(parallelism.context);
         let limit = "small enough for the activations of a micro-batch to be under a petabyte";
         require(
@@ -132,8 +133,8 @@ impl<'a> Iteration<'a> {
         let (ranks, communicators) = self.parallelism.groups(self.data, self.routes);
         let mut programs = Programs { ranks, communicators, ..Programs::default() };
         let Parallelism { pipeline, virtual_stages, .. } = *self.parallelism;
-        let (layers, chunks) = (u64::from(self.shape.layers), pipeline * virtual_stages);
-        let first_layer = |chunk: u32| (layers * u64::from(chunk) / u64::from(chunks)) as u32;
+        let chunks = pipeline * virtual_stages;
+        let first_layer = |chunk: u32| self.parallelism.first_layer(self.shape.layers, chunk);
         for number in 0..pipeline {
             for &place in self.routes.places() {
                 let own = (number..chunks).step_by(pipeline as usize);
@@ -312,11 +313,18 @@ impl Stage<'_> {
         let is_shared = parallelism.tensor > 1;
         let shares_keys = step == Step::Attention && parallelism.context > 1;
         let tokens = f64::from(parallelism.micro_batch_size) * f64::from(shape.sequence);
-        let keys = shape.kv_bytes() * tokens / f64::from(parallelism.tensor);
+        let (mut parts, mut activations) = (parallelism.tensor, activations);
+        if parallelism.gathers_copies {
+            parts = parts.min(shape.kv_heads.unwrap_or(parts));
+            if step == Step::Mlp {
+                activations *= f64::from(shape.experts_per_token.max(1)) * routes.load(self.place);
+            }
+        }
+        let keys = shape.kv_bytes() * tokens / f64::from(parts);
         if is_shared && parallelism.sequence {
             builder.blocking(&name, TENSOR, AllGather, activations);
         }
-        if shares_keys && pass.is_forward {
+        if shares_keys && (pass.is_forward || parallelism.gathers_copies) {
             builder.blocking(&name, CONTEXT, AllGather, keys);
         }
         builder.compute(&name, duration);

@@ -12,7 +12,6 @@ use fabric_model::ids::{NodeId, Priority};
 use fabric_model::invalid::{Invalid, require};
 use fabric_model::random::Random;
 use fabric_model::settings::Settings;
-use fabric_model::topology::Topology;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Storage;
 use fabric_model::workload::job::{Job, Programs};
@@ -132,7 +131,7 @@ impl Jobs {
         let range = format!("from 1 to {MAX_ITERATIONS}");
         require((1..=MAX_ITERATIONS).contains(&self.iterations), "iterations", &range)
             .map_err(located)?;
-        let programs = self.programs(&hosts, builder.topology).map_err(located)?;
+        let programs = self.programs(&hosts, builder).map_err(located)?;
         let programs = builder.scale.programs(programs);
         let storage = match &self.checkpoint {
             Some(checkpoint) => checkpoint.storage(&hosts, self.placement, builder, table)?,
@@ -149,11 +148,14 @@ impl Jobs {
         builder.add_job(&self.tag, self.priority, hosts, job).map_err(at_ranks)
     }
 
-    fn programs(&self, hosts: &[NodeId], topology: &Topology) -> Result<Programs, Invalid> {
+    fn programs(&self, hosts: &[NodeId], builder: &TrafficBuilder) -> Result<Programs, Invalid> {
         let shape = self.model.shape()?;
         let parallelism @ &Parallelism { expert, tensor, .. } = &self.parallelism;
         let data = parallelism.data_degree(&shape, hosts.len())?;
-        let routes = self.routing.routes(&shape, (expert, tensor), hosts, topology)?;
+        let routes = self.routing.routes(&shape, (expert, tensor), hosts, builder.topology)?;
+        if !builder.is_stored {
+            routes.check_imbalance(&shape)?;
+        }
         let mut programs =
             Iteration::new(shape, parallelism, &self.compute, data, &routes)?.programs();
         if let Some(checkpoint) = &self.checkpoint {
@@ -172,4 +174,16 @@ impl Jobs {
         let lateness = (job.stragglers.delay + job.stragglers.jitter) * self.iterations.into();
         check_end(self.start + computing, lateness, "stragglers")
     }
+}
+
+/// Returns those of `balances_stages` and `gathers_copies` that make a difference to the job in this `table`.
+pub(crate) fn corrections_in_effect(table: &TomlNode) -> Result<Vec<&'static str>, Error> {
+    let Parallelism { tensor, pipeline, virtual_stages, context, .. } =
+        table.read("parallelism")?.unwrap_or_default();
+    let shape = table.read::<Model>("model")?.and_then(|it| it.shape().ok()).unwrap_or_default();
+    let is_uneven =
+        virtual_stages > 1 && !shape.layers.is_multiple_of(pipeline.saturating_mul(virtual_stages));
+    let has_copies = context > 1 || (tensor > 1 && shape.experts > 0);
+    let keys = [is_uneven.then_some("balances_stages"), has_copies.then_some("gathers_copies")];
+    Ok(keys.into_iter().flatten().collect())
 }

@@ -69,6 +69,8 @@ pub(super) struct Shape {
     pub expert_parameters: f64,
     pub servers_per_token: Option<u32>,
     kv_width: Option<u32>,
+    /// How many heads the keys and values have, if that is known. Tensor parallelism cannot divide a head.
+    pub kv_heads: Option<u32>,
     /// The numbers that inference caches for one token and layer, if it keeps them compressed.
     cache_width: Option<u32>,
 }
@@ -83,7 +85,7 @@ impl ModelName {
             ..Shape::default()
         };
         // These have eight heads of 128 numbers for keys, and as many for values.
-        let grouped = |shape| Shape { kv_width: Some(2 * 8 * 128), ..shape };
+        let grouped = |shape| Shape { kv_width: Some(2 * 8 * 128), kv_heads: Some(8), ..shape };
         match self {
             Self::Gpt3 => dense(175e9, 96, 12_288, 2_048),
             Self::Llama8b => grouped(dense(8.03e9, 32, 4_096, 8_192)),
@@ -124,6 +126,7 @@ impl Model {
             expert_parameters: self.expert_parameters.unwrap_or(named.expert_parameters),
             servers_per_token: self.servers_per_token.or(named.servers_per_token),
             kv_width: self.kv_width.or(named.kv_width),
+            kv_heads: named.kv_heads.filter(|_| self.kv_width.or(named.kv_width) == named.kv_width),
             cache_width: self.kv_width.or(named.cache_width),
         };
         require(shape.servers_per_token != Some(0), "model.servers_per_token", "above 0")?;

@@ -71,6 +71,12 @@ pub(super) struct Parallelism {
     /// Whether each virtual stage has buckets of its own, as in Megatron-LM. Otherwise buckets span all
     /// the layers of a pipeline stage.
     pub buckets_per_virtual_stage: bool,
+    /// Whether the layers that do not divide evenly go to the last virtual stages, so that no pipeline
+    /// stage has two more than another. Otherwise they are evenly spaced in the model.
+    pub balances_stages: bool,
+    /// Whether tensor and context groups gather what Megatron-LM's do: every routed copy of a token, whole
+    /// heads of keys and values, and those again in the backward pass. Otherwise they gather each token once.
+    pub gathers_copies: bool,
 }
 
 /// What the copies of a model divide among themselves.
@@ -105,6 +111,8 @@ impl Default for Parallelism {
             bucket: None,
             buckets_on_all_stages: false,
             buckets_per_virtual_stage: true,
+            balances_stages: true,
+            gathers_copies: true,
         }
     }
 }
@@ -165,6 +173,23 @@ impl Parallelism {
         let can_overlap = self.expert > 1 && self.sharding != Sharding::Full;
         let expected = "false, unless `expert` is above 1 and `sharding` is not \"full\"";
         require(can_overlap || !self.overlap_experts, "parallelism.overlap_experts", expected)
+    }
+
+    /// Returns the first of the model's `layers` in a `chunk`, which is a virtual stage's number in the model.
+    pub fn first_layer(&self, layers: u32, chunk: u32) -> u32 {
+        let chunks = self.pipeline * self.virtual_stages;
+        let share = |count: u32, parts: u32, of: u32| {
+            (u64::from(count) * u64::from(parts) / u64::from(of)) as u32
+        };
+        if !self.balances_stages {
+            return share(layers, chunk, chunks);
+        }
+        // The chunks of one round through the stages run in step, so only one round has two sizes.
+        let (fewest, small_chunks) = (layers / chunks, chunks - layers % chunks);
+        let stage = chunk % self.pipeline;
+        let [start, end] = [chunk - stage, chunk - stage + self.pipeline]
+            .map(|it| it * fewest + it.saturating_sub(small_chunks));
+        start + share(end - start, stage, self.pipeline)
     }
 
     /// Returns each rank's program and the members of all communicators. Each stage has a program for

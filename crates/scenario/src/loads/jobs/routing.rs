@@ -197,6 +197,16 @@ fn ranks_per_domain(
 }
 
 impl Routes {
+    /// Refuses a load above what the busiest rank would get if every token chose all of its experts.
+    pub fn check_imbalance(&self, shape: &Shape) -> Result<(), Invalid> {
+        let (ranks, chosen) = (self.servers * self.per_server, shape.experts_per_token.max(1));
+        let held = shape.experts.div_ceil(ranks).clamp(1, chosen);
+        let most = f64::from(ranks) * f64::from(held) / f64::from(chosen);
+        let limit =
+            format!("at most {most}, at which every token goes to all of one rank's experts");
+        require(self.heavy_load <= most, "routing.imbalance", &limit)
+    }
+
     /// Returns the size of an [`EXPERT_LOCAL`] communicator.
     pub fn local_ranks(&self) -> u32 {
         self.per_server
