@@ -258,3 +258,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What became of the queue's admitted faults](661-admitted-faults-of-the-queue.md)
 - [Leads on the import and the export](620-leads-on-import-and-export.md)
 - [Fuzzing again: the new readers held, and three forged run folders did not](670-fuzzing-again.md)
+- [Leaving a cluster without a loss](700-leaving-a-cluster-without-a-loss.md)
+- [When a run fits no worker, and whose run gives way](710-the-queues-rules.md)
+- [What became of the leads on the queue](711-the-queues-leads.md)
+- [Luck in marks](720-luck-in-marks.md)
+- [The live fabric's leads and admitted limits](740-leads-and-limits-of-the-live-fabric.md)
+- [Leads on files, exports and tiers](780-leads-on-files-and-exports.md)

@@ -819,3 +819,89 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A short delay on a cable's second line overruled its length](short-delay-overrules-a-cables-length-in-silence.md)
 - [`tune` gave tiers of Tomahawks a Pmax that they lack](tune-gives-tiers-of-tomahawks-a-pmax-that-they-lack.md)
 - [An upgraded cluster that had grown split in two](upgraded-cluster-that-had-grown-splits-in-two.md)
+- [An `ack` behind a refused `recv` freed unread messages](ack-behind-a-refused-recv-frees-unread-messages.md)
+- [`add-server` signed with the key of a server that had never joined](add-server-signs-with-the-key-of-a-server-that-never-joined.md)
+- [`buffer` said that no size will do if `until` had stopped its runs](buffer-says-no-size-will-do-after-until.md)
+- [`calibrate` counted a slow NIC twice](calibrate-counts-a-slow-nic-twice-as-latency-and-efficiency.md)
+- [A cluster in a copied folder cancelled the original's Slurm tasks](cluster-in-a-copied-folder-cancels-the-originals-slurm-tasks.md)
+- [A condensed run cleared an incast that caused a pause](condensed-run-clears-an-incast-that-caused-a-pause.md)
+- [A CSV was refused for a number as its title, or for a space after a quote](csv-with-a-number-for-a-title-is-refused.md)
+- [`describe` left out the messages to a checkpoint's relays](describe-leaves-out-the-legs-to-relays.md)
+- [Designs whose checkpoints went to other numbers of hosts got no note](designs-with-other-storage-for-checkpoints-are-compared.md)
+- [`cluster down` by another user hid the Slurm tasks from their owner](down-by-another-user-hides-the-slurm-tasks-from-their-owner.md)
+- [A download with a flipped bit ended its command](download-that-is-damaged-on-its-way-ends-a-command.md)
+- [Estimates charged a timeout to a QP that sends again by itself](estimates-charge-a-timeout-to-a-qp-that-sends-again.md)
+- [Estimates were sure although `nic.base_rtt` was under a step](estimates-ignore-a-base-rtt-under-a-step.md)
+- [Estimates passed a job that starves at a queue that trims](estimates-pass-a-job-that-starves-at-a-queue-that-trims.md)
+- [Estimates passed a read that meets a checkpoint](estimates-pass-a-read-that-meets-a-checkpoint.md)
+- [Estimates passed a throughput behind a strict priority](estimates-pass-a-throughput-behind-a-strict-priority.md)
+- [Estimates surely failed a small incast under DCQCN](estimates-surely-fail-a-small-incast-under-dcqcn.md)
+- [`runs fetch ID...` fetched nothing if one of the runs was deleted](fetch-by-ids-gives-nothing-if-one-is-deleted.md)
+- [The firmware's script set a port that the NIC lacks](firmware-script-sets-a-port-that-the-nic-lacks.md)
+- [A flow of another tag pooled a congested group with an idle one](flow-of-another-tag-pools-a-congested-group.md)
+- [The fluid model's RCCC went on speculating after it had heard from the receiver](fluid-rccc-speculates-after-it-has-heard-from-the-receiver.md)
+- [A fluid run surely failed repeated reads under `dcqcn-paper`](fluid-run-surely-fails-repeated-reads-under-dcqcn-paper.md)
+- [A fluid run surely failed the time paused under RCCC](fluid-run-surely-fails-the-time-paused-under-rccc.md)
+- [A split run failed for its size if one follower was busy for a moment](follower-that-was-busy-for-a-moment-fails-a-split-run.md)
+- [Two followers that could not reach each other failed a split run](followers-that-cannot-reach-each-other-fail-a-split-run.md)
+- [Heavy bit errors on one plane were priced at several times their cost](heavy-bit-errors-on-one-plane-cost-far-too-much.md)
+- [`hpcc-fct` gave a sprayed message a slowdown under 1](hpcc-fct-gives-a-sprayed-message-a-slowdown-under-one.md)
+- [The import let local variables leak into the script](import-lets-local-variables-leak-into-the-script.md)
+- [The import took a variable from the file with the shortest path](import-takes-a-variable-from-the-file-with-the-shortest-name.md)
+- [The interval of a stalled bandwidth ended too high](interval-of-a-stalled-bandwidth-ends-too-high.md)
+- [Flow files of HPCC that were joined lost their later flows in silence](joined-hpcc-flow-files-lose-flows-in-silence.md)
+- [A command could wait for ever for records that took over 20 s to send](large-records-never-cross-a-slow-link.md)
+- [A later disk expelled a restored server that was restarting](later-disk-expels-a-restored-server-that-restarts.md)
+- [A limit on a job's losses did not excuse its checkpoint](limit-on-a-jobs-losses-does-not-excuse-its-checkpoint.md)
+- [Whoever listened on a dead NIC's port got the token](listener-on-a-dead-nics-port-gets-the-token.md)
+- [A live fabric could not take a corrected law](live-fabric-cannot-take-a-corrected-law.md)
+- [A live job stopped for good when a message failed](live-job-stops-for-good-when-a-message-fails.md)
+- [A low `nic.base_rtt` gave a healthy live fabric outages](low-base-rtt-gives-a-live-fabric-outages.md)
+- [An old image of the first server counted without catching up](old-image-of-the-first-server-counts-without-catching-up.md)
+- [Old images gave way to the later list with the only copies of their results](old-images-give-way-with-the-only-copies.md)
+- [After one crash on the large worker, a small worker used up a run's tries](one-crash-lets-a-small-worker-use-up-a-runs-tries.md)
+- [Servers whose list was overruled ended with the only copies of their results](overruled-servers-end-with-the-only-copies.md)
+- [The pages of single runs showed estimates as exact figures](pages-of-runs-show-estimates-as-exact.md)
+- [A removed server's certificate stayed valid](removed-servers-certificate-stays-valid.md)
+- [A repeated fetch made a second copy of a run, after another was deleted](repeated-fetch-doubles-runs-after-a-deletion.md)
+- [A run that got its tables was committed twice, and its fetch could not be repeated](repeated-fetch-is-refused-once-a-run-gets-its-tables.md)
+- [The reruns of a sampled run had other windows](reruns-of-a-sampled-run-have-other-windows.md)
+- [A later disk expelled the servers of a rescued cluster](restart-after-a-rescue-lets-a-later-disk-expel-the-survivors.md)
+- [A restart read the whole event log into memory](restart-reads-the-whole-event-log-into-memory.md)
+- [A restart of the servers failed every run that waited for the large worker](restarted-servers-forget-the-large-worker-and-fail-the-queue.md)
+- [Restored nodes used inbox positions again, with only a warning](restored-nodes-use-inbox-positions-again.md)
+- [A far slower read was taken to test a sampled median](sampled-median-is-tested-by-a-far-slower-read.md)
+- [A sampled read missed a pause that packets meet](sampled-read-misses-a-pause-that-packets-meet.md)
+- [A sampled run bounded the time paused by parts of a collective](sampled-run-bounds-the-time-paused-by-parts-of-a-collective.md)
+- [A sampled run ignored a window that had held all of it](sampled-run-ignores-a-window-that-held-its-whole-job.md)
+- [A sampled run ignored the queues that only its windows had](sampled-run-ignores-queues-that-only-its-windows-had.md)
+- [A sampled run surely failed credit with a QP for each message](sampled-run-surely-fails-credit-with-a-qp-for-each-message.md)
+- [A sampled run surely passed a broadcast under `dcqcn-paper`](sampled-run-surely-passes-a-broadcast-under-dcqcn-paper.md)
+- [A sampled run surely passed background traffic under `dcqcn-paper`](sampled-run-surely-passes-background-traffic-under-dcqcn-paper.md)
+- [A sampled run that broke an invariant still gave figures](sampled-run-that-breaks-an-invariant-still-gives-figures.md)
+- [A sampled run with `until` wrote a summary that it could not read](sampled-run-with-until-writes-a-summary-that-it-cannot-read.md)
+- [Saving a run again with fewer reruns replaced the saved ones](saving-again-with-fewer-reruns-replaces-the-saved-ones.md)
+- [A script's default replaced an empty variable](script-default-replaces-an-empty-variable.md)
+- [`runs list nic.qps=1` also listed `nic.qps=16`](search-for-a-setting-matches-longer-numbers.md)
+- [After a second restore, a later disk expelled servers that an operator had trusted](second-restore-lets-a-later-disk-expel-trusted-servers.md)
+- [`send` did not say why it waited](send-does-not-say-why-it-waits.md)
+- [A server from before a restore took the place of a working one with its number](server-from-before-a-restore-takes-the-place-of-a-working-one.md)
+- [Slurm's tasks kept an old program after an upgrade](slurm-keeps-an-old-program.md)
+- [A helper that was too small for a run's windows was sent them again at once](small-helper-is-sent-the-same-windows-for-ever.md)
+- [A split run's leader was refused by the estimate for the whole run](split-runs-leader-is-refused-by-the-whole-runs-estimate.md)
+- [Servers that stalled as they started let a deletion take a confirmed result](stalled-servers-let-a-deletion-take-a-confirmed-result.md)
+- [Repeated stalls of etcd kept a run from ever ending](stalls-of-etcd-keep-a-run-from-ending.md)
+- [A folder of designs got the report of another command](stopped-designs-get-the-verdict-of-one.md)
+- [A sweep's file in UTF-16 was refused](sweep-file-in-utf-16-is-refused.md)
+- [A sweep said that a limit fails in runs that were stopped long before it](sweep-says-that-stopped-runs-fail-a-limit.md)
+- [A sweep whose scenarios were on absent servers held up every other](sweep-whose-scenarios-are-away-holds-up-the-queue.md)
+- [A 33rd tag turned a failed fairness into a pass](thirty-third-tag-turns-failed-fairness-into-a-pass.md)
+- [Two old disks that were once trusted expelled three working servers](two-old-disks-that-were-once-trusted-expel-three-working-servers.md)
+- [Two rates of failure had the same name](two-rates-of-failure-share-a-name.md)
+- [Requirements that could not be read counted as none](unreadable-requirements-count-as-none.md)
+- [A cycle of pauses that could not be tested passed the gate](untested-cycle-passes-the-gate.md)
+- [An upgrade stranded a journal at a former backup](upgrade-strands-a-journal-at-a-former-backup.md)
+- [An upgraded fabric refused its own nodes' folders](upgraded-fabric-refuses-its-own-nodes-folders.md)
+- [A waiting command exited with 2 in a rolling upgrade](waiting-command-exits-with-2-in-a-rolling-upgrade.md)
+- [A warning named a key of headroom that a tier overrules](warning-names-a-headroom-key-that-the-tier-overrules.md)
+- [The windows of one sampled `run` suspended every run of another owner](windows-suspend-every-run-of-another-owner.md)

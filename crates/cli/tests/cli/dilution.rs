@@ -227,7 +227,7 @@ fn flows_of_other_tags_change_no_figure_of_a_tag() {
         let test_dir = TestDir::with_scenario(
             "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 16 }\nflows = [{ file = 'f.csv' }]",
         );
-        test_dir.write("f.csv", &format!("src,dst,bytes,start_ns,tag\n{rows}"));
+        test_dir.write("f.csv", format!("src,dst,bytes,start_ns,tag\n{rows}"));
         let json = test_dir.call("run scenario.toml --json --threads 1 --out o").exits(0).stdout;
         serde_json::from_str::<serde_json::Value>(&json).unwrap()["runs"][0]["metrics"].take()
     };
