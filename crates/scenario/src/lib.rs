@@ -48,7 +48,7 @@ mod warnings;
 
 pub use advise::{AdviseTable, NamedOption, VariedKey};
 pub use aliases::{FIXED_PARAMETERS, FixedParameter, canonical_key, canonical_table};
-pub use bill::{Bill, BillItem, BillTotals, Part};
+pub use bill::{Bill, BillItem, BillTotals, Part, PriceKey};
 pub use chip::Chip;
 pub use document::nesting::{TOO_DEEP, too_deep_at};
 pub use earlier_versions::is_resolved_by_earlier_version;

@@ -6,7 +6,7 @@ use fabric_measure::phrases::{counted, listed_briefly};
 use fabric_measure::units::Bytes;
 use fabric_model::Experiment;
 use fabric_model::workload::LoadKind;
-use fabric_scenario::{Bill, Requirement, Resolved, Scenario};
+use fabric_scenario::{Bill, PriceKey, Requirement, Resolved, Scenario};
 use fabric_verdict::requirement_title;
 use toml::{Table, Value};
 
@@ -192,18 +192,41 @@ fn bills(designs: &[(&str, &Scenario)]) -> Result<Vec<Vec<(String, Bill)>>, Erro
             )));
         }
     }
+    for ((first_name, ours), (name, theirs)) in itertools::iproduct!(named(), named()) {
+        if let Some(key) = lone_omission(ours, theirs) {
+            return Err(Error::Refused(format!(
+                "the costs of {first_name} and {name} cannot be compared, because only {first_name} has parts \
+                 that need `prices.{key}`; give that figure, which may be 0"
+            )));
+        }
+    }
     Ok(all)
 }
 
 /// Returns a key by which the two costs measure different things.
-fn differently_priced(ours: &Bill, theirs: &Bill) -> Option<&'static str> {
+fn differently_priced(ours: &Bill, theirs: &Bill) -> Option<String> {
     if ours.currency != theirs.currency {
-        return Some("currency");
+        return Some("currency".to_owned());
     }
     if ours.years != theirs.years {
-        return Some("years");
+        return Some("years".to_owned());
     }
-    let mut pairs = itertools::iproduct!(&ours.items, &theirs.items);
-    let lone = pairs.find(|(a, b)| a.part == b.part && a.price.is_some() != b.price.is_some());
-    lone.map(|(item, _)| item.part.key())
+    let pairs = itertools::iproduct!(&ours.items, &theirs.items).filter(|(a, b)| a.part == b.part);
+    let mut figures = pairs.flat_map(|(a, b)| {
+        [(PriceKey::Price(a.part), a.price, b.price), (PriceKey::Watts(a.part), a.watts, b.watts)]
+    });
+    let lone = figures.find(|&(key, a, b)| a.is_some() && b.is_none() && counts(theirs, key));
+    lone.map(|(key, ..)| key.to_string())
+}
+
+/// Returns a key that a sum of `ours` lacks, for parts that the fabric of `theirs` does without. Those parts
+/// would count as free, although what stands in for them in the other fabric may not.
+fn lone_omission(ours: &Bill, theirs: &Bill) -> Option<PriceKey> {
+    (&ours.omissions() - &theirs.omissions()).into_iter().find(|&key| counts(theirs, key))
+}
+
+/// Whether the figure of this `key` belongs in the `bill`. Every design needs a cost if one has any, but a
+/// design may give no watts at all, and its power is then compared with nothing.
+fn counts(bill: &Bill, key: PriceKey) -> bool {
+    matches!(key, PriceKey::Price(_)) || bill.totals.watts.is_some()
 }

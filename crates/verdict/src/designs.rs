@@ -6,7 +6,7 @@ use fabric_measure::phrases::listed;
 use fabric_measure::text::{aligned, paragraph, printable};
 use fabric_measure::units::Plain;
 use fabric_measure::{Figure, show};
-use fabric_scenario::{Bill, BillTotals, Part};
+use fabric_scenario::{Bill, BillTotals, PriceKey};
 use serde::Serialize;
 use thousands::Separable;
 
@@ -260,19 +260,14 @@ fn common_notes(designs: &[Design]) -> Vec<String> {
     if designs.iter().any(|it| it.passes && it.result().seeds.len() == 1) {
         notes.push("That is on one seed. Add `--seeds 5` before you rely on it.".to_owned());
     }
-    let mut unpriced = BTreeSet::new();
-    for Design { bill, .. } in designs.iter().filter(|it| it.cost().is_some()) {
-        // A switch may be priced as a whole or by its ports.
-        let whole = |part| if part == Part::SwitchPort { Part::Switch } else { part };
-        let is_priced =
-            |part| bill.items.iter().any(|it| whole(it.part) == part && it.price.is_some());
-        unpriced.extend(bill.items.iter().map(|it| whole(it.part)).filter(|&it| !is_priced(it)));
-    }
-    let keys = listed(unpriced.iter().map(|it| format!("`{}`", it.key())));
-    notes.extend(
-        keys.map(|keys| format!("The costs leave out what has no price in [prices]: {keys}.")),
-    );
+    notes.extend(note_on_omissions(&designs.iter().flat_map(|it| it.bill.omissions()).collect()));
     notes
+}
+
+/// Returns a sentence that names these [omissions](Bill::omissions) of some bills, if there are any.
+pub fn note_on_omissions(keys: &BTreeSet<PriceKey>) -> Option<String> {
+    let keys = listed(keys.iter().map(|key| format!("`{key}`")))?;
+    Some(format!("The totals leave out what has no figure in [prices]: {keys}."))
 }
 
 /// Returns each reservation once, after the names of the designs that have it.

@@ -49,7 +49,7 @@ use mishaps::Mishaps;
 pub use assessment::{Assessment, requirement_title};
 pub use auto_seeds::AutoSeeds;
 pub use comparison::Comparison;
-pub use designs::{Design, DesignVerdict};
+pub use designs::{Design, DesignVerdict, note_on_omissions};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
 pub use fabric_measure::RequirementStatus;
 pub use failure_cost::{FailureCost, KindCost};

@@ -107,6 +107,8 @@ fn designs_that_cannot_be_compared_are_refused_before_any_run() {
         (design(2).replace("260us", "1ms"), "only one requires"),
         (design(2) + &PRICES.replace("USD", "EUR"), "`prices.currency`"),
         (design(2) + &PRICES.replace("nic = 100\n", ""), "`prices.nic`"),
+        (design(2) + &PRICES.replace("switch = 200, ", ""), "`prices.watts.switch`"),
+        (design(2) + &PRICES.replace("optic = 10", "optic = 10, nic = 9"), "`prices.watts.nic`"),
         (design(2) + "rate = '400Gbps'\n", "`prices.optic` has no figure for `400Gbps`"),
         (design(2) + "[prices]\nswitch = { laef = 1 }\n", "did you mean `leaf`"),
         (design(2) + "[prices]\nnic = -1\n", "out of range"),
@@ -293,4 +295,48 @@ fn no_other_command_writes_a_report_among_designs_that_have_no_verdict_yet() {
     }
     assert_refusals();
     test_dir.call("run one.toml two.toml --out o --resume").exits(0).prints("Only two meets");
+}
+
+#[test]
+fn a_part_that_only_one_design_has_needs_its_figures() {
+    let test_dir = three_designs("");
+    for (prices, lacking) in [
+        ("copper = 10", "`prices.optic`"),
+        ("copper = 10\noptic = 50", "`prices.fibre`"),
+        ("copper = 10\noptic = 50\nfibre = 0\nwatts.nic = 9", "`prices.watts.optic`"),
+    ] {
+        test_dir.write("near.toml", design(2).replace("30m", "2m") + "[prices]\n" + prices);
+        for designs in ["near.toml two.toml", "two.toml near.toml"] {
+            test_dir
+                .call(&format!("run {designs}"))
+                .exits(2)
+                .complains(lacking)
+                .complains("only two has");
+        }
+    }
+    test_dir.write("near.toml", design(2).replace("30m", "2m") + PRICES);
+    assert_eq!(verdict(&test_dir, "two.toml near.toml")["cheapest"], "near");
+}
+
+#[test]
+fn every_command_says_what_its_totals_leave_out() {
+    let test_dir = three_designs(&PRICES.replace("fibre = 5\n", ""));
+    for command in ["run two.toml", "describe", "sweep --vary topology.leaf_uplinks=1,2"] {
+        test_dir.call(&format!("{command} one.toml")).exits(0).prints("`fibre` and `watts.nic`");
+    }
+}
+
+#[test]
+fn advice_does_not_call_a_purchase_free_because_its_parts_have_no_price() {
+    let test_dir = three_designs("");
+    let hardware = "[prices]\ncopper = 10\n[[advise.options]]\nname = 'optical uplinks'\n\
+        set = ['topology.leaf_spine.rate=400Gbps', 'topology.leaf_spine.medium=fibre']\n";
+    test_dir.write("near.toml", design(1).replace("30m", "2m") + hardware);
+    let advise = |flags: &str| {
+        test_dir
+            .call(&format!("advise near.toml --budget 30 --seeds 1 --fresh-seeds 2 {flags}"))
+            .exits(0)
+    };
+    advise("").prints("Optical uplinks (hardware)");
+    advise("--set prices.optic=50 --set prices.fibre=5").prints("(hardware, price 190)");
 }

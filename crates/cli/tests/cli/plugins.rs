@@ -387,6 +387,24 @@ fn every_command_says_how_a_law_failed() {
 }
 
 #[test]
+fn a_law_that_fails_makes_the_gate_incomplete_whatever_the_other_schemes_do() {
+    let scenario = format!("{INCAST}[requirements]\nread_p99 = \"1s\"\n");
+    let test_dir = TestDir::with_scenario(&scenario);
+    test_dir.write("other.toml", scenario);
+    build_mine(&test_dir, &on_ack("__builtin_trap();"));
+    for words in [
+        "scenario.toml --scheme mine.wasm --out alone",
+        "scenario.toml --scheme mine.wasm,dctcp --out o",
+        "scenario.toml --scheme mine.wasm,dctcp --out o --resume",
+        "o --resume",
+        "scenario.toml other.toml --scheme mine.wasm,dctcp --out designs",
+    ] {
+        test_dir.call(&format!("run {words} --require")).exits(3).complains("`on_ack` trapped");
+    }
+    test_dir.call("run scenario.toml --scheme dctcp --out o --resume --require").exits(0);
+}
+
+#[test]
 fn no_hop_is_later_than_its_ack_under_the_fluid_engine() {
     let test_dir = TestDir::with_scenario(MIXED);
     for pmax in [0, 1] {

@@ -96,3 +96,20 @@ fn no_search_draws_a_conclusion_from_runs_that_were_stopped() {
     let slow = "--scheme pfc-only --scheme hpcc --set scheme.hpcc.set.packet.payload=128B --until 250us --seeds 1";
     test_dir.call(&format!("buffer scenario.toml {slow}")).exits(0).prints("is sure to pass");
 }
+
+#[test]
+fn stop_at_miss_changes_the_answer_of_no_search() {
+    let scenario = "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 5 }\n\
+        reads = [{ clients = '0', servers = '1-4', bytes = '256KiB', count = 10, every = '1ms' }]\n\
+        requirements.read_max = 'under 85us'\n";
+    for search in ["tune --budget 4", "buffer", "advise --budget 8"] {
+        let [whole, stopping] = ["", "stop_at_miss = true"].map(|setting| {
+            let test_dir = TestDir::with_scenario(&format!("{scenario}{setting}"));
+            let ended =
+                test_dir.call(&format!("{search} scenario.toml --seeds 1 --fresh-seeds 2 --out o"));
+            assert!(test_dir.path("o/sweep.csv").exists());
+            ended.stdout
+        });
+        assert_eq!(whole, stopping);
+    }
+}

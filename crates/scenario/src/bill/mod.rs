@@ -1,10 +1,12 @@
 //! The bill of a fabric: the `parts` that it is built from, at the user's `prices`.
 
+mod omissions;
 mod parts;
 mod prices;
 
 use serde::Serialize;
 
+pub use omissions::PriceKey;
 pub(crate) use prices::Prices;
 
 /// What a fabric is built from, and what that costs. Servers and their scale-up links are no part of it.

@@ -1,13 +1,22 @@
 //! Prices hardware by what it adds to the cost of the parts in `[prices]`.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::{Arc, Mutex};
+
+use fabric_scenario::PriceKey;
 
 use super::{Catalogue, Change, Class};
 use crate::{Error, Overrides};
 
 /// The cost of the parts under each list of overrides that has been asked about, since loading a scenario is slow.
-pub(super) type KnownCosts = Arc<Mutex<HashMap<Overrides, Option<f64>>>>;
+pub(super) type KnownCosts = Arc<Mutex<HashMap<Overrides, Option<CostOfParts>>>>;
+
+/// What a fabric costs, and what that leaves out.
+#[derive(Debug, Clone)]
+pub(super) struct CostOfParts {
+    amount: f64,
+    omissions: BTreeSet<PriceKey>,
+}
 
 impl Catalogue {
     /// Gives hardware that has no price of its own what it adds to the cost of the parts if it is bought alone.
@@ -41,18 +50,32 @@ impl Catalogue {
     }
 
     /// Returns the cost of the fabric with these `changes`, unless it has no prices or they cannot be run.
+    /// There is none either if they bring in a part without a price, since they would seem to save what it replaces.
     fn cost_of_parts(&self, changes: &[Change]) -> Result<Option<f64>, Error> {
+        let Some(before) = self.known_cost(&[])? else { return Ok(None) };
+        let after = self.known_cost(changes)?;
+        Ok(after.filter(|it| it.omissions.is_subset(&before.omissions)).map(|it| it.amount))
+    }
+
+    fn known_cost(&self, changes: &[Change]) -> Result<Option<CostOfParts>, Error> {
         let (overrides, known) = (self.overrides(changes), || {
             self.known_costs.lock().expect("nothing panics while it is locked")
         });
-        if let Some(&cost) = known().get(&overrides) {
-            return Ok(cost);
+        if let Some(cost) = known().get(&overrides) {
+            return Ok(cost.clone());
         }
         let cost = match self.load(changes) {
-            Ok(scenario) => scenario.bill(self.label(), &scenario)?.totals.cost,
+            Ok(scenario) => {
+                let bill = scenario.bill(self.label(), &scenario)?;
+                let mut omissions = bill.omissions();
+                omissions.retain(|key| {
+                    matches!(key, PriceKey::Price(_)) || bill.totals.energy.is_some()
+                });
+                bill.totals.cost.map(|amount| CostOfParts { amount, omissions })
+            }
             Err(_) => None,
         };
-        known().insert(overrides, cost);
+        known().insert(overrides, cost.clone());
         Ok(cost)
     }
 }

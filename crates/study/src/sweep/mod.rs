@@ -8,11 +8,12 @@ mod parts;
 mod table;
 mod verdicts;
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::atomic::AtomicBool;
 
 use fabric_measure::Requirement;
-use fabric_scenario::BillTotals;
+use fabric_scenario::{BillTotals, PriceKey};
 use fabric_verdict::note_on_domains;
 
 pub use file::SweepFile;
@@ -50,6 +51,8 @@ pub struct Plan {
     points: Vec<(Range<usize>, Vec<Requirement>, Option<String>)>,
     /// The parts of each job's fabric.
     parts: Vec<BillTotals>,
+    /// What any of their sums leave out.
+    omissions: BTreeSet<PriceKey>,
 }
 
 /// The jobs of one point.
@@ -57,6 +60,7 @@ struct Point {
     name: String,
     jobs: Vec<Job>,
     parts: Vec<BillTotals>,
+    omissions: BTreeSet<PriceKey>,
     requirements: Vec<Requirement>,
     warnings: Vec<String>,
     note_on_domains: Option<String>,
@@ -99,14 +103,16 @@ impl Sweep {
         let (labels, seeds) = (scenario.labels(), self.seeds.of(&scenario)?);
         require_few((points * labels.len()).saturating_mul(self.seeds.count as usize))?;
         let jobs = labels.iter().flat_map(|label| planner.jobs(&scenario, label, seeds.clone()));
-        let mut parts = Vec::new();
+        let (mut parts, mut omissions) = (Vec::new(), BTreeSet::new());
         for label in labels {
             let bill =
                 scenario.bill(label, &scenario).map_err(|error| Error::at(changes, error))?;
             parts.extend(seeds.clone().map(|_| bill.totals));
+            omissions.extend(bill.omissions());
         }
         Ok(Point {
             parts,
+            omissions,
             name: scenario.name().to_owned(),
             jobs: jobs.collect(),
             requirements: scenario.requirements().to_vec(),
@@ -166,6 +172,7 @@ impl Plan {
         ));
         self.batch.name = point.name;
         self.parts.extend(point.parts);
+        self.omissions.extend(point.omissions);
         self.batch.jobs.extend(point.jobs.into_iter().map(|job| (job, values.clone())));
         for warning in point.warnings {
             if !self.warnings.contains(&warning) {

@@ -2,7 +2,9 @@
 
 use std::path::Path;
 
+use fabric_measure::text::paragraph;
 use fabric_scenario::BillTotals;
+use fabric_verdict::note_on_omissions;
 use itertools::Itertools;
 
 use super::Plan;
@@ -36,7 +38,8 @@ impl Plan {
         });
         let titles = by_scheme.then_some("scheme").into_iter().chain(COLUMNS).map(str::to_owned);
         let header = self.batch.varied.iter().cloned().chain(titles).collect();
-        format!("\n\nParts:\n{}", text_table(header, rows.dedup()))
+        let note = note_on_omissions(&self.omissions).map(|it| format!("\n{}", paragraph(&it)));
+        format!("\n\nParts:\n{}{}", text_table(header, rows.dedup()), note.unwrap_or_default())
     }
 
     fn columns_of_parts(&self) -> Vec<(String, Cells)> {

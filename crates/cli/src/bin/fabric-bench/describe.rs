@@ -8,6 +8,7 @@ mod servers;
 use std::cmp::Ordering::{Equal, Greater, Less};
 use std::collections::BTreeMap;
 
+use fabric_bench::verdict::note_on_omissions;
 use fabric_measure::phrases::counted;
 use fabric_measure::text::printable;
 use fabric_measure::units::{Bytes, Nanos, Plain};
@@ -96,14 +97,17 @@ pub fn describe(args: &ScenarioArgs) -> Outcome {
     }
 }
 
-fn parts(Bill { totals, currency, .. }: &Bill) -> String {
+fn parts(bill @ Bill { totals, currency, .. }: &Bill) -> String {
     let BillTotals { switches, optics, cables, nics, .. } = totals;
     let currency = currency.as_ref().map(|it| printable(format!(" {it}"))).unwrap_or_default();
     let cost = totals
         .cost
         .map(|it| format!(" At your prices they cost {it:.0}{currency}."))
         .unwrap_or_default();
-    format!("Parts: switches {switches}, optics {optics}, cables {cables}, NICs {nics}.{cost}")
+    let note = note_on_omissions(&bill.omissions()).map(|it| format!("\n{it}")).unwrap_or_default();
+    format!(
+        "Parts: switches {switches}, optics {optics}, cables {cables}, NICs {nics}.{cost}{note}"
+    )
 }
 
 /// Prints the algorithm, protocol and channels that NCCL chooses, once if all variants have the same.

@@ -16,6 +16,7 @@ use super::candidate::{Candidate, Expense};
 use super::correction::corrected;
 use super::cuts::Cut;
 use super::goal::{Goal, shortfall};
+use super::scenario_file::edited;
 use super::screening::Screen;
 use crate::changes::{Catalogue, Change};
 use crate::search_runs::Candidate as JobGroup;
@@ -410,8 +411,16 @@ impl Trials {
         self.survives_cuts || self[id].surveyed_seeds.contains(&seed)
     }
 
+    /// The job of a whole run. Candidates that miss are compared by their figures, and a run that stops at its
+    /// miss has none. So only a [`Screen`] sets `stop_at_miss`, whatever the user's scenario says.
     fn job_of(&self, candidate: &Candidate, seed: u64) -> Job {
-        self.planner.jobs(&candidate.scenario, candidate.label(), seed..seed + 1).remove(0)
+        let job =
+            self.planner.jobs(&candidate.scenario, candidate.label(), seed..seed + 1).remove(0);
+        if !candidate.scenario.stops_at_miss() {
+            return job;
+        }
+        edited(job, |scenario| _ = scenario.remove("stop_at_miss"))
+            .expect("no setting needs `stop_at_miss`")
     }
 
     /// Lets the first run of each of these trials be an estimate, where that is cheaper.

@@ -72,7 +72,7 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     let verdict = DesignVerdict::of(designs, notes);
     publish(&verdict, &out, output, &details)?;
     let ending = Ending {
-        is_complete: true,
+        is_complete: endings.iter().all(|ending| ending.is_complete),
         went_as_asked: endings.iter().all(|ending| ending.went_as_asked),
         passes: endings.iter().any(|ending| ending.passes),
         may_pass_later: endings.iter().any(|ending| ending.may_pass_later),

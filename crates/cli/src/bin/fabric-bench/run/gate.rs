@@ -8,7 +8,7 @@ use crate::exit::{Exit, Failure};
 /// What the exit code depends on.
 #[derive(Clone, Copy)]
 pub struct Ending {
-    /// Whether every run has a result, which a deadlock is too.
+    /// Whether every run has a result, which a deadlock is too. A run whose plug-in or model failed has none.
     pub is_complete: bool,
     /// Whether every run finished, or reached the time at which it was asked to stop.
     pub went_as_asked: bool,
@@ -32,6 +32,8 @@ impl Ending {
         let lacks_runs = is_folder
             && (missing().next().is_some()
                 || results.is_some_and(|it| it.verdict().needs_more_seeds()));
+        let has_failed_run =
+            runs().any(|run| run.reason.as_deref() == Some(Summary::INVARIANT_VIOLATED));
         let mut schemes = results.iter().flat_map(|results| &results.verdict().schemes);
         Self {
             may_pass_later: schemes.any(|it| {
@@ -39,7 +41,7 @@ impl Ending {
                     && missing().any(|run| run.scheme == it.scheme)
                     && runs().any(|run| run.scheme == it.scheme)
             }),
-            is_complete: simulated.is_complete() && !lacks_runs,
+            is_complete: simulated.is_complete() && !lacks_runs && !has_failed_run,
             went_as_asked: runs().all(|run| {
                 run.status == Status::Finished || run.reason.as_deref() == Some(Summary::TIME_LIMIT)
             }),
