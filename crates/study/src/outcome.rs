@@ -2,7 +2,9 @@
 
 use std::collections::BTreeSet;
 
+use fabric_measure::Metrics;
 use fabric_records::Summary;
+use fabric_verdict::CERTAIN_MISS;
 use serde::{Deserialize, Serialize};
 
 use crate::MeasuredRun;
@@ -34,6 +36,13 @@ impl Outcome {
             Self::Failed(why) => Some(why),
             Self::Pending => None,
         }
+    }
+}
+
+impl MeasuredRun {
+    /// Its figures, unless `stop_at_miss` stopped it. Those are then a forecast, which serves only to rank candidates.
+    pub fn observed_metrics(&self) -> Option<&Metrics> {
+        (self.summary.reason.as_deref() != Some(CERTAIN_MISS)).then_some(&self.metrics)
     }
 }
 

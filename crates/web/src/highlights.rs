@@ -37,7 +37,7 @@ pub struct Highlights {
 
 impl Highlights {
     pub fn of(run: &MeasuredRun) -> Self {
-        let MeasuredRun { metrics, requirements, .. } = run;
+        let requirements = &run.requirements;
         let result = run.result();
         // A requirement such as "no overflow" has a figure that is nearly always 0.
         let required = requirements.iter().filter(|it| it.limit > 0.0).map(|it| it.key());
@@ -47,9 +47,9 @@ impl Highlights {
                 keys.push(key);
             }
         }
-        let figures = keys
-            .iter()
-            .filter_map(|key| Some((key.title(), show(key.metric.unit(), metrics.get(key)?))));
+        let figures = keys.iter().filter_map(|key| {
+            Some((key.title(), show(key.metric.unit(), run.observed_metrics()?.get(key)?)))
+        });
         Self {
             requirements: requirements.clone(),
             is_left_out: false,

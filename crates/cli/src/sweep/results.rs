@@ -174,9 +174,9 @@ impl<'a> SweepRun<'a> {
         Some(&self.outcome.measured()?.summary)
     }
 
-    /// The run's figures, if it has a result.
+    /// The run's figures, if it has a result and `stop_at_miss` did not stop it.
     pub fn metrics(self) -> Option<&'a Metrics> {
-        Some(&self.outcome.measured()?.metrics)
+        self.outcome.measured()?.observed_metrics()
     }
 
     /// The two ends of the range in which a packet run's figure is expected, if this run's is an estimate.

@@ -215,11 +215,12 @@ impl RunResult {
     }
 }
 
-/// Opens the run in `dir`, if it has this `summary` but for the count of copies.
+/// Opens the run in `dir`, if it has this `summary` but for the count of copies and for how it was asked for.
 fn open_if_same(dir: &Path, summary: &Summary) -> Option<Run> {
     let run = ensure_plain_folder(dir).and_then(|()| Run::open(dir)).ok()?;
-    let Summary { saved, copies, .. } = run.summary;
-    (run.summary == Summary { saved, copies, ..summary.clone() }).then_some(run)
+    let Summary { saved, copies, asked_unix_micros, auto_seeds, .. } = run.summary;
+    (run.summary == Summary { saved, copies, asked_unix_micros, auto_seeds, ..summary.clone() })
+        .then_some(run)
 }
 
 /// Opens the run in `dir`, if it is intact and has this `summary`, and updates its count of copies.
@@ -227,8 +228,8 @@ fn fetched_before(dir: &Path, summary: Summary) -> Result<Run> {
     let run = open_if_same(dir, &summary).filter(|run| run.verify().is_ok());
     let exists = || Kind::Invalid.because(fabric_records::Error::Exists(dir.to_owned()));
     let mut run = run.ok_or_else(exists)?;
-    if run.summary != summary {
-        run.summary = summary;
+    if (run.summary.saved, run.summary.copies) != (summary.saved, summary.copies) {
+        run.summary = Summary { saved: summary.saved, copies: summary.copies, ..run.summary };
         run.write_summary()?;
     }
     Ok(run)

@@ -298,6 +298,9 @@ fn unaimed_cuts_note(trials: &Trials, answer: TrialId) -> Option<String> {
     }
     let why = match run.summary.path_records {
         Some(PathRecords::Congested) => "Its packets take many paths",
+        Some(PathRecords::All) if run.summary.condensed.is_none() => {
+            "It has more loads and jobs than cuts"
+        }
         _ => "Its runs do not record every packet's path",
     };
     let timeout = trials[answer].candidate.timeouts.nic;

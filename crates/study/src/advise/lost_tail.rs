@@ -1,12 +1,15 @@
-//! What a lost last packet would cost a run in which no cut can be aimed at one.
+//! What a lost last packet would cost a run, as far as cuts cannot show it.
 //!
 //! Such a packet waits for a whole timeout. Its link and its time are known only if the run has a row for
 //! each message and a path for each QP. In any other run the cuts miss it, and a long timeout would pass by luck.
+//!
+//! A timeout that is shorter than the reconvergence of routes can recur, since the packet may take the failed link
+//! again. That depends on the link, the moment and the hashes, so no few cuts find the worst, even if they are aimed.
 
 use fabric_explain::{Cause, Diagnosis};
 use fabric_measure::{Figure, Metric, MetricKey};
-use fabric_model::units::Duration;
 use fabric_records::{Load, LoadKind, PathRecords};
+use itertools::Itertools;
 
 use super::candidate::Timeouts;
 use crate::MeasuredRun;
@@ -19,10 +22,30 @@ pub(super) fn can_aim_at_last_packets(run: &MeasuredRun) -> bool {
         && run.weak_points.iter().filter(|it| !it.is_early).count() <= MAX_WEAK_POINTS
 }
 
-/// Returns a `run` as it would be if one operation of each load took one of these `timeouts` longer.
-pub(super) fn with_lost_tails(run: &MeasuredRun, timeouts: Timeouts) -> MeasuredRun {
+/// Returns the most nanoseconds for which a failed link can stop a QP of this `run`, or 0 if the cuts show that.
+/// The first is for the NIC's timeout, and the second for NCCL's.
+pub(super) fn unseen_waits_ns(run: &MeasuredRun, timeouts: Timeouts) -> [f64; 2] {
+    [timeouts.nic, timeouts.nccl].map(|timeout| match run.busiest_link {
+        None => 0.0,
+        // A packet that is sent again just before the routes change is lost too.
+        Some(_) if timeout < timeouts.reconvergence => {
+            (timeouts.reconvergence + timeout).as_nanos() as f64
+        }
+        Some(_) if can_aim_at_last_packets(run) => 0.0,
+        Some(_) => timeout.as_nanos() as f64,
+    })
+}
+
+/// Returns a `run` as it would be if one operation of each load took its one of these `waits_ns` longer.
+pub(super) fn with_lost_tails(run: &MeasuredRun, waits_ns: [f64; 2]) -> MeasuredRun {
     let mut result = run.clone();
-    let delayed = |key: &MetricKey, figure| delayed(run, key, figure, timeouts).unwrap_or(figure);
+    let delayed = |key: &MetricKey, figure| {
+        let jobs = jobs_of(run, key);
+        let alone = jobs.is_empty().then_some(None);
+        let each = jobs.into_iter().map(Some).chain(alone);
+        let figures = each.filter_map(|job| delayed(run, key, figure, job, waits_ns));
+        figures.min_by(|&a, &b| key.metric.better().lead(a, b).total_cmp(&0.0)).unwrap_or(figure)
+    };
     // Another load than before may then have the worst figure.
     let worst = |key: &MetricKey, figure_of: &dyn Fn(&MetricKey) -> Option<f64>| {
         let is_part =
@@ -43,7 +66,7 @@ pub(super) fn with_lost_tails(run: &MeasuredRun, timeouts: Timeouts) -> Measured
     for requirement in &run.requirements {
         if result.metrics.meets(requirement, &result.sources) == Some(false) {
             let evidence =
-                "This figure includes one timeout, for a last packet that a failed link loses.";
+                "This figure includes the wait for a last packet that a failed link loses.";
             let waits = [(Cause::Fault, 1.0)].into();
             let diagnosis = Diagnosis { waits, ..Diagnosis::unknown(evidence) };
             result.diagnoses.push((requirement.clone(), diagnosis));
@@ -52,19 +75,19 @@ pub(super) fn with_lost_tails(run: &MeasuredRun, timeouts: Timeouts) -> Measured
     result
 }
 
-/// The `figure` for this `key` after one timeout, unless a single operation cannot move it.
-fn delayed(run: &MeasuredRun, key: &MetricKey, figure: f64, timeouts: Timeouts) -> Option<f64> {
+/// The `figure` for this `key` after one wait, which strikes this `job` if the key has any. There is none if a
+/// single operation cannot move the figure.
+fn delayed(
+    run: &MeasuredRun,
+    key: &MetricKey,
+    figure: f64,
+    job: Option<&Load>,
+    [nic_ns, nccl_ns]: [f64; 2],
+) -> Option<f64> {
     use Metric::*;
-    // A packet that is sent again before the routes have changed is lost again.
-    let [nic_ns, nccl_ns] = [timeouts.nic, timeouts.nccl].map(|timeout: Duration| {
-        let timeout_ns = timeout.as_nanos().max(1);
-        timeouts.reconvergence.as_nanos().div_ceil(timeout_ns).max(1) as f64 * timeout_ns as f64
-    });
     let source = run.sources.get(key);
-    let tag = key.load.as_ref().or(source.and_then(|it| it.load.as_ref()));
-    let job = run.summary.loads.iter().find(|load| is_job_with(load, tag));
     let iterations = job.map_or(1, |it| it.operations.max(1));
-    let wait_ns = match (job, tag) {
+    let wait_ns = match (job, tag_of(run, key)) {
         (Some(_), Some(_)) => nccl_ns,
         (Some(_), None) => nccl_ns.max(nic_ns),
         (None, _) => nic_ns,
@@ -101,6 +124,26 @@ fn delayed(run: &MeasuredRun, key: &MetricKey, figure: f64, timeouts: Timeouts) 
         PausedShare | PausedShareMax | PauseFrames | LongestPause | PeakQueue | PeakBuffer
         | Overflow | Drops | TrimmedPackets | Undelivered | Deadlocks => None,
     }
+}
+
+/// The tag of the load that has the figure for this `key`. There is none if the key must stand for all loads,
+/// because they are too many to have figures of their own.
+fn tag_of<'a>(run: &'a MeasuredRun, key: &'a MetricKey) -> Option<&'a String> {
+    let has_parts =
+        || run.metrics.iter().any(|(it, _)| it.metric == key.metric && it.load.is_some());
+    key.load.as_ref().or_else(|| run.sources.get(key)?.load.as_ref().filter(|_| has_parts()))
+}
+
+/// Returns the jobs that the figure for this `key` covers, each at the largest of its sizes.
+fn jobs_of<'a>(run: &'a MeasuredRun, key: &MetricKey) -> Vec<&'a Load> {
+    let size = |load: &Load| match load.kind {
+        LoadKind::Collective { bytes, .. } => Some(bytes),
+        _ => None,
+    };
+    let tag = tag_of(run, key);
+    let loads = run.summary.loads.iter().filter(|load| is_job_with(load, tag));
+    let by_job = loads.into_grouping_map_by(|load| (size(load).is_some(), load.job));
+    by_job.max_by_key(|_, load| size(load)).into_values().collect()
 }
 
 /// Whether a `load` is a job whose collectives have this `tag`, or any job if there is no tag.

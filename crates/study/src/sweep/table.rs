@@ -46,7 +46,7 @@ struct Row<'a> {
 
 impl Row<'_> {
     fn figure(&self, key: impl Into<MetricKey>) -> Option<f64> {
-        self.outcome.measured()?.metrics.get(key)
+        self.outcome.measured()?.observed_metrics()?.get(key)
     }
 
     fn interval(&self, key: &MetricKey) -> Option<[f64; 2]> {
@@ -102,7 +102,7 @@ impl Row<'_> {
             trouble: self.warning(),
             is_missing: measured.is_none(),
             termination: measured.map(|it| Termination::of(&it.summary)),
-            metrics: measured.map(|it| it.metrics.clone()).unwrap_or_default(),
+            metrics: measured.and_then(|it| it.observed_metrics().cloned()).unwrap_or_default(),
             sources: measured.map(|it| it.judged_sources()).unwrap_or_default(),
             requirements: self.requirements().to_vec(),
             watchdog: self.watchdog(),

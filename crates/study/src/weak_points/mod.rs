@@ -11,7 +11,9 @@ use std::collections::{BTreeMap, BTreeSet, HashMap};
 use fabric_measure::{Loads, Metric, Metrics, Requirement, Setup};
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
-use fabric_records::{Engine, Error, MessageRow, PathRecords, PortRow, Records, Summary, Tier};
+use fabric_records::{
+    Engine, Error, LoadKind, MessageRow, PathRecords, PortRow, Records, Summary, Tier,
+};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
@@ -232,6 +234,8 @@ struct TargetsOfTag {
     operations: HashMap<Target, Operation>,
     /// How many operations they were chosen from.
     count: u64,
+    /// The longest operation of each job that has the tag, by the job's kind and number.
+    longest_of_jobs: BTreeMap<(bool, u32), Operation>,
 }
 
 /// Returns the target of each load that a `requirement` covers, after the room that the load leaves under it.
@@ -245,6 +249,11 @@ fn covered<'a>(
     let by_tag = metrics.iter().filter(|(key, _)| key.metric == *metric);
     let by_tag = BTreeMap::from_iter(by_tag.filter_map(|(key, it)| Some((key.load.as_ref()?, it))));
     let named = targets.iter().filter(|(tag, _)| load.as_ref().is_none_or(|load| load == *tag));
+    // A job's figure is a mean over its own iterations, so a cut in another job says nothing of it. Each
+    // tag has its turn before those of its further jobs.
+    let of_jobs = named.clone().filter(|_| is_taken_for_each_job(*metric));
+    let of_jobs =
+        of_jobs.flat_map(|(tag, it)| it.longest_of_jobs.values().map(move |it| (tag, it)));
     let named =
         named.filter_map(|(tag, it)| Some((tag, &it.operations[&target_of(*metric, it.count)?])));
     // Any cut loses packets, so one is enough for a count of losses.
@@ -255,16 +264,37 @@ fn covered<'a>(
     // If a run has many tags, its loads have no figures of their own.
     let figure =
         |tag| if by_tag.is_empty() { metrics.get(*metric) } else { by_tag.get(tag).copied() };
-    named.filter_map(|(tag, it)| Some((requirement.margin(figure(tag)?), it))).collect()
+    let of_tags = named.filter_map(|(tag, it)| Some((requirement.margin(figure(tag)?), it)));
+    of_tags.chain(of_jobs.filter_map(|(tag, it)| figure(tag).map(|_| (f64::MAX, it)))).collect()
+}
+
+/// Whether a `metric` is that of the worst job.
+fn is_taken_for_each_job(metric: Metric) -> bool {
+    use Metric::*;
+    matches!(
+        metric,
+        CollectiveTime
+            | BusBandwidth
+            | BusBandwidthMin
+            | IterationTime
+            | IterationP99
+            | ExposedCommunication
+            | CriticalCollectiveTime
+    )
 }
 
 fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targets, Error> {
     let loads = Loads::of(summary);
     let leaf = |host: u32| fabric.topology.ports(NodeId(host)).first().map(|it| it.peer);
     let mut targets = Targets::new();
-    let mut offer = |tag: &str, new: Operation| {
-        let TargetsOfTag { operations: of_tag, count } = targets.entry(tag.to_owned()).or_default();
+    let mut offer = |tag: &str, job: Option<(bool, u32)>, new: Operation| {
+        let TargetsOfTag { operations: of_tag, count, longest_of_jobs } =
+            targets.entry(tag.to_owned()).or_default();
         *count += 1;
+        let is_shorter = |kept| Target::Longest.rank(kept) < Target::Longest.rank(&new);
+        if let Some(job) = job.filter(|job| longest_of_jobs.get(job).is_none_or(is_shorter)) {
+            longest_of_jobs.insert(job, new.clone());
+        }
         for target in [Target::Longest, Target::Last, Target::First, Target::Smallest] {
             if of_tag.get(&target).is_none_or(|kept| target.rank(kept) < target.rank(&new)) {
                 of_tag.insert(target, new.clone());
@@ -280,13 +310,15 @@ fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targ
         }
         let alone = || Operation { start_ns, end_ns, last: message.clone() };
         let Some((load, number)) = loads.owner(message.id) else {
-            return offer(&message.tag, alone());
+            return offer(&message.tag, None, alone());
         };
         // Each kind of a job's traffic has a tag of its own.
         let of_kind = (*message.tag != *load.tag).then(|| Some(message.tag.clone()));
+        let job = load.job.map(|it| (matches!(load.kind, LoadKind::Job { .. }), it));
         for kind in [None].into_iter().chain(of_kind) {
-            let all =
-                operations.entry((&load.tag, kind, load.first_id, number)).or_insert_with(alone);
+            let all = operations
+                .entry((&load.tag, kind, job, load.first_id, number))
+                .or_insert_with(alone);
             all.start_ns = all.start_ns.min(start_ns);
             if end_ns > all.end_ns {
                 *all = Operation { start_ns: all.start_ns, ..alone() };
@@ -295,8 +327,8 @@ fn targets(summary: &Summary, records: &Records, fabric: &Fabric) -> Result<Targ
     };
     records.messages.for_each(&mut add)?;
     records.transfers.for_each(|transfer| add(&transfer.as_message()))?;
-    for ((tag, kind, ..), operation) in operations {
-        offer(kind.as_deref().unwrap_or(tag), operation);
+    for ((tag, kind, job, ..), operation) in operations {
+        offer(kind.as_deref().unwrap_or(tag), job, operation);
     }
     Ok(targets)
 }

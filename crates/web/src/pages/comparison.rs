@@ -15,7 +15,7 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
     let picks = Vec::from_iter(runs.iter().map(|run| ("run", &run.entry.id)));
     let picks = serde_urlencoded::to_string(picks).expect("an id is plain text");
     let figure = |run: &RunDetails, key: &MetricKey| {
-        let figure = run.result.as_ref().and_then(|it| it.metrics.get(key));
+        let figure = run.result.as_ref().and_then(|it| it.observed_metrics()?.get(key));
         figure.map_or("–".to_owned(), |figure| show(key.metric.unit(), figure))
     };
     let body = html! {

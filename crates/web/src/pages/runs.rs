@@ -172,8 +172,8 @@ pub(super) fn estimate(key: &MetricKey, sources: &Provenances) -> Markup {
     html! { @if let Some(words) = words { " " span.soft { "(" (words) ")" } } }
 }
 
-fn figures(MeasuredRun { summary, metrics, sources, .. }: &MeasuredRun) -> Markup {
-    let rows = metrics.iter().map(|(key, figure)| {
+fn figures(run @ MeasuredRun { summary, sources, .. }: &MeasuredRun) -> Markup {
+    let rows = run.observed_metrics().into_iter().flat_map(|it| it.iter()).map(|(key, figure)| {
         let remark = sources.get(key).map(|source| source.remark(key.metric)).unwrap_or_default();
         html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (estimate(key, sources)) (remark) } }
     });

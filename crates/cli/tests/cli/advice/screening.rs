@@ -63,6 +63,12 @@ fn a_hopeless_run_stops_early_in_every_placement_with_a_forecast_of_its_figure()
     let bandwidth = |run: &Value| run["metrics"]["bus_bandwidth"].as_f64().unwrap();
     let ratio = bandwidth(&stored(&test_dir)[0]) / bandwidth(&whole);
     assert!((0.67..1.5).contains(&ratio), "{ratio}");
+    let mut table = csv::Reader::from_path(test_dir.path("out/sweep.csv")).unwrap();
+    let row: crate::harness::Row = table.deserialize().next().unwrap().unwrap();
+    assert_eq!(
+        ["requirements", "bus_bandwidth", "undelivered"].map(|it| &row[it]),
+        ["fail", "", ""]
+    );
 }
 
 #[test]

@@ -217,3 +217,44 @@ fn early_cuts_take_no_place_of_those_at_the_longest_reads() {
     let (advice, ended) = advise(&test_dir, PINNED);
     assert_eq!(advice["outcome"], "not_found", "{}", ended.stdout);
 }
+
+const SMALL_CLOS: &str = "schemes = ['dcqcn']\nrouting.reconvergence = '10us'\n\
+    topology = { kind = 'clos', hosts_per_leaf = 2, leaves = 2, spines = 2 }\n";
+
+fn survives_as_it_is(scenario: &str) -> bool {
+    let flags = format!("{PINNED} --pin nccl,pfc,placement --budget 60");
+    advise(&TestDir::with_scenario(scenario), &flags).0["outcome"] == "meets"
+}
+
+#[test]
+fn each_of_the_jobs_that_share_a_tag_must_outlast_a_timeout() {
+    for records in ["", "records.max_slice_rows = 10"] {
+        let survives = |limit| {
+            survives_as_it_is(&format!(
+                "{SMALL_CLOS}{records}\nnic.rto = '1048576ns'\nnccl.rto = '1048576ns'\nrequirements.collective_time = '{limit}'\n\
+                 training = [{{ ranks = '0,2', bytes = '256KiB', iterations = 20 }}, {{ ranks = '1,3', bytes = '64KiB', start = '300us' }}]"
+            ))
+        };
+        assert_eq!(["400us", "3ms"].map(survives), [false, true], "{records}");
+    }
+}
+
+#[test]
+fn a_timeout_is_set_against_the_largest_size_of_a_job() {
+    assert!(survives_as_it_is(&format!(
+        "{SMALL_CLOS}{SPRAYED}nic.rto = '262144ns'\nnccl.rto = '262144ns'\nrequirements.bus_bandwidth = 'over 3GB/s'\n\
+         training = [{{ ranks = '0,2', bytes = ['4KiB', '8MiB'] }}]"
+    )));
+}
+
+#[test]
+fn a_short_timeout_does_not_excuse_the_time_that_routes_take_to_change() {
+    let survives = |limit| {
+        survives_as_it_is(&format!(
+            "schemes = ['dcqcn']\ntopology = {{ kind = 'clos', hosts_per_leaf = 8, leaves = 3, spines = 8 }}\n\
+             reads = [{{ clients = '0', servers = '8-13,16-21', bytes = '256KiB' }}]\n\
+             nic.rto = '262144ns'\nrouting.reconvergence = '1ms'\nrequirements.read_max = '{limit}'"
+        ))
+    };
+    assert_eq!(["1ms", "3ms"].map(survives), [false, true]);
+}

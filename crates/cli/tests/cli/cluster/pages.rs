@@ -163,6 +163,59 @@ fn a_clusters_last_verdict_on_automatic_seeds_has_all_of_them() {
     wait_for("the verdict", || site.get("/").contains("That is on seeds 1 to 15.").then_some(()));
 }
 
+fn newest_sweep(cluster: &Cluster) -> String {
+    let sweeps = cluster.call("sweeps list --json").exits(0).stdout;
+    serde_json::from_str::<serde_json::Value>(&sweeps).unwrap()[0]["id"].as_str().unwrap().into()
+}
+
+#[test]
+fn a_clusters_report_and_a_fetched_copy_know_whether_their_seeds_were_automatic() {
+    let cluster = Cluster::with_workers(1);
+    let file = ClusterFile::read(&cluster.test_dir.path("c/cluster.toml")).unwrap();
+    let site = Site::at(&file.servers[0], &file.token);
+    let verdict_in = |dir: &str| {
+        let json = std::fs::read(cluster.test_dir.path(dir).join("verdict.json")).unwrap();
+        serde_json::from_slice::<serde_json::Value>(&json).unwrap()
+    };
+    for seeds in ["5", "auto"] {
+        let twins = "--set scheme.twin.base=dcqcn --scheme dcqcn --scheme twin";
+        cluster.call(&format!("run scenario.toml {twins} --seeds {seeds} --out {seeds}")).exits(0);
+        let (sweep, copy) = (newest_sweep(&cluster), format!("copy-of-{seeds}"));
+        let page = site.get(&format!("/report?sweep={sweep}"));
+        assert_eq!(page.contains("the leader is level with"), seeds == "auto");
+        for _ in 0..2 {
+            cluster.call(&format!("runs fetch --sweep {sweep} --out {copy}")).exits(0);
+        }
+        cluster.test_dir.call(&format!("report {copy}")).exits(0);
+        for key in ["auto_seeds", "call", "sentences"] {
+            assert_eq!(verdict_in(&copy)[key], verdict_in(seeds)[key]);
+        }
+    }
+}
+
+#[test]
+fn a_fetch_removes_the_verdict_that_lacks_its_runs_and_records_the_runs_that_it_lacks() {
+    let cluster = Cluster::with_workers(1);
+    let run = "run scenario.toml --scheme dcqcn --set requirements.read_max=1s";
+    cluster.call(&format!("{run} --out o")).exits(0);
+    let fetch =
+        |out| cluster.call(&format!("runs fetch --sweep {} --out {out}", newest_sweep(&cluster)));
+    let has_verdict = || cluster.test_dir.path("o/verdict.json").exists();
+    fetch("o").exits(0);
+    assert!(has_verdict());
+    cluster.call(&format!("{run} --seeds 2 --out both")).exits(0);
+    fetch("o").exits(0).complains("was removed");
+    assert!(!has_verdict());
+
+    // A run that needs two workers stays queued.
+    let earlier = newest_sweep(&cluster);
+    let _waiting =
+        cluster.test_dir.start(&format!("{run} --seeds 3 --processes 2 --cluster c/cluster.toml"));
+    wait_for("the sweep", || (newest_sweep(&cluster) != earlier).then_some(()));
+    fetch("part").exits(3);
+    cluster.test_dir.call("report part").prints("This is partial");
+}
+
 #[test]
 fn a_run_that_two_sweeps_share_has_the_values_of_each() {
     let cluster = Cluster::with_workers(1);

@@ -8,7 +8,7 @@ use fabric_verdict::advice::{Evaluation, FailingRun};
 
 use super::super::cuts::{Cut, FIRST_CUTS, MAX_CUTS};
 use super::super::goal::shortfall;
-use super::super::lost_tail::{can_aim_at_last_packets, with_lost_tails};
+use super::super::lost_tail::{unseen_waits_ns, with_lost_tails};
 use super::{Trial, TrialId, Trials};
 use crate::{Error, MeasuredRun, SearchRuns};
 
@@ -48,12 +48,12 @@ impl Trials {
             }
     }
 
-    /// If the trial `id` must survive a failed link, and no cut can be aimed at the last packets of its
-    /// passing `run`, returns that run with the cost of losing them.
+    /// If the trial `id` must survive a failed link, and no cuts can show what that may cost its
+    /// passing `run`, returns that run with that cost.
     pub(super) fn with_unaimed_cuts(&self, id: TrialId, run: &MeasuredRun) -> Option<MeasuredRun> {
-        let is_unaimed = run.busiest_link.is_some() && !can_aim_at_last_packets(run);
-        (self.survives_cuts && is_unaimed && self.goal.evaluate([run]).passes)
-            .then(|| with_lost_tails(run, self[id].candidate.timeouts))
+        let waits_ns = unseen_waits_ns(run, self[id].candidate.timeouts);
+        (self.survives_cuts && waits_ns != [0.0; 2] && self.goal.evaluate([run]).passes)
+            .then(|| with_lost_tails(run, waits_ns))
     }
 
     /// Repeats those of the `results` of the `requests` that pass with their cuts, and puts the worst

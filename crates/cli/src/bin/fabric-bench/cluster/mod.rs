@@ -1,6 +1,7 @@
 //! `fabric-bench cluster`, and what the commands that use a cluster share.
 
 pub mod choice;
+mod fetch;
 pub mod runs;
 mod setup;
 mod status;

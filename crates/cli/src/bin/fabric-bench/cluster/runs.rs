@@ -1,7 +1,6 @@
 //! `fabric-bench runs` and `save`: the results that a cluster keeps.
 
-use std::collections::HashSet;
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use clap::Subcommand;
 use fabric_bench::find_runs;
@@ -9,9 +8,10 @@ use fabric_cluster::api::{Deleted, FindRun, FindSweep, ListRuns, VerifyRun};
 use fabric_cluster::{Attempt, Hash, Kind, Remote, RunRecord, State};
 use fabric_measure::phrases::counted;
 use fabric_measure::show;
-use fabric_records::{Summary, run_dir};
+use fabric_records::Summary;
 use serde::Deserialize;
 
+use super::fetch::fetch;
 use super::{ClusterArg, local_time, print_json, table};
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 
@@ -99,7 +99,8 @@ pub fn runs(args: &Args) -> Outcome {
         }
         Command::Fetch { which, out } => {
             let (records, is_whole) = which.records(&remote)?;
-            let fetched = fetch(&remote, &records, out)?;
+            let sweep = which.sweep.clone().map(|id| remote.call(&FindSweep { id })).transpose()?;
+            let fetched = fetch(&remote, &records, sweep.as_ref(), out)?;
             Ok(if is_whole { fetched } else { Exit::Incomplete })
         }
         Command::Delete(which) => delete(&remote, which),
@@ -198,40 +199,6 @@ fn list(remote: &Remote, args: &ListArgs) -> Outcome {
         .map_or(Ok(Exit::Done), |next| print_line(format_args!("\nFor more, add --after {next}")))
 }
 
-/// Runs that differ only in their settings would share a folder, so then each gets one of its own.
-/// A run that was fetched in other company stays where it is.
-fn fetch(remote: &Remote, records: &[RunRecord], out: &Path) -> Outcome {
-    let (mut keys, mut places) = (HashSet::new(), HashSet::new());
-    let records = Vec::from_iter(records.iter().filter(|run| keys.insert(run.key)));
-    // Runs without a result count too, so that a later fetch puts each run in the same place.
-    let is_crowded = !records.iter().all(|run| places.insert((&run.scheme, run.seed)));
-    let (done, missing): (Vec<_>, Vec<_>) = records.into_iter().partition(|it| it.result.is_some());
-    missing.iter().for_each(|run| {
-        eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
-    });
-    let place = |run: &&RunRecord| {
-        let [shared, own] = [out.to_owned(), out.join(run.key.short())]
-            .map(|parent| run_dir(&parent, &run.scheme, run.seed));
-        let (usual, other) = if is_crowded { (own, shared) } else { (shared, own) };
-        (
-            run.key,
-            if run.result.as_ref().is_some_and(|it| it.is_in(&other)) { other } else { usual },
-        )
-    };
-    let (wanted, mut last_error) = (Vec::from_iter(done.iter().map(place)), None);
-    for (run, fetched) in done.iter().zip(remote.wait(remote.client.fetch_available(&wanted))?) {
-        match fetched {
-            Ok(run) => _ = print_line(run.dir.display())?,
-            Err(mut error) => {
-                error.message = format!("cannot fetch run {}: {error}", run.key.short());
-                last_error.replace(error).into_iter().for_each(eprint_line);
-            }
-        }
-    }
-    last_error.map_or(Ok(()), Err)?;
-    Ok(if missing.is_empty() { Exit::Done } else { Exit::Incomplete })
-}
-
 fn delete(remote: &Remote, which: &Which) -> Outcome {
     let Deleted { count, kept, is_sweep_kept } = match find_sweep(remote, &which.sweep)? {
         Some(sweep) => remote.wait(remote.client.delete_sweep(sweep))?,
@@ -273,7 +240,7 @@ fn describe(run: &RunRecord) -> String {
         parts.push(table(["worker", "started", "outcome"], run.attempts.iter().map(attempt_row)));
     }
     if let Some(result) = &run.result {
-        let figures = result.measured.metrics.iter();
+        let figures = result.measured.observed_metrics().into_iter().flat_map(|it| it.iter());
         let rows = figures.map(|(key, figure)| {
             let remark = result.measured.sources.get(key).map(|source| source.remark(key.metric));
             [key.to_string(), show(key.metric.unit(), figure) + &remark.unwrap_or_default()]

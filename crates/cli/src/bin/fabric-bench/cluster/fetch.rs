@@ -1,0 +1,91 @@
+//! `fabric-bench runs fetch`: copies run folders from a cluster, with what a verdict on them must know.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::path::Path;
+
+use fabric_bench::Withdrawn;
+use fabric_cluster::api::Sweep;
+use fabric_cluster::{Remote, RunRecord};
+use fabric_records::run_dir;
+use fabric_study::{Plan, PlanFile};
+
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
+
+/// Fetches the runs with these `records`, which may be those of a whole `sweep`.
+///
+/// Runs that differ only in their settings would share a folder, so then each gets one of its own.
+/// A run that was fetched in other company stays where it is.
+pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out: &Path) -> Outcome {
+    let (mut keys, mut places) = (HashSet::new(), HashSet::new());
+    let records = Vec::from_iter(records.iter().filter(|run| keys.insert(run.key)));
+    // Runs without a result count too, so that a later fetch puts each run in the same place.
+    let is_crowded = !records.iter().all(|run| places.insert((&run.scheme, run.seed)));
+    let comparison = sweep.filter(|_| !is_crowded);
+    let (done, missing): (Vec<&RunRecord>, Vec<_>) =
+        records.iter().partition(|it| it.result.is_some());
+    missing.iter().for_each(|run| {
+        eprint_line(format_args!("run {} has no result: it is {}", run.key.short(), run.state))
+    });
+    let place = |run: &&RunRecord| {
+        let [shared, own] = [out.to_owned(), out.join(run.key.short())]
+            .map(|parent| run_dir(&parent, &run.scheme, run.seed));
+        let (usual, other) = if is_crowded { (own, shared) } else { (shared, own) };
+        (
+            run.key,
+            if run.result.as_ref().is_some_and(|it| it.is_in(&other)) { other } else { usual },
+        )
+    };
+    let (wanted, mut last_error) = (Vec::from_iter(done.iter().map(place)), None);
+
+    let new = Vec::from_iter(wanted.iter().map(|(_, dir)| dir.as_path()).filter(|it| !it.exists()));
+    let withdrawn = Withdrawn::covering(&new, out);
+    let plans = if comparison.is_some() { plans(&records) } else { Vec::new() };
+    let plan_files = Vec::from_iter(plans.iter().filter_map(|it| PlanFile::write(out, it)));
+    let fetched = remote.wait(remote.client.fetch_available(&wanted));
+    let present = wanted.iter().filter(|(_, dir)| dir.exists()).count();
+    if present == 0 || present == records.len() {
+        plan_files.into_iter().for_each(PlanFile::remove);
+    }
+    if new.iter().any(|dir| dir.exists()) {
+        for warning in withdrawn.warnings() {
+            eprint_line(format_args!("warning: {warning}"));
+        }
+    } else {
+        withdrawn.restore();
+    }
+
+    let fetched = fetched?;
+    // The results are worth having even if the list of their sweep is lost.
+    let outline = comparison.and_then(|sweep| remote.wait(remote.client.outline(sweep)).ok());
+    let has_auto_seeds = outline.is_some_and(|it| it.has_auto_seeds);
+    for (run, fetched) in done.iter().zip(fetched) {
+        match fetched {
+            Ok(mut run) => {
+                if has_auto_seeds {
+                    run.summary.auto_seeds = true;
+                    run.write_summary().map_err(Failure::incomplete)?;
+                }
+                print_line(run.dir.display())?;
+            }
+            Err(mut error) => {
+                error.message = format!("cannot fetch run {}: {error}", run.key.short());
+                last_error.replace(error).into_iter().for_each(eprint_line);
+            }
+        }
+    }
+    last_error.map_or(Ok(()), Err)?;
+    Ok(if missing.is_empty() { Exit::Done } else { Exit::Incomplete })
+}
+
+/// Returns plans that together have exactly the schemes and seeds of the `records`.
+fn plans(records: &[&RunRecord]) -> Vec<Plan> {
+    let runs = Vec::from_iter(BTreeSet::from_iter(records.iter().map(|it| (&it.scheme, it.seed))));
+    let mut by_seeds = BTreeMap::<_, Vec<String>>::new();
+    for span in runs.chunk_by(|a, b| a.0 == b.0 && a.1 + 1 == b.1) {
+        let ((scheme, first), (_, last)) = (span[0], span[span.len() - 1]);
+        by_seeds.entry((first, last)).or_default().push(scheme.clone());
+    }
+    let plan =
+        |((first, last), schemes)| Plan { schemes, seeds: first..=last, asked_unix_micros: None };
+    by_seeds.into_iter().map(plan).collect()
+}
