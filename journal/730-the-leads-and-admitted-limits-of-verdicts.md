@@ -20,7 +20,7 @@
 | Files that only `--vary` names | The question is made after the listed values have been loaded. Read, and not tried |
 | `nics` above `gpus`, and `medium` beside a `delay` | The bill follows the rules in docs/designs.md. Not changed |
 | Experts that do not divide the decoders | Real deployments replicate experts. Not changed here |
-| Uneven virtual stages | The formula assumes even stages, and docs/jobs.md now says so |
+| Uneven virtual stages | [Fixed apart](bugs/virtual-stages-load-the-pipeline-unevenly.md) |
 | The advice on `[storage]`, repeated rows of `placement.csv`, a tier's preset under `ideal`, `advised.toml` without prices, the export's words on `nic.rto`, stray spaces, `backoff_cell`, and the smaller gaps of pages | These are wording or omissions, and change no figure. Not tried |
 | `longest_pause` when sampled; "Engine of this table"; the last packet of a QP; automatic seeds with designs; the victims of `explain`; full disks during searches | Not tried |
 
