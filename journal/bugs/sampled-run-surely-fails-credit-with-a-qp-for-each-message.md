@@ -12,7 +12,7 @@ The fluid model spread a QP's credit over the step even if it covered the whole 
 
 Credit that covers all that is left sets no limit. An all-gather went from 28% to 12% too slow. Windows that contradict the fluid model do not narrow its interval.
 
-The broadcast's mark is now unsure. Its figure is still a third too long, and we have not found why.
+The broadcast's figure is still a third too long, and we have not found why. Another job with that setting was 40% too slow under `credit`, and 2.4 times too fast under RCCC. So a QP for each message is a gap under both schemes.
 
 ## Test
 

@@ -181,8 +181,8 @@ fn fluid_interval(key: &MetricKey, figure: f64, all: &Metrics, run: &Summary) ->
                 [1.0 / FLUID_TAIL_ERROR, FLUID_TAIL_ERROR].map(|it| figure + tail * (it - 1.0));
             [low.min(figure / FLUID_TRANSFER_ERROR), high.max(figure * FLUID_TRANSFER_ERROR)]
         }
-        // The fluid model keeps only the totals of a connection's slices, which hide the slowest.
-        SlowdownP99 if are_jobs.contains(&true) => [figure / FLUID_TAIL_ERROR, f64::INFINITY],
+        // The fluid model keeps only the totals of a connection's slices, whose percentiles are not those of single slices.
+        SlowdownP99 if are_jobs.contains(&true) => [0.0, f64::INFINITY],
         ReadP99 | ReadMax | WriteP99 | WriteMax => [
             figure / FLUID_TAIL_ERROR,
             figure * FLUID_TAIL_ERROR * at_the_worst_time(key, all, run),

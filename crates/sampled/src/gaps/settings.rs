@@ -170,7 +170,7 @@ fn of_routing(routing: &RoutingSettings, usage: &Usage, fabric: &Fabric, gaps: &
 fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
     let NicSettings {
         // Modelled.
-        qps: _,
+        qps,
         send_latency: _,
         receive_latency: _,
         efficiency: _,
@@ -206,6 +206,11 @@ fn of_nic(nic: &NicSettings, usage: &Usage, fabric: &Fabric, gaps: &mut Gaps) {
     gaps.add_if(
         base_rtt.is_some_and(|it| it < usage.observed.step) && needs.depends_on_prompt_acks(),
         "`nic.base_rtt` makes congestion windows too small for the steps of the fluid model",
+        ANY_SPEED,
+    );
+    gaps.add_if(
+        *qps == QpCount::PerMessage && needs.granting.is_some(),
+        "each message has a new QP, and the fluid model does not follow the first requests and grants of credit",
         ANY_SPEED,
     );
     let has_feedback = needs.cnp_interval.is_some() || needs.granting.is_some();

@@ -239,3 +239,11 @@ fn a_read_can_meet_a_checkpoint_that_it_misses_in_the_fluid_model() {
         inference = [{ prefill = '23,24,3,6,11,31,14,16', decode = '13,21,17,22,12,8,27,15', model = { name = 'deepseek-v3', layers = 2 }, batch = 16, tokens = 4, layer_time = '100us', count = 8, prompts = [128, 512], every = '300us' }]";
     assert_held("nscc", &(text + loads), ReadP99);
 }
+
+#[test]
+fn a_new_qp_for_each_message_can_slow_a_job_under_rccc() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2 }
+        jobs = [{ ranks = '17,24,9,28,13,30,18,2,6,11,14,12,23,5,27,7', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256 }, parallelism = { context = 2, sharding = 'full' }, compute = { forward = '200us' } }]
+        nic.qps = 'per-message'";
+    assert_held("rccc", text, ExposedCommunication);
+}

@@ -41,7 +41,7 @@ fn the_last_delivery_of_a_single_read_is_as_uncertain_as_its_time() {
 fn the_totals_of_slices_set_no_bound_on_the_slowest() {
     let text = "topology = { kind = 'star', hosts = 4 }
         training = [{ ranks = 4, bytes = '1MiB' }]";
-    assert_eq!(interval(&run(text, FLUID), SlowdownP99)[1], f64::INFINITY);
+    assert_eq!(interval(&run(text, FLUID), SlowdownP99), [0.0, f64::INFINITY]);
 }
 
 #[test]
