@@ -10,7 +10,7 @@ Pauses come at other times with packets, and a window inherits the fluid model's
 
 ## Fix
 
-If the fluid model has a pause, the interval of a time reaches at least the longest pause each way.
+If the fluid model has a pause, the interval of a time reaches at least the longest pause each way. A percentile of 100 or more operations is exempt, since no single one decides it. Without that, the read p99 of `llama-70b` was unsure.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 use fabric_records::{Effect, Engine, Gap, LoadKind, Summary};
 
-use super::Interval;
+use super::{Interval, MIN_OPERATIONS_FOR_P99};
 use crate::{Better, Metric, MetricKey, Metrics, Provenance};
 
 /// The ranks that a stall spares begin the next collective early and wait in it, so up to two are slow.
@@ -35,7 +35,9 @@ pub(super) fn widen<'a>(
         let before = ends;
         for &effect in &gap.effects {
             let [low, high] = match (effect, unlucky) {
-                (Effect::Luck { ns }, Some(figure)) => {
+                (Effect::Luck { ns, lasts }, Some(figure))
+                    if lasts || !is_percentile_of_many(key.metric, source, run) =>
+                {
                     let of = (source.load.as_deref(), key.metric);
                     with_luck(figure, ns as f64, of, figures, run).unwrap_or(ends)
                 }
@@ -52,6 +54,13 @@ pub(super) fn widen<'a>(
     // A queue at its limit fails every requirement on drops, and that is sure once a window has shown it.
     let has_failed = run.sampling.as_ref().is_some_and(|it| it.lossless_queues_at_limit > 0);
     Interval { ends, reason: reason.filter(|_| !(has_failed && source.queues_at_limit.is_some())) }
+}
+
+/// Returns whether a figure is a percentile of so many reads or writes that no single one decides it.
+fn is_percentile_of_many(metric: Metric, source: &Provenance, run: &Summary) -> bool {
+    let own = run.loads.iter().filter(|it| source.load.as_ref().is_none_or(|tag| *tag == it.tag));
+    matches!(metric, Metric::ReadP50 | Metric::ReadP99 | Metric::WriteP50 | Metric::WriteP99)
+        && own.map(|it| it.operations).min() >= Some(MIN_OPERATIONS_FOR_P99)
 }
 
 /// Returns whether both `tags` are of one job or its traffic, all kinds of which wait for each other.
@@ -99,7 +108,8 @@ fn reach(
         _ if is_of_pauses && run.lossless_priorities.is_empty() => ends,
         (Effect::Worse, _) => worse,
         (Effect::Better, _) => better,
-        (Effect::Pauses, LongestPause) if high == 0.0 => up,
+        // A port stays paused until its own bytes leave, and those can be anywhere in a queue.
+        (Effect::Pauses, LongestPause) => up,
         // The sampled engine has delayed only the reads and writes that meet the stall.
         (Effect::Stall { .. }, ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax)
             if source.basis == Engine::Sampled =>
@@ -133,10 +143,11 @@ fn with_luck(
     use Metric::*;
     let after = |ns: f64| match metric {
         SlowdownP99 => Some(ns * f64::INFINITY),
-        Throughput | VictimShare => {
+        Throughput | VictimShare | SlowdownP50 => {
             let own = figures.get(MetricKey { load: tag.map(str::to_owned), metric: LastDelivery });
             let time = own.or(figures.get(LastDelivery)).filter(|it| it.is_normal())?;
-            Some(figure * time / (time + ns).max(0.0))
+            let stretch = (time + ns).max(0.0) / time;
+            Some(if metric == SlowdownP50 { figure * stretch } else { figure / stretch })
         }
         _ => Stall { ns, slowed_collectives: 1.0 }.applied_to(figure, of, figures, run),
     };

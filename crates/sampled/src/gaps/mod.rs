@@ -60,7 +60,7 @@ pub(crate) fn of_pass(experiment: &Experiment, usage: &Usage) -> Estimation {
 /// Returns whether a packet run can last as long as `until`, given these other `gaps`.
 fn may_last(until: Duration, usage: &Usage, gaps: &Gaps) -> bool {
     let more = gaps.0.iter().flat_map(|gap| &gap.effects).map(|effect| match *effect {
-        Effect::Stall { longer_ns: ns, .. } | Effect::Luck { ns } => ns as f64,
+        Effect::Stall { longer_ns: ns, .. } | Effect::Luck { ns, .. } => ns as f64,
         Effect::Worse => f64::INFINITY,
         _ => 0.0,
     });

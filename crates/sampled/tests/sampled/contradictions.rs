@@ -247,3 +247,24 @@ fn a_new_qp_for_each_message_can_slow_a_job_under_rccc() {
         nic.qps = 'per-message'";
     assert_held("rccc", text, ExposedCommunication);
 }
+
+#[test]
+fn a_pause_can_last_until_a_whole_queue_has_drained() {
+    let senders = [21, 16, 23, 12, 20, 28, 10, 1, 6, 26, 9, 18, 3, 0, 2, 19];
+    let receivers = [6, 26, 19, 19, 19, 19, 19, 19, 19, 19, 19, 19, 19, 19, 19, 1];
+    let (_file, flows) = flows(senders.into_iter().zip(receivers), 5_000_000);
+    let text = "seed = 300546
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, leaf_uplinks = 4, rate = '100Gbps' }
+        nic.recovery = 'selective-repeat'";
+    assert_held("dcqcn", &format!("{text}\n{flows}"), LongestPause);
+}
+
+#[test]
+fn one_pause_does_not_move_a_percentile_of_many_reads() {
+    let text = "topology = { kind = 'star', hosts = 16 }
+        writes = [{ servers = '0', clients = '4-15', count = 12, in_turn = true, bytes = '8MB' }]
+        reads = [{ servers = '1', clients = '2', count = 200, bytes = '4kB', every = '50us' }]";
+    let outcome = run_under("pfc-only", text, FLUID);
+    let has_gap = |metric: Metric| outcome.sources[&metric.into()].unbounded.is_some();
+    assert!(has_gap(ReadMax) && !has_gap(ReadP99));
+}
