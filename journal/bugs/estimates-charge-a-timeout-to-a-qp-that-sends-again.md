@@ -10,7 +10,7 @@ A QP that was silent at the end of a window was taken to wait for its timeout. B
 
 ## Fix
 
-None of those is charged a timeout. The iteration takes 1.99 ms, and six of the seven scenarios are within 8%. In the seventh, under `credit`, the fluid model still has a timeout that packets lack, and its marks are unsure.
+None of those is charged a timeout. The iteration takes 1.99 ms, and six of the seven scenarios are within 8%. In the seventh, under `credit`, a window still charges a timeout that packets lack, and its marks are unsure.
 
 ## Test
 
