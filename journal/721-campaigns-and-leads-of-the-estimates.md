@@ -13,7 +13,7 @@ Each row had all the fixes that the rows above it led to. Only the plain scenari
 | Reads beside jobs | 300001 and 310001 on | 2 of 750 | 2 of 750 | 45.2% |
 | All these fixes, stopped early for time | 400001 and 410001 on | 1 of 589 | 1 of 519 | 47.9% |
 
-Every campaign has found a new kind, so we expect more, at one scenario in 400 to 1,500. Case 400312 is open, in `known-issues/estimates`. About 0.1% of the sampled intervals still miss the packets' range, so a limit nearer than 20% is wrong more often.
+Every campaign has found a new kind, so we expect more, at one scenario in 400 to 1,500. Cases 400312 and 410502 are open, in `known-issues/estimates`. About 0.1% of the sampled intervals still miss the packets' range, so a limit nearer than 20% is wrong more often.
 The nearest misses are jobs under HPCC and its variant with PINT, which were a third off (plain 110647 and 110763). We did not trace those.
 
 `validate fluid --halls 0` had no contradicted mark with the build of the fourth row. The halls and `hall-16k` were not run.
