@@ -6,7 +6,6 @@ pandas and pyarrow are imported when a frame is first asked for, because they ta
 from __future__ import annotations
 
 import json
-import math
 import os
 import shutil
 import tempfile
@@ -17,9 +16,10 @@ from html import escape
 from pathlib import Path
 from typing import TYPE_CHECKING, Any, NamedTuple
 
+from . import _varied
 from ._library import native
 from ._progress import Observer
-from ._request import StrPath, Written
+from ._request import StrPath
 from .errors import InputError
 
 if TYPE_CHECKING:
@@ -185,9 +185,7 @@ class _Study(_Stored):
         names = table.column_names
         names = [_label(name, names[position + 1 :]) for position, name in enumerate(names)]
         frame: pd.DataFrame = table.rename_columns(names).to_pandas()
-        for key in names[: names.index("scheme")]:
-            frame[key] = _settings(frame[key])
-        return frame
+        return _varied.in_frame(frame, is_by_scheme=self._study["main_file"] == "tuning.json")
 
 
 class SweepResults(_Study):
@@ -197,7 +195,7 @@ class SweepResults(_Study):
     def verdicts(self) -> list[dict[str, Any]]:
         """The `settings` and the `verdict` of each point. The command writes them only with `--verdicts`."""
         points = self._json("verdicts.json")
-        return [it | {"settings": {key: _setting(text) for key, text in it["settings"].items()}} for it in points]
+        return [it | {"settings": _varied.values(it["settings"].items())} for it in points]
 
     def table(self, name: str) -> pd.DataFrame:
         """Returns a table over all the runs that have a digest, with the varied settings, `scheme` and `seed`.
@@ -227,8 +225,9 @@ class SearchResults(SweepResults):
 
     @cached_property
     def answer(self) -> Any:
-        """The contents of `tuning.json` or `buffer.json`."""
-        return self._json(self._study["main_file"])
+        """The contents of `tuning.json` or `buffer.json`. Each scheme's `changes` are a dict that `set` takes."""
+        answer = self._json(self._study["main_file"])
+        return _varied.in_tuning(answer) if self._study["main_file"] == "tuning.json" else _varied.in_buffers(answer)
 
 
 class Advice(_Study):
@@ -240,8 +239,8 @@ class Advice(_Study):
 
     @cached_property
     def advice(self) -> dict[str, Any]:
-        """The contents of `advice.json`."""
-        return dict(self._json("advice.json"))
+        """The contents of `advice.json`, with a dict that `set` takes in place of each list of `KEY=VALUE`."""
+        return _varied.in_advice(self._json("advice.json"))
 
     @property
     def outcome(self) -> str:
@@ -301,26 +300,6 @@ def _from_json(text: str | bytes) -> Any:
         return float(value) if value in ("inf", "-inf") else value
 
     return json.loads(text, object_hook=lambda it: it | {key: figure(it[key]) for key in it.keys() & _FIGURES})
-
-
-def _setting(text: str) -> Any:
-    """Returns the value that a stored sweep names by this `text`."""
-    return float(text) if text in ("inf", "-inf") else json.loads(native.setting_json(text))
-
-
-def _settings(column: pd.Series[Any]) -> pd.Series[Any]:
-    """Returns the values of a varied key. A run of a search has none if it left that key alone."""
-    import pandas as pd
-
-    values = {text: _setting(text) for text in column.dropna().unique()}
-    for text, value in values.items():
-        if isinstance(value, (list, dict)):
-            values[text] = Written(text)
-            values[text].value = value
-    cells = pd.Series([values.get(text, math.nan) for text in column], dtype=object)
-    # pandas would make plain strings of the texts, and floats of whole numbers beside a gap.
-    kept = (Written, int) if column.hasnans else Written
-    return cells if any(isinstance(it, kept) for it in values.values()) else cells.infer_objects()
 
 
 def _label(key: str, columns: list[str]) -> str:

@@ -57,6 +57,12 @@ def digests(results):
     return list(results.metrics["digest"])
 
 
+def saved(frame):
+    """Returns the frame after it has been sorted by its settings, saved, read and put back in order."""
+    frame.sort_values(list(frame.loc[:, :"scheme"])).to_parquet("saved.parquet")
+    return pd.read_parquet("saved.parquet").sort_index()
+
+
 def wait_for(condition):
     deadline = time.monotonic() + 300
     while not condition():
@@ -291,7 +297,7 @@ def test_a_string_stays_that_string():
     command("sweep --plan plan.toml --out o")
     for sweep in fb.sweep("s.toml", vary), fb.open("o"):
         senders = sweep.table("messages").groupby("reads.0.servers")["src"].nunique()
-        assert senders.to_dict() == {"0-2,7": 4, "3": 1, 3: 3}
+        assert senders.to_dict() == {"0-2,7": 4, "3": 1, "toml:3": 3}
 
 
 def test_a_listed_string_in_a_file_is_read_as_the_flag_reads_it():
@@ -308,15 +314,53 @@ def test_a_listed_string_in_a_file_is_read_as_the_flag_reads_it():
     [
         {"reads.servers": [2, 4], "nic.repace": [False], "switch.alpha": [0.5, 1]},
         {"reads.servers": ["3", 3], "priorities.lossless": [[], [3]], "nic": [{"qps": 2}]},
+        {"nic.qps": [1, 4, "per-message"], "switch.ecn": [{"kmin": "5kB", "kmax": "50kB"}]},
+        {"nic.qps": [1, 4], "switch.alpha": [0.5]},
     ],
 )
 def test_the_settings_of_a_point_run_as_that_point(vary):
     sweep = fb.sweep(INCAST, vary, schemes="dcqcn")
     assert sweep.verdicts[0]["settings"] == {key: values[0] for key, values in vary.items()}
-    frames = (frame[list(vary)].drop_duplicates() for frame in (sweep.metrics, sweep.table("messages")))
-    for points in [it["settings"] for it in sweep.verdicts], *(frame.to_dict("records") for frame in frames):
+    frames = [saved(frame)[list(vary)].drop_duplicates() for frame in (sweep.metrics, sweep.table("messages"))]
+    groups = [dict(zip(vary, cells, strict=True)) for cells, _ in sweep.metrics.groupby(list(vary), sort=False)]
+    rows = [row for _, row in frames[0].iterrows()]
+    for points in [it["settings"] for it in sweep.verdicts], groups, rows, frames[1].to_dict("records"):
         assert [digests(fb.run(INCAST, "dcqcn", set=point))[0] for point in points] == digests(sweep)
-    assert sweep.metrics.groupby(list(vary)).ngroups == len(sweep.verdicts)
+
+
+@pytest.mark.parametrize(
+    "search",
+    [
+        "tune --budget 4 --seeds 1 --fresh-seeds 2 --vary nic.repace=true,false --vary nic.qps=2,per-message",
+        "advise --scheme dcqcn --budget 16 --fresh-seeds 2 --vary nic.qps=1,2,4",
+        "buffer --scheme dcqcn --seeds 1",
+    ],
+)
+def test_the_rows_and_the_answer_of_a_search_run_again(search):
+    scenario = INCAST | {"switch": {"preset": "tomahawk-3"}, "requirements": {"peak_queue": "900kB"}}
+    scenario |= {"reads": [{"servers": 4, "clients": 1, "bytes": "500kB"}]}
+    Path("s.toml").write_text(tomli_w.dumps(scenario))
+    command(f"{search} s.toml --out o")
+    found = fb.open("o")
+    frame = saved(found.metrics)
+    keys = list(frame.loc[:, :"scheme"])[:-1]
+    assert keys and frame.groupby(keys, dropna=False).ngroups > 1
+    for row in frame.to_dict("records"):
+        if pd.isna(row.get("stress")) and row["status"] == "finished":
+            again = fb.run(scenario, row["scheme"], seed=row["seed"], set={key: row[key] for key in keys})
+            assert digests(again) == [row["digest"]]
+    if isinstance(found, fb.Advice):
+        changes = [it["sets"] for it in found.advice["best"]["changes"]]
+        assert changes and all(resolved(scenario, it) != resolved(scenario) for it in changes)
+    else:
+        for it in found.answer["schemes"] if search.startswith("tune") else found.answer:
+            assert digests(fb.run(scenario, it["scheme"], set=it["changes"]))[0] in digests(found)
+
+
+def test_a_string_that_starts_like_a_cell_of_text_is_given_back_whole():
+    sweep = fb.sweep(INCAST, {"name": ["toml:'toml:1'"]}, schemes="dcqcn")
+    for name in sweep.metrics["name"][0], sweep.verdicts[0]["settings"]["name"]:
+        assert 'name = "toml:1"' in resolved(INCAST, {"name": name})
 
 
 def test_a_point_replaces_only_its_own_keys_of_what_is_set():
