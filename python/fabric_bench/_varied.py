@@ -1,19 +1,23 @@
-"""Turns the settings that results store as text into the keys and the values that `set` takes."""
+"""Turns the settings that results store as text into the keys and the values that `set` takes.
+
+`set` applies its keys in turn, so one that stands for others, such as a preset, is put before them.
+"""
 
 from __future__ import annotations
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import TYPE_CHECKING, Any
 
+from ._library import native
 from ._request import AS_TEXT, EXACT_FLOATS, setting
 
 if TYPE_CHECKING:
     import pandas as pd
 
 
-def values(texts: Iterable[Iterable[str]]) -> dict[str, Any]:
+def values(texts: Iterable[Sequence[str]]) -> dict[str, Any]:
     """Returns the settings of a point, given each key with its text."""
-    return {key: _value(text) for key, text in texts}
+    return {key: _value(text) for key, text in sorted(texts, key=lambda it: native.layer_of(it[0]))}
 
 
 def in_frame(runs: pd.DataFrame, is_by_scheme: bool) -> pd.DataFrame:
@@ -27,7 +31,8 @@ def in_frame(runs: pd.DataFrame, is_by_scheme: bool) -> pd.DataFrame:
     if is_by_scheme:
         schemes = runs["scheme"]
         texts = {f"scheme.{it}.{key}": runs[key].where(schemes == it) for it in schemes.unique() for key in keys}
-    columns = [_column(column).rename(key) for key, column in texts.items() if column.notna().any()]
+    used = sorted((key for key in texts if texts[key].notna().any()), key=native.layer_of)
+    columns = [_column(texts[key]).rename(key) for key in used]
     return pd.concat([*columns, runs.drop(columns=keys)], axis="columns")
 
 

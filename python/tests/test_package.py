@@ -316,6 +316,7 @@ def test_a_listed_string_in_a_file_is_read_as_the_flag_reads_it():
         {"reads.servers": ["3", 3], "priorities.lossless": [[], [3]], "nic": [{"qps": 2}]},
         {"nic.qps": [1, 4, "per-message"], "switch.ecn": [{"kmin": "5kB", "kmax": "50kB"}]},
         {"nic.qps": [1, 4], "switch.alpha": [0.5]},
+        {"switch.buffer": ["2MB"], "switch.preset": ["tomahawk-3"]},
     ],
 )
 def test_the_settings_of_a_point_run_as_that_point(vary):
@@ -382,6 +383,20 @@ def build_window_law():
         void on_start(struct state *s, struct fb_qp *qp) { qp->window = cap; }"""
     Path("law.c").write_text(law)
     subprocess.run([EXAMPLES / "plugins/build", "law.c", "law.wasm"], check=True)
+
+
+def test_a_plug_in_gets_its_fractional_default_in_a_run_and_in_its_repetition():
+    Path("law.c").write_text("""#include "fabric_bench.h"
+        struct state { int n; };
+        FB_LAW("Checks its default")
+        FB_PARAMETER(step, FB_SIZE, 0.4, 0, 8, "")
+        void on_start(struct state *s, struct fb_qp *qp) { if (step != 0.4) __builtin_trap(); }""")
+    subprocess.run([EXAMPLES / "plugins/build", "law.c", "law.wasm"], check=True)
+    first = fb.run(INCAST, "law.wasm")
+    for results in first, fb.run(first.runs[0].dir / "scenario.toml"), fb.sweep(INCAST, QPS, schemes="law.wasm"):
+        assert set(results.metrics["status"]) == {"finished"}
+    with pytest.warns(match="on_start"):
+        fb.run(INCAST, "law.wasm", set={"scheme.law.step": "1B"})
 
 
 def test_none_is_refused_for_an_unknown_scheme_or_parameter():

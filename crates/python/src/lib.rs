@@ -84,6 +84,12 @@ mod native {
         fabric_scenario::Request::value_of_text(text).unwrap_or_else(|| text.into()).to_string()
     }
 
+    /// Returns a number by which to sort the keys of one point for `set`.
+    #[pyfunction]
+    fn layer_of(key: &str) -> u8 {
+        fabric_study::changes::layer_of(key)
+    }
+
     #[pyfunction]
     fn fetch_runs(
         cluster: PathBuf,

@@ -33,6 +33,7 @@ mod pause_order;
 mod plausible;
 mod rank_time;
 mod run;
+mod scratch;
 mod sorter;
 mod summary;
 mod table;
@@ -58,7 +59,8 @@ pub use rank_time::{
     IntervalUnion, RankClock, RankTotals, is_plotted_rank, span_at_work, waits_for_last_rank,
 };
 pub use run::{Found, Run};
-pub use sorter::{ExternalSorter, Sorted, scratch_dir};
+pub use scratch::{ScratchFolder, scratch_dir};
+pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
     DropCounts, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts, NcclChoice,
     PathRecords, PauseTotals, Status, Summary, Unrecorded, WatchdogCounts,

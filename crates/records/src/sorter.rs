@@ -14,17 +14,12 @@ use itertools::Itertools;
 use rayon::prelude::*;
 use zerocopy::IntoBytes;
 
+use crate::scratch_dir;
+
 const MAX_DEFAULT_BYTES: usize = 4 << 20;
 /// However many batches there are, each is read at least so many items at a time.
 const MIN_ITEMS_PER_READ: usize = 64;
-/// `/tmp` is often memory itself.
-const DEFAULT_FOLDER: &str = "/var/tmp";
 const UNPOISONED: &str = "reading and writing a batch does not panic";
-
-/// The folder for large temporary files.
-pub fn scratch_dir() -> std::path::PathBuf {
-    std::env::var_os("TMPDIR").unwrap_or(DEFAULT_FOLDER.into()).into()
-}
 
 /// Items that are yet to be sorted.
 #[derive(Clone, Debug)]

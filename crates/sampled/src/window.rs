@@ -190,12 +190,8 @@ impl PacketWindow<'_> {
 }
 
 /// Returns a temporary folder for runs that are only measured.
-pub(crate) fn scratch_folder() -> Result<tempfile::TempDir, Error> {
-    let parent = fabric_records::scratch_dir();
-    // If this process is killed, the prefix keeps the folder from being taken for a run.
-    let scratch =
-        tempfile::Builder::new().prefix(fabric_durable::STAGING_PREFIX).tempdir_in(&parent);
-    Ok(scratch.map_err(|error| fabric_records::Error::Write(parent, error.into()))?)
+pub(crate) fn scratch_folder() -> Result<fabric_records::ScratchFolder, Error> {
+    Ok(fabric_records::ScratchFolder::new()?)
 }
 
 /// Returns what measuring needs to know of a run of `experiment`.

@@ -5,25 +5,19 @@ use std::path::Path;
 use std::sync::atomic::AtomicBool;
 
 use fabric_engine::{Placement, RunControl};
-use fabric_records::{Run, scratch_dir};
+use fabric_records::{Run, ScratchFolder};
 use fabric_scenario::{Loader, Request};
-use tempfile::TempDir;
 
 use crate::error::At;
 use crate::{BUILD, Error, PreparedRun, Recovery};
 
 /// A temporary folder for a run with all its rows. Dropping it deletes them.
-pub struct RemadeFolder(TempDir);
+pub struct RemadeFolder(ScratchFolder);
 
 impl RemadeFolder {
     /// Makes the folder, in `TMPDIR` or else in `/var/tmp`.
     pub fn new() -> Result<Self, Error> {
-        let parent = scratch_dir();
-        tempfile::Builder::new()
-            .prefix("fabric-bench-rows-")
-            .tempdir_in(&parent)
-            .map(Self)
-            .at(&parent)
+        Ok(Self(ScratchFolder::new()?))
     }
 
     /// Where it is.

@@ -215,6 +215,13 @@ impl ComparisonPlan {
     /// If it is cancelled on this machine, it returns the runs that were started. A cluster goes on
     /// with its runs, so there a cancellation gives [`Error::Cancelled`], with the batch's id.
     pub fn simulate(self) -> Result<Simulated> {
+        let (simulated, cancellation) = self.simulate_until_cancelled()?;
+        cancellation.map_or(Ok(simulated), Err)
+    }
+
+    /// Does as [`Self::simulate`], but returns a cluster's [`Error::Cancelled`] beside the runs of the
+    /// earlier rounds. Those of the last round are missing.
+    pub fn simulate_until_cancelled(self) -> Result<(Simulated, Option<Error>)> {
         // A run may have been killed between writing its result and removing its checkpoints.
         for run in self.ended_before.iter().flatten() {
             fabric_engine::CheckpointFolder::of(&run.dir).remove();
@@ -222,11 +229,19 @@ impl ComparisonPlan {
         let asked = self.time_of_asking();
         let (mut simulated, mut done) = (Simulated::new(self), 0);
         loop {
-            let (folders, warnings) = simulated.plan.simulate_from(done, asked)?;
+            let (folders, warnings) = match simulated.plan.simulate_from(done, asked) {
+                Err(cancellation @ Error::Cancelled(_)) => {
+                    let left = simulated.plan.runs[done..].iter();
+                    simulated.missing.extend(left.map(|run| MissingRun::of(run, None)));
+                    simulated.measured = None;
+                    return Ok((simulated, Some(cancellation)));
+                }
+                round => round?,
+            };
             done = simulated.plan.runs.len();
             simulated.add(folders, warnings);
             if simulated.plan.reserve.as_ref().is_none_or(Vec::is_empty) {
-                return Ok(simulated);
+                return Ok((simulated, None));
             }
             let open = simulated.schemes_that_need_seeds()?;
             // Another command may have begun rounds that this verdict does not ask for.
@@ -236,7 +251,7 @@ impl ComparisonPlan {
                 Vec::new()
             };
             if !simulated.plan.add_seeds(&open) && !simulated.plan.add_seeds(&begun) {
-                return Ok(simulated);
+                return Ok((simulated, None));
             }
         }
     }

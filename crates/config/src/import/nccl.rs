@@ -41,6 +41,7 @@ struct Value<'a> {
 impl<'a> Value<'a> {
     /// Returns the list that the variable `name` holds. A shell ends an unquoted value at a semicolon, but
     /// `nccl.conf` does not. No command has a colon in its name, so one there shows that the list goes on.
+    /// A space ends a word, but not a value in quotes.
     fn whole_list(self, name: &str) -> &'a str {
         if !LISTS.contains(&name) {
             return self.text;
@@ -50,9 +51,15 @@ impl<'a> Value<'a> {
             line.strip_prefix("NCCL_").and_then(|it| it.strip_prefix(name)?.strip_prefix('='));
         let goes_on = |value: &&str| {
             let rest = value.strip_prefix(self.text).and_then(|it| it.strip_prefix(';'));
-            rest.is_some_and(|it| it.trim_start_matches(is_of_name).starts_with(':'))
+            rest.is_some_and(|it| it.trim_start().trim_start_matches(is_of_name).starts_with(':'))
         };
-        value.filter(goes_on).unwrap_or(self.text)
+        let quoted = || {
+            let (_, rest) = line.rsplit_once(&format!("NCCL_{name}="))?;
+            let quote = rest.chars().next().filter(|it| ['"', '\''].contains(it))?;
+            let (list, _) = rest[1..].split_once(quote)?;
+            (list.starts_with(self.text) && !is_computed(list)).then_some(list.trim_end())
+        };
+        value.filter(goes_on).or_else(quoted).unwrap_or(self.text)
     }
 
     /// Returns the number that it gives the variable `name`. A value that may be part of a message counts

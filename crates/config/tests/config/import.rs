@@ -14,9 +14,9 @@ const LOOKUP: &str = include_str!("../../../../scenarios/rack/pg_profile_lookup.
 const QUERY: &str = include_str!("../../../../scenarios/rack/mlxconfig.txt");
 
 /// The example's files, under names that say nothing of their kinds.
-const RACK: [(&str, &str); 4] = [("a", GRAPH), ("b", CONFIG), ("c", LOOKUP), ("d", QUERY)];
+pub const RACK: [(&str, &str); 4] = [("a", GRAPH), ("b", CONFIG), ("c", LOOKUP), ("d", QUERY)];
 
-fn try_import(files: &[(&str, &str)]) -> Result<Import, Error> {
+pub fn try_import(files: &[(&str, &str)]) -> Result<Import, Error> {
     let file = |&(path, text): &(&str, &str)| InputFile {
         path: path.into(),
         contents: text.into(),

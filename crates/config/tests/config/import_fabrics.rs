@@ -132,6 +132,22 @@ fn the_longer_counts_of_a_length_and_a_delay_on_two_lines_of_a_cable() {
 }
 
 #[test]
+fn a_marking_probability_of_zero_is_a_step_at_the_upper_threshold() {
+    let mut file = leaf();
+    file["WRED_PROFILE"]["roce"] = json!({
+        "ecn": "ecn_all", "wred_green_enable": "true", "green_min_threshold": "150000",
+        "green_max_threshold": "1500000", "green_drop_probability": "0",
+    });
+    for port in PORTS {
+        file["QUEUE"][format!("{port}|3")] = json!({"wred_profile": "roce"});
+    }
+    let imported = Imported::of(&[("config_db.json", &file.to_string())]);
+    let ecn = imported.fabric.ecn.by_rate()[0];
+    assert_eq!((ecn.kmin.0, ecn.kmax.0), (1_500_000, 1_500_000));
+    imported.notes(NoteKind::Check, "green_drop_probability of 0");
+}
+
+#[test]
 fn only_a_tomahawks_own_ports_have_their_pmax_rounded() {
     let switch = |name: &str, model: &str| {
         let mut file = leaf();

@@ -185,6 +185,19 @@ fn a_semicolon_ends_a_list_only_where_a_shell_would_see_it() {
 }
 
 #[test]
+fn a_list_with_a_space_is_refused_as_nccl_refuses_it() {
+    for (script, list) in [
+        ("export NCCL_ALGO=\"ring; allreduce:tree\"", "ring; allreduce:tree"),
+        ("NCCL_ALGO=ring; allreduce:tree", "ring; allreduce:tree"),
+        ("NCCL_PROTO='ll, simple' train", "ll, simple"),
+    ] {
+        let files = [&crate::import::RACK[..], &[("s.sh", script)]].concat();
+        let error = crate::import::try_import(&files).unwrap_err().to_string();
+        assert!(error.starts_with("s.sh:1: ") && error.contains(list), "{error}");
+    }
+}
+
+#[test]
 fn lines_may_end_in_lone_carriage_returns() {
     let script = "export NCCL_DEBUG=INFO\r# The class of RoCE\rexport NCCL_IB_TC=160\r";
     assert_eq!(settings(script), settings("NCCL_IB_TC=160"));

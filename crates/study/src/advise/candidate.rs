@@ -9,7 +9,7 @@ use fabric_model::settings::Engine;
 use fabric_model::units::Duration;
 use fabric_model::{Census, Experiment, Fabric};
 use fabric_sampled::check_engine;
-use fabric_scenario::Scenario;
+use fabric_scenario::{Scenario, canonical_key};
 
 use crate::certain_miss::can_stop;
 use crate::changes::{Catalogue, Change, Class, Cost, Difference};
@@ -26,7 +26,7 @@ pub(crate) struct Candidate {
     /// The position of the scheme's [`Catalogue`].
     pub scheme: usize,
     pub changes: Vec<Change>,
-    /// What the changes and the pins set, before rounding.
+    /// What the changes, the pins and the roundings set.
     pub overrides: Overrides,
     /// The scenario with those, in which every value that is not pinned is one that hardware accepts.
     pub scenario: Scenario,
@@ -99,7 +99,11 @@ impl Candidate {
         let (pinned_roundings, roundings): (Vec<_>, Vec<_>) =
             rounded.changes.into_iter().partition(|it| catalogue.is_pinned(&it.key));
         if !roundings.is_empty() {
-            scenario = load(&[overrides.clone(), rounded.overrides].concat())?;
+            scenario = load(&[&overrides[..], &rounded.overrides].concat())?;
+            for (key, value) in rounded.overrides {
+                overrides.retain(|(earlier, _)| canonical_key(earlier) != canonical_key(&key));
+                overrides.push((key, value));
+            }
         }
         if (has_moved_pins || !roundings.is_empty())
             && let Some(Difference { key, to, .. }) =

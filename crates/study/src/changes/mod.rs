@@ -36,3 +36,9 @@ pub use impossible::{impossible, is_ruled_out};
 pub(crate) use key_path::KeyPath;
 pub(crate) use key_path::LOAD_LISTS;
 pub use space::{Space, for_label};
+
+/// Returns a number by which to sort the keys of one point, so that none replaces another when they are set
+/// in turn. A preset, for example, comes before the buffer that is varied beside it.
+pub fn layer_of(key: &str) -> u8 {
+    KeyPath::new(key).layer()
+}

@@ -15,7 +15,7 @@ use fabric_engine::{Placement, RunControl, RunOutput};
 use fabric_explain::{Inquiry, IterationEnds, Rerun, RerunFigures, Reruns};
 use fabric_measure::{JobIterations, Metrics, Requirement, Setup, load_scenario};
 use fabric_model::Experiment;
-use fabric_records::{Records, Run, RunWriter, Summary, scratch_dir};
+use fabric_records::{Records, Run, RunWriter, ScratchFolder, Summary};
 use fabric_verdict::Termination;
 
 use crate::cores::run_on_cores;
@@ -223,11 +223,7 @@ impl<'a> Repeater<'a> {
         placement: &Placement,
         measure: impl FnOnce(&Summary, &Records) -> Result<T, Error>,
     ) -> Result<Option<(Summary, Option<T>)>, Error> {
-        // If this process is killed, the prefix keeps the folder from being taken for a run.
-        let scratch = tempfile::Builder::new()
-            .prefix(fabric_durable::STAGING_PREFIX)
-            .tempdir_in(scratch_dir());
-        let scratch = scratch.at(&scratch_dir())?;
+        let scratch = ScratchFolder::new()?;
         let dir = scratch.path().join("rerun");
         let Summary { scenario, scheme, simulated_time_ns, .. } = &self.run.summary;
         let summary = fabric_engine::initial_summary(experiment, scenario, scheme);

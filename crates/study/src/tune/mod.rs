@@ -81,7 +81,8 @@ pub struct TunedScheme {
     pub scheme: String,
     /// How many candidates were run, the defaults included.
     pub candidates: usize,
-    /// What to change in its table, `[scheme.<label>]`. If the defaults are kept, only what was pinned.
+    /// What to change in its table, `[scheme.<label>]`. If the defaults are kept, only what was pinned,
+    /// and a Pmax that the chips have.
     pub changes: Overrides,
     /// For DCQCN, what is kept as a table under NVIDIA's names.
     pub nvidia: Option<String>,
@@ -147,8 +148,11 @@ impl Tuning {
         let schemes = 0..catalogues.len();
         // The rounds keep to each scheme's budget, and the runs on fresh seeds are not part of it.
         let mut trials = Trials::new(planner, catalogues, goal, u64::MAX, seeds.clone().collect());
-        let baselines: Vec<_> =
-            schemes.map(|it| trials.prepare_baseline(it)).collect::<Result<_, _>>()?;
+        let baseline = |scheme: usize| match trials.catalogues[scheme].pmax_of_chips() {
+            Some(change) => trials.prepare(scheme, vec![change]).map_err(Error::Refused),
+            None => trials.prepare_baseline(scheme),
+        };
+        let baselines: Vec<_> = schemes.map(baseline).collect::<Result<_, _>>()?;
         let rounds = Box::new(EqualRounds::new(&trials, &baselines, candidates));
         let driver = Driver::new(trials, baselines, Confirmer::new(seeds.end, None), vec![rounds]);
         Ok(Tuner { driver, seeds, fresh_seeds: self.fresh_seeds })

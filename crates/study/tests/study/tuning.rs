@@ -127,6 +127,31 @@ fn a_value_that_is_the_default_anyway_is_not_listed_as_a_change() {
 }
 
 #[test]
+fn no_run_of_a_tuning_has_a_pmax_that_the_chip_lacks() {
+    struct Checking(LocalRunner);
+    impl Runner for Checking {
+        fn run(&self, batch: &Batch, control: &BatchControl<'_>) -> Result<Vec<Outcome>, Error> {
+            for (job, _) in &batch.jobs {
+                let fabric = job.load().unwrap().build(&job.label, job.seed).unwrap().fabric;
+                let pmax = fabric.ecn.by_rate()[0].pmax;
+                let chip = fabric_scenario::Chip::of(Some("tomahawk-3"));
+                assert_eq!(chip.nearest_marking(pmax), Some(pmax));
+            }
+            self.0.run(batch, control)
+        }
+
+        fn cancel(&self, batch: Key) -> Result<(), Error> {
+            self.0.cancel(batch)
+        }
+    }
+    let test_dir =
+        TestDir::with(&format!("{INCAST}\nschemes = ['dcqcn']\nswitch.preset = 'tomahawk-3'"));
+    let planner = Planner::new(test_dir.request(&[]), Default::default());
+    let tuned = tune(&planner, &Checking(test_dir.runner(Retention::Metrics)));
+    assert_eq!(tuned.schemes[0].candidates, 8);
+}
+
+#[test]
 fn the_tuned_scenario_keeps_the_profile_and_the_chip() {
     let own_chip = "scheme.hpcc.set.switch.preset = 'tomahawk-4'\nswitch.buffer = '20MB'";
     for keys in ["profile = 'simai'", "switch.preset = 'tomahawk-3'", own_chip] {

@@ -471,6 +471,19 @@ fn wait_until_accepted(test_dir: &TestDir, sweep: &Running) {
 }
 
 #[test]
+fn an_interrupted_run_prints_its_json_and_leaves_the_runs_to_the_cluster() {
+    let cluster = Cluster::new("--servers 1 --workers 0");
+    let running = cluster.start("run scenario.toml --scheme hpcc --json --out o");
+    wait_for("it to be accepted", || cluster.runs().pop());
+    signal(running.child.id(), Signal::INT);
+    let ended = running.wait();
+    let printed: serde_json::Value = serde_json::from_str(&ended.stdout).unwrap();
+    ended.exits(3).complains("sweeps cancel");
+    let missing = serde_json::json!([{"scheme": "hpcc", "seed": 1, "failure": null}]);
+    assert_eq!(printed["missing"], missing);
+}
+
+#[test]
 fn a_command_that_a_cluster_refuses_leaves_the_earlier_sweep_to_be_watched_and_cancelled() {
     let cluster = Cluster::new("--servers 1 --workers 1");
     let test_dir = &cluster.test_dir;

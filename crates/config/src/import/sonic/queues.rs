@@ -146,6 +146,13 @@ impl Marking {
                 chip.name
             ));
         }
+        if in_force == 0 {
+            notes.check(format!(
+                "A green_drop_probability of 0 marks no packet until a queue passes {kmax}, so that is \
+                 both Kmin and Kmax."
+            ));
+            return Self::Ramp { kmin: kmax, kmax, percent: 100 };
+        }
         Self::Ramp { kmin, kmax, percent: in_force }
     }
 }

@@ -100,7 +100,7 @@ impl<'a> Structure<'a> {
         }
         let (allowed, address) = (self.double(0)?..=self.double(8)?, self.integer(16)?);
         let kind = *Kind::ALL.get(self.integer(20)?).ok_or_else(malformed)?;
-        let default = kind.rounded(Self { address, ..*self }.double(0)?);
+        let default = Self { address, ..*self }.double(0)?;
         if !allowed.contains(&default) {
             return Err(Refusal(format!("gives `{name}` a default outside its own range")));
         }

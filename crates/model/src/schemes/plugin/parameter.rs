@@ -38,12 +38,12 @@ impl Kind {
         Self::Of(Quantity::Size),
     ];
 
-    /// Returns the nearest value that a scenario can hold. A quantity is a whole number of its unit.
-    pub fn rounded(self, value: f64) -> f64 {
+    /// Returns whether a scenario can hold this `value`. A quantity is a whole number of its unit.
+    fn holds(self, value: f64) -> bool {
         match self {
-            Self::Number => value,
-            Self::Flag => (value != 0.0).into(),
-            Self::Of(_) => value.round(),
+            Self::Number => true,
+            Self::Flag => value == 0.0 || value == 1.0,
+            Self::Of(_) => value == value.round(),
         }
     }
 
@@ -108,13 +108,15 @@ impl Visitor<'_> for Kind {
     }
 }
 
-/// Writes the `values` of these `parameters` as a table.
+/// Writes the `values` of these `parameters` as a table. One that a scenario cannot hold can only be a
+/// default, so it is left out, and is read back exactly.
 pub(super) fn write<S: Serializer>(
     parameters: &[Parameter],
     values: &[f64],
     to: S,
 ) -> Result<S::Ok, S::Error> {
-    to.collect_map(parameters.iter().zip(values).map(|(it, &value)| (&it.name, it.kind.of(value))))
+    let held = parameters.iter().zip(values).filter(|&(it, &value)| it.kind.holds(value));
+    to.collect_map(held.map(|(it, &value)| (&it.name, it.kind.of(value))))
 }
 
 /// Reads a table into a value for each of these parameters. Those left out take their defaults.

@@ -187,7 +187,7 @@ impl Trials {
     /// Makes the trial of a `scheme` as the scenario has it.
     pub fn prepare_baseline(&mut self, scheme: usize) -> Result<TrialId, Error> {
         let id = self.add(scheme, Vec::new())?;
-        self.proposed.insert((scheme, self[id].candidate.overrides.clone()), Ok(id));
+        self.proposed.insert((scheme, self.catalogues[scheme].overrides(&[])), Ok(id));
         Ok(id)
     }
 

@@ -55,14 +55,14 @@ pub fn run(args: &Args) -> Outcome {
         choice::announce(args.cluster.as_deref());
     }
     interrupts.install()?;
-    let simulated = plan.simulate();
+    let simulated = plan.simulate_until_cancelled();
     drop(display);
     crate::memory::release_freed();
-    let simulated = simulated?;
+    let (simulated, cancellation) = simulated?;
     output.warn(simulated.warnings());
     warnings.extend_from_slice(simulated.warnings());
 
-    if cluster.is_some() {
+    if cluster.is_some() && cancellation.is_none() {
         output.name_missing(simulated.missing());
     }
     let results = (!simulated.runs().is_empty()).then(|| simulated.judge()).transpose()?;
@@ -74,6 +74,9 @@ pub fn run(args: &Args) -> Outcome {
         (results, NextStep::after(args, scenario.as_ref(), simulated.runs(), results, can_resume))
     };
     output.print(results.as_ref().map(with_next), simulated.missing(), &warnings)?;
+    if let Some(cancellation) = cancellation {
+        return Err(cancellation.into());
+    }
     if args.require && results.as_ref().is_some_and(|it| it.verdict().scope.requirements.is_empty())
     {
         return Err(gate::nothing_required());

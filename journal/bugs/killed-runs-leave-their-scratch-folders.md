@@ -1,0 +1,21 @@
+# Killed sampled runs left folders in `$TMPDIR` for good
+
+## How it showed
+
+An outside trial left it as a lead. Each killed sampled run left `.staging-*` folders. Reruns and remade rows made theirs in the same way.
+
+## Cause
+
+Only the process that made a folder removed it.
+
+## Fix
+
+All three use `ScratchFolder`, which is locked while it is in use. The first one of each process removes the unlocked ones of its machine.
+
+## Test
+
+`only_the_folder_of_a_process_that_has_gone_is_removed`.
+
+## Cost
+
+A process lists `$TMPDIR` once. Folders that earlier releases left are not removed.
