@@ -29,3 +29,8 @@ Only pandas 3.1 was tried. pandas 2 reads a gap among strings from Parquet as `N
 | A space in `NCCL_ALGO` | [Fixed](bugs/import-cuts-a-list-of-nccl-at-a-space.md) where the value has its own quotes, and after a semicolon in `nccl.conf`. By the code, `-e "NCCL_ALGO=ring; allreduce:tree"` is still cut |
 | `run --cluster --json` after Ctrl-C | [Fixed](bugs/interrupted-run-on-a-cluster-prints-no-json.md). A comparison of designs was not tried |
 | Killed sampled runs leave `.staging-*` | [Fixed](bugs/killed-runs-leave-their-scratch-folders.md) |
+| An abort under a limit on the address space, the answer of a damaged page, and the silence of `send --wait` | Fixed by other work: [the first](bugs/run-aborts-under-a-limit-on-its-address-space.md), [the second](bugs/serve-repeats-the-answer-of-a-damaged-report.md) and [the third](bugs/send-does-not-say-why-it-waits.md) |
+| Sweeps and searches replace each other's table and page in one `--out` | Shown, and left. The latest command [takes over the folder](bugs/refused-search-replaces-the-earlier-table.md) by design. The runs stay, so the earlier command makes its table again |
+| A tag such as `=1+1` is bare in `ranks.csv` | Left. It is the user's own tag, and an escape would change it for every other reader |
+| Another load redraws the arrivals of a background | Not tried. Both are draws from one distribution, as with another seed, and a change would alter the digests of such scenarios |
+| With its own link down, a job outlasts 33 s | Not tried |

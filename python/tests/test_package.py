@@ -322,8 +322,9 @@ def test_a_listed_string_in_a_file_is_read_as_the_flag_reads_it():
 def test_the_settings_of_a_point_run_as_that_point(vary):
     sweep = fb.sweep(INCAST, vary, schemes="dcqcn")
     assert sweep.verdicts[0]["settings"] == {key: values[0] for key, values in vary.items()}
-    frames = [saved(frame)[list(vary)].drop_duplicates() for frame in (sweep.metrics, sweep.table("messages"))]
-    groups = [dict(zip(vary, cells, strict=True)) for cells, _ in sweep.metrics.groupby(list(vary), sort=False)]
+    keys = list(sweep.metrics)[: len(vary)]
+    frames = [saved(frame)[keys].drop_duplicates() for frame in (sweep.metrics, sweep.table("messages"))]
+    groups = [dict(zip(keys, cells, strict=True)) for cells, _ in sweep.metrics.groupby(keys, sort=False)]
     rows = [row for _, row in frames[0].iterrows()]
     for points in [it["settings"] for it in sweep.verdicts], groups, rows, frames[1].to_dict("records"):
         assert [digests(fb.run(INCAST, "dcqcn", set=point))[0] for point in points] == digests(sweep)
