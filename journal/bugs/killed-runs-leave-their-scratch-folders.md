@@ -2,7 +2,7 @@
 
 ## How it showed
 
-An outside trial left it as a lead. Each killed sampled run left `.staging-*` folders. Reruns and remade rows made theirs in the same way.
+An outside trial left it as a lead. Sampled runs that were killed left `.staging-*` folders. Reruns and remade rows made theirs in the same way.
 
 ## Cause
 
@@ -14,7 +14,7 @@ All three use `ScratchFolder`, which is locked while it is in use. The first one
 
 ## Test
 
-`only_the_folder_of_a_process_that_has_gone_is_removed`.
+`only_the_folder_of_a_process_that_has_gone_is_removed`. It was not shown on the program itself: two trials killed their runs before any folder was seen.
 
 ## Cost
 
