@@ -3,9 +3,11 @@
 //! The costs here were fitted to the peaks of whole commands. `journal/293-estimates-for-three-engines.md` has their
 //! errors.
 
+use std::collections::BTreeSet;
 use std::sync::{Condvar, LazyLock, Mutex, PoisonError};
 
 use fabric_model::settings::Engine;
+use fabric_model::topology::Tier;
 use fabric_model::units::Bytes;
 use fabric_model::{Census, Experiment};
 use rustix::process::{Resource, getrlimit};
@@ -43,8 +45,8 @@ const BYTES_PER_OPERATION: f64 = 200.0;
 const BYTES_PER_THINNED_OPERATION: f64 = 10.0;
 /// The ranks' paths join in each iteration, so more iterations add little to a rank's share.
 const MAX_BYTES_OF_PATH: f64 = 50e3;
-/// How many switches a path has in a fabric of three tiers.
-const SWITCHES_PER_PATH: f64 = 5.0;
+/// How many switches a path has between its leaves in a fabric of three tiers.
+const UPPER_SWITCHES_PER_PATH: f64 = 3.0;
 /// The address space that the stacks of a run's threads take, for each core.
 const STACK_BYTES_PER_CORE: u64 = 4 << 20;
 /// A list that grows by doubling takes up to twice the address space of what it holds.
@@ -98,20 +100,7 @@ impl MemoryNeeds {
 
     /// Does as [`Self::of`], for any `engine`.
     pub fn under(experiment: &Experiment, census: &Census, engine: Engine) -> Self {
-        let (fabric, topology) = (&experiment.fabric, &experiment.fabric.topology);
-        let [mut hosts, mut switches] = [(0.0, 0.0); 2];
-        for node in topology.nodes() {
-            let (nodes, ports) = if topology.is_host(node) { &mut hosts } else { &mut switches };
-            *nodes += 1.0;
-            *ports += topology.ports(node).len() as f64;
-        }
-        let paths = census.queue_pairs
-            * if fabric.settings.has_one_path_per_qp() { 1.0 } else { switches.0 };
-        let built =
-            |(nodes, ports): (f64, f64), visits: f64| ports * (visits / nodes.max(1.0)).min(1.0);
-        let built_ports =
-            built(hosts, 2.0 * census.queue_pairs) + built(switches, SWITCHES_PER_PATH * paths);
-
+        let (fabric, built_ports) = (&experiment.fabric, built_ports(experiment, census));
         let collectives = || fabric.loads.iter().filter(|load| load.is_of_collectives());
         let ranks: f64 = collectives().map(|load| load.hosts.len() as f64).sum();
         let slices: f64 = collectives().map(|load| load.messages() as f64).sum();
@@ -119,8 +108,9 @@ impl MemoryNeeds {
         let transfers = (slices / SLICES_PER_TRANSFER).min(MAX_ROWS_IN_MEMORY / 4.0);
         let rows = census.messages - if is_condensed { slices - transfers } else { 0.0 };
 
+        let ports: usize = fabric.topology.nodes().map(|it| fabric.topology.ports(it).len()).sum();
         let (all_ports, queue_pairs) =
-            ((hosts.1 + switches.1) * BYTES_PER_PORT, census.queue_pairs * BYTES_PER_QUEUE_PAIR);
+            (ports as f64 * BYTES_PER_PORT, census.queue_pairs * BYTES_PER_QUEUE_PAIR);
         let operations = planned_operations(fabric) as f64;
         let (operation_rows, paths) = match experiment.is_condensed() && thins_operations(fabric) {
             true => {
@@ -183,6 +173,37 @@ impl MemoryNeeds {
         let windows = 1 + (Self::available() as f64 / self.window_bytes).min(1e6) as usize;
         std::thread::available_parallelism().map_or(1, usize::from).div_ceil(windows)
     }
+}
+
+/// Estimates how many ports the nodes have that packets reach.
+fn built_ports(experiment: &Experiment, census: &Census) -> f64 {
+    let (fabric, topology) = (&experiment.fabric, &experiment.fabric.topology);
+    let ranks = fabric.loads.iter().flat_map(|load| load.hosts.iter().copied());
+    let their_leaves = ranks.clone().flat_map(|it| topology.ports(it)).map(|it| it.peer);
+    let ends = BTreeSet::from_iter(ranks.chain(their_leaves));
+    // Other loads do not list their receivers, and a fault can lead packets through any leaf.
+    let are_ends_known = experiment.flows.is_empty()
+        && fabric.faults.is_empty()
+        && fabric.loads.iter().all(|load| load.is_of_collectives());
+    let [mut hosts, mut leaves, mut upper] = [(0.0, 0.0); 3];
+    for node in topology.nodes() {
+        let (nodes, ports) = match topology.tier(node) {
+            Tier::Spine | Tier::Core => &mut upper,
+            _ if are_ends_known && !ends.contains(&node) => continue,
+            Tier::Host => &mut hosts,
+            Tier::Leaf => &mut leaves,
+        };
+        *nodes += 1.0;
+        *ports += topology.ports(node).len() as f64;
+    }
+    let built =
+        |(nodes, ports): (f64, f64), visits: f64| ports * (visits / nodes.max(1.0)).clamp(0.0, 1.0);
+    let paths =
+        if fabric.settings.has_one_path_per_qp() { census.queue_pairs } else { census.packets };
+    let above_leaves = census.link_transmissions - census.ack_transmissions - 2.0 * census.packets;
+    built(hosts, 2.0 * census.queue_pairs)
+        + built(leaves, 2.0 * paths)
+        + built(upper, above_leaves.min(UPPER_SWITCHES_PER_PATH * paths))
 }
 
 impl Reservation {

@@ -116,3 +116,22 @@ fn a_quarter_of_a_million_gpus_in_two_planes_with_a_trillion_messages_are_descri
     );
     test_dir.call("describe scenario.toml").exits(0).prints("dcqcn       966 billion");
 }
+
+#[test]
+fn a_sprayed_job_needs_no_memory_for_the_switches_that_it_cannot_reach() {
+    let bytes = |placement: &str| {
+        let text = format!(
+            "schemes = ['nscc']
+            servers = {{ count = 4096, gpus = 4 }}
+            topology = {{ kind = 'multi-plane', planes = 8, rate = '100Gbps', servers_per_leaf = 256 }}
+            switch.preset = 'spectrum-4'
+            training = [{{ ranks = 32, placement = '{placement}', bytes = '1MiB' }}]"
+        );
+        let scenario = Scenario::load(&Request { text: Some(text), ..Request::default() }).unwrap();
+        let experiment = scenario.build("nscc", 1).unwrap();
+        fabric_engine::MemoryNeeds::of(&experiment, &Census::of(&experiment)).bytes
+    };
+    // The packed job takes 0.4 GB.
+    let [packed, spread] = ["packed", "spread"].map(bytes);
+    assert!((4e8..8e8).contains(&packed) && spread > 1.5 * packed, "{packed} {spread}");
+}

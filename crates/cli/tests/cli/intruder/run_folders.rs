@@ -44,7 +44,7 @@ fn deeply_nested_toml_is_refused_and_overflows_no_stack() {
             test_dir.call(&format!("{command} deep.toml")).exits(2).complains("nested more deeply");
         }
         test_dir.run_folder("o", "hpcc", 1).doctor("scenario.toml", deep);
-        test_dir.call("report o").exits(0).prints("scenario and requirements cannot");
+        test_dir.call("report o").exits(3).complains("nested more deeply");
     }
     test_dir.call(&format!("describe scenario.toml --set nic={}", nested_tables(""))).exits(2);
 }
