@@ -6,11 +6,11 @@ A review of the admitted limits showed it. A job of 32 packed ranks among 16,384
 
 ## Cause
 
-A sprayed load was taken to reach every switch.
+Each of the job's many QPs was taken to reach other hosts and switches.
 
 ## Fix
 
-Collectives without faults reach only their own leaves, and no more upper switches than their packets have hops there. Other loads, and jobs that stay within a pod, are still overestimated.
+Collectives without faults reach only their own hosts and leaves, and no more upper switches than their packets have hops there. Other loads, and jobs that stay within a pod, are still overestimated.
 
 ## Test
 
