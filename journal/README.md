@@ -264,3 +264,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Luck in marks](720-luck-in-marks.md)
 - [The live fabric's leads and admitted limits](740-leads-and-limits-of-the-live-fabric.md)
 - [Leads on files, exports and tiers](780-leads-on-files-and-exports.md)
+- [The servers' admitted limits and leads, again](701-the-servers-admitted-limits-again.md)
+- [Campaigns and leads of the estimates](721-campaigns-and-leads-of-the-estimates.md)
+- [The leads and admitted limits of verdicts](730-the-leads-and-admitted-limits-of-verdicts.md)
+- [Leads on the packet engine and its loads](750-leads-on-the-packet-engine.md)
+- [Varied settings in Python's results](760-varied-settings-in-python.md)
+- [Leads on the gate, on bills and on searches](770-leads-on-gates-and-bills.md)

@@ -905,3 +905,33 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A waiting command exited with 2 in a rolling upgrade](waiting-command-exits-with-2-in-a-rolling-upgrade.md)
 - [A warning named a key of headroom that a tier overrules](warning-names-a-headroom-key-that-the-tier-overrules.md)
 - [The windows of one sampled `run` suspended every run of another owner](windows-suspend-every-run-of-another-owner.md)
+- [A cluster judged automatic seeds as if their number had been fixed](cluster-judges-automatic-seeds-as-fixed.md)
+- [A design was called the cheapest because its bill left out more](design-with-a-missing-price-is-the-cheapest.md)
+- [Estimates bounded a pause that can last as long as a whole queue](estimates-bound-a-pause-that-lasts-a-whole-queue.md)
+- [`runs fetch` left a stale verdict, and part of a sweep read as whole](fetch-leaves-a-stale-verdict-and-no-plan.md)
+- [A plug-in's fractional default was rounded silently](fractional-default-of-a-plug-in-is-rounded.md)
+- [`run --require` exited with 0 after a plug-in had trapped](gate-passes-after-a-plug-in-traps.md)
+- [An imbalance that no routing can give was accepted](imbalance-that-no-routing-can-give-is-accepted.md)
+- [The import cut a list of NCCL's at a space](import-cuts-a-list-of-nccl-at-a-space.md)
+- [The import refused a marking probability of 0 without naming its place](import-refuses-a-marking-probability-of-zero.md)
+- [`run --cluster --json` printed nothing after Ctrl-C](interrupted-run-on-a-cluster-prints-no-json.md)
+- [The interval of a job's slowdown had a false lower end](interval-of-a-jobs-slowdown-has-a-false-lower-end.md)
+- [Killed sampled runs left folders in `$TMPDIR` for good](killed-runs-leave-their-scratch-folders.md)
+- [`placement.csv` repeated the hosts of inference](placement-repeats-the-hosts-of-inference.md)
+- [A frame with a number and a word in one column could not be sorted or saved](python-frame-with-a-number-and-a-word-cannot-be-sorted-or-saved.md)
+- [A point with a preset ran again without its buffer](python-point-with-a-preset-loses-its-buffer.md)
+- [`set` refused the settings of a search](python-row-of-a-search-cannot-be-run-again.md)
+- [`set` refused a list or a table that a frame had been grouped by](python-set-refuses-a-list-that-was-grouped-by.md)
+- [A replaced server worked beside its replacement](replaced-server-works-beside-its-replacement.md)
+- [Under `resend`, a request whose data was always lost never ended](request-that-is-always-lost-never-ends-under-resend.md)
+- [`tune`, `buffer` and `advise` lost the figures of every miss under `stop_at_miss`](searches-measure-nothing-with-stop-at-miss.md)
+- [A sprayed run that fitted was refused for its memory](sprayed-run-that-fits-is-refused-for-memory.md)
+- [`--survive link` cut only one of the jobs that share a tag](survive-link-cuts-only-one-of-the-jobs-with-a-tag.md)
+- [`--survive link` missed timeouts that recur](survive-link-misses-timeouts-that-recur.md)
+- [`--survive link` set a timeout against a job's smallest size](survive-link-sets-a-timeout-against-the-smallest-size.md)
+- [`--survive link` spread a timeout over another job's iterations](survive-link-spreads-a-timeout-over-another-jobs-iterations.md)
+- [A sweep gave the forecasts of stopped runs as their figures](sweep-gives-forecasts-of-stopped-runs-as-their-figures.md)
+- [The table of `advise` named other values than were run](table-of-advise-lacks-the-roundings.md)
+- [Tensor and context groups gathered too little](tensor-and-context-groups-gather-too-little.md)
+- [`tune` kept a default Pmax that a Tomahawk lacks](tune-keeps-a-default-pmax-that-the-chip-lacks.md)
+- [Virtual stages gave some pipeline stages far more layers than others](virtual-stages-load-the-pipeline-unevenly.md)
