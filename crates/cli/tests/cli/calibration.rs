@@ -305,7 +305,8 @@ fn every_reader_limits_what_it_unpacks_and_decodes_text_alike() {
 #[test]
 fn a_slow_nic_does_not_count_as_latency_too() {
     let test_dir = TestDir::with_scenario(
-        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 2, rate = '100Gbps', length = '3m' }",
+        "schemes = ['dcqcn']\ntopology = { kind = 'star', hosts = 2, rate = '100Gbps', length = '3m' }
+        nic = { send_latency = '1us', receive_latency = '1us' }",
     );
     let write_logs = |[latency_ns, interval_ns]: [f64; 2]| {
         let (micros, gbps) = (latency_ns / 1e3, 65536.0 * 8.0 / interval_ns);
