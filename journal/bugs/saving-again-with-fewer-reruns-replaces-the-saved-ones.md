@@ -18,4 +18,4 @@ The server merges the two files. Reruns that different measuring code made do no
 
 ## Cost
 
-A save with other reruns waits while every holder of the saved ones is away. Two saves through different servers at the same moment can still keep only one's reruns.
+A save with other reruns waits while every holder of the saved ones is away. Two saves at the same moment needed [another fix](two-saves-at-once-lose-saved-reruns.md).

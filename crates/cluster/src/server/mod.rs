@@ -24,6 +24,7 @@ mod queries;
 mod queue;
 mod rendezvous;
 mod replication;
+mod reruns;
 mod routes;
 mod runs;
 mod scrub;

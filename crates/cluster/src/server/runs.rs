@@ -3,17 +3,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use fabric_study::{MEASURING, Reruns};
+use fabric_study::Reruns;
 use jiff::Timestamp;
 
 use super::Server;
 use super::limits::{check_limit, check_name, check_result};
+use super::reruns::saves_of;
 use crate::api::{
     DeleteRuns, FindRun, ListRuns, MAX_RUNS, ReadRuns, RequestId, RunPage, SaveRun, VerifyRun,
     Versioned,
 };
 use crate::catalog::{AsOf, Catalog, Name, Search};
-use crate::error::{At, Error, Kind, Result};
+use crate::error::{Error, Kind, Result};
 use crate::ledger::keys;
 use crate::process::run_blocking;
 use crate::replica::Reading;
@@ -85,6 +86,11 @@ impl Server {
 
     pub(super) async fn verify_run(self: Arc<Self>, verify: VerifyRun) -> Result<RunRecord> {
         let mut record = self.run_starting_with(&verify.run.to_string(), false).await?;
+        if record.result.is_some() {
+            let (reruns, _) = self.all_reruns(record.key, None).await?;
+            self.release_unrecorded(record.key, BTreeSet::from_iter(reruns)).await;
+            record.inputs.extend(reruns.map(|file| (Reruns::FILE.to_owned(), file)));
+        }
         let files = record.files();
         let Some(result) = &mut record.result else {
             let (run, state) = (record.key.short(), record.state);
@@ -96,28 +102,41 @@ impl Server {
     }
 
     pub(super) async fn save_run(self: Arc<Self>, save: SaveRun, as_of: AsOf) -> Result<RunRecord> {
-        let SaveRun { owner, mut result, reruns, request } = save;
+        let SaveRun { owner, mut result, reruns: added, request } = save;
         check_result(&result)?;
         check_name(&owner)?;
         let (key, summary) = (result.bundle, result.measured.summary.clone());
-        let reruns = match reruns {
-            Some(file) => Some(self.with_saved_reruns(key, file).await?),
-            None => None,
-        };
-        let files = result.files().into_iter().chain(reruns).collect();
-        let copies = self.replicate(files, Some((key, request))).await?;
-        copies.record_in(&mut result);
-        self.read().await?;
-        if !self.replica().catalog.knows(key, request) {
+        let mut stored = BTreeSet::from_iter(added);
+        let copies = loop {
+            let (reruns, saves) = self.all_reruns(key, added).await?;
+            stored.extend(reruns);
+            let saved = self.replica().catalog.files_of(key);
+            let to_copy = reruns.filter(|file| added.is_some() || !saved.contains(file));
+            let files = result.files().into_iter().chain(to_copy).collect();
+            let copies = self.replicate(files, Some((key, request))).await?;
+            copies.record_in(&mut result);
+            self.read().await?;
+            if self.replica().catalog.knows(key, request) {
+                break copies;
+            }
             let before = self.catalogued(&[key]).await?.pop().flatten();
             let fresh =
                 RunRecord::new(key, &summary.scenario, &summary.scheme, summary.seed, &owner);
             let mut run = before.unwrap_or(fresh);
             run.inputs.extend(reruns.map(|file| (Reruns::FILE.to_owned(), file)));
-            run.keep(result);
-            let record = self.replica().catalog.save(request, &run, as_of)?;
+            run.keep(result.clone());
+            let record = {
+                let catalog = &self.replica().catalog;
+                // The new record would replace a save whose reruns it lacks.
+                if saves_of(catalog, key) != saves {
+                    continue;
+                }
+                catalog.save(request, &run, as_of)?
+            };
             self.write(vec![record]).await?;
-        }
+            break copies;
+        };
+        self.release_unrecorded(key, stored).await;
         let run = self.catalogued(&[key]).await?.pop().flatten();
         let mut run = run.ok_or(Kind::Gone.because("the result has been deleted since"))?;
         if let Some(result) = &mut run.result {
@@ -125,25 +144,6 @@ impl Server {
         }
         self.load_figures(&mut run).await?;
         Ok(run)
-    }
-
-    /// Returns a stored file that has the reruns in `file`, and those that were saved with `run` before.
-    async fn with_saved_reruns(&self, run: Hash, file: Hash) -> Result<Hash> {
-        self.read().await?;
-        let before = self.catalogued(&[run]).await?.pop().flatten();
-        let saved = before.and_then(|it| it.inputs.get(Reruns::FILE).copied());
-        let Some(saved) = saved.filter(|&it| it != file) else { return Ok(file) };
-        if let Err(error) = self.ensure_local_copy(saved, self.file.index()).await {
-            return if self.is_lost(saved).await? { Ok(file) } else { Err(error) };
-        }
-        self.ensure_local_copy(file, self.file.index()).await?;
-        let store = self.store.clone();
-        run_blocking(move || {
-            let read = |file| std::fs::read(store.path(file)).at(&store.path(file));
-            let merged = Reruns::merge(read(saved)?, read(file)?, MEASURING);
-            store.admit_contents(&merged).map(|()| Hash::of(&merged))
-        })
-        .await
     }
 
     pub(super) async fn delete_runs(

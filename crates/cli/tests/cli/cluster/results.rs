@@ -129,6 +129,50 @@ fn saving_a_run_again_adds_to_its_saved_reruns_and_takes_none_away() {
 }
 
 #[test]
+fn saves_of_one_run_at_the_same_time_keep_the_reruns_of_all() {
+    use fabric_explain::{Rerun, Reruns};
+    use fabric_study::MEASURING;
+
+    let cluster = Cluster::with_workers(0);
+    cluster.test_dir.call("run scenario.toml --scheme hpcc --out o").exits(0);
+    cluster.call("save o").exits(0);
+    let key = cluster.runs()[0].key;
+    let folder = |out: &str| cluster.test_dir.run_folder(out, "hpcc", 1).path("");
+    let copy_with_a_rerun = |name: String| {
+        let copy = cluster.test_dir.path(&name);
+        fs::create_dir(&copy).unwrap();
+        for file in fs::read_dir(folder("o")).unwrap().flatten() {
+            fs::copy(file.path(), copy.join(file.file_name())).unwrap();
+        }
+        let run = Run::open(&copy).unwrap();
+        let rerun = Rerun { scheme: Some(name), ..Rerun::default() };
+        let mut reruns = Reruns::of(&run, MEASURING).unwrap();
+        reruns.add(&run, rerun, &[], Some(Default::default())).unwrap();
+        run
+    };
+    let fetched = |out: String| {
+        cluster.call(&format!("runs fetch {key} --out {out}")).exits(0);
+        Reruns::of(&Run::open(&folder(&out)).unwrap(), MEASURING).unwrap().simulated()
+    };
+    for round in 1..=3 {
+        let runs = Vec::from_iter((0..6).map(|it| copy_with_a_rerun(format!("copy-{round}-{it}"))));
+        let clients = Vec::from_iter((0..6).map(|it| cluster.client_of(it % 3)));
+        let remote = &cluster.remote;
+        std::thread::scope(|scope| {
+            for (run, client) in runs.iter().zip(&clients) {
+                scope.spawn(move || {
+                    wait_for("a save", || remote.wait(client.save(run, "ann")).ok())
+                });
+            }
+        });
+        assert_eq!(fetched(format!("back-{round}")), 6 * round);
+        // This has no reruns, and replaces the records of all those saves.
+        cluster.call("save o").exits(0);
+        assert_eq!(fetched(format!("again-{round}")), 6 * round);
+    }
+}
+
+#[test]
 fn files_whose_names_are_not_utf_8_are_saved_under_those_names() {
     use std::os::unix::ffi::OsStrExt;
 
