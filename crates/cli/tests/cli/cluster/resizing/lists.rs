@@ -291,6 +291,32 @@ fn a_first_server_that_has_begun_a_new_cluster_catches_up_once_it_hears_of_the_a
     added.remove(&2);
     cluster.lose(1);
 
+    // Until another server calls it, nothing tells it from the first server of a new cluster.
+    let _first = cluster.test_dir.start("cluster server stale.toml --dir c/server-1");
+    wait_for("a cluster of its own", || cluster.runs_at(0));
+    signal(added[&3].child.id(), Signal::CONT);
+    wait_for("it to hear of the others", || {
+        let list = fs::read_to_string(cluster.test_dir.path("c/server-1/store/members.json"));
+        list.ok()?.split(r#""version":"#).skip(1).any(|it| !it.starts_with('0')).then_some(())
+    });
+    cluster.wait_until_it_says(0, "(server-2 must answer");
+    let _second = cluster.start_server("server-2");
+    assert_eq!(wait_for("its answer", || cluster.runs_at(0)).len(), runs.len());
+}
+
+#[test]
+fn an_empty_first_server_that_is_called_as_it_starts_never_answers_alone() {
+    let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
+    cluster.copy("c/server-1.toml", "stale.toml");
+    cluster.add_server();
+    cluster.add_server();
+    let mut added = cluster.start_servers(2..=3);
+    cluster.wait_until_up_to_date(3);
+    signal(added[&3].child.id(), Signal::STOP);
+    let runs = cluster.save_runs(1, 1);
+    added.remove(&2);
+    cluster.lose(1);
+
     // With etcd, it might answer as a cluster of its own before the third server has called it.
     cluster.copy("stale.toml", "c/server-1.toml");
     let has_heard = r#"grep -q '"version":[1-9]' c/server-1/store/members.json || exit 1"#;
