@@ -14,4 +14,4 @@ The job's figure names its lost checkpoints. A tag's losses are excused once, if
 
 ## Test
 
-`verdicts::a_limit_on_a_jobs_losses_covers_its_checkpoints`.
+`iterations::a_limit_on_a_jobs_losses_covers_its_checkpoints`.

@@ -5,7 +5,8 @@
 //! of the graph of communicating hosts is measured on its own.
 //!
 //! A flow that meets no other at either of its hosts affects none. So it joins only hosts that have
-//! nothing but such flows, and cannot pool a congested group with another.
+//! nothing but such flows, and cannot pool a congested group with another. Likewise, a flow that meets
+//! only other tags cannot pool the groups in which flows of its own tag meet.
 
 use fabric_records::{Error, LoadKind, MessageRow, NodeNames, Records, Summary};
 use itertools::Itertools;
@@ -41,14 +42,16 @@ impl<'a> HostGroups<'a> {
                     loads.owner(message.id).is_none() && backgrounds.owner(message.id).is_none();
                 places.get(&*message.tag).copied().filter(|_| is_listed)
             };
-            for_each_that_meets_another(records, place_of, |place, a, b| {
+            if tags.len() > 1 {
+                let connect = |place: usize, a, b| by_place[place].connect(a, b);
+                for_each_that_meets_another(records, place_of, |place| place, connect)?;
+                by_place.iter_mut().for_each(Components::close);
+            }
+            let connect = |place: usize, a, b| {
                 by_place[place].connect(a, b);
                 of_all_tags.connect(a, b);
-            })?;
-            if tags.len() > 1 {
-                let as_one = |message: &MessageRow| place_of(message).map(|_| 0);
-                for_each_that_meets_another(records, as_one, |_, a, b| of_all_tags.connect(a, b))?;
-            }
+            };
+            for_each_that_meets_another(records, place_of, |_| 0, connect)?;
             by_place.iter_mut().chain([&mut of_all_tags]).for_each(Components::close);
             records.messages.except_slices().for_each(|message| {
                 if let Some(place) = place_of(message) {
@@ -78,34 +81,40 @@ impl<'a> HostGroups<'a> {
     }
 }
 
-/// Calls `visit` with the place and the two hosts of each message that has a place, if another of that
-/// place is under way at one of those hosts at the same time. That goes by their times alone on an
+/// Calls `visit` with the place and the two hosts of each message that has a place, if another of its
+/// class is under way at one of those hosts at the same time. That goes by their times alone on an
 /// empty fabric, so that every scheme has the same groups.
 fn for_each_that_meets_another(
     records: &Records,
     place_of: impl Fn(&MessageRow) -> Option<usize>,
+    class_of: impl Fn(u64) -> u64,
     mut visit: impl FnMut(usize, u32, u32),
 ) -> Result<(), Error> {
     let mut ends = records.messages.sorter();
     records.messages.except_slices().for_each(|message| {
         let Some((place, from_ns)) = place_of(message).zip(message.start_ns) else { return };
         for (host, peer) in [(message.src, message.dst), (message.dst, message.src)] {
-            let place_and_host = (place as u64) << u32::BITS | u64::from(host);
+            let class_and_host = class_of(place as u64) << u32::BITS | u64::from(host);
+            let place_and_peer = (place as u64) << u32::BITS | u64::from(peer);
             ends.push([
-                place_and_host,
+                class_and_host,
                 from_ns,
                 from_ns.saturating_add(message.ideal_ns),
-                peer.into(),
+                place_and_peer,
             ]);
         }
     })?;
-    for (place_and_host, own) in &ends.sort().iter().chunk_by(|&[it, ..]| it) {
+    for (class_and_host, own) in &ends.sort().iter().chunk_by(|&[it, ..]| it) {
         let (mut own, mut busy_until_ns) = (own.peekable(), 0);
-        while let Some([_, from_ns, until_ns, peer]) = own.next() {
+        while let Some([_, from_ns, until_ns, place_and_peer]) = own.next() {
             if from_ns < busy_until_ns
                 || own.peek().is_some_and(|&[_, next_ns, ..]| next_ns < until_ns)
             {
-                visit((place_and_host >> u32::BITS) as usize, place_and_host as u32, peer as u32);
+                visit(
+                    (place_and_peer >> u32::BITS) as usize,
+                    class_and_host as u32,
+                    place_and_peer as u32,
+                );
             }
             busy_until_ns = busy_until_ns.max(until_ns);
         }

@@ -34,3 +34,23 @@ pub(crate) fn lost_by_tag(
     })?;
     Ok(by_tag)
 }
+
+/// The checkpoints that the jobs of each tag lost, by the tag of those checkpoints.
+pub(crate) fn lost_checkpoints<'a>(
+    summary: &'a Summary,
+    messages: &LongTable<MessageRow>,
+) -> Result<BTreeMap<&'a str, BTreeMap<String, u64>>, Error> {
+    let loads = Loads::of(summary);
+    let (mut seen, mut by_job) = (FxHashSet::default(), BTreeMap::<_, BTreeMap<_, _>>::new());
+    messages.except_slices().for_each(|message| {
+        if message.outcome != Outcome::Delivered
+            && let Some((writes, number)) = loads.checkpoint_of(message)
+            && let Some((job, _)) = loads.owner(message.id)
+            && seen.insert((job.first_id, number))
+        {
+            *by_job.entry(job.tag.as_str()).or_default().entry(writes.tag.clone()).or_default() +=
+                1;
+        }
+    })?;
+    Ok(by_job)
+}

@@ -7,7 +7,7 @@ use fabric_scenario::{Metric, MetricKey, Unit};
 use serde::{Deserialize, Serialize};
 use thousands::Separable;
 
-use crate::lost_operations::lost_by_tag;
+use crate::lost_operations::{lost_by_tag, lost_checkpoints};
 use crate::operations::Operations;
 use crate::provenance::{Figure, note_queues_at_limit};
 use crate::slowdowns::Slowdowns;
@@ -238,6 +238,7 @@ pub(crate) fn note_lost_operations(
         return Ok(());
     }
     let by_tag = lost_by_tag(summary, messages)?;
+    let mut checkpoints = lost_checkpoints(summary, messages)?;
     for (key, _) in
         metrics.iter().filter(|&(key, it)| key.metric == Metric::Undelivered && it > 0.0)
     {
@@ -248,10 +249,8 @@ pub(crate) fn note_lost_operations(
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
         let source = sources.entry(key.clone()).or_insert_with(of_load);
         source.lost_operations = Some(lost);
-        let jobs = summary.loads.iter().filter(|it| key.load.as_ref() == Some(&it.tag));
-        let tags = jobs.filter_map(|it| Some(&it.checkpoints()?.writes.tag));
         source.lost_checkpoints =
-            tags.filter_map(|tag| Some((tag.clone(), *by_tag.get(tag.as_str())?))).collect();
+            key.load.as_deref().and_then(|it| checkpoints.remove(it)).unwrap_or_default();
     }
     Ok(())
 }

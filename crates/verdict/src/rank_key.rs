@@ -78,18 +78,24 @@ pub fn lost_operations((metrics, sources): (&Metrics, &Provenances), tag: Option
 pub fn unexcused_losses(run: (&Metrics, &Provenances), assessments: &[Assessment]) -> u64 {
     let limits = || assessments.iter().filter(|it| it.requirement.metric == Metric::Undelivered);
     let is_kept = |limit: &Assessment| limit.status == RequirementStatus::Pass;
-    let mut covered = BTreeMap::<&str, (u64, bool)>::new();
+    let mut by_tag = BTreeMap::<&str, (u64, bool)>::new();
     for limit in limits() {
         let Some(tag) = limit.requirement.load.as_deref() else { continue };
-        let key = MetricKey { load: Some(tag.to_owned()), metric: Metric::Undelivered };
-        let checkpoints = run.1.get(&key).into_iter().flat_map(|it| &it.lost_checkpoints);
-        let checkpoints = checkpoints.map(|(tag, &lost)| (tag.as_str(), lost));
-        for (tag, lost) in checkpoints.chain([(tag, lost_operations(run, Some(tag)))]) {
-            covered.entry(tag).or_insert((lost, true)).1 &= is_kept(limit);
+        by_tag.entry(tag).or_insert((lost_operations(run, Some(tag)), true)).1 &= is_kept(limit);
+    }
+    // A job's checkpoints are also under the limits of their own tag, which other loads may have too.
+    let mut covered = Vec::new();
+    for (job, (_, is_jobs_kept)) in by_tag.clone() {
+        let key = MetricKey { load: Some(job.to_owned()), metric: Metric::Undelivered };
+        for (tag, &lost) in run.1.get(&key).into_iter().flat_map(|it| &it.lost_checkpoints) {
+            let (of_others, is_own_kept) = by_tag.entry(tag).or_insert((0, true));
+            *of_others = of_others.saturating_sub(lost);
+            covered.push((lost, is_jobs_kept && *is_own_kept));
         }
     }
+    covered.extend(by_tag.into_values());
     let of_loads = |kept: bool| {
-        covered.values().filter(|it| it.1 == kept).map(|it| it.0).fold(0, u64::saturating_add)
+        covered.iter().filter(|it| it.1 == kept).map(|it| it.0).fold(0, u64::saturating_add)
     };
     match limits().find(|it| it.requirement.load.is_none()).map(is_kept) {
         Some(true) => of_loads(false),

@@ -240,6 +240,9 @@ fn flows_of_other_tags_change_no_figure_of_a_tag() {
     assert!(alone["data.throughput"].is_f64());
     assert_eq!(alone["data.throughput"], pinged["data.throughput"]);
 
+    let victim = bridged.replace(",0,data", ",0,bulk").replacen("bulk", "data", 1);
+    assert!(metrics_with(&victim)["data.throughput"].as_f64().unwrap() < 20.0);
+
     let fair = (1..9).map(|it| incast(&format!("100000,{it}000000,fair")));
     let mixed = incast("500,0,unfair") + "1,0,1000000,0,unfair\n" + &String::from_iter(fair);
     let tenants = String::from_iter((50..90).map(|it| format!("14,15,100,{it}000000,t{it}\n")));

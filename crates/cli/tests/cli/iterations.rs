@@ -368,7 +368,9 @@ fn a_limit_on_a_jobs_losses_covers_its_checkpoints() {
         checkpoint = { servers = '8-9', every = 2, blocking = false, bytes = '2MB' }
         [requirements]
         llm.undelivered = 1000\n";
-    for (more, code) in [("", 0), ("llm-checkpoint.undelivered = 0", 1)] {
+    let namesake =
+        "[[writes]]\ntag = 'llm-checkpoint'\nclients = '10'\nservers = '9'\nbytes = '2MB'";
+    for (more, code) in [("", 0), ("llm-checkpoint.undelivered = 0", 1), (namesake, 1)] {
         let test_dir = TestDir::with_scenario(&[scenario, more].concat());
         test_dir.call("run scenario.toml --require --threads 1 --out o").exits(code);
     }

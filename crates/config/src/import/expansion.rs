@@ -13,6 +13,7 @@ use super::shell_text::{self, Part};
 /// The words that may stand beside assignments which last beyond their command.
 const DECLARATIONS: [&str; 9] =
     ["export", "readonly", "declare", "local", "-x", "then", "else", "do", "{"];
+const LOCALISERS: [&str; 2] = ["local", "declare"];
 /// These change the variables that they name, to values that are not read.
 const CHANGERS: [&str; 6] = ["for", "read", "unset", "select", "mapfile", "readarray"];
 /// So do these after a variable's name, and the next ones before it.
@@ -28,6 +29,8 @@ enum Change<'a> {
     Lasting(&'a str),
     /// It lasts until its function returns.
     Local(&'a str),
+    /// So do the later changes in this function.
+    MadeLocal,
     /// It may last, or it may be only for one program.
     Possible(&'a str),
     Unread,
@@ -49,10 +52,13 @@ fn changes_of_commands<'a>(commands: &[Vec<Word<'a>>]) -> BTreeMap<usize, Change
     for command in commands {
         if command.iter().all(declares) {
             let made = command.iter().filter_map(assignment);
-            let is_local = command.iter().any(|word| ["local", "declare"].contains(&word.text));
+            let is_local = command.iter().any(|word| LOCALISERS.contains(&word.text));
             let change = if is_local { Change::Local } else { Change::Lasting };
             changes.extend(made.map(|(name, value)| (address(name), change(value))));
         }
+        let made_local = shell::arguments(command, &LOCALISERS).unwrap_or_default();
+        let bare = made_local.iter().filter(|word| word.text.chars().all(is_of_name));
+        changes.extend(bare.map(|word| (address(word.text), Change::MadeLocal)));
         let named = shell::arguments(command, &CHANGERS).unwrap_or_default();
         changes.extend(named.iter().map(|word| (address(word.text), Change::Unread)));
     }
@@ -101,11 +107,11 @@ pub(super) fn is_computed(text: &str) -> bool {
     text.contains(['$', '`'])
 }
 
-/// Returns whether a `value` that is a slice of `script` is the default of a variable there.
-pub(super) fn is_default(script: &str, value: &str) -> bool {
+/// Returns whether a `value` that is a slice of `script` is the default of this `variable` there.
+pub(super) fn is_default(script: &str, variable: &str, value: &str) -> bool {
     let before = script.get(..address(value).wrapping_sub(address(script))).unwrap_or_default();
     let name = before.trim_end_matches(['"', '\'']).strip_suffix(['-', '=']).unwrap_or_default();
-    name.trim_end_matches(':').trim_end_matches(is_of_name).ends_with("${")
+    name.trim_end_matches(':').strip_suffix(variable).is_some_and(|it| it.ends_with("${"))
 }
 
 /// The addresses at which each of some parts of a script starts and ends. None is in another.
@@ -135,8 +141,8 @@ pub(super) struct Expansions<'a> {
     assigned: BTreeMap<(&'a str, usize), BTreeMap<usize, Option<&'a str>>>,
     /// For each variable, the address of the last place that may change it.
     last_changes: BTreeMap<&'a str, usize>,
-    /// The variables that are local to some function, and so are seen by those that it calls.
-    locals: BTreeSet<&'a str>,
+    /// For each variable, the starts of the functions to which it is local. Those that they call see it too.
+    locals: BTreeMap<&'a str, BTreeSet<usize>>,
     functions: Scopes,
     subshells: Scopes,
     known: Vec<String>,
@@ -151,7 +157,7 @@ impl<'a> Expansions<'a> {
             source,
             assigned: BTreeMap::new(),
             last_changes: changes.iter().map(|&(name, _)| (name, address(name))).collect(),
-            locals: BTreeSet::new(),
+            locals: BTreeMap::new(),
             functions: Scopes::of(script, shell_text::outermost_functions(script)),
             subshells: Scopes::of(script, shell_text::outermost_subshells(script)),
             known: Vec::new(),
@@ -162,21 +168,23 @@ impl<'a> Expansions<'a> {
         }
         for (name, change) in changes {
             let shell = all.subshells.around(name).map_or(GLOBAL, |(start, _)| start);
-            match (change, all.functions.around(name)) {
-                (Change::Local(value), Some((function, _))) => {
-                    all.assign((name, function), value, all.value_of(unquoted(value)));
-                    all.locals.insert(name);
-                }
-                (Change::Lasting(value) | Change::Local(value), _) => {
-                    all.assign((name, shell), value, all.value_of(unquoted(value)));
+            let function = all.functions.around(name).map(|(start, _)| start);
+            if let (Change::Local(_) | Change::MadeLocal, Some(function)) = (change, function) {
+                all.locals.entry(name).or_default().insert(function);
+            }
+            let own = function.filter(|it| all.locals.get(name).is_some_and(|of| of.contains(it)));
+            match change {
+                Change::MadeLocal => {}
+                Change::Lasting(value) | Change::Local(value) => {
+                    all.assign((name, own.unwrap_or(shell)), value, all.value_of(unquoted(value)));
                 }
                 // Whether it lasts makes no difference if the variable has that value already.
-                (Change::Possible(value), _) => {
+                Change::Possible(value) => {
                     let given = all.value_of(unquoted(value));
                     let is_same = all.value_at(name) == Some(given);
                     all.assign((name, GLOBAL), value, given.filter(|_| is_same));
                 }
-                (Change::Unread, _) => all.assign((name, GLOBAL), name, None),
+                Change::Unread => all.assign((name, GLOBAL), name, None),
             }
         }
         all
@@ -187,7 +195,7 @@ impl<'a> Expansions<'a> {
         self.functions.around(name).is_some_and(|(start, end)| {
             name.starts_with(|it: char| it.is_ascii_digit())
                 || self.last_changes.get(name).is_some_and(|&last| last > end)
-                || self.locals.contains(name) && !self.assigned.contains_key(&(name, start))
+                || self.locals.contains_key(name) && !self.assigned.contains_key(&(name, start))
         })
     }
 

@@ -341,10 +341,18 @@ impl<'a> Variables<'a> {
         let exported = files.iter_mut().zip(&sources).filter(|it| it.1.is_exported_nccl);
         remove_choices_of_jobs(&mut Vec::from_iter(exported.map(|it| it.0)), notes);
         let mut values = Vec::from_iter(files.into_iter().flat_map(|it| it.0));
+        let is_own_file = |source: &&&Source| {
+            source.path.extension().is_some_and(|it| it == "conf")
+                && !source.text.lines().any(|line| line.trim_start().starts_with("export "))
+        };
+        let own_files = BTreeSet::from_iter(sources.iter().filter(is_own_file).map(|it| &it.path));
         // NCCL prefers its environment to its own file, and a default is only for what nothing has set.
-        values.sort_by_key(|&(_, Value { text, source, is_certain, .. })| {
-            let is_own_file = source.path.extension().is_some_and(|it| it == "conf");
-            (!is_certain, is_own_file, is_default(&source.text, text))
+        values.sort_by_key(|&(name, Value { text, source, is_certain, .. })| {
+            (
+                !is_certain,
+                own_files.contains(&source.path),
+                is_default(&source.text, &format!("NCCL_{name}"), text),
+            )
         });
         let mut all = BTreeMap::new();
         for (name, found) in values {

@@ -71,7 +71,10 @@ pub(super) fn outermost_functions(script: &str) -> Vec<Range<usize>> {
 /// Returns the subshells and the substitutions of `script` that are in no other.
 pub(super) fn outermost_subshells(script: &str) -> Vec<Range<usize>> {
     let Scanner { subshells, substitutions, .. } = scanned(script);
-    outermost([subshells, substitutions].concat())
+    let mut all = outermost([subshells, substitutions].concat());
+    // Double brackets are arithmetic, which the shell itself does.
+    all.retain(|range| !script[range.start..].trim_start_matches('$').starts_with("(("));
+    all
 }
 
 fn outermost(mut ranges: Vec<Range<usize>>) -> Vec<Range<usize>> {

@@ -225,6 +225,8 @@ fn a_variable_ends_with_its_function_or_its_subshell() {
     let export = "export NCCL_IB_TIMEOUT=${T:-22}";
     for (script, value) in [
         (format!("wait() {{ local T=5; sleep $T; }}\n{export}"), 22),
+        (format!("wait() {{ local T; T=5; }}\n{export}"), 22),
+        (format!("((T=5))\n{export}"), 5),
         (format!("( T=5; sleep $T )\n{export}"), 22),
         (format!("(\n  T=5\n  {export}\n)"), 5),
         (format!("start() {{\n  local T=5\n  {export}\n}}"), 5),
@@ -236,7 +238,7 @@ fn a_variable_ends_with_its_function_or_its_subshell() {
 #[test]
 fn a_value_beats_a_default_and_that_beats_nccls_own_file_whatever_their_names() {
     let all = [
-        ("the-longest-name.sh", "export NCCL_IB_TIMEOUT=16"),
+        ("the-longest-name.conf", "T=${T:-16}\nexport NCCL_IB_TIMEOUT=$T"),
         ("a-long-name.sh", "export NCCL_IB_TIMEOUT=\"${NCCL_IB_TIMEOUT:-17}\""),
         ("nccl.conf", "NCCL_IB_TIMEOUT=18"),
     ];

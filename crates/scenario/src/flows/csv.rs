@@ -62,7 +62,7 @@ fn has_count(source: &Arc<Source>) -> bool {
     let header = find_header(source, &REQUIRED, REQUIRED.len()).filter(|_| count > 0);
     header.is_none_or(|(start, _)| {
         let mut above = lines.take_while(|line| line.offset() < start);
-        above.any(|line| line.words().all(|word| word.text.parse::<f64>().is_ok()))
+        above.any(|line| line.words().take(2).all(|word| word.text.parse::<f64>().is_ok()))
     })
 }
 

@@ -196,6 +196,7 @@ fn flows_beyond_the_count_get_a_warning_and_prose_does_not() {
     let scenario = import(format!("{flows}2 1 3 100 2000 2\n3 1 3 100 2000 2\nsrc dst\n")).unwrap();
     let [warning] = scenario.warnings() else { panic!("{:?}", scenario.warnings()) };
     assert!(warning.contains("f:3: the count on the first line leaves out 2 flows"), "{warning}");
+    assert!(import("1\n0 1 3 100 2000 2 # first\nsrc,dst,bytes,start_ns\n").is_err());
     let joined = import(format!("{flows}src dst\n{flows}")).unwrap();
     assert!(joined.warnings()[0].contains("f:5: the count on the first line leaves out 1 flow"));
     assert!(import(format!("{flows}First line: flow #\n")).unwrap().warnings().is_empty());
