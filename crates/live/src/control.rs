@@ -93,7 +93,8 @@ impl Launcher<'_> {
                 Instant::now() < deadline,
                 "{} nodes still lack links; {first} has reached {neighbours_up} of its \
                  {neighbours} neighbours. They keep trying. Every machine needs the same scenario, \
-                 options and token, and a folder that is not from another fabric",
+                 options and token, the same plug-in if any, and a folder that is not from another \
+                 fabric",
                 waiting.len()
             );
             sleep(POLL_INTERVAL * 5);

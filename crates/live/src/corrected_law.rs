@@ -1,7 +1,7 @@
 //! Lets a fabric whose plug-in has failed go on with a corrected one.
 //!
 //! The same law would end the NIC again as soon as it resent its pending messages. A law's state is in
-//! no node's files, so only the plan has to change.
+//! no node's files, so only the plan has to change. Machines whose plug-ins differ do not link up.
 
 use anyhow::{Result, ensure};
 use fabric_model::Experiment;

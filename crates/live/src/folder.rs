@@ -137,6 +137,11 @@ impl Folder {
         self.lock(host).with_extension("leaves")
     }
 
+    /// The file that has the last epoch of the NIC of `host`. It stays when an operator accepts a loss.
+    pub(crate) fn spent_epoch(&self, host: NodeId) -> PathBuf {
+        self.lock(host).with_extension("epoch")
+    }
+
     /// Whether the fabric is known to have got past its start, whatever has become of the nodes' disks.
     pub(crate) fn is_under_way(&self) -> bool {
         self.path(UNDER_WAY).exists()

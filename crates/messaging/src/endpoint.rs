@@ -81,6 +81,16 @@ impl Endpoint {
         self.state_machine.state().lsn
     }
 
+    /// The LSN from which this process has begun its epoch, or would begin it.
+    pub fn lsn_before_epoch(&self) -> u64 {
+        self.state_machine.lsn_before_epoch()
+    }
+
+    /// Makes it reserve an epoch above this one, which a history that was given up may have used.
+    pub fn set_spent_epoch(&mut self, epoch: u64) {
+        self.state_machine.set_spent_epoch(epoch);
+    }
+
     /// How far the journal is fsynced both here and at a quorum of backups. The NIC reports this to
     /// its leaves, which fsync it and echo it. There is none until the endpoint is about to serve.
     pub fn replicated(&self) -> Option<Progress> {

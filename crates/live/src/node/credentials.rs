@@ -1,6 +1,7 @@
-//! How two nodes prove that they belong to one fabric and know its token, without sending it.
+//! How two nodes prove that they belong to one fabric, run one law and know its token, without sending it.
 
 use fabric_model::ids::NodeId;
+use fabric_model::schemes::AnyScheme;
 
 use super::wire::{Message, Nonce, Proof};
 use crate::plan::{Identity, Plan};
@@ -16,8 +17,14 @@ pub(super) struct Key {
 impl Key {
     pub fn of(plan: &Plan) -> Self {
         let token = plan.token.as_deref().unwrap_or_default().as_bytes();
-        let derive =
-            |context, id: u128| blake3::derive_key(context, &[&id.to_le_bytes(), token].concat());
+        // A fabric keeps its id when its plug-in is corrected, which each machine does by itself.
+        let law = match &plan.fabric.scheme {
+            law @ AnyScheme::Plugin(_) => postcard::to_stdvec(law).expect("it is plain data"),
+            _ => Vec::new(),
+        };
+        let derive = |context, id: u128| {
+            blake3::derive_key(context, &[&id.to_le_bytes(), token, &law].concat())
+        };
         Self {
             secret: derive("fabric-bench live link 1", plan.id),
             founding_secret: derive("fabric-bench live founding 1", plan.fingerprint),

@@ -89,7 +89,7 @@ impl<'a> NicAdapter<'a> {
         if !had_journal {
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
-        let endpoint = Endpoint::open(config, listener, &dialer(plan, host, key.clone()))?;
+        let mut endpoint = Endpoint::open(config, listener, &dialer(plan, host, key.clone()))?;
         if let Some(damage) = endpoint.damage() {
             crate::log(format_args!(
                 "At the start, {damage}. It was set aside, to catch up afresh."
@@ -97,6 +97,7 @@ impl<'a> NicAdapter<'a> {
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
         let leaf_cache = LeafCache::open(folder, plan.id, host)?;
+        endpoint.set_spent_epoch(leaf_cache.spent_epoch());
         Ok(Self {
             folder,
             host,
@@ -232,9 +233,9 @@ impl<'a> NicAdapter<'a> {
         Ok(())
     }
 
-    /// Whether the journal is older than one that this machine has seen the leaves confirm.
+    /// Whether the journal lacks a change that this machine has seen the leaves confirm.
     fn is_behind_note(&self) -> bool {
-        self.endpoint.lsn() < self.leaf_cache.progress().lsn
+        self.endpoint.lsn() < self.leaf_cache.needed_lsn()
     }
 
     /// Refuses a journal that only the note shows to be old. Other hosts are heard first, because
@@ -249,7 +250,7 @@ impl<'a> NicAdapter<'a> {
         }
         Err(Error::RolledBack {
             own_lsn: self.endpoint.lsn(),
-            noted_lsn: self.leaf_cache.progress().lsn,
+            noted_lsn: self.leaf_cache.needed_lsn(),
             note: self.folder.leaf_cache(self.host),
         })
     }
@@ -262,7 +263,7 @@ impl<'a> NicAdapter<'a> {
         }
         self.endpoint.handle_leaf_progress(known)?;
         if self.is_serving() {
-            self.leaf_cache.set(known.progress.join(cached));
+            self.leaf_cache.set(known.progress.join(cached), self.endpoint.lsn_before_epoch());
         }
         Ok(())
     }

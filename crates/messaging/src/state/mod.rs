@@ -129,6 +129,11 @@ impl Progress {
         lsn / LSNS_PER_EPOCH <= self.epoch
     }
 
+    /// Whether `lsn` is that of an epoch's first entry, which changes nothing else.
+    pub fn is_start_of_epoch(lsn: u64) -> bool {
+        lsn.is_multiple_of(LSNS_PER_EPOCH)
+    }
+
     /// Whether the last entry was written in `epoch`, or in a later one.
     pub(crate) fn has_begun(self, epoch: u64) -> bool {
         self.lsn / LSNS_PER_EPOCH >= epoch

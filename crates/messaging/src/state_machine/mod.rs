@@ -85,6 +85,10 @@ pub struct StateMachine {
     epoch_known_round: Option<u64>,
     /// The highest epoch that anyone knew of when the endpoint caught up.
     highest_epoch: u64,
+    /// An epoch that has been used, although every disk may have forgotten it.
+    spent_epoch: u64,
+    /// The LSN that the durable state had when this process last began an epoch.
+    lsn_before_epoch: Option<u64>,
     /// Whether a client or a peer is waiting for the endpoint to start serving.
     is_needed: bool,
     /// The datagrams that came before it did, with their sources, and the sum of their weights.
@@ -138,6 +142,8 @@ impl StateMachine {
             any_leaf_pong_round: 0,
             epoch_known_round: None,
             highest_epoch: 0,
+            spent_epoch: 0,
+            lsn_before_epoch: None,
             is_needed: false,
             early_datagrams: Vec::new(),
             early_bytes: 0,

@@ -71,6 +71,16 @@ impl StateMachine {
         self.is_a_leaf_down = is_a_leaf_down;
     }
 
+    /// Makes it reserve an epoch above this one, which a history that was given up may have used.
+    pub fn set_spent_epoch(&mut self, epoch: u64) {
+        self.spent_epoch = epoch;
+    }
+
+    /// The LSN from which this process has begun its epoch, or would begin it.
+    pub fn lsn_before_epoch(&self) -> u64 {
+        self.lsn_before_epoch.unwrap_or(self.state.lsn)
+    }
+
     /// Whether any disk has shown that an earlier process has run as this endpoint.
     pub fn has_predecessor(&self) -> bool {
         self.highest_epoch > 0
@@ -139,7 +149,7 @@ impl StateMachine {
             && have_backups_answered
             && !is_clock_behind
         {
-            self.reserve_epoch_after(self.highest_epoch);
+            self.reserve_epoch_after(self.highest_epoch.max(self.spent_epoch));
         } else if let Some(epoch) = self.rival_epoch(leaf) {
             self.reserve_epoch_after(epoch);
         }
@@ -151,6 +161,7 @@ impl StateMachine {
             self.stage = Stage::Serving;
             self.epoch_known_round = None;
             self.has_served = true;
+            self.lsn_before_epoch = Some(self.state.lsn);
             self.record(Entry::BeginEpoch);
             for id in self.state.outbox.stream_ids() {
                 self.retransmitters.entry(id).or_default();

@@ -472,6 +472,43 @@ fn a_nic_refuses_to_serve_if_every_disk_has_been_rolled_back_until_the_loss_is_a
 }
 
 #[test]
+fn a_history_that_was_given_up_is_refused_once_another_has_followed() {
+    let live = Live::up(TWO_RACKS, "");
+    let deliver_and_copy = |numbers| {
+        live.call("up").exits(0);
+        live.deliver((0, 2), numbers);
+        let disks = Vec::from_iter((0..8).map(|id| live.copy_disk(id)));
+        live.call("down").exits(0);
+        disks
+    };
+    let (first, given_up) = (deliver_and_copy(0..1), deliver_and_copy(1..3));
+    (0..).zip(&first).for_each(|(id, disk)| live.replace_disk(id, disk));
+    for host in [0, 2] {
+        fs::remove_file(live.test_dir.path(&format!("machine-0/locks/{host}.leaves"))).unwrap();
+    }
+    deliver_and_copy(5..6);
+    (0..).zip(&given_up).for_each(|(id, disk)| live.replace_disk(id, disk));
+    live.call("up").exits(3).complains("its leaves and its backups all came back");
+}
+
+#[test]
+fn folders_that_lack_only_epochs_in_which_nothing_happened_are_the_latest() {
+    let live = Live::up(TWO_RACKS, "");
+    live.deliver((0, 2), 0..1);
+    let latest = Vec::from_iter((0..8).map(|id| live.copy_disk(id)));
+    for _ in 0..2 {
+        live.call("down").exits(0);
+        live.call("up").exits(0);
+        live.expect_unread(2, 0..1);
+    }
+    live.call("down").exits(0);
+    (0..).zip(&latest).for_each(|(id, disk)| live.replace_disk(id, disk));
+    live.call("up").exits(0);
+    live.deliver((0, 2), 1..2);
+    live.expect_unread(2, 0..2);
+}
+
+#[test]
 fn a_nic_refuses_its_first_client_if_every_disk_has_been_emptied() {
     let live = Live::up(TWO_RACKS, "");
     live.deliver((0, 2), 0..1);

@@ -65,3 +65,24 @@ fn a_client_says_whom_its_nic_waits_for_and_carries_on() {
     live.call("gone 1").exits(0);
     send.wait().exits(0).prints("delivered");
 }
+
+#[test]
+fn machines_join_only_if_they_run_the_same_plug_in() {
+    let live = Live::new(TWO_RACKS, 2);
+    let [here, there] = [(); 2].map(|()| fabric_cluster::local::own_loopback());
+    let up = |machine: usize, rest: &str| {
+        let spread = format!("--machines {here},{there} --machine {machine} --base-port 20000");
+        let options = format!("--scheme mine.wasm --dir machine-{machine} {spread} {rest}");
+        live.start_at_home(&format!("live up scenario.toml {options}"))
+    };
+    build_mine(&live.test_dir, &on_ack("s->count++;"));
+    [up(0, ""), up(1, "")].into_iter().for_each(|up| _ = up.wait().exits(0));
+    live.deliver((0, 2), 0..1);
+    build_mine(&live.test_dir, &on_ack("s->count += 2;"));
+    live.test_dir.call("live down --dir machine-1").exits(0);
+    up(1, "--wait 8s").wait().exits(3).complains("the same plug-in");
+    live.call("down").exits(0);
+    [up(0, ""), up(1, "")].into_iter().for_each(|up| _ = up.wait().exits(0));
+    live.deliver((0, 2), 1..2);
+    live.expect(2, 0..2);
+}
