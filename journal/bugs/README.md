@@ -935,3 +935,12 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Tensor and context groups gathered too little](tensor-and-context-groups-gather-too-little.md)
 - [`tune` kept a default Pmax that a Tomahawk lacks](tune-keeps-a-default-pmax-that-the-chip-lacks.md)
 - [Virtual stages gave some pipeline stages far more layers than others](virtual-stages-load-the-pipeline-unevenly.md)
+- [A client could not reach the earlier build's nodes after its own machine's `down`](client-cannot-reach-earlier-nodes-after-one-machines-down.md)
+- [After a refused restore, an idle NIC refused the latest folders](idle-nic-refuses-the-latest-folders-after-a-refused-restore.md)
+- [The import misjudged the scope of arithmetic and of declared locals](import-misjudges-the-scope-of-arithmetic-and-of-declared-locals.md)
+- [The import preferred a value that the script overrules](import-prefers-a-value-that-the-script-overrules.md)
+- [A job's limit excused writes with its checkpoints' tag](limit-on-a-job-excuses-writes-with-its-checkpoints-tag.md)
+- [A lone flow hid a flow that another tag congests](lone-flow-hides-a-flow-that-another-tag-congests.md)
+- [The machines of one fabric ran different plug-ins](machines-of-one-fabric-run-different-plug-ins.md)
+- [A restore from a history that had been given up was not refused](restore-after-an-accepted-loss-is-not-refused.md)
+- [Two saves of one run at once lost saved reruns](two-saves-at-once-lose-saved-reruns.md)

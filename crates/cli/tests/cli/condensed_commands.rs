@@ -229,6 +229,7 @@ fn commands_answer_alike_on_both_forms_of_random_scenarios_with_faults() {
 #[test]
 fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
     let scenario = "schemes = ['hpcc']
+        profile = 'none'
         seed = 50
         servers = { count = 8, gpus = 2 }
         storage = { hosts = 6, attach = 'own-leaves' }
