@@ -220,6 +220,11 @@ impl Replica {
         self.own.memory.certificates.insert(self.index, serial);
     }
 
+    /// Each is revoked once the server with its index has been removed.
+    pub fn note_handed_certificates(&mut self, certificates: &BTreeSet<(usize, Serial)>) {
+        self.own.memory.handed_certificates.extend(certificates.iter().cloned());
+    }
+
     /// Notes that a later list may have been chosen.
     pub fn note_pending_change(&mut self) {
         self.own.has_pending_change = true;
@@ -374,6 +379,7 @@ impl Replica {
         self.learn_boots(peer, standing);
         self.own.memory.machines.insert(peer, standing.machine.clone());
         self.assume_machines(&standing.memory.machines);
+        self.note_handed_certificates(&standing.memory.handed_certificates);
         for (&server, serial) in &standing.memory.certificates {
             if server == peer || !self.own.memory.certificates.contains_key(&server) {
                 self.own.memory.certificates.insert(server, serial.clone());

@@ -62,6 +62,9 @@ pub(crate) struct Memory {
     pub machines: BTreeMap<usize, String>,
     #[serde(default)]
     pub certificates: BTreeMap<usize, Serial>,
+    /// Those that departing servers knew of. After a restore, one index may have had several.
+    #[serde(default)]
+    pub handed_certificates: BTreeSet<(usize, Serial)>,
     /// The boots that it knew of when it last had caught up, its own included.
     #[serde(default)]
     pub boots: BTreeSet<RequestId>,

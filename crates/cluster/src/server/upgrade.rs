@@ -113,6 +113,8 @@ impl Server {
 
     /// Waits until a server with a later ledger than this one's `own` has ended its upgrade, and its records
     /// have been copied since. Returns false if there is no longer such a server.
+    ///
+    /// A server that the list lacks gets no records, and needs none in order to leave.
     async fn copy_a_later_ledger(&self, own: Version) -> bool {
         let wait = async {
             let mut reading = None;
@@ -132,7 +134,12 @@ impl Server {
                 sleep(RETRY_AFTER).await;
             }
         };
-        tokio::select! { is_behind = wait => is_behind, () = self.replicate_records() => false }
+        let mut lists = self.lists();
+        tokio::select! {
+            is_behind = wait => is_behind,
+            _ = lists.wait_for(|it| !it.members.has(&self.file)) => true,
+            () = self.replicate_records() => false,
+        }
     }
 
     pub(super) async fn find_earlier_results(

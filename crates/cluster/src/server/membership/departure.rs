@@ -10,11 +10,16 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::{SHARE_EVERY, ServerList};
-use crate::api::{Call, GetPeerStatus, LONG_DEADLINE, MAX_REQUEST_BYTES, MAX_RUNS, PeerStatus};
+use crate::api::{
+    Call, GetPeerStatus, LONG_DEADLINE, MAX_REQUEST_BYTES, MAX_RUNS, PeerStatus, ShareMembers,
+};
 use crate::catalog::{Name, Sealed};
 use crate::error::{Error, Kind, Result};
 use crate::process::run_blocking;
+use crate::replica::majority;
+use crate::revocation::Serial;
 use crate::server::Server;
+use crate::server::limits::check_limit;
 use crate::server_client::ServerClient;
 use crate::transfer::chunks_of;
 use crate::{Client, Hash};
@@ -33,6 +38,16 @@ pub(in crate::server) struct MergeRecords(Vec<String>);
 /// Has the cluster put on two machines those of these files that it uses. The answer is the ones that it could not.
 #[derive(Serialize, Deserialize)]
 pub(in crate::server) struct OfferFiles(BTreeSet<Hash>);
+
+/// Tells a server of certificates, by the index of their owner, that it may have to revoke.
+#[derive(Serialize, Deserialize)]
+pub(in crate::server) struct HandCertificates(BTreeSet<(usize, Serial)>);
+
+impl Call for HandCertificates {
+    const PATH: &str = "/api/peer/certificates";
+    const DEADLINE: Duration = Duration::from_secs(5);
+    type Reply = ();
+}
 
 impl Call for OfferRecords {
     const PATH: &str = "/api/peer/offer-records";
@@ -90,6 +105,7 @@ impl Server {
         if !PeerStatus::most_have_stored(&list.members, answers.values()) {
             return Ok(false);
         }
+        self.hand_certificates_to(list).await?;
         let cluster = Client::new(&self.file.cluster.with(&list.members))?;
         let hand_over = |server: ServerClient| async move {
             self.hand_records_to(&server).await?;
@@ -105,7 +121,49 @@ impl Server {
         Ok(is_latest)
     }
 
-    /// A record that cannot be read is left out.
+    /// A restored cluster neither takes up nor overrules a list whose authorities have no endorsements.
+    /// A server that waits under such a list therefore hands over what it has without being told to.
+    pub(super) async fn hand_over_if_not_believed(&self) {
+        while !self.replica().standing().is_caught_up {
+            for server in Vec::from_iter(self.other_servers()) {
+                if self.hand_over_unless_believed_by(&server).await.unwrap_or(false) {
+                    tracing::warn!(
+                        "the cluster has gone on from before this server was added, and now has its \
+                         results. Stop this server, and make a new file with `add-server`"
+                    );
+                    return;
+                }
+            }
+            tokio::time::sleep(SHARE_EVERY).await;
+        }
+    }
+
+    /// Returns whether it has handed over. It fails unless that `server` has a quorum.
+    async fn hand_over_unless_believed_by(&self, server: &ServerClient) -> Result<bool> {
+        let theirs = server.call_although_unhealthy(&ShareMembers { known: None }).await?;
+        let mut their_file = self.membership.first_file.clone();
+        *their_file.authorities() = theirs.authorities.clone();
+        if theirs.has(&self.file) || their_file.can_vouch_for(&self.list().members) {
+            return Ok(false);
+        }
+        self.hand_records_to(server).await?;
+        self.hand_files_to(server).await?;
+        // A store may have nothing to offer, and only a server with a quorum answers this.
+        server.call(&OfferRecords(Vec::new())).await.map(|_| true)
+    }
+
+    /// The `list` has taken in a rival's authorities, but its servers have never heard those of the rival.
+    async fn hand_certificates_to(&self, list: &ServerList) -> Result<()> {
+        let memory = self.replica().standing().memory.clone();
+        let known = memory.certificates.into_iter().chain(memory.handed_certificates).collect();
+        let servers = Vec::from_iter(list.members.indices());
+        let answers = self.ask_each(servers, &HandCertificates(known)).await;
+        let is_known = answers.len() >= majority(list.members.servers.len());
+        is_known.then_some(()).ok_or(Kind::Unavailable.because("most servers must answer"))
+    }
+
+    /// A record that cannot be read is left out. The files of a sweep go ahead of its records, since a queued
+    /// run fails if no server on the list has them.
     async fn hand_records_to(&self, server: &ServerClient) -> Result<()> {
         let mut held = self.replica().held();
         // A sweep's parts are earlier than its own record, and must arrive first.
@@ -115,6 +173,12 @@ impl Server {
             let records = self.store.records.clone();
             let texts = lacking.into_iter().filter_map(move |it| Some(records.read(it).ok()?.text));
             let texts = run_blocking(move || Ok(Vec::from_iter(texts))).await?;
+            let sealed = Vec::from_iter(texts.iter().cloned().filter_map(Sealed::parse));
+            let mut inputs = BTreeSet::new();
+            for part in sealed.iter().filter_map(|it| it.record.part()) {
+                inputs.extend(part.files());
+            }
+            self.upload_sound_files(server, inputs).await?;
             let longest = texts.iter().map(String::len).max().unwrap_or(1);
             for texts in texts.chunks((MAX_REQUEST_BYTES / 4 / longest).max(1)) {
                 server.call(&MergeRecords(texts.to_vec())).await?;
@@ -123,18 +187,31 @@ impl Server {
         Ok(())
     }
 
+    /// Uploads those of these `files` of which this server has a sound copy, and returns them.
+    async fn upload_sound_files(
+        &self,
+        server: &ServerClient,
+        mut files: BTreeSet<Hash>,
+    ) -> Result<BTreeSet<Hash>> {
+        let store = self.store.clone();
+        let sound = run_blocking(move || {
+            files.retain(|&file| store.is_intact(file));
+            Ok(files)
+        });
+        let sound = sound.await?;
+        for &file in &sound {
+            let chunks = chunks_of(&self.store.path(file)).await?;
+            server.upload(file, reqwest::Body::wrap_stream(chunks)).await?;
+        }
+        Ok(sound)
+    }
+
     /// A file that is damaged is left out.
     async fn hand_files_to(&self, server: &ServerClient) -> Result<()> {
         let store = self.store.clone();
         for files in run_blocking(move || Ok(store.list())).await?.chunks(FILES_IN_A_REQUEST) {
             let wanted = server.call(&OfferFiles(files.iter().copied().collect())).await?;
-            let store = self.store.clone();
-            let sound = wanted.into_iter().filter(move |&file| store.is_intact(file));
-            let sound = run_blocking(move || Ok(BTreeSet::from_iter(sound))).await?;
-            for &file in &sound {
-                let chunks = chunks_of(&self.store.path(file)).await?;
-                server.upload(file, reqwest::Body::wrap_stream(chunks)).await?;
-            }
+            let sound = self.upload_sound_files(server, wanted).await?;
             if !sound.is_empty() && !server.call(&OfferFiles(sound)).await?.is_empty() {
                 return Err(Kind::Unavailable.because("no second machine takes a copy"));
             }
@@ -164,6 +241,15 @@ impl Server {
         // All are looked at before any fails, so that one round of questions settles every doubt.
         let records = Vec::from_iter(texts.into_iter().map(admit));
         self.write(records.into_iter().collect::<Result<_>>()?).await
+    }
+
+    pub(in crate::server) async fn take_over_certificates(
+        self: Arc<Self>,
+        HandCertificates(certificates): HandCertificates,
+    ) -> Result<()> {
+        check_limit("certificates", certificates.len(), MAX_RUNS)?;
+        self.replica().note_handed_certificates(&certificates);
+        Ok(())
     }
 
     pub(in crate::server) async fn take_over_files(

@@ -169,6 +169,7 @@ impl Server {
             self.on_each_list(|| self.store_list()),
             self.on_each_list(|| self.forget_going_on()),
             self.endorse_lists(),
+            self.hand_over_if_not_believed(),
             self.note_added_servers(),
             self.finish_agreements(),
             self.finish_removals(),
@@ -201,8 +202,13 @@ impl Server {
     /// The certificates of the servers that have been removed.
     pub(super) fn revoked(&self) -> BTreeSet<Serial> {
         let (list, replica) = (self.list(), self.replica());
-        let known = &replica.standing().memory.certificates;
-        let removed = list.members.removed.iter().filter_map(|index| known.get(index));
+        let (members, memory) = (&list.members, &replica.standing().memory);
+        let known = &memory.certificates;
+        // Whoever hands a certificate over has shown only the token, and must not shut a listed server out.
+        let is_in_use = |serial| members.servers.keys().any(|it| known.get(it) == Some(serial));
+        let handed = memory.handed_certificates.iter().filter(|it| members.removed.contains(&it.0));
+        let handed = handed.map(|it| &it.1).filter(|&it| !is_in_use(it));
+        let removed = members.removed.iter().filter_map(|index| known.get(index)).chain(handed);
         // An operator may have given all servers one certificate.
         removed.filter(|&it| Some(it) != known.get(&self.file.index())).cloned().collect()
     }

@@ -19,14 +19,16 @@ assert link.getresponse().status == 200";
 impl Cluster {
     /// Whether the second server's etcd answers the owner of this `file`, on its ports for clients and for peers.
     fn etcd_answers(&self, file: &str) -> [bool; 2] {
-        let file = fs::read_to_string(self.test_dir.path(file)).unwrap();
-        let etcd = &file.parse::<toml::Table>().unwrap()["etcd"];
+        let [etcd, second] = [file, "c/server-2.toml"].map(|file| {
+            let file = fs::read_to_string(self.test_dir.path(file)).unwrap();
+            file.parse::<toml::Table>().unwrap()["etcd"].clone()
+        });
         let pair = ["key", "certificate"].map(|it| etcd["client"][it].as_str().unwrap());
         self.test_dir.write("pair.pem", pair.concat());
         self.test_dir.write("authority.pem", etcd["authority"].as_str().unwrap());
         ["endpoints", "peers"].map(|port| {
             let mut get = Command::new("python3");
-            get.args(["-c", GET_VERSION, etcd[port][1].as_str().unwrap()]);
+            get.args(["-c", GET_VERSION, second[port][1].as_str().unwrap()]);
             get.current_dir(self.test_dir.path("")).output().unwrap().status.success()
         })
     }
@@ -46,6 +48,26 @@ fn a_removed_servers_certificate_does_not_open_etcd() {
     cluster.lose(2);
     let _second = cluster.start_server("server-2");
     wait_for_refusal();
+}
+
+#[test]
+fn a_server_that_is_removed_after_a_restore_is_revoked() {
+    let cluster = Cluster::new("--servers 3 --workers 0 --as-separate-machines");
+    cluster.test_dir.call("cluster down --dir c").exits(0);
+    cluster.copy("c", "image");
+    let servers = cluster.replace_first_two();
+    cluster.stored_list_with(4, "removed", 2);
+    drop(servers);
+    cluster.restore_all();
+    let _restored = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+    end_of(cluster.start_later(4)).exits(3);
+
+    cluster.copy("later/server-4.toml", "c/server-4.toml");
+    let answers = |number| cluster.etcd_answers(&format!("later/server-{number}.toml"));
+    wait_for("etcd to trust its authority", || (answers(4) == [true; 2]).then_some(()));
+    cluster.remove_server_in_the_end(4);
+    wait_for("its refusal", || ([4, 3].map(answers) == [[false; 2], [true; 2]]).then_some(()));
 }
 
 #[test]

@@ -30,7 +30,7 @@ pub(super) fn end_of(mut server: Running) -> Ended {
 }
 
 impl Cluster {
-    fn replace_first_two(&self) -> Servers {
+    pub(super) fn replace_first_two(&self) -> Servers {
         let mut servers = self.start_servers(1..=3);
         self.wait_until_up_to_date(3);
         for number in [4, 5] {
@@ -54,7 +54,7 @@ impl Cluster {
     }
 
     /// Goes back to the image, and keeps what the cluster has now in the folder `later`.
-    fn restore_all(&self) {
+    pub(super) fn restore_all(&self) {
         fs::rename(self.test_dir.path("c"), self.test_dir.path("later")).unwrap();
         self.copy("image", "c");
     }
@@ -73,13 +73,18 @@ impl Cluster {
         meanwhile()
     }
 
-    fn start_later(&self, number: usize) -> Running {
+    pub(super) fn start_later(&self, number: usize) -> Running {
         let folder = format!("later/server-{number}");
         self.test_dir.start(&format!("cluster server {folder}.toml --dir {folder}"))
     }
 
     /// Waits until this `field` of a server's stored list has at least `count` entries, and returns the list.
-    fn stored_list_with(&self, number: usize, field: &str, count: usize) -> Map<String, Value> {
+    pub(super) fn stored_list_with(
+        &self,
+        number: usize,
+        field: &str,
+        count: usize,
+    ) -> Map<String, Value> {
         let path = self.test_dir.path(&format!("c/server-{number}/store/members.json"));
         wait_for("the stored list", || {
             let list: Map<_, _> = serde_json::from_slice(&fs::read(&path).ok()?).ok()?;
@@ -205,6 +210,27 @@ fn servers_whose_list_is_overruled_hand_their_results_over_before_they_end() {
 }
 
 #[test]
+fn servers_that_were_added_without_endorsements_hand_their_results_to_a_restored_cluster() {
+    let (_etcd, cluster) = with_image(3);
+    let mut servers = cluster.replace_first_two();
+    let mut list = cluster.stored_list_with(4, "removed", 2);
+    servers.remove(&5);
+    let runs = cluster.save_runs(2, 1);
+    cluster.wait_for_copies(1, &runs, &[4]);
+    drop(servers);
+    list.remove("endorsements");
+    let path = cluster.test_dir.path("c/server-4/store/members.json");
+    fs::write(path, add_checksum(&serde_json::to_vec(&list).unwrap())).unwrap();
+    cluster.restore_all();
+    let _restored = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+
+    let _fourth = cluster.start_later(4);
+    cluster.wait_for_copies(3, &runs, &[1, 2, 3]);
+    cluster.assert_fetches(&runs);
+}
+
+#[test]
 fn a_later_disk_does_not_expel_a_restored_server_that_has_yet_to_catch_up() {
     let (_etcd, cluster) = with_image(3);
     let servers = cluster.replace_first_two();
@@ -322,4 +348,23 @@ fn an_old_image_that_has_caught_up_alone_does_so_again_under_the_later_list() {
     });
     servers.extend(cluster.start_servers([2]));
     assert_eq!(wait_for("its answer", || cluster.runs_at(0)).len(), runs.len());
+}
+
+#[test]
+fn a_queued_sweep_is_not_handed_over_ahead_of_its_files() {
+    let (_etcd, cluster) = with_image(3);
+    let mut servers = cluster.replace_first_two();
+    cluster.stored_list_with(4, "removed", 2);
+    servers.remove(&5);
+    let asker = cluster.start("run scenario.toml --scheme hpcc --seed 2");
+    wait_for("the sweep", || cluster.runs_at(1).filter(|runs| runs.len() == 2));
+    drop((asker, servers));
+    cluster.restore_all();
+    (1..=3).for_each(|it| cluster.edit_file_of(it, |text| super::NO_ROOM.to_owned() + &text));
+    let _restored = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+
+    let fourth = cluster.start_later(4);
+    wait_for("its attempt", || fourth.complained().contains("must hand its results").then_some(()));
+    assert_eq!(wait_for("the runs", || cluster.runs_at(0)).len(), 1);
 }
