@@ -147,7 +147,8 @@ fn the_intervals_meet_the_range_of_the_packet_runs() {
         // Two unlucky cuts cost DCQCN just under 450 µs, either way.
         let is_of_luck = source.unbounded.as_ref().is_some_and(|it| it.contains("marked"));
         let is_narrow = if metric == Metric::ReadP99 && is_of_luck {
-            high - low <= 1e6
+            let own = sampled.sampling().estimates["read_p99"];
+            high <= 2.0 * own.low && low >= own.low.min(own.figure - 450e3)
         } else {
             high <= 2.0 * low
         };
