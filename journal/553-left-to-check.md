@@ -2,6 +2,13 @@
 
 These have no script in `known-issues/` yet. The pages from 700 on also say which leads and admitted limits were not tried.
 
+## New tests that a review found too loose
+
+- `a_job_fails_as_in_a_measuring_run` compares only `failed_ns`. It should compare rows by id, without the two times that an emptied disk loses. Ten rows had other ids at the same positions, which may be only their order.
+- `the_rest_of_a_message…` went from 10% to 15%, and `a_part_of_a_collective…` no longer compares with packets.
+- The two tests of an empty first server have had no second reader.
+- `a_sampled_run_is_not_failed_for_memory_that_it_has_freed` failed every time under the profile `ideal`, which sends other traffic. It now names the profile that its limit was measured under. The peak under `ideal` was not measured.
+
 ## Estimates that are unsure, but not right
 
 Over 20 figures are still wrong, and their marks are unsure. [Journal 600](600-making-estimates-right.md) and journals 720 and 721 list them. A tree beside a checkpoint, and collectives with slow receivers, are worse than at c35146c9.
@@ -11,6 +18,8 @@ Runs of over 100 GB keep shortcuts that smaller runs have lost, and the campaign
 
 - Two ledgers at once can each commit a run (K37). After a restore, each history denies the other's results until a hand-over ends.
 - After a rollback with memory, a deletion cannot be checked against a server that `--trust-this-disk` left out.
+- A save that is retried on two servers and races two others may lose reruns. A departing server that has a queued sweep's records but not its files can fail its runs.
+- Fetching a sweep with automatic seeds may relabel runs of fixed seeds. A failed comparison of designs with other names may remove the folder's verdict.
 - One outage of all workers can count up to three losses against a run with backup attempts. Stalls of etcd with under 10 s between them prevent progress.
 - An upgrade of a live fabric can strand a journal's copy on a third machine. A client that is given only an address sends the token.
 - `-e "NCCL_ALGO=ring; allreduce:tree"` is cut at its space.

@@ -272,3 +272,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Leads on the gate, on bills and on searches](770-leads-on-gates-and-bills.md)
 - [Simultaneous saves, and an empty first server](704-simultaneous-saves-and-an-empty-first-server.md)
 - [A trial of the live fabric's fixes](745-a-trial-of-the-live-fabrics-fixes.md)
+- [Handing over, again](706-handing-over-again.md)

@@ -944,3 +944,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [The machines of one fabric ran different plug-ins](machines-of-one-fabric-run-different-plug-ins.md)
 - [A restore from a history that had been given up was not refused](restore-after-an-accepted-loss-is-not-refused.md)
 - [Two saves of one run at once lost saved reruns](two-saves-at-once-lose-saved-reruns.md)
+- [A sweep that was handed over failed before its files arrived](handed-over-sweep-fails-before-its-files-arrive.md)
+- [A removed server with an earlier release's folder never ended](removed-server-with-an-earlier-folder-never-ends.md)
+- [A server that was removed after a restore was not revoked](server-removed-after-a-restore-is-not-revoked.md)
+- [Servers that were added before an upgrade never handed over](servers-added-before-an-upgrade-never-hand-over.md)
+- [A sweep did not count certain misses against their limit](sweep-does-not-count-certain-misses-against-their-limit.md)
