@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use axum::body::Bytes;
 use fabric_study::MEASURING;
-use futures_util::{Stream, TryStreamExt};
+use futures_util::stream::{FuturesUnordered, try_unfold};
+use futures_util::{Stream, StreamExt, TryStreamExt};
 use reqwest::{Method, RequestBuilder, Response};
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep_until, timeout};
 
 use crate::api::{
     AS_OF, Call, FILES, GetRevision, HEALTH, LONG_DEADLINE, MEASURING_HEADER, OWN_FILES, PROTOCOL,
@@ -23,6 +24,8 @@ use crate::{ClusterFile, Hash, RunResult};
 /// Longer than the time between a worker's heartbeats, which therefore spare it any probe.
 const PROBE_AFTER: Duration = Duration::from_millis(2400);
 const PROBE_DEADLINE: Duration = Duration::from_millis(2600);
+/// A connection that has carried nothing for this long may be broken, although its server is healthy.
+const MAX_SILENCE: Duration = Duration::from_secs(12);
 
 #[derive(Clone)]
 pub(crate) struct ServerClient {
@@ -52,12 +55,29 @@ impl ServerClient {
 
     /// For a call that a server answers without a quorum too. Only its deadline ends the wait.
     pub async fn call_although_unhealthy<C: Call>(&self, call: &C) -> Result<C::Reply> {
-        let mut request = self.post(call);
-        if C::IS_DATED {
+        let response = if C::IS_DATED {
             let revision: i64 = send(self.post(&GetRevision {})).await?.json().await?;
-            request = request.header(AS_OF, revision);
+            send(self.post(call).header(AS_OF, revision)).await?
+        } else if C::IS_HEDGED {
+            self.send_hedged(call).await?
+        } else {
+            send(self.post(call)).await?
+        };
+        let json = body_of(response).map_ok(Vec::from).try_concat().await?;
+        serde_json::from_slice(&json)
+            .map_err(|error| Kind::Unavailable.because(format!("{}: {error}", self.url)))
+    }
+
+    /// Takes the first answer to any of its tries, between which the pause doubles.
+    async fn send_hedged<C: Call>(&self, call: &C) -> Result<Response> {
+        let (mut tries, mut pause) = (FuturesUnordered::new(), MAX_SILENCE);
+        loop {
+            tries.push(send(self.post(call)));
+            if let Ok(Some(answer)) = timeout(pause, tries.next()).await {
+                return answer;
+            }
+            pause *= 2;
         }
-        Ok(send(request).await?.json().await?)
     }
 
     fn post<C: Call>(&self, call: &C) -> RequestBuilder {
@@ -107,7 +127,7 @@ impl ServerClient {
 
     async fn open(&self, route: &str, hash: Hash) -> Result<impl Stream<Item = Result<Bytes>>> {
         let request = self.request(Method::GET, &format!("{route}/{hash}"), LONG_DEADLINE);
-        Ok(send(request).await?.bytes_stream().map_err(Error::from))
+        Ok(body_of(send(request).await?))
     }
 
     /// Whether it has caught up and has a quorum.
@@ -145,6 +165,17 @@ impl ServerClient {
         let request = self.http.request(method, url).bearer_auth(&self.token).timeout(deadline);
         request.header(PROTOCOL_HEADER, PROTOCOL).header(MEASURING_HEADER, MEASURING)
     }
+}
+
+/// An answer may be as slow as its deadline allows, but fails once it makes no progress.
+fn body_of(response: Response) -> impl Stream<Item = Result<Bytes>> {
+    try_unfold(response, |mut response| async move {
+        let Ok(chunk) = timeout(MAX_SILENCE, response.chunk()).await else {
+            let server = response.url().authority();
+            return Err(Kind::Unavailable.because(format!("{server}: its answer stopped coming")));
+        };
+        Ok(chunk?.map(|chunk| (chunk, response)))
+    })
 }
 
 async fn send(request: RequestBuilder) -> Result<Response> {
@@ -189,6 +220,55 @@ mod tests {
             client.download(Hash::of(b"sound"), file.path()).await.unwrap();
         });
         assert_eq!(std::fs::read(file).unwrap(), b"sound");
+    }
+
+    #[test]
+    fn what_a_silent_connection_should_have_carried_is_asked_for_again() {
+        use axum::body::Body;
+        use futures_util::stream::{iter, pending};
+
+        let silent_once = async |has_begun: bool| {
+            let is_first = Arc::new(AtomicBool::new(true));
+            let answer = move || async move {
+                match (is_first.swap(false, Relaxed), has_begun) {
+                    (false, _) => Body::from("[null]"),
+                    (true, true) => {
+                        Body::from_stream(iter([std::io::Result::Ok("[")]).chain(pending()))
+                    }
+                    (true, false) => std::future::pending().await,
+                }
+            };
+            let server = Router::new().route(HEALTH, axum::routing::get(async || ""));
+            client_of(server.fallback(answer)).await
+        };
+        let file = tempfile::NamedTempFile::new().unwrap();
+        let read = async |has_begun| silent_once(has_begun).await.read(&[Hash::MIN]).await.unwrap();
+        let download = async {
+            silent_once(true).await.download(Hash::of(b"[null]"), file.path()).await.unwrap()
+        };
+        let all = async { tokio::join!(read(false), read(true), download) };
+        let (before, within, _) = single_threaded_runtime().unwrap().block_on(all);
+        assert_eq!([before, within], [[None], [None]]);
+        assert_eq!(std::fs::read(file.path()).unwrap(), b"[null]");
+    }
+
+    #[test]
+    fn a_list_whose_answer_never_begins_is_asked_for_again() {
+        static IS_FIRST: AtomicBool = AtomicBool::new(true);
+        let answer = async || {
+            if IS_FIRST.swap(false, Relaxed) {
+                std::future::pending::<()>().await;
+            }
+            Kind::Invalid.because("the second try")
+        };
+        let server = Router::new().route("/api/runs/list", axum::routing::post(answer));
+        single_threaded_runtime().unwrap().block_on(async {
+            let client = client_of(server.fallback(async || "")).await;
+            assert_eq!(
+                client.list(Default::default()).await.err().unwrap().message,
+                "the second try"
+            );
+        });
     }
 
     #[test]

@@ -65,6 +65,9 @@ pub trait Call: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Whether it could undo what was asked for after it, if a pause or a partition held it up until
     /// its caller had gone on. It then gives the cluster's revision when it was sent.
     const IS_DATED: bool = false;
+    /// Whether it only reads, and may rightly take long. It is then made again while it is unanswered, since
+    /// its connection may have gone silent.
+    const IS_HEDGED: bool = false;
     /// The answer.
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -90,11 +93,13 @@ impl RequestId {
 }
 
 macro_rules! calls {
-    ($($path:literal $request:ty => $reply:ty, $deadline:expr $(, dated: $is_dated:literal)?;)*) => {$(
+    ($($path:literal $request:ty => $reply:ty, $deadline:expr
+       $(, dated: $is_dated:literal)? $(, hedged: $is_hedged:literal)?;)*) => {$(
         impl Call for $request {
             const PATH: &str = concat!("/api/", $path);
             const DEADLINE: Duration = $deadline;
             $(const IS_DATED: bool = $is_dated;)?
+            $(const IS_HEDGED: bool = $is_hedged;)?
             type Reply = $reply;
         }
     )*};
@@ -103,6 +108,7 @@ macro_rules! calls {
 impl<C: Call> Call for Versioned<C> {
     const PATH: &str = C::PATH;
     const DEADLINE: Duration = C::DEADLINE;
+    const IS_HEDGED: bool = C::IS_HEDGED;
     type Reply = C::Reply;
 }
 
@@ -116,9 +122,9 @@ calls! {
     "sweeps/find" FindSweep => Sweep, SHORT_DEADLINE;
     "sweeps/cancel" CancelSweep => (), LONG_DEADLINE, dated: true;
     "sweeps/forget" ForgetSweep => (), SHORT_DEADLINE, dated: true;
-    "runs/list" ListRuns => RunPage, LONG_DEADLINE;
+    "runs/list" ListRuns => RunPage, LONG_DEADLINE, hedged: true;
     "runs/find" FindRun => crate::RunRecord, SHORT_DEADLINE;
-    "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, LONG_DEADLINE;
+    "runs/read" ReadRuns => Vec<Option<crate::RunRecord>>, LONG_DEADLINE, hedged: true;
     "runs/verify" VerifyRun => crate::RunRecord, LONG_DEADLINE;
     "runs/save" SaveRun => crate::RunRecord, LONG_DEADLINE, dated: true;
     "runs/delete" DeleteRuns => usize, LONG_DEADLINE, dated: true;

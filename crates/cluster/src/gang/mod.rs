@@ -42,6 +42,9 @@ pub(crate) struct Gang<'a> {
 struct Member {
     name: String,
     address: SocketAddr,
+    /// It cannot hold its partition in a gang of so many members, or of fewer.
+    #[serde(default)]
+    too_few: usize,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -86,11 +89,12 @@ impl Gang<'_> {
         Ok((members.len() - 1, told.and_then(|()| connect(&endpoint, 0, &members))))
     }
 
-    /// Joins a leader's attempt. This fails if the leader needs no more followers.
-    pub fn join(&self, invitation: &Invitation) -> io::Result<Mesh> {
+    /// Joins a leader's attempt. This fails if the leader needs no more followers, or if the gang has no more
+    /// than `too_few` members.
+    pub fn join(&self, invitation: &Invitation, too_few: usize) -> io::Result<Mesh> {
         let endpoint = Endpoint::open(self.cluster, self.attempt, &invitation.keys)?;
-        let mut leader =
-            endpoint.dialler()(invitation.address, &Hello::Joining(self.member(&endpoint)?))?;
+        let hello = Hello::Joining(Member { too_few, ..self.member(&endpoint)? });
+        let mut leader = endpoint.dialler()(invitation.address, &hello)?;
         leader.sock.set_read_timeout(Some(2 * FIRST_WAIT))?;
         let (rank, members): (usize, Vec<Member>) = endpoint::receive(&mut leader)?;
         connect(&endpoint, rank, &members)
@@ -122,11 +126,19 @@ impl Gang<'_> {
         let close = CloseRendezvous { attempt: self.attempt };
         // If no server hears this, the rendezvous's lease ends it.
         _ = runtime.block_on(client.with_retry_timeout(Duration::ZERO).call(&close));
+        keep_those_that_fit(&mut followers);
         Ok(followers)
     }
 
     fn member(&self, endpoint: &Endpoint<Hello>) -> io::Result<Member> {
-        Ok(Member { name: self.name.to_owned(), address: endpoint.address()? })
+        Ok(Member { name: self.name.to_owned(), address: endpoint.address()?, too_few: 0 })
+    }
+}
+
+/// Turns away the followers that could not hold their partitions. Each that goes leaves more to the others.
+fn keep_those_that_fit<S>(followers: &mut Vec<(Member, S)>) {
+    while let Some(small) = followers.iter().position(|(it, _)| it.too_few > followers.len()) {
+        followers.remove(small);
     }
 }
 
@@ -156,7 +168,7 @@ fn connect(endpoint: &Endpoint<Hello>, own: usize, members: &[Member]) -> io::Re
     let mut incoming = BTreeMap::new();
     let outgoing = std::thread::scope(|scope| {
         let calls = std::thread::Builder::new().spawn_scoped(scope, move || {
-            let call = |(_, Member { name, address }): (_, &Member)| {
+            let call = |(_, Member { name, address, .. }): (_, &Member)| {
                 let failed = |error| io::Error::other(format!("cannot call {name}: {error}"));
                 dial(*address, &Hello::Sending(own)).map_err(failed)
             };
@@ -187,6 +199,21 @@ mod tests {
 
     use super::*;
     use crate::{Hash, WorkerId};
+
+    #[test]
+    fn a_follower_is_kept_only_in_a_larger_gang_than_one_in_which_it_lacked_memory() {
+        let kept = |too_few: &[usize]| {
+            let address = ([127, 0, 0, 1], 1).into();
+            let follower = |&too_few| (Member { name: String::new(), address, too_few }, ());
+            let mut followers = Vec::from_iter(too_few.iter().map(follower));
+            keep_those_that_fit(&mut followers);
+            Vec::from_iter(followers.iter().map(|it| it.0.too_few))
+        };
+        assert!(kept(&[2]).is_empty());
+        assert_eq!(kept(&[2, 2]), [2, 2]);
+        assert_eq!(kept(&[2, 0, 3, 5]), [2, 0, 3]);
+        assert_eq!(kept(&[3, 0, 4]), [0]);
+    }
 
     #[test]
     #[cfg(target_os = "linux")]

@@ -123,17 +123,29 @@ mod tests {
 
     #[test]
     fn an_interactive_run_suspends_only_sweeps_of_its_owner_or_of_one_who_has_more() {
-        let mut mirror = Mirror::default();
-        let [anns, _] = begin(&mut mirror, "ann", false);
-        let ([bobs], [own]) = (begin(&mut mirror, "bob", false), begin(&mut mirror, "cy", true));
-        assert_eq!(victims(&mirror, "cy", &[anns, bobs, own]), [anns]);
-        assert_eq!(victims(&mirror, "bob", &[anns, bobs, own]), [anns, bobs]);
+        for are_reserved in [false, true] {
+            let mut mirror = Mirror::default();
+            let [anns, second] = begin(&mut mirror, "ann", false);
+            let ([bobs], [own]) =
+                (begin(&mut mirror, "bob", false), begin(&mut mirror, "cy", true));
+            // A run that is still being handed out counts as much as one whose attempt is open.
+            for run in [anns, second, bobs, own].into_iter().filter(|_| are_reserved) {
+                let waiting =
+                    PendingRun { open: Vec::new(), ..mirror.queue.pending(run).unwrap().clone() };
+                mirror.queue.set(run, Some(waiting));
+                mirror.queue.reserve(run);
+            }
+            assert_eq!(victims(&mirror, "cy", &[anns, bobs, own]), [anns]);
+            assert_eq!(victims(&mirror, "bob", &[anns, bobs, own]), [anns, bobs]);
 
-        // An owner who has nothing under way comes first.
-        mirror.queue.set(Hash::of(b"d"), Some(PendingRun::of("dee", false)));
-        assert_eq!(victims(&mirror, "bob", &[anns, bobs, own]), [bobs]);
-        for run in [anns, bobs] {
-            assert_eq!(victims(&mirror, "eve", &[run, own]), [run]);
+            // An owner who has nothing under way comes first.
+            mirror.queue.set(Hash::of(b"d"), Some(PendingRun::of("dee", false)));
+            assert_eq!(victims(&mirror, "bob", &[anns, bobs, own]), [bobs]);
+            for run in [anns, bobs] {
+                assert_eq!(victims(&mirror, "eve", &[run, own]), [run]);
+            }
+            // With one run suspended, her share is as large as Bob's, and larger than Dee's.
+            assert_eq!(victims(&mirror, "eve", &[anns, bobs, own]), [anns]);
         }
     }
 

@@ -37,7 +37,8 @@ impl Worker {
         if let Role::Follower(_) | Role::Helper(_) = assignment.role {
             // The attempt is the leader's, and so is saying how it ended.
             let cause = self.run_task(assignment, cores, state).await.err().map(|it| it.0);
-            self.memory().refuse(state.sweep, cause == Some(Cause::OutOfMemory));
+            let partial_gang = state.partial_gang.get().copied();
+            self.memory().refuse(state.sweep, partial_gang, cause == Some(Cause::OutOfMemory));
             if !state.is_helper && matches!(cause, Some(Cause::OutOfMemory | Cause::Crowded)) {
                 self.give_partition_back(attempt).await;
             } else if cause == Some(Cause::OutOfMemory) {
@@ -103,6 +104,7 @@ impl Worker {
         let (cluster, threads) = (self.cluster.borrow().clone(), cores.count().max(1));
         let max_threads =
             if is_interactive || state.is_helper { self.status.threads } else { threads };
+        let too_few = self.memory().too_few_for(state.sweep);
         let mut task = Task {
             cluster,
             attempt,
@@ -113,6 +115,7 @@ impl Worker {
             threads,
             max_threads,
             lacked_memory: false,
+            too_few,
         };
         loop {
             let dir = Arc::new(tempfile::tempdir_in(&self.scratch).at(&self.scratch)?);

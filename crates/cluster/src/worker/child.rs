@@ -128,8 +128,14 @@ impl Task {
             return Ok(Some(no_thread()));
         }
         let gang = Gang { cluster: &self.cluster, attempt: self.attempt, name: &self.worker };
+        let report_if_partial = |mesh: &Mesh| {
+            if mesh.size() <= followers {
+                report(&Report::PartialGang(mesh.size()));
+            }
+        };
         if let Role::Follower(invitation) = &self.role {
-            let mesh = gang.join(invitation).map_err(local)?;
+            let mesh =
+                gang.join(invitation, self.too_few).inspect(report_if_partial).map_err(local)?;
             report(&Report::MostlyWaiting);
             return serve_as_follower(&mesh).map(|()| None).map_err(local);
         }
@@ -138,12 +144,9 @@ impl Task {
         }
         // This comes first, because the cluster hands out no run while a leader gathers its followers.
         let mesh = match (followers > 0).then(|| gang.lead(followers, &self.role)).transpose() {
-            Ok(mesh) => mesh,
+            Ok(mesh) => mesh.inspect(report_if_partial),
             Err(error) => return Ok(Some(Report::Failed(Cause::Lost, error.to_string()))),
         };
-        if let Some(size) = mesh.as_ref().map(Mesh::size).filter(|&size| size <= followers) {
-            report(&Report::PartialGang(size));
-        }
         let outcome = self.execute(mesh, dir, updates);
         Ok(Some(outcome.unwrap_or_else(|error| Report::Failed(Cause::WorkerFault, error.message))))
     }

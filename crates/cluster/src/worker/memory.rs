@@ -25,8 +25,9 @@ pub(super) struct Memory {
     learnt_limit: Option<(u64, Instant)>,
     /// The most that any run of each sweep has held.
     peaks: HashMap<Hash, u64>,
-    /// The partitions of split runs and the windows of sampled runs that did not fit, and when.
-    refused: HashMap<Hash, Instant>,
+    /// The partitions of split runs and the windows of sampled runs that did not fit, and when. If a
+    /// partition's gang was partial, this also has the gang's size.
+    refused: HashMap<Hash, (Instant, Option<usize>)>,
 }
 
 /// Measures one process. Most runs are over before it is first asked.
@@ -77,11 +78,16 @@ impl Memory {
     }
 
     /// Keeps the worker out of another's run for a while, since it could not hold this `part`, unless other runs
-    /// were in the way.
-    pub fn refuse(&mut self, part: Hash, was_alone: bool) {
+    /// were in the way. After a `partial_gang`, it may still join a larger one.
+    pub fn refuse(&mut self, part: Hash, partial_gang: Option<usize>, was_alone: bool) {
         if was_alone {
-            self.refused.insert(part, Instant::now());
+            self.refused.insert(part, (Instant::now(), partial_gang));
         }
+    }
+
+    /// The size of the partial gang in which the worker could not hold this `partition`, or 0.
+    pub fn too_few_for(&self, partition: Hash) -> usize {
+        self.refused.get(&partition).and_then(|&(_, partial_gang)| partial_gang).unwrap_or(0)
     }
 
     pub fn note_kill(&mut self, held: u64) {
@@ -99,8 +105,9 @@ impl Memory {
     /// The sweeps of which one more run would not fit beside a run of each of these, once all have grown.
     /// The parts of runs that it refuses are among them.
     pub fn too_large(&mut self, under_way: &[Hash], held: u64) -> Vec<Hash> {
-        self.refused.retain(|_, at| at.elapsed() < KEEP_LEARNT_LIMIT_FOR);
-        let refused = Vec::from_iter(self.refused.keys().copied());
+        self.refused.retain(|_, (at, _)| at.elapsed() < KEEP_LEARNT_LIMIT_FOR);
+        let refused = self.refused.iter().filter(|(_, (_, partial_gang))| partial_gang.is_none());
+        let refused = Vec::from_iter(refused.map(|(&part, _)| part));
         if under_way.is_empty() {
             return refused;
         }
@@ -116,11 +123,13 @@ mod tests {
     use super::*;
 
     #[test]
-    fn an_idle_worker_refuses_only_a_partition_that_did_not_fit_alone() {
+    fn an_idle_worker_refuses_only_a_partition_that_did_not_fit_alone_in_a_full_gang() {
         let (mut memory, partition) = (Memory::new(None).unwrap(), Hash::of(b"partition"));
-        memory.refuse(partition, false);
+        memory.refuse(partition, None, false);
         assert_eq!(memory.too_large(&[], 0), []);
-        memory.refuse(partition, true);
+        memory.refuse(partition, Some(2), true);
+        assert_eq!((memory.too_large(&[], 0), memory.too_few_for(partition)), (vec![], 2));
+        memory.refuse(partition, None, true);
         assert_eq!(memory.too_large(&[], 0), [partition]);
     }
 }

@@ -29,6 +29,9 @@ pub(super) struct Task {
     /// Whether an earlier process of this attempt lacked memory.
     #[serde(default)]
     pub lacked_memory: bool,
+    /// For a follower, the size of a gang in which it could not hold its partition of this run, or 0.
+    #[serde(default)]
+    pub too_few: usize,
 }
 
 /// What a worker tells a process that has begun, as one line of JSON.
@@ -54,7 +57,7 @@ pub(super) enum Report {
     /// It holds a partition of a split run, which mostly waits for the other workers. If that counted
     /// as a busy core, one split run could stop all other work for as long as it took.
     MostlyWaiting,
-    /// It leads a split run on only so many workers.
+    /// Its split run has only so many workers.
     PartialGang(usize),
     Tenths(u8),
     /// Something for the worker's log.

@@ -141,11 +141,20 @@ fn a_missing_input_counts_against_a_run_only_if_every_server_is_up() {
 
 #[test]
 fn a_worker_that_cannot_hold_its_partition_is_left_out_and_is_not_counted_as_lost() {
+    leaves_out_a_small_follower(2);
+}
+
+#[test]
+fn a_worker_that_cannot_hold_its_partition_of_a_partial_gang_is_not_sent_it_again() {
+    leaves_out_a_small_follower(4);
+}
+
+fn leaves_out_a_small_follower(processes: usize) {
     let cluster = Cluster::new("--servers 1 --workers 1");
     cluster.test_dir.write("large.toml", LARGE);
     let _small = cluster.start(&format!("{WORKER} --memory-mb 10 --name small"));
     wait_for_workers(&cluster, 2);
-    cluster.call("run large.toml --processes 2 --out o").exits(0);
+    cluster.call(&format!("run large.toml --processes {processes} --out o")).exits(0);
     let mut causes = causes(&cluster.runs()[0]);
     // The small worker may have been the first leader.
     causes.retain(|&cause| cause != Cause::OutOfMemory);
