@@ -3,9 +3,9 @@
 use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
-::Termination;
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::{Figure, Metric, MetricKey};
+use fabric_verdict::Termination;
 use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus, overall_status};
 use itertools::Itertools;
 
