@@ -948,6 +948,5 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A removed server with an earlier release's folder never ended](removed-server-with-an-earlier-folder-never-ends.md)
 - [A server that was removed after a restore was not revoked](server-removed-after-a-restore-is-not-revoked.md)
 - [Servers that were added before an upgrade never handed over](servers-added-before-an-upgrade-never-hand-over.md)
-- [A sweep did not count certain misses against their limit](sweep-does-not-count-certain-misses-against-their-limit.md)
 - [Followers that came free one by one failed a split run that fitted them](followers-that-come-free-one-by-one-fail-a-split-run.md)
 - [`runs list` hung on one silent connection, although every server was healthy](runs-list-hangs-on-one-silent-connection.md)

@@ -113,18 +113,3 @@ fn stop_at_miss_changes_the_answer_of_no_search() {
         assert_eq!(whole, stopping);
     }
 }
-
-#[test]
-fn a_sweep_counts_certain_misses_against_their_limit_alone() {
-    let test_dir = TestDir::with_scenario(
-        "schemes = ['dcqcn']
-        stop_at_miss = true
-        topology = { kind = 'star', hosts = 5 }
-        reads = [{ clients = '0', servers = '1-4', bytes = '256KiB', count = 10, every = '1ms' }]
-        requirements = { read_max = 'under 85us', undelivered = 0 }",
-    );
-    let ended =
-        test_dir.call("sweep scenario.toml --vary reads.0.count=1,10,20 --threads 1 --out o");
-    let said = ended.exits(0).stdout;
-    assert!(said.contains("fails at 3 of 3") && said.matches("fails at").count() == 1, "{said}");
-}

@@ -5,7 +5,6 @@ use std::collections::BTreeMap;
 
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::{Figure, Metric, MetricKey};
-use fabric_verdict::Termination;
 use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus, overall_status};
 use itertools::Itertools;
 
@@ -118,14 +117,9 @@ impl Sweep {
         let figures = Vec::from_iter(whole().map(|run| (&run.metrics, &run.sources)));
         // A run that has no result yet does not know its requirements.
         let requirements = runs.iter().map(|run| &run.requirements).find(|it| !it.is_empty());
-        // Such a run has the best figures that it could still have reached.
-        let stopped = runs.iter().filter(|run| run.termination == Some(Termination::StoppedAtMiss));
-        let at_best = Vec::from_iter(stopped.map(|run| (&run.metrics, &run.sources)));
         let assess = |requirement| {
             let assessment = Assessment::of(requirement, &figures);
-            let is_missed = at_best.iter().any(|it| it.0.meets(requirement, it.1) == Some(false));
             let status = match figures.len() {
-                _ if is_missed => RequirementStatus::Fail,
                 0 => RequirementStatus::Unsure,
                 count if count < runs.len() => assessment.status.max(RequirementStatus::Unsure),
                 _ => assessment.status,
