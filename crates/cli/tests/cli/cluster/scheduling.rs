@@ -252,7 +252,7 @@ fn a_helper_that_is_too_small_for_a_runs_windows_is_not_sent_them_again() {
 #[test]
 fn a_sampled_run_is_not_failed_for_memory_that_it_has_freed() {
     let cluster = Cluster::new("--servers 1 --workers 0");
-    cluster.test_dir.write("sampled.toml", &format!("profile = 'none'\n{SAMPLED}"));
+    cluster.test_dir.write("sampled.toml", format!("profile = 'none'\n{SAMPLED}"));
     let _worker = cluster.start(&format!("{WORKER} --memory-mb 195"));
     cluster.call("sweep sampled.toml --metrics-only --out o").exits(0);
 }
