@@ -50,3 +50,8 @@ uet-htsim's recorded incast of 127 × 2 MB had not reproduced on a lossless fabr
   The last finish of a 32-host all-to-all is 8% early, and there too the gap closes when uet-htsim acknowledges every packet.
 - The mean of a 120 × 20 kB incast under `rccc` is 7% low, although the same number of packets is resent. We tried overdue requests, a turn for each trimmed packet and repeated queueing, and none explains it.
 - uet-htsim computes its round trip as if all links had the hosts' speed, and we use each link's own. We compared no fabric of mixed speeds.
+
+## The cases that are not shipped, in short
+
+We also compared 24 cases that are not shipped, with short and long cables, oversubscription up to 8:1, incasts of up to 1,000 senders, and all-to-alls. Apart from the all-to-all above, every time was within 10%.
+The largest unexplained difference is an incast of 120 × 20 kB under `rccc`, whose mean is 7% lower than uet-htsim's.

@@ -201,3 +201,39 @@ its worker, 12 ms in the servers and 25 ms in etcd.
 | `sweeps list` | 0.01 s |
 | A search that finds nothing, and so reads the whole index | 5.0 s |
 | Starting the cluster again; with one disk wiped (one try each) | 14 s; 29 s |
+
+## The time to a verdict before c35146c9
+
+These are whole commands on 32 idle cores of a virtual AMD EPYC. `llama-70b` and `kestrel` are shipped, and the other scenarios are in `bench/scenarios/`.
+A figure with a range is the median of three runs, and any other is one run. The figures are of commit 3986903b, except that `advise` is of 06119e47 and `--survive link` of about 2b18130b. Bold figures miss their goals.
+
+| Command | Seconds | Share with packets | Goal, seconds |
+|---|---|--:|--:|
+| `run kestrel --seeds auto`, which takes 10 runs | 18.8 (18.1 to 19.0) | All | 20 |
+| `run llama-70b --engine sampled` | 24.2 (21.4 to 25.3) | 6.2% | 30 |
+| `run llama-70b --engine fluid` | **15.1** (12.8 to 16.7) | None | 10 |
+| `run hall-16k.toml --engine sampled --seeds 1` | **Stopped at 840**, when three of its four runs had ended | 0.5% to 0.7% | 1,200 for three seeds |
+| `run llama-100k.toml --engine sampled --scheme dcqcn` | Stopped at 360, when it was 42% done and held 13 GB | | 1,800 |
+| `advise kestrel-real.toml` | 69 (66 to 72), on **81%** of the cores | All | 120, on 85% |
+| `advise kestrel-real.toml --survive link` | **Stopped at 345**, at run 85 of 119, on a busy host | All | 300 |
+| `cargo build --release`, with the crates fetched | 179, and **26.2 CPU-minutes** | | 180, and 20 |
+
+Most of the time of `hall-16k` goes to [its congested all-to-alls](282-what-the-fluid-engine-still-costs.md) in the fluid pass. Its three seeds have ended only [on a cluster](#the-cluster).
+The steps of `llama-70b` are [too small to keep 32 cores busy](270-phases-without-barriers.md).
+
+## Packet runs before c35146c9
+
+These are whole commands on the same kind of machine, in seconds. Each is the median and the range of three runs.
+The two commits were timed on different occasions and not in turn, and such machines differ by about a tenth.
+
+| `fabric-bench run bench/scenarios/...` | 578639dc | dc3864d1 | Faster by | Goal |
+|---|---|---|--:|--:|
+| `kestrel-real.toml --seeds 5` | 45.7 (42.7 to 54.2) | 19.0 (17.2 to 19.6) | 2.4 | 3 |
+| `kestrel-split.toml` | 16.3 (15.7 to 17.0) | 3.2 (2.9 to 3.2) | 5.1 | 5 |
+| `llama-slice.toml` | 36.5 (35.4 to 40.0) | 12.2 (11.5 to 13.0) | 3.0 | 6 |
+| `moe-slice.toml` | 91.8 (89.9 to 94.2) | 18.0 (17.2 to 19.6) | 5.1 | 6 |
+| `kestrel-pinned.toml --profile ideal` | 9.4 (8.8 to 11.0) | 8.5 (7.8 to 9.0) | Within the noise | 1.5 |
+
+`kestrel-split` is level with its goal, and the other rows miss theirs. Under HPCC a transmission takes [about 940 instructions](324-small-gains-in-the-switch.md).
+On the two slices, threads [wait for the busiest server or leaf](322-threads-that-steal.md) of each step.
+The two commits do not simulate quite the same packets for the slices and for `kestrel-real` under `hpcc`, because of [changes to the model](../CHANGELOG.md#results-that-change).

@@ -30,3 +30,22 @@ The two were timed in turn, three times each, on 32 free cores. Each figure is t
 | `kestrel-split` | 3.34 s (3.17 to 3.41) | 3.34 s (3.31 to 3.41) |
 
 `validate fluid` exited with 0 at 58f549f9. The cluster's throughput and the plug-ins' instruction counter were not timed.
+
+## From c35146c9 to e9df5c3b
+
+The two were timed in turn on 32 free cores. Each cell has the three runs in their order, in seconds.
+
+| Command | c35146c9 | e9df5c3b |
+|---|---|---|
+| `run kestrel-real.toml --seeds 5` | 23.8, 16.7, 16.4 | 20.3, 17.4, 19.8 |
+| `run kestrel-split.toml` | 3.59, 2.99, 3.06 | 3.50, 3.19, 3.34 |
+| `run llama-slice.toml` | 14.8, 11.6, 11.4 | 12.9, 12.2, 12.9 |
+| `run moe-slice.toml` | 21.2, 16.8, 17.3 | 17.6, 18.0, 19.3 |
+| `run kestrel-pinned --profile ideal` | 8.8, 7.4, 7.8 | 8.1, 7.8, 8.5 |
+| `run kestrel --seeds auto` | 19.8, 16.5, 17.1 | 17.8, 16.0, 18.7 |
+| `run llama-70b --engine sampled` | 21.9, 19.6, 19.8 | 22.2, 20.1, 22.6 |
+| `run llama-70b --engine fluid` | 14.7, 12.5, 11.3 | 14.1, 12.4, 13.6 |
+| `advise kestrel-real.toml` | 65.1, 57.7, 57.1 | 60.0, 54.9, 60.0 |
+| `cargo build --release`, once | 192 | 184 |
+
+The new medians are 4% to 18% higher, and 9% for the nine commands together. All but that of sampled `llama-70b` lie inside the old range, and the machine's own speed changed by a fifth between rounds. So these runs neither show nor rule out a cost of about a tenth.
