@@ -38,30 +38,7 @@ struct Value<'a> {
     is_certain: bool,
 }
 
-impl<'a> Value<'a> {
-    /// Returns the list that the variable `name` holds. A shell ends an unquoted value at a semicolon, but
-    /// `nccl.conf` does not. No command has a colon in its name, so one there shows that the list goes on.
-    /// A space ends a word, but not a value in quotes.
-    fn whole_list(self, name: &str) -> &'a str {
-        if !LISTS.contains(&name) {
-            return self.text;
-        }
-        let line = self.source.text.lines().nth(self.line - 1).unwrap_or_default().trim();
-        let value =
-            line.strip_prefix("NCCL_").and_then(|it| it.strip_prefix(name)?.strip_prefix('='));
-        let goes_on = |value: &&str| {
-            let rest = value.strip_prefix(self.text).and_then(|it| it.strip_prefix(';'));
-            rest.is_some_and(|it| it.trim_start().trim_start_matches(is_of_name).starts_with(':'))
-        };
-        let quoted = || {
-            let (_, rest) = line.rsplit_once(&format!("NCCL_{name}="))?;
-            let quote = rest.chars().next().filter(|it| ['"', '\''].contains(it))?;
-            let (list, _) = rest[1..].split_once(quote)?;
-            (list.starts_with(self.text) && !is_computed(list)).then_some(list.trim_end())
-        };
-        value.filter(goes_on).or_else(quoted).unwrap_or(self.text)
-    }
-
+impl Value<'_> {
     /// Returns the number that it gives the variable `name`. A value that may be part of a message counts
     /// only if it can be taken as it is written.
     fn number(self, name: &str) -> Option<Number> {
@@ -102,7 +79,7 @@ fn value_in(rest: &str) -> &str {
         [b',', ..] => rest[at + 1..].trim_start_matches(is_of_name).starts_with('='),
         _ => false,
     };
-    unquoted(&rest[..(0..rest.len()).find(ends_at).unwrap_or(rest.len())])
+    unquoted(&rest[..(0..rest.len()).find(ends_at).unwrap_or(rest.len())]).trim_end()
 }
 
 /// Iterates over the variables that a `word` of a script names, other than to expand or quote them. Each comes
@@ -357,7 +334,7 @@ impl<'a> Variables<'a> {
         let mut all = BTreeMap::new();
         for (name, found) in values {
             let used = *all.entry(name).or_insert(found);
-            let [used_text, found_text] = [used, found].map(|it| it.whole_list(name));
+            let [used_text, found_text] = [used, found].map(|it| it.text);
             if used_text != found_text {
                 let (first, other) = (used.source.path.display(), found.source.path.display());
                 notes.check(format!(
@@ -396,18 +373,17 @@ impl<'a> Variables<'a> {
             value.check_number(name, notes);
             match (name, self.number(name)) {
                 ("ALGO" | "PROTO", _) if !text.is_empty() => {
-                    let list = value.whole_list(name);
                     let read = match name {
                         "ALGO" => {
-                            list.parse().map(|it| describe_algorithms(it, list, draft, notes))
+                            text.parse().map(|it| describe_algorithms(it, text, draft, notes))
                         }
-                        _ => list.parse().map(|it: Protocols| draft.set_text(&key, it, &origin)),
+                        _ => text.parse().map(|it: Protocols| draft.set_text(&key, it, &origin)),
                     };
                     match read {
                         Ok(()) => {}
                         Err(_) if !value.is_certain => unread.push(quoted()),
                         Err(ParseError(remedy)) => {
-                            let problem = format!("NCCL_{name} cannot be `{list:.60}`");
+                            let problem = format!("NCCL_{name} cannot be `{text:.60}`");
                             return Err(source.error(line, problem, &remedy));
                         }
                     }

@@ -4,6 +4,9 @@ use super::input::Source;
 use super::notes::{Notes, first_of};
 use super::shell_text::{self, Part};
 
+/// How NCCL's lists are assigned. These may have semicolons and spaces.
+const LISTS: [&str; 2] = ["NCCL_ALGO=", "NCCL_PROTO="];
+
 /// A word of a command, without the quotes around it.
 #[derive(Debug, Clone, Copy)]
 pub(super) struct Word<'a> {
@@ -22,7 +25,7 @@ pub(super) fn is_of_name(character: char) -> bool {
 }
 
 /// Returns the words of each command of a `script`. A line that ends in a backslash goes on in the
-/// next. Quotes do not group words, so the commands that are given to `ssh` or `bash -c` are found too.
+/// next. Quotes group only NCCL's lists, so the commands that are given to `ssh` or `bash -c` are found too.
 /// A substitution is a command of its own, and only its start stays in the command around it.
 pub(super) fn commands(script: &str) -> Vec<Vec<Word<'_>>> {
     split(script, Part::is_read)
@@ -44,8 +47,11 @@ fn split(script: &str, wanted: impl Fn(Part) -> bool) -> Vec<Vec<Word<'_>>> {
                 text.ends_with(char::is_alphanumeric)
                     && script[next..].starts_with(char::is_alphanumeric)
             };
-            for text in continued.filter(|it| !breaks_word(it)).unwrap_or(text).split_whitespace() {
+            let mut rest = continued.filter(|it| !breaks_word(it)).unwrap_or(text).trim_start();
+            while !rest.is_empty() {
+                let (text, after) = rest.split_at(splitter.piece_length(rest));
                 splitter.add(Word { text, line });
+                rest = after.trim_start();
             }
         }
         if !is_continued {
@@ -87,7 +93,25 @@ struct Splitter<'a> {
 }
 
 impl<'a> Splitter<'a> {
-    /// Adds a `piece` of the script that has no white space.
+    /// Returns the length of `rest` up to its first white space that is not in one of NCCL's lists.
+    fn piece_length(&self, rest: &str) -> usize {
+        let space_after =
+            |at: usize| rest[at..].find(char::is_whitespace).map_or(rest.len(), |it| at + it);
+        let end = space_after(0);
+        let (before, value) = rest.split_at(rest[..end].rfind('=').map_or(0, |at| at + 1));
+        let length = match value.as_bytes() {
+            _ if !LISTS.iter().any(|it| before.ends_with(it)) => 0,
+            // A quote before a space ends a string, to which a program adds the value.
+            [quote @ (b'"' | b'\''), first, ..] if *first != b' ' => {
+                1 + plain_value_length(&value[1..], *quote)
+            }
+            _ if self.begins_whole_list(before) => list_length(value),
+            _ => 0,
+        };
+        space_after(before.len() + length)
+    }
+
+    /// Adds a `piece` of the script that lies between white space.
     fn add(&mut self, piece: Word<'a>) {
         let Word { text, line } = piece;
         let (mut start, mut next, mut literal_brackets) = (0, 0, 0_usize);
@@ -100,11 +124,8 @@ impl<'a> Splitter<'a> {
             match (before.last(), byte) {
                 (Some(b'='), b'"' | b'\'') => next += plain_value_length(&text[next..], byte),
                 (Some(b'<' | b'>'), b'&') => {}
-                (_, b'=') => is_in_list = self.begins_whole_list(before),
-                // No command has a colon in its name.
-                (_, b';')
-                    if is_in_list
-                        && text[next..].trim_start_matches(is_of_name).starts_with(':') => {}
+                (_, b'=') => is_in_list = self.begins_whole_list(&text[start..next]),
+                (_, b';') if is_in_list && names_a_collective(&text[next..]) => {}
                 (_, b';' | b'&' | b'|') => {
                     is_in_list = false;
                     self.push(up_to(at));
@@ -136,13 +157,11 @@ impl<'a> Splitter<'a> {
         self.push(Word { text: &text[start..], line });
     }
 
-    /// Returns whether the text `before` an equals sign names one of NCCL's lists where no shell would divide
-    /// it at a semicolon, which is in quotes or as an item of YAML.
-    fn begins_whole_list(&self, before: &[u8]) -> bool {
-        match before.strip_suffix(b"NCCL_ALGO").or(before.strip_suffix(b"NCCL_PROTO")) {
-            Some([]) => {
-                self.words.last().is_some_and(|it| it.text == "-" || it.text.ends_with(','))
-            }
+    /// Returns whether the text `before` a value names one of NCCL's lists where no shell would divide
+    /// it at a semicolon, which is in quotes, as an item of YAML or as a line of `nccl.conf`.
+    fn begins_whole_list(&self, before: &str) -> bool {
+        match LISTS.iter().find_map(|it| before.strip_suffix(it)).map(str::as_bytes) {
+            Some([]) => self.words.last().is_none_or(|it| it.text == "-" || it.text.ends_with(',')),
             Some([.., last]) => b"\"'[,".contains(last),
             None => false,
         }
@@ -173,8 +192,24 @@ impl<'a> Splitter<'a> {
     }
 }
 
+/// Returns whether the text `after` a semicolon is a further entry of a list. No command has a colon in its name.
+fn names_a_collective(after: &str) -> bool {
+    after.trim_start().trim_start_matches(is_of_name).starts_with(':')
+}
+
+/// Returns the length of `rest` up to any quote, or 0 if that may be more than a list, such as a list and a command.
+fn list_length(rest: &str) -> usize {
+    let list = rest.split(['"', '\'', '=']).next().unwrap_or_default();
+    let is_name = |item: &str| item.trim().chars().all(is_of_name);
+    let is_list = !rest[list.len()..].starts_with('=')
+        && !list.trim_end().ends_with(',')
+        && list.split([',', ';', ':', '^']).all(is_name)
+        && list.split_terminator(';').skip(1).all(names_a_collective);
+    if is_list { list.trim_end().len() } else { 0 }
+}
+
 /// Returns the length of the quoted value at the start of `rest`, with its closing `quote`. It is 0 if the
-/// value has a space or a substitution.
+/// value has no end there, or has a substitution.
 fn plain_value_length(rest: &str, quote: u8) -> usize {
     let end = rest.find([char::from(quote), '(', '`']);
     end.filter(|&end| rest.as_bytes()[end] == quote).map_or(0, |end| end + 1)

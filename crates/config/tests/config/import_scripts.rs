@@ -190,10 +190,33 @@ fn a_list_with_a_space_is_refused_as_nccl_refuses_it() {
         ("export NCCL_ALGO=\"ring; allreduce:tree\"", "ring; allreduce:tree"),
         ("NCCL_ALGO=ring; allreduce:tree", "ring; allreduce:tree"),
         ("NCCL_PROTO='ll, simple' train", "ll, simple"),
+        ("NCCL_PROTO='ll, simple' train # or NCCL_PROTO=ll", "ll, simple"),
+        ("docker run -e \"NCCL_ALGO=ring; allreduce:tree\" trainer", "ring; allreduce:tree"),
+        ("mpirun -x 'NCCL_PROTO=ll, simple' train", "ll, simple"),
+        (r#"{"Env": ["NCCL_PROTO=ll, simple", "A=1"]}"#, "ll, simple"),
+        ("- NCCL_ALGO=ring; allreduce:tree", "ring; allreduce:tree"),
     ] {
         let files = [&crate::import::RACK[..], &[("s.sh", script)]].concat();
         let error = crate::import::try_import(&files).unwrap_err().to_string();
         assert!(error.starts_with("s.sh:1: ") && error.contains(list), "{error}");
+    }
+}
+
+#[test]
+fn a_list_takes_nothing_from_the_rest_of_its_line() {
+    for script in [
+        r#"export NCCL_PROTO=LL # was NCCL_PROTO="LL128""#,
+        r#"export NCCL_PROTO=LL; echo not NCCL_PROTO="LL128""#,
+        r#"export NCCL_PROTO=LL OLD_NCCL_PROTO="LL128""#,
+        r#"export NCCL_PROTO="LL ""#,
+        "NCCL_PROTO=LL;allreduce:LL # for all",
+        "NCCL_PROTO=LL train",
+        "bash -c 'NCCL_PROTO=LL train'",
+        "bash -c 'NCCL_PROTO=LL; train'",
+        "command: [env, NCCL_PROTO=LL, train,\n  now]",
+        "env: [NCCL_PROTO=LL, A=1]",
+    ] {
+        assert_eq!(settings(script), settings("NCCL_PROTO=LL"), "{script}");
     }
 }
 
