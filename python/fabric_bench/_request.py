@@ -14,6 +14,8 @@ Scenario = StrPath | Mapping[str, Any]
 
 # A string that starts with this stands for the value that `--set` reads from the rest of it.
 AS_TEXT = "toml:"
+# This comes before a varied key that has the name of another column.
+VARIED = "vary."
 # A float holds every whole number below this.
 EXACT_FLOATS = 2**53
 
@@ -69,7 +71,8 @@ def _row(settings: Any) -> Any:
     if not hasattr(settings, "items"):
         raise InputError("`set` is wrong: it must be a dict")
     row = {}
-    for key, value in _plain(dict(settings.items())).items():
+    for column, value in _plain(dict(settings.items())).items():
+        key = column.removeprefix(VARIED)
         if not isinstance(value, float):
             row[key] = value
         elif not math.isnan(value):

@@ -19,7 +19,7 @@ from typing import TYPE_CHECKING, Any, NamedTuple
 from . import _varied
 from ._library import native
 from ._progress import Observer
-from ._request import StrPath
+from ._request import VARIED, StrPath
 from .errors import InputError
 
 if TYPE_CHECKING:
@@ -304,7 +304,7 @@ def _from_json(text: str | bytes) -> Any:
 
 def _label(key: str, columns: list[str]) -> str:
     """Returns the name of the column of a varied `key`, in a table that has these other `columns`."""
-    return f"vary.{key}" if key in columns else key
+    return VARIED + key if key in columns else key
 
 
 def _table(name: str, runs: Iterable[tuple[Path, str | None]], labels: pd.DataFrame) -> pd.DataFrame:

@@ -489,6 +489,9 @@ def test_a_varied_key_may_have_the_name_of_a_column():
     sweep = fb.sweep(INCAST, {"name": ["a", "b"], "coverage": ["50%"]}, schemes="dcqcn", engine="sampled")
     assert list(sweep.metrics["vary.coverage"]) == ["50%", "50%"]
     assert set(sweep.table("nodes")["vary.name"]) == {"a", "b"}
+    row = sweep.metrics.iloc[0]
+    again = fb.run(INCAST, set=row.loc[:"scheme"].iloc[:-1], schemes="dcqcn", engine="sampled")
+    assert again.metrics["digest"][0] == row["digest"]
 
 
 def test_a_sweep_warns_of_a_plug_in_that_fails():
