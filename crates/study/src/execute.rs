@@ -18,7 +18,7 @@ use fabric_scenario::Scenario;
 use fabric_verdict::RunResult;
 use serde::{Deserialize, Serialize};
 
-use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast};
+use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast, misses_of};
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
 use crate::{
@@ -70,6 +70,12 @@ pub struct MeasuredRun {
     /// Where and when a failed link would hurt it most. Only a run that meets its requirements has any.
     #[serde(default)]
     pub weak_points: Vec<WeakPoint>,
+    /// The tags of the loads that are known to use no link between switches. They are found with the weak points.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub local_loads: Vec<String>,
+    /// The requirements that it could no longer have met, if `stop_at_miss` stopped it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub certain_misses: Vec<Requirement>,
     /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.
     #[serde(default)]
     pub lossless_queues_at_limit: u64,
@@ -205,11 +211,13 @@ impl MeasuredRun {
     pub fn of(run: &Run) -> Result<Self, Error> {
         let records = has_records(run)?.then(|| Records::read(run)).transpose()?;
         let setup = unless_read_failed(Setup::of(run), run)?.ok();
+        let mut certain_misses = Vec::new();
         let (metrics, sources, diagnoses, broken_promises) = match &records {
             Some(records) => {
                 let (mut metrics, mut sources) =
                     Metrics::of(&run.summary, records, setup.as_ref())?;
                 if let (Some(setup), Some(CERTAIN_MISS)) = (&setup, run.summary.reason.as_deref()) {
+                    certain_misses = misses_of(&run.summary, records, setup, &metrics)?;
                     forecast(&run.summary, records, setup, (&mut metrics, &mut sources))?;
                 }
                 let inquiries = match &setup {
@@ -225,11 +233,11 @@ impl MeasuredRun {
         let kinds_of_failure = setup.as_ref().map(Setup::kinds_of_failure).filter(|&it| it > 0);
         let busiest_link = (records.as_ref().zip(setup.as_ref()))
             .and_then(|(records, setup)| BusiestLink::of(&records.ports, &setup.fabric.topology));
-        let weak_points = match records.as_ref().zip(setup.as_ref()) {
+        let (weak_points, local_loads) = match records.as_ref().zip(setup.as_ref()) {
             Some((records, setup)) if diagnoses.is_empty() && !setup.requirements.is_empty() => {
                 WeakPoint::all(&run.summary, records, setup, &metrics)?
             }
-            _ => Vec::new(),
+            _ => Default::default(),
         };
         let at_limit =
             records.as_ref().map(|records| lossless_queues_at_limit(&run.summary, records));
@@ -247,6 +255,8 @@ impl MeasuredRun {
             hardware,
             busiest_link,
             weak_points,
+            local_loads,
+            certain_misses,
             kinds_of_failure,
             lossless_queues_at_limit: at_limit.transpose()?.unwrap_or(0),
             measuring: Some(MEASURING.to_owned()),

@@ -113,3 +113,41 @@ fn stop_at_miss_changes_the_answer_of_no_search() {
         assert_eq!(whole, stopping);
     }
 }
+
+#[test]
+fn a_sweep_counts_certain_misses_against_their_limit_alone() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+        stop_at_miss = true
+        topology = { kind = 'star', hosts = 5 }
+        reads = [{ clients = '0', servers = '1-4', bytes = '256KiB', count = 10, every = '1ms' }]
+        requirements = { read_max = 'under 85us', undelivered = 0 }",
+    );
+    let ended =
+        test_dir.call("sweep scenario.toml --vary reads.0.count=1,10,20 --threads 1 --out o");
+    let said = ended.exits(0).stdout;
+    assert!(said.contains("fails at 3 of 3") && said.matches("fails at").count() == 1, "{said}");
+
+    // The reads so far are all late, but those that are left could still decide the median.
+    let flags = "--vary reads.0.count=10,20 --set requirements.read_p50=85us --threads 1 --out all";
+    let said = test_dir.call(&format!("sweep scenario.toml {flags}")).exits(0).stdout;
+    assert!(said.contains("fails at 2 of 2") && said.matches("fails at").count() == 1, "{said}");
+    assert!(said.contains("None of 2 points meets"), "{said}");
+}
+
+#[test]
+fn no_change_is_advised_because_until_stopped_the_scenario_as_it_is() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['hpcc']
+        topology = { kind = 'star', hosts = 2 }
+        packet.payload = '128B'
+        reads = [{ clients = '0', servers = '1', bytes = '1MiB' }]
+        requirements.read_max = 'under 1s'",
+    );
+    let flags =
+        "--vary packet.payload=128B,4096B --budget 80 --seeds 1 --fresh-seeds 2 --until 125us";
+    test_dir
+        .call(&format!("advise scenario.toml {flags}"))
+        .exits(2)
+        .complains("may need no change");
+}

@@ -42,6 +42,8 @@ pub struct SweepRun {
     pub sources: Provenances,
     /// What its scenario requires, which a sweep may vary too.
     pub requirements: Vec<Requirement>,
+    /// Those that it could no longer have met, if `stop_at_miss` stopped it.
+    pub certain_misses: Vec<Requirement>,
     /// What its watchdog did.
     pub watchdog: WatchdogActions,
     /// How many lossless queues reached `switch.queue_limit`, at which a real switch drops packets.

@@ -4,7 +4,7 @@ use std::cmp::{Ordering, Reverse};
 use std::collections::BTreeMap;
 
 use fabric_measure::phrases::{counted, listed};
-use fabric_measure::{Figure, Metric, MetricKey};
+use fabric_measure::{Figure, Metric, MetricKey, Requirement};
 use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus, overall_status};
 use itertools::Itertools;
 
@@ -117,9 +117,11 @@ impl Sweep {
         let figures = Vec::from_iter(whole().map(|run| (&run.metrics, &run.sources)));
         // A run that has no result yet does not know its requirements.
         let requirements = runs.iter().map(|run| &run.requirements).find(|it| !it.is_empty());
-        let assess = |requirement| {
+        let assess = |requirement: &Requirement| {
             let assessment = Assessment::of(requirement, &figures);
+            let is_missed = runs.iter().any(|run| run.certain_misses.contains(requirement));
             let status = match figures.len() {
+                _ if is_missed => RequirementStatus::Fail,
                 0 => RequirementStatus::Unsure,
                 count if count < runs.len() => assessment.status.max(RequirementStatus::Unsure),
                 _ => assessment.status,
@@ -152,9 +154,15 @@ impl Sweep {
             true => format!("Of those that lose the fewest {LOSSES}, the"),
             false => "The".to_owned(),
         };
+        let misses_a_limit =
+            |point: &Point| point.misses().any(|it| it.status == RequirementStatus::Fail);
+        let was_any_stopped = self.runs.iter().any(|run| !run.certain_misses.is_empty());
         let headline = match passing {
             _ if best.has_trouble && self.shortfall().is_some() => {
                 "No point has a sound result on all its seeds yet.".to_owned()
+            }
+            _ if best.has_trouble && was_any_stopped && points.iter().all(misses_a_limit) => {
+                format!("None of {all} meets the requirements.")
             }
             _ if best.has_trouble => {
                 "No point meets the requirements, because each has a run that \

@@ -78,6 +78,13 @@ pub(super) fn advice(driver: &mut Driver, conclusion: Conclusion, reused_runs: u
         notes: notes(trials, written, &conclusion),
     };
     advice.notes.splice(..0, trials.note_on_domains([written], confirmer.next_seed));
+    let stopped = trials.tried().filter(|(_, trial)| trial.was_stopped_by_until()).count();
+    if stopped > 0 && (outcome != Outcome::Meets || !trials[written].candidate.changes.is_empty()) {
+        let candidates = counted(stopped as u64, "candidate");
+        advice.notes.insert(0, format!(
+            "`until` stopped runs of {candidates}, which may pass. Give a later time, or none, to judge them."
+        ));
+    }
     if open_purchases > 0 {
         let purchases = counted(open_purchases as u64, "cheaper purchase");
         advice.notes.insert(0, format!(

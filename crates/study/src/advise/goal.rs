@@ -184,6 +184,8 @@ pub(crate) mod tests {
             kinds_of_failure: None,
             busiest_link: None,
             weak_points: Vec::new(),
+            local_loads: Vec::new(),
+            certain_misses: Vec::new(),
             lossless_queues_at_limit: 0,
             measuring: None,
         }

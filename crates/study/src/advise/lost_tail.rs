@@ -76,7 +76,7 @@ pub(super) fn with_lost_tails(run: &MeasuredRun, waits_ns: [f64; 2]) -> Measured
 }
 
 /// The `figure` for this `key` after one wait, which strikes this `job` if the key has any. There is none if a
-/// single operation cannot move the figure.
+/// single operation cannot move the figure, or if no failed link can lose a packet of its load.
 fn delayed(
     run: &MeasuredRun,
     key: &MetricKey,
@@ -85,6 +85,11 @@ fn delayed(
     [nic_ns, nccl_ns]: [f64; 2],
 ) -> Option<f64> {
     use Metric::*;
+    // One kind of a job's traffic may wait for another kind, which does leave its leaf.
+    let has_other_traffic = job.is_some_and(|it| matches!(it.kind, LoadKind::Job { .. }));
+    if !has_other_traffic && tag_of(run, key).is_some_and(|tag| run.local_loads.contains(tag)) {
+        return None;
+    }
     let source = run.sources.get(key);
     let iterations = job.map_or(1, |it| it.operations.max(1));
     let wait_ns = match (job, tag_of(run, key)) {

@@ -171,6 +171,15 @@ impl Adviser {
     /// Searches until an answer is confirmed, a bound rules one out, or the budget is spent.
     pub fn run(mut self, search_runs: &mut SearchRuns<'_>) -> Result<Advised, Error> {
         let conclusion = self.search(search_runs)?;
+        let Driver { trials, baselines, .. } = &self.driver;
+        if let Conclusion::Meets { id, .. } = conclusion
+            && !trials[id].candidate.changes.is_empty()
+            && baselines.iter().any(|&baseline| trials[baseline].was_stopped_by_until())
+        {
+            return Err(Error::Refused(
+                "`until` stopped a run of the scenario as it is, which may need no change; give a later time, or none".into(),
+            ));
+        }
         Ok(account::of(self.driver, conclusion, search_runs.reused()))
     }
 

@@ -186,7 +186,7 @@ impl Sizer {
             });
             let has_stopped_runs = search.0.keys().any(|&size| {
                 let trial = ladder.trial(&mut trials, size);
-                trial.is_ok_and(|id| trials[id].runs.values().any(|it| it.was_stopped_by_until()))
+                trial.is_ok_and(|id| trials[id].was_stopped_by_until())
             });
             let runs = answer.and_then(|id| trials[id].runs_on(seeds.clone())).unwrap_or_default();
             schemes.push(SizedScheme {

@@ -87,6 +87,33 @@ impl MissWatch {
     }
 }
 
+/// Returns the requirements that a stopped run could no longer have met, given its `metrics` so far.
+pub(crate) fn misses_of(
+    summary: &Summary,
+    records: &Records,
+    setup: &Setup,
+    metrics: &Metrics,
+) -> Result<Vec<Requirement>, Error> {
+    let mut times = OperationTimes::new(summary, &setup.fabric);
+    let now_ns = summary.simulated_time_ns;
+    records.messages.for_each(|message| {
+        let Some(start_ns) = message.start_ns else { return };
+        times.add_start(message.id, start_ns);
+        times.add_delivery(message.id, message.delivered_ns.unwrap_or(now_ns));
+        if message.acked_ns.is_some() {
+            times.add_bytes(message.id, message.src, message.bytes);
+        }
+    })?;
+    let is_missed = |requirement: &&Requirement| {
+        let best_possible = match requirement.metric {
+            Metric::Overflow | Metric::Drops => metrics.get(requirement.key()),
+            _ => times.figure(&requirement.key(), now_ns, Outlook::BestCase),
+        };
+        best_possible.is_some_and(|figure| !requirement.is_met_by(figure))
+    };
+    Ok(setup.requirements.iter().filter(is_missed).cloned().collect())
+}
+
 /// Replaces the `metrics` of a stopped run, which count all that was left as lost, with a forecast.
 /// Collectives are taken to go on at their pace so far. Every other figure is that of the run so far.
 pub(crate) fn forecast(

@@ -105,6 +105,7 @@ impl Row<'_> {
             metrics: measured.and_then(|it| it.observed_metrics().cloned()).unwrap_or_default(),
             sources: measured.map(|it| it.judged_sources()).unwrap_or_default(),
             requirements: self.requirements().to_vec(),
+            certain_misses: measured.map(|it| it.certain_misses.clone()).unwrap_or_default(),
             watchdog: self.watchdog(),
             lossless_queues_at_limit: measured.map_or(0, |it| it.lossless_queues_at_limit),
         }

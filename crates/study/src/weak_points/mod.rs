@@ -116,15 +116,15 @@ struct Operation {
 
 impl WeakPoint {
     /// Finds the weak points of every load that a requirement covers, with the last packets first. A packet
-    /// run whose switches recorded no paths has none.
+    /// run whose switches recorded no paths has none. Also returns the tags of the loads that no cut can touch.
     pub(crate) fn all(
         summary: &Summary,
         records: &Records,
         setup: &Setup,
         metrics: &Metrics,
-    ) -> Result<Vec<Self>, Error> {
+    ) -> Result<(Vec<Self>, Vec<String>), Error> {
         if summary.path_records.is_none() && summary.basis() == Engine::Packet {
-            return Ok(Vec::new());
+            return Ok(Default::default());
         }
         let targets = targets(summary, records, &setup.fabric)?;
         let tightest_first = |target_of: fn(Metric, u64) -> Option<Target>| {
@@ -150,7 +150,7 @@ impl WeakPoint {
             let first = Self::during(&[operation], summary, records, fabric)?.into_iter().next();
             points.extend(first.map(|point| Self { is_early: true, ..point }));
         }
-        Ok(points)
+        Ok((points, local_loads(summary, fabric, metrics, &targets)))
     }
 
     fn during(
@@ -182,6 +182,26 @@ impl WeakPoint {
         queued.truncate(MAX_WEAK_POINTS.saturating_sub(tails.len()));
         Ok([tails, queued].concat())
     }
+}
+
+/// Returns the tags that have figures of their own, and whose messages all stay within a leaf.
+///
+/// That is known only if every message has a row, and if each host has one link, so that its leaf decides its paths.
+/// All other loads must have figures of their own too, or a figure of the whole run could hide them.
+fn local_loads(
+    summary: &Summary,
+    fabric: &Fabric,
+    metrics: &Metrics,
+    targets: &Targets,
+) -> Vec<String> {
+    let topology = &fabric.topology;
+    let mut nodes = (0..topology.node_count() as u32).map(NodeId);
+    let tags = BTreeSet::from_iter(metrics.iter().filter_map(|(key, _)| key.load.as_ref()));
+    let is_known = summary.basis() == Engine::Packet
+        && summary.condensed.is_none()
+        && nodes.all(|node| !topology.is_host(node) || topology.ports(node).len() == 1)
+        && targets.keys().all(|tag| tags.contains(tag));
+    tags.into_iter().filter(|&tag| is_known && !targets.contains_key(tag)).cloned().collect()
 }
 
 /// Whether the requirements allow the load with this `tag` to lose so many messages of its `own`, of so many in `all`.

@@ -258,3 +258,18 @@ fn a_short_timeout_does_not_excuse_the_time_that_routes_take_to_change() {
     };
     assert_eq!(["1ms", "3ms"].map(survives), [false, true]);
 }
+
+#[test]
+fn only_a_load_that_leaves_its_leaf_waits_for_routes_to_change() {
+    let survives = |far_limit| {
+        survives_as_it_is(&format!(
+            "schemes = ['dcqcn']\ntopology = {{ kind = 'clos', hosts_per_leaf = 4, leaves = 3, spines = 2 }}\n\
+             reads = [{{ tag = 'local', clients = '0', servers = '1-3', bytes = '64KiB' }}, \
+                      {{ tag = 'far', clients = '4', servers = '8-9', bytes = '64KiB' }}]\n\
+             nic.rto = '262144ns'\nrouting.reconvergence = '1ms'\n\
+             requirements.local.read_max = '200us'\nrequirements.{far_limit}"
+        ))
+    };
+    let limits = ["far.read_max = '100ms'", "far.read_max = '1.2ms'", "read_max = '1.2ms'"];
+    assert_eq!(limits.map(survives), [true, false, false]);
+}

@@ -260,3 +260,23 @@ fn a_request_that_the_api_cannot_read_gets_an_error_in_json() {
         assert!(error["message"].is_string());
     }
 }
+
+#[test]
+fn a_fetch_records_the_runs_that_were_deleted_from_its_sweep() {
+    let cluster = Cluster::with_workers(1);
+    cluster.call("run scenario.toml --scheme dcqcn --seeds 3 --out o").exits(0);
+    let (sweep, run) = (newest_sweep(&cluster), cluster.runs()[0].key);
+    cluster.call(&format!("runs delete {run}")).exits(0);
+    cluster.call(&format!("runs fetch --sweep {sweep} --out part")).exits(3);
+    cluster.test_dir.call("report part").prints("This is partial");
+}
+
+#[test]
+fn a_fetch_goes_on_past_an_unknown_run_while_a_server_is_down() {
+    let cluster = Cluster::with_workers(1);
+    let run = cluster.finish_run(1).key;
+    cluster.kill_server(super::SERVERS[2]);
+    let ended = cluster.call(&format!("runs fetch 0123456789ab {run} --out copy"));
+    ended.exits(3).complains("0123456789ab");
+    assert_eq!(cluster.test_dir.run_folder("copy", "hpcc", 1).summary()["status"], "finished");
+}

@@ -135,6 +135,11 @@ impl Trial {
     fn has_full_run(&self, seed: u64) -> bool {
         self.runs.contains_key(&seed) && self.estimated_seed != Some(seed)
     }
+
+    /// Whether `until` stopped one of its runs, which then neither passes nor fails.
+    pub fn was_stopped_by_until(&self) -> bool {
+        self.runs.values().any(MeasuredRun::was_stopped_by_until)
+    }
 }
 
 impl Trials {

@@ -16,10 +16,16 @@ use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 /// Runs that differ only in their settings would share a folder, so then each gets one of its own.
 /// A run that was fetched in other company stays where it is.
 pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out: &Path) -> Outcome {
-    let (mut keys, mut places) = (HashSet::new(), HashSet::new());
+    let mut keys = HashSet::new();
     let records = Vec::from_iter(records.iter().filter(|run| keys.insert(run.key)));
+    // The results are worth having even if the list of their sweep is lost.
+    let outline = sweep.and_then(|sweep| remote.wait(remote.client.outline(sweep)).ok());
+    let jobs = outline.iter().flat_map(|it| &it.jobs);
+    let deleted = jobs.filter(|job| keys.insert(job.key.into())).map(|job| (&job.label, job.seed));
+    let places =
+        BTreeSet::from_iter(records.iter().map(|run| (&run.scheme, run.seed)).chain(deleted));
     // Runs without a result count too, so that a later fetch puts each run in the same place.
-    let is_crowded = !records.iter().all(|run| places.insert((&run.scheme, run.seed)));
+    let is_crowded = places.len() < keys.len();
     let comparison = sweep.filter(|_| !is_crowded);
     let (done, missing): (Vec<&RunRecord>, Vec<_>) =
         records.iter().partition(|it| it.result.is_some());
@@ -39,11 +45,13 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
 
     let new = Vec::from_iter(wanted.iter().map(|(_, dir)| dir.as_path()).filter(|it| !it.exists()));
     let withdrawn = Withdrawn::covering(&new, out);
-    let plans = if comparison.is_some() { plans(&records) } else { Vec::new() };
+    let plans = if comparison.is_some() { plans(&places) } else { Vec::new() };
     let plan_files = Vec::from_iter(plans.iter().filter_map(|it| PlanFile::write(out, it)));
     let fetched = remote.wait(remote.client.fetch_available(&wanted));
     let present = wanted.iter().filter(|(_, dir)| dir.exists()).count();
-    if present == 0 || present == records.len() {
+    // The folder may have a run from before it was deleted.
+    let has_all = places.iter().all(|&(scheme, seed)| run_dir(out, scheme, seed).exists());
+    if present == 0 || present == keys.len() || has_all {
         plan_files.into_iter().for_each(PlanFile::remove);
     }
     if new.iter().any(|dir| dir.exists()) {
@@ -55,9 +63,7 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
     }
 
     let fetched = fetched?;
-    // The results are worth having even if the list of their sweep is lost.
-    let outline = comparison.and_then(|sweep| remote.wait(remote.client.outline(sweep)).ok());
-    let has_auto_seeds = outline.is_some_and(|it| it.has_auto_seeds);
+    let has_auto_seeds = !is_crowded && outline.as_ref().is_some_and(|it| it.has_auto_seeds);
     for (run, fetched) in done.iter().zip(fetched) {
         match fetched {
             Ok(mut run) => {
@@ -77,9 +83,9 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
     Ok(if missing.is_empty() { Exit::Done } else { Exit::Incomplete })
 }
 
-/// Returns plans that together have exactly the schemes and seeds of the `records`.
-fn plans(records: &[&RunRecord]) -> Vec<Plan> {
-    let runs = Vec::from_iter(BTreeSet::from_iter(records.iter().map(|it| (&it.scheme, it.seed))));
+/// Returns plans that together have exactly these schemes and seeds.
+fn plans(runs: &BTreeSet<(&String, u64)>) -> Vec<Plan> {
+    let runs = Vec::from_iter(runs.iter().copied());
     let mut by_seeds = BTreeMap::<_, Vec<String>>::new();
     for span in runs.chunk_by(|a, b| a.0 == b.0 && a.1 + 1 == b.1) {
         let ((scheme, first), (_, last)) = (span[0], span[span.len() - 1]);

@@ -4,7 +4,7 @@ use std::path::PathBuf;
 
 use clap::Subcommand;
 use fabric_bench::find_runs;
-use fabric_cluster::api::{Deleted, FindRun, FindSweep, ListRuns, VerifyRun};
+use fabric_cluster::api::{Deleted, FindRun, FindSweep, GetStatus, ListRuns, VerifyRun};
 use fabric_cluster::{Attempt, Hash, Kind, Remote, RunRecord, State};
 use fabric_measure::phrases::counted;
 use fabric_measure::show;
@@ -137,9 +137,15 @@ impl Which {
     fn records(&self, remote: &Remote) -> Result<(Vec<RunRecord>, bool), Failure> {
         let Some(id) = self.sweep.clone() else {
             let mut records = Vec::new();
+            let impatient = remote.client.with_retry_timeout(std::time::Duration::ZERO);
+            let is_up = || remote.wait(impatient.call(&GetStatus {})).is_ok();
             for key in &self.runs {
                 match remote.call(&FindRun { key: key.clone() }) {
                     Err(error) if error.kind == Kind::NotFound => eprint_line(error),
+                    // While a server is away, the others cannot tell that a run does not exist.
+                    Err(error) if error.kind == Kind::Unavailable && is_up() => {
+                        eprint_line(format_args!("cannot find run `{key}`: {error}"))
+                    }
                     found => records.push(found?),
                 }
             }
