@@ -36,6 +36,10 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
         return measured;
     }
     let sampled = |key: &MetricKey| run.sampling.as_ref()?.estimates.get(&key.to_string());
+    // A window that held the whole run has had the luck of a packet run.
+    let inexact = |key: &MetricKey, fluid| {
+        sampled(key).map_or(Some(fluid), |it| (it.high != Some(it.low)).then_some(it.figure))
+    };
     let mut intervals = BTreeMap::new();
     for (key, fluid) in measured.iter() {
         let of_load = || Provenance { load: key.load.clone(), ..Provenance::default() };
@@ -49,15 +53,20 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
         source.basis = if sampled(key).is_some() { Engine::Sampled } else { Engine::Fluid };
         let ends =
             within_a_step(on_any_critical_path(ends, key.metric, &measured), key.metric, run);
-        // A window that held the whole run has had the luck of a packet run.
-        let unlucky =
-            sampled(key).map_or(Some(fluid), |it| (it.high != Some(it.low)).then_some(it.figure));
-        intervals.insert(key, gaps::widen(ends, unlucky, key, source, &measured, run));
+        intervals.insert(key, gaps::widen(ends, inexact(key, fluid), key, source, &measured, run));
     }
     for (key, time) in measured.iter().filter(|it| it.0.metric == Metric::IterationTime) {
         let more = error_of_checkpoint(time, &sources[key], &intervals, &measured, run);
         if let Some((own, [less, more])) = intervals.get_mut(key).zip(more) {
             own.ends = [(own.ends[0] - less).max(0.0), own.ends[1] + more];
+        }
+    }
+    for (key, fluid) in measured.iter() {
+        if let Some(skew) = error_of_skew(key.metric, &sources[key], &measured, run)
+            && let Some(figure) = inexact(key, fluid)
+            && let Some(Interval { ends, .. }) = intervals.get_mut(key)
+        {
+            *ends = [ends[0].min(figure - skew).max(0.0), ends[1].max(figure + skew)];
         }
     }
     for (key, own) in &intervals {
@@ -110,6 +119,19 @@ fn error_of_checkpoint(
     let key = MetricKey::of_load(&format!("{}-checkpoint", job.tag), Metric::WriteMax);
     let ([low, high], whole) = (all.get(&key)?.ends, figures.get(key).filter(|it| it.is_normal())?);
     Some([whole - low, high - whole].map(|error| error.max(0.0) * (time / whole).min(1.0)))
+}
+
+/// A checkpoint is timed from the start of its first rank, and each rank starts when its own iteration ends. If a `metric` is
+/// the time of a checkpoint, returns how much nearer together or further apart those starts can be with packets.
+/// Windows measure only the mean pace of a job, so they do not narrow that.
+fn error_of_skew(metric: Metric, source: &Provenance, all: &Metrics, run: &Summary) -> Option<f64> {
+    if !matches!(metric, Metric::WriteP50 | Metric::WriteP99 | Metric::WriteMax) {
+        return None;
+    }
+    let job = source.load.as_ref()?.strip_suffix("-checkpoint")?;
+    let key = MetricKey::of_load(job, Metric::IterationTime);
+    let [earliest, latest] = fluid_interval(&key, all.get(&key)?, all, run);
+    Some(latest - earliest)
 }
 
 /// A figure of the whole run is that of its worst load, and packets may make another load the worst.

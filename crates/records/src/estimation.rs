@@ -43,9 +43,6 @@ pub enum Effect {
     Luck {
         /// That time.
         ns: u64,
-        /// Whether the later messages of its QP share its luck.
-        #[serde(default)]
-        lasts: bool,
     },
     /// Times, bandwidths, queues and pauses can be worse by any amount.
     Worse,

@@ -2,7 +2,7 @@
 
 use fabric_records::{Effect, Engine, Gap, LoadKind, Summary};
 
-use super::{Interval, MIN_OPERATIONS_FOR_P99};
+use super::Interval;
 use crate::{Better, Metric, MetricKey, Metrics, Provenance};
 
 /// The ranks that a stall spares begin the next collective early and wait in it, so up to two are slow.
@@ -35,9 +35,7 @@ pub(super) fn widen<'a>(
         let before = ends;
         for &effect in &gap.effects {
             let [low, high] = match (effect, unlucky) {
-                (Effect::Luck { ns, lasts }, Some(figure))
-                    if lasts || !is_percentile_of_many(key.metric, source, run) =>
-                {
+                (Effect::Luck { ns }, Some(figure)) => {
                     let of = (source.load.as_deref(), key.metric);
                     with_luck(figure, ns as f64, of, figures, run).unwrap_or(ends)
                 }
@@ -54,13 +52,6 @@ pub(super) fn widen<'a>(
     // A queue at its limit fails every requirement on drops, and that is sure once a window has shown it.
     let has_failed = run.sampling.as_ref().is_some_and(|it| it.lossless_queues_at_limit > 0);
     Interval { ends, reason: reason.filter(|_| !(has_failed && source.queues_at_limit.is_some())) }
-}
-
-/// Returns whether a figure is a percentile of so many reads or writes that no single one decides it.
-fn is_percentile_of_many(metric: Metric, source: &Provenance, run: &Summary) -> bool {
-    let own = run.loads.iter().filter(|it| source.load.as_ref().is_none_or(|tag| *tag == it.tag));
-    matches!(metric, Metric::ReadP50 | Metric::ReadP99 | Metric::WriteP50 | Metric::WriteP99)
-        && own.map(|it| it.operations).min() >= Some(MIN_OPERATIONS_FOR_P99)
 }
 
 /// Returns whether both `tags` are of one job or its traffic, all kinds of which wait for each other.

@@ -16,7 +16,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     gaps.add_if(
         ns > 0,
         "luck decides which messages meet the longest pauses",
-        &[Effect::Luck { ns, lasts: false }],
+        &[Effect::Luck { ns }],
     );
     gaps.add_if(
         priorities.iter().any(|&it| settings.trims(it)),

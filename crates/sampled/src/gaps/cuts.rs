@@ -24,7 +24,7 @@ pub(super) fn find(fabric: &Fabric, usage: &Usage, gaps: &mut Gaps) {
     // A plug-in unwinds if it fails.
     let lost = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| time_lost(fabric)));
     match lost.ok().flatten().map(Duration::as_nanos) {
-        Some(ns) => gaps.add_if(ns > 0, reason, &[Effect::Luck { ns, lasts: true }]),
+        Some(ns) => gaps.add_if(ns > 0, reason, &[Effect::Luck { ns }]),
         None => gaps.add_if(true, reason, ANY_SPEED),
     }
 }

@@ -260,11 +260,23 @@ fn a_pause_can_last_until_a_whole_queue_has_drained() {
 }
 
 #[test]
-fn one_pause_does_not_move_a_percentile_of_many_reads() {
-    let text = "topology = { kind = 'star', hosts = 16 }
-        writes = [{ servers = '0', clients = '4-15', count = 12, in_turn = true, bytes = '8MB' }]
-        reads = [{ servers = '1', clients = '2', count = 200, bytes = '4kB', every = '50us' }]";
-    let outcome = run_under("pfc-only", text, FLUID);
-    let has_gap = |metric: Metric| outcome.sources[&metric.into()].unbounded.is_some();
-    assert!(has_gap(ReadMax) && !has_gap(ReadP99));
+fn each_of_many_reads_has_its_own_luck_in_pauses() {
+    for (count, every) in [(100, "1592us"), (200, "600us")] {
+        let text = format!(
+            "seed = 155
+             topology = {{ kind = 'star', hosts = 16 }}
+             writes = [{{ servers = '9', clients = '10,12,6,8,11,13,4,3,5,0,14,15', count = 12, in_turn = true, bytes = '5MB' }}]
+             reads = [{{ servers = '12', clients = '7', count = {count}, bytes = '4kB', every = '{every}' }}]"
+        );
+        assert_held("pfc-only", &text, ReadP99);
+    }
+}
+
+#[test]
+fn the_ranks_of_a_job_can_begin_their_checkpoint_at_other_times() {
+    let text = "seed = 410502
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, rate = '400Gbps' }
+        reads = [{ servers = '20,3,6,18,10,1,5,27,28,2,13,26', clients = '4', count = 4, bytes = '1MiB' }]
+        training = [{ ranks = '1,23,12,30,17,31,16,18', bytes = '16MiB', iterations = 4, collective = 'all-to-all', compute = '500us', checkpoint = { servers = '0,2,6,7', bytes = '16MiB', blocking = false } }]";
+    assert_held("pfc-only", text, WriteP99);
 }
