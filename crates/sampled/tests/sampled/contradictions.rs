@@ -166,6 +166,14 @@ fn packets_can_be_under_way_at_a_stop_that_the_fluid_model_has_beaten() {
 
 #[test]
 fn a_part_of_a_collective_does_not_bound_its_time_paused() {
+    let text = "seed = 101041
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, leaf_uplinks = 4, rate = '400Gbps', length = '3m' }
+        training = [{ ranks = '20,6,22,4,13,29,7,3,11,27,23,16,9,21,5,15', bytes = '1MiB', iterations = 2, collective = 'all-reduce', algorithm = 'ring', compute = '500us' }]
+        fluid_steps = 'long'
+        nic.slow_receivers = [{ hosts = '0-7', rate = '10Gbps' }]
+        requirements = { paused_share = 'under 22%' }";
+    assert_held("nscc", text, PausedShare);
+
     let text = "topology = { kind = 'star', hosts = 16 }
         training = [{ ranks = 16, collective = 'gather', bytes = '256MiB' }]
         switch.xoff = '300kB'";
