@@ -273,3 +273,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Simultaneous saves, and an empty first server](704-simultaneous-saves-and-an-empty-first-server.md)
 - [A trial of the live fabric's fixes](745-a-trial-of-the-live-fabrics-fixes.md)
 - [Handing over, again](706-handing-over-again.md)
+- [What is left of the estimates](800-what-is-left-of-the-estimates.md)
+- [The cut that costs sixteen timeouts](810-the-cut-that-costs-sixteen-timeouts.md)
+- [Two unfinished fixes of the live fabric](830-two-unfinished-fixes-of-the-live-fabric.md)
+- [Doubting the origins of pauses in a condensed run](840-doubting-the-origins-of-pauses.md)

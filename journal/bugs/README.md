@@ -950,3 +950,12 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Servers that were added before an upgrade never handed over](servers-added-before-an-upgrade-never-hand-over.md)
 - [Followers that came free one by one failed a split run that fitted them](followers-that-come-free-one-by-one-fail-a-split-run.md)
 - [`runs list` hung on one silent connection, although every server was healthy](runs-list-hangs-on-one-silent-connection.md)
+- [`advise --until` recommended a needless change](advise-with-until-recommends-a-needless-change.md)
+- [Estimates surely failed a checkpoint beside reads](estimates-surely-fail-a-checkpoint-beside-reads.md)
+- [Estimates surely passed the p99 of 100 reads beside pauses](estimates-surely-pass-the-p99-of-100-reads-beside-pauses.md)
+- [A fetch of a sweep with a deleted run gave a whole verdict](fetch-of-a-sweep-with-a-deleted-run-gives-a-whole-verdict.md)
+- [The import took one of NCCL's lists from a comment](import-takes-a-list-from-a-comment.md)
+- [In Python, a row of a sweep over `coverage` could not be run again](python-row-with-a-varied-coverage-cannot-be-run-again.md)
+- [`--survive link` failed a load that never leaves its leaf](survive-link-fails-a-load-that-never-leaves-its-leaf.md)
+- [A sweep did not count certain misses against their limit](sweep-does-not-count-certain-misses-against-their-limit.md)
+- [An unknown run stopped a fetch while a server was down](unknown-run-stops-a-fetch-while-a-server-is-down.md)
