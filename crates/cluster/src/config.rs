@@ -4,10 +4,9 @@ use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
 
+pub use fabric_tls::KeyPair;
+pub(crate) use fabric_tls::cryptography;
 use reqwest::Url;
-use rustls::ServerConfig;
-use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -72,16 +71,6 @@ pub(crate) struct Joining {
     pub endorsements: Vec<Endorsement>,
 }
 
-/// A certificate and its key, as PEM.
-#[derive(Clone, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct KeyPair {
-    /// The certificate.
-    pub certificate: String,
-    /// Its private key.
-    pub key: String,
-}
-
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub(crate) struct EtcdSettings {
@@ -96,19 +85,6 @@ pub(crate) struct EtcdSettings {
     /// cluster's authority and the server's certificate.
     pub authority: Option<String>,
     pub client: Option<KeyPair>,
-}
-
-impl KeyPair {
-    /// For a listener that shows this certificate, and asks its callers for none.
-    pub(crate) fn for_server(
-        &self,
-    ) -> Result<ServerConfig, Box<dyn std::error::Error + Send + Sync>> {
-        let chain = CertificateDer::pem_slice_iter(self.certificate.as_bytes());
-        let key = PrivateKeyDer::from_pem_slice(self.key.as_bytes())?;
-        let config = ServerConfig::builder_with_provider(cryptography().into());
-        let config = config.with_safe_default_protocol_versions()?.with_no_client_auth();
-        Ok(config.with_single_cert(chain.collect::<Result<_, _>>()?, key)?)
-    }
 }
 
 impl ClusterFile {
@@ -288,11 +264,6 @@ pub(crate) fn listening_address(url: &str) -> std::net::SocketAddr {
     let host = url.host_str().unwrap_or_default();
     let by_name = if is_loopback(host) { [127, 0, 0, 1] } else { [0; 4] };
     (address(host).unwrap_or(by_name.into()), url.port_or_known_default().unwrap_or(0)).into()
-}
-
-pub(crate) fn cryptography() -> rustls::crypto::CryptoProvider {
-    #[expect(deprecated, reason = "the other provider needs more than a C compiler to build")]
-    rustls::crypto::ring::default_provider()
 }
 
 /// An HTTP client that trusts `authority` and nobody else.

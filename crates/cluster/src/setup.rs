@@ -150,20 +150,6 @@ pub fn new_token() -> String {
     format!("{}{}", Uuid::new_v4().simple(), Uuid::new_v4().simple())
 }
 
-impl KeyPair {
-    /// A certificate that nobody vouches for, and the SHA-256 by which a browser shows it.
-    pub fn self_signed(host: &str) -> Result<(Self, String)> {
-        let made = rcgen::generate_simple_self_signed([host.to_owned()]);
-        let made = made.map_err(|error| Kind::Invalid.because(error))?;
-        let digest = ring::digest::digest(&ring::digest::SHA256, made.cert.der());
-        let fingerprint = digest.as_ref().iter().map(|byte| format!("{byte:02x}")).collect();
-        Ok((
-            Self { certificate: made.cert.pem(), key: made.signing_key.serialize_pem() },
-            fingerprint,
-        ))
-    }
-}
-
 fn write_toml(path: &Path, file: &impl Serialize) -> Result<()> {
     staged_toml(path, file)?.commit_new().at(path)
 }

@@ -10,11 +10,7 @@ use std::time::{Duration, Instant};
 
 use fabric_engine::PeerConnection;
 use reqwest::Url;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
-use rustls::{
-    ClientConfig, ClientConnection, RootCertStore, ServerConfig, ServerConnection, StreamOwned,
-};
+use rustls::{ClientConfig, ClientConnection, ServerConfig, ServerConnection, StreamOwned};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
@@ -43,8 +39,7 @@ pub(super) struct Endpoint<Hello> {
 }
 
 pub(super) fn make_keys() -> io::Result<KeyPair> {
-    let made = rcgen::generate_simple_self_signed([NAME.into()]).map_err(io::Error::other)?;
-    Ok(KeyPair { certificate: made.cert.pem(), key: made.signing_key.serialize_pem() })
+    KeyPair::self_signed(NAME).map(|(keys, _)| keys).map_err(io::Error::other)
 }
 
 impl<Hello: Serialize + DeserializeOwned + Send + 'static> Endpoint<Hello> {
@@ -152,23 +147,8 @@ fn prepare(socket: TcpStream) -> io::Result<TcpStream> {
     Ok(socket)
 }
 
-fn configure(
-    keys: &KeyPair,
-) -> Result<(ClientConfig, ServerConfig), Box<dyn std::error::Error + Send + Sync>> {
-    let provider = Arc::new(crate::config::cryptography());
-    let certificate = CertificateDer::from_pem_slice(keys.certificate.as_bytes())?;
-    let mut trusted = RootCertStore::empty();
-    trusted.add(certificate)?;
-    let client = ClientConfig::builder_with_provider(provider);
-    let client = client
-        .with_safe_default_protocol_versions()?
-        .with_root_certificates(trusted)
-        .with_no_client_auth();
-    let mut server = keys.for_server()?;
-    // A caller that only writes would never read them. Closing a socket with something unread resets
-    // it, and that could lose the caller's last words.
-    server.send_tls13_tickets = 0;
-    Ok((client, server))
+fn configure(keys: &KeyPair) -> Result<(ClientConfig, ServerConfig), fabric_tls::Error> {
+    Ok((fabric_tls::trusting_only(&keys.certificate_der()?)?, keys.for_server_without_tickets()?))
 }
 
 /// The address from which this machine reaches the servers. It is loopback only if they all are.

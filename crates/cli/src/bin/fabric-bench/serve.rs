@@ -73,7 +73,8 @@ impl Args {
         if self.listen.ip().is_loopback() && !self.tls {
             return Ok(None);
         }
-        let (pair, fingerprint) = KeyPair::self_signed(&self.listen.ip().to_string())?;
+        let (pair, fingerprint) =
+            KeyPair::self_signed(&self.listen.ip().to_string()).map_err(Failure::bad_input)?;
         eprint_line(format_args!(
             "Your browser will not know the certificate. Its SHA-256 is {fingerprint}."
         ));

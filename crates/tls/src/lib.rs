@@ -1,0 +1,8 @@
+//! TLS for everything that crosses a network. See `docs/security.md`.
+//!
+//! A [`KeyPair`] is what a listener shows. Where no authority has signed it, callers are given its
+//! certificate in a way that they can trust, and accept no other ([`trusting_only`]).
+
+mod keys;
+
+pub use keys::{Error, KeyPair, cryptography, trusting_only};
