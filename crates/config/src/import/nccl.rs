@@ -10,7 +10,7 @@ use super::draft::Draft;
 use super::env_lists;
 use super::expansion::{Expansions, is_computed, is_default};
 use super::input::{Error, Source};
-use super::nccl_numbers::{COUNTS, FLAGS, Number, SIZES, range_of};
+use super::nccl_numbers::{CHANNEL_LIMITS, COUNTS, FLAGS, Number, SIZES, range_of};
 use super::notes::{Notes, first_of};
 use super::shell::{self, Changes, Word, is_of_name, unquoted};
 
@@ -49,20 +49,29 @@ impl Value<'_> {
     fn check_number(self, name: &str, notes: &mut Notes) {
         let Self { text, source, line, is_certain } = self;
         let Some(range) = range_of(name).filter(|_| is_certain && !text.is_empty()) else { return };
-        let fate = match self.number(name) {
-            Some(Number { change: None, .. }) => return,
+        let number = self.number(name);
+        let older = Number::leniently(name, text).map(|it| it.value);
+        let older = older.filter(|&it| Some(it) != number.map(|it| it.value));
+        let older = older.map_or(String::new(), |value| {
+            format!(" NCCL before 2.32.6 takes it as {value}, so write that if you run such a version.")
+        });
+        let fate = match number {
+            Some(Number { change: None, .. }) if older.is_empty() => return,
+            Some(Number { value, change: None }) => format!("counts as {value}"),
             Some(Number { value, change: Some(reason) }) => {
                 format!("counts as {value}, because {reason}")
             }
             None => {
                 format!(
-                    "is not used, because it is no number from {} to {}",
+                    "is not used, because it is no {}number from {} to {}",
+                    if older.is_empty() { "" } else { "decimal " },
                     range.start(),
                     range.end()
                 )
             }
         };
-        notes.check(format!("NCCL_{name}={text:.40} at {}:{line} {fate}.", source.path.display()));
+        let path = source.path.display();
+        notes.check(format!("NCCL_{name}={text:.40} at {path}:{line} {fate}.{older}"));
     }
 }
 
@@ -393,7 +402,7 @@ impl<'a> Variables<'a> {
                     draft.set_text(&key, Bytes(size), &origin)
                 }
                 (_, Some(flag)) if FLAGS.contains(&name) => draft.set(&key, flag > 0, &origin),
-                ("IB_TC", Some(_)) => {}
+                (_, Some(_)) if name == "IB_TC" || CHANNEL_LIMITS.contains(&name) => {}
                 ("IB_FIFO_TC", Some(class)) => {
                     draft.set("nccl.ib_fifo_priority", priority_of(class as u8 >> 2), &origin);
                 }
@@ -414,21 +423,35 @@ impl<'a> Variables<'a> {
         if !unread.is_empty() {
             notes.left_out(format!("These variables: {}.", first_of(40, unread)));
         }
-        self.reconcile_channels(draft, notes);
+        self.describe_channels(draft, notes);
         Ok(())
     }
 
-    /// NCCL applies its minimum of channels after its maximum, so the minimum counts where they conflict.
-    fn reconcile_channels(&self, draft: &mut Draft, notes: &mut Notes) {
-        let limits = self.number("MIN_NCHANNELS").zip(self.number("MAX_NCHANNELS"));
-        if let Some((least, most)) = limits.filter(|(least, most)| least > most) {
-            let Value { source, line, .. } = self.0["MAX_NCHANNELS"];
-            draft.set("nccl.max_nchannels", least, "NCCL_MIN_NCHANNELS");
-            notes.check(format!(
-                "NCCL_MAX_NCHANNELS={most} at {}:{line} counts as {least}, because NCCL applies its \
-                 minimum last.",
-                source.path.display()
-            ));
+    /// Adds the limits on channels that are in force, and notes each variable that another overrides.
+    ///
+    /// A name with `NCHANNELS` replaces that with `NRINGS`. NCCL then applies the lower of its two maxima
+    /// and after that the higher of its two minima, but no collective exceeds `NCCL_MAX_CTAS`.
+    fn describe_channels(&self, draft: &mut Draft, notes: &mut Notes) {
+        let limit = |name: &'static str| Some((self.number(name)?, name));
+        let [least, most] = [["MIN_NCHANNELS", "MIN_NRINGS"], ["MAX_NCHANNELS", "MAX_NRINGS"]]
+            .map(|names| names.into_iter().find_map(limit));
+        let capped = |it| limit("MAX_CTAS").map_or(it, |cap| cap.min(it));
+        let least = least.max(limit("MIN_CTAS")).map(capped);
+        let most = most.or(limit("MAX_CTAS")).map(|it| capped(it).max(least.unwrap_or_default()));
+        for (prefix, key, in_force) in
+            [("MIN", "nccl.min_nchannels", least), ("MAX", "nccl.max_nchannels", most)]
+        {
+            let Some((count, origin)) = in_force else { continue };
+            draft.set(key, count, &format!("NCCL_{origin}"));
+            let given = CHANNEL_LIMITS.into_iter().filter(|it| it.starts_with(prefix));
+            for (written, name) in given.filter_map(limit).filter(|it| it.0 != count) {
+                let Value { source, line, .. } = self.0[name];
+                notes.check(format!(
+                    "NCCL_{name}={written} at {}:{line} counts as {count}, because NCCL_{origin} \
+                     overrides it.",
+                    source.path.display()
+                ));
+            }
         }
     }
 }

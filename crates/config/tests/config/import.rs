@@ -515,9 +515,11 @@ fn a_variable_that_is_only_logged_or_handed_on_is_no_reason_to_refuse_a_script()
 #[test]
 fn a_number_is_read_as_nccl_reads_it() {
     let settings = |script: &str| settings_from(&[("s.sh", script)]);
-    for script in ["NCCL_IB_TIMEOUT=0x10", "NCCL_IB_TIMEOUT=020", "options=(-x NCCL_IB_TIMEOUT=16)"]
-    {
+    for script in ["NCCL_IB_TIMEOUT=016", "options=(-x NCCL_IB_TIMEOUT=16)"] {
         assert_eq!(settings(script), settings("NCCL_IB_TIMEOUT=16"), "{script}");
+    }
+    for script in ["NCCL_MAX_NCHANNELS=0x10", "NCCL_MAX_NCHANNELS=020"] {
+        assert_eq!(settings(script), settings("NCCL_MAX_NCHANNELS=16"), "{script}");
     }
     // This bracket ends a pattern, and not an array.
     Imported::of(&[("s.sh", "case $1 in\nNCCL_IB_TIMEOUT=16) ;;\nesac")])
@@ -596,9 +598,10 @@ fn a_logged_number_that_is_out_of_range_is_no_reason_to_refuse_a_script() {
 #[test]
 fn nccl_ignores_an_empty_value_and_takes_a_sign_before_the_base() {
     let rto = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nccl.rto;
-    assert_eq!(rto("export NCCL_IB_TIMEOUT=+020"), rto("export NCCL_IB_TIMEOUT=16"));
+    let most = |script| Imported::of(&[("s.sh", script)]).fabric.settings.nccl.max_nchannels;
+    assert_eq!(most("export NCCL_MAX_NCHANNELS=+020"), 16);
     assert_eq!(rto("export NCCL_IB_TIMEOUT=16 NCCL_IB_TIMEOUT="), rto("export NCCL_DEBUG=INFO"));
-    assert_eq!(rto("export NCCL_IB_TIMEOUT=0x+10"), rto("export NCCL_IB_TIMEOUT=0"));
+    assert_eq!(most("export NCCL_MAX_NCHANNELS=0x+10"), 1);
 }
 
 #[test]

@@ -100,10 +100,15 @@ fn a_value_that_only_running_the_script_would_give_is_reported_and_the_rest_is_i
 #[test]
 fn a_number_out_of_range_counts_as_what_nccl_runs_with() {
     for (written, in_force) in [
-        ("NCCL_IB_RETRY_CNT=13", "NCCL_IB_RETRY_CNT=5"),
-        ("NCCL_IB_TIMEOUT=1000", "NCCL_IB_TIMEOUT=0"),
-        ("NCCL_IB_TIMEOUT=0x+10", "NCCL_IB_TIMEOUT=0"),
-        ("NCCL_IB_TIMEOUT=22s", "NCCL_IB_TIMEOUT=22"),
+        ("NCCL_IB_RETRY_CNT=13", "NCCL_DEBUG=INFO"),
+        ("NCCL_IB_TIMEOUT=1000", "NCCL_DEBUG=INFO"),
+        ("NCCL_IB_TIMEOUT=0x+10", "NCCL_DEBUG=INFO"),
+        ("NCCL_IB_TIMEOUT=22s", "NCCL_DEBUG=INFO"),
+        ("NCCL_IB_TIMEOUT=022", "NCCL_IB_TIMEOUT=22"),
+        ("NCCL_IB_TC=0x6a", "NCCL_DEBUG=INFO"),
+        ("NCCL_MAX_NCHANNELS=8x", "NCCL_MAX_NCHANNELS=8"),
+        ("NCCL_MAX_CTAS=0", "NCCL_DEBUG=INFO"),
+        ("NCCL_MIN_CTAS=112", "NCCL_MIN_NCHANNELS=64"),
         ("NCCL_MIN_NCHANNELS=112", "NCCL_MIN_NCHANNELS=64"),
         ("NCCL_MAX_NCHANNELS=0", "NCCL_MAX_NCHANNELS=1"),
         ("NCCL_MIN_NCHANNELS=8 NCCL_MAX_NCHANNELS=4", "NCCL_MIN_NCHANNELS=8 NCCL_MAX_NCHANNELS=8"),
@@ -115,6 +120,36 @@ fn a_number_out_of_range_counts_as_what_nccl_runs_with() {
         let [imported, plain] = [written, in_force].map(|it| Imported::of(&[("s.sh", it)]));
         assert_eq!(imported.fabric.settings, plain.fabric.settings, "{written}");
         imported.notes(NoteKind::Check, "at s.sh:1");
+    }
+}
+
+#[test]
+fn a_note_says_what_an_older_nccl_makes_of_a_number() {
+    for (written, older) in
+        [("NCCL_IB_RETRY_CNT=13", 5), ("NCCL_IB_TC=0x6a", 106), ("NCCL_IB_TIMEOUT=022", 18)]
+    {
+        Imported::of(&[("s.sh", written)])
+            .notes(NoteKind::Check, &format!("before 2.32.6 takes it as {older},"));
+    }
+}
+
+#[test]
+fn all_of_nccls_names_for_the_limits_on_channels_count() {
+    for (script, limits) in [
+        ("NCCL_MAX_CTAS=4", (1, 4)),
+        ("NCCL_MIN_CTAS=32", (32, 64)),
+        ("NCCL_MIN_NRINGS=2 NCCL_MAX_NRINGS=8", (2, 8)),
+        ("NCCL_MAX_NRINGS=4 NCCL_MAX_NCHANNELS=8", (1, 8)),
+        ("NCCL_MAX_CTAS=4 NCCL_MAX_NCHANNELS=8", (1, 4)),
+        ("NCCL_MAX_CTAS=8 NCCL_MAX_NCHANNELS=4", (1, 4)),
+        ("NCCL_MIN_CTAS=8 NCCL_MIN_NCHANNELS=4", (8, 64)),
+        ("NCCL_MIN_CTAS=8 NCCL_MAX_NCHANNELS=4", (8, 8)),
+        ("NCCL_MIN_CTAS=8 NCCL_MAX_CTAS=4", (4, 4)),
+        ("NCCL_MIN_NCHANNELS=8 NCCL_MAX_CTAS=4", (4, 4)),
+    ] {
+        let imported = Imported::of(&[("s.sh", script)]);
+        let nccl = &imported.fabric.settings.nccl;
+        assert_eq!((nccl.min_nchannels, nccl.max_nchannels), limits, "{script}");
     }
 }
 
