@@ -64,10 +64,12 @@ pub fn fetch(remote: &Remote, records: &[RunRecord], sweep: Option<&Sweep>, out:
 
     let fetched = fetched?;
     let has_auto_seeds = !is_crowded && outline.as_ref().is_some_and(|it| it.has_auto_seeds);
+    let new = HashSet::<_>::from_iter(new);
     for (run, fetched) in done.iter().zip(fetched) {
         match fetched {
             Ok(mut run) => {
-                if has_auto_seeds {
+                // A run that was in the folder already may have been asked for in another way.
+                if has_auto_seeds && new.contains(run.dir.as_path()) {
                     run.summary.auto_seeds = true;
                     run.write_summary().map_err(Failure::incomplete)?;
                 }
