@@ -142,7 +142,7 @@ impl CheckReport {
 
     /// The report on a run whose records were discarded, of which only the `status` can be judged.
     pub(crate) fn without_records(run: &Run, status: Finding) -> Self {
-        let why_not_judged = "the run was stopped before its records were written";
+        let why_not_judged = "the run has not come far enough to write its records";
         Self { why_not_judged, ..Self::new(run, vec![status]) }
     }
 

@@ -4,14 +4,13 @@
 //! errors.
 
 use std::collections::BTreeSet;
-use std::sync::{Condvar, LazyLock, Mutex, PoisonError};
+use std::sync::{Condvar, Mutex, PoisonError};
 
 use fabric_model::settings::Engine;
 use fabric_model::topology::Tier;
 use fabric_model::units::Bytes;
 use fabric_model::{Census, Experiment};
-use rustix::process::{Resource, getrlimit};
-use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate};
+use fabric_records::MEMORY_LIMIT;
 
 use crate::Placement;
 use crate::recorder::{planned_operations, thins_operations};
@@ -47,35 +46,10 @@ const BYTES_PER_THINNED_OPERATION: f64 = 10.0;
 const MAX_BYTES_OF_PATH: f64 = 50e3;
 /// How many switches a path has between its leaves in a fabric of three tiers.
 const UPPER_SWITCHES_PER_PATH: f64 = 3.0;
-/// The address space that the stacks of a run's threads take, for each core.
-const STACK_BYTES_PER_CORE: u64 = 4 << 20;
-/// A list that grows by doubling takes up to twice the address space of what it holds.
-const ADDRESSES_PER_BYTE: u64 = 2;
 
 /// The bytes that all [`Reservation`]s of this process hold.
 static RESERVED: Mutex<u64> = Mutex::new(0);
 static RELEASED: Condvar = Condvar::new();
-
-/// The least of the machine's memory with its swap, the limit of this process's cgroup, and what is left of its
-/// address space when it first asks.
-static SYSTEM_LIMIT: LazyLock<u64> = LazyLock::new(|| {
-    let mut limits = [getrlimit(Resource::As).current, None, None];
-    if let Ok(mut system) = sysinfo::System::new() {
-        system.refresh_memory();
-        limits[1] = Some(system.total_memory() + system.total_swap());
-        let own = Pid::from_u32(std::process::id());
-        let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-        system.refresh_processes_specifics(ProcessesToUpdate::Some(&[own]), true, memory);
-        if let Some(own) = system.process(own) {
-            let cores = std::thread::available_parallelism().map_or(1, usize::from) as u64;
-            let taken = own.virtual_memory() + cores * STACK_BYTES_PER_CORE;
-            limits[0] =
-                limits[0].map(|bytes| (bytes.saturating_sub(taken) / ADDRESSES_PER_BYTE).max(1));
-            limits[2] = own.cgroup_limits().map(|it| it.total_memory + it.free_swap);
-        }
-    }
-    limits.into_iter().flatten().filter(|&bytes| bytes > 0).min().unwrap_or(u64::MAX)
-});
 
 /// The peak memory that one run is expected to need, with its report.
 #[derive(Debug, Clone, Copy)]
@@ -164,7 +138,7 @@ impl MemoryNeeds {
     /// Returns the bytes that this process may use, and that none of its runs has reserved.
     pub fn available() -> u64 {
         let reserved = *RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
-        limit().unwrap_or(*SYSTEM_LIMIT).saturating_sub(reserved)
+        limit().unwrap_or(*MEMORY_LIMIT).saturating_sub(reserved)
     }
 
     /// Returns how many of the machine's cores each window of a sampled run must take, so that no more run at
@@ -224,7 +198,7 @@ impl Drop for Reservation {
 
 fn limit() -> Result<u64, String> {
     let Some(text) = std::env::var_os(LIMIT_VARIABLE).filter(|it| !it.is_empty()) else {
-        return Ok(*SYSTEM_LIMIT);
+        return Ok(*MEMORY_LIMIT);
     };
     let size = text.to_string_lossy().parse::<Bytes>();
     size.map(|it| it.0).map_err(|error| format!("{LIMIT_VARIABLE}: {error}"))

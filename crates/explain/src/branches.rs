@@ -10,7 +10,8 @@ use fabric_records::Tier;
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 
-use super::run_index::{Pause, PortKey, Span};
+use super::pauses::Pause;
+use super::run_index::{PortKey, Span};
 use crate::run_index::Port;
 
 /// Ports that are further from the origin than this stay in the last branch of their tier.
@@ -36,9 +37,9 @@ pub struct Branch {
 
 /// Returns the branches of an episode that paused these `ports` in this `span`. Each comes after its
 /// parent.
-pub fn branches<'a>(
+pub fn branches(
     ports: &[PausedPort],
-    pauses: impl Iterator<Item = &'a Pause>,
+    pauses: impl Iterator<Item = Pause>,
     span: Span,
     is_victim: impl Fn(u32) -> bool,
 ) -> Vec<Branch> {

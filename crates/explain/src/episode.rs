@@ -324,7 +324,7 @@ impl Participants {
             let mut met =
                 qp.ports_during(message).filter(|(port_key, _)| paused.contains(port_key));
             met.any(|(port_key, when)| {
-                pause_trees.has_any(tree, run_index.pauses_during((port_key, tree.origin.1), when))
+                pause_trees.has_any(tree, run_index.pauses.during((port_key, tree.origin.1), when))
             })
         };
         // Most QPs keep to one path that has no part in the tree, and their messages are skipped.
@@ -414,7 +414,7 @@ fn cycle(tree: &PauseTree, Analysis { run_index, pause_trees, .. }: &Analysis) -
     let deadlocks = || run_index.locked_ports();
     let is_ours = |row: &&WatchdogRow| {
         let egress = ((row.node, row.port), row.priority);
-        pause_trees.has_any(tree, run_index.pauses_during(egress, Span::at(row.paused_since_ns)))
+        pause_trees.has_any(tree, run_index.pauses.during(egress, Span::at(row.paused_since_ns)))
     };
     let first = deadlocks().filter(is_ours).map(|row| row.report).min();
     let rows = deadlocks().filter(|row| Some(row.report) == first);

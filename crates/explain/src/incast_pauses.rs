@@ -12,9 +12,10 @@ use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::Analysis;
 use super::incast::{ByReceiver, Incast};
-use super::pause_trees::{PauseRoot, PauseTree};
+use super::pause_trees::{FirstHops, PauseRoot, PauseTree};
+use super::pauses::Pause;
 use super::qps::{QpTraffic, Qps};
-use super::run_index::{EgressQueue, Pause, RunIndex, Span};
+use super::run_index::{EgressQueue, RunIndex, Span};
 
 pub(super) struct IncastPauses {
     /// For each incast, the first moment while it was under way at which one of its own pauses was
@@ -39,8 +40,7 @@ struct Matcher<'a> {
     incasts: &'a [Incast],
     by_receiver: &'a ByReceiver,
     run_index: &'a RunIndex<'a>,
-    /// By [`PauseTree::number`], in order and without overlaps.
-    pausing: Vec<Vec<Span>>,
+    pausing: FirstHops,
 }
 
 impl IncastPauses {
@@ -49,11 +49,12 @@ impl IncastPauses {
         by_receiver: &ByReceiver,
         Analysis { run_index, row_source, pause_trees }: &Analysis,
     ) -> Result<Self, Error> {
+        let starts_ns = Vec::from_iter(incasts.iter().map(|it| it.start_ns).sorted());
         let matcher = Matcher {
             incasts,
             by_receiver,
             run_index,
-            pausing: pause_trees.first_hop_spans(run_index),
+            pausing: pause_trees.first_hops(&starts_ns, run_index),
         };
         let (mut claims, mut upstream) = (Vec::new(), Vec::new());
         for tree in &pause_trees.trees {
@@ -112,12 +113,12 @@ impl IncastPauses {
                 None => spans.push(span),
             }
         }
-        let owned_ns = |(position, pause): (_, &Pause)| {
+        let owned_ns = |(position, pause): (_, Pause)| {
             let spans = &owned[pause_trees.tree_of(position)?.number as usize];
             let is_owned = !pause.span.among(spans, |&span| span).is_empty();
             is_owned.then(|| pause.span.length_ns())
         };
-        (0..).zip(&run_index.pauses).filter_map(owned_ns).sum()
+        run_index.pauses.iter().filter_map(owned_ns).sum()
     }
 }
 
@@ -127,9 +128,7 @@ impl Matcher<'_> {
     fn claim(&self, position: usize, tree: &PauseTree) -> Option<Claim> {
         let incast =
             Some(&self.incasts[position]).filter(|it| it.may_use(tree.origin, self.run_index))?;
-        let pausing = &self.pausing[tree.number as usize];
-        let first = incast.span().among(pausing, |&span| span).first()?;
-        let at_ns = first.from_ns.max(incast.start_ns);
+        let at_ns = self.pausing.first_in(tree, incast.span())?;
         Some(Claim { incast: position, tree: tree.number, at_ns, is_in_doubt: false })
     }
 

@@ -2,8 +2,8 @@
 //! met. `docs/verdict.md` says how far this can be trusted.
 //!
 //! `run_index` indexes the records by port, and `qps` adds the path of each QP, from the ECMP hash
-//! or from `recorded_paths`. `pause_trees` then follows every pause downstream to the queue that it
-//! began at, which groups the pauses into [`Episode`]s. `row_source` keeps a long run from needing
+//! or from `recorded_paths`. `pause_reasons` finds what lies directly behind each of the `pauses`, and `pause_trees`
+//! follows those downstream to the queue that each began at, which groups the pauses into [`Episode`]s. `row_source` keeps a long run from needing
 //! all its rows in memory at once.
 //! `attribution` uses all of these to open an [`Inquiry`] into each missed requirement, which names causes
 //! from bounds and from [`Reruns`].
@@ -22,7 +22,9 @@ mod incast_share;
 mod inquiry;
 mod loss_count;
 mod message_trace;
+mod pause_reasons;
 mod pause_trees;
+mod pauses;
 mod qps;
 mod recorded_paths;
 mod reordering;

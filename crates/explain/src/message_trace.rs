@@ -236,8 +236,8 @@ fn most_congested(
         Some((is_down, is_down.then_some(Reverse(tier)), tier, Reverse(peer_tier)))
     };
     let congestion = |&port_key: &PortKey| {
-        let pauses = run_index.pauses_during((port_key, priority), span).iter();
-        let paused_ns: u64 = pauses.map(|&it| run_index.pause(it).span.overlap_ns(span)).sum();
+        let pauses = run_index.pauses.during((port_key, priority), span);
+        let paused_ns: u64 = pauses.map(|(_, it)| it.overlap_ns(span)).sum();
         (paused_ns, depths.depth((port_key, priority), span))
     };
     let by_step = ports.into_iter().sorted_by_key(step).chunk_by(step);
@@ -255,8 +255,8 @@ impl Hop {
     ) -> Option<Self> {
         let link = run_index.link(egress.0)?;
         let (mut paused_ns, mut by_origin) = (0, FxHashMap::<_, u64>::default());
-        for &position in run_index.pauses_during(egress, span) {
-            let overlap_ns = run_index.pause(position).span.overlap_ns(span);
+        for (position, paused) in run_index.pauses.during(egress, span) {
+            let overlap_ns = paused.overlap_ns(span);
             paused_ns += overlap_ns;
             if let Some(&PauseTree { origin, root, .. }) = pause_trees.tree_of(position) {
                 *by_origin.entry((origin.0, root == PauseRoot::Cycle)).or_default() += overlap_ns;

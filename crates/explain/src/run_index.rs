@@ -5,22 +5,19 @@ use std::sync::OnceLock;
 use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_records::{
-    Error, FaultKind, FaultRow, Incident, NodeName, NodeNames, PauseRow, PortRow, Records, Summary,
-    Tier, WatchdogRow,
+    Error, FaultKind, FaultRow, Incident, NodeName, NodeNames, PortRow, Records, Summary, Tier,
+    WatchdogRow,
 };
-use rayon::prelude::*;
 use rustc_hash::{FxBuildHasher, FxHashMap};
 use serde::Serialize;
+
+use super::pauses::Pauses;
 
 /// A node and one of its ports.
 pub(super) type PortKey = (u32, u16);
 
 /// One priority of a port: what has a queue, and can be paused.
 pub(super) type EgressQueue = (PortKey, u8);
-
-/// A pause's position in [`RunIndex::pauses`]. All of a run's pauses are in memory, so what is kept
-/// for each is small.
-pub(super) type PauseId = u32;
 
 /// A port, with enough to name it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -94,12 +91,6 @@ impl Link {
     }
 }
 
-#[derive(Clone, Copy)]
-pub struct Pause {
-    pub egress: EgressQueue,
-    pub span: Span,
-}
-
 type LazyLink = OnceLock<Option<Box<Link>>>;
 
 pub struct RunIndex<'a> {
@@ -108,15 +99,12 @@ pub struct RunIndex<'a> {
     pub names: NodeNames,
     /// `None` if the run's scenario could not be read.
     pub fabric: Option<&'a Fabric>,
-    /// In order of their start.
-    pub pauses: Vec<Pause>,
+    pub(super) pauses: Pauses,
     /// The hosts that take in less than their links carry.
     pub slow_receivers: Vec<u32>,
     tiers: FxHashMap<u32, Tier>,
     /// Names are large and few ports are ever asked for, so a link is made when it is first needed.
     links: FxHashMap<PortKey, (&'a PortRow, LazyLink)>,
-    /// Each egress queue's positions in `pauses`.
-    pauses_by_queue: FxHashMap<EgressQueue, Vec<PauseId>>,
 }
 
 impl<'a> RunIndex<'a> {
@@ -129,28 +117,16 @@ impl<'a> RunIndex<'a> {
         let names = NodeNames::from_rows(&records.nodes);
         let mut links = FxHashMap::with_capacity_and_hasher(records.ports.len(), FxBuildHasher);
         links.extend(records.ports.iter().map(|it| ((it.node, it.port), (it, OnceLock::new()))));
-        let mut pauses = Vec::with_capacity(records.pauses.len());
-        records.pauses.for_each(|&PauseRow { node, port, priority, from_ns, until_ns }| {
-            pauses
-                .push(Pause { egress: ((node, port), priority), span: Span { from_ns, until_ns } });
-        })?;
-        pauses.par_sort_unstable_by_key(|pause| (pause.span.from_ns, pause.egress));
-        let mut pauses_by_queue = FxHashMap::<_, Vec<_>>::default();
-        for (position, pause) in (0..).zip(&pauses) {
-            pauses_by_queue.entry(pause.egress).or_default().push(position);
-        }
-        pauses_by_queue.values_mut().for_each(Vec::shrink_to_fit);
         let slow = fabric.iter().flat_map(|fabric| &fabric.settings.nic.slow_receivers);
         Ok(Self {
             summary,
             records,
             fabric,
-            pauses,
+            pauses: Pauses::of(records)?,
             slow_receivers: slow.flat_map(|slow| slow.hosts.iter()).map(|host| host.0).collect(),
             tiers,
             links,
             names,
-            pauses_by_queue,
         })
     }
 
@@ -194,16 +170,6 @@ impl<'a> RunIndex<'a> {
                 .map(move |it| self.network_to(dst, topology.ports(NodeId(dst))[it.index()].peer.0))
         });
         ports.chain(topology.is_none().then_some(0))
-    }
-
-    pub fn pause(&self, position: PauseId) -> &Pause {
-        &self.pauses[position as usize]
-    }
-
-    /// The positions in [`Self::pauses`] of an egress queue's pauses that touch `span`.
-    pub fn pauses_during(&self, egress: EgressQueue, span: Span) -> &[PauseId] {
-        let positions = self.pauses_by_queue.get(&egress).map_or(&[][..], Vec::as_slice);
-        span.among(positions, |&position| self.pause(position).span)
     }
 
     /// The rows of the deadlocks that formed in the run itself. One that formed only in a copy without

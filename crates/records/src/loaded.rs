@@ -2,11 +2,13 @@
 
 use rayon::prelude::*;
 
-use crate::{Error, NodeRow, Records, Row, Run, parallel};
+use crate::{Error, MEMORY_LIMIT, NodeRow, Records, Row, Run, parallel};
 
-/// A long table may take this much memory for each node of the fabric, and so much in any case.
+/// A long table may take this much memory for each node of the fabric, and at least so much.
 const HELD_BYTES_PER_NODE: usize = 32 << 10;
 const MIN_HELD_BYTES: usize = 1536 << 20;
+/// Several tables are held at once, with their indexes, so each may take only one part in so many of the memory.
+const MEMORY_DIVISOR: u64 = 16;
 
 /// A way to have a table at hand.
 pub(crate) trait ReadTable: Sized {
@@ -22,7 +24,8 @@ impl Records {
     /// Reads the tables side by side, but for those that are too long to hold.
     pub fn read(run: &Run) -> Result<Self, Error> {
         let nodes = run.rows::<NodeRow>()?.row_count();
-        Self::read_within(run, HELD_BYTES_PER_NODE.saturating_mul(nodes).max(MIN_HELD_BYTES))
+        let wanted = HELD_BYTES_PER_NODE.saturating_mul(nodes).max(MIN_HELD_BYTES);
+        Self::read_within(run, wanted.min((*MEMORY_LIMIT / MEMORY_DIVISOR) as usize))
     }
 
     /// Reads the tables side by side. A long one stays on disk if it is over `max_bytes`.

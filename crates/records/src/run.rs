@@ -12,7 +12,7 @@ use crate::folder::{
 };
 use crate::hashes::{Hashes, summary_json};
 use crate::tables::open::export_by_name;
-use crate::{Row, Rows, Summary, TABLES, format, plausible};
+use crate::{ProgressFile, Row, Rows, Summary, TABLES, format, plausible};
 
 /// A folder that has this many of the tables is taken for a run, whatever its name.
 const MIN_TABLES_OF_A_RUN: usize = 8;
@@ -57,7 +57,8 @@ impl Run {
     pub fn open_unverified(dir: &Path) -> Result<Self, Error> {
         let (path, json) = (dir.join(SUMMARY), read_summary(dir)?);
         let format = format::number_in(&json).reading(&path)?;
-        let summary = serde_json::from_slice(&json).reading(&path)?;
+        let mut summary: Summary = serde_json::from_slice(&json).reading(&path)?;
+        summary.is_under_way = summary.can_resume() && ProgressFile::read(dir).is_some();
         plausible::check("", &serde_json::from_slice(&json).reading(&path)?).reading(&path)?;
         let hashes = Hashes::of_summary(&json).reading(&path)?.map(Arc::new);
         Ok(Self {

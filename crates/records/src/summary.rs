@@ -13,6 +13,10 @@ pub struct Summary {
     pub status: Status,
     /// Why it is incomplete, such as `deadlock` or `interrupted`.
     pub reason: Option<String>,
+    /// Whether the run was still going on when its folder was opened. Its `reason` is then `interrupted`,
+    /// because a run that is killed cannot write that afterwards.
+    #[serde(skip)]
+    pub is_under_way: bool,
     /// The engine that was asked for. Earlier versions had only the packet engine, and recorded none.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub engine: Option<Engine>,

@@ -12,7 +12,9 @@ use fabric_measure::{
 };
 use fabric_model::hardware::Hardware;
 use fabric_model::{Census, Experiment};
-use fabric_records::{Records, Run, Summary, add_checksum, has_valid_checksum, read_plain};
+use fabric_records::{
+    ProgressFile, Records, Run, Summary, add_checksum, has_valid_checksum, read_plain,
+};
 use fabric_sampled::{Simulation, WindowExecutor};
 use fabric_scenario::Scenario;
 use fabric_verdict::RunResult;
@@ -21,9 +23,7 @@ use serde::{Deserialize, Serialize};
 use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast, misses_of};
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
-use crate::{
-    BUILD, BusiestLink, Error, JobFactory, MEASURING, ProgressFile, Recovery, WeakPoint, files,
-};
+use crate::{BUILD, BusiestLink, Error, JobFactory, MEASURING, Recovery, WeakPoint, files};
 
 /// A run that is built and has not begun.
 pub struct PreparedRun<'a> {

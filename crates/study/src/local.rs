@@ -10,7 +10,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 
 use fabric_engine::{CheckpointFolder, is_left_by_subprocesses};
 use fabric_explain::Reruns;
-use fabric_records::{FolderLock, Run, TABLES, ensure_plain_folder, read_plain};
+use fabric_records::{FolderLock, ProgressFile, Run, TABLES, ensure_plain_folder, read_plain};
 
 use crate::error::{At, Error};
 use crate::job::InputFile;
@@ -18,7 +18,7 @@ use crate::recovery::other_input;
 use crate::scheduler::{Slot, Task};
 use crate::{
     BUILD, Batch, BatchControl, Job, Key, MeasuredRun, Outcome, Recovery, RunCounts, RunStage,
-    Runner, Scheduler, files, progress_file,
+    Runner, Scheduler, files,
 };
 
 const VARIED: &str = "varied";
@@ -203,7 +203,7 @@ fn discard(folder: &Path, job: &Job) -> Result<(), Error> {
 fn is_made_by_run(path: &Path) -> bool {
     let name = path.file_name().unwrap_or_default().to_string_lossy();
     let is_table = name.strip_suffix(".parquet").is_some_and(|table| TABLES.contains(&table));
-    (is_table || ["summary.json", progress_file::NAME].contains(&&*name)) && !path.is_dir()
+    (is_table || ["summary.json", ProgressFile::NAME].contains(&&*name)) && !path.is_dir()
         || name == "processes" && is_left_by_subprocesses(path)
         || Reruns::are_in(path)
         || Run::is_staged(path)

@@ -49,12 +49,15 @@ pub fn plan_designs(dir: &Path, names: &[&str]) -> Result<(), Error> {
     files::write_json(&dir.join(PLANNED_DESIGNS), &names)
 }
 
+/// The names that [`plan_designs`] last noted in `dir`.
+pub fn planned_designs(dir: &Path) -> Vec<String> {
+    files::read_json(&dir.join(PLANNED_DESIGNS)).ok().flatten().unwrap_or_default()
+}
+
 /// Whether `dir` compares designs, even if their command was stopped or their verdict has been withdrawn. Any other
 /// report there would be about only one of them.
 pub fn compares_designs(dir: &Path) -> bool {
-    let planned = files::read_json::<Vec<String>>(&dir.join(PLANNED_DESIGNS));
-    dir.join(DESIGNS).exists()
-        || planned.into_iter().flatten().flatten().any(|name| dir.join(name).exists())
+    dir.join(DESIGNS).exists() || planned_designs(dir).iter().any(|name| dir.join(name).exists())
 }
 
 /// Refuses an output folder that [compares designs](compares_designs).

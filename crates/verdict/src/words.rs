@@ -77,7 +77,7 @@ fn no_ranking(verdict: &Verdict) -> [String; 2] {
             Grade::InvariantViolated,
             "broke an invariant of the model, which is a bug of the simulator or of a plug-in",
         ),
-        (Grade::Interrupted, "did not run to the end, and an interrupted run is never ranked"),
+        (Grade::Interrupted, "has not run to the end, and only a finished run is ranked"),
     ];
     let mut reasons: Vec<_> = (reasons.iter())
         .filter_map(|(grade, what)| Some(format!("{} {what}", graded(verdict, *grade)?)))
@@ -384,7 +384,7 @@ fn against(
 
 fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
     if result.grade == Grade::Interrupted {
-        return vec!["It did not run to the end, so it is not ranked.".to_owned()];
+        return vec!["It has not run to the end, so it is not ranked.".to_owned()];
     }
     let mut why = Vec::new();
     let own = || runs.iter().filter(|run| run.scheme == result.scheme);
@@ -441,7 +441,7 @@ fn notes(verdict: &Verdict, runs: &[RunResult]) -> Vec<String> {
             format!("{scheme} was stopped before the end on {seeds}, as its scenario asks, so it is not ranked.")
         }));
         notes.extend(ended_by(Termination::Interrupted).map(|seeds| {
-            format!("{scheme} did not run to the end on {seeds}, which counts for nothing here.")
+            format!("{scheme} has not run to the end on {seeds}, which counts for nothing here.")
         }));
         if let Some(auto_seeds) = &verdict.auto_seeds {
             let has_fewer = verdict.schemes.iter().any(|it| it.seeds.len() > result.seeds.len());

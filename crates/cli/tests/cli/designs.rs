@@ -340,3 +340,13 @@ fn advice_does_not_call_a_purchase_free_because_its_parts_have_no_price() {
     advise("").prints("Optical uplinks (hardware)");
     advise("--set prices.optic=50 --set prices.fibre=5").prints("(hardware, price 190)");
 }
+
+#[test]
+fn a_comparison_that_begins_no_run_leaves_the_earlier_verdict() {
+    let test_dir = three_designs("");
+    test_dir.write("eight.toml", design(8));
+    test_dir.call("run one.toml two.toml --out o").exits(0);
+    let before = test_dir.contents();
+    test_dir.call("run four.toml eight.toml --out o --cluster mistyped.toml").exits(2);
+    assert!(test_dir.contents() == before);
+}

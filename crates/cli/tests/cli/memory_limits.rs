@@ -69,3 +69,16 @@ fn a_stray_pipe_holds_no_command_up() {
     call("config export scenario.toml --scheme dcqcn --format nccl --out o").exits(0);
     call("init o/mlxconfig.sh").exits(2).complains("not a plain file");
 }
+
+#[test]
+fn the_report_on_millions_of_pauses_fits_where_its_run_did() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\nswitch.xoff = '20kB'\n\
+         topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '100Gbps' }\n\
+         reads = [{ clients = '0-0', servers = '1-31', bytes = '2500MB' }]\n",
+    );
+    let limit = format!("prlimit --as={}", 700 << 20);
+    test_dir.start_under(&limit, "run scenario.toml --threads 1 --out o").wait().exits(0);
+    let run = fabric_records::Run::open(&test_dir.path("o/pfc-only/seed-1")).unwrap();
+    assert!(run.rows::<fabric_records::PauseRow>().unwrap().count() > 2_000_000);
+}

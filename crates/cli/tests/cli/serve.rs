@@ -146,6 +146,26 @@ fn a_run_under_way_says_how_far_it_has_come() {
 }
 
 #[test]
+fn a_report_tells_a_run_that_is_under_way_from_one_that_was_killed() {
+    let test_dir = test_dir();
+    let mut run = test_dir
+        .start("run scenario.toml --scheme dcqcn --set reads.bytes=500GB --threads 1 --out o");
+    let folder = test_dir.path("o/dcqcn/seed-1");
+    wait_for("the run to begin", || fabric_records::ProgressFile::read(&folder));
+    let report = test_dir.call("report o").exits(0).prints("still running");
+    assert!(
+        !["interrupted", "stopped"].iter().any(|it| report.stdout.contains(it)),
+        "{}",
+        report.stdout
+    );
+    test_dir.call("explain o").exits(3).complains("is still running");
+    run.child.kill().unwrap();
+    run.wait();
+    let report = test_dir.call("report o").exits(0).prints("interrupted");
+    assert!(!report.stdout.contains("still running"), "{}", report.stdout);
+}
+
+#[test]
 fn a_comparison_that_was_cancelled_between_two_runs_is_cut_short_until_it_is_resumed() {
     use fabric_bench::{CancellationToken, Options, Scenario};
 

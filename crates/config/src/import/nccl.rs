@@ -53,7 +53,9 @@ impl Value<'_> {
         let older = Number::leniently(name, text).map(|it| it.value);
         let older = older.filter(|&it| Some(it) != number.map(|it| it.value));
         let older = older.map_or(String::new(), |value| {
-            format!(" NCCL before 2.32.6 takes it as {value}, so write that if you run such a version.")
+            format!(
+                " NCCL before 2.32.6 takes it as {value}, so write that if you run such a version."
+            )
         });
         let fate = match number {
             Some(Number { change: None, .. }) if older.is_empty() => return,

@@ -87,11 +87,11 @@ impl Findings {
     fn add_time_paused(&mut self, cx: &Context, miss: &Miss) {
         let metric = miss.requirement.metric;
         let mut by_tree = BTreeMap::new();
-        for (position, pause) in (0..).zip(&cx.run_index.pauses) {
+        for (position, pause) in cx.run_index.pauses.iter() {
             let length_ns = pause.span.length_ns() as f64;
             let weight = match metric {
                 Metric::LongestPause if length_ns < miss.figure => continue,
-                Metric::PauseFrames => cx.frames_in_pause(pause),
+                Metric::PauseFrames => cx.frames_in_pause(&pause),
                 _ if miss.queue.is_some_and(|queue| queue != pause.egress) => continue,
                 _ => match miss.span.map(|span| span.overlap_ns(pause.span)) {
                     Some(0) => continue,

@@ -15,8 +15,9 @@ use super::outages::{CutOffs, Outages, describe, span_of};
 use crate::Analysis;
 use crate::headroom::HeadroomShortfalls;
 use crate::pause_trees::PauseTrees;
+use crate::pauses::Pause;
 use crate::row_source::RowSource;
-use crate::run_index::{Pause, PortKey, RunIndex, Span};
+use crate::run_index::{PortKey, RunIndex, Span};
 
 pub(super) struct Context<'a> {
     pub run_index: &'a RunIndex<'a>,

@@ -71,10 +71,10 @@ pub(super) fn paused_by<'a>(
     span: Span,
 ) -> Vec<(Option<&'a PauseTree>, u64)> {
     let mut by_tree = BTreeMap::new();
-    for &position in cx.run_index.pauses_during(egress, span) {
+    for (position, paused) in cx.run_index.pauses.during(egress, span) {
         let tree = cx.pause_trees.tree_of(position);
         let (_, time_ns) = by_tree.entry(tree.map(|it| it.number)).or_insert((tree, 0));
-        *time_ns += cx.run_index.pause(position).span.overlap_ns(span);
+        *time_ns += paused.overlap_ns(span);
     }
     by_tree.into_values().collect()
 }

@@ -68,7 +68,7 @@ pub fn answer(variant: &Variant) -> String {
     });
     let worst = measured.max_by_key(|(run, congestion, _)| severity(run, congestion));
     let Some((run, congestion, explanation)) = worst else {
-        return "No answer: it was stopped before its records were written.".to_owned();
+        return "No answer: it has not run far enough to write its records.".to_owned();
     };
     let story = story(run, congestion, explanation);
     if variant.seeds.len() == 1 {

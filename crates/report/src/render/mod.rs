@@ -21,6 +21,9 @@ pub use terminal::{answers as answers_text, explanations, table};
 
 /// Why a run is incomplete, or `None` if it finished.
 pub(crate) fn why_incomplete(summary: &Summary) -> Option<&str> {
-    let reason = summary.reason.as_deref().unwrap_or("no reason recorded");
+    let reason = match summary.is_under_way {
+        true => "still running",
+        false => summary.reason.as_deref().unwrap_or("no reason recorded"),
+    };
     (summary.status == Status::Incomplete).then_some(reason)
 }

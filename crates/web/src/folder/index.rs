@@ -9,10 +9,10 @@ use std::time::{Duration, Instant};
 use std::{fs, io};
 
 use fabric_cluster::State;
-use fabric_records::{Run, Status, Summary};
+use fabric_records::{ProgressFile, Run, Status, Summary};
 use fabric_study::reports;
 use fabric_study::sweep::SweepFolder;
-use fabric_study::{BUILD, Key, LocalRunner, MeasuredRun, PlanFile, ProgressFile, RunCounts};
+use fabric_study::{BUILD, Key, LocalRunner, MeasuredRun, PlanFile, RunCounts};
 use fabric_verdict::RunIdentity;
 use jiff::Timestamp;
 use serde::Deserialize;

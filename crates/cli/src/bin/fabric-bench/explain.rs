@@ -42,7 +42,10 @@ pub fn explain(args: &Args) -> Outcome {
     }
     if !is_any_readable {
         let dir = args.run.display();
-        return Err(Failure::incomplete(format!("{dir} was interrupted, and left no records")));
+        return Err(Failure::incomplete(match runs.iter().any(|run| run.summary.is_under_way) {
+            true => format!("{dir} is still running, and has no records yet"),
+            false => format!("{dir} was interrupted, and left no records"),
+        }));
     }
     match args.message {
         Some(id) => follow(id, &runs),

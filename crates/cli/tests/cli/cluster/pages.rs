@@ -177,6 +177,7 @@ fn a_clusters_report_and_a_fetched_copy_know_whether_their_seeds_were_automatic(
         let json = std::fs::read(cluster.test_dir.path(dir).join("verdict.json")).unwrap();
         serde_json::from_slice::<serde_json::Value>(&json).unwrap()
     };
+    let mut sweeps = Vec::new();
     for seeds in ["5", "auto"] {
         let twins = "--set scheme.twin.base=dcqcn --scheme dcqcn --scheme twin";
         cluster.call(&format!("run scenario.toml {twins} --seeds {seeds} --out {seeds}")).exits(0);
@@ -190,7 +191,13 @@ fn a_clusters_report_and_a_fetched_copy_know_whether_their_seeds_were_automatic(
         for key in ["auto_seeds", "call", "sentences"] {
             assert_eq!(verdict_in(&copy)[key], verdict_in(seeds)[key]);
         }
+        sweeps.push(sweep);
     }
+    // The runs of automatic seeds include those five, which must not be relabelled where they lie already.
+    let summary = || std::fs::read(cluster.test_dir.path("5/dcqcn/seed-1/summary.json")).unwrap();
+    let before = summary();
+    cluster.call(&format!("runs fetch --sweep {} --out 5", sweeps[1])).exits(0);
+    assert!(summary() == before);
 }
 
 #[test]

@@ -1,9 +1,10 @@
 //! `run a.toml b.toml`: a comparison for each design in a folder of its own, and then one verdict on all.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use fabric_bench::verdict::{Design, DesignVerdict};
 use fabric_bench::{ComparisonPlan, Scenario};
+use fabric_records::{Run, read_plain};
 use fabric_study::stored::StudyKind;
 use fabric_study::{DesignPlan, reports};
 
@@ -41,16 +42,15 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
     }
     output.warn(&warnings);
     outputs.check(reports::OF_DESIGNS)?;
-    reports::plan_designs(&out, &Vec::from_iter(named.iter().map(|&(name, _)| name)))?;
-    outputs.remove(reports::OF_DESIGNS)?;
+    interrupts.install()?;
+    let earlier = EarlierDesigns::withdraw(&out, &Vec::from_iter(named.iter().map(|it| it.0)))?;
     if !args.recovery.resume {
         choice::announce(args.cluster.as_deref());
     }
-    interrupts.install()?;
 
     let (mut designs, mut details, mut endings) = (Vec::new(), String::new(), Vec::new());
     for ((plan, (name, _)), bills) in plans.into_iter().zip(&scenarios).zip(&bills) {
-        let simulated = plan.simulate()?;
+        let simulated = plan.simulate().inspect_err(|_| earlier.restore_if_true())?;
         crate::memory::release_freed();
         output.warn(simulated.warnings());
         if !simulated.is_complete() {
@@ -78,6 +78,42 @@ pub fn run(args: &Args, cluster: Option<&Path>) -> Outcome {
         may_pass_later: endings.iter().any(|ending| ending.may_pass_later),
     };
     Ok(ending.exit(args.require))
+}
+
+/// The verdict and the list of designs that a folder had before this command.
+struct EarlierDesigns<'a> {
+    out: &'a Path,
+    names: Vec<String>,
+    files: Vec<(&'static str, Vec<u8>)>,
+    runs: Vec<(PathBuf, Option<String>)>,
+}
+
+impl<'a> EarlierDesigns<'a> {
+    /// Removes the verdict in `out`, and gives that folder to the designs with these `names`.
+    fn withdraw(out: &'a Path, names: &[&str]) -> Result<Self, Failure> {
+        let read = |&name: &&'static str| Some((name, read_plain(&out.join(name)).ok()?));
+        let files = reports::OF_DESIGNS.iter().filter_map(read).collect();
+        let earlier = Self { out, names: reports::planned_designs(out), files, runs: digests(out) };
+        reports::plan_designs(out, names)?;
+        reports::in_folder(out).remove(reports::OF_DESIGNS)?;
+        Ok(earlier)
+    }
+
+    /// Puts both back, unless a run has begun or ended since. The caller has a failure of its own to
+    /// tell, so one here is ignored.
+    fn restore_if_true(&self) {
+        if digests(self.out) == self.runs {
+            let names = Vec::from_iter(self.names.iter().map(String::as_str));
+            _ = reports::plan_designs(self.out, &names);
+            _ = reports::in_folder(self.out).write(&self.files);
+        }
+    }
+}
+
+/// The folder of each run below `out`, with its digest if it has ended.
+fn digests(out: &Path) -> Vec<(PathBuf, Option<String>)> {
+    let runs = Run::find(out).unwrap_or_default();
+    runs.into_iter().map(|run| (run.dir, run.summary.digest)).collect()
 }
 
 /// Loads each design with the same flags, and names it.
