@@ -6,7 +6,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::panic::RefUnwindSafe;
 use std::path::{Path, PathBuf};
-use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
@@ -22,6 +21,7 @@ use fabric_scenario::Scenario;
 
 use crate::harness::{PATIENCE, TestDir, names_in};
 use crate::random_scenario::{DRAWN_SCHEMES, seeds, write_with_faults_under};
+use crate::side_by_side::map_seeds;
 
 /// By now, only permanent faults remain.
 const IN_THE_END_NS: u64 = 1 << 62;
@@ -47,23 +47,8 @@ pub fn try_all(
     try_seed: impl Fn(u64) -> Option<Troubles> + Sync,
 ) -> BTreeMap<&'static str, usize> {
     let count = seeds.clone().count();
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = std::env::var("CAMPAIGN_THREADS").map_or(cores, |text| text.parse().unwrap());
-    let (untried, outcomes) = (Mutex::new(seeds), Mutex::new(BTreeMap::new()));
-    let next_seed = || untried.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..threads {
-            scope.spawn(|| {
-                while let Some(seed) = next_seed() {
-                    let outcome = try_seed(seed);
-                    outcomes.lock().unwrap().insert(seed, outcome);
-                }
-            });
-        }
-    });
-
     let (mut failed, mut seeds_with) = (Vec::new(), BTreeMap::<_, usize>::new());
-    for (seed, outcome) in outcomes.into_inner().unwrap() {
+    for (seed, outcome) in seeds.clone().zip(map_seeds(seeds, try_seed)) {
         failed.extend(outcome.is_none().then_some(seed));
         for (trouble, was_met) in outcome.into_iter().flatten() {
             *seeds_with.entry(trouble).or_default() += usize::from(was_met);

@@ -11,6 +11,7 @@ use serde_json::json;
 
 use crate::harness::{RunFolder, TestDir};
 use crate::random_scenario;
+use crate::side_by_side::check_seeds;
 
 /// A job and training with stragglers, among incasts that cause pauses, and with a link that fails.
 const MIXED: &str = r#"schemes = ["pfc-only"]
@@ -176,21 +177,20 @@ fn failed_slices_drops_and_trims_beyond_the_budget_are_counted_without_rows() {
 /// `CONDENSED_SEEDS=100..200` tries other seeds.
 #[test]
 fn random_scenarios_with_faults_have_the_same_results_when_condensed() {
-    let mut condensed = 0;
-    for seed in random_scenario::seeds("CONDENSED_SEEDS", 0..24) {
-        println!("CONDENSED_SEEDS={seed}..{}", seed + 1);
-        let test_dir = TestDir::new();
-        let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
-        let [whole, run] = [("whole", ""), ("o", CONDENSE)].map(|(out, flags)| {
-            test_dir.call(&format!(
-                "run scenario.toml --scheme {scheme} --threads 1 --out {out} {flags}"
-            ));
-            open(&test_dir.run_folder(out, scheme, seed + 1))
+    let condensed =
+        check_seeds("CONDENSED_SEEDS", random_scenario::seeds("CONDENSED_SEEDS", 0..24), |seed| {
+            let test_dir = TestDir::new();
+            let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
+            let [whole, run] = [("whole", ""), ("o", CONDENSE)].map(|(out, flags)| {
+                test_dir.call(&format!(
+                    "run scenario.toml --scheme {scheme} --threads 1 --out {out} {flags}"
+                ));
+                open(&test_dir.run_folder(out, scheme, seed + 1))
+            });
+            assert_same_results(&whole, &run);
+            run.summary.condensed.is_some()
         });
-        assert_same_results(&whole, &run);
-        condensed += u32::from(run.summary.condensed.is_some());
-    }
-    assert!(condensed > 0);
+    assert!(condensed.contains(&true));
 }
 
 #[test]
@@ -266,26 +266,25 @@ fn random_job(seed: u64) -> String {
 /// `CONDENSED_SEEDS=100..200` tries other seeds.
 #[test]
 fn a_job_whose_operations_are_thinned_has_the_same_critical_path_exposure_and_plot() {
-    let mut finished = 0;
-    for seed in random_scenario::seeds("CONDENSED_SEEDS", 0..12) {
-        println!("CONDENSED_SEEDS={seed}..{}", seed + 1);
-        let test_dir = TestDir::with_scenario(&random_job(seed));
-        let [whole, thinned] = [("whole", ""), ("o", CONDENSE)].map(|(out, flags)| {
-            test_dir.call(&format!("run scenario.toml --threads 1 --out {out} {flags}"));
-            let run = open(&test_dir.run_folder(out, "dcqcn", 1));
-            let operations = Records::read(&run).unwrap().operations;
-            let mut job = JobIterations::all(&run.summary, &operations).unwrap().remove(0);
-            if let Some(mean) = &mut job.mean {
-                mean.exposed_steps.0.clear();
+    let finished =
+        check_seeds("CONDENSED_SEEDS", random_scenario::seeds("CONDENSED_SEEDS", 0..12), |seed| {
+            let test_dir = TestDir::with_scenario(&random_job(seed));
+            let [whole, thinned] = [("whole", ""), ("o", CONDENSE)].map(|(out, flags)| {
+                test_dir.call(&format!("run scenario.toml --threads 1 --out {out} {flags}"));
+                let run = open(&test_dir.run_folder(out, "dcqcn", 1));
+                let operations = Records::read(&run).unwrap().operations;
+                let mut job = JobIterations::all(&run.summary, &operations).unwrap().remove(0);
+                if let Some(mean) = &mut job.mean {
+                    mean.exposed_steps.0.clear();
+                }
+                (job, operations.len())
+            });
+            assert_eq!(whole.0, thinned.0);
+            if whole.0.mean.is_some() {
+                // Half of the ranks are plotted, and keep all their rows.
+                assert!(thinned.1 < whole.1);
             }
-            (job, operations.len())
+            whole.0.mean.is_some()
         });
-        assert_eq!(whole.0, thinned.0);
-        if whole.0.mean.is_some() {
-            // Half of the ranks are plotted, and keep all their rows.
-            assert!(thinned.1 < whole.1);
-            finished += 1;
-        }
-    }
-    assert!(finished > 0);
+    assert!(finished.contains(&true));
 }

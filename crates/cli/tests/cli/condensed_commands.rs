@@ -6,6 +6,7 @@ use serde_json::Value;
 
 use crate::harness::{RunFolder, TestDir};
 use crate::random_scenario;
+use crate::side_by_side::check_seeds;
 
 const CONDENSE: &str = "--set records.max_slice_rows=100";
 
@@ -220,10 +221,9 @@ fn random_mix(seed: u64) -> String {
 /// `CONDENSED_SEEDS=100..200` tries other seeds.
 #[test]
 fn commands_answer_alike_on_both_forms_of_random_scenarios_with_faults() {
-    for seed in random_scenario::seeds("CONDENSED_SEEDS", 0..8) {
-        println!("CONDENSED_SEEDS={seed}..{}", seed + 1);
+    check_seeds("CONDENSED_SEEDS", random_scenario::seeds("CONDENSED_SEEDS", 0..8), |seed| {
         assert!(assert_same_answers(&random_mix(seed), CONDENSE).is_object());
-    }
+    });
 }
 
 #[test]

@@ -8,6 +8,7 @@ use fastrand::Rng;
 
 use crate::harness::TestDir;
 use crate::random_scenario::seeds;
+use crate::side_by_side::check_seeds;
 
 const FORMATS: [Format; 3] = [Format::Sonic, Format::Mlxconfig, Format::Nccl];
 
@@ -147,9 +148,7 @@ fn replace_load(test_dir: &TestDir, name: &str, load: &str) {
 
 #[test]
 fn export_followed_by_import_gives_the_digest_of_the_rounded_scenario() {
-    let (mut paused, mut marked, mut lost) = (0, 0, 0);
-    for seed in seeds("IMPORT_SEEDS", 0..40) {
-        println!("IMPORT_SEEDS={seed}..{}", seed + 1);
+    let acted = check_seeds("IMPORT_SEEDS", seeds("IMPORT_SEEDS", 0..40), |seed| {
         let (test_dir, rng) = (TestDir::new(), &mut Rng::with_seed(seed));
         let (scheme, priority) = (pick(rng, &["dcqcn", "dcqcn", "pfc-only"]), rng.u8(2..5));
         let (topology, has_servers) = topology(rng);
@@ -178,10 +177,13 @@ fn export_followed_by_import_gives_the_digest_of_the_rounded_scenario() {
         );
 
         let summary = before.summary();
-        paused += u32::from(summary["pause"]["frames"] != 0);
-        marked += u32::from(before.column("ports", "marked_packets").iter().any(|&it| it > 0));
-        lost += u32::from(summary["drops"]["lossy"] != 0 || summary["trimmed_packets"] != 0);
-    }
+        [
+            summary["pause"]["frames"] != 0,
+            before.column("ports", "marked_packets").iter().any(|&it| it > 0),
+            summary["drops"]["lossy"] != 0 || summary["trimmed_packets"] != 0,
+        ]
+    });
+    let [paused, marked, lost] = [0, 1, 2].map(|kind| acted.iter().filter(|it| it[kind]).count());
     assert!(paused > 0 && marked > 0 && lost > 0, "thresholds must act: {paused} {marked} {lost}");
 }
 

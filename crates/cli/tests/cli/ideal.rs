@@ -53,6 +53,7 @@ mod resume;
 mod scale_up;
 mod send_and_recv;
 mod sick_links;
+mod side_by_side;
 mod site;
 mod sweep;
 mod todays_jobs;

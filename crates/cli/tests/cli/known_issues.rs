@@ -16,6 +16,10 @@ fn passes(repro: &str) -> bool {
     let script = test_dir.path("known-issues/live/bug/repro");
     assert!(Command::new("cp").arg(test_dir.path("text")).arg(&script).status().unwrap().success());
     set_permissions(script, Permissions::from_mode(0o755)).unwrap();
+    script_passes(&test_dir)
+}
+
+fn script_passes(test_dir: &TestDir) -> bool {
     let ended = Command::new(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/known-issues"))
         .args(["--program", env!("CARGO_BIN_EXE_fabric-bench"), "--folder"])
         .arg(test_dir.path("known-issues"))
@@ -32,4 +36,13 @@ fn only_a_bugs_own_exit_code_counts_as_an_expected_failure() {
         assert!(!passes(repro), "{repro}");
     }
     assert_eq!(passes("exit(2)"), !rustix::process::geteuid().is_root());
+}
+
+#[test]
+fn a_list_without_bugs_passes() {
+    let test_dir = TestDir::new();
+    create_dir_all(test_dir.path("known-issues")).unwrap();
+    test_dir.write("README.md", "No bug is open.");
+    test_dir.write("known-issues/README.md", "No bug is open.");
+    assert!(script_passes(&test_dir));
 }

@@ -85,6 +85,7 @@ mod searches;
 mod send_and_recv;
 mod serve;
 mod sick_links;
+mod side_by_side;
 mod simai;
 mod site;
 mod slow_links;

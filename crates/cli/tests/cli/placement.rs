@@ -6,6 +6,7 @@ use fabric_records::{FaultKind, Incident, Run};
 
 use crate::harness::{INCAST, RunFolder, TestDir};
 use crate::random_scenario;
+use crate::side_by_side::check_seeds;
 
 /// Runs `scenario.toml` on one thread and in each of `placements`, and returns the first run.
 pub fn same_everywhere<'a>(
@@ -34,11 +35,9 @@ pub fn same_everywhere<'a>(
 #[test]
 fn random_scenarios_give_the_same_records_in_every_placement() {
     let schemes = random_scenario::DRAWN_SCHEMES;
-    let mut seen = BTreeSet::new();
     let seeds = random_scenario::seeds("SCENARIO_SEEDS", 0..15);
-    for seed in seeds.clone() {
+    let seen = check_seeds("SCENARIO_SEEDS", seeds.clone(), |seed| {
         let scheme = schemes[seed as usize % schemes.len()];
-        println!("SCENARIO_SEEDS={seed}..{} under {scheme}", seed + 1);
         let test_dir = TestDir::new();
         random_scenario::write(&test_dir, seed);
         let threads = format!("--threads {}", 2 + seed % 3);
@@ -50,8 +49,9 @@ fn random_scenarios_give_the_same_records_in_every_placement() {
         assert_eq!(test_dir.run_folder("again", scheme, 1).digest(), run.digest(), "when repeated");
         let summary = run.summary();
         let troubles = ["/pause/frames", "/drops/overflow", "/drops/lossy", "/drops/link_error"];
-        seen.extend(troubles.into_iter().filter(|&field| summary.pointer(field).unwrap() != 0));
-    }
+        Vec::from_iter(troubles.into_iter().filter(|&field| summary.pointer(field).unwrap() != 0))
+    });
+    let seen = BTreeSet::from_iter(seen.concat());
     let is_a_replay = seeds.count() == 1;
     assert!(is_a_replay || seen.len() == 4, "these scenarios are too tame: they had only {seen:?}");
 }
@@ -70,8 +70,7 @@ fn rccc_gives_the_same_records_in_every_placement() {
 fn faults_give_the_same_records_in_every_placement() {
     let (mut kinds, mut incidents) = (BTreeSet::new(), BTreeSet::new());
     let seeds = random_scenario::seeds("FAULT_SEEDS", 0..12);
-    for seed in seeds.clone() {
-        println!("FAULT_SEEDS={seed}..{}", seed + 1);
+    let seen = check_seeds("FAULT_SEEDS", seeds.clone(), |seed| {
         let test_dir = TestDir::new();
         let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
         let threads = format!("--threads {}", 2 + seed % 3);
@@ -91,8 +90,11 @@ fn faults_give_the_same_records_in_every_placement() {
             run.digest(),
             "when repeated"
         );
-        kinds.extend(run.rows("faults").iter().map(|row| row["kind"].clone()));
-        incidents.extend(run.rows("watchdog").iter().map(|row| row["incident"].clone()));
+        (run.rows("faults"), run.rows("watchdog"))
+    });
+    for (faults, watchdog) in seen {
+        kinds.extend(faults.iter().map(|row| row["kind"].clone()));
+        incidents.extend(watchdog.iter().map(|row| row["incident"].clone()));
     }
     let mut findings = Incident::ALL.iter().filter(|incident| incident.is_finding());
     let has_all = kinds.len() == FaultKind::ALL.iter().filter(|it| !it.degrades_links()).count()

@@ -13,6 +13,7 @@ use rustix::process::{Pid, Signal, WaitId, WaitIdOptions, test_kill_process, wai
 
 use crate::harness::{Ended, INCAST, RunFolder, Running, TestDir, names_in, signal, wait_for};
 use crate::random_scenario;
+use crate::side_by_side::check_seeds;
 
 /// Busy for 400 of the conductor's stops.
 const BUSY: &str = r#"schemes = ["dcqcn"]
@@ -93,9 +94,8 @@ fn resumed_from(run: &RunFolder<'_>) -> Option<u64> {
 #[test]
 fn random_scenarios_with_faults_survive_kill_9_and_a_change_of_placement() {
     let placements = ["--threads 1", "--threads 3", "--processes 3", "--processes per-node"];
-    let (seeds, mut resumed) = (random_scenario::seeds("RESUME_SEEDS", 0..12), 0);
-    for seed in seeds.clone() {
-        println!("RESUME_SEEDS={seed}..{}", seed + 1);
+    let seeds = random_scenario::seeds("RESUME_SEEDS", 0..12);
+    let were_resumed = check_seeds("RESUME_SEEDS", seeds.clone(), |seed| {
         let (test_dir, mut random) = (TestDir::new(), fastrand::Rng::with_seed(seed));
         let (_, scheme) = random_scenario::write_with_faults(&test_dir, seed);
         let command = format!("run scenario.toml --scheme {scheme}");
@@ -116,20 +116,20 @@ fn random_scenarios_with_faults_survive_kill_9_and_a_change_of_placement() {
 
         run.assert_same_result_as(&test_dir.run_folder("calm", scheme, seed + 1));
         assert!(!run.path("checkpoints").exists());
-        resumed += usize::from(resumed_from(&run).is_some());
-    }
+        resumed_from(&run).is_some()
+    });
+    let resumed = were_resumed.into_iter().filter(|&it| it).count();
     assert!(resumed >= seeds.count() / 3, "only {resumed} runs were caught under way");
 }
 
 /// Every fault and every wait is cut through somewhere, with each stretch longer than the last.
 #[test]
 fn a_run_can_be_interrupted_again_and_again() {
-    for seed in random_scenario::seeds("RESUME_SEEDS", 12..24) {
-        println!("RESUME_SEEDS={seed}..{}", seed + 1);
+    check_seeds("RESUME_SEEDS", random_scenario::seeds("RESUME_SEEDS", 12..24), |seed| {
         let test_dir = TestDir::new();
         let (scenario, scheme) = random_scenario::write_with_faults(&test_dir, seed);
         assert_survives_interruptions(&test_dir, &scenario, scheme);
-    }
+    });
 }
 
 /// Stops the run again and again, resumes it on one thread or two, and compares it with a calm one.

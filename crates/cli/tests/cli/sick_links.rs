@@ -5,6 +5,7 @@ use fastrand::Rng;
 use crate::harness::{TestDir, number, report};
 use crate::placement::same_everywhere;
 use crate::random_scenario::seeds;
+use crate::side_by_side::check_seeds;
 use crate::todays_jobs::{assert_near, figure};
 
 /// The transfer takes 2.04 ms on healthy links.
@@ -287,8 +288,7 @@ fn random_fault(rng: &mut Rng, gbps: f64) -> String {
 /// `SICK_SEEDS=0..2000` tries other seeds.
 #[test]
 fn random_sick_links_keep_the_promises_on_mixed_switches_with_one_result_in_every_placement() {
-    for seed in seeds("SICK_SEEDS", 0..20) {
-        println!("SICK_SEEDS={seed}..{}", seed + 1);
+    check_seeds("SICK_SEEDS", seeds("SICK_SEEDS", 0..20), |seed| {
         let rng = &mut Rng::with_seed(seed);
         let gbps = one_of(rng, &[25.0, 100.0, 400.0]);
         let faults = String::from_iter((0..rng.u32(1..6)).map(|_| random_fault(rng, gbps)));
@@ -309,7 +309,7 @@ fn random_sick_links_keep_the_promises_on_mixed_switches_with_one_result_in_ever
         let scheme = one_of(rng, &["pfc-only", "dcqcn", "hpcc", "swift", "credit"]);
         let run = same_everywhere(&test_dir, scheme, &["--processes 3"]);
         test_dir.call(&format!("check {}", run.dir)).exits(0);
-    }
+    });
 }
 
 #[test]

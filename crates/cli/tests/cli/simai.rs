@@ -9,6 +9,7 @@ use crate::harness::{TestDir, number};
 use crate::placement::same_everywhere;
 use crate::random_scenario;
 use crate::resume::assert_survives_interruptions;
+use crate::side_by_side::check_seeds;
 
 /// Returns a test folder whose `case` is a copy of the shipped `rail-16`.
 fn test_dir_with_case() -> TestDir {
@@ -62,13 +63,12 @@ fn random_collective(seed: u64) -> TestDir {
 /// `SIMAI_SEEDS=100..200` tries other seeds.
 #[test]
 fn random_collectives_with_faults_end_and_give_the_same_records_in_every_placement() {
-    for seed in random_scenario::seeds("SIMAI_SEEDS", 0..8) {
-        println!("SIMAI_SEEDS={seed}..{}", seed + 1);
+    check_seeds("SIMAI_SEEDS", random_scenario::seeds("SIMAI_SEEDS", 0..8), |seed| {
         let test_dir = random_collective(seed);
         let run = same_everywhere(&test_dir, "dcqcn-window", &["--threads 2", "--processes 3"]);
         assert_eq!(run.summary()["status"], "finished");
         test_dir.call(&format!("check {}", run.dir)).exits(0);
-    }
+    });
 }
 
 #[test]

@@ -7,6 +7,7 @@ use serde_json::Value;
 
 use crate::harness::{TestDir, report};
 use crate::random_scenario::seeds;
+use crate::side_by_side::check_seeds;
 
 const SCHEMES: [&str; 7] = ["dcqcn", "pfc-only", "timely", "dctcp", "swift", "credit", "hpcc"];
 
@@ -185,41 +186,46 @@ fn check(seed: u64) -> usize {
 
 #[test]
 fn no_run_beats_a_bound_and_report_repeats_run_whatever_the_order_of_the_schemes() {
-    assert!(seeds("VERDICT_SEEDS", 0..30).map(check).sum::<usize>() > 0);
+    let counts = check_seeds("VERDICT_SEEDS", seeds("VERDICT_SEEDS", 0..30), check);
+    assert!(counts.iter().sum::<usize>() > 0);
 }
 
 #[test]
 fn a_fault_that_ends_before_the_load_begins_changes_no_figure_and_no_cause() {
     // On the last four, two causes are so close that a small error in a link's load swaps them.
-    for seed in seeds("VERDICT_SEEDS", 0..16).chain([1402, 1537, 1781, 2820]) {
-        let mut rng = Rng::with_seed(seed);
-        let drawn = draw(&mut rng);
-        let (loads, _) = drawn.split_once("[requirements]").unwrap();
-        let mut scenario = loads.split("[[faults]]").next().unwrap().to_owned();
-        for table in ["[[reads]]\n", "[[writes]]\n", "[[training]]\n", "[[jobs]]\n"] {
-            scenario = scenario.replace(table, &format!("{table}start = '30ms'\n"));
-        }
-        let flags =
-            format!("--scheme {} --seed {} --threads 1", pick(&mut rng, &SCHEMES), seed + 1);
-        let asked = "[requirements]\npaused_share = '0.01%'\nslowdown_p99 = '1x'\nread_max = '1ns'\n\
+    check_seeds(
+        "VERDICT_SEEDS",
+        seeds("VERDICT_SEEDS", 0..16).chain([1402, 1537, 1781, 2820]),
+        |seed| {
+            let mut rng = Rng::with_seed(seed);
+            let drawn = draw(&mut rng);
+            let (loads, _) = drawn.split_once("[requirements]").unwrap();
+            let mut scenario = loads.split("[[faults]]").next().unwrap().to_owned();
+            for table in ["[[reads]]\n", "[[writes]]\n", "[[training]]\n", "[[jobs]]\n"] {
+                scenario = scenario.replace(table, &format!("{table}start = '30ms'\n"));
+            }
+            let flags =
+                format!("--scheme {} --seed {} --threads 1", pick(&mut rng, &SCHEMES), seed + 1);
+            let asked = "[requirements]\npaused_share = '0.01%'\nslowdown_p99 = '1x'\nread_max = '1ns'\n\
                      write_max = '1ns'\niteration_time = '1ns'\n";
-        let fault = fault(&mut rng);
-        let [healthy, healed] = ["", &fault].map(|fault| {
-            let test_dir = TestDir::with_scenario(&[&scenario, fault, asked].concat());
-            let flow = |src| format!("{src},15,400000,30000000\n");
-            test_dir.write(
-                "flows.csv",
-                format!("src,dst,bytes,start_ns\n{}", String::from_iter((0..6).map(flow))),
-            );
-            let ended =
-                test_dir.call(&format!("run scenario.toml {flags} --out o --json")).exits(0);
-            let results: Value = serde_json::from_str(&ended.stdout).unwrap();
-            let assessments =
-                results["verdict"]["standings"][0]["requirements"].as_array().unwrap();
-            Vec::from_iter(
-                assessments.iter().map(|it| [&it["worst"], &it["cause"]].map(Value::to_string)),
-            )
-        });
-        assert_eq!(healed, healthy, "VERDICT_SEEDS={seed}..{}\n{scenario}{fault}", seed + 1);
-    }
+            let fault = fault(&mut rng);
+            let [healthy, healed] = ["", &fault].map(|fault| {
+                let test_dir = TestDir::with_scenario(&[&scenario, fault, asked].concat());
+                let flow = |src| format!("{src},15,400000,30000000\n");
+                test_dir.write(
+                    "flows.csv",
+                    format!("src,dst,bytes,start_ns\n{}", String::from_iter((0..6).map(flow))),
+                );
+                let ended =
+                    test_dir.call(&format!("run scenario.toml {flags} --out o --json")).exits(0);
+                let results: Value = serde_json::from_str(&ended.stdout).unwrap();
+                let assessments =
+                    results["verdict"]["standings"][0]["requirements"].as_array().unwrap();
+                Vec::from_iter(
+                    assessments.iter().map(|it| [&it["worst"], &it["cause"]].map(Value::to_string)),
+                )
+            });
+            assert_eq!(healed, healthy, "VERDICT_SEEDS={seed}..{}\n{scenario}{fault}", seed + 1);
+        },
+    );
 }

@@ -15,10 +15,11 @@ use std::sync::Mutex;
 use fabric_explain::Cause;
 use fastrand::Rng;
 
-use super::outcome::{Outcome, for_each_seed, requirement_between};
+use super::outcome::{Outcome, requirement_between};
 use super::plan::{Plan, Shape};
 use super::plants::Pair;
 use crate::random_scenario::seeds;
+use crate::side_by_side::map_seeds;
 
 const CAUSES: [Cause; 9] = [
     Cause::LineRate,
@@ -94,7 +95,7 @@ type Rebalance = fn(&'static str) -> &'static str;
 
 fn run_campaign(seeds: Range<u64>, rebalance: Rebalance) {
     let answers = Mutex::new(BTreeMap::<_, BTreeMap<_, Vec<_>>>::new());
-    for_each_seed(seeds, |seed| {
+    map_seeds(seeds, |seed| {
         let planted = CAUSES[seed as usize % CAUSES.len()];
         if let Some(named) = try_seed(seed, planted, rebalance) {
             let mut answers = answers.lock().unwrap();

@@ -11,9 +11,10 @@ use fabric_explain::Cause;
 use fabric_measure::Metric;
 use fastrand::Rng;
 
-use super::outcome::{Outcome, for_each_seed, requirement_between};
+use super::outcome::{Outcome, requirement_between};
 use super::plan::pick;
 use crate::random_scenario::seeds;
+use crate::side_by_side::map_seeds;
 
 /// Each plant, and the cause that it should be given.
 const PLANTS: [(&str, Cause); 8] = [
@@ -40,7 +41,7 @@ const METRICS: [Metric; 7] = [
 #[test]
 fn causes_planted_in_jobs_and_nccl_collectives_are_named() {
     let answers = Mutex::new(BTreeMap::<_, BTreeMap<_, Vec<_>>>::new());
-    for_each_seed(seeds("JOB_CAUSE_SEEDS", 0..48), |seed| {
+    map_seeds(seeds("JOB_CAUSE_SEEDS", 0..48), |seed| {
         let plant = PLANTS[seed as usize % PLANTS.len()];
         for named in try_seed(seed, plant) {
             answers.lock().unwrap().entry(plant).or_default().entry(named).or_default().push(seed);

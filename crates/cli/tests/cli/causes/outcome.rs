@@ -1,7 +1,5 @@
-//! What the campaigns share: running a scenario, diagnosing it, and trying seeds on several threads.
+//! What the campaigns share: running a scenario and diagnosing it.
 
-use std::ops::Range;
-use std::sync::Mutex;
 use std::sync::atomic::AtomicBool;
 
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
@@ -14,23 +12,6 @@ use crate::harness::TestDir;
 
 /// A plant that changes its metric by less than this factor is not a dominant cause.
 const MIN_HARM: f64 = 2.0;
-
-/// Calls `try_seed` with each of the `seeds`, on as many threads as `CAMPAIGN_THREADS` allows.
-pub fn for_each_seed(seeds: Range<u64>, try_seed: impl Fn(u64) + Sync) {
-    let cores = std::thread::available_parallelism().map_or(1, usize::from);
-    let threads = std::env::var("CAMPAIGN_THREADS").map_or(cores, |text| text.parse().unwrap());
-    let untried = Mutex::new(seeds);
-    let next_seed = || untried.lock().unwrap().next();
-    std::thread::scope(|scope| {
-        for _ in 0..threads {
-            scope.spawn(|| {
-                while let Some(seed) = next_seed() {
-                    try_seed(seed);
-                }
-            });
-        }
-    });
-}
 
 /// A requirement that the `good` run meets and the `bad` one misses, unless they differ too little.
 pub fn requirement_between(
