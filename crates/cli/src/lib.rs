@@ -32,6 +32,8 @@ mod backend;
 mod cancel;
 #[cfg_attr(not(feature = "cluster"), path = "no_cluster.rs")]
 mod cluster;
+#[cfg(all(feature = "command", not(doc)))]
+pub mod command;
 mod comparison;
 mod conformance;
 mod error;
@@ -41,6 +43,12 @@ mod output;
 mod scenario;
 pub mod search;
 mod sweep;
+
+// The command's modules name the library as its other clients do, and each other as `crate::...`.
+#[cfg(all(feature = "command", not(doc)))]
+extern crate self as fabric_bench;
+#[cfg(all(feature = "command", not(doc)))]
+use command::*;
 
 pub use cancel::CancellationToken;
 #[cfg(feature = "cluster")]

@@ -35,7 +35,7 @@ impl Call {
         observer: &Bound<'_, PyAny>,
         work: impl FnOnce(&Self) -> Result<T> + Send,
     ) -> PyResult<T> {
-        crate::command::raise_file_limit();
+        fabric_bench::command::raise_file_limit();
         let (python, token, progress) = (observer.py(), CancellationToken::new(), Arc::default());
         let (warnings, mut received) = channel();
         let call = Self { token: token.clone(), progress: Arc::clone(&progress), warnings };
@@ -57,7 +57,7 @@ impl Call {
                 .spawn_scoped(scope, move || work(&call))?;
             let followed = follow().inspect_err(|_| token.cancel());
             let outcome = python.detach(|| worker.join()).unwrap_or_else(|it| resume_unwind(it));
-            crate::memory::release_freed();
+            fabric_bench::command::release_freed();
             followed.and_then(|()| outcome.map_err(exception))
         })
     }

@@ -4,12 +4,6 @@
 //! The library holds the `fabric-bench` command too, so that a wheel needs only one copy of the
 //! simulator. It therefore has the command's allocator as well.
 
-// The command's modules name each other as `crate::...`, so they are imported into this crate's root.
-#[path = "../../cli/src/bin/fabric-bench/main.rs"]
-#[expect(dead_code, reason = "Python calls `execute`, and not `main`")]
-mod command;
-use command::*;
-
 mod call;
 mod failure;
 mod request;
@@ -17,6 +11,8 @@ mod results;
 mod stored;
 
 use pyo3::prelude::*;
+
+fabric_bench::command_allocator!();
 
 #[pymodule(name = "_native")]
 mod native {
@@ -41,7 +37,7 @@ mod native {
     #[pyfunction]
     fn main(python: Python<'_>, script: PathBuf, arguments: Vec<OsString>) -> u8 {
         fabric_engine::program::set_script(script, arguments);
-        python.detach(|| crate::command::execute() as u8)
+        python.detach(|| fabric_bench::command::execute() as u8)
     }
 
     #[pyfunction]

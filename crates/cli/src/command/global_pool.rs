@@ -11,7 +11,7 @@ use fabric_study::usable_cores;
 use rayon::{ThreadBuilder, ThreadPoolBuilder};
 
 use crate::args::Command;
-use crate::cluster;
+use crate::command::cluster;
 use crate::exit::Failure;
 
 /// A command that is not told how many threads to use takes one for each core only if it could then

@@ -35,7 +35,7 @@ pub struct Args {
 }
 
 pub fn serve(args: &Args) -> Outcome {
-    let cluster_file = crate::cluster::choice::chosen(args.cluster.as_deref());
+    let cluster_file = crate::command::cluster::choice::chosen(args.cluster.as_deref());
     let cluster = cluster_file.as_deref().map(ClusterFile::read).transpose()?;
     let token = cluster.map_or_else(new_token, |cluster| cluster.token);
     let tls = args.certificate()?;

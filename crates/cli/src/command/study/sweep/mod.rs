@@ -10,7 +10,7 @@ use fabric_scenario::canonical_key;
 use fabric_study::sweep::SweepFile;
 
 use super::{RunnerArgs, ScenarioArgs};
-use crate::cluster::choice;
+use crate::command::cluster::choice;
 use crate::exit::{Exit, Failure, Outcome, print_line, print_warnings};
 use crate::progress::ProgressDisplay;
 use crate::signals::Interrupts;

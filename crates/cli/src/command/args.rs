@@ -72,13 +72,13 @@ pub enum Command {
     Live(crate::live::Args),
     /// Start, watch and stop a team's servers and workers
     #[command(subcommand)]
-    Cluster(crate::cluster::Command),
+    Cluster(crate::command::cluster::Command),
     /// List, show, fetch and delete a cluster's runs
-    Runs(crate::cluster::runs::Args),
+    Runs(crate::command::cluster::runs::Args),
     /// List, follow and cancel a cluster's sweeps
-    Sweeps(crate::cluster::sweeps::Args),
+    Sweeps(crate::command::cluster::sweeps::Args),
     /// Save results from this machine to a cluster
-    Save(crate::cluster::runs::SaveArgs),
+    Save(crate::command::cluster::runs::SaveArgs),
     /// List the congestion-control schemes
     Schemes {
         /// Print JSON, with each scheme's default parameters
@@ -86,7 +86,7 @@ pub enum Command {
         json: bool,
     },
     /// Run the conformance suite on a plug-in
-    Conformance(crate::conformance::Args),
+    Conformance(crate::command::conformance::Args),
     /// List the shipped scenarios, which `run` and `init --from` take by name
     Scenarios,
     /// Print every key of a scenario, with its default and meaning

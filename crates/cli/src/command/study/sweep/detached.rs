@@ -87,7 +87,7 @@ pub fn watch(sweep: &SweepHandle) -> Outcome {
 }
 
 pub fn cancel(sweep: &SweepHandle) -> Outcome {
-    crate::cluster::print_client_warnings();
+    crate::command::cluster::print_client_warnings();
     sweep.cancel_all(|warning| print_warnings(&[warning]))?;
     if SearchKind::latest_in(sweep.dir()).is_some() {
         return print_line("The search has ended. Give its command again to go on.");

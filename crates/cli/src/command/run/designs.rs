@@ -11,7 +11,7 @@ use fabric_study::{DesignPlan, reports};
 use super::Args;
 use super::gate::Ending;
 use super::output::{Output, name_failed_plugins};
-use crate::cluster::choice;
+use crate::command::cluster::choice;
 use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 use crate::folders::folder_name;
 use crate::progress::ProgressDisplay;

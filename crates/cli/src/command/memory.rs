@@ -6,17 +6,25 @@
 use std::ffi::{CStr, CString};
 use std::ptr::null_mut;
 
-#[global_allocator]
-static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
-
 /// Each arena keeps huge pages of its own, so there are few.
-const MALLOC_CONF: &CStr = c"thp:always,narenas:8";
+pub const MALLOC_CONF: &CStr = c"thp:always,narenas:8";
 const ARENAS: usize = 8;
 
-// SAFETY: jemalloc declares this symbol weakly, as a pointer to a C string, for programs to define.
-#[expect(unsafe_code, reason = "it must be read before anything is allocated")]
-#[unsafe(export_name = "_rjem_malloc_conf")]
-static SETTINGS: &u8 = &MALLOC_CONF.to_bytes_with_nul()[0];
+/// Gives the command's allocator to the program in which it is expanded. The library's other users
+/// choose their own.
+#[doc(hidden)]
+#[macro_export]
+macro_rules! command_allocator {
+    () => {
+        #[global_allocator]
+        static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+        // SAFETY: jemalloc declares this symbol weakly, as a pointer to a C string, for programs to define.
+        #[allow(unsafe_code, reason = "it must be read before anything is allocated")]
+        #[unsafe(export_name = "_rjem_malloc_conf")]
+        static SETTINGS: &u8 = &$crate::command::MALLOC_CONF.to_bytes_with_nul()[0];
+    };
+}
 
 /// What the processes that this one starts are to use.
 pub enum Pages {

@@ -2,8 +2,8 @@
 //! `fabric_bench` library, and adds what belongs to a process: the terminal, signals, the allocator
 //! and exit codes.
 //!
-//! `crates/python` compiles these sources too, as a module. So each module here is `pub(crate)`, and a
-//! new dependency also goes in that crate's manifest.
+//! It is in the library so that the program and the Python package share one compiled copy. It is no
+//! part of the library's interface.
 
 pub(crate) mod args;
 pub(crate) mod calibrate;
@@ -34,8 +34,6 @@ pub(crate) mod study;
 pub(crate) mod table;
 pub(crate) mod validate;
 
-use std::process::ExitCode;
-
 use clap::FromArgMatches;
 use fabric_engine::program;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -43,19 +41,16 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use args::{Args, Command, NAME};
 use exit::{Exit, Failure};
 use memory::Pages;
-
-fn main() -> ExitCode {
-    execute().into()
-}
+pub use memory::{MALLOC_CONF, release_freed};
 
 /// Each run under way keeps about twenty files open, and the usual soft limit is only 1,024.
-pub(crate) fn raise_file_limit() {
+pub fn raise_file_limit() {
     let maximum = getrlimit(Resource::Nofile).maximum;
     _ = setrlimit(Resource::Nofile, Rlimit { current: maximum, maximum });
 }
 
 /// Does what the command's arguments ask for.
-pub(crate) fn execute() -> Exit {
+pub fn execute() -> Exit {
     let words = [NAME.into()].into_iter().chain(program::arguments());
     let args = Args::from_arg_matches(&help::parser().get_matches_from(words));
     let command = args.unwrap_or_else(|error| error.exit()).command;

@@ -18,7 +18,7 @@ pub use args::Args;
 use next::NextStep;
 pub use next::quoted;
 
-use crate::cluster::choice;
+use crate::command::cluster::choice;
 use crate::exit::{Failure, Outcome, eprint_line};
 use crate::folders::{folder_name, fresh_folder, latest_folder};
 use crate::progress::ProgressDisplay;

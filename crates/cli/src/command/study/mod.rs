@@ -12,7 +12,7 @@ use fabric_bench::search::Search;
 use fabric_bench::{Options, Progress, Scenario, ScenarioBuilder, SeedCount};
 use fabric_study::Seeds;
 
-use crate::cluster::choice;
+use crate::command::cluster::choice;
 use crate::exit::{Failure, print_warnings};
 use crate::folders::folder_name;
 use crate::progress::ProgressDisplay;
