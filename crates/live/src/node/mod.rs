@@ -139,7 +139,8 @@ fn serve_until_stopped(
     _ = setrlimit(Resource::Nofile, Rlimit { current: open_files.maximum, ..open_files });
     let mut plan = Plan::read(folder, build)?;
     plan.ensure_can_start()?;
-    let _claim = folder.claim(plan.local_node(&id.to_string())?)?;
+    // The claim lasts until the process ends, so a node never reads as down before it has logged why.
+    std::mem::forget(folder.claim(plan.local_node(&id.to_string())?)?);
     founding::agree_on_id(folder, &mut plan, id, should_stop)?;
     if !plan.is_id_agreed {
         return Ok(());
