@@ -629,6 +629,9 @@ fn a_lost_result_returns_with_a_sound_copy_although_its_rerun_was_cancelled_or_h
         fs::rename(&path, &away).unwrap();
         cluster.wait_for_warning("lacks files that it cannot get");
         let again = cluster.start("run scenario.toml --scheme hpcc --out again");
+        // The run is queued again just before the submission is stored, and a submission that comes after
+        // a cancellation or a failure rightly asks for it once more. The command warns only once it is stored.
+        wait_for("the submission", || again.complained().contains("has no workers").then_some(()));
         let attempt = cluster.begin_attempt();
         if state == State::Cancelled {
             cluster.remote.call(&CancelSweep { sweep: cluster.sweep_of(1) }).unwrap();
