@@ -260,6 +260,11 @@ impl Running {
 
 impl Drop for Running {
     fn drop(&mut self) {
+        // A test that has waited in vain for a server says little without that server's log.
+        if std::thread::panicking() {
+            let (args, status) = (&self.args, self.child.try_wait());
+            println!("`{args}` has the exit status {status:?}, and said:\n{}", self.complained());
+        }
         _ = self.child.kill();
         _ = self.child.wait();
     }
