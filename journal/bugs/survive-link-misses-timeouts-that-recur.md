@@ -18,4 +18,4 @@ If a timeout is shorter than the reconvergence, each figure must meet its limit 
 
 ## Cost
 
-It is cautious, and very much so if routes are slow, since most QPs find another path after two timeouts. [Another cut can still fail an answer](../../known-issues/verdict/survive-link-passes-an-answer-that-another-cut-fails/README.md).
+It is cautious, and very much so if routes are slow, since most QPs find another path after two timeouts. [Another cut could still fail an answer](survive-link-passes-an-answer-that-another-cut-fails.md).

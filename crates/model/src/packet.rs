@@ -7,7 +7,7 @@ use crate::ids::{MessageId, NodeId, PortId, Priority, PrioritySet, QpId};
 use crate::message::{CompletionStatus, Dependency, Outcome, Subscribers};
 use crate::prefetch::{prefetch, prefetch_if};
 use crate::telemetry::Telemetry;
-use crate::units::{Bytes, Time};
+use crate::units::{Bytes, Duration, Time};
 use crate::verbs::Fragment;
 
 /// An event that is on its way to a node: a frame on a link, or an out-of-band event. Nodes
@@ -330,6 +330,12 @@ impl Packet {
     /// Returns whether this is a probe that bypasses the data's queues, in both directions.
     pub(crate) fn overtakes_data(&self) -> bool {
         matches!(self.probe(), Some(QpProbe::Keepalive | QpProbe::Plane))
+    }
+
+    /// Returns the time since this packet's [`Self::stamp`], in whole nanoseconds.
+    #[inline(always)]
+    pub(crate) fn age(&self, now: Time) -> Duration {
+        Duration::from_nanos((now.as_nanos() as u32).wrapping_sub(self.stamp).into())
     }
 
     /// Returns whether this packet is [`Urgent`].

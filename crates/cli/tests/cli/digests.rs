@@ -1,7 +1,7 @@
 //! The `ideal` profile repeats the results of commit ed2f925, whose switches and NICs took no time.
 //! The digests here were made by that commit. Only the fix of a bug may change them, and the changelog
-//! must then say so. They were renewed when an ACK began to end a back-off, and HPCC's rounds began
-//! to outlast a change of path.
+//! must then say so. They were renewed when an ACK began to end a back-off, when HPCC's rounds began
+//! to outlast a change of path, and when overtaken packets ceased to cause further NAKs.
 
 use crate::harness::TestDir;
 
@@ -24,18 +24,18 @@ fn every_scheme_keeps_its_digest() {
     assert_digests(
         "--profile ideal",
         &[
-            ("credit", "14acdde8d9c8"),
-            ("dcqcn-paper", "f6524e0f2e73"),
-            ("dcqcn-window", "174f086efcdb"),
-            ("dcqcn", "bfcc9f69dfdf"),
-            ("dctcp", "3a8775ee43a1"),
-            ("hpcc-pint", "8690725fceae"),
+            ("credit", "ea0d9fa9b424"),
+            ("dcqcn-paper", "4e0a6d5c5366"),
+            ("dcqcn-window", "5665a1275603"),
+            ("dcqcn", "c738da805033"),
+            ("dctcp", "c66cb1593dc8"),
+            ("hpcc-pint", "f80a724f4058"),
             ("hpcc", "98de6e4392c6"),
             ("nscc", "873cee56bdfb"),
-            ("pfc-only", "856d1ca8f117"),
-            ("powertcp", "a81c38d990ef"),
-            ("swift", "b82e6698799c"),
-            ("timely", "3adceada14a8"),
+            ("pfc-only", "baa5cd6dbdf9"),
+            ("powertcp", "2240910b45d1"),
+            ("swift", "6ecf963285c1"),
+            ("timely", "b50a5a3c05c3"),
         ],
     );
 }
@@ -49,16 +49,16 @@ fn spraying_over_lossy_links_keeps_its_digests() {
 
 #[test]
 fn a_profile_that_builds_on_ideal_keeps_its_digests() {
-    assert_digests("--profile hpcc-ns3", &[("dcqcn", "a6f22c6afc03"), ("hpcc", "6f892c2a85c6")]);
+    assert_digests("--profile hpcc-ns3", &[("dcqcn", "31bbbb62a1c1"), ("hpcc", "80baa5b1b04e")]);
 }
 
 /// The presets have since gained slices, latencies and a rule for XON, which a profile leaves out.
 #[test]
 fn presets_keep_their_digests() {
     for (chip, digest) in [
-        ("tomahawk-2", "9b33bb61c898"),
-        ("tomahawk-3", "e178017a4eee"),
-        ("spectrum-3", "58e2762f83c9"),
+        ("tomahawk-2", "9d001d57d408"),
+        ("tomahawk-3", "bf167c8c7b8f"),
+        ("spectrum-3", "3f3a5f306fa2"),
     ] {
         let sets = "--set switch.buffer=3MB --set switch.queue_limit=none";
         let flags = format!("--profile ideal --set switch.preset={chip} {sets}");

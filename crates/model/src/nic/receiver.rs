@@ -404,8 +404,16 @@ impl ReceiveState {
     /// due. The first packet beyond a gap causes a NAK. So does a packet whose offset is no higher
     /// than the one before, because the sender has then gone back and lost the missing packet
     /// again.
+    ///
+    /// A packet that has been overtaken has a lower offset too, but shows no such thing. The sender
+    /// would take its NAK for another failed try, and double its back-off.
     fn discard(&mut self, packet: &Packet, cx: &Context<'_>) -> Option<Box<Packet>> {
         let gap = self.reorder_buffer.get_or_insert_default();
+        let sent_ns = cx.now.as_nanos().saturating_sub(packet.age(cx.now).as_nanos());
+        if gap.last_discarded > self.rcv_nxt && sent_ns < gap.last_discarded_sent_ns {
+            return None;
+        }
+        gap.last_discarded_sent_ns = sent_ns;
         let previous = std::mem::replace(&mut gap.last_discarded, packet.offset);
         let needs_nak = previous <= self.rcv_nxt || packet.offset <= previous;
         needs_nak.then(|| Box::new(reply(Kind::Nak, packet, self.rcv_nxt, cx)))

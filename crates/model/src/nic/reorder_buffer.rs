@@ -21,8 +21,11 @@ pub(super) struct ReorderBuffer {
     /// The end of the furthest waiting packet that set AckReq. Its sender counts on another ACK
     /// when everything up to there has arrived.
     pub requested_up_to: Bytes,
-    /// Under go-back-N, which keeps no packets, the offset of the last one that arrived beyond the gap.
+    /// Under go-back-N, which keeps no packets, the offset of the one that was sent last of those that
+    /// arrived beyond the gap.
     pub last_discarded: Bytes,
+    /// When that packet was sent, in whole nanoseconds.
+    pub last_discarded_sent_ns: u64,
 }
 
 impl ReorderBuffer {

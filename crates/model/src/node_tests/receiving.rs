@@ -57,6 +57,26 @@ fn a_gap_causes_one_nak_and_another_each_time_the_sender_goes_back_and_loses_it_
 }
 
 #[test]
+fn packets_that_overtook_each_other_beyond_a_gap_cause_no_further_nak() {
+    // The stamps wrap round between the sender's first try and its second.
+    let start = (1 << 32) / 1000 - 50;
+    let mut host = NodeHarness::host(&[], |_| {});
+    let first_try = [(6, 6), (2, 2), (7, 7), (3, 3)];
+    let second_try = [(2, 62), (4, 4), (3, 63)];
+    for (at, (number, sent)) in
+        (start + 30..).step_by(10).zip(first_try.into_iter().chain(second_try))
+    {
+        let stamp = ((start + sent) * 1000) as u32;
+        host.at(at).receive(
+            0,
+            Frame::Packet(Box::new(Packet { stamp, ..packet(Kind::Data, (1, 0), number) })),
+        );
+    }
+    let sent = host.at(start + 200).sent_summary(0);
+    assert_eq!(sent, format!("{} nak#0, {} nak#0", start + 30, start + 70));
+}
+
+#[test]
 fn a_duplicate_is_acknowledged_again_and_not_delivered() {
     for mut host in [NodeHarness::host(&[], |_| {}), selective()] {
         assert_eq!(

@@ -52,6 +52,31 @@ fn a_cut_that_takes_the_last_packet_is_found_although_life_without_the_link_is_f
     }
 }
 
+/// These cuts lose a few packets of a read, and the new routes let later ones overtake those that are queued.
+#[test]
+fn an_answer_survives_early_cuts_after_which_packets_overtake_each_other() {
+    let test_dir = TestDir::with_scenario(
+        r#"
+        schemes = ["dcqcn"]
+        topology = { kind = "clos", hosts_per_leaf = 8, leaves = 3, spines = 8 }
+        nic.rto = "262144ns"
+        nccl.rto = "1048576ns"
+        seed = 4
+        reads = [{ clients = "0-1", servers = "8-13,16-21", bytes = "256KiB", count = 1 }]
+        training = [{ ranks = "6,14,22,7,15,23", bytes = "4MiB" }]
+        routing.reconvergence = "10us"
+        requirements.read_max = "2ms"
+        "#,
+    );
+    let (advice, ended) = advise(&test_dir, "--survive link --seeds 1 --fresh-seeds 2 --budget 60");
+    assert_eq!(advice["outcome"], "meets", "{}", ended.stdout);
+    for (spine, at) in [(0, 20), (2, 15), (5, 5)] {
+        let fault =
+            format!("{{ kind = 'link_down', a = 'leaf-0', b = 'spine-{spine}', at = '{at}us' }}");
+        assert!(passes_with(&test_dir, &fault, 4), "{fault}");
+    }
+}
+
 #[test]
 fn advice_that_must_survive_a_link_also_survives_cuts_that_it_never_tried() {
     for scenario in [READ_OVER_SPINES, RING] {

@@ -14,7 +14,7 @@ use crate::fabric::Fabric;
 use crate::ids::PortId;
 use crate::packet::Packet;
 use crate::schemes::{CcEvent, Trim};
-use crate::units::{Bytes, Duration};
+use crate::units::Bytes;
 
 /// A QP is starved if it gets a NACK when it has made no progress for this many round trips.
 const STARVED_ROUND_TRIPS: u64 = 32;
@@ -75,7 +75,7 @@ impl QueuePair {
             in_flight: scoreboard.in_flight(),
             is_last_hop: info.is_last_hop,
             is_marked: nack.is_marked,
-            rtt: Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(nack.stamp).into()),
+            rtt: nack.age(cx.now),
             is_first_in_round_trip: trimmed.is_first_in_round_trip,
         };
         self.rate_limiter.signal(cx.now, CcEvent::Trim(&trim), cx.fabric);
