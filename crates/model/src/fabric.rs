@@ -175,6 +175,24 @@ impl Fabric {
         UnloadedPaths { has_link_loss: paths.has_link_loss || self.has_bit_errors, ..paths }
     }
 
+    /// Returns the rate at which `dst` can take in the packets of one QP that `src` has on this `port`.
+    /// It is that of the fastest link that they can reach, or of all of them if packets take many paths.
+    pub fn receiver_rate(&self, (src, port): (NodeId, PortId), dst: NodeId) -> Rate {
+        let Self { topology, settings, .. } = self;
+        let links = topology.ports(dst);
+        if let [only] = links {
+            return only.cable.rate;
+        }
+        let own = topology.ports(src)[port.index()];
+        let reached = topology.ports_towards(dst, src).map(|it| links[it.index()]).filter(|link| {
+            settings.nic.sprays_over_ports() || topology.in_one_network(own.peer, link.peer)
+        });
+        let is_spread = settings.max_paths_at_once() > 1.0;
+        let rates = reached.map(|link| link.cable.rate.as_bps());
+        let bps = rates.reduce(|a, b| if is_spread { a + b } else { a.max(b) });
+        bps.map_or(own.cable.rate, Rate::from_bps)
+    }
+
     /// Returns the longest base RTT between any two hosts, whether or not the run's traffic joins them.
     pub fn longest_base_rtt(&self) -> Duration {
         let round_trips = self.round_trips();

@@ -3,7 +3,7 @@
 
 use serde_json::Value;
 
-use crate::harness::TestDir;
+use crate::harness::{TestDir, number};
 
 const SMALL: &str = r#"
 schemes = ["nscc"]
@@ -36,6 +36,35 @@ fn the_shipped_scenario_ranks_lossless_and_lossy_fabrics_in_one_verdict() {
     let gaps = standing("roce")["gaps"].to_string();
     assert!(gaps.contains("victim_share") && gaps.contains("paused_share"), "{gaps}");
     assert!(verdict["notes"].to_string().contains("PFC is off under"));
+}
+
+/// Shares also depend on where in the bottleneck's packet time of 334 ns a sender's round trip ends. So the fast
+/// senders' cables take four lengths that spread their round trips evenly over that time.
+#[test]
+fn nscc_shares_a_slow_receiver_equally_between_slow_and_fast_senders() {
+    let mut times = [0.0; 2];
+    for delay_ns in [144, 186, 228, 270] {
+        let fast = |host| {
+            format!(
+                "{{ a = 'host-{host}', b = 'leaf-0', rate = '400Gbps', delay = '{delay_ns}ns' }},"
+            )
+        };
+        let test_dir = TestDir::with_scenario(&format!(
+            r#"
+            priorities.lossless = []
+            switch.trimming.enabled = true
+            nic = {{ recovery = "selective-repeat", path_selection = "reps" }}
+            reads = [{{ servers = "1-8", clients = "0", bytes = "20MB" }}]
+            topology = {{ kind = "star", hosts = 9, rate = "100Gbps", length = "3m", links = [{}] }}
+            "#,
+            String::from_iter((5..9).map(fast))
+        ));
+        test_dir.call("run scenario.toml --scheme nscc --out out").exits(0);
+        for row in test_dir.run_folder("out", "nscc", 1).rows("messages") {
+            times[usize::from(number(&row, "src") > 4)] += number(&row, "delivered_ns") as f64;
+        }
+    }
+    assert!(times[0] < 1.2 * times[1] && times[1] < 1.2 * times[0], "{times:?}");
 }
 
 #[test]

@@ -160,6 +160,7 @@ impl Qp {
         let rates = ports.map(|port| fabric.topology.ports(src)[port.index()].cable.rate);
         let path = Path {
             line_rate: rates.fold(Rate::default(), |sum, rate| sum + rate),
+            receiver_rate: fabric.receiver_rate((src, address.port), dst),
             base_rtt: fabric.unloaded_paths(src, dst).base_rtt,
             network_rtt: fabric.base_rtt,
             packet: fabric.stream_span(fabric.settings.packet.payload),

@@ -45,10 +45,22 @@ impl RateLimiter {
     #[cfg(test)]
     pub const PER_PACKET_BYTES: usize = std::mem::offset_of!(Self, tracer);
 
-    pub fn new(line_rate: Rate, base_rtt: Duration, priority: Priority, fabric: &Fabric) -> Self {
+    pub fn new(
+        (line_rate, receiver_rate): (Rate, Rate),
+        base_rtt: Duration,
+        priority: Priority,
+        fabric: &Fabric,
+    ) -> Self {
         let packet = fabric.settings.packet.payload + fabric.stream_overhead();
         let is_trimmed = fabric.settings.trims(priority);
-        let path = Path { line_rate, base_rtt, network_rtt: fabric.base_rtt, packet, is_trimmed };
+        let path = Path {
+            line_rate,
+            receiver_rate,
+            base_rtt,
+            network_rtt: fabric.base_rtt,
+            packet,
+            is_trimmed,
+        };
         let (state, send_limits) = fabric.scheme.start(&path);
         Self {
             send_limits,
@@ -70,6 +82,11 @@ impl RateLimiter {
         self.path.line_rate = line_rate;
         (self.state, self.send_limits) = fabric.scheme.start(&self.path);
         self.go_on_with_credit(up_to, now, fabric);
+    }
+
+    /// Tells the scheme the receiver's `rate` in the plane to which the QP has moved.
+    pub fn set_receiver_rate(&mut self, rate: Rate) {
+        self.path.receiver_rate = rate;
     }
 
     /// Takes over a scheme's `state` from another engine, with the `limits` that it last gave.

@@ -229,5 +229,6 @@ fn draw_path(random: &mut Random) -> Path {
         base_rtt: Duration::from_nanos(nanos),
         network_rtt: Duration::from_nanos(nanos.max(5000)),
         packet: Bytes(64 + random.below(9000) as u64),
+        receiver_rate: Rate::from_gbps((1 + random.below(800)) as f64),
     }
 }

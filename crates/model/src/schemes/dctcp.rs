@@ -206,6 +206,7 @@ mod tests {
         let law = Dctcp { gain: 1.0, ..Dctcp::default() };
         let path = Path {
             line_rate: Rate::REFERENCE,
+            receiver_rate: Rate::REFERENCE,
             base_rtt: Duration::from_micros(10),
             network_rtt: Duration::from_micros(10),
             packet: Bytes(1000),

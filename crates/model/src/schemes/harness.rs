@@ -6,15 +6,17 @@ use crate::units::{Bytes, Duration, Rate, Time};
 /// Round numbers for working by hand: one round trip at line rate is 125,000 bytes.
 pub(super) const PATH: Path = Path {
     line_rate: Rate::from_gbps(100.0),
+    receiver_rate: Rate::from_gbps(100.0),
     base_rtt: Duration::from_micros(10),
     network_rtt: Duration::from_micros(10),
     packet: Bytes(1000),
     is_trimmed: false,
 };
 
-/// One QP on [`PATH`], with a clock that starts at zero.
+/// One QP, with a clock that starts at zero.
 pub(super) struct SchemeHarness {
     scheme: AnyScheme,
+    path: Path,
     state: AnyState,
     now: Time,
     pub send_limits: SendLimits,
@@ -22,9 +24,13 @@ pub(super) struct SchemeHarness {
 
 impl SchemeHarness {
     pub fn new(scheme: AnyScheme) -> Self {
+        Self::on(PATH, scheme)
+    }
+
+    pub fn on(path: Path, scheme: AnyScheme) -> Self {
         scheme.validate().expect("the parameters can work");
-        let (state, send_limits) = scheme.start(&PATH);
-        Self { scheme, state, now: Time::ZERO, send_limits }
+        let (state, send_limits) = scheme.start(&path);
+        Self { scheme, path, state, now: Time::ZERO, send_limits }
     }
 
     /// Moves the clock on, and runs the ticks that fall due on the way.
@@ -40,7 +46,7 @@ impl SchemeHarness {
     }
 
     pub fn deliver(&mut self, event: CcEvent<'_>) -> &mut Self {
-        self.send_limits = self.scheme.on_event(&mut self.state, &PATH, self.now, event);
+        self.send_limits = self.scheme.on_event(&mut self.state, &self.path, self.now, event);
         self
     }
 

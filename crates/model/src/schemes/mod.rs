@@ -114,6 +114,8 @@ pub type Tunable = &'static [(&'static str, &'static str)];
 pub struct Path {
     /// The rate of the sender's link, or of all its links if the QP sprays over them.
     pub line_rate: Rate,
+    /// The rate of the receiver's link, or of all those over which the QP's packets are spread.
+    pub receiver_rate: Rate,
     /// The longest unloaded round trip of the QP's own paths, which the papers call T.
     pub base_rtt: Duration,
     /// The longest `base_rtt` of any QP of the run. A figure on which all QPs that share a queue must

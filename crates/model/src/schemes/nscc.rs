@@ -49,9 +49,13 @@ pub struct Nscc {
     pub delay_weight: f64,
     /// Saved increases are applied after this many packets, or a base round trip.
     pub adjust_after_packets: u32,
-    /// qa_threshold: a delay of this many targets calls for a quick adaptation, as a loss or a trim
-    /// does.
+    /// qa_threshold: where switches do not trim, a delay of this many targets calls for a quick
+    /// adaptation, as a loss does.
     pub quick_adapt_targets: f64,
+    /// Whether that delay calls for one where switches trim too, as in uet-htsim.
+    // Off by default, as in Ultra Ethernet's specification. It gains nothing, and is on only to
+    // agree with uet-htsim. See journal/910-nscc-between-links-of-different-rates.md.
+    pub adapts_to_delay_with_trimming: bool,
     /// 2^-qa_gate: it happens only if less than this share of the largest window got through.
     pub quick_adapt_below: f64,
 }
@@ -72,6 +76,7 @@ impl Default for Nscc {
             delay_weight: 0.0125,
             adjust_after_packets: 8,
             quick_adapt_targets: 4.0,
+            adapts_to_delay_with_trimming: false,
             quick_adapt_below: 0.125,
         }
     }
@@ -124,7 +129,7 @@ impl Nscc {
     }
 
     fn max_window(&self, state: &State, path: &Path) -> f64 {
-        self.max_window_bdps * path.line_rate.bytes_in(state.min_rtt)
+        self.max_window_bdps * slower_rate(path).bytes_in(state.min_rtt)
     }
 
     fn set_window(&self, state: &mut State, path: &Path, window: f64) {
@@ -165,7 +170,8 @@ impl Nscc {
         let target = self.target(path);
         let was_measuring = state.period_ends.replace(now + state.min_rtt + target).is_some();
         let achieved = std::mem::take(&mut state.acked_in_period).as_f64();
-        let is_late = feedback.delay > target.scaled(self.quick_adapt_targets);
+        let is_late = feedback.delay > target.scaled(self.quick_adapt_targets)
+            && (!path.is_trimmed || self.adapts_to_delay_with_trimming);
         let is_starved = achieved < self.max_window(state, path) * self.quick_adapt_below;
         let adapts = was_measuring && (state.has_lost || is_late) && is_starved;
         if adapts {
@@ -223,9 +229,15 @@ impl Nscc {
     }
 }
 
-/// Returns this fabric's bandwidth-delay product, divided by that of the reference fabric.
+/// Returns the rate from which the bandwidth-delay product (BDP) follows. A QP can use no more than
+/// the slower of its two ends, so all senders that are as fast as their receiver get the same gains.
+fn slower_rate(path: &Path) -> Rate {
+    path.line_rate.within(Rate::default(), path.receiver_rate)
+}
+
+/// Returns the QP's bandwidth-delay product, divided by that of the reference fabric.
 fn scale(path: &Path) -> f64 {
-    path.line_rate.bytes_in(path.network_rtt) / Rate::REFERENCE.bytes_in(REFERENCE_RTT)
+    slower_rate(path).bytes_in(path.network_rtt) / Rate::REFERENCE.bytes_in(REFERENCE_RTT)
 }
 
 /// Converts a gain from packets on the reference fabric to bytes on this one.
@@ -449,6 +461,26 @@ mod tests {
         expect_cwnd(ack(flow.at_micros(21), 6, MARKED, 41), 6000.0);
         expect_cwnd(ack(flow.at_micros(22), 9, MARKED, 41), 6000.0);
         expect_cwnd(ack(flow.at_micros(23), 1, MARKED, 41), 3000.0);
+    }
+
+    #[test]
+    fn where_switches_trim_delay_alone_calls_for_no_quick_adaptation() {
+        for (adapts_to_delay_with_trimming, cwnd) in [(false, 46_875.0), (true, 6000.0)] {
+            let nscc = AnyScheme::Nscc(Nscc { adapts_to_delay_with_trimming, ..plain() });
+            let mut flow = SchemeHarness::on(Path { is_trimmed: true, ..PATH }, nscc);
+            ack(&mut flow, 0, MARKED, 40);
+            expect_cwnd(ack(flow.at_micros(21), 6, MARKED, 41), cwnd);
+        }
+    }
+
+    #[test]
+    fn windows_and_gains_follow_the_slower_of_the_two_ends() {
+        let fast = Rate::from_gbps(400.0);
+        for path in [Path { line_rate: fast, ..PATH }, Path { receiver_rate: fast, ..PATH }] {
+            let mut flow = SchemeHarness::on(path, AnyScheme::Nscc(plain()));
+            expect_cwnd(ack(&mut flow, 0, MARKED, 40), 93_750.0);
+            expect_cwnd(ack(&mut flow, 9, UNMARKED, 20), 94_150.0);
+        }
     }
 
     /// Reports one trimmed packet, of a sender that has two more in flight.

@@ -42,8 +42,10 @@ fn may_mark(switch: &SwitchUsage, fabric: &Fabric) -> bool {
 /// Only a second CNP shows whether a scheme lowers the rate to which it returns.
 fn time_lost(fabric: &Fabric) -> Option<Duration> {
     let of_hosts = fabric.topology.directed_links().filter(|it| it.from_host);
+    let fastest = Rate::from_bps(of_hosts.map(|it| it.cable.rate.as_bps()).fold(0.0, f64::max));
     let path = &Path {
-        line_rate: Rate::from_bps(of_hosts.map(|it| it.cable.rate.as_bps()).fold(0.0, f64::max)),
+        line_rate: fastest,
+        receiver_rate: fastest,
         base_rtt: fabric.base_rtt,
         network_rtt: fabric.base_rtt,
         packet: fabric.stream_span(fabric.settings.packet.payload),

@@ -176,8 +176,8 @@ impl QueuePair {
         let paths = cx.fabric.unloaded_paths(cx.node, attrs.dst);
         let is_selective = cx.fabric.settings.nic.recovery == Recovery::SelectiveRepeat;
         let timers = cx.fabric.settings.timers_of(attrs.kind);
-        let mut rate_limiter =
-            RateLimiter::new(line_rate, paths.base_rtt, attrs.priority, cx.fabric);
+        let rates = (line_rate, cx.fabric.receiver_rate((cx.node, attrs.port), attrs.dst));
+        let mut rate_limiter = RateLimiter::new(rates, paths.base_rtt, attrs.priority, cx.fabric);
         // Requests and grants may wait behind data, so an urgent QP has all its credit at once.
         if attrs.is_urgent {
             rate_limiter.signal(cx.now, CcEvent::Grant(Bytes::MAX_INPUT), cx.fabric);
@@ -433,7 +433,7 @@ impl QueuePair {
             Kind::TrimNack => return self.on_trim_nack(port, reply, cx),
             _ => {}
         }
-        let rtt = Duration::from_nanos((cx.now.as_nanos() as u32).wrapping_sub(reply.stamp).into());
+        let rtt = reply.age(cx.now);
         match reply.probe() {
             Some(QpProbe::Keepalive) => return self.on_keepalive(reply, cx),
             Some(QpProbe::Path) => return self.note_sign_of_life(reply, rtt, cx),

@@ -112,6 +112,10 @@ impl QueuePair {
     pub(super) fn change_path(&mut self, port: PortId, entropy: u16, cx: &Context<'_>) {
         let rate_of = |port: PortId| cx.fabric.topology.ports(cx.node)[port.index()].cable.rate;
         let line_rate = rate_of(port);
+        if port != self.attrs.port && !self.has_several_ports() {
+            self.rate_limiter
+                .set_receiver_rate(cx.fabric.receiver_rate((cx.node, port), self.attrs.dst));
+        }
         if line_rate != rate_of(self.attrs.port) && !self.has_several_ports() {
             self.rate_limiter.restart(line_rate, cx.now, cx.fabric);
             let (base_rtt, timers) = (self.base_rtt(), self.timers(cx));
