@@ -55,6 +55,7 @@ struct Activity {
     overflow_drops: u64,
     /// Lossy packets that found no room: in this port's queue on a switch, or in a NIC's buffer.
     lossy_drops: u64,
+    /// Those in both directions.
     watchdog_drops: u64,
     storms_detected: u64,
     storms_restored: u64,
@@ -63,6 +64,10 @@ struct Activity {
 impl Activity {
     fn get(&self, column: fn(&PortPriorityRow) -> u64) -> u64 {
         self.row.as_ref().map_or(0, column)
+    }
+
+    fn watchdog_rx_drops(&self) -> u64 {
+        self.get(|row| row.watchdog_rx_drops.unwrap_or(0))
     }
 }
 
@@ -127,7 +132,8 @@ const COUNTERS: &[Counter] = {
         sonic("show priority-group drop counters", "PG#", Packets, |it| it.overflow_drops),
         sonic("show pfcwd stats", "queue # STORM DETECTED", Events, |it| it.storms_detected),
         sonic("show pfcwd stats", "queue # STORM RESTORED", Events, |it| it.storms_restored),
-        sonic("show pfcwd stats", "queue # TX DROP", Packets, |it| it.watchdog_drops),
+        sonic("show pfcwd stats", "queue # TX DROP", Packets, |it| it.watchdog_drops.saturating_sub(it.watchdog_rx_drops())),
+        sonic("show pfcwd stats", "queue # RX DROP", Packets, Activity::watchdog_rx_drops),
     ]
 };
 

@@ -82,6 +82,9 @@ pub enum Event {
     /// In a condensed run, the sender posts a message that uses the network and will have a row. The
     /// recorder then knows which drops and queues that message meets.
     Posted { id: MessageId, dst: NodeId },
+    /// A watchdog that drops has discarded so many `packets` as they arrived on `port`. Each also has an
+    /// [`Event::Dropped`]. This comes at the end of the run, before the port's totals.
+    ArrivalsDiscarded { port: PortId, priority: Priority, packets: u64 },
 }
 
 /// The totals of some acknowledged slices of one collective or send. On the network they share a QP.
@@ -316,7 +319,8 @@ pub enum DropCause {
     LinkError,
     /// The packet was on, or queued for, a link or node that had failed or been cut off.
     CrashedOrCut,
-    /// A watchdog that drops, as those of real switches do, was discarding the packet's queue.
+    /// A watchdog that drops, as those of real switches do, was discarding the packet's priority at
+    /// the port by which it came or was to leave.
     Watchdog,
     /// The packet's TTL ran out.
     Ttl,
@@ -346,7 +350,7 @@ pub enum WatchdogStep {
     LinkCredit,
     /// The watchdog moved the port's queue to the escape class.
     Escape,
-    /// The watchdog flushed the port's queue, and began to discard the packets that arrive for it.
+    /// The watchdog flushed the port's queue, and began to discard that priority in both directions.
     Flush,
     /// The watchdog restored a port whose packets it had been discarding, or whose peer it had cut
     /// off.

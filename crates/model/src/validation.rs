@@ -142,7 +142,7 @@ impl Packet {
 /// Returns whether the packet's timestamp is no later than its arrival time `at`, and its INT holds
 /// only counts that a port could have reached.
 fn has_valid_timestamp_and_int(packet: &Packet, at: Time) -> bool {
-    let age = u64::from((at.as_nanos() as u32).wrapping_sub(packet.stamp));
+    let age = packet.age(at).as_nanos();
     let mut hops = packet.telemetry.iter().flat_map(|telemetry| telemetry.hops());
     (packet.kind == Kind::Grant || age <= at.as_nanos())
         && hops.all(|hop| hop.sent.max(hop.queued).0 <= MAX_COUNTED)
@@ -191,6 +191,7 @@ impl Record {
                 Event::Dropped { port, .. }
                 | Event::QueueSampled { port, .. }
                 | Event::QpMoved { port, .. }
+                | Event::ArrivalsDiscarded { port, .. }
                 | Event::PortTotals { port, .. } => is_own(port),
                 Event::PauseEnded { port, since, .. }
                 | Event::WatchdogActed { port, since, .. } => is_own(port) && since <= self.at,

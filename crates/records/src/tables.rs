@@ -40,7 +40,7 @@ words! {
     DropCause {
         /// A lossless packet found no room in the buffer or the headroom.
         Overflow = "overflow",
-        /// A watchdog flushed its queue.
+        /// A watchdog had shut the port by which it came or was to leave.
         Watchdog = "watchdog",
         /// It looped until its hop limit ran out.
         Ttl = "ttl",
@@ -625,6 +625,8 @@ tables! {
         naks_received: u64,
         /// How often a retransmission timeout made one of a NIC's queue pairs resend.
         timeouts: u64,
+        /// Packets that a dropping watchdog discarded as they arrived on this port, if there were any.
+        watchdog_rx_drops: Option<u64>,
     }
 
     /// A node, and its counters at the end of the run.

@@ -219,6 +219,7 @@ fn kept(mut record: Record, from: Time, fabric: &Fabric) -> Option<Record> {
         Event::Trimmed(trims) => trims.from >= from,
         Event::PathUsed(_)
         | Event::WatchdogActed { .. }
+        | Event::ArrivalsDiscarded { .. }
         | Event::PortTotals { .. }
         | Event::NodeTotals { .. } => true,
         _ => false,

@@ -134,6 +134,32 @@ fn a_storm_shows_in_the_statistics_of_the_watchdog() {
 }
 
 #[test]
+fn a_storming_host_cannot_send_while_its_port_is_shut() {
+    let test_dir = TestDir::with_scenario(
+        r#"
+        topology = { kind = "star", hosts = 4, rate = "10Gbps" }
+        watchdog = { action = "drop", detection_time = "2ms" }
+        nic.rto = "1ms"
+        flows = [{ file = "flows.csv" }]
+        faults = [{ kind = "pause_storm", a = "host-2", at = "10us", for = "6ms" }]
+        "#,
+    );
+    let flows = "src,dst,bytes,start_ns\n0,2,1000000,0\n2,1,10000,3000000\n3,1,10000,3000000\n";
+    std::fs::write(test_dir.path("flows.csv"), flows).unwrap();
+    test_dir.call("run scenario.toml --scheme dcqcn --out out").exits(0);
+    let run = test_dir.run_folder("out", "dcqcn", 1);
+    let restored_ns = number(&rows_where(&run, "watchdog", "incident", "restore")[0], "at_ns");
+    let delivered_ns = |src| number(&rows_where(&run, "messages", "src", src)[0], "delivered_ns");
+    assert!(delivered_ns("3") < 3_100_000 && restored_ns < delivered_ns("2"));
+
+    let counters = Counters::of(&run);
+    for (name, src) in [("queue 3 TX DROP", "0"), ("queue 3 RX DROP", "2")] {
+        let dropped = rows_where(&run, "drops", "src", src).len() as u64;
+        assert!(dropped > 0 && counters.at("leaf-0", 3, name) == dropped, "{name}");
+    }
+}
+
+#[test]
 fn a_run_without_the_table_of_priorities_can_be_reported_but_has_no_counters() {
     let test_dir = TestDir::with_scenario(INCAST);
     let (run, _) = incast(&test_dir, "dcqcn", &[]);

@@ -78,6 +78,7 @@ impl<'a> Recorder<'a> {
             watchdog_reports: 0,
             cycles: CycleFinder::default(),
             storms: Vec::new(),
+            discarded_arrivals: Default::default(),
         };
         totals.write_faults()?;
         Ok(Self {

@@ -1,6 +1,8 @@
 //! Handles the records that add to the totals in the summary. They update shared state, so they are
 //! processed sequentially.
 
+use std::collections::BTreeMap;
+
 use fabric_model::Fabric;
 use fabric_model::ids::{NodeId, PortId, Priority};
 use fabric_model::record::{
@@ -36,6 +38,8 @@ pub(super) struct Totals<'a> {
     pub cycles: CycleFinder,
     /// The storms that watchdogs have reported. Their rows are written with those of the cycles.
     pub storms: Vec<Storm>,
+    /// The counts of [`Event::ArrivalsDiscarded`], until the totals of their ports follow.
+    pub discarded_arrivals: BTreeMap<(NodeId, PortId, Priority), u64>,
 }
 
 impl Totals<'_> {
@@ -109,6 +113,11 @@ impl Totals<'_> {
                 Ok(())
             }
             Event::FrameCaptured(_) => unreachable!("only a replay has a tap"),
+            Event::ArrivalsDiscarded { port, priority, packets } => {
+                let count = self.discarded_arrivals.entry((node, port, priority)).or_default();
+                *count = count.saturating_add(packets);
+                Ok(())
+            }
             Event::PortTotals { port, ref totals } => self.write_port(node, port, totals),
             Event::NodeTotals { buffer, peak_buffer, resent_packets } => {
                 self.write_node(node, buffer, peak_buffer, resent_packets)
@@ -166,7 +175,8 @@ impl Totals<'_> {
             if *totals
                 != (PriorityTotals { priority: totals.priority, ..PriorityTotals::default() })
             {
-                self.writer.push(port_priority_row(node, port, totals))?;
+                let discarded = self.discarded_arrivals.remove(&(node, port, totals.priority));
+                self.writer.push(port_priority_row(node, port, totals, discarded))?;
             }
         }
         self.writer.push(port_row(self.fabric, node, port, totals))
@@ -261,7 +271,12 @@ pub(crate) fn port_row(
     }
 }
 
-fn port_priority_row(node: NodeId, port: PortId, totals: &PriorityTotals) -> rows::PortPriorityRow {
+fn port_priority_row(
+    node: NodeId,
+    port: PortId,
+    totals: &PriorityTotals,
+    watchdog_rx_drops: Option<u64>,
+) -> rows::PortPriorityRow {
     rows::PortPriorityRow {
         node: node.0,
         port: port.number(),
@@ -284,6 +299,7 @@ fn port_priority_row(node: NodeId, port: PortId, totals: &PriorityTotals) -> row
         out_of_order_packets: totals.out_of_order_packets,
         naks_received: totals.naks_received,
         timeouts: totals.timeouts,
+        watchdog_rx_drops,
     }
 }
 

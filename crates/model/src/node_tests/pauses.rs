@@ -148,10 +148,21 @@ fn the_shipping_watchdog_flushes_a_queue_and_discards_until_the_pause_is_gone() 
 }
 
 #[test]
+fn the_shipping_watchdog_discards_what_arrives_on_a_shut_port_until_it_is_restored() {
+    let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
+    switch.receive(0, pause()).at(1).receive_data(1, 0, 1).at(1000).receive_data(1, 0, 1);
+    switch.receive(0, resume()).at(1100).receive_data(1, 0, 1).at(2000);
+    assert_eq!(switch.drops(), [(1000, DropCause::Watchdog)]);
+    assert_eq!(switch.sent_summary(1), "1 data#0, 1100 data#0");
+}
+
+#[test]
 fn the_shipping_watchdog_cuts_no_neighbour_off_though_its_probes_go_unanswered() {
     let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
     switch.receive(2, pause()).at(150).receive(2, pfc(&[Priority::CNP], &[])).at(2000);
-    assert_eq!(switch.receive_data(1, 2, 0).sent_summary(0), "2000 data#0");
+    switch.receive_data(1, 2, 0).receive_data_as(Priority::default(), 1, 2, 0);
+    assert_eq!(switch.drops(), [(2000, DropCause::Watchdog)]);
+    assert_eq!(switch.sent_summary(0), "2000 data#0/0");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! A port's counters, in all and for each priority.
 
+use std::collections::BTreeMap;
 use std::hint::cold_path;
 
 use serde::{Deserialize, Serialize};
@@ -7,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use super::Port;
 use crate::context::Context;
 use crate::ids::{Priority, PrioritySet};
-use crate::record::{PortTraffic, PriorityTotals};
+use crate::record::{Event, PortTraffic, PriorityTotals};
 use crate::units::Bytes;
 
 /// After so many packets of another priority, a port checks whether that one is now its busiest.
@@ -33,6 +34,8 @@ pub(super) struct PriorityCounters {
     per_event: Vec<PriorityTotals>,
     /// What has overflowed from the [`TrafficCounters`].
     carried: PortTraffic,
+    /// The packets that the watchdog discarded as they arrived on this port.
+    discarded_arrivals: BTreeMap<Priority, u64>,
 }
 
 /// The counters of one priority that any packet may change.
@@ -83,6 +86,18 @@ impl Port {
     #[inline(always)]
     pub fn count_marked(&mut self, priority: Priority) {
         self.cold.counters.per_packet[priority.index()].marked_packets += 1;
+    }
+
+    /// Counts a packet that the watchdog has discarded as it arrived.
+    pub(super) fn count_discarded_arrival(&mut self, priority: Priority) {
+        *self.cold.counters.discarded_arrivals.entry(priority).or_default() += 1;
+    }
+
+    /// Records those counts, at the end of the run.
+    pub(super) fn record_discarded_arrivals(&self, cx: &mut Context<'_>) {
+        for (&priority, &packets) in &self.cold.counters.discarded_arrivals {
+            cx.record(Event::ArrivalsDiscarded { port: self.cold.id, priority, packets });
+        }
     }
 
     /// Counts a packet that is being sent, in all and under its priority.

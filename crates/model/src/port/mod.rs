@@ -301,24 +301,33 @@ impl Port {
         }
     }
 
-    /// Counts a packet that has arrived, and returns true. If its link failed while it crossed, or
-    /// its sender has been cut off, this records a drop and returns false.
+    /// Counts a packet that has arrived, and returns true. If its link failed while it crossed, its
+    /// sender has been cut off, or the watchdog discards it, this records a drop and returns false.
     #[inline(always)]
     pub fn accept_packet(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
+        if !(self.is_arrival_intact(cx.now) && self.refused.is_empty()) {
+            return self.accept_packet_in_trouble(packet, cx);
+        }
+        self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
+        true
+    }
+
+    #[cold]
+    fn accept_packet_in_trouble(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
         let is_link_working = self.is_arrival_intact(cx.now) && self.is_usable();
         if !is_link_working && !self.was_in_pipeline_at_outage(cx.now) {
             cx.record_drop(self.cold.id, packet, DropCause::CrashedOrCut);
             return false;
         }
-        let on_wire = cx.fabric.settings.packet.on_wire(packet.frame());
-        self.count_received(packet.priority, on_wire);
-        true
+        self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
+        !self.discard_arrival(packet, cx)
     }
 
     /// Records the pauses that are still open at the end of the run, and returns the totals that
     /// the port keeps. The device adds those of its queues.
     pub fn finish(&mut self, cx: &mut Context<'_>) -> PortTotals {
         self.end_all_pauses(cx);
+        self.record_discarded_arrivals(cx);
         PortTotals {
             traffic: self.traffic(),
             pause_frames_sent: self.cold.pfc.pause_frames_sent,

@@ -1,7 +1,8 @@
 //! A port's part of the PFC watchdog, which times pauses at both ends of a link.
 //!
 //! The end that is paused probes its peer three times within the bound, and cuts off a peer that
-//! does not answer. Under the `drop` action it discards its queue instead, as real switches do.
+//! does not answer. Under the `drop` action it instead discards the paused priority in both
+//! directions, as real switches do.
 //!
 //! The end that pauses releases its peer for a moment before the bound is reached, if its device
 //! can find room for what then comes. A port has no queues or buffer of its own, so it asks the
@@ -14,8 +15,8 @@ use super::{PfcTimer, Port};
 use crate::context::Context;
 use crate::control::{Control, PfcProbe};
 use crate::ids::{Priority, PrioritySet};
-use crate::packet::PfcFrame;
-use crate::record::{Event, Incident, PausedPort, WatchdogStep};
+use crate::packet::{Packet, PfcFrame};
+use crate::record::{DropCause, Event, Incident, PausedPort, WatchdogStep};
 use crate::settings::WatchdogAction;
 use crate::timer_queue::TimerQueue;
 use crate::units::{Duration, Time};
@@ -437,7 +438,7 @@ impl Port {
     }
 
     /// Does what the watchdog of a real switch does: it discards all packets of `priority` for this
-    /// port.
+    /// port, and all that arrive on it.
     fn begin_discarding(
         &mut self,
         port: PausedPort,
@@ -455,6 +456,23 @@ impl Port {
         self.update_blocked();
         self.end_pause(priority, cx);
         self.arm_pause_check(priority, timers, cx);
+    }
+
+    /// Discards a packet that has arrived if its priority is being discarded, and returns whether it did.
+    ///
+    /// An urgent packet is treated as in [`Self::send_urgent`]: only a priority that it watches stops it,
+    /// and no drop is recorded.
+    pub(super) fn discard_arrival(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
+        let discarding = self.cold.watchdog.discarding;
+        if packet.is_urgent() {
+            return !discarding.and(packet.watched()).is_empty();
+        }
+        let is_discarded = discarding.contains(packet.priority);
+        if is_discarded {
+            self.count_discarded_arrival(packet.priority);
+            cx.record_drop(self.cold.id, packet, DropCause::Watchdog);
+        }
+        is_discarded
     }
 
     /// Stops discarding `priority` once the pause has been gone for the restoration time.
