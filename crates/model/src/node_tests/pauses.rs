@@ -160,7 +160,7 @@ fn the_shipping_watchdog_discards_what_arrives_on_a_shut_port_until_it_is_restor
 fn the_shipping_watchdog_cuts_no_neighbour_off_though_its_probes_go_unanswered() {
     let mut switch = NodeHarness::switch(|it| it.watchdog.action = WatchdogAction::Drop);
     switch.receive(2, pause()).at(150).receive(2, pfc(&[Priority::CNP], &[])).at(2000);
-    switch.receive_data(1, 2, 0).receive_data_as(Priority::default(), 1, 2, 0);
+    switch.receive_data(1, 2, 0).receive_data_as(Priority::try_from(0).unwrap(), 1, 2, 0);
     assert_eq!(switch.drops(), [(2000, DropCause::Watchdog)]);
     assert_eq!(switch.sent_summary(0), "2000 data#0/0");
 }
