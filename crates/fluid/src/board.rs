@@ -75,6 +75,8 @@ pub(crate) struct QueueCell {
     pub wait_ahead: Real,
     /// Serve: how long the link needs for all bytes of the queue.
     pub drain_time: Real,
+    /// Serve: how long a packet that joins the queue now is expected to wait.
+    pub wait_of_next: Real,
     /// Serve: whether the class is paused, and stays so in the next step.
     pub is_paused: Flag,
     /// Serve: whether the class has been paused or slowed for a time since the link became congested.
@@ -172,6 +174,6 @@ impl Board {
     #[inline]
     pub fn wait_along(&self, links: &[LinkId], class: u8) -> u64 {
         let queues = links.iter().filter_map(|&link| self.congested(link, class));
-        queues.map(|queue| queue.wait.get().max(queue.drain_time.get()) as u64).sum()
+        queues.map(|queue| queue.wait_of_next.get() as u64).sum()
     }
 }

@@ -51,6 +51,8 @@ struct Queue {
     joining: u64,
     /// The part of `joining` that rounds have brought. No QP holds or reports it, but it takes its turn.
     of_rounds: u64,
+    /// The bytes that leave in a step, averaged over about the time for which they have waited.
+    mean_sent: f32,
     paused_since: Option<Picos>,
     /// Whether the last PFC frame that the far end has sent is an XOFF.
     has_xoff: bool,
@@ -144,6 +146,7 @@ impl BusyLink {
             let (place, sent) = (Place::of(self.id, class, cx), shares[class] as u64);
             queue.send(offered[class], sent, place, cx);
             queue.admit(place, cx);
+            queue.forecast_wait(sent, place, cx);
             queue.observe(sent, self.since, place, cx);
             if class > 0 {
                 place.cell.load.correct(offered[class], sent);
@@ -441,10 +444,22 @@ impl Queue {
             .set(place.class.is_lossless && self.waiting + self.joining > 0 && may_pause());
     }
 
+    /// Works out how long a packet that joins now will wait, after a step in which the link has `sent` so many bytes.
+    ///
+    /// That is at least the link's time for the queue. Pauses and other classes make it longer, as far as they have slowed
+    /// the bytes that leave now. Those may have joined a far deeper queue, so their own wait is only a limit.
+    fn forecast_wait(&mut self, sent: u64, Place { link, cell, .. }: Place<'_>, cx: &Context<'_>) {
+        let (waited, step) = (cell.wait.get(), cx.step.length as f32);
+        self.mean_sent += (sent as f32 - self.mean_sent) * step / waited.max(step);
+        let drain_time = (self.depth() as f64 / link.capacity.max(1.0) * cx.step.length) as f32;
+        let at_recent_rate = self.depth() as f32 * step / self.mean_sent;
+        cell.drain_time.set(drain_time);
+        cell.wait_of_next.set(at_recent_rate.min(waited).max(drain_time));
+    }
+
     /// Sets the marking probability, and keeps the counters, the signals and the samples.
     fn observe(&mut self, sent: u64, busy_since: Picos, place: Place<'_>, cx: &mut Context<'_>) {
         let (Place { link, cell, .. }, settings) = (place, &cx.net.fabric.settings);
-        cell.drain_time.set((self.depth() as f64 / link.capacity.max(1.0) * cx.step.length) as f32);
         let depth = (self.depth() as f64 * cx.net.buffer_share / link.width) as u64;
         let marking = match link.ecn {
             Some(ecn) if depth > ecn.kmax.0 => 1.0,
