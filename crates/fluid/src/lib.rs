@@ -40,6 +40,7 @@ mod nic;
 mod observations;
 mod qp;
 mod queue;
+mod resolution;
 mod round;
 mod routing;
 mod run;

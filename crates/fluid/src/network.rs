@@ -5,35 +5,20 @@ use fabric_model::ids::Priority;
 use fabric_model::invalid::Invalid;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::schemes::plugin::Handler;
-use fabric_model::settings::{CnpScope, CollectiveSchedule, FluidSteps, WatchdogAction};
+use fabric_model::settings::{CnpScope, WatchdogAction};
 use fabric_model::units::{Bytes, Duration};
-use fabric_model::workload::{LoadKind, ReadyMessage, launch_of};
+use fabric_model::workload::{ReadyMessage, launch_of};
 use fabric_model::{Experiment, Fabric};
 
 use crate::board::{Board, LinkId};
 use crate::classes::{self, Class};
-use crate::clock::{NEVER, Picos, SLOT, picos};
+use crate::clock::{NEVER, Picos, picos};
 use crate::links::{Link, Links, Pool};
+use crate::resolution::{LONG_STEP, MIN_CAPACITY, Resolution};
 use crate::routing::{Routing, time_to_converge};
-
-/// How many steps a [`SLOT`] may have.
-const STEPS_IN_A_SLOT: [u64; 6] = [20, 25, 32, 40, 50, 100];
-
-/// By default, a run that plans more messages and bytes than these takes steps of [`LONG_STEP`]. That is faster and
-/// less exact; see journal/212 and journal/313.
-const MANY_MESSAGES: u64 = 20_000_000;
-const MANY_BYTES: f64 = 25e12;
-const LONG_STEP: Picos = SLOT / 10;
-
-/// Turns and rounds save time and cost accuracy, so a run with short steps has them only if it plans more bytes than
-/// this; see journal/601.
-const MIN_BYTES_FOR_SHORTCUTS: f64 = 100e9;
 
 /// The longest time between two turns of a QP at its NIC.
 const MAX_TIME_BETWEEN_TURNS: Picos = 80_000_000;
-
-/// Bytes are whole numbers, so a link must send this many in a step for its rate to be right to 1%.
-const MIN_CAPACITY: f64 = 50.0;
 
 pub(crate) struct Network<'a> {
     pub fabric: &'a Fabric,
@@ -82,10 +67,10 @@ fn changes_of(fault: &Fault, fabric: &Fabric, step: Picos) -> Vec<Picos> {
 }
 
 impl<'a> Network<'a> {
-    pub fn new(experiment: &'a Experiment) -> Result<Self, Invalid> {
+    pub fn new(experiment: &'a Experiment, resolution: Resolution) -> Result<Self, Invalid> {
         let fabric = &experiment.fabric;
         refuse_what_is_not_modelled(fabric)?;
-        let (step, sizes) = (step_of(experiment), &fabric.settings.packet);
+        let (Resolution { step, has_shortcuts }, sizes) = (resolution, &fabric.settings.packet);
         let mut changes =
             Vec::from_iter(fabric.faults.iter().flat_map(|it| changes_of(it, fabric, step)));
         changes.sort_unstable();
@@ -104,8 +89,6 @@ impl<'a> Network<'a> {
         let may_have_cycles =
             fabric.faults.iter().any(|it| !matches!(it.kind, FaultKind::SlowLink { .. }))
                 || fabric.topology.has_valley();
-        let has_shortcuts =
-            step == LONG_STEP || experiment.expected_payload() > MIN_BYTES_FOR_SHORTCUTS;
         Ok(Self {
             fabric,
             step,
@@ -217,45 +200,6 @@ impl<'a> Network<'a> {
         let threshold = link.xoff + link.alpha * self.free_in(link.peer_pool, board);
         charged as f64 * self.buffer_share / link.width - threshold
     }
-}
-
-/// Returns the round trip between two hosts of one switch.
-pub(crate) fn shortest_round_trip(fabric: &Fabric) -> Picos {
-    let (topology, latency) = (&fabric.topology, fabric.latency());
-    let of_hosts = topology.directed_links().filter(|link| link.from_host);
-    let across = |link| latency.hop(link, fabric.largest_frame()) + latency.fixed(link.reversed());
-    of_hosts.map(across).min().unwrap_or_default().as_picos() * 2
-}
-
-/// Returns whether a message can start as soon as another has been delivered. NCCL's own latencies come between its
-/// messages.
-pub(crate) fn has_chains(fabric: &Fabric) -> bool {
-    let mut kinds = fabric.loads.iter().map(|load| &load.kind);
-    fabric.has_dependencies
-        || (fabric.settings.nccl.schedule != CollectiveSchedule::Nccl
-            && kinds.any(|it| matches!(it, LoadKind::Collective(_) | LoadKind::Job(_))))
-}
-
-/// Returns the longest step that is no longer than the shortest round trip. Feedback about a step then never
-/// arrives within that step. A NIC sends once in each step, so with [chains](has_chains) the limit is one way.
-///
-/// A very large run takes longer steps.
-fn step_of(experiment: &Experiment) -> Picos {
-    let fabric = &experiment.fabric;
-    let round_trip = shortest_round_trip(fabric);
-    let longest = if has_chains(fabric) { round_trip / 2 } else { round_trip };
-    let steps = STEPS_IN_A_SLOT.map(|count| SLOT / count);
-    let are_long = match fabric.settings.fluid_steps {
-        FluidSteps::Auto => {
-            experiment.planned_messages() > MANY_MESSAGES
-                && experiment.expected_payload() > MANY_BYTES
-        }
-        chosen => chosen == FluidSteps::Long,
-    };
-    if are_long && round_trip * 5 >= LONG_STEP * 2 {
-        return LONG_STEP;
-    }
-    steps.into_iter().find(|&step| step <= longest).unwrap_or(steps[steps.len() - 1])
 }
 
 fn refuse_what_is_not_modelled(fabric: &Fabric) -> Result<(), Invalid> {

@@ -7,7 +7,8 @@ use rustc_hash::FxHashMap;
 
 use crate::board::{Board, TAG_BUCKETS};
 use crate::domain::Domain;
-use crate::network::{Network, has_chains, shortest_round_trip};
+use crate::network::Network;
+use crate::resolution::{has_chains, shortest_round_trip};
 
 /// The conditions that a run has met.
 #[derive(Debug, Clone)]

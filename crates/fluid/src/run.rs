@@ -22,6 +22,7 @@ use crate::host::Host;
 use crate::network::Network;
 use crate::observations::Observations;
 use crate::queue::BusyLink;
+use crate::resolution::Resolution;
 use crate::shard::{Shard, Team};
 use crate::signals::Signals;
 use crate::stepper::Stepper;
@@ -59,7 +60,14 @@ pub struct State {
 impl<'a> Fluid<'a> {
     /// Begins a run, or refuses it if the experiment uses something that the engine does not model.
     pub fn new(experiment: &'a Experiment) -> Result<Self, Invalid> {
-        let (net, builder) = (Network::new(experiment)?, experiment.workload_builder());
+        Self::of_part(experiment, experiment)
+    }
+
+    /// Does as [`Self::new`] for an `experiment` that has a part of the load of a `whole` one. It takes the steps and
+    /// the shortcuts of that whole, so that it has the same errors. [`Self::from_state`] cannot continue such a run.
+    pub fn of_part(experiment: &'a Experiment, whole: &Experiment) -> Result<Self, Invalid> {
+        let net = Network::new(experiment, Resolution::of(whole))?;
+        let builder = experiment.workload_builder();
         let fabric = &experiment.fabric;
         let (members, _) = domain::layout(&fabric.topology);
         let host = |&id| Host::new(&net, WorkloadRunner::new(fabric, id, builder.workload(id)));
@@ -84,7 +92,7 @@ impl<'a> Fluid<'a> {
 
     /// Continues a run of `experiment` from a `state` that [`Self::state`] has returned.
     pub fn from_state(experiment: &'a Experiment, state: State) -> Result<Self, Invalid> {
-        let mut net = Network::new(experiment)?;
+        let mut net = Network::new(experiment, Resolution::of(experiment))?;
         let (members, _) = domain::layout(&experiment.fabric.topology);
         if !state.board.has_size(net.links.all.len(), net.classes.len(), net.links.pools.len())
             || !members.iter().map(Vec::len).eq(state.domains.iter().map(|it| it.hosts.len()))

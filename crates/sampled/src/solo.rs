@@ -79,14 +79,14 @@ fn alone(experiment: &Experiment, tag: &str) -> Experiment {
 /// Simulates and measures the solo of the load with this `tag`.
 pub(crate) fn run(
     tag: &str,
-    experiment: &Experiment,
+    whole: &Experiment,
     threads: WindowThreads<'_>,
     should_stop: &AtomicBool,
 ) -> Result<Sample, Error> {
-    let (experiment, scratch) = (&alone(experiment, tag), scratch_folder()?);
+    let (experiment, scratch) = (&alone(whole, tag), scratch_folder()?);
     let mut fluid_signals = Signals::default();
     let (_, fluid_figures) = measured(experiment, &scratch.path().join("fluid"), |output| {
-        without_packets(experiment, output, &mut fluid_signals, should_stop)
+        without_packets((experiment, whole), output, &mut fluid_signals, should_stop)
     })?;
     let (summary, figures) = measured(experiment, &scratch.path().join("packets"), |output| {
         let (max_threads, spare) = (threads.most(&experiment.fabric), threads.spare.clone());
@@ -130,13 +130,14 @@ fn measured(
     Ok((run.summary, figures))
 }
 
+/// The fluid model's error depends on its steps, so the `experiment` takes those of the `whole` run that it corrects.
 fn without_packets(
-    experiment: &Experiment,
+    (experiment, whole): (&Experiment, &Experiment),
     mut output: RunOutput,
     signals: &mut Signals,
     should_stop: &AtomicBool,
 ) -> Result<(), Error> {
-    let (mut fluid, mut records) = (Fluid::new(experiment)?, Vec::new());
+    let (mut fluid, mut records) = (Fluid::of_part(experiment, whole)?, Vec::new());
     let stop_time = experiment.fabric.settings.stop_time();
     while !fluid.is_idle() && fluid.now() < stop_time {
         ensure_wanted(should_stop)?;
