@@ -11,13 +11,14 @@ use fabric_model::ids::NodeId;
 use fabric_model::record::{DropCause, Event, Record};
 use fabric_model::settings::Recovery;
 use fabric_model::units::{Duration, Time};
+use fabric_model::workload::launch_of;
 
 use crate::parts::Part;
 
 /// Returns each part that waits for a timeout at the `end` of a window, with the length of that timeout.
 ///
-/// A message waits if its hosts lost a packet `before` that time, its QP will send nothing more by itself, and no packet
-/// between those hosts is `in_flight`. The fluid model has the timeouts of lossy queues itself.
+/// A message waits if its hosts lost a packet `before` that time, its QP will send nothing more, and no packet between
+/// those hosts is `in_flight`. The fluid model has the timeouts of lossy queues itself.
 pub(crate) fn at_end(
     (end, in_flight): (&HandOver, &BTreeSet<(NodeId, NodeId)>),
     records: &[Record],
@@ -41,6 +42,7 @@ pub(crate) fn at_end(
             && !in_flight.contains(&(src, qp.dst))
             && !in_flight.contains(&(qp.dst, src))
             && !sends_again(src, qp, end.now, fabric)
+            && !is_prompted_by_peer(src, qp, end, fabric)
         {
             let part = Part::of(&oldest.message.message, loads);
             timeouts.insert(part, fabric.qp_timers(qp.channel).rto);
@@ -62,6 +64,22 @@ fn sends_again(src: NodeId, qp: &QpState, now: Time, fabric: &Fabric) -> bool {
     // A QP that lacks credit repeats its request.
     let may_send = qp.limits.window.is_infinite() || fabric.needs.granting.is_some();
     probes || (has_unsent && (may_send || waits_for_link))
+}
+
+/// Returns whether the peer of a `qp` of `src` has yet to deliver a slice or a clear-to-send that leads to a further
+/// message on that QP. That message arrives out of order, and so reveals the loss.
+fn is_prompted_by_peer(src: NodeId, qp: &QpState, end: &HandOver, fabric: &Fabric) -> bool {
+    let Some(sent) = qp.messages.last().map(|it| it.message.message.id) else { return false };
+    let Some(launch) = launch_of(&fabric.loads, sent.cleared_message().unwrap_or(sent)) else {
+        return false;
+    };
+    let Ok(peer) = end.hosts.binary_search_by_key(&qp.dst, |it| it.runner.host()) else {
+        return false;
+    };
+    let back = end.hosts[peer].qps.iter().filter(|it| it.dst == src);
+    back.filter(|it| sends_again(qp.dst, it, end.now, fabric))
+        .flat_map(|it| &it.messages)
+        .any(|it| !it.is_delivered && launch.is_prompted_to_send_after(sent, it.message.message.id))
 }
 
 /// Returns the parts that wait for a timeout in this `state` of the fluid model.

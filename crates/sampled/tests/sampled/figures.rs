@@ -170,3 +170,58 @@ fn a_qp_that_will_send_again_by_itself_is_charged_no_timeout() {
         assert_near(("credit", asks_for_credit), engine, LastDelivery, 0.5);
     }
 }
+
+#[test]
+fn a_lost_clear_to_send_is_charged_no_timeout_if_a_later_one_reveals_it() {
+    let hosts = Vec::from_iter((0..32).map(|it| format!("h{it}")));
+    let down =
+        String::from_iter((0..32).map(|it| format!("{{ a = 'h{it}', b = 's{}' }},", it / 8)));
+    let across = String::from_iter((1..4).map(|it| format!("{{ a = 's0', b = 's{it}' }},")));
+    let text = format!(
+        "seed = 101351
+         topology.kind = 'cables'
+         topology.rate = '100Gbps'
+         topology.devices = [{{ role = 'host', names = {hosts:?} }}, {{ role = 'switch', names = ['s0', 's1', 's2', 's3'] }}]
+         topology.cables = [{down}{across}{across}]\n"
+    );
+    let loads = "jobs = [{ ranks = '25,30,20,19,4,31,3,7,0,12,27,21,2,1,11,6', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256 }, parallelism = { sharding = 'full' }, compute = { forward = '200us' }, iterations = 1 }]
+        reads = [{ servers = '26,2,21,7,17,0,19,6,4,3,14,24', clients = '29', count = 12, bytes = '1MiB', within = '2ms' }]
+        random_faults = [{ count = 1, kinds = ['isolate'], within = '300us', longest = '2ms' }]";
+    assert_near(("credit", &(text + loads)), SAMPLED, LastDelivery, 0.1);
+}
+
+#[test]
+fn hpcc_cuts_a_job_beside_short_bursts_about_as_deeply_as_with_packets() {
+    for seed in [400312, 2, 4] {
+        let text = format!(
+            "seed = {seed}
+             topology = {{ kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '400Gbps' }}
+             training = [{{ ranks = '22,27,29,21,6,19,30,3', bytes = '8MiB', iterations = 2, collective = 'all-to-all', compute = '500us' }}]
+             background = [{{ hosts = '5,2,6,31,23,29,7,8,15,12,0,17,19,20,30,4', load = 0.1, duration = '1ms', sizes = [['1kB', 0], ['10kB', 80], ['2MB', 100]] }}]
+             nic.ack_priority = 6"
+        );
+        for engine in [FLUID, SAMPLED] {
+            assert_near(("hpcc", &text), engine, CollectiveTime, 0.2);
+        }
+    }
+}
+
+#[test]
+fn the_solo_of_a_large_run_has_the_steps_of_that_run_and_so_corrects_all_of_their_error() {
+    let text = "topology = { kind = 'star', rate = '400Gbps', hosts = 16 }
+        reads = [{ servers = '4-11', clients = '0', count = 20, bytes = '256KiB', every = '300us' }]
+        training = [{ ranks = '12-15', bytes = '1GiB', iterations = 20, start = '1s' }]
+        until = '10ms'";
+    assert_near(("hpcc", text), SAMPLED, ReadP99, 0.01);
+}
+
+#[test]
+fn a_clear_to_send_that_joins_a_draining_queue_waits_only_for_what_is_left_of_it() {
+    let text = "seed = 860388
+        topology = { kind = 'star', hosts = 32, rate = '100Gbps' }
+        reads = [{ servers = '15,23,20,28,27,3,30,31,8,10,14,6', clients = '1', count = 12, bytes = '1MiB', every = '2ms' }]
+        training = [{ ranks = '28,17,5,30,3,18,14,1,29,23,7,11,21,27,26,16', bytes = '64KiB', iterations = 4, collective = 'all-to-all' }]";
+    for engine in [FLUID, SAMPLED] {
+        assert_near(("dcqcn", text), engine, CollectiveTime, 0.15);
+    }
+}

@@ -271,6 +271,19 @@ impl Launch<'_> {
         nccl::Transport::new(*self).later_slice(id, distance, status)
     }
 
+    /// Returns whether a host that has `sent` a slice or a clear-to-send of this execution has another to send on that
+    /// connection, and gets `received` over the same one. Each clear-to-send lets a slice go, and each slice calls for a
+    /// clear-to-send, so that host will then send again.
+    pub fn is_prompted_to_send_after(&self, sent: MessageId, received: MessageId) -> bool {
+        let is_stepwise = matches!(self.plan.schedule, Schedule::Nccl(_));
+        let own = self.first_id.0..self.first_id.0 + self.plan.ids();
+        let [of_sent, of_received] = [sent, received].map(|it| it.cleared_message().unwrap_or(it));
+        is_stepwise
+            && own.contains(&of_received.0)
+            && nccl::Transport::new(*self).share_connection(of_sent, of_received)
+            && self.later_slice(sent, 1, CompletionStatus::Succeeded).is_some()
+    }
+
     /// Returns the channel of the message `id`, which must be one of this execution's.
     pub(crate) fn channel_of(&self, id: MessageId) -> u8 {
         let (_, index) = self.locate(id);

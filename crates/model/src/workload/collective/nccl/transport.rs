@@ -82,6 +82,11 @@ impl<'a> Transport<'a> {
         ChannelKind::NcclData.channel(connection.map_or(0, |it| it.channel))
     }
 
+    /// Returns whether the messages `a` and `b` carry slices of one connection.
+    pub fn share_connection(&self, a: MessageId, b: MessageId) -> bool {
+        self.address_of(a).connection == self.address_of(b).connection
+    }
+
     /// See [`Launch::slice_of`].
     pub fn slice_of(&self, id: MessageId) -> Option<SliceRoute> {
         let id = self.connection_of(id)?;
