@@ -2,6 +2,7 @@
 
 mod contradictions;
 mod deadlocks;
+mod far_off;
 mod figures;
 mod gaps;
 mod hand_over;

@@ -1,0 +1,93 @@
+//! Estimates that are far off, as expected failures. Each has a scenario of its name in `tests/far_off`.
+//!
+//! The claim of a case is that an engine's interval of one metric is finite, and holds the figures of three packet runs whose
+//! switches differ by 1 ns. The case lists the engines for which that is false. It fails if the claim is true for one of
+//! those, so that the engine is taken off the list, and also if the claim is false for any other.
+//!
+//! The cases are those of journals 600, 721 and 960; see `journal/962-expected-failures-of-the-estimates.md`.
+
+use std::path::Path;
+
+use fabric_measure::Better;
+use fabric_measure::Metric::{self, *};
+use fabric_records::Engine::{self, Fluid, Sampled};
+use fabric_scenario::{Request, Scenario};
+
+use crate::gaps::{FLUID, SAMPLED, interval};
+use crate::runs::{Means, Outcome, run_scenario};
+
+fn run(name: &str, sets: &[&str]) -> Outcome {
+    let file = Path::new(env!("CARGO_MANIFEST_DIR")).join(format!("tests/far_off/{name}.toml"));
+    let sets = sets.iter().map(|&set| set.to_owned()).collect();
+    let request = Request { scenario: Some(file), sets, ..Request::default() };
+    let scenario = Scenario::load(&request).unwrap();
+    run_scenario(&scenario, &scenario.labels()[0], &Means::default())
+}
+
+/// A share that may be the whole, and a bandwidth that may be zero, stand for a time without a bound.
+fn is_finite([low, high]: [f64; 2], metric: Metric) -> bool {
+    high < if metric == PausedShare { 1.0 } else { f64::INFINITY }
+        && (low > 0.0 || metric.better() == Better::Lower)
+}
+
+fn check(name: &str, metric: Metric, wrong: &[Engine]) {
+    let packets = [699, 700, 701]
+        .map(|ns| run(name, &[&format!("switch.latency={ns}ns")]).metrics.get(metric).unwrap());
+    for (engine, sets) in [(Fluid, FLUID), (Sampled, SAMPLED)] {
+        let estimate = run(name, sets);
+        let (ends @ [low, high], figure) =
+            (interval(&estimate, metric), estimate.metrics.get(metric).unwrap());
+        let holds = is_finite(ends, metric) && packets.iter().all(|it| (low..=high).contains(it));
+        let told =
+            format!("{engine:?} gives {figure} in {low} to {high}, and packets give {packets:?}");
+        match wrong.contains(&engine) {
+            true => {
+                assert!(!holds, "{told}. That is right, so take the engine off this case's list")
+            }
+            false => assert!(holds, "{told}"),
+        }
+    }
+}
+
+macro_rules! cases {
+    ($($name:ident: $metric:ident, wrong under $engines:expr;)*) => {$(
+        #[test]
+        fn $name() {
+            check(stringify!($name), $metric, &$engines);
+        }
+    )*};
+}
+
+cases! {
+    flap_under_a_ring: LastDelivery, wrong under [];
+    flap_under_a_longer_ring: LastDelivery, wrong under [];
+    crashed_spine: CollectiveTime, wrong under [];
+    failed_link_under_spraying: CollectiveTime, wrong under [];
+    drops_at_a_dead_host: Drops, wrong under [Fluid, Sampled];
+    reads_without_headroom_1: ReadP99, wrong under [Fluid, Sampled];
+    reads_without_headroom_2: ReadP99, wrong under [Fluid, Sampled];
+    reads_without_headroom_3: ReadP99, wrong under [Fluid, Sampled];
+    ring_without_headroom: CollectiveTime, wrong under [Fluid, Sampled];
+    overflow_on_long_links: Overflow, wrong under [Fluid, Sampled];
+    flowlets_that_overtake: CollectiveTime, wrong under [Fluid, Sampled];
+    two_entropy_values: LastDelivery, wrong under [Fluid, Sampled];
+    eight_flowlet_entries: CollectiveTime, wrong under [Fluid, Sampled];
+    two_lost_spines: CollectiveTime, wrong under [Fluid, Sampled];
+    cnps_behind_strict_data: PausedShare, wrong under [Fluid, Sampled];
+    acks_behind_strict_data: ReadP99, wrong under [Fluid, Sampled];
+    grants_of_a_small_weight: ReadP50, wrong under [Fluid, Sampled];
+    large_grants: SlowdownP99, wrong under [Fluid, Sampled];
+    no_repacing: ReadP99, wrong under [Fluid, Sampled];
+    jumbo_frames_on_slow_links: ReadP50, wrong under [Fluid, Sampled];
+    lossy_go_back_n: ReadP99, wrong under [Fluid, Sampled];
+    lossy_go_back_n_with_longer_queues: ReadP99, wrong under [Fluid, Sampled];
+    tree_beside_a_checkpoint: BusBandwidthMin, wrong under [Fluid, Sampled];
+    slow_receivers: CollectiveTime, wrong under [Fluid, Sampled];
+    peak_buffer_of_an_all_to_all: PeakBuffer, wrong under [];
+    queues_that_fill_together: PeakBuffer, wrong under [];
+    repeated_reads_under_hpcc: ReadP99, wrong under [Fluid, Sampled];
+    job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [Sampled];
+    job_under_pint: IterationTime, wrong under [Sampled];
+    all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [Sampled];
+    timely_at_an_incast: ReadP99, wrong under [Fluid, Sampled];
+}
