@@ -39,6 +39,9 @@ const ONCE_FALSE: [&str; 2] = ["base_rtt_per_qp", "sprays_over_planes"];
 /// The loads whose traffic follows from a model.
 const MODEL_LOADS: [&str; 2] = ["jobs", "inference"];
 
+/// The loads that may have collectives. A flow file has them if it is a trace of a job.
+const LOADS_WITH_COLLECTIVES: [&str; 4] = ["training", "jobs", "inference", "flows"];
+
 /// Adds to a scenario `file` the keys that make it repeat its run, if an earlier version resolved it.
 /// Returns the file's location if that puts it under the [`PROFILE`].
 pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, Error> {
@@ -65,6 +68,9 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
     keep_stages_and_gathers(file)?;
     if has_two_channels_per_nic(file) {
         file.merge(&TomlNode::text(&location, "two-per-nic").under("channel_rules").under("nccl"))?;
+    }
+    if has_simplified_tuner(file) {
+        file.merge(&TomlNode::text(&location, "simplified").under("tuner_rules").under("nccl"))?;
     }
     for key in missing_nic_keys(file) {
         file.merge(&TomlNode::new(&location, Value::Boolean(false)).under(key).under("nic"))?;
@@ -180,10 +186,20 @@ fn lacks_gathers_copies(file: &TomlNode) -> bool {
 
 /// Whether a version that gave every NIC two channels resolved this `file` for NCCL's schedule.
 fn has_two_channels_per_nic(file: &TomlNode) -> bool {
+    is_stored_with_nccl(file) && file.get("nccl.channel_rules").is_none()
+}
+
+/// Whether a version without `nccl.tuner_rules` resolved this `file`, for loads that may have collectives.
+fn has_simplified_tuner(file: &TomlNode) -> bool {
+    is_stored_with_nccl(file)
+        && file.get("nccl.tuner_rules").is_none()
+        && LOADS_WITH_COLLECTIVES.iter().any(|name| !file.items(name).is_empty())
+}
+
+/// Whether `file` is a resolved scenario whose collectives follow NCCL's schedule.
+fn is_stored_with_nccl(file: &TomlNode) -> bool {
     let schedule = file.get("nccl.schedule").map(|it| &it.value);
-    is_stored(file)
-        && matches!(schedule, Some(Value::String(name)) if name == "nccl")
-        && file.get("nccl.channel_rules").is_none()
+    is_stored(file) && matches!(schedule, Some(Value::String(name)) if name == "nccl")
 }
 
 /// Returns those of [`ONCE_FALSE`] that `file` lacks, if it is a resolved scenario.
@@ -216,6 +232,7 @@ pub fn is_resolved_by_earlier_version(text: &str) -> bool {
         resolved(&file)
             || has_textbook_collectives(&file)
             || has_two_channels_per_nic(&file)
+            || (is_stored(&file) && file.get("nccl.tuner_rules").is_none())
             || lacks_merges_excess(&file)
             || lacks_gathers_copies(&file)
             || !missing_nic_keys(&file).is_empty()

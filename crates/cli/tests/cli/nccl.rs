@@ -65,12 +65,16 @@ fn draw_settings(seed: u64) -> String {
         .unwrap();
     format!(
         "nccl = {{ proto = '{protocol}', {buffer} = '{}kB', algo = '{}', p2p_net_chunksize = '5kB', \
-         ib_qps_per_connection = {}, ib_split_data_on_qps = {}, ib_fifo_priority = {} }}\n",
+         ib_qps_per_connection = {}, ib_split_data_on_qps = {}, ib_fifo_priority = {}, \
+         tuner_rules = '{}', {protocol}_{}_latency = '{}us' }}\n",
         rng.u32(8..200),
         rng.choice(["ring", "tree"]).unwrap(),
         rng.u32(1..4),
         rng.bool(),
         rng.choice([3, 6]).unwrap(),
+        rng.choice(["nccl", "simplified"]).unwrap(),
+        rng.choice(["start", "network_step"]).unwrap(),
+        rng.u32(..15),
     )
 }
 
@@ -248,4 +252,19 @@ fn an_exported_job_survives_every_flap_that_the_simulated_one_does() {
             assert_eq!(flap(&test_dir, scenario, outage).0, survives, "{scenario} with {timers}");
         }
     }
+}
+
+#[test]
+fn a_run_of_two_servers_from_before_the_tuner_s_rules_keeps_its_ring() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']\nservers = { count = 2, gpu = 'a100' }
+         topology = { kind = 'rail-optimised', rate = '100Gbps' }
+         nccl.schedule = 'nccl'\ntraining = [{ ranks = 'all', bytes = '128MiB' }]",
+    );
+    test_dir.call("run scenario.toml --out new").exits(0);
+    let resolved =
+        std::fs::read_to_string(test_dir.path("new/dcqcn/seed-1/scenario.toml")).unwrap();
+    test_dir.write("earlier.toml", resolved.replace("tuner_rules = \"nccl\"\n", ""));
+    test_dir.call("describe new/dcqcn/seed-1/scenario.toml").exits(0).prints("16 ranks: tree");
+    test_dir.call("describe earlier.toml").exits(0).prints("16 ranks: ring");
 }

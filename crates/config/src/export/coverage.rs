@@ -10,7 +10,7 @@ use fabric_model::ids::PrioritySet;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::{
     Balance, ChannelRules, CollectiveSchedule, Headroom, NcclSettings, PathSelection, QpCount,
-    Recovery, Settings, TimeoutAction, TrimSelection, WatchdogAction,
+    Recovery, Settings, TimeoutAction, TrimSelection, TunerRules, WatchdogAction,
 };
 use fabric_model::units::Rate;
 use fabric_model::workload::{Algorithm, Call, Operation};
@@ -607,6 +607,11 @@ impl Facts<'_> {
                 "NCCL counts its channels by its own rules.",
             )
             .only_if(self.has_jobs && follows_nccl),
+            "tuner_rules" => missing_unless(
+                self.settings.nccl.tuner_rules == TunerRules::Nccl,
+                "NCCL chooses algorithms and protocols by its own figures.",
+            )
+            .only_if(self.has_jobs && follows_nccl),
             "pxn_disable" => written(&[Nccl]),
             "algo" | "proto" | "min_nchannels" | "max_nchannels" | "buffsize" | "ll_buffsize"
             | "ll128_buffsize" | "p2p_net_chunksize" | "nchannels_per_net_peer"
@@ -615,6 +620,8 @@ impl Facts<'_> {
                 written(&[Nccl]).only_if(follows_nccl)
             }
             "start_latency" | "network_step_latency" | "scale_up_step_latency" | "wire_latency"
+            | "ll_start_latency" | "ll128_start_latency" | "simple_start_latency"
+            | "ll_network_step_latency" | "ll128_network_step_latency" | "simple_network_step_latency"
             | "collapse_in_domain" => ASSUMED.only_if(self.has_jobs),
             _ => return None,
         })

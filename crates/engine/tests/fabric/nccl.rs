@@ -237,6 +237,48 @@ fn the_tuner_goes_from_trees_to_rings_and_from_ll_to_simple_as_buffers_grow() {
 }
 
 #[test]
+fn two_servers_get_a_tree_where_nvlink_and_the_gpus_can_outrun_their_nics() {
+    let run = |count: u32, gpu: &str, rate: &str, rules: &str| {
+        let setup = servers("rail-optimised", count).set("servers.gpus", 8).set("servers.gpu", gpu);
+        let setup = setup.set("topology.rate", rate).set("nccl.tuner_rules", rules);
+        setup.load("training", "ranks = 'all', bytes = '256MiB'").deliver()
+    };
+    let [tree, ring] = ["nccl", "simplified"].map(|rules| run(2, "a100", "100Gbps", rules));
+    assert_eq!([&tree, &ring].map(choices), [["tree LL128 16"], ["ring Simple 16"]]);
+    assert_within(ring.last_delivery_ns() as f64 / tree.last_delivery_ns() as f64, 1.4..1.9);
+    for (count, gpu, rate, algorithm) in [
+        (2, "h100", "200Gbps", "tree"),
+        // A channel of an A100 sums no faster than such a NIC sends.
+        (2, "a100", "200Gbps", "ring"),
+        (2, "h100", "400Gbps", "ring"),
+        (2, "b200", "100Gbps", "ring"),
+        (3, "a100", "100Gbps", "ring"),
+    ] {
+        let chosen = choices(&run(count, gpu, rate, "nccl")).remove(0);
+        assert!(chosen.starts_with(algorithm), "{count} servers of {gpu} at {rate}: {chosen}");
+    }
+}
+
+#[test]
+fn a_protocol_s_own_latencies_slow_only_that_protocol_and_change_no_choice() {
+    let run = |bytes: &str, setup: Setup| {
+        let results =
+            setup.load("training", &format!("ranks = '0-7', bytes = '{bytes}'")).deliver();
+        (choices(&results), results.last_delivery_ns())
+    };
+    let slow_start = || star(8).set("nccl.ll128_start_latency", "514us");
+    assert_eq!(run("1KiB", slow_start()), run("1KiB", star(8)));
+    let (chosen, usual_ns) = run("1MiB", star(8));
+    assert_eq!(run("1MiB", slow_start()), (chosen, usual_ns + 500_000));
+
+    // The tree has six steps, of 5 µs by default.
+    let slow_steps =
+        star(8).set("nccl.network_step_latency", "1ms").set("nccl.ll_network_step_latency", "25us");
+    let (chosen, usual_ns) = run("1KiB", star(8));
+    assert_eq!(run("1KiB", slow_steps), (chosen, usual_ns + 6 * 20_000));
+}
+
+#[test]
 fn queue_pairs_take_slices_in_turn_or_each_a_part_of_every_slice() {
     let sizes_and_qps = |is_split: bool| {
         let job = "ranks = '0,1', bytes = '16MiB', channels = 1";

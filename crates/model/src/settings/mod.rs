@@ -35,7 +35,7 @@ pub(crate) use headroom::{
     SharesOfRate, arrivals_within, beyond_an_xoff, round_trip_of_pause, round_trip_of_pause_at,
 };
 pub use host_list::HostList;
-pub use nccl::{ChannelRules, CollectiveSchedule, NcclSettings};
+pub use nccl::{ChannelRules, CollectiveSchedule, NcclSettings, TunerRules};
 pub(crate) use nccl_lists::Collective;
 pub use nccl_lists::{Algorithms, NcclAlgorithm, Protocol, Protocols};
 pub use nic::{

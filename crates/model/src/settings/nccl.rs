@@ -30,6 +30,8 @@ pub struct NcclSettings {
     pub proto: Option<Protocols>,
     /// How the channels of a communicator that spans servers are counted.
     pub channel_rules: ChannelRules,
+    /// The figures by which the tuner chooses an algorithm and a protocol.
+    pub tuner_rules: TunerRules,
     /// The fewest channels that a communicator has (`NCCL_MIN_NCHANNELS`). It normally has two or four
     /// for each NIC that it uses in a server. A small buffer does not use all of them.
     pub min_nchannels: u8,
@@ -96,6 +98,18 @@ pub struct NcclSettings {
     /// The latency of one step inside a scale-up domain, including that of the domain itself. Unset,
     /// it is the tuner's figure for the algorithm and protocol, from 0.6 to 4 µs.
     pub scale_up_step_latency: Option<Duration>,
+    /// The `start_latency` of the LL protocol alone.
+    pub ll_start_latency: Option<Duration>,
+    /// The `network_step_latency` of the LL protocol alone.
+    pub ll_network_step_latency: Option<Duration>,
+    /// The `start_latency` of the LL128 protocol alone.
+    pub ll128_start_latency: Option<Duration>,
+    /// The `network_step_latency` of the LL128 protocol alone.
+    pub ll128_network_step_latency: Option<Duration>,
+    /// The `start_latency` of the Simple protocol alone.
+    pub simple_start_latency: Option<Duration>,
+    /// The `network_step_latency` of the Simple protocol alone.
+    pub simple_network_step_latency: Option<Duration>,
     /// The part of `network_step_latency` that is spent in NICs, cables and switches. The real path is
     /// simulated, so this part is taken out. The default is the delay through one switch and short
     /// cables.
@@ -129,6 +143,18 @@ pub enum ChannelRules {
     TwoPerNic,
 }
 
+/// The figures by which the tuner chooses an algorithm and a protocol.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum TunerRules {
+    /// Those of NCCL 2.32 for the kind of GPU. As in NCCL, the choice does not depend on the latencies
+    /// that a scenario gives.
+    Nccl,
+    /// Hopper's limits for every GPU, the rings' bandwidth for every tree, and the scenario's
+    /// latencies. A stored run that does not name its rules had these.
+    Simplified,
+}
+
 impl Default for NcclSettings {
     fn default() -> Self {
         Self {
@@ -136,6 +162,7 @@ impl Default for NcclSettings {
             algo: None,
             proto: None,
             channel_rules: ChannelRules::Nccl,
+            tuner_rules: TunerRules::Nccl,
             min_nchannels: 1,
             max_nchannels: MAX_CHANNELS,
             buffsize: Bytes(4 << 20),
@@ -153,6 +180,12 @@ impl Default for NcclSettings {
             start_latency: None,
             network_step_latency: None,
             scale_up_step_latency: None,
+            ll_start_latency: None,
+            ll_network_step_latency: None,
+            ll128_start_latency: None,
+            ll128_network_step_latency: None,
+            simple_start_latency: None,
+            simple_network_step_latency: None,
             wire_latency: Duration::from_nanos(2200),
             collapse_in_domain: true,
         }
@@ -185,6 +218,26 @@ impl NcclSettings {
             Protocol::Ll128 => self.ll128_buffsize,
             Protocol::Simple => self.buffsize,
         }
+    }
+
+    /// Returns the start latency that is set for `protocol`, or else for all protocols.
+    pub fn start_latency_of(&self, protocol: Protocol) -> Option<Duration> {
+        let own = match protocol {
+            Protocol::Ll => self.ll_start_latency,
+            Protocol::Ll128 => self.ll128_start_latency,
+            Protocol::Simple => self.simple_start_latency,
+        };
+        own.or(self.start_latency)
+    }
+
+    /// Returns the latency of a network step that is set for `protocol`, or else for all protocols.
+    pub fn network_step_latency_of(&self, protocol: Protocol) -> Option<Duration> {
+        let own = match protocol {
+            Protocol::Ll => self.ll_network_step_latency,
+            Protocol::Ll128 => self.ll128_network_step_latency,
+            Protocol::Simple => self.simple_network_step_latency,
+        };
+        own.or(self.network_step_latency)
     }
 
     /// Checks the settings. A scenario plans its collectives before it checks its other settings.
@@ -220,6 +273,12 @@ impl NcclSettings {
             (self.start_latency, "nccl.start_latency"),
             (self.network_step_latency, "nccl.network_step_latency"),
             (self.scale_up_step_latency, "nccl.scale_up_step_latency"),
+            (self.ll_start_latency, "nccl.ll_start_latency"),
+            (self.ll_network_step_latency, "nccl.ll_network_step_latency"),
+            (self.ll128_start_latency, "nccl.ll128_start_latency"),
+            (self.ll128_network_step_latency, "nccl.ll128_network_step_latency"),
+            (self.simple_start_latency, "nccl.simple_start_latency"),
+            (self.simple_network_step_latency, "nccl.simple_network_step_latency"),
         ] {
             require(latency <= Some(Duration::from_millis(10)), key, "at most 10ms")?;
         }

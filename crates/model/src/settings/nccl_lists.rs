@@ -24,7 +24,9 @@ pub enum NcclAlgorithm {
 }
 
 /// How a receiving GPU learns that data has arrived.
-#[derive(Debug, Display, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, JsonSchema)]
+#[derive(
+    Debug, Display, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize, JsonSchema,
+)]
 #[serde(rename_all = "lowercase")]
 pub enum Protocol {
     /// Low latency. Half of all bytes are flags.

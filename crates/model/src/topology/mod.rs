@@ -26,7 +26,7 @@ pub use medium::Medium;
 pub use names::NodeName;
 pub use paths::Paths;
 pub(crate) use routes::{Outages, Routes};
-pub use servers::ScaleUp;
+pub use servers::{GpuArchitecture, ScaleUp};
 
 use crate::ids::{NodeId, PortId};
 use crate::units::{Bytes, Duration, Length, Rate};

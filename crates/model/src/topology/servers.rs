@@ -20,6 +20,20 @@ pub struct ScaleUp {
     pub latency: Duration,
     /// The share of `rate` that a GPU reaches when the domain's switches sum its data (NVLS), if they can.
     pub nvls_efficiency: Option<f64>,
+    /// The architecture of the GPUs, for which NCCL's tuner has its own limits.
+    pub architecture: GpuArchitecture,
+}
+
+/// A generation of NVIDIA's GPUs.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum GpuArchitecture {
+    /// The A100.
+    Ampere,
+    /// The H100, H200 and H800, and any GPU whose kind is not known.
+    #[default]
+    Hopper,
+    /// The B200 and GB200.
+    Blackwell,
 }
 
 impl ScaleUp {

@@ -2,7 +2,7 @@
 
 use fabric_model::ids::NodeId;
 use fabric_model::invalid::{Invalid, require};
-use fabric_model::topology::{ScaleUp, Topology};
+use fabric_model::topology::{GpuArchitecture, ScaleUp, Topology};
 use fabric_model::units::{Duration, Rate};
 use schemars::JsonSchema;
 use serde::{Deserialize, Serialize};
@@ -70,6 +70,14 @@ impl Gpu {
             Self::B200 | Self::Gb200 => 721_800,
         };
         Rate::from_mbps(f64::from(megabytes_per_second * 8))
+    }
+
+    fn architecture(self) -> GpuArchitecture {
+        match self {
+            Self::A100 => GpuArchitecture::Ampere,
+            Self::H800 | Self::H100 | Self::H200 => GpuArchitecture::Hopper,
+            Self::B200 | Self::Gb200 => GpuArchitecture::Blackwell,
+        }
     }
 
     /// These are the figures of NCCL's tuner (`nvlsEfficiency` in `src/tuning/model.h`).
@@ -142,7 +150,12 @@ impl Servers {
         let latency = self.scale_up_latency;
         let allowed = Duration::from_nanos(1)..=Duration::from_millis(1);
         require(allowed.contains(&latency), "servers.scale_up_latency", "1ns to 1ms")?;
-        let scale_up = ScaleUp { rate, latency, nvls_efficiency: self.gpu.nvls_efficiency() };
+        let scale_up = ScaleUp {
+            rate,
+            latency,
+            nvls_efficiency: self.gpu.nvls_efficiency(),
+            architecture: self.gpu.architecture(),
+        };
         Ok(ServerShape { gpus, nics, domain, scale_up })
     }
 

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use fabric_model::ids::NodeId;
-use fabric_model::topology::{Link, ScaleUp, Topology};
+use fabric_model::topology::{GpuArchitecture, Link, ScaleUp, Topology};
 use fabric_model::units::Rate;
 
 use super::check_size;
@@ -144,7 +144,12 @@ impl<'a> NvLinks<'a> {
             let problem = "this link to an NVSwitch takes no time";
             return Err(Error::new(problem, "give it a delay of 1ns or more").at(&word.location()));
         }
-        let together = ScaleUp { rate: Rate::default(), latency, nvls_efficiency: None };
+        let together = ScaleUp {
+            rate: Rate::default(),
+            latency,
+            nvls_efficiency: None,
+            architecture: GpuArchitecture::default(),
+        };
         let none = || GpuLinks { word, nv_switches: BTreeSet::new(), together };
         let links = self.by_gpu.entry(gpu).or_insert_with(none);
         if links.together.latency != latency {

@@ -1,7 +1,7 @@
 //! SimAI's topology files.
 
 use fabric_model::ids::NodeId;
-use fabric_model::topology::{ScaleUp, Tier, Topology};
+use fabric_model::topology::{GpuArchitecture, ScaleUp, Tier, Topology};
 use fabric_model::units::{Duration, Rate};
 use fabric_scenario::{Error, Request, Scenario};
 
@@ -41,6 +41,7 @@ fn nvswitches_become_domains_and_the_other_switches_follow_the_gpus() {
         rate: Rate::from_gbps(800.0),
         latency: Duration::from_nanos(50),
         nvls_efficiency: None,
+        architecture: GpuArchitecture::Hopper,
     };
     assert_eq!(topology.scale_up(), Some(scale_up));
     assert_eq!((topology.node_count(), topology.tier(NodeId(4))), (5, Tier::Leaf));

@@ -89,8 +89,9 @@ const CLASSES: &[(KeyClass, &str, &str)] = &[
     (
         KeyClass::Assumption,
         "nccl",
-        "channel_rules collapse_in_domain network_step_latency scale_up_step_latency schedule \
-         start_latency wire_latency",
+        "channel_rules collapse_in_domain ll128_network_step_latency ll128_start_latency \
+         ll_network_step_latency ll_start_latency network_step_latency scale_up_step_latency schedule \
+         simple_network_step_latency simple_start_latency start_latency tuner_rules wire_latency",
     ),
     (HARDWARE, "servers", "count domain gpu gpus nics scale_up_rate"),
     (KeyClass::Assumption, "servers", "scale_up_latency"),

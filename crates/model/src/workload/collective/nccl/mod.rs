@@ -105,7 +105,7 @@ impl Schedule {
     ) -> Result<Self, Invalid> {
         let nccl = &settings.nccl;
         let rings = Rings::new(communicator, topology, nccl);
-        let tuner = Tuner::new(communicator, rings, nccl);
+        let tuner = Tuner::new(communicator, rings, topology, nccl);
         let (algorithm, protocol) = tuner.choose(call);
         let latencies = tuner.latencies(algorithm, protocol);
         let domain_latency = topology.scale_up().map_or(Duration::ZERO, |it| it.latency);

@@ -43,6 +43,8 @@ pub(super) struct Rings {
     pub channels: u8,
     /// The rate of all rings together, in GB/s.
     pub bandwidth: f64,
+    /// The rate of all trees together inside a server, in GB/s. It is at least `bandwidth`.
+    pub chain_bandwidth: f64,
 }
 
 /// What the search sees of a server.
@@ -76,6 +78,7 @@ impl Rings {
                 Self::fixed(server.nics, link_rate.map_or(network, |it| it.min(network)))
             }
         };
+        rings.chain_bandwidth = server.chain_bandwidth(rings.for_limits, rings.bandwidth);
         rings.channels = rings.channels.max(settings.min_nchannels).min(settings.max_nchannels);
         rings
     }
@@ -89,6 +92,7 @@ impl Rings {
             for_limits: if is_split { 2 * count } else { count },
             channels: if count <= MAX_RINGS { 2 * count } else { count } as u8,
             bandwidth,
+            chain_bandwidth: bandwidth,
         }
     }
 
@@ -101,12 +105,14 @@ impl Rings {
         let is_still_fast = speed / f64::from(per_tree.div_ceil(count)) > 45.0;
         // Each ring then has a channel for each of the two trees, or two if it is one of a few fast ones.
         let copies = if is_still_fast && per_tree < 8 { 4 } else { 2 };
+        let bandwidth = f64::from(count) * speed;
         Self {
             count,
             per_tree,
             for_limits: per_tree,
             channels: (copies * per_tree) as u8,
-            bandwidth: f64::from(count) * speed,
+            bandwidth,
+            chain_bandwidth: bandwidth,
         }
     }
 
@@ -128,15 +134,34 @@ impl Server {
                 break;
             }
             let by_nics = (self.nics * (self.nic_rate / tried) as u32).min(MAX_RINGS);
-            // A ring leaves its last GPU by the network, and the GPUs take turns at being last.
-            let fits = |rings: &u32| f64::from(rings - rings / self.gpus) * tried <= link_rate;
-            let found = (1..=by_nics).rev().find(fits).unwrap_or(0);
+            let found = (1..=by_nics).rev().find(|&rings| self.can_feed(rings, tried)).unwrap_or(0);
             if f64::from(found) * tried > total {
                 (count, speed) = (found, tried);
             }
         }
         // Links that are too slow for any speed still get one ring.
         if count == 0 { (1, self.nic_rate.min(link_rate)) } else { (count, speed) }
+    }
+
+    /// Returns whether NVLink can carry this many `chains` through all GPUs, each at this `speed`. The last
+    /// GPU of a chain sends nothing on NVLink, and the GPUs take turns at being last.
+    fn can_feed(self, chains: u32, speed: f64) -> bool {
+        self.link_rate.is_none_or(|rate| f64::from(chains - chains / self.gpus) * speed <= rate)
+    }
+
+    /// Returns the rate inside the server of this many `trees`, which together have `bandwidth` on the network.
+    ///
+    /// A second pass of the search raises their speed along the list, until it has doubled or NVLink is full.
+    fn chain_bandwidth(self, trees: u32, bandwidth: f64) -> f64 {
+        let on_network = bandwidth / f64::from(trees);
+        let mut speed = on_network;
+        for &tried in HOPPER_SPEEDS.iter().rev().filter(|&&it| it > on_network) {
+            if speed >= 2.0 * on_network || !self.can_feed(trees, tried) {
+                break;
+            }
+            speed = tried;
+        }
+        f64::from(trees) * speed
     }
 }
 

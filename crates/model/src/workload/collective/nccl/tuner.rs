@@ -1,11 +1,12 @@
 //! NCCL's model of its own speed, by which it chooses an algorithm, a protocol and a number of
-//! channels. The figures are those of NCCL 2.32 for Hopper GPUs and Intel CPUs.
+//! channels. The figures are those of NCCL 2.32 for Intel CPUs.
 //!
 //! The model's latencies are also the only published figures for what a step costs in software, so
 //! the simulation uses them too. Its bandwidths are used only to choose.
 
 use super::rings::Rings;
-use crate::settings::{Collective, NcclAlgorithm, NcclSettings, Protocol, Protocols};
+use crate::settings::{Collective, NcclAlgorithm, NcclSettings, Protocol, Protocols, TunerRules};
+use crate::topology::{GpuArchitecture, Topology};
 use crate::units::{Bytes, Duration};
 use crate::workload::collective::{Algorithm, Call, Communicator, Operation};
 
@@ -16,6 +17,30 @@ const TREE_EFFICIENCY: [[u8; 23]; 3] = [
     [10, 10, 10, 10, 10, 9, 8, 8, 8, 7, 6, 6, 6, 6, 6, 6, 8, 9, 9, 9, 9, 10, 10],
     [9, 9, 9, 9, 9, 9, 9, 8, 7, 6, 6, 5, 5, 5, 5, 6, 7, 8, 7, 7, 8, 9, 9],
 ];
+
+/// The share of its bandwidth that a tree keeps if one GPU of a server has to make all its connections.
+const LONE_GPU_EFFICIENCY: f64 = 0.85;
+
+/// The most GB/s that the tuner expects of one kind of GPU. An array is for one server, two, and more.
+struct Limits {
+    /// For all channels of LL together, inside one server. Between servers the CPU is the limit.
+    ll: f64,
+    /// These are for each channel.
+    ring_ll128: f64,
+    tree_ll128: [f64; 3],
+    tree: [f64; 3],
+}
+
+impl Limits {
+    fn of(architecture: GpuArchitecture) -> Self {
+        let (ll, ring_ll128, tree_ll128, tree) = match architecture {
+            GpuArchitecture::Ampere => (87.7, 20.0, [20.0; 3], [24.0, 23.6, 17.8]),
+            GpuArchitecture::Hopper => (141.0, 36.7, [36.7, 36.7, 29.0], [38.7, 41.4, 36.0]),
+            GpuArchitecture::Blackwell => (282.4, 40.0, [55.6, 36.7, 20.0], [70.0, 42.8, 24.0]),
+        };
+        Self { ll, ring_ll128, tree_ll128, tree }
+    }
+}
 
 /// The latencies of one algorithm and protocol, including the time on the wire.
 #[derive(Debug, Clone, Copy)]
@@ -31,11 +56,22 @@ pub(super) struct Tuner<'a> {
     ranks: usize,
     servers: usize,
     rings: Rings,
+    architecture: GpuArchitecture,
 }
 
 impl<'a> Tuner<'a> {
-    pub fn new(communicator: &Communicator, rings: Rings, settings: &'a NcclSettings) -> Self {
-        Self { settings, ranks: communicator.ranks(), servers: communicator.servers(), rings }
+    pub fn new(
+        communicator: &Communicator,
+        rings: Rings,
+        topology: &Topology,
+        settings: &'a NcclSettings,
+    ) -> Self {
+        let architecture = match (topology.scale_up(), settings.tuner_rules) {
+            (Some(domain), TunerRules::Nccl) => domain.architecture,
+            _ => GpuArchitecture::Hopper,
+        };
+        let (ranks, servers) = (communicator.ranks(), communicator.servers());
+        Self { settings, ranks, servers, rings, architecture }
     }
 
     /// Returns the algorithm and protocol with the least estimated time, among those that the call and
@@ -95,7 +131,18 @@ impl<'a> Tuner<'a> {
         Bytes(chunk)
     }
 
+    /// Returns the latencies that are simulated: the scenario's where it gives any, and otherwise NCCL's.
     pub fn latencies(&self, algorithm: Algorithm, protocol: Protocol) -> Latencies {
+        let (settings, own) = (self.settings, self.own_latencies(algorithm, protocol));
+        Latencies {
+            start: settings.start_latency_of(protocol).unwrap_or(own.start),
+            scale_up_step: settings.scale_up_step_latency.unwrap_or(own.scale_up_step),
+            network_step: settings.network_step_latency_of(protocol).unwrap_or(own.network_step),
+        }
+    }
+
+    /// Returns the latencies that NCCL assumes of every rack.
+    fn own_latencies(&self, algorithm: Algorithm, protocol: Protocol) -> Latencies {
         let pick = |nanos: [u64; 3]| Duration::from_nanos(nanos[protocol as usize]);
         let is_tree = algorithm == Algorithm::Tree;
         let start = pick([if is_tree { 6_800 } else { 6_600 }, 14_000, 8_400]);
@@ -110,15 +157,14 @@ impl<'a> Tuner<'a> {
             true => pick([5_000, 8_500, 14_000]),
             false => pick([2_700, 4_000, 14_000]),
         };
-        Latencies {
-            start: self.settings.start_latency.unwrap_or(start),
-            scale_up_step: self.settings.scale_up_step_latency.unwrap_or(scale_up_step),
-            network_step: self.settings.network_step_latency.unwrap_or(network_step),
-        }
+        Latencies { start, scale_up_step, network_step }
     }
 
     fn estimate_ns(&self, call: &Call, algorithm: Algorithm, protocol: Protocol) -> f64 {
-        let Latencies { start, scale_up_step, network_step } = self.latencies(algorithm, protocol);
+        let Latencies { start, scale_up_step, network_step } = match self.settings.tuner_rules {
+            TunerRules::Nccl => self.own_latencies(algorithm, protocol),
+            TunerRules::Simplified => self.latencies(algorithm, protocol),
+        };
         let (ranks, servers) = (self.ranks as u64, self.servers as u64);
         let phases = u64::from(call.operation.phases());
         let bus_bandwidth = self.bus_bandwidth(algorithm, protocol);
@@ -145,19 +191,31 @@ impl<'a> Tuner<'a> {
     fn bus_bandwidth(&self, algorithm: Algorithm, protocol: Protocol) -> f64 {
         let by_servers = |limits: [f64; 3]| limits[self.servers.min(3) - 1];
         let channels = f64::from(self.rings.for_limits);
-        let ll_limit = by_servers([141.0, 39.0, 20.4]);
+        let limits = Limits::of(self.architecture);
+        let ll_limit = by_servers([limits.ll, 39.0, 20.4]);
         let ring = self.rings.bandwidth;
-        let tree = (ring * 0.92).min(channels * by_servers([38.7, 41.4, 36.0]));
-        match (algorithm, protocol) {
-            (Algorithm::Tree, Protocol::Ll) => (tree / 3.8).min(ll_limit),
-            (Algorithm::Tree, Protocol::Ll128) => {
-                let share = by_servers([7.0 / 9.0, 120.0 / 128.0, 120.0 / 128.0]);
-                (tree * share).min(channels * by_servers([36.7, 36.7, 29.0]))
-            }
-            (Algorithm::Tree, Protocol::Simple) => tree,
-            (_, Protocol::Ll) => (ring * 0.5).min(ll_limit),
-            (_, Protocol::Ll128) => (ring * 0.92).min(channels * 36.7),
-            (_, Protocol::Simple) => ring,
+        if algorithm != Algorithm::Tree {
+            return match protocol {
+                Protocol::Ll => (ring * 0.5).min(ll_limit),
+                Protocol::Ll128 => (ring * 0.92).min(channels * limits.ring_ll128),
+                Protocol::Simple => ring,
+            };
         }
+        let follows_nccl = self.settings.tuner_rules == TunerRules::Nccl;
+        // Between two servers a tree sends the buffer once each way, where inner servers send it twice.
+        // NCCL therefore expects the chains inside the servers to be the limit, but only before Blackwell.
+        let is_limited_by_chains =
+            follows_nccl && self.servers == 2 && self.architecture != GpuArchitecture::Blackwell;
+        let links = if is_limited_by_chains { self.rings.chain_bandwidth } else { ring };
+        let simple = (links * 0.92).min(channels * by_servers(limits.tree));
+        let tree = match protocol {
+            Protocol::Ll => (simple / 3.8).min(ll_limit),
+            Protocol::Ll128 => {
+                let share = by_servers([7.0 / 9.0, 120.0 / 128.0, 120.0 / 128.0]);
+                (simple * share).min(channels * by_servers(limits.tree_ll128))
+            }
+            Protocol::Simple => simple,
+        };
+        if follows_nccl && self.servers == self.ranks { tree * LONE_GPU_EFFICIENCY } else { tree }
     }
 }
