@@ -13,7 +13,7 @@ use itertools::Itertools;
 use super::operations::Operation;
 use super::slowdowns::{DeliveryCounts, Group, Slowdowns};
 use super::worst::WorstLoads;
-use super::{HostGroups, Series, blocking_checkpoints, compute_between};
+use super::{HostGroups, Series, blocking_checkpoints, bus_bandwidth, compute_between};
 use crate::loads::Loads;
 use crate::part::Part;
 use crate::samples::{is_maximum, nearest_rank};
@@ -214,12 +214,11 @@ fn offer_finished(
     let times: Samples<Nanos> =
         operations.iter().filter_map(|it| it.time(Status::Finished)).collect();
     if let LoadKind::Collective { bytes, bus_factor, .. } = load.kind {
-        let bandwidth = |time: Nanos| bytes as f64 * bus_factor / time.0.max(1.0);
-        let bandwidths: Samples<f64> = times.iter().map(bandwidth).collect();
+        let bandwidth = |time| bus_bandwidth(bytes, bus_factor, time).0;
         for (metric, figure) in [
             (Metric::CollectiveTime, times.mean().map(f64::from)),
-            (Metric::BusBandwidth, bandwidths.mean()),
-            (Metric::BusBandwidthMin, bandwidths.min()),
+            (Metric::BusBandwidth, times.mean().map(bandwidth)),
+            (Metric::BusBandwidthMin, times.max().map(bandwidth)),
         ] {
             if let Some(figure) = figure {
                 worst.offer_from(metric, Some(&load.tag), figure, || source.clone());

@@ -79,7 +79,7 @@ pub use setup::{Setup, load_scenario, stated_requirements, unless_read_failed};
 pub use slowdowns::SizeClass;
 pub use slowdowns::slowdown;
 pub use throughput::Throughput;
-pub use traffic::{Collective, Series, Traffic};
+pub use traffic::{Collective, Series, Traffic, bus_bandwidth};
 pub use training::{FirstRanks, blocking_checkpoints, compute_between, needs_scenario};
 pub use vendor_headroom::vendor_headroom;
 

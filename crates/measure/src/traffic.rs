@@ -79,10 +79,20 @@ pub struct Collective {
     pub choices: BTreeSet<String>,
 }
 
+/// The bus bandwidth of a collective on a buffer of these `bytes` that takes this `time`. For several
+/// iterations, give their mean time: a mean of their bandwidths would hide a stall of any length.
+pub fn bus_bandwidth(bytes: u64, bus_factor: f64, time: Nanos) -> GigabytesPerSecond {
+    GigabytesPerSecond(bytes as f64 * bus_factor / time.0.max(1.0))
+}
+
 impl Collective {
+    /// The bus bandwidth of all iterations together, each on a buffer of these `bytes`.
+    pub fn overall_bus_bandwidth(&self, bytes: u64) -> Option<GigabytesPerSecond> {
+        Some(bus_bandwidth(bytes, self.bus_factor, self.time.mean()?))
+    }
+
     fn add(&mut self, bytes: u64, times: impl Iterator<Item = Nanos> + Clone) {
-        let bus_bytes = bytes as f64 * self.bus_factor;
-        let bandwidth = |time: Nanos| GigabytesPerSecond(bus_bytes / time.0.max(1.0));
+        let bandwidth = |time| bus_bandwidth(bytes, self.bus_factor, time);
         self.bus_bandwidth.add(times.clone().map(bandwidth));
         self.time.add(times);
     }

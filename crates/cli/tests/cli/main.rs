@@ -89,6 +89,7 @@ mod side_by_side;
 mod simai;
 mod site;
 mod slow_links;
+mod stalled_jobs;
 mod stopped_runs;
 mod stored;
 mod sweep;

@@ -181,24 +181,23 @@ pub(super) fn operations<'a>(
     by_load.retain(|&first_id, _| only.is_none_or(|load| load.first_id == first_id));
 
     // Each load is measured alone, so the one that is meant is the one that has the figure.
-    let figure_of = |load: &Load, group: &Group| match (metric, &load.kind) {
+    let figure_of = |load: &Load, time_ns: f64| match (metric, &load.kind) {
         (
             Metric::BusBandwidth | Metric::BusBandwidthMin,
-            LoadKind::Collective { bytes, bus_factor, .. },
-        ) => *bytes as f64 * bus_factor / group.time_ns().max(1.0),
-        _ => group.time_ns(),
+            &LoadKind::Collective { bytes, bus_factor, .. },
+        ) => fabric_measure::bus_bandwidth(bytes, bus_factor, time_ns.into()).0,
+        _ => time_ns,
     };
     let candidates = by_load.iter().filter_map(|(&first_id, groups)| {
         let (owner, _) = loads.owner(first_id)?;
         let load = owner.checkpoints().map_or(owner, |it| &it.writes);
-        let figures: samples::Samples<f64> = groups.iter().map(|it| figure_of(load, it)).collect();
-        let never_ends = groups.iter().find(|it| it.time_ns().is_infinite());
-        let figure = match storage_percentile(metric) {
-            _ if never_ends.is_some() => figure_of(load, never_ends?),
-            Some(percent) => figures.percentile(percent)?,
-            None if metric == Metric::BusBandwidthMin => figures.min()?,
-            None => figures.mean()?,
+        let times: samples::Samples<f64> = groups.iter().map(Group::time_ns).collect();
+        let time_ns = match storage_percentile(metric) {
+            _ if times.infinite_count() > 0 || metric == Metric::BusBandwidthMin => times.max()?,
+            Some(percent) => times.percentile(percent)?,
+            None => times.mean()?,
         };
+        let figure = figure_of(load, time_ns);
         Some((
             load,
             groups,
@@ -213,14 +212,18 @@ pub(super) fn operations<'a>(
         return Ok(None);
     };
 
-    // An iteration adds to the gap of a mean what it falls short by.
+    // An iteration adds to the gap of a mean the time by which it overruns the limit.
     // If some never end, however, they alone decide the figure.
     let is_mean = matches!(metric, Metric::BusBandwidth | Metric::CollectiveTime)
         && groups.iter().all(|it| it.time_ns().is_finite());
     let weighted = groups.iter().filter_map(|group| {
-        let figure = figure_of(load, group);
-        let shortfall = metric.better().lead(miss.requirement.limit, figure);
-        let weight = if is_mean && miss.figure.is_finite() { shortfall } else { 1.0 };
+        let (figure, limit) = (figure_of(load, group.time_ns()), miss.requirement.limit);
+        let shortfall = metric.better().lead(limit, figure);
+        let overrun_ns = match metric {
+            Metric::BusBandwidth => group.time_ns() * shortfall / limit,
+            _ => shortfall,
+        };
+        let weight = if is_mean && miss.figure.is_finite() { overrun_ns } else { 1.0 };
         let counts =
             if miss.figure.is_infinite() || !is_mean { is_near(figure, miss.figure) } else { true };
         let has_started = group.last.as_ref()?.start_ns.is_some();

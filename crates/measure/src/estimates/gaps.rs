@@ -1,6 +1,7 @@
 //! What the [gaps](fabric_records::Gap) of a run do to the intervals of its figures.
 
-use fabric_records::{Effect, Engine, Gap, LoadKind, Summary};
+use fabric_records::{Effect, Engine, Gap, Load, LoadKind, Summary};
+use itertools::Itertools;
 
 use super::Interval;
 use crate::{Better, Metric, MetricKey, Metrics, Provenance};
@@ -178,15 +179,14 @@ impl Stall {
             (LoadKind::Job { tags, .. }, Some(tag)) if tags.iter().any(|it| it == tag) => true,
             _ => tag.is_none_or(|tag| load.tag == tag),
         });
-        let iterations = own.map(|load| load.operations).min().unwrap_or(1).max(1) as f64;
+        let iterations = own.clone().map(|load| load.operations).min().unwrap_or(1).max(1) as f64;
         let slowed_share = (self.slowed_collectives / iterations).min(1.0);
         let of_load = |metric| figures.get(MetricKey { load: tag.map(str::to_owned), metric });
-        // A mean bandwidth, if this share of the collectives has the stall.
+        // The bandwidth of several collectives together, if this share of them has the stall.
         let bandwidth = |share: f64| {
-            // A collective that has the mean bandwidth takes less than the mean time, but no less than this.
-            let time = of_load(CollectiveTime)? * of_load(BusBandwidthMin)? / of_load(metric)?;
-            Some(figure * (1.0 - share + share * time / (time + self.ns).max(0.0)))
-                .filter(|it| !it.is_nan())
+            of_load(CollectiveTime).filter(|it| it.is_finite())?;
+            let ns_per_byte = 1.0 / figure + self.ns * share / least_bus_bytes(own.clone())?;
+            Some(1.0 / ns_per_byte.max(0.0)).filter(|it| !it.is_nan())
         };
         match metric {
             ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax | LastDelivery
@@ -200,4 +200,16 @@ impl Stall {
             _ => None,
         }
     }
+}
+
+/// Returns the fewest bytes that any job among these `loads` counts for an iteration at its largest size. A
+/// stall costs that job the most bandwidth.
+fn least_bus_bytes<'a>(loads: impl Iterator<Item = &'a Load>) -> Option<f64> {
+    let sizes = loads.filter_map(|load| match load.kind {
+        LoadKind::Collective { bytes, bus_factor, .. } => {
+            Some((load.job, bytes as f64 * bus_factor))
+        }
+        _ => None,
+    });
+    sizes.into_grouping_map().reduce(|a, _, b| a.max(b)).into_values().reduce(f64::min)
 }

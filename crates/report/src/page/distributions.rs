@@ -43,7 +43,7 @@ impl Distributions {
     pub fn of(traffic: &Traffic) -> Self {
         let size = |(&bytes, results): (&u64, &Collective)| Size {
             bytes,
-            mean: results.bus_bandwidth.mean().unwrap_or_default().0,
+            mean: results.overall_bus_bandwidth(bytes).unwrap_or_default().0,
             spread: Spread {
                 never: results.time.infinite_count(),
                 ..Spread::of(&results.bus_bandwidth)

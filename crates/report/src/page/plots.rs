@@ -59,8 +59,8 @@ pub fn speed(comparison: &Comparison) -> Option<Section> {
             p.caption {
                 "Bus bandwidth as nccl-tests defines it, for each iteration of each job on all \
                 seeds. One size gives boxes as above, and several give means with their ranges. \
-                An iteration that never finished counts as 0. The rows below work from the mean \
-                time, as nccl-tests does. The line rate is that of one GPU's NIC, which a job can \
+                An iteration that never finished counts as 0. The means and the rows below work from the \
+                mean time, as nccl-tests does. The line rate is that of one GPU's NIC, which a job can \
                 exceed only with the help of a scale-up domain such as NVLink."
             }
             pre { (rows) }

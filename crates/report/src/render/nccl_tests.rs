@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use fabric_measure::text::printable;
 use fabric_measure::units::Nanos;
-use fabric_measure::{Collective, Series, Traffic};
+use fabric_measure::{Collective, Series, Traffic, bus_bandwidth};
 use fabric_verdict::Comparison;
 use itertools::Itertools;
 
@@ -69,8 +69,8 @@ struct Figures {
 impl Figures {
     fn of(bytes: u64, results: &Collective) -> Self {
         let time = results.time.mean().unwrap_or(Nanos::NEVER);
-        let algorithm = bytes as f64 / time.0.max(1.0);
-        Self { time, algorithm, bus: algorithm * results.bus_factor }
+        let [algorithm, bus] = [1.0, results.bus_factor].map(|it| bus_bandwidth(bytes, it, time).0);
+        Self { time, algorithm, bus }
     }
 }
 

@@ -141,10 +141,10 @@ fn collectives(section: &mut Section) {
     for &(series, bytes, sizes) in &shown {
         let results =
             |variant: &Variant| variant.traffic.collectives.get(series)?.get(&bytes).cloned();
-        let bandwidth = |variant: &Variant| results(variant).map(|results| results.bus_bandwidth);
+        let bandwidth = |variant: &Variant| results(variant)?.overall_bus_bandwidth(bytes);
         if (shown.len(), sizes) != (1, 1) {
             let label = format!("Bus bandwidth, {series}, {}", Bytes::from(bytes));
-            section.row(label, |variant| bandwidth(variant)?.mean());
+            section.row(label, bandwidth);
             continue;
         }
         let name = &series.name;
@@ -152,8 +152,10 @@ fn collectives(section: &mut Section) {
             let time = results(variant)?.time;
             pair(time.mean(), time.max())
         });
-        section.row(format!("{name} bus bandwidth, mean"), |variant| bandwidth(variant)?.mean());
-        section.row(format!("{name} bus bandwidth, worst"), |variant| bandwidth(variant)?.min());
+        section.row(format!("{name} bus bandwidth, mean"), bandwidth);
+        section.row(format!("{name} bus bandwidth, worst"), |variant| {
+            results(variant)?.bus_bandwidth.min()
+        });
     }
 }
 

@@ -33,11 +33,11 @@ fn a_collective_is_measured_over_every_iteration_of_every_job() {
     let folder = Folder::new("a").load(all_reduce(), 4, 1, 2).load(all_reduce(), 0, 2, 2);
     let variant = folder.messages(first_job).messages([delivered(4, 0, 2_000)]).variant();
 
-    // 9,000 bytes in 1,000, 3,000 and 2,000 ns are 9, 3 and 4.5 GB/s.
+    // 9,000 bytes in 1,000, 3,000 and 2,000 ns are 9, 3 and 4.5 GB/s, and together 4.5.
     let collective = &variant.traffic.collectives.values().next().unwrap()[&6_000];
     assert_eq!(collective.time.mean(), Some(Nanos(2_000.0)));
     assert_eq!(collective.time.max(), Some(Nanos(3_000.0)));
-    assert_eq!(collective.bus_bandwidth.mean(), Some(GigabytesPerSecond(5.5)));
+    assert_eq!(collective.overall_bus_bandwidth(6_000), Some(GigabytesPerSecond(4.5)));
     assert_eq!(collective.bus_bandwidth.min(), Some(GigabytesPerSecond(3.0)));
     assert!(variant.traffic.throughput.is_empty());
 }

@@ -115,9 +115,9 @@ fn delayed(
         }
         BusBandwidth | BusBandwidthMin => {
             let LoadKind::Collective { bytes, bus_factor, .. } = job?.kind else { return None };
-            let slowed = 1.0 / (1.0 / figure + nccl_ns / (bytes as f64 * bus_factor));
             let iterations = if key.metric == BusBandwidth { iterations } else { 1 };
-            Some(figure - (figure - slowed) / iterations as f64).filter(|it| it.is_finite())
+            let bus_bytes = bytes as f64 * bus_factor * iterations as f64;
+            Some(1.0 / (1.0 / figure + nccl_ns / bus_bytes)).filter(|it| it.is_finite())
         }
         // The late message loses this much of its rate, and its load can lose no more.
         Throughput | VictimShare => Some(figure * ideal_ns? / (ideal_ns? + wait_ns)),

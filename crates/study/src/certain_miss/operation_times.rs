@@ -143,9 +143,9 @@ impl LoadProgress {
             (ReadMax, LoadKind::Reads) | (WriteMax, LoadKind::Writes) => times.reduce(f64::max),
             (CollectiveTime, LoadKind::Collective { .. }) => Samples::from_iter(times).mean(),
             (BusBandwidth | BusBandwidthMin, &LoadKind::Collective { bytes, bus_factor, .. }) => {
-                let bandwidths =
-                    Samples::from_iter(times.map(|it| bytes as f64 * bus_factor / it.max(1.0)));
-                if metric == BusBandwidth { bandwidths.mean() } else { bandwidths.min() }
+                let times = Samples::from_iter(times);
+                let time_ns = if metric == BusBandwidth { times.mean() } else { times.max() };
+                Some(fabric_measure::bus_bandwidth(bytes, bus_factor, time_ns?.into()).0)
             }
             _ => None,
         }
