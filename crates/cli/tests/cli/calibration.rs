@@ -216,6 +216,70 @@ fn a_stream_is_simulated_on_the_ports_that_it_used() {
 }
 
 #[test]
+fn a_full_send_queue_is_not_taken_for_a_slow_nic() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['pfc-only']\nswitch.buffer = '128MB'\n\
+         topology = { kind = 'star', hosts = 2, rate = '400Gbps', length = '25km' }",
+    );
+    // The round trip is 500 µs, in which 128 messages of 64 KiB make 134 Gb/s.
+    for (options, gbps, efficiency) in [
+        ("TX depth : 128", 134.0, None),
+        ("", 134.0, None),
+        ("TX depth : 32\nNumber of qps : 4", 134.0, None),
+        ("TX depth : 1024\nOutstand reads : 16", 16.7, None),
+        // Here 100 messages take a round trip and 71 messages' time on the wire.
+        ("TX depth : 128\nCQ Moderation : 100", 88.0, None),
+        ("TX depth : 1024", 134.0, Some(0.34)),
+    ] {
+        let header = "#bytes #iterations BW average[Gb/sec]";
+        test_dir.write("x.log", format!("{options}\n{header}\n65536 5000 {gbps}\n"));
+        let found = calibrated(&test_dir, "x.log");
+        let rounded = fitted(&found, "nic.efficiency").map(|it| (it * 100.0).round() / 100.0);
+        assert_eq!(rounded, efficiency, "{options}: {found}");
+        assert_eq!(found["notes"].to_string().contains("TX depth"), efficiency.is_none());
+        let simulated_ns = found["tests"][0]["sizes"][0]["after_ns"].as_f64().unwrap();
+        assert!((65536.0 * 8.0 / simulated_ns / gbps - 1.0).abs() < 0.02, "{options}: {found}");
+    }
+}
+
+/// The log of an all-reduce on servers of eight GPUs, from 32 bytes up in steps of four.
+fn log_of_servers(servers: u32, micros: &[f64]) -> String {
+    let ranks = (0..8 * servers).map(|it| format!("# Rank {it} Pid 17 on gpu{}\n", it / 8));
+    let rows = (0..).zip(micros).map(|(power, time)| {
+        let bytes = 32u64 << (2 * power);
+        let algbw = bytes as f64 / time / 1e3;
+        let busbw = algbw * (2.0 - 0.25 / f64::from(servers));
+        format!("{bytes} {} float sum -1 {time} {algbw:.2} {busbw:.2} 0\n", bytes / 4)
+    });
+    let header = "#  size  count  type  redop  root  time  algbw  busbw #wrong\n";
+    String::from_iter(ranks) + header + &String::from_iter(rows)
+}
+
+#[test]
+fn a_protocol_that_is_slow_on_a_rack_gets_its_own_latency() {
+    // These are the times of the third rack of docs/calibration.md.
+    let micros = [61.01, 61.26, 60.88, 60.17, 61.27, 75.12, 160.7, 557.0, 487.4, 560.9];
+    let test_dir = TestDir::with_scenario(&RACK.replace("100Gbps", "400Gbps"));
+    test_dir.write("two.log", log_of_servers(2, &micros));
+    test_dir.write("one.log", log_of_servers(1, &[20.0; 5]));
+    for (logs, own, other) in [
+        ("two.log", "nccl.ll128_start_latency", "nccl.ll128_network_step_latency"),
+        ("two.log one.log", "nccl.ll128_network_step_latency", "nccl.ll128_start_latency"),
+    ] {
+        let found = calibrated(&test_dir, logs);
+        assert!(fitted(&found, own).is_some() && fitted(&found, other).is_none(), "{found}");
+        let errors = errors(&found["tests"][0], "after_ns");
+        assert!(errors.iter().sum::<f64>() < 0.2 * errors.len() as f64, "{found}");
+    }
+
+    // Here the time grows with the size, so the rate is at fault and no latency may make up for it.
+    let micros = [30.0, 30.0, 30.0, 30.0, 34.0, 46.0, 95.0, 290.0, 1080.0, 4220.0];
+    test_dir.write("two.log", log_of_servers(2, &micros));
+    let settings = calibrated(&test_dir, "two.log")["settings"].to_string();
+    assert!(!settings.contains("ll128_") && !settings.contains("simple_"), "{settings}");
+}
+
+#[test]
 fn a_value_at_its_limit_is_not_written() {
     let test_dir = TestDir::with_scenario(RACK);
     test_dir.write("x.log", stream_log("", 9.0));

@@ -30,6 +30,46 @@ pub(super) fn mean_error(residuals: &[f64]) -> f64 {
 /// Returns the best value of each parameter that the data determine, searching from `starts`.
 pub(super) fn fit(starts: &[f64], residuals: &Residuals<'_>) -> Result<Vec<Option<f64>>, Error> {
     let free = determined(starts, residuals)?;
+    let values = search(starts, &free, residuals)?;
+    // Doubling a latency that is far too small changes nothing, so it is judged again where it begins to tell.
+    let raised = with_others_raised(starts, &values, residuals)?;
+    if raised == starts {
+        return Ok(values);
+    }
+    let wider = determined(&raised, residuals)?;
+    if wider.len() > free.len() { search(&raised, &wider, residuals) } else { Ok(values) }
+}
+
+/// Returns the `starts`, with each parameter that has none of the fitted `values` doubled for as long as that
+/// lowers the error.
+fn with_others_raised(
+    starts: &[f64],
+    values: &[Option<f64>],
+    residuals: &Residuals<'_>,
+) -> Result<Vec<f64>, Error> {
+    let (mut raised, mut values) = (starts.to_vec(), values.to_vec());
+    for at in Vec::from_iter((0..starts.len()).filter(|&at| values[at].is_none())) {
+        values[at] = Some(starts[at]);
+        let mut least = mean_error(&residuals(&values)?);
+        for _ in 0..MAX_STEPS / STEPS_PER_DOUBLING {
+            values[at] = Some(2.0 * raised[at]);
+            let error = mean_error(&residuals(&values)?);
+            if error > least - MIN_GAIN {
+                break;
+            }
+            (least, raised[at]) = (error, 2.0 * raised[at]);
+        }
+        values[at] = Some(raised[at]);
+    }
+    Ok(raised)
+}
+
+/// Returns the best values of the `free` parameters, which are given by their positions.
+fn search(
+    starts: &[f64],
+    free: &[usize],
+    residuals: &Residuals<'_>,
+) -> Result<Vec<Option<f64>>, Error> {
     let values_at = |place: &[i32]| {
         let factor = |at: usize| (f64::from(place[at]) / f64::from(STEPS_PER_DOUBLING)).exp2();
         Vec::from_iter(
@@ -41,7 +81,7 @@ pub(super) fn fit(starts: &[f64], residuals: &Residuals<'_>) -> Result<Vec<Optio
     let (mut least, mut best) = error_at(vec![0; starts.len()])?;
     let (mut step, mut tried) = (2 * STEPS_PER_DOUBLING, BTreeSet::new());
     while step > 0 {
-        let mut places = neighbours(&best, &free, step);
+        let mut places = neighbours(&best, free, step);
         places.retain(|place| tried.insert(place.clone()));
         let errors = places.into_par_iter().map(error_at).collect::<Result<Vec<_>, Error>>()?;
         match errors.into_iter().min_by(|a, b| a.0.total_cmp(&b.0)) {
@@ -105,5 +145,17 @@ mod tests {
             panic!()
         };
         assert!((latency - 9.0).abs() < 0.2 && (rate - 3.0).abs() < 0.05, "{latency}, {rate}");
+    }
+
+    #[test]
+    fn a_latency_is_found_from_a_start_that_is_too_small_to_have_an_effect() {
+        let fitted = |truth: f64| {
+            let residuals = |values: &[Option<f64>]| {
+                Ok(vec![((100.0 + values[0].unwrap_or(0.0)) / (100.0 + truth)).ln()])
+            };
+            fit(&[1.0], &residuals).unwrap()[0]
+        };
+        assert!(fitted(40.0).is_some_and(|it| (it - 40.0).abs() < 0.5));
+        assert_eq!(fitted(3.0), None);
     }
 }

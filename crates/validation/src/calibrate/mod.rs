@@ -117,7 +117,7 @@ fn fit_and_compare(scenario: &Scenario, files: &[PathBuf]) -> Result<Calibration
     }
     let determined = stages::fit_all(&rack, &points, &mut found)?;
     for parameter in
-        Parameter::ALL.iter().filter(|it| !determined.contains(it) && it.start(&rack).is_some())
+        Parameter::MAIN.iter().filter(|it| !determined.contains(it) && it.start(&rack).is_some())
     {
         found.undetermined.push(format!(
             "{}: measure {}.",
@@ -166,7 +166,7 @@ fn points_of<'a>(
         }
         _ => Path::AcrossNetwork,
     };
-    let mut points = Vec::new();
+    let (mut points, mut limited_by_depth) = (Vec::new(), None);
     for (position, (&bytes, times)) in test.times.iter().enumerate() {
         let work = if position < MIN_SIZES { 0.0 } else { rack.work(test, bytes)? };
         if work > MAX_WORK {
@@ -178,10 +178,20 @@ fn points_of<'a>(
             break;
         }
         let is_modelled = path != Path::Bandwidth || bytes >= MIN_STREAMED_BYTES;
-        let is_fitted = position % 2 == 0 && work <= MAX_FITTED_WORK && is_modelled;
         let measured_ns = times.iter().sum::<f64>() / times.len() as f64;
+        let mut is_fitted = position % 2 == 0 && work <= MAX_FITTED_WORK && is_modelled;
+        if is_fitted && rack.may_wait_for_send_queue(test, bytes, measured_ns)? {
+            (is_fitted, limited_by_depth) = (false, Some(Bytes(bytes)));
+        }
         points.push(Point { test, path, bytes, measured_ns, is_modelled, is_fitted });
     }
+    notes.extend(limited_by_depth.map(|size| {
+        format!(
+            "{}: up to {size}, this test may have had too few messages in flight to fill its path, so those sizes \
+             give no NIC's rate. Raise its TX depth (-t), its outstanding reads (-o), its QPs (-q) or its size.",
+            test.place
+        )
+    }));
     let large = match path {
         Path::InDomain => Path::LargeInDomain,
         Path::AcrossNetwork => Path::LargeAcrossNetwork,

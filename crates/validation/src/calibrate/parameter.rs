@@ -1,6 +1,6 @@
 //! The settings that a calibration may fit.
 
-use fabric_model::settings::NicSettings;
+use fabric_model::settings::{NicSettings, Protocol};
 use fabric_model::units::{Duration, Rate};
 
 use super::rack::Rack;
@@ -20,10 +20,13 @@ pub(super) enum Parameter {
     ScaleUpStepLatency,
     NetworkStepLatency,
     NicEfficiency,
+    StartLatencyOf(Protocol),
+    NetworkStepLatencyOf(Protocol),
 }
 
 impl Parameter {
-    pub const ALL: [Self; 6] = [
+    /// Those that the output lists if they were not fitted. A protocol's own latencies only refine them.
+    pub const MAIN: [Self; 6] = [
         Self::NicLatency,
         Self::StartLatency,
         Self::ScaleUpRate,
@@ -40,6 +43,12 @@ impl Parameter {
             Self::ScaleUpRate => &["servers.scale_up_rate"],
             Self::ScaleUpStepLatency => &["nccl.scale_up_step_latency"],
             Self::NetworkStepLatency => &["nccl.network_step_latency"],
+            Self::StartLatencyOf(Protocol::Ll) => &["nccl.ll_start_latency"],
+            Self::StartLatencyOf(Protocol::Ll128) => &["nccl.ll128_start_latency"],
+            Self::StartLatencyOf(Protocol::Simple) => &["nccl.simple_start_latency"],
+            Self::NetworkStepLatencyOf(Protocol::Ll) => &["nccl.ll_network_step_latency"],
+            Self::NetworkStepLatencyOf(Protocol::Ll128) => &["nccl.ll128_network_step_latency"],
+            Self::NetworkStepLatencyOf(Protocol::Simple) => &["nccl.simple_network_step_latency"],
         }
     }
 
@@ -50,12 +59,12 @@ impl Parameter {
             Self::NicEfficiency => {
                 "ib_write_bw with messages of 64 KiB and more, or nccl-tests across the network up to 1 GiB"
             }
-            Self::StartLatency => "nccl-tests from 8 bytes up",
+            Self::StartLatency | Self::StartLatencyOf(_) => "nccl-tests from 8 bytes up",
             Self::ScaleUpRate => "nccl-tests inside one server, up to 1 GiB",
             Self::ScaleUpStepLatency => {
                 "nccl-tests from 8 bytes up inside one server, on 2 GPUs and on all"
             }
-            Self::NetworkStepLatency => {
+            Self::NetworkStepLatency | Self::NetworkStepLatencyOf(_) => {
                 "nccl-tests from 8 bytes up, on two different numbers of servers"
             }
         }
@@ -79,6 +88,8 @@ impl Parameter {
             }
             Self::ScaleUpStepLatency => scale_up.map(|_| nanos(nccl.scale_up_step_latency, 1000.0)),
             Self::NetworkStepLatency => Some(nanos(nccl.network_step_latency, 5000.0)),
+            Self::StartLatencyOf(it) => Some(nanos(nccl.start_latency_of(it), 6600.0)),
+            Self::NetworkStepLatencyOf(it) => Some(nanos(nccl.network_step_latency_of(it), 5000.0)),
         }
     }
 

@@ -1,6 +1,6 @@
 //! The tables of perftest, such as those of `ib_write_lat` and `ib_write_bw`.
 
-use super::section::{Figure, Ports, Section, Test, TestKind, row_start};
+use super::section::{Figure, Ports, Section, SendQueue, Test, TestKind, row_start};
 use super::streams::Line;
 use crate::Error;
 
@@ -11,6 +11,9 @@ const UNITS: [(&str, f64); 3] =
 /// Each verb, and whether its latency is a whole round trip.
 const VERBS: [(&str, bool); 4] =
     [("read", true), ("atomic", true), ("write", false), ("send", false)];
+
+/// The `TX depth` of a bandwidth test whose log gives none, as a server's does not.
+const DEFAULT_TX_DEPTH: usize = 128;
 
 /// A row, and the table whose header explains it.
 struct Row<'a> {
@@ -77,13 +80,28 @@ pub(super) fn read(section: &Section<'_>) -> Result<Option<Test>, Error> {
             section.error("this table has no `t_typical`, `t_avg` or `BW average` in a known unit")
         );
     };
-    let qps = option(section, "Number of qps").and_then(|it| it.parse().ok()).unwrap_or(1).max(1);
+    let qps = count(section, "Number of qps").unwrap_or(1);
     let ports = match (option(section, "Dual-port"), option(section, "Device")) {
         (Some("ON"), _) => Ports::Dual,
         (_, Some(device)) if device.contains("bond") => Ports::Bonded,
         _ => Ports::Unstated,
     };
-    test(TestKind::Bandwidth { qps, ports }, &|row| row.interval(&heading, unit))
+    let kind = TestKind::Bandwidth { qps, ports, send_queue: send_queue(section) };
+    test(kind, &|row| row.interval(&heading, unit))
+}
+
+fn send_queue(section: &Section<'_>) -> SendQueue {
+    let depth = count(section, "TX depth").unwrap_or(DEFAULT_TX_DEPTH);
+    match count(section, "Outstand reads") {
+        // The NIC holds further reads back, and issues one as soon as another has been answered.
+        Some(reads) if reads < depth => SendQueue { depth: reads, batch: 1 },
+        _ => SendQueue { depth, batch: count(section, "CQ Moderation").unwrap_or(1).min(depth) },
+    }
+}
+
+/// Returns the value of an [`option`] that is a count above 0.
+fn count(section: &Section<'_>, name: &str) -> Option<usize> {
+    option(section, name)?.parse().ok().filter(|&it| it > 0)
 }
 
 /// Reads a line such as `Mtu : 4096[B]`.

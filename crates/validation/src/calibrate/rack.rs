@@ -4,12 +4,14 @@ use std::path::PathBuf;
 
 use fabric_measure::Traffic;
 use fabric_model::ids::NodeId;
+use fabric_model::settings::Protocol;
+use fabric_model::workload::LoadKind;
 use fabric_model::{Census, Fabric};
 use fabric_records::{MessageRow, Records, Status};
 use fabric_scenario::{Loader, Request, Resolved, Scenario};
 use toml::Table;
 
-use super::section::{Ports, Test, TestKind};
+use super::section::{Ports, SendQueue, Test, TestKind};
 use crate::Error;
 use crate::scratch::ScratchRun;
 
@@ -21,6 +23,9 @@ const FLOW_FILE: &str = "perftest.csv";
 
 /// A test of bandwidth is simulated with this many messages on each QP.
 const BURST: usize = 17;
+
+/// A real round trip may be this many times that of a scenario which has not been fitted yet.
+const ROUND_TRIP_DOUBT: f64 = 2.0;
 
 /// A message takes the simulator about as long as this many link transmissions.
 const WORK_OF_MESSAGE: f64 = 100.0;
@@ -88,7 +93,7 @@ impl Rack {
     /// Returns how many ports the sender of a bandwidth `test` has, and how many of them its QPs take. Any other
     /// test has one QP.
     fn ports(&self, test: &Test) -> Result<(usize, usize), Error> {
-        let TestKind::Bandwidth { qps, ports } = test.kind else { return Ok((1, 1)) };
+        let TestKind::Bandwidth { qps, ports, .. } = test.kind else { return Ok((1, 1)) };
         let own = Vec::from_iter(self.fabric.topology.nic_ports(self.hosts(test)?[0]));
         let exceeds_port = |(&bytes, times): (&u64, &Vec<f64>)| {
             times.iter().any(|nanos| bytes as f64 * 8e9 / nanos > own[0].cable.rate.as_bps())
@@ -154,6 +159,20 @@ impl Rack {
         Ok(census.link_transmissions + WORK_OF_MESSAGE * census.messages)
     }
 
+    /// Returns the protocol that NCCL chooses for one size of a `test`, if that follows NCCL's schedule.
+    pub fn protocol(
+        &self,
+        test: &Test,
+        bytes: u64,
+        sets: &[String],
+    ) -> Result<Option<Protocol>, Error> {
+        let fabric = self.load(test, bytes, sets)?.build(&self.label, self.seed)?.fabric;
+        Ok(fabric.loads.iter().find_map(|load| match &load.kind {
+            LoadKind::Collective(job) => job.plan(0).protocol(),
+            _ => None,
+        }))
+    }
+
     /// Simulates one size of a `test` with these assignments.
     pub fn run(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<ScratchRun, Error> {
         let run = ScratchRun::new(&self.load(test, bytes, sets)?, &self.label, self.seed)?;
@@ -168,28 +187,60 @@ impl Rack {
     /// Returns the nanoseconds that the `test` would report for one operation.
     pub fn time(&self, test: &Test, bytes: u64, sets: &[String]) -> Result<f64, Error> {
         let run = self.run(test, bytes, sets)?;
-        let ends = |end: fn(&MessageRow) -> Option<u64>| {
-            let mut ends = Vec::from_iter(
-                run.read::<MessageRow>()?.iter().map(|it| end(it).unwrap_or(0) as f64),
-            );
-            ends.sort_by(f64::total_cmp);
-            Ok::<_, Error>(ends)
-        };
-        let time = match test.kind {
+        Ok(match test.kind {
             TestKind::Collective(..) => {
                 let traffic = Traffic::of(&run.summary, &Records::read(&run)?, None)?;
                 let mut all = traffic.collectives.values().flat_map(|sizes| sizes.values());
                 all.find_map(|it| it.time.mean()).expect("the run finished its collective").0
             }
-            TestKind::Latency { is_round_trip: true } => ends(|it| it.acked_ns)?[0],
-            TestKind::Latency { is_round_trip: false } => ends(|it| it.delivered_ns)?[0],
-            TestKind::Bandwidth { .. } => {
-                // The first message of each QP only starts the clock.
-                let ends = ends(|it| it.delivered_ns)?;
-                let (count, qps) = (ends.len(), ends.len() / BURST);
-                (ends[count - 1] - ends[qps - 1]).max(1.0) / (count - qps) as f64
+            TestKind::Latency { is_round_trip: true } => ends(&run, |it| it.acked_ns)?[0],
+            TestKind::Latency { is_round_trip: false } => ends(&run, |it| it.delivered_ns)?[0],
+            TestKind::Bandwidth { qps, send_queue, .. } => {
+                let Stream { by_rate_ns, by_depth_ns } = Stream::of(&run, qps, send_queue, 1.0)?;
+                by_rate_ns.max(by_depth_ns)
             }
-        };
-        Ok(time)
+        })
     }
+
+    /// Returns whether the send queues of a bandwidth `test` would keep its messages over `measured_ns`
+    /// apart, on a path [`ROUND_TRIP_DOUBT`] times as long as the scenario's.
+    pub fn may_wait_for_send_queue(
+        &self,
+        test: &Test,
+        bytes: u64,
+        measured_ns: f64,
+    ) -> Result<bool, Error> {
+        let TestKind::Bandwidth { qps, send_queue, .. } = test.kind else { return Ok(false) };
+        let run = self.run(test, bytes, &[])?;
+        Ok(Stream::of(&run, qps, send_queue, ROUND_TRIP_DOUBT)?.by_depth_ns > measured_ns)
+    }
+}
+
+/// The least nanoseconds between the messages of a bandwidth test, by each of its two limits.
+struct Stream {
+    by_rate_ns: f64,
+    by_depth_ns: f64,
+}
+
+impl Stream {
+    /// Works them out from a `run` of one burst, for a test that has this many `qps`, each with such a `queue`.
+    /// The round trip is taken `stretch` times.
+    fn of(run: &ScratchRun, qps: usize, queue: SendQueue, stretch: f64) -> Result<Self, Error> {
+        // The first message of each simulated QP only starts the clock.
+        let deliveries = ends(run, |it| it.delivered_ns)?;
+        let (count, firsts) = (deliveries.len(), deliveries.len() / BURST);
+        let by_rate_ns =
+            (deliveries[count - 1] - deliveries[firsts - 1]).max(1.0) / (count - firsts) as f64;
+        let (round_trip_ns, qps) = (stretch * ends(run, |it| it.acked_ns)?[0], qps as f64);
+        let by_depth_ns = queue.least_interval_ns(round_trip_ns, by_rate_ns * qps) / qps;
+        Ok(Self { by_rate_ns, by_depth_ns })
+    }
+}
+
+/// Returns the `end` of each message of a `run`, earliest first.
+fn ends(run: &ScratchRun, end: fn(&MessageRow) -> Option<u64>) -> Result<Vec<f64>, Error> {
+    let mut ends =
+        Vec::from_iter(run.read::<MessageRow>()?.iter().map(|it| end(it).unwrap_or(0) as f64));
+    ends.sort_by(f64::total_cmp);
+    Ok(ends)
 }

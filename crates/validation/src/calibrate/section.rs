@@ -34,7 +34,28 @@ pub(super) enum TestKind {
     Bandwidth {
         qps: usize,
         ports: Ports,
+        send_queue: SendQueue,
     },
+}
+
+/// What a bandwidth test keeps in flight on each QP.
+#[derive(Debug, Clone, Copy, PartialEq)]
+pub(super) struct SendQueue {
+    /// The most messages that may be outstanding.
+    pub depth: usize,
+    /// How many messages share one completion, and so leave the queue together. It is from 1 to `depth`.
+    pub batch: usize,
+}
+
+impl SendQueue {
+    /// Returns the least mean time between the messages of one QP, if a message takes `round_trip_ns` from its
+    /// post to its completion, and messages that are posted together complete `spacing_ns` apart.
+    pub fn least_interval_ns(self, round_trip_ns: f64, spacing_ns: f64) -> f64 {
+        // The start of the last batch fits into the queue early, and a completion lets the rest of it in.
+        let Self { depth, batch } = self;
+        let (whole_batches, rest) = (depth / batch, batch - depth % batch);
+        (round_trip_ns + (rest - 1) as f64 * spacing_ns) / (whole_batches * batch) as f64
+    }
 }
 
 /// What the log of a bandwidth test says about the ports of its NIC.

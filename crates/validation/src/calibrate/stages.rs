@@ -1,6 +1,6 @@
 //! Fits the parameters a few at a time, each to the sizes that it limits.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rayon::prelude::*;
 
@@ -56,15 +56,59 @@ fn fit_others(
         let mut open =
             Vec::from_iter(parameters.iter().copied().filter(|it| !determined.contains(it)));
         // One collective on one set of ranks shows only the sum of its start and its steps.
-        if own.iter().all(|it| it.test.kind == own[0].test.kind) {
+        if are_of_one_kind(&own) {
             open.retain(|it| !matches!(it, ScaleUpStepLatency | NetworkStepLatency));
         }
         let fits_latencies = matches!(path, Path::Latency | Path::InDomain | Path::AcrossNetwork);
         if !open.is_empty() && own.iter().any(|it| !fits_latencies || it.bytes <= MAX_SMALL_BYTES) {
             determined.extend(fit_stage(rack, &own, &open, found)?);
         }
+        match path {
+            Path::LargeInDomain => fit_protocols(rack, points, Path::InDomain, found)?,
+            Path::AcrossNetwork => fit_protocols(rack, points, path, found)?,
+            _ => {}
+        }
     }
     Ok(determined)
+}
+
+/// Gives each of NCCL's protocols its own latencies, from the sizes on this `path` that it carries.
+fn fit_protocols(
+    rack: &Rack,
+    points: &[Point<'_>],
+    path: Path,
+    found: &mut Calibration,
+) -> Result<(), Error> {
+    let mut by_protocol = BTreeMap::<_, Vec<_>>::new();
+    for it in points.iter().filter(|it| it.path == path && it.is_fitted && is_mostly_latency(it)) {
+        if let Some(protocol) = rack.protocol(it.test, it.bytes, &found.settings)? {
+            by_protocol.entry(protocol).or_default().push(it);
+        }
+    }
+    // A test inside a domain has shown what it takes to start, so the rest is in the network's steps.
+    let knows_start =
+        path == Path::AcrossNetwork && points.iter().any(|it| it.path == Path::InDomain);
+    for (protocol, own) in by_protocol {
+        let shows_steps = path == Path::AcrossNetwork && (knows_start || !are_of_one_kind(&own));
+        let start = (!knows_start).then_some(StartLatencyOf(protocol));
+        let step = shows_steps.then_some(NetworkStepLatencyOf(protocol));
+        fit_stage(rack, &own, &Vec::from_iter(start.into_iter().chain(step)), found)?;
+    }
+    Ok(())
+}
+
+fn are_of_one_kind(points: &[&Point<'_>]) -> bool {
+    points.iter().all(|it| it.test.kind == points[0].test.kind)
+}
+
+/// Returns whether the bytes of a `point` would take under half of its time at the best rate that its test
+/// reached. A latency that was fitted to any other point would make up for a wrong rate.
+fn is_mostly_latency(point: &Point<'_>) -> bool {
+    point.test.times.iter().any(|(&bytes, times)| {
+        times
+            .iter()
+            .any(|nanos| 2.0 * point.bytes as f64 * nanos < bytes as f64 * point.measured_ns)
+    })
 }
 
 /// Does as [`fit_all`] for some `parameters`, and for `points` that are all of one path.

@@ -3,7 +3,7 @@
 use fabric_model::workload::Operation::{self, *};
 
 use super::logs::Logs;
-use super::section::{Ports, TestKind};
+use super::section::{Ports, SendQueue, TestKind};
 
 const SIZES: [(u64, f64); 3] = [(64, 20.0), (1 << 20, 40.0), (1 << 28, 2000.0)];
 const LATENCY: &str =
@@ -168,7 +168,8 @@ fn any_launchers_labels_are_removed_and_keep_its_processes_apart() {
 
 #[test]
 fn a_client_and_its_server_may_share_a_log_but_two_other_tests_may_not() {
-    let kind = TestKind::Bandwidth { qps: 4, ports: Ports::Dual };
+    let send_queue = SendQueue { depth: 128, batch: 1 };
+    let kind = TestKind::Bandwidth { qps: 4, ports: Ports::Dual, send_queue };
     let logs = read("x.log", &interleaved(STREAM, STREAM));
     assert!(logs.tests.len() == 1 && logs.tests[0].kind == kind && logs.notes.is_empty());
     assert_eq!((&logs.tests[0].times[&100_000], logs.mtus), (&vec![10_000.0; 2], [1024].into()));
