@@ -51,3 +51,17 @@ An all-to-all of 64 MiB on 32 hosts under HPCC ran four times in each run below.
 
 Without turns, each step visits every QP that is busy. So the fluid engine is now no faster than packets on a small, dense all-to-all under telemetry.
 We accepted that because a wrong answer comes first, and such a run takes seconds. A model of the queues within a step would cost less, and would also mend large runs, which keep the error. It was not tried.
+
+## Campaigns
+
+The method is that of [journal 530](530-gaps.md), and the builds had both changes. The last two rows have only schemes that read telemetry, and the plain one includes the three scenarios that got worse.
+
+| Scenarios | Run | Sure marks contradicted, fluid and sampled | Intervals that miss |
+|---|--:|---|---|
+| 960001 on | 116 | 0 of 165, 0 of 1,320 | None |
+| Plain, 966001 on | 99 | 0 of 149, 0 of 1,395 | None |
+| 963001 on | 93 | 0 of 168, 0 of 1,011 | 1 and 3 of 1,575 |
+
+Those misses are new, and are not traced. Under `powertcp` with slow receivers, the `slowdown_p99` of 963237 went from 2.7 to 3.3, where packets give 1.5. Under `hpcc-pint`, the exposed communication of 963266 went from 7.8 to 8.3 ms, where packets give 6.8.
+
+`validate fluid --seed 1001 --halls 0` had no contradicted mark. Two sampled intervals missed, in scenarios 1034 and 1035, exactly as they did before. The halls were not run, and no run with long steps by default has tested its solos.
