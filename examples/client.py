@@ -12,6 +12,7 @@ The NIC's address may stand in for both, with the token in FABRIC_BENCH_TOKEN or
         print(message.src, message.payload)
 
 Both carry on across a NIC's restart, and neither repeats a message. A Client is for one thread.
+The NIC must prove that it knows the token, and all that follows is under TLS.
 docs/client-protocol.md describes the protocol.
 """
 
@@ -24,12 +25,15 @@ import os
 import re
 import selectors
 import socket
+import ssl
 import struct
 import sys
 import time
 import uuid
 import weakref
 import zlib
+from collections.abc import Callable
+from typing import Any
 
 Message = collections.namedtuple("Message", "position src priority sequence key payload")
 
@@ -79,11 +83,45 @@ class WatchedSocket(io.RawIOBase):
                         self.on_silence(self)
 
 
+class EncryptedSocket(io.RawIOBase):
+    """TLS over a watched socket, with the holder of this certificate and nobody else."""
+
+    CHUNK_BYTES = 1 << 16
+
+    def __init__(self, watched: WatchedSocket, certificate: bytes) -> None:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        context.load_verify_locations(cadata=certificate)
+        self.watched, self.records = watched, memoryview(bytearray(self.CHUNK_BYTES))
+        self.incoming, self.outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
+        self.tls = context.wrap_bio(self.incoming, self.outgoing, server_hostname="fabric-bench")
+        self._persist(self.tls.do_handshake)
+
+    def readable(self) -> bool:
+        return True
+
+    def readinto(self, buffer: Any) -> int:
+        return self._persist(self.tls.read, len(buffer), buffer)
+
+    def sendall(self, data: bytes) -> None:
+        for start in range(0, len(data), self.CHUNK_BYTES):
+            self.tls.write(data[start : start + self.CHUNK_BYTES])
+            self.watched.sendall(self.outgoing.read())
+
+    def _persist(self, call: Callable[..., Any], *args: object) -> Any:
+        while True:
+            try:
+                return call(*args)
+            except ssl.SSLWantReadError:
+                self.watched.sendall(self.outgoing.read())
+                if not (count := self.watched.readinto(self.records)):
+                    raise ConnectionError("the NIC has gone") from None
+                self.incoming.write(self.records[:count])
+
+
 class Connection:
     """Lines and payloads. OSError means that the connection is lost.
 
-    Another fabric may have taken over the address, so give `fabric_id` and `host` if you know them. With both,
-    the token is not sent, and whoever listens there must prove that they know it.
+    Another fabric may have taken over the address, so give `fabric_id` and `host` if you know them.
     """
 
     def __init__(self, address, token=None, on_silence=None, fabric_id=None, host=None):
@@ -100,27 +138,41 @@ class Connection:
         for option in ("TCP_KEEPIDLE", "TCP_KEEPINTVL"):
             if hasattr(socket, option):
                 self.socket.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), 3)
-        self.watched = WatchedSocket(self.socket)
+        self.writer = self.watched = WatchedSocket(self.socket)
         self.reader = io.BufferedReader(self.watched)
-        nonce = os.urandom(16).hex() if token and fabric_id and host is not None else None
-        version = ("2" if nonce else "1") + (f"@{fabric_id}" if fabric_id else "")
-        self.write(f"hello {version} {nonce or token or ''}")
-        if (words := self.read())[0] not in ("welcome", "challenge"):
-            raise ConnectionError("that is not a NIC")
-        if host is not None and words[1] != str(host):
-            raise Refused(f"the NIC at {address} serves host {words[1]}, and not host {host}")
-        if nonce:
-            texts = (f"{role} {host} {nonce} {words[-1]}".encode() for role in ("client", "nic"))
-            ours, theirs = (hmac.digest(token.encode().rstrip(), text, "sha256").hex() for text in texts)
-            self.write(f"proof {ours}")
-            if not hmac.compare_digest(self.read()[-1].encode(), theirs.encode()):
-                raise Refused(f"the NIC at {address} cannot prove that it knows the token")
+        token = (token or "").encode().rstrip().decode()
+        certificate = self._exchange_proofs(address, token, fabric_id, host)
+        # Anyone on the path could have added to the clear text, so what was read ahead is dropped.
+        self.reader.detach()
+        self.writer = EncryptedSocket(self.watched, certificate)
+        self.reader = io.BufferedReader(self.writer)
+        self.write(f"hello 1 {token}")
+        self.read()
         self.watched.on_silence = on_silence
         self.socket.setblocking(on_silence is None)
 
+    def _exchange_proofs(self, address: str, token: str, fabric_id: "str | None", host: "int | None") -> bytes:
+        """Returns the NIC's certificate, once it has proved that it knows the token."""
+        nonce = os.urandom(16).hex()
+        self.write(f"hello 3@{fabric_id} {nonce}" if fabric_id else f"hello 3 {nonce}")
+        if (challenge := self.read())[0] != "challenge" or len(challenge) != 3:
+            raise ConnectionError("that is not a NIC")
+        if host is not None and challenge[1] != str(host):
+            raise Refused(f"the NIC at {address} serves host {challenge[1]}, and not host {host}")
+
+        def proof(role: str) -> str:
+            text = f"{role} {challenge[1]} {nonce} {challenge[2]}"
+            return hmac.digest(token.encode(), text.encode(), "sha256").hex()
+
+        self.write(f"proof {proof('tls-client')}")
+        words = self.read()
+        if len(words) != 3 or not hmac.compare_digest(words[2].encode(), proof(f"tls-nic {words[1]}").encode()):
+            raise Refused(f"the NIC at {address} cannot prove that it knows the token")
+        return bytes.fromhex(words[1])
+
     def write(self, line, payload=b""):
         try:
-            self.watched.sendall(line.encode() + b"\n" + payload)
+            self.writer.sendall(line.encode() + b"\n" + payload)
         except ConnectionError:
             # A NIC that says "error" hangs up at once. Reading raises that error, if there is one.
             while True:
@@ -178,9 +230,7 @@ class Client:
             time.sleep(0.1)
         for node in fabric["nodes"]:
             if node["client"] and str(host) in (str(node["id"]), node.get("name")):
-                # Given both ids, a client asks for a proof that the NICs of earlier builds cannot give.
-                known_host = node["id"] if fabric.get("proves_token") or "id" not in fabric else None
-                return cls(node["client"], fabric["token"], patience, fabric.get("id"), known_host)
+                return cls(node["client"], fabric["token"], patience, fabric.get("id"), node["id"])
         raise Refused(f"the fabric in {folder} has no host {host}")
 
     def send(self, dst, payload, priority=3, key=None):

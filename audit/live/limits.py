@@ -16,7 +16,7 @@ from .bulk import Reader, Writer
 from .clients import Clients
 from .fabric import TOKEN, Fabric
 from .faults import Stage, lose_power
-from .protocol import Connection, dial
+from .protocol import Connection, dial, dial_with_tls
 
 MIB = 1 << 20
 # Fast enough to fill 128 MiB in seconds.
@@ -143,7 +143,7 @@ def say_too_much_or_too_little(stage):
     stage.fabric.restart(0)
     for what, request in requests.items():
         heard, has_hung_up = b"", True
-        with dial(address(stage, 0)) as nic:
+        with dial_with_tls(address(stage, 0), TOKEN) as nic:
             nic.sendall(request.encode())
             try:
                 while more := nic.recv(4096):

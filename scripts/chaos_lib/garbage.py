@@ -2,6 +2,9 @@
 
 import contextlib
 import socket
+import time
+
+from client import Connection
 
 from .fabric import Broken
 
@@ -27,6 +30,29 @@ def expect_hang_up(address, nonsense):
             raise Broken(f"{address} did not hang up on {nonsense[:40]!r}") from None
 
 
+def greet(address: str, token: str) -> Connection:
+    """Returns a connection that the NIC has welcomed. A busy NIC can miss the client's own time limit."""
+    deadline = time.monotonic() + PATIENCE_SECONDS
+    while True:
+        try:
+            connection = Connection(address, token)
+        except TimeoutError:
+            if time.monotonic() > deadline:
+                raise Broken(f"{address} did not welcome a client") from None
+        else:
+            connection.socket.settimeout(PATIENCE_SECONDS)
+            return connection
+
+
+def expect_hang_up_after_welcome(address: str, token: str, nonsense: bytes) -> None:
+    try:
+        with contextlib.suppress(ConnectionError), contextlib.closing(greet(address, token)) as connection:
+            connection.writer.sendall(nonsense)
+            connection.reader.read()
+    except TimeoutError:
+        raise Broken(f"{address} did not hang up on {nonsense[:40]!r}") from None
+
+
 def pelt(status, token, random):
     """Sends garbage to each socket of a node, which must hang up on it."""
     anywhere = [random.randbytes(100_000), b"\xff" * 2000, bytes(2000), b"GET / HTTP/1.1\r\n\r\n"]
@@ -37,12 +63,11 @@ def pelt(status, token, random):
             for nonsense in anywhere:
                 expect_hang_up(address, nonsense)
     if status["client"]:
-        hello = f"hello 1 {token or ''}\n".encode()
         for nonsense in [*anywhere, b"send huge 0 3 99999999999999999999\n", b"ack -1\n"]:
-            expect_hang_up(status["client"], hello + nonsense)
+            expect_hang_up_after_welcome(status["client"], token, nonsense)
         # Neither may be delivered, and the judge would see it if one were.
         dst = int(status["id"] == 0)
-        if token:
-            expect_hang_up(status["client"], f"hello 1 wrong\nsend forged {dst} 3 1\nx".encode())
-        with dial(status["client"]) as connection:
-            connection.sendall(hello + f"send torn {dst} 3 100\nhalf of it".encode())
+        for hello in ("hello 1 wrong", "hello 3 nonce\nproof wrong"):
+            expect_hang_up(status["client"], f"{hello}\nsend forged {dst} 3 1\nx".encode())
+        with contextlib.closing(greet(status["client"], token)) as connection:
+            connection.write(f"send torn {dst} 3 100", b"half of it")

@@ -70,6 +70,12 @@ impl Layout {
         self.homes.get(id.index()) == Some(&self.this_machine)
     }
 
+    /// Whether a node has this machine's address, so that its connections to ours cross no network.
+    pub fn has_our_address(&self, id: NodeId) -> bool {
+        let own = self.machines[self.this_machine];
+        self.homes.get(id.index()).is_some_and(|&home| self.machines[home] == own)
+    }
+
     /// Where its neighbours reach a node.
     pub fn link_address(&self, id: NodeId) -> SocketAddr {
         (self.machines[self.homes[id.index()]], self.base_port + id.0 as u16).into()

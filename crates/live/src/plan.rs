@@ -168,8 +168,6 @@ impl Plan {
         if plan.token.is_none() {
             plan.token = Some(token::choose(&plan.layout, asked.token.as_deref())?);
             plan.write(folder, asked.build)?;
-        } else if !promises_proof(folder) {
-            plan.write_directory(folder)?;
         }
         Ok(plan)
     }
@@ -467,16 +465,6 @@ impl Plan {
 
     /// Returns what clients need to know.
     pub(crate) fn directory(&self) -> String {
-        self.directory_with(true)
-    }
-
-    /// Returns what clients need to know between the upgrade of `folder` and the next `up`. Other machines may
-    /// still run a build whose NICs cannot prove the token.
-    pub(crate) fn directory_after_upgrade(&self, folder: &Folder) -> String {
-        self.directory_with(self.layout.machines.len() == 1 || promises_proof(folder))
-    }
-
-    fn directory_with(&self, proves_token: bool) -> String {
         let node = |id: NodeId| {
             let (link, client) = (self.layout.link_address(id), self.client_address(id));
             let machine = self.layout.homes[id.index()];
@@ -495,18 +483,11 @@ impl Plan {
         let directory = json!({
             "id": id,
             "token": self.token,
-            "proves_token": proves_token,
             "has_given_names": self.fabric.topology.has_given_names(),
             "nodes": nodes,
         });
         format!("{directory:#}\n")
     }
-}
-
-/// Whether clients that are given `folder` are told that its fabric's NICs prove the token.
-fn promises_proof(folder: &Folder) -> bool {
-    let listed = fs::read(folder.path(DIRECTORY)).unwrap_or_default();
-    serde_json::from_slice::<serde_json::Value>(&listed).is_ok_and(|it| it["proves_token"] == true)
 }
 
 impl Origin {

@@ -4,6 +4,7 @@ use std::io::{self, BufRead, Write};
 
 use crate::Endpoint;
 use crate::journal::{Journal, Owner};
+pub use crate::protocol::greeting::Greeter;
 use crate::protocol::{Reply, Request};
 pub use crate::replication::{BackupRequest, BackupResponse};
 pub use crate::state::DurableState;

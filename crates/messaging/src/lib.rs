@@ -65,8 +65,8 @@ pub struct Config {
     pub resend_after_ns: u64,
     /// How long, in simulated time, a message waits on a stream that gets nowhere before it fails.
     pub give_up_after_ns: u64,
-    /// What a client must say to be served.
-    pub token: Option<String>,
+    /// What a client must know to be served.
+    pub token: String,
 }
 
 /// Bytes for the fabric to carry to another host's endpoint.

@@ -1,14 +1,15 @@
 //! Both ends of `docs/client-protocol.md`. The input is what the other end says.
 
-use std::io::{self, Write};
+use std::io::{self, BufReader, Write};
 use std::net::{Shutdown, TcpListener};
 use std::sync::{LazyLock, Mutex};
 use std::thread;
 use std::time::Duration;
 
 use fabric_messaging::client::{Nic, Receiver, Sender};
-use fabric_messaging::fuzzing::{read_hello, read_reply, read_request, write_reply};
+use fabric_messaging::fuzzing::{Greeter, read_hello, read_reply, read_request, write_reply};
 use fabric_messaging::protocol::{Outgoing, Reply};
+use fabric_tls::Stream;
 
 use super::endpoints::Pair;
 use super::forger::Forger;
@@ -34,7 +35,8 @@ pub const CLIENT: Target = Target {
 const REQUESTS: &str = "hello 1 token\nsend a 1 3 2\nhi\nsend b 2 0 0\nsend a 1 3 2\nhistatus a\n\
     recv\nsend c 9 3 0\nack 1\n|hello 1\nrecv 0\nsend a 0 7 1\nxstatus b\nack 1\nrecv 0\n";
 
-const REPLIES: [&str; 2] = [
+const REPLIES: [&str; 3] = [
+    "challenge 0 00\ncertificate 3082 00\n",
     "welcome 0\naccepted 0 0\nstatus 0 pending\ndelivered 0 0\nrefused 1 why not\nfailed 2 1\n",
     "welcome 1\nreceiving 0\nmessage 1 0 3 0 a d8932aac 2\nhimessage 2 0 3 1 b 00000000 0\nacked 2\n",
 ];
@@ -95,10 +97,16 @@ fn client(input: &[u8]) {
     }
 }
 
-/// Says `input`, and then nonsense for as long as anyone listens, so that nobody calls again.
+/// Says `input`, and then nonsense for as long as anyone listens, so that nobody calls again. No input
+/// can hold a proof, so one that begins with a welcome is said under TLS, after a true greeting.
 fn say(listener: &TcpListener, input: &[u8]) -> io::Result<()> {
-    let (mut socket, _) = listener.accept()?;
-    socket.write_all(input)?;
-    while socket.write_all(&[b'x'; 1 << 16]).is_ok() {}
-    socket.shutdown(Shutdown::Both)
+    static GREETER: LazyLock<Greeter> = LazyLock::new(|| Greeter::new(0, 0, "").unwrap());
+    let mut stream = &Stream::from(listener.accept()?.0);
+    stream.socket().set_nodelay(true)?;
+    if input.starts_with(b"welcome") {
+        GREETER.admit(&mut BufReader::new(stream))?;
+    }
+    stream.write_all(input)?;
+    while stream.write_all(&[b'x'; 1 << 16]).is_ok() {}
+    stream.socket().shutdown(Shutdown::Both)
 }

@@ -35,7 +35,7 @@ pub fn config(host: u32, dir: &Path) -> Config {
         fabric_id: 7,
         resend_after_ns: 3 * ROUND_NS,
         give_up_after_ns: 8 * ROUND_NS,
-        token: None,
+        token: String::new(),
     }
 }
 

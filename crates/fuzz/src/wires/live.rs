@@ -89,14 +89,14 @@ impl Planned {
     }
 }
 
-/// The hosts' machine takes the forger's address for the switch's.
+/// The hosts' machine takes the forger's address for the switch's. The switch takes the hosts to have its own
+/// address, so it starts no TLS, under which the forger could change only ciphertext.
 fn links(input: &[u8]) {
     static SET: LazyLock<([Ipv4Addr; 2], TcpListener, [Planned; 2])> = LazyLock::new(|| {
         let [of_switch, of_hosts, of_forger] = [(); 3].map(|()| address());
         let listener = TcpListener::bind((of_forger, BASE_PORT + SWITCH)).unwrap();
         listener.set_nonblocking(true).unwrap();
-        let plans =
-            [Planned::new(&[of_switch, of_hosts], 0), Planned::new(&[of_forger, of_hosts], 1)];
+        let plans = [Planned::new(&[of_switch; 2], 0), Planned::new(&[of_forger, of_hosts], 1)];
         ([of_switch, of_hosts], listener, plans)
     });
     let &([of_switch, of_hosts], ref listener, ref plans) = &*SET;

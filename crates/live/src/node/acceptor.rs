@@ -9,11 +9,14 @@ use anyhow::{Context, Result};
 use fabric_messaging::PeerEvidence;
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
+use fabric_tls::ServerKey;
 use rustix::event::{PollFd, PollFlags};
 
 use super::credentials::Key;
 use super::wire::{Message, Proof, Socket, protocol_error};
 use crate::folder::Folder;
+use crate::layout::Layout;
+use crate::plan::{Identity, Plan};
 
 /// How many unauthenticated connections are kept, beyond one for each neighbour. When there are
 /// more, the oldest are closed.
@@ -26,7 +29,12 @@ pub(super) struct Acceptor {
     /// The nodes of the machine that chooses the fabric's id, while this machine has none.
     pub choosers: Vec<NodeId>,
     node: NodeId,
+    layout: Layout,
+    identity: Identity,
     key: Key,
+    founding_key: Key,
+    /// For TLS with the callers on other machines.
+    server_key: ServerKey,
     /// How many neighbours dial us.
     expected: usize,
     listener: TcpListener,
@@ -35,8 +43,17 @@ pub(super) struct Acceptor {
 
 struct Caller {
     socket: Socket,
-    /// Who it says it is, and what would prove that.
-    claim: Option<(NodeId, Proof)>,
+    claim: Option<Claim>,
+}
+
+/// Who a caller says it is.
+#[derive(Clone, Copy)]
+struct Claim {
+    id: NodeId,
+    /// What would prove that.
+    proof: Proof,
+    /// Whether it has the key for founding, with which it may only ask for the fabric's id.
+    is_founding: bool,
 }
 
 /// A connection from a node that has proved that it knows the token.
@@ -68,20 +85,18 @@ pub(super) fn listen(address: SocketAddr) -> Result<TcpListener> {
 }
 
 impl Acceptor {
-    pub fn open(
-        folder: &Folder,
-        address: SocketAddr,
-        node: NodeId,
-        key: Key,
-        expected: usize,
-    ) -> Result<Self> {
-        let listener = listen(address)?;
+    pub fn open(folder: &Folder, plan: &Plan, node: NodeId, expected: usize) -> Result<Self> {
+        let listener = listen(plan.layout.listening_address(plan.layout.link_address(node)))?;
         listener.set_nonblocking(true)?;
         Ok(Self {
             folder: folder.clone(),
             choosers: Vec::new(),
             node,
-            key,
+            layout: plan.layout.clone(),
+            identity: plan.identity(),
+            key: Key::of(plan),
+            founding_key: Key::for_founding(plan),
+            server_key: ServerKey::draw()?,
             expected,
             listener,
             callers: VecDeque::new(),
@@ -127,43 +142,56 @@ impl Acceptor {
     ) -> io::Result<Option<(NodeId, Purpose)>> {
         socket.fill(scratch, uptime)?;
         while let Some(message) = socket.take()? {
-            match (message, *claim) {
-                (Message::Hello { from, nonce, hello_proof }, None)
-                    if hello_proof == self.key.hello_proof(from, self.node, nonce) =>
-                {
-                    let nonces = [nonce, crate::random()];
-                    let proof = self.key.proof(self.node, from, nonces);
-                    socket.put(&Message::Challenge { nonce: nonces[1], proof });
-                    *claim = Some((from, self.key.proof(from, self.node, nonces)));
-                }
-                (Message::Join { proof, earliest }, Some((id, wanted)))
-                    if proof == wanted && id < self.node =>
-                {
+            let Some(Claim { id, proof: wanted, is_founding }) = *claim else {
+                *claim = Some(self.challenge(socket, message)?);
+                continue;
+            };
+            match (message, is_founding) {
+                (Message::Join { proof, earliest }, false) if proof == wanted && id < self.node => {
                     (socket.is_trusted, socket.heard_at) = (true, uptime);
                     return Ok(Some((id, Purpose::Join { earliest })));
                 }
-                (Message::Replicate { proof }, Some((id, wanted))) if proof == wanted => {
+                (Message::Replicate { proof }, false) if proof == wanted => {
                     socket.put(&Message::Replicate { proof });
                     socket.flush()?;
                     return Ok(Some((id, Purpose::Replicate)));
                 }
-                (Message::Compare { proof, evidence }, Some((id, wanted))) if proof == wanted => {
+                (Message::Compare { proof, evidence }, false) if proof == wanted => {
                     return Ok(Some((id, Purpose::Compare(evidence))));
                 }
-                (Message::AskIdentity { from, nonce, proof }, None)
-                    if proof == self.key.identity_proof(from, self.node, nonce, None) =>
-                {
-                    if self.choosers.contains(&from) {
-                        self.folder.mark_asked_for_id().map_err(io::Error::other)?;
-                    }
-                    let is_under_way = self.folder.is_under_way();
-                    socket.put(&self.key.tell_identity(self.node, from, nonce, is_under_way));
-                    socket.flush()?;
+                (Message::AskIdentity { proof }, true) if proof == wanted => {
+                    self.tell_identity(socket, id)?;
                     return Err(io::ErrorKind::ConnectionAborted.into());
                 }
                 _ => return Err(protocol_error("it is no neighbour")),
             }
         }
         socket.flush().map(|()| None)
+    }
+
+    /// Answers a caller's first `message`, if that is a hello from someone who has known the token.
+    fn challenge(&self, socket: &mut Socket, message: Message) -> io::Result<Claim> {
+        let Message::Hello { from, nonce, hello_proof } = message else {
+            return Err(protocol_error("it has not said hello"));
+        };
+        let ends = [from, self.node];
+        let mut keys = [(self.key, false), (self.founding_key, true)].into_iter();
+        let (key, is_founding) = keys
+            .find(|(key, _)| key.hello_proof(ends, nonce) == hello_proof)
+            .ok_or_else(|| protocol_error("it is no neighbour"))?;
+        let server_key = (!self.layout.has_our_address(from)).then_some(&self.server_key);
+        let proof = key.challenge(socket, (ends, nonce), server_key)?;
+        Ok(Claim { id: from, proof, is_founding })
+    }
+
+    fn tell_identity(&self, socket: &mut Socket, caller: NodeId) -> io::Result<()> {
+        if self.choosers.contains(&caller) {
+            self.folder.mark_asked_for_id().map_err(io::Error::other)?;
+        }
+        socket.put(&Message::Identity(match self.identity {
+            Identity::Agreed(id) if self.folder.is_under_way() => Identity::UnderWay(id),
+            identity => identity,
+        }));
+        socket.flush()
     }
 }

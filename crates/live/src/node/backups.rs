@@ -2,16 +2,17 @@
 //!
 //! These connections are not cables of the fabric. They go straight from process to process, so
 //! replication takes none of the modelled bandwidth and is not held up by pauses. They use the same
-//! port and the same proof of the token as neighbours do.
+//! port, the same proof of the token and the same TLS as neighbours do.
 
 use std::io;
-use std::net::{SocketAddr, TcpStream};
+use std::net::SocketAddr;
 use std::path::Path;
 use std::sync::Arc;
 use std::time::{Duration as WallTime, Instant};
 
 use fabric_messaging::{BackupStore, Dialer};
 use fabric_model::ids::NodeId;
+use fabric_tls::Stream;
 use rustix::event::{Timespec, poll};
 
 use super::credentials::Key;
@@ -41,13 +42,13 @@ impl<'a> Backups<'a> {
     }
 
     /// Serves a caller that has proved that it knows the token, if this node is its backup.
-    pub fn serve(&mut self, host: NodeId, socket: TcpStream) {
+    pub fn serve(&mut self, host: NodeId, stream: Stream) {
         let is_node = host.index() < self.plan.fabric.topology.node_count();
         if !is_node || !self.plan.backups_of(host).contains(&self.node) {
             return;
         }
         // The host has other backups, so a switch that cannot keep a copy goes on forwarding.
-        if let Err(error) = self.store.serve(host.0, socket)
+        if let Err(error) = self.store.serve(host.0, stream)
             && !std::mem::replace(&mut self.has_complained, true)
         {
             crate::log(format_args!("As a backup of host {host}: {error}."));
@@ -63,35 +64,23 @@ pub(super) fn dialer(plan: &Plan, host: NodeId, key: Key) -> Dialer {
     Arc::new(move |id| {
         let found = addresses.iter().find(|(backup, _)| backup.0 == id);
         let &(backup, address) = found.ok_or(io::ErrorKind::NotFound)?;
-        dial(&key, host, backup, address, Instant::now() + patience)
+        dial(key, [host, backup], address, Instant::now() + patience)
     })
 }
 
-fn dial(
-    key: &Key,
-    host: NodeId,
-    backup: NodeId,
-    address: SocketAddr,
-    deadline: Instant,
-) -> io::Result<TcpStream> {
-    let (mut socket, ours) = (Socket::dial(address, WallTime::ZERO)?, crate::random());
-    let hello = key.hello(host, backup, ours);
-    let nonces = match exchange(&mut socket, &hello, deadline)? {
-        Message::Challenge { nonce, proof } if proof == key.proof(backup, host, [ours, nonce]) => {
-            [ours, nonce]
-        }
-        _ => return Err(protocol_error("it is no backup")),
-    };
-    let request = Message::Replicate { proof: key.proof(host, backup, nonces) };
-    match exchange(&mut socket, &request, deadline)? {
+fn dial(key: Key, ends: [NodeId; 2], address: SocketAddr, deadline: Instant) -> io::Result<Stream> {
+    let (mut socket, greeting) = key.dial(ends, address, WallTime::ZERO)?;
+    let challenge = await_answer(&mut socket, deadline)?;
+    let proof = greeting.answer(&mut socket, challenge)?;
+    socket.put(&Message::Replicate { proof });
+    match await_answer(&mut socket, deadline)? {
         Message::Replicate { .. } => Ok(socket.into_stream()),
         _ => Err(protocol_error("it is no backup")),
     }
 }
 
-/// Sends a message of the handshake, and waits for the answer.
-fn exchange(socket: &mut Socket, message: &Message, deadline: Instant) -> io::Result<Message> {
-    socket.put(message);
+/// Sends the message of the handshake that is queued, and waits for the answer.
+fn await_answer(socket: &mut Socket, deadline: Instant) -> io::Result<Message> {
     loop {
         let left =
             deadline.checked_duration_since(Instant::now()).ok_or(io::ErrorKind::TimedOut)?;

@@ -18,8 +18,8 @@ use anyhow::Result;
 use fabric_model::ids::NodeId;
 
 use super::acceptor::Acceptor;
-use super::credentials::Key;
-use super::wire::{Message, Nonce, Socket, protocol_error};
+use super::credentials::{Greeting, Key};
+use super::wire::{Message, Socket, protocol_error};
 use crate::folder::Folder;
 use crate::plan::{Identity, Plan};
 
@@ -37,9 +37,9 @@ struct Machine {
 }
 
 struct Call {
-    node: NodeId,
     socket: Socket,
-    nonce: Nonce,
+    /// It is taken when the other node has proved itself.
+    greeting: Option<Greeting>,
     dialled_at: WallTime,
 }
 
@@ -53,9 +53,8 @@ pub(super) fn agree_on_id(
     if plan.is_id_agreed {
         return Ok(());
     }
-    let (key, started_at, layout) = (Key::of(plan), Instant::now(), &plan.layout);
-    let address = layout.listening_address(layout.link_address(node));
-    let mut acceptor = Acceptor::open(folder, address, node, key.clone(), layout.homes.len())?;
+    let (key, started_at, layout) = (Key::for_founding(plan), Instant::now(), &plan.layout);
+    let mut acceptor = Acceptor::open(folder, plan, node, layout.homes.len())?;
     let homes = BTreeSet::from_iter(layout.homes.iter().copied());
     let may_choose = homes.first() == Some(&layout.this_machine);
     let is_chooser = |id: &NodeId| Some(&layout.homes[id.index()]) == homes.first();
@@ -66,7 +65,7 @@ pub(super) fn agree_on_id(
         let (now, silence) = (started_at.elapsed(), plan.timing.silence);
         acceptor.drop_older_than(now.saturating_sub(silence));
         acceptor.serve(&mut [0; 1024], now);
-        machines.iter_mut().for_each(|machine| machine.ask(plan, &key, node, now));
+        machines.iter_mut().for_each(|machine| machine.ask(plan, key, node, now));
         if let Some((id, is_under_way)) = agreed_id(&machines) {
             // Only the load needs to know of replacements.
             if !plan.has_load || is_under_way || may_choose || !folder.was_asked_for_id() {
@@ -97,12 +96,12 @@ pub fn learn_id(folder: &Folder, build: &str, patience: WallTime) -> Result<()> 
         return Ok(());
     }
     // It must not be taken for a node of the first machine.
-    let (key, started_at, caller) = (Key::of(&plan), Instant::now(), NodeId(u32::MAX));
+    let (key, started_at, caller) = (Key::for_founding(&plan), Instant::now(), NodeId(u32::MAX));
     let homes = BTreeSet::from_iter(plan.layout.homes.iter().copied());
     let mut machines = Vec::from_iter(homes.iter().map(|&home| Machine::new(&plan, home, caller)));
     while !plan.is_id_agreed && started_at.elapsed() < patience {
         let now = started_at.elapsed();
-        machines.iter_mut().for_each(|machine| machine.ask(&plan, &key, caller, now));
+        machines.iter_mut().for_each(|machine| machine.ask(&plan, key, caller, now));
         if let Some((id, is_under_way)) = agreed_id(&machines) {
             return plan.agree_on_id(folder, id, is_under_way);
         }
@@ -156,17 +155,18 @@ impl Machine {
     }
 
     /// Makes a call if one is due, and takes in the answers. It never blocks.
-    fn ask(&mut self, plan: &Plan, key: &Key, caller: NodeId, now: WallTime) {
+    fn ask(&mut self, plan: &Plan, key: Key, caller: NodeId, now: WallTime) {
         if now >= self.dial_at {
             self.dial_at = now + REDIAL_AFTER;
-            let (node, nonce) = (self.nodes[0], crate::random());
+            let node = self.nodes[0];
             self.nodes.rotate_left(1);
-            if let Ok(mut socket) = Socket::dial(plan.layout.link_address(node), now) {
-                socket.put(&key.ask_identity(caller, node, nonce));
-                self.calls.push(Call { node, socket, nonce, dialled_at: now });
+            if let Ok((socket, greeting)) =
+                key.dial([caller, node], plan.layout.link_address(node), now)
+            {
+                self.calls.push(Call { socket, greeting: Some(greeting), dialled_at: now });
             }
         }
-        self.calls.retain_mut(|call| match call.answer(key, caller, now) {
+        self.calls.retain_mut(|call| match call.answer(now) {
             Ok(Some(identity)) => {
                 // One node may not yet have noticed the id that another of its machine has agreed on.
                 if matches!(identity, Identity::UnderWay(_))
@@ -186,17 +186,18 @@ impl Machine {
 }
 
 impl Call {
-    fn answer(&mut self, key: &Key, caller: NodeId, now: WallTime) -> io::Result<Option<Identity>> {
+    fn answer(&mut self, now: WallTime) -> io::Result<Option<Identity>> {
         self.socket.flush()?;
         self.socket.fill(&mut [0; 1024], now)?;
-        match self.socket.take()? {
-            None => Ok(None),
-            Some(Message::Identity { identity, proof })
-                if proof == key.identity_proof(self.node, caller, self.nonce, Some(identity)) =>
-            {
-                Ok(Some(identity))
+        let Some(message) = self.socket.take()? else { return Ok(None) };
+        match (self.greeting.take(), message) {
+            (Some(greeting), challenge) => {
+                let proof = greeting.answer(&mut self.socket, challenge)?;
+                self.socket.put(&Message::AskIdentity { proof });
+                self.socket.flush().map(|()| None)
             }
-            Some(_) => Err(protocol_error("it is no node of such a fabric")),
+            (None, Message::Identity(identity)) => Ok(Some(identity)),
+            (None, _) => Err(protocol_error("it is no node of such a fabric")),
         }
     }
 }

@@ -1,7 +1,6 @@
 //! A node's connections to all its neighbours: making them, hearing them and giving up on them.
 
 use std::io;
-use std::net::TcpStream;
 use std::time::Duration as WallTime;
 
 use anyhow::Result;
@@ -9,6 +8,7 @@ use fabric_messaging::{LeafProgress, PeerEvidence, Progress};
 use fabric_model::ids::NodeId;
 use fabric_model::record::Record;
 use fabric_model::units::{Duration, Time};
+use fabric_tls::Stream;
 use rustix::event::{Timespec, poll};
 
 use super::acceptor::{Acceptor, AuthenticatedCaller, Purpose};
@@ -60,7 +60,7 @@ pub(super) struct Links<'a> {
     told: (Time, WallTime),
     pub events: Vec<(NodeId, LinkEvent)>,
     /// Connections from NICs that want this node to keep a copy of their journals.
-    pub replication_calls: Vec<(NodeId, TcpStream)>,
+    pub replication_calls: Vec<(NodeId, Stream)>,
     /// Connections from restarted NICs that wait to hear what this host knows of them.
     pub peer_calls: Vec<(NodeId, Socket, PeerEvidence)>,
 }
@@ -75,12 +75,11 @@ impl<'a> Links<'a> {
     ) -> Result<Self> {
         let peers = neighbours(&plan.fabric, node);
         let callers = peers.iter().filter(|&&peer| peer < node).count();
-        let address = plan.layout.listening_address(plan.layout.link_address(node));
         Ok(Self {
             plan,
             node,
-            key: key.clone(),
-            acceptor: Acceptor::open(folder, address, node, key, callers)?,
+            key,
+            acceptor: Acceptor::open(folder, plan, node, callers)?,
             neighbours: peers.iter().map(|&id| Neighbour::new(&plan.fabric, node, id)).collect(),
             frontier: now,
             leap_target: Time::ZERO,
@@ -167,11 +166,9 @@ impl<'a> Links<'a> {
                 None if neighbour.id > self.node && neighbour.dial_at <= self.uptime => {
                     neighbour.dial_at = self.uptime + REDIAL_AFTER;
                     let address = self.plan.layout.link_address(neighbour.id);
-                    if let Ok(mut socket) = Socket::dial(address, self.uptime) {
-                        let nonce = crate::random();
-                        socket.put(&self.key.hello(self.node, neighbour.id, nonce));
-                        neighbour.connection = Some((socket, Stage::Greeting(nonce)));
-                    }
+                    let call = self.key.dial([self.node, neighbour.id], address, self.uptime);
+                    neighbour.connection =
+                        call.ok().map(|(socket, greeting)| (socket, Stage::Greeting(greeting)));
                 }
                 _ => {}
             }
@@ -272,12 +269,10 @@ impl<'a> Links<'a> {
 
     /// The dialler's side. The [`Acceptor`] is the other.
     fn continue_handshake(&mut self, place: usize, message: Message, now: Time) -> io::Result<()> {
-        let (peer, earliest) = (self.neighbours[place].id, self.earliest_join_time(now));
+        let earliest = self.earliest_join_time(now);
         match (self.neighbours[place].connection.take(), message) {
-            (Some((mut socket, Stage::Greeting(ours))), Message::Challenge { nonce, proof })
-                if proof == self.key.proof(peer, self.node, [ours, nonce]) =>
-            {
-                let proof = self.key.proof(self.node, peer, [ours, nonce]);
+            (Some((mut socket, Stage::Greeting(greeting))), challenge) => {
+                let proof = greeting.answer(&mut socket, challenge)?;
                 socket.put(&Message::Join { proof, earliest });
                 (socket.is_trusted, socket.heard_at) = (true, self.uptime);
                 self.neighbours[place].connection = Some((socket, Stage::Offering(earliest)));

@@ -193,8 +193,7 @@ impl<'a> Process<'a> {
             }
         })?;
         let is_host = plan.fabric.topology.is_host(id);
-        let nic_adapter =
-            is_host.then(|| NicAdapter::open(folder, plan, id, key.clone())).transpose()?;
+        let nic_adapter = is_host.then(|| NicAdapter::open(folder, plan, id, key)).transpose()?;
         let last_reported = StatusReport::read(folder, id).unwrap_or_default().now;
         let journal_time = nic_adapter.as_ref().map_or(Time::ZERO, NicAdapter::latest_time);
         let after_last_entry = match last_entry_at.max(journal_time) {

@@ -9,7 +9,8 @@ use fabric_model::ids::{NodeId, PortId};
 use fabric_model::packet::Arrival;
 use fabric_model::units::{Duration, Time};
 
-use super::wire::{Message, Nonce, Socket, protocol_error};
+use super::credentials::Greeting;
+use super::wire::{Message, Socket, protocol_error};
 
 pub(super) struct Neighbour {
     pub id: NodeId,
@@ -32,8 +33,8 @@ pub(super) struct Neighbour {
 }
 
 pub(super) enum Stage {
-    /// We have dialled, and said hello with this.
-    Greeting(Nonce),
+    /// We have dialled, and said hello.
+    Greeting(Greeting),
     /// We have offered to join at this time or later.
     Offering(Time),
     Joined(Session),

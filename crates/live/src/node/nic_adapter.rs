@@ -81,7 +81,7 @@ impl<'a> NicAdapter<'a> {
                 .min(nic.give_up_after.scaled(MAX_RECEIPT_WAIT))
                 .as_nanos(),
             give_up_after_ns: nic.give_up_after.as_nanos(),
-            token: plan.token.clone(),
+            token: plan.token.clone().context("the fabric has no token")?,
         };
         let listener = listen(plan.layout.listening_address(plan.layout.client_address(host)))?;
         let had_journal = Endpoint::journal_path(dir).exists();
@@ -89,7 +89,7 @@ impl<'a> NicAdapter<'a> {
         if !had_journal {
             warning.note_lost_journal().context(CANNOT_WARN)?;
         }
-        let mut endpoint = Endpoint::open(config, listener, &dialer(plan, host, key.clone()))?;
+        let mut endpoint = Endpoint::open(config, listener, &dialer(plan, host, key))?;
         if let Some(damage) = endpoint.damage() {
             crate::log(format_args!(
                 "At the start, {damage}. It was set aside, to catch up afresh."
@@ -202,9 +202,8 @@ impl<'a> NicAdapter<'a> {
         }
         self.may_have_restarted |= device.has_restarted || self.has_predecessor();
         if self.may_have_restarted && self.endpoint.is_in_use() {
-            let check = self
-                .peer_check
-                .get_or_insert_with(|| PeerCheck::new(plan, self.host, self.key.clone()));
+            let check =
+                self.peer_check.get_or_insert_with(|| PeerCheck::new(plan, self.host, self.key));
             check.advance(plan, &mut self.endpoint, links.uptime);
         }
         let is_gone = |id| self.gone_hosts.contains(&id);

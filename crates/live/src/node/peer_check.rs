@@ -11,8 +11,8 @@ use std::time::Duration as WallTime;
 use fabric_messaging::{Endpoint, PeerEvidence};
 use fabric_model::ids::NodeId;
 
-use super::credentials::Key;
-use super::wire::{Message, Nonce, Socket, protocol_error};
+use super::credentials::{Greeting, Key};
+use super::wire::{Message, Socket, protocol_error};
 use crate::plan::Plan;
 
 const MAX_OPEN_CALLS: usize = 256;
@@ -45,9 +45,9 @@ struct Peer {
 struct Call {
     peer: Peer,
     socket: Socket,
-    nonce: Nonce,
+    /// It is taken when the peer has proved itself.
+    greeting: Option<Greeting>,
     dialled_at: WallTime,
-    has_proved_itself: bool,
 }
 
 impl PeerCheck {
@@ -86,7 +86,7 @@ impl PeerCheck {
             }
         }
         for mut call in std::mem::take(&mut self.calls) {
-            match self.continue_call(&mut call, endpoint, uptime) {
+            match call.advance(endpoint, uptime) {
                 Ok(Some(evidence)) => {
                     if !evidence.is_complete {
                         self.try_later(call.peer, false, uptime);
@@ -105,13 +105,14 @@ impl PeerCheck {
             return self.queue.push_back(peer);
         }
         peer.first_dialled_at.get_or_insert(uptime);
-        match Socket::dial(plan.layout.link_address(peer.id), uptime) {
-            Ok(mut socket) => {
-                let nonce = crate::random();
-                socket.put(&self.key.hello(self.host, peer.id, nonce));
-                let call =
-                    Call { peer, socket, nonce, dialled_at: uptime, has_proved_itself: false };
-                self.calls.push(call);
+        match self.key.dial([self.host, peer.id], plan.layout.link_address(peer.id), uptime) {
+            Ok((socket, greeting)) => {
+                self.calls.push(Call {
+                    peer,
+                    socket,
+                    greeting: Some(greeting),
+                    dialled_at: uptime,
+                });
             }
             Err(error) => self.try_later(peer, is_refusal(&error), uptime),
         }
@@ -124,29 +125,26 @@ impl PeerCheck {
         peer.dial_at = uptime + if peer.is_down { delay_if_down } else { REDIAL_DELAY };
         self.queue.push_back(peer);
     }
+}
 
-    fn continue_call(
-        &self,
-        call: &mut Call,
+impl Call {
+    fn advance(
+        &mut self,
         endpoint: &Endpoint,
         uptime: WallTime,
     ) -> io::Result<Option<PeerEvidence>> {
-        let (host, peer) = (self.host, call.peer.id);
-        call.socket.flush()?;
-        call.socket.fill(&mut [0; 1024], uptime)?;
-        match call.socket.take()? {
-            None => Ok(None),
-            Some(Message::Challenge { nonce, proof })
-                if proof == self.key.proof(peer, host, [call.nonce, nonce]) =>
-            {
-                call.has_proved_itself = true;
-                let proof = self.key.proof(host, peer, [call.nonce, nonce]);
-                call.socket
-                    .put(&Message::Compare { proof, evidence: endpoint.evidence_about(peer.0) });
-                call.socket.flush().map(|()| None)
+        self.socket.flush()?;
+        self.socket.fill(&mut [0; 1024], uptime)?;
+        let Some(message) = self.socket.take()? else { return Ok(None) };
+        match (self.greeting.take(), message) {
+            (Some(greeting), challenge) => {
+                let proof = greeting.answer(&mut self.socket, challenge)?;
+                let evidence = endpoint.evidence_about(self.peer.id.0);
+                self.socket.put(&Message::Compare { proof, evidence });
+                self.socket.flush().map(|()| None)
             }
-            Some(Message::PeerEvidence(evidence)) if call.has_proved_itself => Ok(Some(evidence)),
-            Some(_) => Err(protocol_error("it is no host of this fabric")),
+            (None, Message::PeerEvidence(evidence)) => Ok(Some(evidence)),
+            (None, _) => Err(protocol_error("it is no host of this fabric")),
         }
     }
 }

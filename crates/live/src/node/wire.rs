@@ -9,6 +9,7 @@ use fabric_model::ids::NodeId;
 use fabric_model::packet::Arrival;
 use fabric_model::record::Record;
 use fabric_model::units::Time;
+use fabric_tls::{ServerKey, Stream};
 use rustix::event::{PollFd, PollFlags};
 use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
@@ -17,7 +18,7 @@ use socket2::{Domain, Type};
 use crate::plan::Identity;
 
 /// The longest message from someone who has yet to prove who they are, and from a neighbour.
-const MAX_HANDSHAKE_BYTES: usize = 256;
+const MAX_HANDSHAKE_BYTES: usize = 1024;
 const MAX_MESSAGE_BYTES: usize = 1 << 20;
 
 /// The first four come once each, in order, starting with the end that dials.
@@ -28,9 +29,11 @@ pub(super) enum Message {
         nonce: Nonce,
         hello_proof: Proof,
     },
+    /// If it has a certificate, which the proof covers, all that follows is under TLS.
     Challenge {
         nonce: Nonce,
         proof: Proof,
+        certificate: Option<Vec<u8>>,
     },
     /// The sender's clock will not pass `earliest` until it is answered.
     Join {
@@ -68,17 +71,12 @@ pub(super) enum Message {
         /// nodes that may have more of that host's outcomes, and that the sender has yet to hear.
         unheard: Option<Vec<NodeId>>,
     },
-    /// Takes the place of `Hello` when the caller's machine does not know the fabric's id.
+    /// Takes the place of `Join` when the caller's machine does not know the fabric's id.
     AskIdentity {
-        from: NodeId,
-        nonce: Nonce,
         proof: Proof,
     },
     /// The answer to `AskIdentity`, which ends the connection.
-    Identity {
-        identity: Identity,
-        proof: Proof,
-    },
+    Identity(Identity),
     /// Asks a leaf for a `Pong` with the same number, which shows that it still has this connection.
     Ping(u64),
     Pong(u64),
@@ -87,7 +85,7 @@ pub(super) enum Message {
 }
 
 pub(super) struct Socket {
-    stream: TcpStream,
+    stream: Stream,
     received: Vec<u8>,
     /// How much of `received` has been taken.
     taken: usize,
@@ -109,7 +107,7 @@ impl Socket {
         stream.set_nodelay(true)?;
         let (received, unsent) = Default::default();
         Ok(Self {
-            stream,
+            stream: stream.into(),
             received,
             taken: 0,
             unsent,
@@ -129,29 +127,53 @@ impl Socket {
         }
     }
 
+    /// Sends what is queued in clear text, and starts TLS as the end that was dialled.
+    pub fn accept_tls(&mut self, key: &ServerKey) -> io::Result<()> {
+        self.end_clear_text().and_then(|()| self.stream.accept_tls(key))
+    }
+
+    /// Starts TLS as the end that has dialled.
+    pub fn connect_tls(&mut self, certificate: &[u8]) -> io::Result<()> {
+        self.end_clear_text().and_then(|()| self.stream.connect_tls(certificate))
+    }
+
+    /// Anyone on the path could have added to the clear text, so no more of it is taken.
+    fn end_clear_text(&mut self) -> io::Result<()> {
+        self.flush()?;
+        if self.taken < self.received.len() || !self.unsent.is_empty() {
+            return Err(protocol_error("it has not waited for TLS"));
+        }
+        Ok(())
+    }
+
     /// Gives up the connection, for another protocol. Nothing may be left to read or to send.
-    pub fn into_stream(self) -> TcpStream {
+    pub fn into_stream(self) -> Stream {
         self.stream
     }
 
     pub fn interest(&self) -> PollFd<'_> {
-        let writing = if self.unsent.is_empty() { PollFlags::empty() } else { PollFlags::OUT };
-        PollFd::new(&self.stream, PollFlags::IN | writing)
+        let is_writing = !self.unsent.is_empty() || self.stream.has_unsent();
+        let writing = if is_writing { PollFlags::OUT } else { PollFlags::empty() };
+        PollFd::new(self.stream.socket(), PollFlags::IN | writing)
     }
 
     /// Reads what has come, up to a limit. The end of the stream is an error.
     pub fn fill(&mut self, scratch: &mut [u8], uptime: WallTime) -> io::Result<()> {
         self.received.drain(..std::mem::take(&mut self.taken));
         let room = if self.is_trusted { scratch.len() } else { MAX_HANDSHAKE_BYTES };
-        match self.stream.read(&mut scratch[..room]) {
-            Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
-            Ok(count) => self.received.extend_from_slice(&scratch[..count]),
-            Err(error) => return if is_transient(&error) { Ok(()) } else { Err(error) },
+        loop {
+            match (&self.stream).read(&mut scratch[..room]) {
+                Ok(0) => return Err(ErrorKind::UnexpectedEof.into()),
+                Ok(count) => self.received.extend_from_slice(&scratch[..count]),
+                Err(error) => return if is_transient(&error) { Ok(()) } else { Err(error) },
+            }
+            if self.is_trusted {
+                self.heard_at = uptime;
+            }
+            if !self.stream.has_unread() {
+                return Ok(());
+            }
         }
-        if self.is_trusted {
-            self.heard_at = uptime;
-        }
-        Ok(())
     }
 
     /// The next message that has come whole.
@@ -180,14 +202,19 @@ impl Socket {
 
     /// Sends as much as the system will take.
     pub fn flush(&mut self) -> io::Result<()> {
-        if self.unsent.is_empty() {
-            return Ok(());
-        }
-        match self.stream.write(&self.unsent) {
-            Ok(count) => drop(self.unsent.drain(..count)),
-            Err(error) if is_transient(&error) => {}
-            Err(error) => return Err(error),
-        }
+        let (mut stream, mut sent) = (&self.stream, 0);
+        let written = loop {
+            if sent == self.unsent.len() {
+                break stream.flush();
+            }
+            match stream.write(&self.unsent[sent..]) {
+                Ok(0) => break Ok(()),
+                Ok(count) => sent += count,
+                Err(error) => break Err(error),
+            }
+        };
+        self.unsent.drain(..sent);
+        written.or_else(|error| if is_transient(&error) { Ok(()) } else { Err(error) })?;
         self.outcome_bytes = self.outcome_bytes.min(self.unsent.len());
         if self.unsent.len() - self.outcome_bytes > MAX_MESSAGE_BYTES * 64 {
             return Err(protocol_error("it does not read what it is sent"));

@@ -67,7 +67,7 @@ pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
             set_record_aside(folder)?;
         }
     }
-    staging.write(&folder.path(DIRECTORY), plan.directory_after_upgrade(folder).as_bytes())?;
+    staging.write(&folder.path(DIRECTORY), plan.directory().as_bytes())?;
     staging.commit()
 }
 

@@ -7,18 +7,20 @@ mod receiver;
 mod sender;
 mod watched;
 
-use std::io::{self, BufRead, BufReader, BufWriter, ErrorKind, Write};
+use std::io::{self, BufReader, BufWriter, ErrorKind, Write};
 use std::net::{SocketAddr, TcpStream};
+use std::sync::Arc;
 use std::thread;
 use std::time::{Duration, Instant};
+
+use fabric_tls::Stream;
 
 pub use receiver::Receiver;
 pub use sender::{Ending, Sender};
 use watched::{StayedAway, WatchedSocket};
 
 use crate::limits::HELLO_TIMEOUT;
-use crate::protocol::greeting::{check_host, greet_with_proofs};
-use crate::protocol::{Reply, Request};
+use crate::protocol::{Reply, Request, greeting};
 use crate::server::tune;
 
 const RETRY_EVERY: Duration = Duration::from_millis(50);
@@ -28,8 +30,7 @@ const RETRY_EVERY: Duration = Duration::from_millis(50);
 pub struct Nic {
     /// Its port for clients.
     pub address: SocketAddr,
-    /// The fabric's token, if it has one. If the fabric's id and the host are known too, it is not sent,
-    /// and the NIC must prove that it knows it.
+    /// The fabric's token, if it was given. The NIC must prove that it knows it.
     pub token: Option<String>,
     /// The id of its fabric, if that is known. Another fabric may have taken over the address.
     pub fabric_id: Option<u128>,
@@ -60,9 +61,8 @@ impl Client {
     }
 
     fn connect_once(nic: &Nic) -> io::Result<Self> {
-        let socket = greet(nic)?;
-        let reader = BufReader::new(WatchedSocket::new(socket.try_clone()?, nic)?);
-        Ok(Self { reader, writer: BufWriter::new(WatchedSocket::new(socket, nic)?) })
+        let socket = WatchedSocket::new(Arc::new(greet(nic)?), nic)?;
+        Ok(Self { reader: BufReader::new(socket.clone()), writer: BufWriter::new(socket) })
     }
 
     /// Queues a request. It leaves at the latest when a reply is waited for.
@@ -73,12 +73,15 @@ impl Client {
     /// Waits for the next reply. The NIC's `error` is returned as an error.
     pub fn reply(&mut self) -> io::Result<Reply> {
         self.writer.flush()?;
-        read_reply(&mut self.reader)
+        match Reply::read(&mut self.reader)? {
+            Reply::Error(reason) => Err(io::Error::new(ErrorKind::InvalidData, reason)),
+            reply => Ok(reply),
+        }
     }
 }
 
 /// Connects, says hello and waits for the welcome.
-fn greet(nic: &Nic) -> io::Result<TcpStream> {
+fn greet(nic: &Nic) -> io::Result<Stream> {
     let socket = TcpStream::connect_timeout(&nic.address, HELLO_TIMEOUT)?;
     if socket.local_addr()? == nic.address {
         // The system lent us the absent NIC's own port, and we have connected to ourselves.
@@ -87,26 +90,8 @@ fn greet(nic: &Nic) -> io::Result<TcpStream> {
     }
     tune(&socket)?;
     socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
-    // A NIC says nothing after its welcome until it is asked, so no byte is lost with this buffer.
-    let mut reader = BufReader::new(&socket);
-    if let Some((token, ids)) = nic.token.as_ref().zip(nic.fabric_id.zip(nic.host)) {
-        return greet_with_proofs((&mut reader, &socket), ids, token).map(|()| socket);
-    }
-    let mut hello = Vec::new();
-    let token = nic.token.clone().unwrap_or_default();
-    Request::Hello { token, fabric_id: nic.fabric_id }.write(&mut hello)?;
-    (&socket).write_all(&hello)?;
-    if let (Reply::Welcome { host }, Some(wanted)) = (read_reply(&mut reader)?, nic.host) {
-        check_host(host, wanted)?;
-    }
-    Ok(socket)
-}
-
-fn read_reply(from: &mut impl BufRead) -> io::Result<Reply> {
-    match Reply::read(from)? {
-        Reply::Error(reason) => Err(io::Error::new(ErrorKind::InvalidData, reason)),
-        reply => Ok(reply),
-    }
+    let (stream, token) = (Stream::from(socket), nic.token.as_deref().unwrap_or_default());
+    greeting::greet(&stream, (nic.fabric_id, nic.host), token).map(|()| stream)
 }
 
 fn is_passing(error: &io::Error) -> bool {

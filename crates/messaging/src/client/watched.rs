@@ -6,8 +6,11 @@
 use std::error::Error;
 use std::fmt;
 use std::io::{self, ErrorKind, Read, Write};
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
+use std::sync::Arc;
 use std::time::{Duration, Instant};
+
+use fabric_tls::Stream;
 
 use super::{Client, Nic, greet, is_passing};
 
@@ -26,24 +29,25 @@ impl fmt::Display for StayedAway {
 
 impl Error for StayedAway {}
 
+#[derive(Clone)]
 pub(super) struct WatchedSocket {
-    socket: TcpStream,
+    stream: Arc<Stream>,
     nic: Nic,
 }
 
 impl WatchedSocket {
-    pub fn new(socket: TcpStream, nic: &Nic) -> io::Result<Self> {
-        socket.set_read_timeout(Some(GREET_AFTER))?;
-        socket.set_write_timeout(Some(GREET_AFTER))?;
-        Ok(Self { socket, nic: nic.clone() })
+    pub fn new(stream: Arc<Stream>, nic: &Nic) -> io::Result<Self> {
+        stream.socket().set_read_timeout(Some(GREET_AFTER))?;
+        stream.socket().set_write_timeout(Some(GREET_AFTER))?;
+        Ok(Self { stream, nic: nic.clone() })
     }
 
     /// Repeats a read or a write that times out, for as long as the NIC answers greetings.
-    fn persist(&self, mut call: impl FnMut(&TcpStream) -> io::Result<usize>) -> io::Result<usize> {
+    fn persist(&self, mut call: impl FnMut(&Stream) -> io::Result<usize>) -> io::Result<usize> {
         let (mut answered_at, mut is_away) = (Instant::now(), false);
         let mut is_unanswered = false;
         loop {
-            match call(&self.socket) {
+            match call(&self.stream) {
                 // A socket with a timeout is interrupted when its own process is stopped and woken.
                 Err(error) if error.kind() == ErrorKind::Interrupted => continue,
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {}
@@ -59,7 +63,7 @@ impl WatchedSocket {
             }
             if is_away {
                 // What is still buffered must not be waited for all over again.
-                _ = self.socket.shutdown(Shutdown::Both);
+                _ = self.stream.socket().shutdown(Shutdown::Both);
                 return Err(io::Error::new(ErrorKind::TimedOut, StayedAway));
             }
             is_unanswered = !is_answered(|| greet(&self.nic));
@@ -93,23 +97,24 @@ fn is_an_answer(error: &io::Error) -> bool {
 
 impl Read for WatchedSocket {
     fn read(&mut self, bytes: &mut [u8]) -> io::Result<usize> {
-        self.persist(|mut socket| socket.read(bytes))
+        self.persist(|mut stream| stream.read(bytes))
     }
 }
 
 impl Write for WatchedSocket {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
-        self.persist(|mut socket| socket.write(bytes))
+        self.persist(|mut stream| stream.write(bytes))
     }
 
     fn flush(&mut self) -> io::Result<()> {
-        Ok(())
+        // A count of 0 would stand for a connection that has ended.
+        self.persist(|mut stream| stream.flush().map(|()| 1)).map(drop)
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::net::TcpListener;
+    use std::net::{TcpListener, TcpStream};
     use std::sync::mpsc;
 
     use super::*;
@@ -127,7 +132,7 @@ mod tests {
                 host: None,
                 patience: Duration::ZERO,
             };
-            let mut socket = WatchedSocket::new(socket, &nic).unwrap();
+            let mut socket = WatchedSocket::new(Arc::new(socket.into()), &nic).unwrap();
             let (sender, ended) = mpsc::channel();
             std::thread::spawn(move || sender.send(socket.read(&mut [0])));
             let read = ended.recv_timeout(Duration::from_secs(120)).expect("it waits for ever");
@@ -142,7 +147,7 @@ mod tests {
         let address = "127.0.0.1:0".parse().unwrap();
         let patience = Duration::from_millis(200);
         let nic = Nic { address, token: None, fabric_id: None, host: None, patience };
-        let socket = WatchedSocket::new(socket, &nic).unwrap();
+        let socket = WatchedSocket::new(Arc::new(socket.into()), &nic).unwrap();
         for end in [Ok(0), Err(ErrorKind::TimedOut.into())] {
             let mut results = [Err(ErrorKind::WouldBlock.into()), end].into_iter();
             let error = socket.persist(|_| results.next().unwrap()).unwrap_err();

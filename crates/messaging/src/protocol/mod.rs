@@ -78,13 +78,10 @@ pub enum State {
     Ended(Outcome),
 }
 
-/// From a client.
+/// From a client, once it has been welcomed.
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Request {
-    /// Opens every connection. The token is empty if the client has none. If it names a fabric by its
-    /// id, the NIC of any other fabric refuses it.
-    Hello { token: String, fabric_id: Option<u128> },
     /// Send this, unless its key is known, and say what becomes of it.
     Send(Outgoing),
     /// Say what is known of this key.
@@ -99,8 +96,6 @@ pub enum Request {
 #[derive(Debug, Clone, PartialEq, Eq)]
 #[expect(missing_docs, reason = "each variant's comment covers its fields")]
 pub enum Reply {
-    /// Answers `Hello` with the NIC's host.
-    Welcome { host: u32 },
     /// The message is durable, and has this number on its stream.
     Accepted { key: String, sequence: u64 },
     /// An accepted message has ended.

@@ -8,8 +8,6 @@ use bytes::Bytes;
 use super::{Incoming, Outcome, Outgoing, Reply, Request, State};
 use crate::limits::{KEY_BYTES, LINE_BYTES, MESSAGE_BYTES, TOKEN_BYTES};
 
-pub(super) const VERSION: &str = "1";
-
 const STATES: [(&str, State); 4] = [
     ("unknown", State::Unknown),
     ("pending", State::Pending),
@@ -38,7 +36,6 @@ pub fn token_as_carried(token: &str) -> io::Result<&str> {
 }
 
 impl Request {
-    /// Reads any request but the first.
     pub(crate) fn read(from: &mut impl BufRead) -> io::Result<Self> {
         let line = read_line(from)?;
         let mut words = Words(&line);
@@ -60,10 +57,6 @@ impl Request {
 
     pub(crate) fn write(&self, to: &mut impl Write) -> io::Result<()> {
         match self {
-            Self::Hello { token, fabric_id: None } => writeln!(to, "hello {VERSION} {token}"),
-            Self::Hello { token, fabric_id: Some(id) } => {
-                writeln!(to, "hello {VERSION}@{id:032x} {token}")
-            }
             Self::Send(Outgoing { key, dst, priority, payload }) => {
                 check_key(key)?;
                 check_length(payload.len())?;
@@ -87,7 +80,6 @@ impl Reply {
         let line = read_line(from)?;
         let mut words = Words(&line);
         let reply = match words.next() {
-            "welcome" => Self::Welcome { host: words.number()? },
             "accepted" => Self::Accepted { key: words.key()?, sequence: words.number()? },
             "refused" => Self::Refused { key: words.key()?, reason: words.rest() },
             "status" => Self::Status { key: words.key()?, state: state_named(words.next())? },
@@ -115,7 +107,6 @@ impl Reply {
 
     pub(crate) fn write(&self, to: &mut impl Write) -> io::Result<()> {
         match self {
-            Self::Welcome { host } => writeln!(to, "welcome {host}"),
             Self::Accepted { key, sequence } => writeln!(to, "accepted {key} {sequence}"),
             Self::Ended { key, sequence, outcome } => writeln!(to, "{outcome} {key} {sequence}"),
             Self::Refused { key, reason } => writeln!(to, "refused {key} {reason}"),

@@ -7,6 +7,8 @@ use std::sync::mpsc::{self, Receiver, RecvTimeoutError, Sender, TryRecvError};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use fabric_tls::Stream;
+
 use super::{BackupRequest, BackupResponse, receive, send, tune};
 use crate::state_machine::StateMachine;
 
@@ -19,7 +21,7 @@ const IDLE_CHECK_PERIOD: Duration = Duration::from_millis(500);
 const OVERDUE_AFTER: Duration = Duration::from_secs(2);
 
 /// Connects to the node with the given id, and authenticates both ends. It may block.
-pub type Dialer = Arc<dyn Fn(u32) -> io::Result<TcpStream> + Send + Sync>;
+pub type Dialer = Arc<dyn Fn(u32) -> io::Result<Stream> + Send + Sync>;
 
 pub struct Link {
     backup: u32,
@@ -89,23 +91,23 @@ impl Link {
 
 /// Sends each request and passes on its response, until either side goes away.
 fn exchange_requests(
-    socket: &TcpStream,
+    stream: &Stream,
     requests: &Receiver<BackupRequest>,
     responses: &Sender<BackupResponse>,
 ) -> io::Result<()> {
-    tune(socket)?;
+    tune(stream)?;
     loop {
         match requests.recv_timeout(IDLE_CHECK_PERIOD) {
             Ok(request) => {
-                send(socket, &request)?;
+                send(stream, &request)?;
                 let mut is_due = true;
                 while is_due {
-                    let response = receive(socket)?;
+                    let response = receive(stream)?;
                     is_due = matches!(response, BackupResponse::Writing);
                     _ = responses.send(response);
                 }
             }
-            Err(RecvTimeoutError::Timeout) if is_open(socket)? => {}
+            Err(RecvTimeoutError::Timeout) if is_open(stream.socket())? => {}
             Err(_) => return Ok(()),
         }
     }

@@ -11,8 +11,8 @@ mod link;
 mod store;
 
 use std::io::{self, Write};
-use std::net::TcpStream;
 
+use fabric_tls::Stream;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -92,7 +92,8 @@ impl BackupRequest {
 
 /// Makes a connection fail when the other machine stops acknowledging what is sent. TCP's own
 /// backoff would otherwise leave it stalled long after a partition has healed.
-fn tune(socket: &TcpStream) -> io::Result<()> {
+fn tune(stream: &Stream) -> io::Result<()> {
+    let socket = stream.socket();
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(socket).set_tcp_user_timeout(Some(crate::limits::TCP_USER_TIMEOUT))?;
     socket.set_nonblocking(false)?;
@@ -100,10 +101,10 @@ fn tune(socket: &TcpStream) -> io::Result<()> {
     crate::server::tune(socket)
 }
 
-fn send(mut socket: &TcpStream, message: &impl Serialize) -> io::Result<()> {
-    socket.write_all(&frame::encode(message))
+fn send(mut stream: &Stream, message: &impl Serialize) -> io::Result<()> {
+    stream.write_all(&frame::encode(message)).and_then(|()| stream.flush())
 }
 
-fn receive<T: DeserializeOwned>(socket: &TcpStream) -> io::Result<T> {
-    frame::read(socket)
+fn receive<T: DeserializeOwned>(stream: &Stream) -> io::Result<T> {
+    frame::read(stream)
 }

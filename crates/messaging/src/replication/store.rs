@@ -2,13 +2,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
-use std::net::{Shutdown, TcpStream};
+use std::net::Shutdown;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc::{self, RecvTimeoutError};
 use std::sync::{Arc, Weak};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use fabric_tls::Stream;
 use parking_lot::Mutex;
 
 use super::{BackupRequest, BackupResponse, receive, send, tune};
@@ -33,7 +34,7 @@ pub struct BackupStore {
 }
 
 struct Session {
-    socket: Weak<TcpStream>,
+    stream: Weak<Stream>,
     thread: JoinHandle<Result<(), Error>>,
 }
 
@@ -58,21 +59,21 @@ impl BackupStore {
     /// The host's previous connection is ended first, so that a write from a NIC that has died
     /// cannot land after those of its successor. If that connection had already ended because the
     /// copy could not be written, this returns the error. The new one is served in any case.
-    pub fn serve(&mut self, host: u32, socket: TcpStream) -> Result<(), Error> {
+    pub fn serve(&mut self, host: u32, stream: Stream) -> Result<(), Error> {
         let mut previous = self.sessions.remove(&host);
         let finished = previous.take_if(|session| session.thread.is_finished());
         let (path, owner) = (Self::path(&self.dir, host), Owner::new(self.fabric_id, host));
-        let socket = Arc::new(socket);
-        let watched = Arc::downgrade(&socket);
+        let stream = Arc::new(stream);
+        let watched = Arc::downgrade(&stream);
         let last_stored = self.last_stored.entry(host).or_default().clone();
         let spawned = thread::Builder::new().spawn(move || {
             if let Some(session) = previous {
                 _ = session.end();
             }
-            keep_copy(&socket, &path, owner, &mut last_stored.lock())
+            keep_copy(&stream, &path, owner, &mut last_stored.lock())
         });
         if let Ok(thread) = spawned {
-            self.sessions.insert(host, Session { socket: watched, thread });
+            self.sessions.insert(host, Session { stream: watched, thread });
         }
         finished.map_or(Ok(()), Session::end)
     }
@@ -88,8 +89,8 @@ impl Drop for BackupStore {
 
 impl Session {
     fn end(self) -> Result<(), Error> {
-        if let Some(socket) = self.socket.upgrade() {
-            _ = socket.shutdown(Shutdown::Both);
+        if let Some(stream) = self.stream.upgrade() {
+            _ = stream.socket().shutdown(Shutdown::Both);
         }
         self.thread.join().expect("keeping a copy does not panic")
     }
@@ -104,18 +105,18 @@ struct WriteReporter {
 }
 
 impl WriteReporter {
-    fn start(socket: &Arc<TcpStream>) -> Self {
+    fn start(stream: &Arc<Stream>) -> Self {
         let began_at = Arc::new(Mutex::new(None::<Instant>));
-        let (watched, socket) = (began_at.clone(), Arc::downgrade(socket));
+        let (watched, stream) = (began_at.clone(), Arc::downgrade(stream));
         let (_alive, ended) = mpsc::channel();
         // Without the thread, a slow disk only looks like one that has failed.
         _ = thread::Builder::new().spawn(move || {
             while ended.recv_timeout(WRITING_PERIOD) == Err(RecvTimeoutError::Timeout) {
                 let began_at = watched.lock();
                 if began_at.is_some_and(|at| at.elapsed() < MAX_WRITE_TIME)
-                    && let Some(socket) = socket.upgrade()
+                    && let Some(stream) = stream.upgrade()
                 {
-                    _ = send(&socket, &BackupResponse::Writing);
+                    _ = send(&stream, &BackupResponse::Writing);
                 }
             }
         });
@@ -132,12 +133,12 @@ impl WriteReporter {
 
 /// Answers requests until the connection ends, which is no error: the NIC dials again.
 fn keep_copy(
-    socket: &Arc<TcpStream>,
+    stream: &Arc<Stream>,
     path: &Path,
     owner: Owner,
     last_stored: &mut Option<Progress>,
 ) -> Result<(), Error> {
-    if tune(socket).is_err() {
+    if tune(stream).is_err() {
         return Ok(());
     }
     // Most hosts of a large fabric never have a client, so no file is made before the first write.
@@ -149,13 +150,13 @@ fn keep_copy(
         copy = state;
     }
     let mut reporter = None;
-    while let Ok(request) = receive::<BackupRequest>(socket)
+    while let Ok(request) = receive::<BackupRequest>(stream)
         && let Some(response) = request.apply_to(&mut copy, last_stored)
     {
         if let BackupRequest::Append(entries) = &request
             && !entries.is_empty()
         {
-            reporter.get_or_insert_with(|| WriteReporter::start(socket)).during(|| {
+            reporter.get_or_insert_with(|| WriteReporter::start(stream)).during(|| {
                 let journal = match &mut journal {
                     Some(journal) => journal,
                     None => journal.insert(Journal::open(path, owner)?.0),
@@ -163,7 +164,7 @@ fn keep_copy(
                 journal.commit(entries, &copy)
             })?;
         }
-        if send(socket, &response).is_err() {
+        if send(stream, &response).is_err() {
             break;
         }
     }

@@ -8,12 +8,12 @@ use std::sync::Arc;
 use std::thread;
 use std::time::Duration;
 
+use fabric_tls::Stream;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 use rustix::event::{PollFd, PollFlags, Timespec, poll};
 
 use super::{Shared, tune};
 use crate::limits::{self, CLIENT_BUFFER_BYTES, CLIENTS, HELLO_TIMEOUT};
-use crate::protocol::greeting::Hello;
 use crate::protocol::{Reply, Request};
 use crate::state_machine::{ClientId, StateMachine};
 
@@ -22,7 +22,7 @@ use crate::state_machine::{ClientId, StateMachine};
 const CHECK_PERIOD: Duration = Duration::from_millis(250);
 
 pub struct Connection {
-    socket: TcpStream,
+    stream: Stream,
     queues: Mutex<Queues>,
     changed: Condvar,
 }
@@ -45,8 +45,11 @@ struct Queues {
 impl Connection {
     pub fn start(socket: TcpStream, id: ClientId, shared: Arc<Shared>) -> io::Result<Arc<Self>> {
         tune(&socket)?;
-        let connection =
-            Arc::new(Self { socket, queues: Mutex::default(), changed: Condvar::new() });
+        let connection = Arc::new(Self {
+            stream: socket.into(),
+            queues: Mutex::default(),
+            changed: Condvar::new(),
+        });
         let for_thread = connection.clone();
         thread::Builder::new().spawn(move || for_thread.serve(id, &shared))?;
         Ok(connection)
@@ -103,7 +106,7 @@ impl Connection {
     }
 
     pub fn disconnect(&self) {
-        _ = self.socket.shutdown(Shutdown::Both);
+        _ = self.stream.socket().shutdown(Shutdown::Both);
         self.close();
     }
 
@@ -128,14 +131,10 @@ impl Connection {
     }
 
     fn read_requests(self: &Arc<Self>, id: ClientId, shared: &Shared) -> io::Result<()> {
-        let mut reader = BufReader::new(&self.socket);
-        self.socket.set_read_timeout(Some(HELLO_TIMEOUT))?;
-        let welcome = Hello::read(&mut reader)?.admit(
-            (&mut reader, &self.socket),
-            (shared.fabric_id, shared.host),
-            shared.token.as_deref(),
-        )?;
-        self.socket.set_read_timeout(None)?;
+        let mut reader = BufReader::new(&self.stream);
+        self.stream.socket().set_read_timeout(Some(HELLO_TIMEOUT))?;
+        let welcome = shared.greeter.admit(&mut reader)?;
+        self.stream.socket().set_read_timeout(None)?;
         while shared.is_stuck() {
             let mut queues = self.queues.lock();
             if queues.is_closing {
@@ -145,7 +144,7 @@ impl Connection {
         }
         self.queues.lock().is_authenticated = true;
         // The state machine counts the replies that it makes, so this one goes round the queue.
-        (&self.socket).write_all(&welcome)?;
+        (&self.stream).write_all(welcome.as_bytes()).and_then(|()| (&self.stream).flush())?;
         shared.clients.lock().insert(id, self.clone());
         while self.wait_for_room(shared) {
             let request = Request::read(&mut reader)?;
@@ -180,12 +179,12 @@ impl Connection {
         let wanted = PollFlags::RDHUP;
         #[cfg(not(target_os = "linux"))]
         let wanted = PollFlags::HUP;
-        let mut socket = [PollFd::new(&self.socket, wanted)];
+        let mut socket = [PollFd::new(self.stream.socket(), wanted)];
         poll(&mut socket, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
     fn write_replies(&self) -> io::Result<()> {
-        let mut writer = BufWriter::new(&self.socket);
+        let mut writer = BufWriter::new(&self.stream);
         loop {
             let mut queues = self.queues.lock();
             self.changed.wait_while(&mut queues, |it| {

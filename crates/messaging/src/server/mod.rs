@@ -18,6 +18,7 @@ use connection::Connection;
 use crate::Config;
 use crate::limits::CLIENTS;
 use crate::protocol::Reply;
+use crate::protocol::greeting::Greeter;
 use crate::state_machine::{ClientId, StateMachine};
 
 /// A NIC that has shown no sign of life for this long is stuck, and welcomes nobody.
@@ -25,9 +26,7 @@ const STUCK_AFTER: Duration = Duration::from_secs(1);
 
 /// What every connection's threads share.
 pub struct Shared {
-    fabric_id: u128,
-    host: u32,
-    token: Option<String>,
+    greeter: Greeter,
     /// Those that have been welcomed, until the state machine hears that they have hung up.
     clients: Mutex<BTreeMap<ClientId, Arc<Connection>>>,
     is_closed: AtomicBool,
@@ -54,10 +53,10 @@ pub struct Server {
 
 impl Server {
     pub fn start(config: &Config, listener: TcpListener) -> io::Result<Self> {
-        let (fabric_id, host, token) = (config.fabric_id, config.host, config.token.clone());
+        let greeter = Greeter::new(config.fabric_id, config.host, &config.token)?;
         let (clients, is_closed) = Default::default();
         let alive_at = Mutex::new(Instant::now());
-        let shared = Arc::new(Shared { fabric_id, host, token, clients, is_closed, alive_at });
+        let shared = Arc::new(Shared { greeter, clients, is_closed, alive_at });
         listener.set_nonblocking(false)?;
         let (accepting, for_thread) = (listener.try_clone()?, shared.clone());
         let accept_thread =

@@ -50,7 +50,6 @@ impl StateMachine {
             }
             Request::Receive { after } => self.start_receiving(client, after),
             Request::Acknowledge { position } => self.acknowledge(client, position),
-            Request::Hello { .. } => Reply::Error("hello is said only once".to_owned()),
         };
         self.reply(client, reply);
         true

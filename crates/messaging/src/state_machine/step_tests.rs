@@ -39,7 +39,7 @@ impl TestEndpoint {
             fabric_id: 0,
             resend_after_ns: RESEND_NS,
             give_up_after_ns: GIVE_UP_NS,
-            token: None,
+            token: String::new(),
         };
         // A NIC does not serve before its journal's time, so a real one starts its clock there.
         let now_ns = disk.latest_ns;

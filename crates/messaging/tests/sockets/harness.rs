@@ -101,7 +101,7 @@ impl Testbed {
             fabric_id: FABRIC_ID,
             resend_after_ns: 50_000_000,
             give_up_after_ns: self.give_up_after.as_nanos() as u64,
-            token: Some(TOKEN.to_owned()),
+            token: TOKEN.to_owned(),
         };
         let host = &mut hosts[id as usize];
         let listener = TcpListener::bind(host.address).unwrap();
@@ -123,8 +123,8 @@ fn dialer(host: u32, backup: Arc<Mutex<Option<BackupStore>>>) -> Dialer {
         let store = backup.as_mut().ok_or(std::io::ErrorKind::ConnectionRefused)?;
         let listener = TcpListener::bind("127.0.0.1:0")?;
         let socket = TcpStream::connect(listener.local_addr()?)?;
-        store.serve(host, listener.accept()?.0).unwrap();
-        Ok(socket)
+        store.serve(host, listener.accept()?.0.into()).unwrap();
+        Ok(socket.into())
     })
 }
 

@@ -4,6 +4,7 @@ use std::process::{Child, Command, Stdio};
 use std::thread;
 
 use fabric_messaging::client::{Ending, Receiver, Sender};
+use fabric_messaging::fuzzing::Greeter;
 use fabric_messaging::limits::MESSAGE_BYTES;
 use fabric_messaging::protocol::{Outcome, Outgoing};
 use fabric_messaging::{HistoryEntry, Role};
@@ -271,9 +272,12 @@ fn a_receiver_that_is_overtaken_as_it_finishes_is_done() {
     let listener = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let nic = Nic { address: listener.local_addr().unwrap(), ..nic(&testbed, 1) };
     let finished = thread::spawn(|| Receiver::new(nic, Some(1)).finish());
-    let mut replaying = RawClient(BufReader::new(listener.accept().unwrap().0));
-    replaying.says("welcome 1\n").hears(&format!("hello 1 {TOKEN}\nrecv 1\n"));
-    replaying.says(format!("receiving 1\n{error}"));
+    let mut replaying = &fabric_tls::Stream::from(listener.accept().unwrap().0);
+    let mut heard = BufReader::new(replaying);
+    let welcome = Greeter::new(0, 1, TOKEN).unwrap().admit(&mut heard).unwrap();
+    replaying.write_all(welcome.as_bytes()).unwrap();
+    assert_eq!(heard.lines().next().unwrap().unwrap(), "recv 1");
+    replaying.write_all(format!("receiving 1\n{error}").as_bytes()).unwrap();
     finished.join().unwrap().unwrap();
 }
 

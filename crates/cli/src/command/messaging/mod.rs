@@ -48,9 +48,7 @@ impl NicArgs {
                 let found = self.look_up_once_founded(dir, host)?;
                 let (dir, id) = (dir.clone(), NodeId(found.id));
                 _ = std::thread::Builder::new().spawn(move || report_hold_ups(&dir, id));
-                // Given both ids, a client asks for a proof that the NICs of earlier builds cannot give.
-                let host = (found.proves_token || found.fabric_id.is_none()).then_some(found.id);
-                (found.address, found.token, found.fabric_id, host)
+                (found.address, found.token, found.fabric_id, Some(found.id))
             }
             None => (self.to_nic.clone().unwrap_or_default(), None, None, None),
         };
@@ -128,8 +126,6 @@ struct ListedHost {
     fabric_id: Option<u128>,
     /// False while the fabric's machines have yet to agree on its id.
     is_founded: bool,
-    /// Whether its NIC can prove that it knows the token.
-    proves_token: bool,
 }
 
 /// Finds a `host` by its id or its name in the fabric's folder `dir`.
@@ -151,7 +147,6 @@ fn look_up(dir: &Path, host: &str) -> Result<ListedHost, Failure> {
             token: fabric["token"].as_str().map(str::to_owned),
             fabric_id: fabric["id"].as_str().and_then(|id| u128::from_str_radix(id, 16).ok()),
             is_founded: fabric.get("id") != Some(&Value::Null),
-            proves_token: fabric["proves_token"] == true,
         })
     });
     listed.ok_or_else(|| Failure::bad_input(format!("{} has no host {host}", path.display())))

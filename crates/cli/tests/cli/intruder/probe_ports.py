@@ -5,6 +5,7 @@ and the first line of every different answer.
 """
 
 import base64
+import hmac
 import socket
 import ssl
 import sys
@@ -38,10 +39,27 @@ def probe(address, greeting, has_tls):
     return "" if answer.startswith(TLS_ALERT) else answer.split(b"\n")[0].decode().strip()
 
 
+def prove(address, token):
+    """Returns what a live NIC answers to a proof of the token. Anyone gets its challenge."""
+    host, port = address.rsplit(":", 1)
+    try:
+        with socket.create_connection((host, int(port)), timeout=60) as link:
+            link.sendall(b"hello 3 nonce\n\n")
+            challenge = link.recv(4096).split()
+            if challenge[:1] != [b"challenge"]:
+                return ""
+            text = b"tls-client %s nonce %s" % (challenge[1], challenge[2])
+            link.sendall(f"proof {hmac.digest(token.encode(), text, 'sha256').hex()}\n".encode())
+            return link.recv(4096).decode().strip()
+    except OSError:
+        return ""
+
+
 def answers(address):
     tokens = sys.argv[1].split(",")
     all_greetings = {greeting for token in tokens for greeting in greetings(token)}
     heard = {probe(address, it, has_tls) for it in all_greetings for has_tls in (False, True)}
+    heard |= {prove(address, token) for token in tokens}
     return [f"{address} {answer}" for answer in heard if answer]
 
 

@@ -28,7 +28,7 @@ impl Live {
     }
 
     /// Runs a Python `program` that has imported the client, and that must end well.
-    fn run_python(&self, program: &str) {
+    pub(super) fn run_python(&self, program: &str) {
         let mut python = Command::new("python3");
         python.args(["-B", "-c", &format!("from client import *\n{program}")]);
         assert_eq!(self.output_of(python.env("PYTHONPATH", EXAMPLES)), (0, String::new()));

@@ -3,6 +3,7 @@
 mod clients;
 mod confirming;
 mod disks;
+mod encryption;
 mod ending;
 mod hardware;
 mod healthy;
@@ -504,7 +505,7 @@ fn an_overheard_hello_does_not_let_an_eavesdropper_join() {
 
     let (mut socket, mut answer) = (TcpStream::connect(live.address(4, "link")).unwrap(), vec![]);
     socket.write_all(&hello).unwrap();
-    socket.read_exact(&mut [0; 53]).expect("it is challenged");
+    socket.read_exact(&mut [0; 54]).expect("it is challenged");
     // A request to join, with a proof of zeros.
     socket.write_all(&[&[34, 0, 0, 0, 2][..], &[0; 33]].concat()).unwrap();
     _ = socket.read_to_end(&mut answer);

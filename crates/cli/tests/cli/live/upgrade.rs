@@ -315,18 +315,3 @@ fn a_users_file_in_the_record_is_refused_before_the_folder_is_upgraded() {
     fabric.live.call("down").exits(2).complains("no node was ended");
     assert!(test_dir.contents() == before);
 }
-
-#[test]
-fn clients_ask_no_proof_of_other_machines_until_the_upgraded_fabric_is_started() {
-    let fabric = Earlier::of("c35146c9", &["pair-0", "pair-1"]);
-    let live = &fabric.live;
-    let proves_token = || {
-        let listed = fs::read(live.test_dir.path("pair-0/fabric.json")).unwrap();
-        serde_json::from_slice::<Value>(&listed).unwrap()["proves_token"] == true
-    };
-    live.test_dir.call("live down --dir pair-0").exits(0);
-    assert!(!proves_token());
-    let ups = [0, 1].map(|it| live.start_at_home(&format!("live up --dir pair-{it}")));
-    ups.into_iter().for_each(|up| _ = up.wait().exits(0));
-    assert!(proves_token());
-}

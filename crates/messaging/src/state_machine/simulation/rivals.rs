@@ -121,7 +121,7 @@ impl Rivals {
             fabric_id: 0,
             resend_after_ns: u64::MAX,
             give_up_after_ns: if rng.bool() { rng.u64(10..200) } else { u64::MAX },
-            token: None,
+            token: String::new(),
         };
         let mut world = Self {
             seed,

@@ -39,7 +39,7 @@ impl Star {
             fabric_id: 0,
             resend_after_ns: 1,
             give_up_after_ns: GIVE_UP_NS,
-            token: None,
+            token: String::new(),
         };
         let mut state_machine = StateMachine::new(config, disk);
         state_machine.is_needed = true;
@@ -194,7 +194,7 @@ impl Trio {
             fabric_id: 0,
             resend_after_ns: GIVE_UP_NS,
             give_up_after_ns: GIVE_UP_NS,
-            token: None,
+            token: String::new(),
         };
         self.processes += 1;
         let mut process = Process(StateMachine::new(config, disk), self.processes);

@@ -221,7 +221,7 @@ impl World {
             fabric_id: 0,
             resend_after_ns: 16,
             give_up_after_ns: self.profile.give_up_after_ns,
-            token: None,
+            token: String::new(),
         };
         let host = &mut self.hosts[id as usize];
         host.incarnation += 1;
