@@ -77,6 +77,7 @@ impl Pair {
             state_machine.handle_leaf_progress(LeafProgress {
                 progress: state_machine.state().progress(),
                 is_current: true,
+                is_vouched_for: false,
             })?;
             for effect in state_machine.release()? {
                 match effect {
@@ -176,7 +177,11 @@ fn backups(input: &[u8]) {
                 }
             }
             if let Some(progress) = nic.replicated() {
-                leaf = LeafProgress { progress: leaf.progress.join(progress), is_current: true };
+                leaf = LeafProgress {
+                    progress: leaf.progress.join(progress),
+                    is_current: true,
+                    is_vouched_for: false,
+                };
             }
         }
         Ok(())

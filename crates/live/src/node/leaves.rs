@@ -33,6 +33,7 @@ struct Leaf {
     pong_round: u64,
     answer: Option<LeafProgress>,
     reported: Option<Progress>,
+    vouched: Option<bool>,
 }
 
 impl Leaves {
@@ -51,7 +52,10 @@ impl Leaves {
                 }
             }
             LinkEvent::Pong(round) => leaf.pong_round = leaf.pong_round.max(round),
-            LinkEvent::Progress(_) | LinkEvent::Outcomes { .. } | LinkEvent::LoadLeftOut => {}
+            LinkEvent::Progress(_)
+            | LinkEvent::Vouch(_)
+            | LinkEvent::Outcomes { .. }
+            | LinkEvent::LoadLeftOut => {}
         }
     }
 
@@ -74,9 +78,14 @@ impl Leaves {
         let answers = || self.each.values().map(|leaf| leaf.answer);
         let progress = answers().flatten().map(|answer| answer.progress).reduce(Progress::join)?;
         let is_current = answers().all(|answer| answer.is_some_and(|it| it.is_current));
+        let is_vouched_for = answers().all(|answer| answer.is_some_and(|it| it.is_vouched_for));
         let have_all_answered = self.have_all_answered();
         let is_overdue = uptime >= *self.first_answer_at.get_or_insert(uptime) + self.silence;
-        (have_all_answered || is_overdue).then_some(LeafProgress { progress, is_current })
+        (have_all_answered || is_overdue).then_some(LeafProgress {
+            progress,
+            is_current,
+            is_vouched_for,
+        })
     }
 
     /// The latest ping that every leaf has answered, if none of them is doubted.
@@ -101,6 +110,20 @@ impl Leaves {
             {
                 leaf.ping_round = round;
                 neighbour.send_message(&Message::Ping(round));
+            }
+        }
+    }
+
+    /// Tells each leaf that has answered whether this process `is_sure` of its host's whole history. It cannot
+    /// be sure towards a leaf that is doubted, which may have forgotten a successor.
+    pub fn vouch(&mut self, is_sure: bool, links: &mut Links<'_>) {
+        for (&id, leaf) in &mut self.each {
+            let is_sure = is_sure && !leaf.is_doubted;
+            if leaf.answer.is_some()
+                && leaf.vouched.replace(is_sure) != Some(is_sure)
+                && let Some(neighbour) = links.neighbour(id)
+            {
+                neighbour.send_message(&Message::Vouch(is_sure));
             }
         }
     }

@@ -35,6 +35,7 @@ pub(super) enum LinkEvent {
     Joined,
     Progress(Progress),
     LeafProgress(LeafProgress),
+    Vouch(bool),
     Pong(u64),
     LoadLeftOut,
     Outcomes { records: Vec<Record>, unheard: Option<Vec<NodeId>> },
@@ -258,6 +259,7 @@ impl<'a> Links<'a> {
                 Message::Outcomes { records, unheard } => {
                     self.events.push((peer, LinkEvent::Outcomes { records, unheard }))
                 }
+                Message::Vouch(is_sure) => self.events.push((peer, LinkEvent::Vouch(is_sure))),
                 Message::Ping(round) => self.neighbours[place].send_message(&Message::Pong(round)),
                 Message::Pong(round) => self.events.push((peer, LinkEvent::Pong(round))),
                 Message::LoadLeftOut => self.events.push((peer, LinkEvent::LoadLeftOut)),

@@ -44,7 +44,7 @@ use fabric_model::ids::NodeId;
 
 use fabric_model::record::{Event, Record};
 use fabric_model::schemes::plugin;
-use fabric_model::units::Time;
+use fabric_model::units::{Duration, Time};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::event_log::{Entry, EventLog};
@@ -256,6 +256,9 @@ impl<'a> Process<'a> {
         }
         self.links.maintain(passed);
         self.pacer.accrue(passed, self.now, self.links.frontier);
+        if self.nic_adapter.is_none() && (self.is_fabric_older() || self.is_outrun_at_start()) {
+            self.rollback_guard.handle_early_start();
+        }
         self.handle_link_events()?;
         for (host, socket) in self.links.replication_calls.drain(..) {
             self.backups.serve(host, socket);
@@ -342,6 +345,7 @@ impl<'a> Process<'a> {
                 LinkEvent::Progress(progress) => {
                     self.rollback_guard.handle_report(peer, Some(progress))
                 }
+                LinkEvent::Vouch(is_sure) => self.rollback_guard.handle_vouch(peer, is_sure),
                 LinkEvent::LeafProgress(_) | LinkEvent::Pong(_) => {}
             }
             if let Some(nic_adapter) = &mut self.nic_adapter {
@@ -437,18 +441,35 @@ impl<'a> Process<'a> {
     /// whether this NIC did so, and has since learnt that it replaces another or that the fabric is
     /// older than it is.
     fn has_started_too_early(&self) -> bool {
-        let (Some(started_at), Some(device), Some(nic_adapter)) =
+        let (Some(_), Some(device), Some(nic_adapter)) =
             (self.started_from_zero_at, &self.device, &self.nic_adapter)
         else {
             return false;
         };
-        let timing = self.plan.timing;
-        // In a new fabric, a node may be ahead of another by the delays of the cables between them.
-        let skew = timing.longest_rtt * 2;
-        let own_age = timing.in_simulated_time(started_at.elapsed() + MAX_HEAD_START);
-        let is_fabric_older = self.links.frontier.elapsed() > own_age + skew
-            && self.now.elapsed() <= timing.in_simulated_time(TIME_TO_HEAR_OF_FABRIC) + skew;
-        is_fabric_older || (nic_adapter.has_predecessor() && !device.has_restarted)
+        let young = self.plan.timing.in_simulated_time(TIME_TO_HEAR_OF_FABRIC) + self.max_skew();
+        (self.is_fabric_older() && self.now.elapsed() <= young)
+            || (nic_adapter.has_predecessor() && !device.has_restarted)
+    }
+
+    /// Whether this node has started from time zero, and another's clock is further on than that allows.
+    fn is_fabric_older(&self) -> bool {
+        self.started_from_zero_at.is_some_and(|started_at| {
+            let own_age = self.plan.timing.in_simulated_time(started_at.elapsed() + MAX_HEAD_START);
+            self.links.frontier.elapsed() > own_age + self.max_skew()
+        })
+    }
+
+    /// Whether this node's clock has yet to get past the start, and another's is far beyond it. That shows an
+    /// older fabric however long this node has been held at the start.
+    fn is_outrun_at_start(&self) -> bool {
+        self.started_from_zero_at.is_some()
+            && self.now.elapsed() <= self.max_skew()
+            && self.links.frontier.elapsed() > self.max_skew() * 2
+    }
+
+    /// In a new fabric, a node may be ahead of another by the delays of the cables between them.
+    fn max_skew(&self) -> Duration {
+        self.plan.timing.longest_rtt * 2
     }
 
     /// Drops the NIC's device and its links, so that it joins again as one that has restarted.

@@ -47,6 +47,8 @@ pub(super) struct NicAdapter<'a> {
     endpoint: Endpoint,
     /// Whether anything has shown that an earlier process may have run as this NIC.
     may_have_restarted: bool,
+    /// Whether it has caught up at any time. Until then its leaves keep the word of its predecessor.
+    has_ever_caught_up: bool,
     peer_check: Option<PeerCheck>,
     /// Whether the other hosts' answers would let it serve.
     has_heard_enough_peers: bool,
@@ -104,6 +106,7 @@ impl<'a> NicAdapter<'a> {
             key,
             endpoint,
             may_have_restarted: had_journal || leaf_cache.progress().lsn > 0,
+            has_ever_caught_up: false,
             peer_check: None,
             leaves: Leaves::new(plan, host),
             leaf_cache,
@@ -151,6 +154,14 @@ impl<'a> NicAdapter<'a> {
     /// Whether an operator had said that `host` is gone for good, when this NIC last had to wait.
     pub fn is_gone(&self, host: NodeId) -> bool {
         self.gone_hosts.contains(&host)
+    }
+
+    /// Whether it has proof, or has seen no sign of an earlier process. In the second case it serves without
+    /// asking any host, so a successor that takes its word risks no more than it does itself.
+    fn knows_whole_history(&self) -> bool {
+        let is_first = !self.may_have_restarted && !self.has_predecessor();
+        self.endpoint.has_caught_up()
+            && (is_first || self.endpoint.freshness() == Some(Freshness::Proven))
     }
 
     fn needs_every_host(&self) -> bool {
@@ -271,7 +282,11 @@ impl<'a> NicAdapter<'a> {
     /// to lose, and stands in for its own leaf.
     pub fn serve_without_cables(&mut self, now: Time) -> Result<()> {
         let progress = self.endpoint.replicated().unwrap_or_default();
-        self.endpoint.handle_leaf_progress(LeafProgress { progress, is_current: true })?;
+        self.endpoint.handle_leaf_progress(LeafProgress {
+            progress,
+            is_current: true,
+            is_vouched_for: false,
+        })?;
         self.endpoint.poll(now.as_nanos())?;
         Ok(())
     }
@@ -331,6 +346,10 @@ impl<'a> NicAdapter<'a> {
             self.warning.note_unheard(plan.name(leaf), why).context(CANNOT_WARN)?;
         }
         self.leaves.ping(self.endpoint.doubt_round(), links);
+        self.has_ever_caught_up |= self.endpoint.has_caught_up();
+        if self.has_ever_caught_up {
+            self.leaves.vouch(self.knows_whole_history(), links);
+        }
         if let Some(progress) = self.endpoint.replicated() {
             self.leaves.report(progress, links);
         }

@@ -28,6 +28,8 @@ pub(super) struct RollbackGuard {
     /// The hosts that are to be told their LSNs.
     owed: BTreeSet<NodeId>,
     is_saved: bool,
+    /// Whether this leaf and its hosts may have taken an old fabric for a new one.
+    has_started_too_early: bool,
 }
 
 /// Refuses a folder that is from another fabric. It changes no file.
@@ -69,9 +71,16 @@ impl RollbackGuard {
                     Progress::default()
                 }
             };
-            hosts_progress.insert(host, LeafProgress { progress, is_current: false });
+            hosts_progress.insert(host, LeafProgress { progress, ..LeafProgress::default() });
         }
-        let guard = Self { file, fabric_id, hosts_progress, owed: BTreeSet::new(), is_saved: true };
+        let guard = Self {
+            file,
+            fabric_id,
+            hosts_progress,
+            owed: BTreeSet::new(),
+            is_saved: true,
+            has_started_too_early: false,
+        };
         // The file may be new, or the previous process may have died between writing and syncing.
         guard.save()?;
         Ok(guard)
@@ -91,9 +100,24 @@ impl RollbackGuard {
         if let Some(report) = report {
             let progress = known.progress.join(report);
             self.is_saved &= progress == known.progress;
-            *known = LeafProgress { progress, is_current: true };
+            *known = LeafProgress { progress, is_current: true, ..*known };
         }
         self.owed.insert(host);
+    }
+
+    /// Notes whether `host` is sure of its whole history. That stays in memory, where no old disk can
+    /// bring it back.
+    pub fn handle_vouch(&mut self, host: NodeId, is_sure: bool) {
+        if let Some(known) = self.hosts_progress.get_mut(&host) {
+            known.is_vouched_for = is_sure && !self.has_started_too_early;
+        }
+    }
+
+    /// This leaf has started from time zero in a fabric that is older. Its hosts may have done the same, and
+    /// may die before they learn of it, so their word does not count.
+    pub fn handle_early_start(&mut self) {
+        self.has_started_too_early = true;
+        self.hosts_progress.values_mut().for_each(|known| known.is_vouched_for = false);
     }
 
     /// Makes the LSNs durable, with one fsync, and only then answers.

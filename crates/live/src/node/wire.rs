@@ -82,6 +82,8 @@ pub(super) enum Message {
     Pong(u64),
     /// An upgrade has left the rest of the scenario's load out. It comes before any outcomes.
     LoadLeftOut,
+    /// Tells a leaf whether the NIC knows its host's whole history, so that an LSN of 0 is exact.
+    Vouch(bool),
 }
 
 pub(super) struct Socket {

@@ -9,6 +9,8 @@
 //!   That LSN is then exact, whatever has happened to any disk, so two backups are enough if one of
 //!   them reaches it. Only a failure can lie beyond it. If there may be one, the two must also have
 //!   kept running, since an old disk would hide it. Any two include one of every quorum.
+//! - The same holds for an LSN of 0 if every leaf has that from a process which knew its history to be
+//!   whole, such as the host's first, and no disk has more.
 //! - One of several leaves is down, but two backups have kept running since they last stored a change.
 //!   One of the two is in every quorum, so their later copy has every commit, whichever leaf knew of it.
 //! - Otherwise the leaves' disks may be old too. Then every backup must answer, and so must every
@@ -35,12 +37,15 @@ pub struct LeafProgress {
     pub progress: Progress,
     /// Whether the host has reported since the leaf started. If not, `progress` may be out of date.
     pub is_current: bool,
+    /// Whether a process of the host has told the running leaf that it knows the host's whole history. Only
+    /// then does an LSN of 0 show anything, because a leaf with an empty disk has that too.
+    pub is_vouched_for: bool,
 }
 
 /// How sure a NIC can be that the copy of its journal which it starts from is the latest.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum Freshness {
-    /// The leaves have kept running, and the copy reaches the position above 0 that they know. If one
+    /// The leaves have kept running, and the copy reaches the position that they know. If one
     /// of them is down, two backups that have kept running show the same.
     Proven,
     /// The leaves give no proof, and no disk shows a sign of loss. The copy is the latest, unless
@@ -63,6 +68,7 @@ impl StateMachine {
         known.progress = known.progress.join(leaf_progress.progress);
         // A NIC that found no copy, because no disk was mounted yet, may have reported LSN 0.
         known.is_current |= leaf_progress.is_current && leaf_progress.progress.lsn > 0;
+        known.is_vouched_for = leaf_progress.is_vouched_for;
         self.check_for_later_history()
     }
 
@@ -249,7 +255,10 @@ impl StateMachine {
             }
             return Err(every_copy_is_lost(leaf.progress.lsn, best));
         }
-        let has_proof = leaf.is_current || (self.is_a_leaf_down && self.has_two_current_copies());
+        let is_proven_unused = leaf.is_vouched_for && best == 0;
+        let has_proof = leaf.is_current
+            || is_proven_unused
+            || (self.is_a_leaf_down && self.has_two_current_copies());
         // A backup may restart with an old disk before its copy has been fetched.
         self.freshness.take_if(|it| *it == Freshness::Proven && !has_proof);
         let has_heard_enough = have_all_answered || (has_proof && self.has_heard_two_backups(leaf));

@@ -52,6 +52,7 @@ impl TestEndpoint {
                 .handle_leaf_progress(LeafProgress {
                     progress: endpoint.state_machine.replicated().unwrap_or_default(),
                     is_current: true,
+                    is_vouched_for: false,
                 })
                 .unwrap();
             endpoint.state_machine.decide(now_ns).unwrap();
@@ -63,7 +64,11 @@ impl TestEndpoint {
     fn round(&mut self) -> Result<Vec<Datagram>, Error> {
         self.state_machine.decide(self.now_ns)?;
         let progress = self.state_machine.state().progress();
-        self.state_machine.handle_leaf_progress(LeafProgress { progress, is_current: true })?;
+        self.state_machine.handle_leaf_progress(LeafProgress {
+            progress,
+            is_current: true,
+            is_vouched_for: false,
+        })?;
         let mut datagrams = Vec::new();
         for effect in self.state_machine.release()? {
             match effect {

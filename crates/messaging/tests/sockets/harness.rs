@@ -143,7 +143,11 @@ fn step(hosts: &mut [Host], now_ns: u64) -> bool {
         let Host { endpoint: Some(endpoint), leaf, .. } = &mut hosts[src] else { continue };
         let replicated = endpoint.replicated();
         if let (Some(leaf), Some(progress)) = (leaf.as_mut(), replicated) {
-            *leaf = LeafProgress { progress: leaf.progress.join(progress), is_current: true };
+            *leaf = LeafProgress {
+                progress: leaf.progress.join(progress),
+                is_current: true,
+                is_vouched_for: false,
+            };
         }
         let leaf_progress = leaf.map_or(Ok(()), |held| endpoint.handle_leaf_progress(held));
         let polled = leaf_progress.and_then(|()| endpoint.poll(now_ns));

@@ -26,7 +26,7 @@ impl Live {
     }
 
     /// Writes requests to a NIC, whose answers the caller may or may not read.
-    fn say(&self, host: u32, requests: &str) -> TcpStream {
+    pub(super) fn say(&self, host: u32, requests: &str) -> TcpStream {
         let address = self.address(host, "client");
         let mut socket = wait_for("its port", || TcpStream::connect(address).ok());
         socket.write_all(format!("hello 1 {}\n{requests}", self.token()).as_bytes()).unwrap();
@@ -45,7 +45,7 @@ impl Live {
         wait_for("it to say so", || self.node(host)["awaited_backup"].as_u64());
     }
 
-    fn wait_until_it_awaits_host(&self, host: u32, other: u32) {
+    pub(super) fn wait_until_it_awaits_host(&self, host: u32, other: u32) {
         let says_so = || {
             let warning = self.node(host)["warning"].to_string();
             warning.contains(&format!("host-{other} has not")).then_some(())

@@ -12,6 +12,7 @@ mod load;
 mod own_files;
 mod record;
 mod starting;
+mod unused;
 mod upgrade;
 
 use std::io::{Read, Write};

@@ -69,7 +69,11 @@ impl Leaf {
     }
 
     pub fn leaf_progress(&self) -> LeafProgress {
-        LeafProgress { progress: self.disk.read(), is_current: self.is_current }
+        LeafProgress {
+            progress: self.disk.read(),
+            is_current: self.is_current,
+            is_vouched_for: false,
+        }
     }
 }
 

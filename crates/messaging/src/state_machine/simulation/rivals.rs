@@ -363,7 +363,11 @@ impl Rivals {
         let overdue_ns = *process.first_answer_ns.get_or_insert(self.now_ns) + SILENCE_NS;
         if have_all_answered || self.now_ns >= overdue_ns {
             let is_current = have_all_answered && answers().all(|answer| answer.is_current);
-            state_machine.handle_leaf_progress(LeafProgress { progress, is_current })?;
+            state_machine.handle_leaf_progress(LeafProgress {
+                progress,
+                is_current,
+                is_vouched_for: false,
+            })?;
             state_machine.set_is_a_leaf_down(!have_all_answered);
             let rounds = process.leaves.iter().map(|leaf| leaf.pong_round);
             state_machine.handle_any_leaf_pong(rounds.clone().max().unwrap());

@@ -1,0 +1,87 @@
+//! NICs that restart before their first message.
+
+use super::confirming::addresses;
+use super::disks::{DiskImage, star};
+use super::*;
+
+impl Live {
+    /// Restarts a node on whichever machine has it, without waiting until it serves.
+    fn start_again(&self, id: u32) -> Running {
+        let has_it = |dir: &&String| self.test_dir.path(&format!("{dir}/nodes/{id}")).exists();
+        let dir = self.dirs.iter().find(has_it).unwrap();
+        self.test_dir.start(&format!("live restart {id} --dir {dir}"))
+    }
+}
+
+#[test]
+fn an_unused_nic_needs_no_dead_host_after_its_restarts_with_any_disk() {
+    // In the star, the dead host is one of its backups too.
+    for (scenario, dead) in [(TWO_RACKS.to_owned(), 1), (star(5), 3)] {
+        let live = Live::up(&scenario, "");
+        assert_eq!(live.backups(2).contains(&dead), dead == 3);
+        live.kill(dead);
+        live.call("restart 2").exits(0);
+        live.kill_and_empty(&[2]);
+        live.call("restart 2").exits(0);
+        live.deliver((2, 0), 0..2);
+        live.expect(0, 0..2);
+        assert_eq!(live.node(2)["warning"], Value::Null);
+    }
+}
+
+#[test]
+fn an_unused_nic_needs_no_dead_host_if_it_and_its_leaf_restart_in_turn() {
+    for machines in [1, 2] {
+        let live = Live::new(TWO_RACKS, machines);
+        let folders = Vec::from_iter(live.dirs.iter().map(String::as_str).zip(0..));
+        live.up_on_machines(&addresses(machines), &folders, "");
+        live.kill(1);
+        for id in [5, 2, 5, 2] {
+            live.start_again(id).wait().exits(0);
+            // A NIC's clock moves only while it hears its leaf, which hears it in turn.
+            let now = live.node(5)["fabric_time_ns"].as_u64().unwrap();
+            wait_for("it to serve", || (live.node(2)["is_serving"] == true).then_some(()));
+            let now = now.max(live.node(2)["fabric_time_ns"].as_u64().unwrap());
+            let is_later = || live.node(2)["fabric_time_ns"].as_u64().unwrap() > now + 100_000;
+            wait_for("time to pass", || is_later().then_some(()));
+        }
+        live.deliver((2, 0), 0..2);
+        assert_eq!(live.node(2)["warning"], Value::Null);
+    }
+}
+
+#[test]
+fn a_nic_that_only_seems_unused_waits_for_the_dead_host_that_knows_better() {
+    // The second time, the rack meets at time zero before the other rack tells it the true time.
+    for is_rest_stopped in [false, true] {
+        let live = Live::up(TWO_RACKS, "");
+        live.deliver((0, 2), 0..2);
+        live.wait_for_simulated_time(1000);
+        live.kill(0);
+        let lost = [2, 3, 4, 5, 6, 7];
+        live.kill_and_empty(&lost);
+        for entry in std::fs::read_dir(live.test_dir.path("machine-0/locks")).unwrap() {
+            let path = entry.unwrap().path();
+            if path.file_name().unwrap().to_string_lossy().starts_with("2.") {
+                std::fs::remove_file(path).unwrap();
+            }
+        }
+        // Only host 1 still knows the time.
+        live.signal(1, if is_rest_stopped { Signal::STOP } else { Signal::CONT });
+        let restarts = lost.map(|id| live.start_again(id));
+        wait_for("it to serve", || (live.node(2)["is_serving"] == true).then_some(()));
+        live.kill(2);
+        live.signal(1, Signal::CONT);
+        wait_for("the time", || {
+            (live.node(5)["fabric_time_ns"].as_u64()? > 1_000_000).then_some(())
+        });
+
+        live.replace_disk(2, &DiskImage::new());
+        let restart = live.start_again(2);
+        let _client = live.say(2, "recv\n");
+        live.wait_until_it_awaits_host(2, 0);
+        live.call("restart 0").exits(0);
+        live.wait_for_refusal(2, "host 0 holds its receipt for 2 messages");
+        restarts.into_iter().chain([restart]).for_each(|it| _ = it.wait());
+    }
+}
