@@ -41,6 +41,11 @@ impl Folder {
         self.0.join(name)
     }
 
+    /// Whether an upgrade was cut short after it had been committed.
+    pub(crate) fn has_unfinished_upgrade(&self) -> bool {
+        staged(&self.path(DIRECTORY)).exists() && !staged(&self.path(PLAN)).exists()
+    }
+
     /// A node's disk.
     pub(crate) fn node(&self, id: NodeId) -> PathBuf {
         self.0.join("nodes").join(id.to_string())
@@ -279,6 +284,16 @@ pub(crate) const EVENT_LOG: &str = "diary";
 pub(crate) const FINGERPRINT_FILE: &str = "fingerprint";
 
 pub(crate) const GUARD_FILE: &str = "marks";
+
+/// The extension that a new file of an upgrade has until it takes the place of the old one.
+pub(crate) const STAGED: &str = "staged-by-upgrade";
+
+/// Where an upgrade writes the file that is to replace the one at `path`.
+pub(crate) fn staged(path: &Path) -> PathBuf {
+    let mut name = path.as_os_str().to_owned();
+    name.push(format!(".{STAGED}"));
+    name.into()
+}
 
 /// The id of the fabric whose node has used the folder `dir`, if the file says so and is intact.
 pub(crate) fn fabric_id_in(dir: &Path) -> Option<u128> {

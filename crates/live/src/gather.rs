@@ -13,9 +13,8 @@ use fabric_model::workload::Message;
 use fabric_records::{RunWriter, Summary};
 
 use crate::event_log::{Entry, EventLog};
-use crate::folder::Folder;
+use crate::folder::{Folder, fabric_id_in};
 use crate::gaps::Gaps;
-use crate::node::fabric_id_in;
 use crate::plan::{Origin, Plan};
 use crate::resent::Resent;
 use crate::{client_rows, totals};

@@ -1,6 +1,6 @@
 //! A fabric that stays up, for real clients. See `docs/live.md`.
 //!
-//! [`Plan::make`] turns a scenario into a `plan`: its `tuning` suits the fabric to the wall clock,
+//! [`Plan::make`] (`planning`) turns a scenario into a `plan`: its `tuning` suits the fabric to the wall clock,
 //! and its `layout` gives each node an address. The plan is kept in a [`Folder`]. From there
 //! `control` starts and stops a process for each `node`, and `status` reads how they are. At the
 //! end, `gather` makes a run folder of each node's `event_log` and each host's journal. A folder
@@ -20,7 +20,7 @@ mod gather;
 mod layout;
 mod node;
 mod plan;
-mod plan_file;
+mod planning;
 mod record_folder;
 mod resent;
 mod status;

@@ -49,7 +49,6 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::event_log::{Entry, EventLog};
 use crate::folder::Folder;
-pub(crate) use crate::folder::fabric_id_in;
 use crate::plan::Plan;
 use crate::status::StatusReport;
 use backups::Backups;

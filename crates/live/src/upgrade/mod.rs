@@ -18,11 +18,9 @@ use fabric_model::ids::NodeId;
 
 use crate::event_log::{Entry, EventLog};
 use crate::folder::{DIRECTORY, EVENT_LOG, Folder, LOAD_LEFT_OUT, RECORD, WORKLOADS};
-use crate::plan::{self, Plan};
-use crate::plan_file::NodeFormat;
+use crate::plan::{self, NodeFormat, Plan};
 use schedule::RecordedSchedule;
 use staging::Staging;
-pub(crate) use staging::is_unfinished;
 
 /// Where a record goes that has no list of its own files, so that `down` cannot tell them from a user's.
 const EARLIER_RECORD: &str = "record-before-upgrade";
@@ -36,7 +34,7 @@ pub fn upgrade(folder: &Folder, build: &str) -> Result<()> {
         return Ok(());
     }
     let _lock = folder.lock_for_starting()?;
-    if is_unfinished(folder) {
+    if folder.has_unfinished_upgrade() {
         staging::finish(folder, &plan)?;
     }
     let plan = Plan::read(folder, build)?;

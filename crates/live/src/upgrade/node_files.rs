@@ -16,8 +16,7 @@ use super::staging::Staging;
 use crate::checksum;
 use crate::event_log::{Entry, EventLog};
 use crate::folder::{EVENT_LOG, Folder, GUARD_FILE, fabric_id_in};
-use crate::plan::Plan;
-use crate::plan_file::NodeFormat;
+use crate::plan::{NodeFormat, Plan};
 use crate::status::{STATUS_FILE, StatusReport};
 use crate::wiring::neighbours;
 

@@ -11,11 +11,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result};
 
-use crate::folder::{DIRECTORY, Folder, PLAN};
+use crate::folder::{DIRECTORY, Folder, PLAN, STAGED, staged};
 use crate::plan::Plan;
-
-/// The extension that a new file has until it takes the place of the old one.
-const STAGED: &str = "staged-by-upgrade";
 
 /// An upgrade that is not yet committed. Its files are removed if it is dropped.
 pub(super) struct Staging<'a> {
@@ -59,27 +56,16 @@ impl<'a> Staging<'a> {
 
 impl Drop for Staging<'_> {
     fn drop(&mut self) {
-        if !is_unfinished(self.folder) {
+        if !self.folder.has_unfinished_upgrade() {
             // The next try removes whatever this leaves.
             _ = self.abandon();
         }
     }
 }
 
-/// Whether an upgrade was cut short after it had been committed.
-pub(crate) fn is_unfinished(folder: &Folder) -> bool {
-    staged(&folder.path(DIRECTORY)).exists() && !staged(&folder.path(PLAN)).exists()
-}
-
 /// Puts the remaining files of a committed upgrade in place.
 pub(super) fn finish(folder: &Folder, plan: &Plan) -> Result<()> {
     staged_files(folder, plan, DIRECTORY)?.iter().try_for_each(|path| put_in_place(path))
-}
-
-fn staged(path: &Path) -> PathBuf {
-    let mut name = path.as_os_str().to_owned();
-    name.push(format!(".{STAGED}"));
-    name.into()
 }
 
 fn put_in_place(staged: &Path) -> Result<()> {
