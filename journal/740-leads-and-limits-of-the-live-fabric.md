@@ -28,10 +28,10 @@ Each row says whether it was tried on real processes.
 | K38: a collective never fails | [Fixed](bugs/live-job-stops-for-good-when-a-message-fails.md) |
 | K38: every copy of an outcome is lost, or is on a machine that was said to be gone | Not run. No reachable byte differs from a history in which the message never arrived, and there it must be sent |
 | K39: a dead host holds up a NIC that restarted with its leaf | Seen. All that the NIC can read is the same if those nodes' machines were rolled back, and only the dead host knows. To serve would be a wrong answer there, so it waits |
-| K39: the same before its first message | Shown, and [open](../known-issues/live/unused-nic-waits-for-a-dead-host-after-a-restart/README.md). No fix was built. A leaf would have to prove that it is its node's first process |
+| K39: the same before its first message | Shown, and [since fixed](bugs/unused-nic-waits-for-a-dead-host-after-a-restart.md). No fix was built. A leaf would have to prove that it is its node's first process |
 | K39: the two cases after an upgrade | Shown, and fixed ([1](bugs/upgraded-fabric-refuses-its-own-nodes-folders.md), [2](bugs/upgrade-strands-a-journal-at-a-former-backup.md)), except for a copy on a third machine |
 | K40: the token in clear text, and one token for several fabrics | [Fixed](bugs/listener-on-a-dead-nics-port-gets-the-token.md) for clients that are given the folder. The folders [were made private earlier](bugs/other-users-can-read-a-live-fabrics-messages.md) |
-| K40: payloads in clear text | Shown, and [open](../known-issues/live/payloads-cross-the-network-in-clear-text/README.md). No fix was built. It needs TLS on four kinds of connection |
+| K40: payloads in clear text | Shown, and [since fixed](bugs/payloads-cross-the-network-in-clear-text.md). No fix was built. It needs TLS on four kinds of connection |
 | K48 | Fixed earlier. The tests in `live::clients` cover the variable and the mistyped folder, and `client.py` reads both variables |
 | K20: event logs | A restart [no longer holds one in memory](bugs/restart-reads-the-whole-event-log-into-memory.md). It still grows on disk, since it holds the record's rows. Outcomes stay in memory, and `down` reads all rows |
 | K20: journals | Unchanged, and not measured. Every key and row must be kept for P5.8 and P5.19, though not necessarily in memory |

@@ -1,9 +1,11 @@
 # Two unfinished fixes of the live fabric
 
+Journals [950](950-tls-for-the-live-fabric.md) and [951](951-proof-for-an-unused-nic.md) supersede this page.
+
 Both fixes were written, but time ran out before the program was built with them. **No test ran, and neither is in the product.**
 Only `fabric-messaging` was compiled. So this page gives designs, and no evidence that they work or that they fail.
 
-## [Payloads in clear text](../known-issues/live/payloads-cross-the-network-in-clear-text/README.md)
+## [Payloads in clear text](bugs/payloads-cross-the-network-in-clear-text.md)
 
 The attempt used TLS 1.3 from rustls, with certificates from rcgen. The cluster uses both already.
 
@@ -15,7 +17,7 @@ The attempt used TLS 1.3 from rustls, with certificates from rcgen. The cluster 
 - The fuzzer of links needs nodes without TLS, or it would forge only ciphertext.
 - rustls 0.23.49 marks its provider for ring as deprecated, which gave three warnings.
 
-## [An unused NIC waits for a dead host](../known-issues/live/unused-nic-waits-for-a-dead-host-after-a-restart/README.md)
+## [An unused NIC waits for a dead host](bugs/unused-nic-waits-for-a-dead-host-after-a-restart.md)
 
 A NIC that catches up with no sign of a predecessor tells its leaves that it is the first process, and takes that back if a sign comes later. A leaf keeps this in memory only.
 When the host rejoins, the leaf says that its LSN is exact even at 0. It does so only if it started from time zero, the fabric is past its start, and it has not found the fabric to be older than itself.

@@ -16,7 +16,7 @@ from .bulk import Reader, Writer
 from .clients import Clients
 from .fabric import TOKEN, Fabric
 from .faults import Stage, lose_power
-from .protocol import Connection, dial, dial_with_tls
+from .protocol import Connection, TlsSocket, dial
 
 MIB = 1 << 20
 # Fast enough to fill 128 MiB in seconds.
@@ -143,10 +143,10 @@ def say_too_much_or_too_little(stage):
     stage.fabric.restart(0)
     for what, request in requests.items():
         heard, has_hung_up = b"", True
-        with dial_with_tls(address(stage, 0), TOKEN) as nic:
+        with TlsSocket(address(stage, 0), TOKEN) as nic:
             nic.sendall(request.encode())
             try:
-                while more := nic.recv(4096):
+                while more := nic.read(4096):
                     heard += more
             except OSError as error:
                 has_hung_up = not isinstance(error, socket.timeout)

@@ -156,7 +156,8 @@ fn a_nic_serves_clear_text_to_its_own_machine_and_only_tls_to_another() {
     let Some(hub) = Namespace::hub() else { return };
     let (machine, live) = (hub.add_machine(1), Live::new(&star(2), 1));
     let up =
-        format!("live up scenario.toml --dir machine-0 --machines 192.0.2.1 --token {LONG_TOKEN}");
+        format!("live up scenario.toml --dir machine-0 --machines 192.0.2.1 --machine 0 \
+         --token {LONG_TOKEN}");
     live.test_dir.start_under(&machine.wrapper(), &up).wait().exits(0);
     let port = live.address(0, "client").port();
     let answer = |from: &Namespace, hello: &str| {

@@ -16,7 +16,7 @@ impl Live {
 #[test]
 fn an_unused_nic_needs_no_dead_host_after_its_restarts_with_any_disk() {
     // In the star, the dead host is one of its backups too.
-    for (scenario, dead) in [(TWO_RACKS.to_owned(), 1), (star(5), 3)] {
+    for (scenario, dead) in [(TWO_RACKS.to_owned(), 1), (star(4), 3)] {
         let live = Live::up(&scenario, "");
         assert_eq!(live.backups(2).contains(&dead), dead == 3);
         live.kill(dead);

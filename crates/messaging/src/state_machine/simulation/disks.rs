@@ -51,6 +51,7 @@ impl Disk<DurableState> {
 pub struct Leaf {
     pub disk: Disk<Progress>,
     pub is_current: bool,
+    pub is_vouched_for: bool,
     /// Counts its connections to the NIC. What was sent on an earlier one is lost.
     pub connection: u64,
     /// What the NIC has reported on this connection.
@@ -72,7 +73,7 @@ impl Leaf {
         LeafProgress {
             progress: self.disk.read(),
             is_current: self.is_current,
-            is_vouched_for: false,
+            is_vouched_for: self.is_vouched_for,
         }
     }
 }

@@ -575,6 +575,23 @@ fn a_nic_that_must_catch_up_again_has_nothing_to_report_that_would_make_an_old_l
     assert_eq!((successor.0.has_caught_up(), successor.0.replicated()), (false, None));
 }
 
+#[test]
+fn an_lsn_of_zero_is_proof_only_at_a_leaf_that_was_told_so_and_only_if_no_disk_has_more() {
+    for (is_vouched_for, has_a_copy, freshness) in [
+        (true, false, Freshness::Proven),
+        (false, false, Freshness::NoCopy),
+        (true, true, Freshness::Doubtful),
+    ] {
+        let mut trio = Trio::default();
+        if has_a_copy {
+            let mut process = trio.start(DurableState::default());
+            trio.post(&mut process, "a").unwrap();
+        }
+        trio.leaf = Leaf { is_vouched_for, ..Leaf::default() };
+        assert_eq!(trio.start(DurableState::default()).0.freshness(), Some(freshness));
+    }
+}
+
 impl Trio {
     /// Has two messages accepted. The second backup and the leaf miss the second, which another plane's
     /// leaf hears of. Returns the process, and its disk from before that message.

@@ -10,7 +10,7 @@ use crate::protocol::Outcome;
 use crate::replication::{BackupRequest, BackupResponse};
 use crate::state::{DurableState, Progress, Role};
 use crate::state_machine::{ClientId, Effect, StateMachine};
-use crate::{Config, Error, LeafProgress};
+use crate::{Config, Error, Freshness, LeafProgress};
 
 const BACKUPS: usize = 3;
 const FAULTY_NS: u64 = 1500;
@@ -173,10 +173,13 @@ impl World {
             (Event::Echo { connection, leaf_progress }, Some(state_machine))
                 if connection == host.leaf.connection =>
             {
-                let is_current = leaf_progress.is_current && !self.profile.is_a_plane_dead;
+                let progress = leaf_progress.progress;
                 state_machine.set_is_a_leaf_down(self.profile.is_a_plane_dead);
-                return state_machine
-                    .handle_leaf_progress(LeafProgress { is_current, ..leaf_progress });
+                return state_machine.handle_leaf_progress(if self.profile.is_a_plane_dead {
+                    LeafProgress { progress, ..LeafProgress::default() }
+                } else {
+                    leaf_progress
+                });
             }
             (Event::Request { index, connection, request }, _) => {
                 let backup = &mut host.backups[index];
@@ -249,6 +252,7 @@ impl World {
         }
         let leaf = &mut self.hosts[id as usize].leaf;
         leaf.is_current = false;
+        leaf.is_vouched_for = false;
         leaf.reconnect();
         self.echo(id);
     }
@@ -313,6 +317,10 @@ impl World {
         }
         let effects =
             state_machine.release().unwrap_or_else(|error| panic!("seed {}: {error}", self.seed));
+        if state_machine.has_caught_up() {
+            host.leaf.is_vouched_for =
+                host.incarnation == 1 || state_machine.freshness() == Some(Freshness::Proven);
+        }
         if let Some(progress) = state_machine.replicated()
             && host.leaf.reported.replace(progress) != Some(progress)
         {
