@@ -136,6 +136,10 @@ pub(crate) fn greet(
         let answer = read_line(from)?;
         let mut words = Words(&answer);
         match words.next() {
+            "error" if words.0.starts_with("begin with `hello 1`") => Err(garbage(
+                "it runs an earlier release, which has no TLS. Run `live down` on every machine, and \
+                 then `live up`, which keeps the fabric's messages",
+            )),
             "error" => Err(garbage(words.rest())),
             word if word == verb => Ok(words.rest()),
             _ => Err(impostor()),

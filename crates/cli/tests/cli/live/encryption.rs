@@ -155,9 +155,10 @@ fn a_relay_between_machines_reads_no_payload_from_links_or_journals_and_not_the_
 fn a_nic_serves_clear_text_to_its_own_machine_and_only_tls_to_another() {
     let Some(hub) = Namespace::hub() else { return };
     let (machine, live) = (hub.add_machine(1), Live::new(&star(2), 1));
-    let up =
-        format!("live up scenario.toml --dir machine-0 --machines 192.0.2.1 --machine 0 \
-         --token {LONG_TOKEN}");
+    let up = format!(
+        "live up scenario.toml --dir machine-0 --machines 192.0.2.1 --machine 0 \
+         --token {LONG_TOKEN}"
+    );
     live.test_dir.start_under(&machine.wrapper(), &up).wait().exits(0);
     let port = live.address(0, "client").port();
     let answer = |from: &Namespace, hello: &str| {
