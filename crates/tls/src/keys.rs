@@ -22,12 +22,11 @@ pub struct KeyPair {
 impl KeyPair {
     /// A certificate that nobody vouches for, and the SHA-256 by which a browser shows it.
     pub fn self_signed(host: &str) -> Result<(Self, String), Error> {
-        let made = rcgen::generate_simple_self_signed([host.to_owned()])?;
-        let fingerprint = hex::encode(ring::digest::digest(&ring::digest::SHA256, made.cert.der()));
-        Ok((
-            Self { certificate: made.cert.pem(), key: made.signing_key.serialize_pem() },
-            fingerprint,
-        ))
+        // A handshake with the library's default, P-384, costs several times as much.
+        let key = rcgen::KeyPair::generate_for(&rcgen::PKCS_ECDSA_P256_SHA256)?;
+        let made = rcgen::CertificateParams::new([host.to_owned()])?.self_signed(&key)?;
+        let fingerprint = hex::encode(ring::digest::digest(&ring::digest::SHA256, made.der()));
+        Ok((Self { certificate: made.pem(), key: key.serialize_pem() }, fingerprint))
     }
 
     /// The certificate as DER.
