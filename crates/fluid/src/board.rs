@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bursts::Bursts;
 use crate::meter::Meter;
+use crate::port_load::PortLoad;
 use crate::shared::{Count, Flag, Real, Stamped};
 
 /// The index of a link: one port, or all the ports over which packets are sprayed.
@@ -26,6 +27,8 @@ pub(crate) struct Board {
     pub is_congested: Vec<Flag>,
     /// Send: the credit that QPs ask of the host to which each link leads.
     pub asked: Vec<Stamped>,
+    /// Send: under RCCC, how many QPs have bytes to send over each link of a host.
+    pub sharers: Vec<Stamped>,
     /// Settle: the bytes in each shared pool.
     pub pools: Vec<Count>,
     /// Settle: the part of those that is in the headroom of paused priority groups, and so leaves the pool free.
@@ -108,6 +111,8 @@ pub(crate) struct QueueCell {
     pub released_step: Count,
     /// Send: the step until which telemetry allows for the bursts of QPs that take turns.
     pub bursts_until: Count,
+    /// Serve: what the port writes into packets under PINT.
+    pub port_load: PortLoad,
     /// Serve: the queue's counters.
     pub totals: QueueTotals,
 }
@@ -132,6 +137,7 @@ impl Board {
             links: vec![LinkCell::default(); links],
             queues: vec![QueueCell::default(); links * classes],
             is_congested: vec![Flag::default(); links],
+            sharers: vec![Stamped::default(); links],
             asked: vec![Stamped::default(); links],
             pools: vec![Count::default(); pools],
             headrooms: vec![Count::default(); pools],
@@ -145,7 +151,7 @@ impl Board {
     pub fn has_size(&self, links: usize, classes: usize, pools: usize) -> bool {
         [self.links.len(), self.is_congested.len(), self.queues.len(), self.pools.len()]
             == [links, links, links * classes, pools]
-            && self.asked.len() == links
+            && [self.asked.len(), self.sharers.len()] == [links; 2]
     }
 
     #[inline]

@@ -140,6 +140,16 @@ impl Lane {
         self.entries.is_empty()
     }
 
+    /// Returns whether any QP may have more to send.
+    pub fn has_unsent(&self) -> bool {
+        self.entries.len() > self.draining as usize
+    }
+
+    /// Iterates over the [slots](Qp::slot) of the lane's QPs.
+    pub fn slots(&self) -> impl Iterator<Item = u32> {
+        self.entries.iter().map(|entry| entry.qp)
+    }
+
     /// Gives each QP the route that holds after a fault. Those that it affects leave the lane, and are put among the
     /// `moved`. The others keep their turns.
     pub fn follow_routes(&mut self, qps: &mut [Qp], moved: &mut Vec<u32>, cx: &Context<'_>) {

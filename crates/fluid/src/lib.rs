@@ -38,6 +38,7 @@ mod meter;
 mod network;
 mod nic;
 mod observations;
+mod port_load;
 mod qp;
 mod queue;
 mod resolution;

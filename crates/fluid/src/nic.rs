@@ -34,6 +34,8 @@ pub(crate) struct Nic {
     host: NodeId,
     /// Whether the last message that was posted belongs to no collective.
     has_timed_messages: bool,
+    /// The [lag](crate::qp::lag) of the last message that was posted.
+    lag: u32,
     /// How many QPs have ever been opened.
     opened: u32,
     /// The slots of the QPs that were opened for a single message, which has ended.
@@ -57,6 +59,7 @@ impl Nic {
             qps: Vec::new(),
             clear_to_sends: ClearToSends::default(),
             has_timed_messages: false,
+            lag: 0,
             opened: 0,
             free_slots: Vec::new(),
             lanes: SmallVec::new(),
@@ -142,9 +145,27 @@ impl Nic {
             && launch_of(&cx.net.fabric.loads, ready.message.id).is_none();
         let had_more = qp.next_to_send().is_some();
         qp.post(ready, now, cx);
+        if cx.net.fabric.needs.telemetry && (self.has_timed_messages || self.lag > 0) {
+            self.share_lag(id, had_more, cx);
+        }
         if !had_more {
             self.wake(id, cx);
         }
+    }
+
+    /// Gives the message that has just been posted to the QP `id` its [lag](crate::qp::lag). That QP `had_more` to send, or
+    /// not. Messages that wait for the NIC together must keep their order, so all of them take the least lag of any.
+    fn share_lag(&mut self, id: u32, had_more: bool, cx: &Context<'_>) {
+        let own = if self.has_timed_messages { self.qps[id as usize].lag_of_newest(cx) } else { 0 };
+        if !had_more && !self.lanes.iter().any(Lane::has_unsent) {
+            self.lag = own;
+        } else if own < self.lag {
+            self.lag = own;
+            for slot in self.lanes.iter().flat_map(Lane::slots) {
+                self.qps[slot as usize].limit_lags(own, cx);
+            }
+        }
+        self.qps[id as usize].lag_newest(self.lag);
     }
 
     #[inline]

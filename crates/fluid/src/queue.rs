@@ -17,6 +17,7 @@ use crate::classes::{self, ByClass, Class};
 use crate::clock::{Picos, time};
 use crate::context::Context;
 use crate::links::Link;
+use crate::qp::smooth_drain_time;
 
 /// A queue is not calm if its link needs more steps than this for it.
 const MAX_CALM_STEPS: f64 = 2.0;
@@ -473,6 +474,10 @@ impl Queue {
             <= (link.capacity * MAX_CALM_STEPS).min(self.limit(place, cx) / 2.0);
         cell.is_calm
             .set(is_shallow && marking == 0.0 && !cell.was_paused.get() && !cell.may_pause.get());
+        if cx.net.fabric.needs.pint.is_some() {
+            let utilisation = (sent as f64 / link.capacity.max(1.0)) as f32;
+            cell.port_load.add(utilisation, smooth_drain_time(cell, cx), cx);
+        }
         let totals = &cell.totals;
         totals.marked_bytes.set(totals.marked_bytes.get() + (marking * sent as f64) as u64);
         totals.peak.set(totals.peak.get().max(depth));

@@ -27,6 +27,8 @@ pub(crate) struct Route {
     pub byte_time: f32,
     /// How much longer a sprayed packet takes if it crosses the longest cable of each link.
     pub skew: f32,
+    /// The part of `fixed` that the links between switches take.
+    inner: f32,
     /// The time from a packet's arrival until its ACK is back, without queueing.
     pub back: Picos,
 }
@@ -36,6 +38,12 @@ impl Route {
     #[inline]
     pub fn there(&self, packet: u64) -> Picos {
         self.fixed + (self.byte_time * packet as u32 as f32) as i64 as Picos
+    }
+
+    /// Returns how much later a packet of this size reaches the receiver's switch than one from a host of that switch.
+    pub fn between_switches(&self, packet: u64) -> Picos {
+        let switches = self.acks.len().saturating_sub(1).max(1) as f32;
+        (self.inner + self.byte_time * packet as f32 * (1.0 - 1.0 / switches)) as Picos
     }
 }
 
@@ -136,10 +144,12 @@ impl<'a> Routing<'a> {
         let of_ack = |hop| latency.hop(way(hop), fabric.header_and_ack().1).as_picos();
         let skew =
             |hop| (links.all[link(hop) as usize].longest_delay - way(hop).cable.delay).as_picos();
+        let fixed = |hop| latency.fixed(way(hop)).as_picos();
         Some(Route {
             data: data.iter().map(link).chain(links.intakes.get(&address.dst).copied()).collect(),
             acks: acks.iter().map(link).collect(),
-            fixed: data.iter().map(|hop| latency.fixed(way(hop)).as_picos()).sum(),
+            fixed: data.iter().map(fixed).sum(),
+            inner: data[1..].iter().rev().skip(1).map(fixed).sum::<u64>() as f32,
             skew: data.iter().map(skew).sum::<u64>() as f32,
             byte_time: data[1..].iter().map(of_kilobyte).sum::<u64>() as f32 / 1000.0,
             back: acks.iter().map(of_ack).sum::<u64>() + fabric.settings.nic.reaction.as_picos(),

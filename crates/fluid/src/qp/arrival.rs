@@ -2,7 +2,7 @@
 
 use super::control::{Acks, HopLoad};
 use super::transit::{Passage, Watch};
-use super::{Qp, Wait};
+use super::{Posted, Qp, Wait};
 use crate::board::TAG_BUCKETS;
 use crate::clock::{NEVER, Picos};
 use crate::completions::{Completion, Completions};
@@ -21,13 +21,14 @@ impl Qp {
             };
         };
         if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
-            let asked_at = self.messages.get(self.sending as usize).map_or(0, |it| it.posted_at);
+            let asked_at = self.messages.get(self.sending as usize).map_or(0, Posted::sends_from);
             credit.grant(
                 last_link,
                 asked_at.max(cx.step.from) + self.route.fixed + self.route.back,
                 config,
                 cx,
             );
+            self.note_sharers(cx);
         }
         let was_held = self.transit.held > 0;
         if was_held || self.sent_in_step > 0 {
@@ -183,15 +184,15 @@ impl Qp {
         let [wait, ahead] = [passage.wait, passage.wait_ahead].map(|it| it as i64 as u64);
         let first_sequence = self.posted - self.messages.len() as u64;
         while let Some(message) =
-            self.messages.get_mut(self.arriving as usize).filter(|it| it.end <= self.arrived)
+            self.messages.get(self.arriving as usize).filter(|it| it.end <= self.arrived)
         {
             let mut left_at = (message.last_byte_at + wait - ahead.min(wait))
                 .min(step.until.max(self.sent_until));
             if message.last_byte_at + u64::from(message.lateness) + net.step / 2 < step.from {
                 left_at = left_at.max(step.from);
             }
-            let last_packet = (message.ready.message.bytes.0 + net.overhead).min(net.packet);
-            let mut latency = self.route.there(last_packet);
+            let mut latency =
+                self.route.there(message.last_packet(net)).saturating_sub(message.lag.into());
             if message.ready.message.bytes.0 > net.payload {
                 latency += self.route.skew as i64 as u64;
             }
@@ -201,7 +202,11 @@ impl Qp {
                 let own = self.control.path.base_rtt.as_picos() as i64 as f32;
                 latency += (latency as i64 as f32 * of_ring / own * extra) as i64 as u64;
             }
+            if self.credit.is_some() && message.end == self.end {
+                latency += self.wait_for_unasked_grant(cx);
+            }
             let at = self.last_delivery.max(left_at + ahead + latency);
+            let message = &mut self.messages[self.arriving as usize];
             (self.last_delivery, message.last_byte_at) = (at, at);
             let paused_class = self
                 .ack_class

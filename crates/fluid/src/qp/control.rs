@@ -238,6 +238,32 @@ impl Control {
         )
     }
 
+    /// Prepares the scheme for a NIC that takes the QP over `now`, if the QP has been idle for a round trip.
+    ///
+    /// The first ACK after such a break would replace the scheme's average load. But to that NIC it shows a new path, and is
+    /// only remembered. A scheme starts its average afresh at the second change of path in a row, so this makes the first.
+    pub(super) fn forget_old_telemetry(&mut self, now: Picos, net: &Network<'_>) {
+        let is_old = self.hop_at > 0 && self.hop_at + self.path.base_rtt.as_picos() < now;
+        if !is_old || self.in_flight > 0 || matches!(net.fabric.scheme, AnyScheme::Plugin(_)) {
+            return;
+        }
+        let (at, rate) = (time(self.hop_at), self.path.line_rate);
+        let hop = Hop { at, sent: Bytes(self.hop_sent), queued: Bytes::ZERO, rate };
+        let telemetry = Telemetry::new(TELEMETRY_PATH - 1, 0, &[hop]);
+        let ack = Ack {
+            acked: Bytes(self.acked),
+            newly_acked: Bytes::ZERO,
+            sent: Bytes(self.acked),
+            in_flight: Bytes::ZERO,
+            coalesced: 0,
+            is_marked: false,
+            rtt: self.path.base_rtt,
+            hops: 1,
+            telemetry: Some(&telemetry),
+        };
+        self.signal(self.clock, CcEvent::Ack(&ack), net);
+    }
+
     /// Returns whether the rate or the window holds the QP to about half its line rate or less.
     #[inline]
     pub(super) fn is_backed_off(&self) -> bool {

@@ -8,6 +8,7 @@ use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
 use super::control::{Control, in_window};
+use super::unasked::BusyPeriod;
 use crate::board::LinkId;
 use crate::clock::Picos;
 use crate::context::Context;
@@ -27,6 +28,7 @@ pub(super) struct Credit {
     /// Its weight at the receiver, which does not fall while it gets less than it asks for. Grants go in turn, so a QP
     /// keeps its share up to the end of its message.
     weight: u64,
+    pub period: BusyPeriod,
 }
 
 impl Credit {

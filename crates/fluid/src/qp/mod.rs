@@ -7,6 +7,7 @@ mod arrival;
 mod backlog;
 mod control;
 mod credit;
+pub(crate) mod lag;
 mod pacer;
 mod prefetching;
 mod probe;
@@ -15,6 +16,7 @@ mod rerouting;
 mod ring_latency;
 mod sending;
 mod transit;
+mod unasked;
 
 use std::collections::VecDeque;
 
@@ -37,6 +39,7 @@ use credit::Credit;
 use pacer::Pacer;
 pub(crate) use pacer::{Allowance, Turns};
 use probe::Probe;
+pub(crate) use probe::smooth_drain_time;
 use recovery::Recovery;
 use rerouting::Outage;
 use ring_latency::RingLatency;
@@ -118,9 +121,24 @@ pub(crate) struct Posted {
     pub posted_at: Picos,
     /// How much later it began to be sent than it should have, because its host had fallen behind the steps.
     lateness: u32,
+    /// The part of its route's latency that it spends before it is sent, and not after; see [`lag`].
+    lag: u32,
     /// When its last byte left and, once that is known, when it arrives.
     pub last_byte_at: Picos,
     pub ready: ReadyMessage,
+}
+
+impl Posted {
+    /// Returns the time from which the message may be sent.
+    #[inline]
+    fn sends_from(&self) -> Picos {
+        self.posted_at + u64::from(self.lag)
+    }
+
+    #[inline]
+    fn last_packet(&self, net: &Network<'_>) -> u64 {
+        (self.ready.message.bytes.0 + net.overhead).min(net.packet)
+    }
 }
 
 /// What a QP waits for between two visits.
@@ -217,9 +235,12 @@ impl Qp {
 
     #[inline]
     pub fn post(&mut self, ready: ReadyMessage, now: Picos, cx: &Context<'_>) {
-        if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting)
+        if let Some(config) = &cx.net.fabric.needs.granting
             && self.messages.is_empty()
+            && let period = self.busy_from(now)
+            && let Some(credit) = &mut self.credit
         {
+            credit.period = period;
             let round_trip = self.route.there(cx.net.packet) + self.route.back;
             credit.wake(config, round_trip + cx.net.step, &self.control);
         }
@@ -235,6 +256,7 @@ impl Qp {
             end: self.end,
             posted_at: now,
             lateness: 0,
+            lag: 0,
             last_byte_at: now,
             ready,
         });
@@ -247,6 +269,7 @@ impl Qp {
         if control.awaits_feedback() {
             control.catch_up(Step::around(now - 1, net.step), &mut self.random.clone(), net);
         }
+        control.forget_old_telemetry(now, net);
         (control.state, control.limits, Bytes(control.acked))
     }
 

@@ -23,7 +23,7 @@ pub(super) fn note_burst(links: &[LinkId], class: u8, stride: u8, cx: &Context<'
 
 /// Returns the drain time of a `queue`, less what the bursts of turns add to it. All QPs must see the same, or those
 /// that see less would keep a queue that starves the others.
-fn smooth_drain_time(queue: &QueueCell, cx: &Context<'_>) -> f32 {
+pub(crate) fn smooth_drain_time(queue: &QueueCell, cx: &Context<'_>) -> f32 {
     let steps = queue.bursts_until.get().saturating_sub(cx.step.number + 1) / ROUNDS_TO_FORGET;
     (queue.drain_time.get() - steps as f32 * HIDDEN_SHARE_OF_ROUND * cx.step.length as f32).max(0.0)
 }
@@ -33,7 +33,7 @@ pub(super) struct Probe {
     /// The step of the last reading, and what each link had sent by its end.
     step: u64,
     sent: SmallVec<[u64; 5]>,
-    /// Under PINT, the moving average of the load, which the switches would keep.
+    /// Under PINT, the moving average of the utilisation. A port keeps its own only while it is served.
     smoothed: f32,
 }
 
@@ -91,9 +91,13 @@ impl Probe {
         if let Some(encoding) = cx.net.fabric.needs.pint {
             let period = cx.net.fabric.base_rtt.as_picos() as f32;
             let weight = (steps * cx.step.length as f32 / period).min(1.0);
-            self.smoothed +=
-                weight * (busiest.utilisation + busiest.drain_time / period - self.smoothed);
-            busiest.pint_code = encoding.encode(self.smoothed.into(), random.unit());
+            self.smoothed += weight * (busiest.utilisation - self.smoothed);
+            // An average lags behind its queue, so it is shown whole.
+            let loads = links.iter().map(|&link| {
+                let [utilisation, queue] = cx.board.queue(link, class).port_load.now(cx);
+                utilisation.max(self.smoothed) + queue
+            });
+            busiest.pint_code = encoding.encode(loads.fold(0.0, f32::max).into(), random.unit());
         }
         busiest
     }

@@ -23,7 +23,7 @@ impl Qp {
     pub fn date_back(&mut self, free: Picos, cx: &Context<'_>) {
         if let Some(message) = self.messages.get_mut(self.sending as usize) {
             message.lateness =
-                cx.step.from.saturating_sub(message.posted_at.max(free)).min(cx.net.step) as u32;
+                cx.step.from.saturating_sub(message.sends_from().max(free)).min(cx.net.step) as u32;
         }
     }
 
@@ -55,10 +55,10 @@ impl Qp {
         self.transit.pauses_nic(&self.route.data, self.class, cx)
     }
 
-    /// Returns when the message that is next to be sent was posted, and how much of it is left.
+    /// Returns when the message that is next to be sent may be, and how much of it is left.
     #[inline]
     pub fn next_to_send(&self) -> Option<(Picos, u64)> {
-        self.messages.get(self.sending as usize).map(|it| (it.posted_at, it.end - self.sent))
+        self.messages.get(self.sending as usize).map(|it| (it.sends_from(), it.end - self.sent))
     }
 
     /// Notes that the rest of the message that was being sent has left `at` that time.
@@ -101,6 +101,9 @@ impl Qp {
             return None;
         }
         let message = self.messages.get(self.sending as usize)?;
+        if message.sends_from() >= span.until {
+            return None;
+        }
         let round_trip =
             || (self.route.fixed + self.route.back) as i64 as f64 + f64::from(self.queueing);
         let (mut bytes, horizon) =
@@ -217,8 +220,12 @@ impl Qp {
             }
             _ => self.transit.offer(route, self.class, sent, cx),
         }
-        if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
+        if let Some(config) = &cx.net.fabric.needs.granting
+            && self.next_to_send().is_none_or(|(from, _)| from < cx.step.until)
+            && let Some(credit) = &mut self.credit
+        {
             credit.ask(last_link, self.end - self.sent, config, &self.control, cx);
+            self.count_as_sharer(cx);
         }
     }
 }

@@ -180,3 +180,11 @@ fn the_byte_counter_of_dcqcn_keeps_all_the_bytes_of_a_step() {
         scheme.dcqcn = { rate_on_first_cnp = '100Gbps', increase_bytes = '64KiB', cut_period = '1ms' }";
     assert_agree(text, "dcqcn", &[], 0.02);
 }
+
+#[test]
+fn under_telemetry_the_senders_at_the_receivers_leaf_end_first() {
+    let text = "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '100Gbps' }
+        reads = [{ tag = 'load', servers = '1-3,8-10,16-18,24-26', clients = '0', bytes = '64KiB' }]";
+    let [fluid, packets] = assert_agree(text, "hpcc", &[], 0.05);
+    assert_near(fluid.loads["load"].total_time, packets.loads["load"].total_time, 0.08);
+}

@@ -48,7 +48,7 @@ pub(crate) use sorted_queue::SortedQueue;
 pub use step::{Action, DependencyList, MatchKey, Step};
 pub use storage::Storage;
 pub(crate) use traced::{TracedPair, traced_pairs};
-pub use traffic::{Flow, Load, LoadKind, Repetition, Traffic, launch_of, next_leg};
+pub use traffic::{Flow, Load, LoadKind, Repetition, Traffic, launch_of, next_leg, owner_of};
 pub use writes::{Checkpoints, Write, WriteStarts, Writes};
 
 pub(crate) use crate::message::{CompletionStatus, Outcome, Subscribers};

@@ -224,6 +224,7 @@ pub(super) fn forward(
     write.is_some_and(|(writer, storage)| writer.relay(completion, storage, ready))
 }
 
-fn owner_of(loads: &[Load], id: MessageId) -> Option<&Load> {
+/// Returns the generated load that the message `id` belongs to, if any.
+pub fn owner_of(loads: &[Load], id: MessageId) -> Option<&Load> {
     loads.iter().filter(|load| load.first_id <= id).max_by_key(|load| load.first_id)
 }
