@@ -75,7 +75,12 @@ pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
         is_of_worst: false,
         targets: spans.into_iter().map(|span| Target { span, busy_since: None }).collect(),
     };
-    let mut lists = vec![Candidates { is_of_worst: true, ..list(OF_A_FAULT, true, faults(run)) }];
+    // A few bytes can decide whether a queue overflows, and the timeouts that follow decide every time.
+    let drops = worst_slots(run, |it| it.lost_packets - it.trimmed_packets);
+    let mut lists = vec![
+        Candidates { is_of_worst: true, ..list(OF_A_FAULT, true, faults(run)) },
+        list("dropped packets", asks(&[Overflow, Drops], None), drops),
+    ];
     for load in &run.summary.loads {
         let (noun, [median, tails @ ..]) = match load.kind {
             LoadKind::Reads => ("read", [ReadP50, ReadP99, ReadMax]),
@@ -117,7 +122,7 @@ pub(crate) fn of(run: &FluidRun<'_>, keys: &[MetricKey]) -> Vec<Candidates> {
         list("a long pause", of_pauses, worst_slots(run, |it| it.longest_pause.as_picos())),
         list("many pauses", of_pauses, worst_slots(run, |it| it.pauses)),
         list("a large incast", false, worst_slots(run, |it| it.largest_fan_in.into())),
-        list("lost packets", of_buffers, worst_slots(run, |it| it.lost_packets)),
+        list("trimmed packets", of_buffers, worst_slots(run, |it| it.trimmed_packets)),
     ]);
     lists.retain(|list| !list.targets.is_empty());
     lists

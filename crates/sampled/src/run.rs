@@ -7,7 +7,7 @@ use fabric_fluid::Fluid;
 use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement};
 use fabric_model::Experiment;
 use fabric_model::settings::Engine;
-use fabric_model::units::Duration;
+use fabric_model::units::{Duration, Time};
 use fabric_records::{Effect, Records, Run, Sampling, Summary};
 
 use crate::budget::Budget;
@@ -16,8 +16,10 @@ use crate::combine::{Combined, FluidRun, combine};
 use crate::cores::Cores;
 use crate::fluid_pass::{FluidPass, Notes};
 use crate::gaps::{self, Usage};
-use crate::sample::Window;
+use crate::sample::{Sample, Window};
 use crate::sampler::{Means, Sampler};
+use crate::span::Span;
+use crate::survey::Survey;
 use crate::task::{WindowExecutor, WindowTask};
 use crate::window::setup_of;
 use crate::{Error, candidates, solo};
@@ -205,18 +207,24 @@ impl Simulation<'_> {
         let spent: f64 = windows.iter().map(|it| survey.transmissions_in(it.span)).sum();
         let mut chooser = Chooser::new(survey, &experiment.fabric, usual_budget).after(&windows);
         let [pass, first] = stages(*budget);
-        let mut round = |lists, transmissions: f64, [from, until]: [f64; 2]| {
-            let chosen = can_look_back.then(|| chooser.choose(lists, transmissions));
-            for window in chosen.into_iter().flatten() {
+        let mut choose = |lists, transmissions: f64| {
+            if can_look_back { chooser.choose(lists, transmissions) } else { Vec::new() }
+        };
+        let mut round = |chosen: Vec<Window>, [from, until]: [f64; 2]| {
+            for window in chosen {
                 sampler.add(notes.task(&window));
                 windows.push(window);
             }
             let on_progress = &|done: f64| (control.on_progress)(from + done * (until - from));
             sampler.wait(&RunControl { on_progress, ..*control })?;
             windows.sort_by_key(|window| window.span);
-            let samples = windows.iter().filter_map(|it| sampler.sample_of(it).cloned());
+            let all = Vec::from_iter(windows.iter().filter_map(|it| sampler.sample_of(it)));
+            let exact = Vec::from_iter(all.iter().filter(|it| it.is_exact()));
+            let kept = all.iter().filter(|own| !exact.iter().any(|it| it.supersedes(own)));
+            let samples = Vec::from_iter(kept.map(|&it| it.clone()));
             let solos = solos.iter().filter_map(|(window, _)| sampler.sample_of(window));
-            combine(&fluid, &Vec::from_iter(samples), &Vec::from_iter(solos))
+            let recheck = recheck_of_drops(&samples, survey, *budget);
+            Ok::<_, Error>((combine(&fluid, &samples, &Vec::from_iter(solos))?, recheck))
         };
         let (keys, all) = (
             Vec::from_iter(requirements.iter().map(Requirement::key)),
@@ -224,15 +232,31 @@ impl Simulation<'_> {
         );
         // If all the traffic is to have packets, no rounding may leave any out.
         let left = if budget.asked < 1.0 { (all - spent).max(all * MIN_LATE_SHARE) } else { all };
-        let combined = round(candidates::of(&fluid, &keys), left, [pass, first])?;
-        let unsure = unsure_keys(requirements, &combined.sampling, sources);
-        if unsure.is_empty() {
-            return Ok(combined);
+        let mut outcome = round(choose(candidates::of(&fluid, &keys), left), [pass, first])?;
+        let unsure = unsure_keys(requirements, &outcome.0.sampling, sources);
+        if !unsure.is_empty() {
+            let mut lists = candidates::of(&fluid, &unsure);
+            lists.retain(|list| list.is_decisive);
+            outcome = round(choose(lists, all * SHARE_FOR_UNSURE), [first, 1.0])?;
         }
-        let mut lists = candidates::of(&fluid, &unsure);
-        lists.retain(|list| list.is_decisive);
-        round(lists, all * SHARE_FOR_UNSURE, [first, 1.0])
+        let limits_drops =
+            keys.iter().any(|it| matches!(it.metric, Metric::Overflow | Metric::Drops));
+        match outcome {
+            (_, Some(recheck)) if limits_drops => Ok(round(vec![recheck], [1.0; 2])?.0),
+            (combined, _) => Ok(combined),
+        }
     }
+}
+
+/// Returns a window from the start of the run that holds the lossy drops of these `samples`, as far as the default `budget`
+/// would pay for it. A window that begins later inherits the phases of its loads, and may drop where the run does not.
+fn recheck_of_drops(samples: &[Sample], survey: &Survey, budget: Budget) -> Option<Window> {
+    let dropping = || samples.iter().filter(|it| it.has_lossy_drops());
+    let spans = dropping().map(|it| Span { from: Time::ZERO, ..it.window.span });
+    let most = budget.default * survey.transmissions();
+    let span = spans.filter(|&it| survey.transmissions_in(it) <= most).max()?;
+    (budget.can_look_back && budget.asked < 1.0 && !dropping().any(Sample::is_exact))
+        .then(|| Window { span, purpose: "the drops of other windows".to_owned() })
 }
 
 /// Returns the shares of a sampled run's progress at which its fluid pass ends, and its first round of windows.

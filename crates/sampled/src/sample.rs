@@ -43,6 +43,17 @@ pub struct Sample {
 }
 
 impl Sample {
+    pub(crate) fn has_lossy_drops(&self) -> bool {
+        self.packets.losses[1] > 0
+    }
+
+    /// Returns whether it is exact, and holds all of an `other` that is shorter.
+    pub(crate) fn supersedes(&self, other: &Self) -> bool {
+        self.is_exact()
+            && self.window.span != other.window.span
+            && self.window.span.contains(other.window.span)
+    }
+
     /// Returns whether its packets are those of a packet run, because it has all the traffic from the start on.
     pub(crate) fn is_exact(&self) -> bool {
         self.window.span.from == Time::ZERO && self.share >= 1.0

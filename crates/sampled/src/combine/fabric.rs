@@ -157,10 +157,10 @@ impl<'a> FabricEvidence<'a> {
         let at_most = (seen + unseen).max(seen + (seen - in_windows) * (1.0 / self.coverage - 1.0));
         let range =
             Range::exactly(figure).including(seen).including(at_most).widened(NOISE_OF_COUNTS);
-        // A window inherits its queues and what is in flight, so its count is sure only if it begins with the run. But any
-        // overflow shows that the fabric can overflow.
+        // A window inherits its queues and what is in flight, so its count is sure only if it begins with the run. But it
+        // can show that the run has at least one overflow.
         let is_of_drops = matches!(key.metric, Metric::Overflow | Metric::Drops);
-        let overflow = if is_of_drops { self.most(&Metric::Overflow.into()).min(1.0) } else { 0.0 };
+        let overflow = f64::from(is_of_drops && self.show_overflow());
         let exact = self.samples.iter().filter(|it| it.is_exact());
         let in_solos = self.solos.iter().filter_map(|it| {
             Some(it.packets.figures.get(key)? - it.fluid_figures.get(key)?).filter(|_| is_of_drops)
@@ -170,6 +170,20 @@ impl<'a> FabricEvidence<'a> {
             low: exact.filter_map(|it| it.packets.figures.get(key)).fold(overflow, f64::max),
             ..range
         }
+    }
+
+    /// Returns whether the samples show that the run overflows, although windows inherit the phases of their loads.
+    ///
+    /// A lossless queue must overflow in no phase. A lossy one may be filled by two loads that meet only in one window, so
+    /// that takes a second window, or a solo.
+    fn show_overflow(&self) -> bool {
+        let mut lossy = self.samples.iter().filter(|it| it.has_lossy_drops());
+        let first_end = lossy.next().map(|it| it.window.span.until);
+        self.samples.iter().any(|it| it.packets.losses[0] > 0)
+            || first_end.is_some_and(|end| {
+                lossy.any(|it| it.window.span.from >= end)
+                    || self.solos.iter().any(|it| it.has_lossy_drops())
+            })
     }
 
     /// A sender gives up only after far longer than a window, so the figure stays the fluid model's. How many

@@ -288,3 +288,72 @@ fn the_ranks_of_a_job_can_begin_their_checkpoint_at_other_times() {
         training = [{ ranks = '1,23,12,30,17,31,16,18', bytes = '16MiB', iterations = 4, collective = 'all-to-all', compute = '500us', checkpoint = { servers = '0,2,6,7', bytes = '16MiB', blocking = false } }]";
     assert_held("pfc-only", text, WriteP99);
 }
+
+/// Asserts that the figures of both engines for a `metric` are within this `factor` of the packets' figure, and that their
+/// intervals hold it.
+#[track_caller]
+fn assert_right(scheme: &str, text: &str, metric: Metric, factor: f64) {
+    let [exact, estimates @ ..] =
+        [&[], FLUID, SAMPLED].map(|it| run_under(scheme, text, it).metrics.get(metric).unwrap());
+    let are_right = estimates.iter().all(|it| (exact / factor..=exact * factor).contains(it));
+    assert!(are_right, "{metric}: {estimates:?} for {exact}");
+    assert_held(scheme, text, metric);
+}
+
+const SMALL_CLOS: &str =
+    "topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '100Gbps' }";
+
+#[test]
+fn repeated_incasts_under_hpcc_starve_the_senders_at_the_receivers_leaf() {
+    let text = format!(
+        "seed = 860269
+        {SMALL_CLOS}
+        reads = [{{ servers = '24,26,23,27,11,19,18,22,5,1,20,4', clients = '6', count = 4, bytes = '64KiB', within = '2ms' }}]
+        switch.xon_offset = '200kB'"
+    );
+    for metric in [ReadP99, SlowdownP99] {
+        assert_right("hpcc", &text, metric, 1.2);
+    }
+}
+
+#[test]
+fn under_pint_those_senders_do_not_recover_between_the_incasts() {
+    let text = format!(
+        "seed = 860597
+        {SMALL_CLOS}
+        reads = [{{ servers = '15,3,7,16,13,9,22,27,10,30,31,25', clients = '5,0', count = 12, bytes = '64KiB', within = '2ms' }}]
+        nic = {{ recovery = 'selective-repeat', path_selection = 'oblivious' }}"
+    );
+    for metric in [ReadP99, SlowdownP99] {
+        assert_right("hpcc-pint", &text, metric, 1.2);
+    }
+}
+
+#[test]
+fn the_ranks_of_an_all_to_all_under_rccc_drift_apart_and_then_fill_a_buffer() {
+    let text = "seed = 860050
+        topology = { kind = 'multi-plane', rate = '200Gbps', servers_per_leaf = 8, oversubscription = 2 }
+        servers = { count = 16, gpus = 2 }
+        storage = { hosts = 8, attach = 'own-network' }
+        training = [{ ranks = '0-15', bytes = '16MiB', iterations = 2, collective = 'all-to-all', compute = '500us' }]
+        pfc.reaction = '3us'
+        nic.qps = 4
+        nccl.proto = 'simple'";
+    // Packet runs whose switches differ by 1 ns have peaks that differ by a factor of 1.65.
+    assert_right("rccc", text, PeakBuffer, 1.65);
+    assert_right("rccc", text, CollectiveTime, 1.1);
+}
+
+#[test]
+fn packets_test_the_drops_of_the_fluid_model_at_a_queue_that_nearly_fills() {
+    let text = "seed = 860550
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 4, rate = '100Gbps' }
+        reads = [{ servers = '2,14,5,18,23,0,30,6,4,1,28,31', clients = '25,16,9,26', count = 12, bytes = '64KiB', every = '2ms' }]
+        training = [{ ranks = '5,24,0,30,23,15,8,26', bytes = '16MiB', iterations = 2, checkpoint = { servers = '3,6,7,9', bytes = '16MiB', blocking = false }, priority = 4 }]
+        switch.buffer = '3MB'
+        requirements = { overflow = 'none', write_p99 = 'under 2ms', write_p50 = 'under 2ms' }";
+    let runs = [&[], FLUID, SAMPLED].map(|it| run_under("timely", text, it));
+    let [exact, fluid, sampled] = runs.each_ref().map(|it| it.metrics.get(Overflow).unwrap());
+    assert!(exact == 0.0 && fluid > 0.0 && sampled == 0.0, "{exact}, {fluid} and {sampled}");
+    assert_eq!(interval(&runs[2], Overflow)[0], 0.0);
+}
