@@ -13,6 +13,8 @@ pub struct Congestion {
     pub paused_by_tier: BTreeMap<Tier, Nanos>,
     /// How many ports of each of those tiers were ever paused. Each run's ports count separately.
     pub paused_ports: BTreeMap<Tier, u64>,
+    /// Time spent sending, summed over all ports.
+    pub sending: Nanos,
     /// The longest single pause.
     pub longest_pause: Nanos,
     /// When a port was first paused.
@@ -94,12 +96,20 @@ impl Congestion {
                 .map(|tier| (tier, (port.paused_ns > 0).into()))
                 .into_iter()
                 .collect(),
+            sending: Nanos(8e9 * port.sent_bytes as f64 / port.rate_bps.max(1) as f64),
             peak_queue: if tier == Some(Tier::Host) { 0 } else { port.peak_queue_bytes }.into(),
             ports_at_limit: port.limit_reached_ns.is_some().into(),
             first_at_limit: port.limit_reached_ns.map(|at| LimitReached { at: at.into(), fill }),
             fastest_fill: fill,
             ..Self::default()
         }
+    }
+
+    /// The time paused, as a share of the time for which ports were sending or paused. Idle ports and idle time do
+    /// not dilute it, so it says how much of the traffic as a whole pauses held up.
+    pub fn paused_share_of_busy_time(&self) -> Option<f64> {
+        let paused_ns = self.paused_by_tier.values().fold(0.0, |sum, it| sum + it.0);
+        (self.sending.0 > 0.0).then(|| paused_ns / (paused_ns + self.sending.0))
     }
 
     /// Takes in another's figures: totals are summed, and of extremes the more extreme is kept.
@@ -110,6 +120,7 @@ impl Congestion {
         for (&tier, count) in &other.paused_ports {
             *self.paused_ports.entry(tier).or_default() += count;
         }
+        self.sending.0 += other.sending.0;
         keep_most(&mut self.longest_pause, other.longest_pause);
         keep_least(&mut self.first_pause, other.first_pause);
         keep_least(&mut self.first_backoff, other.first_backoff);

@@ -9,7 +9,7 @@ use fabric_verdict::Comparison;
 
 pub use page::{
     Sweep, SweepRun, SweepSummary, advice_html, best_run_of_page, designs_html, headline_of_page,
-    html, is_page_of_comparison, prepare, theme,
+    html, is_page_of_comparison, linked_to_site, prepare, theme,
 };
 pub use render::answers::where_kept;
 pub use render::{answers_text as answers, collectives, explanations, nccl_tests, table};

@@ -16,18 +16,22 @@ function requirementsCell({ mark }) {
   return element("b", { className }, words);
 }
 
+// A server that shows this page says where its runs are.
+const runsAt = byId("site")?.dataset.runsAt;
+const seedCell = ({ seed, key }) => (runsAt === undefined ? seed : element("a", { href: runsAt + key, title: "Open this run" }, seed));
+
 // A column has a heading, what a run shows in it, and the number by which that sorts. Both are also
 // given the run's point, and whether that is among the best.
 const columns = [
-  { heading: "best point", cell: bestCell, rank: (_, point, isBest) => (isBest ? 0 : point.meets ? 1 : 2) },
+  { heading: "best point", cell: bestCell, rank: (_, point, isBest) => (isBest ? 0 : point.meets ? 1 : point.unsure ? 2 : 3) },
   ...(hasRequirements ? [{ heading: "requirements", cell: requirementsCell, rank: ({ mark }) => [...Object.keys(MARKS), null].indexOf(mark) }] : []),
   { heading: "scheme", cell: (run) => schemeLabel(run.scheme, data.schemes[run.scheme]), rank: (run) => run.scheme },
   ...data.settings.map(({ key, values }, i) => ({ heading: key, cell: (run) => values[run.values[i]], rank: (run) => run.values[i] })),
-  { heading: "seed", cell: (run) => run.seed, rank: (run) => Number(run.seed) },
+  { heading: "seed", cell: seedCell, rank: (run) => Number(run.seed) },
   { heading: "status", cell: (run) => run.trouble ?? "finished", rank: (run) => (run.trouble === null ? 1 : 0) },
   ...data.metrics.map((metric, i) => ({
     heading: titleWithNote(metric),
-    cell: (run) => show(metric.unit, number(run.figures[i])),
+    cell: (run) => figureText(run, i),
     rank: (run) => number(run.figures[i]) ?? Infinity,
   })),
 ];

@@ -10,14 +10,28 @@ const hasRequirements = data.required.length > 0;
 // the figure of a metric that has one. Other metrics are averaged. The points come best first.
 const points = data.points.map((point) => {
   const [runs, limits] = [point.runs.map((index) => data.runs[index]), new Map(point.limits)];
-  const figureOf = ({ better }, metric) => {
-    const figures = runs.map((run) => number(run.figures[metric])).filter((figure) => figure !== null);
-    const worst = better === "lower" ? most : least;
-    return figures.length > 0 ? (limits.has(metric) ? worst : mean)(figures) : null;
+  const combined = (metric, figures) => {
+    const worst = data.metrics[metric].better === "lower" ? most : least;
+    const known = figures.map(number).filter((figure) => figure !== null);
+    return known.length > 0 ? (limits.has(metric) ? worst : mean)(known) : null;
   };
+  const figureOf = (_, metric) => combined(metric, runs.map((run) => run.figures[metric]));
+  const endOf = (metric, end) => combined(metric, runs.map((run) => run.intervals[metric]?.[end] ?? run.figures[metric]));
+  const estimated = new Set(runs.flatMap((run) => Object.keys(run.intervals).map(Number)));
+  const intervals = Object.fromEntries([...estimated].map((metric) => [metric, [endOf(metric, 0), endOf(metric, 1)]]));
   const { scheme, values } = runs[0];
-  return { ...point, scheme, values, runs, limits, figures: data.metrics.map(figureOf), isWhole: runs.every((run) => run.trouble === null) };
+  const [unfinished, isWhole] = [runs.flatMap((run) => run.unfinished), runs.every((run) => run.trouble === null)];
+  return { ...point, scheme, values, runs, limits, figures: data.metrics.map(figureOf), intervals, unfinished, isWhole };
 });
+
+// A figure of a run or of a point, with the sign and the interval of an estimate.
+function figureText({ figures, intervals, unfinished }, metric) {
+  const [{ unit }, figure] = [data.metrics[metric], number(figures[metric])];
+  if (figure === Infinity || unfinished.includes(metric)) return "unfinished";
+  if (figure === null || !(metric in intervals)) return show(unit, figure);
+  const [low, high] = intervals[metric].map(number);
+  return `~${show(unit, figure)} (${show(unit, low)} ${Number.isFinite(high) ? `to ${show(unit, high)}` : "or more"})`;
+}
 
 const varies = (metric) => points.some((point) => point.figures[metric] !== points[0].figures[metric]);
 const varying = [...data.metrics.keys()].filter(varies);
@@ -75,9 +89,10 @@ function paretoFront(candidates, metrics) {
 
 function describe(point, metrics) {
   const settings = data.settings.map((setting, i) => `${setting.key} = ${setting.values[point.values[i]]}`);
-  const figures = metrics.map((m) => `${titleWithNote(data.metrics[m])}: ${show(data.metrics[m].unit, point.figures[m])}`);
-  const misses = point.misses.length > 0 ? [`fails on ${point.misses.map((m) => titles[m]).join(", ")}`] : [];
-  return [data.schemes[point.scheme], ...settings, ...figures, ...misses];
+  const over = (m) => (point.runs.length === 1 ? "" : `, ${point.limits.has(m) ? "worst" : "mean"} of ${point.runs.length} seeds`);
+  const figures = metrics.map((m) => `${titleWithNote(data.metrics[m])}: ${figureText(point, m)}${over(m)}`);
+  const marked = (words, some) => (some.length > 0 ? [`${words} ${some.map((m) => titles[m]).join(", ")}`] : []);
+  return [data.schemes[point.scheme], ...settings, ...figures, ...marked("fails on", point.misses), ...marked("unsure on", point.open)];
 }
 
 // `lines` draws the metric's requirements across the plot, given which axis this is.
@@ -120,6 +135,17 @@ function markers(some, x, y, metrics, marker) {
   };
 }
 
+// Bars for the intervals of a scheme's points on one metric, if they have any. One without an upper end reaches
+// beyond all the `chosen` points.
+function errorBars(some, chosen, metric, scale) {
+  if (!some.some((point) => metric in point.intervals)) return undefined;
+  const top = 1.2 * most(chosen.flatMap((point) => point.intervals[metric] ?? []).concat(chosen.map((point) => point.figures[metric])).filter(Number.isFinite));
+  const reach = (end) => some.map((point) => scale.of(Math.abs(Math.min(point.intervals[metric]?.[end] ?? NaN, top) - point.figures[metric])) ?? 0);
+  return { visible: true, symmetric: false, array: reach(1), arrayminus: reach(0), thickness: 0.7, width: 0, color: colour(some[0].scheme) };
+}
+
+const symbolOf = (point) => (point.meets ? "circle" : point.unsure ? "square" : "circle-open");
+
 const byScheme = (some) => [...Map.groupBy(some, (point) => point.scheme)];
 
 plotBuilders.push(function tradeOffs() {
@@ -137,7 +163,9 @@ plotBuilders.push(function tradeOffs() {
   const draw = (some, marker) => markers(some, x.of, y.of, metrics, marker);
   const size = chosen.length > 500 ? 4 : 9;
   const clouds = byScheme(chosen.filter((point) => point.isWhole)).map(([scheme, some]) => ({
-    ...draw(some, { color: colour(scheme), size, opacity: 0.7, symbol: some.map((point) => (point.meets ? "circle" : "circle-open")) }),
+    ...draw(some, { color: colour(scheme), size, opacity: 0.7, symbol: some.map(symbolOf) }),
+    error_x: errorBars(some, chosen, metrics[0], x.scale),
+    error_y: errorBars(some, chosen, metrics[1], y.scale),
     name: plain(data.schemes[scheme]),
     showlegend: true,
   }));
@@ -155,7 +183,8 @@ function trend(scheme, some, setting, metric, scale) {
   const sorted = groups.map(([, group]) => Float64Array.from(group, (point) => point.figures[metric]).sort());
   const medians = sorted.map((figures) => (figures[(figures.length - 1) >> 1] + figures[figures.length >> 1]) / 2);
   const reach = (end) => sorted.map((figures, i) => scale.of(Math.abs(figures.at(end) - medians[i])));
-  const hoverLines = ([value], i) => [data.schemes[scheme], `${key} = ${values[value]}`, show(data.metrics[metric].unit, medians[i])];
+  const sign = measured.some((point) => metric in point.intervals) ? "~" : "";
+  const hoverLines = ([value], i) => [data.schemes[scheme], `${key} = ${values[value]}`, sign + show(data.metrics[metric].unit, medians[i])];
   const isCrowded = groups.length > 60;
   return {
     x: groups.map(([value]) => value),
@@ -188,5 +217,5 @@ plotBuilders.push(function* metricsAgainstSettings() {
 });
 
 const constant = data.metrics.flatMap((heading, metric) =>
-  varying.includes(metric) ? [] : [`${titleWithNote(heading)}, ${show(heading.unit, points[0].figures[metric])}`]);
+  varying.includes(metric) ? [] : [`${titleWithNote(heading)}, ${figureText(points[0], metric)}`]);
 if (constant.length > 0) byId("constant").textContent = `The same at every point: ${constant.join("; ")}.`;

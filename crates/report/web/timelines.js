@@ -177,9 +177,10 @@ registerPlot("bystanders", (grid) => {
   const lines = [...limits.map(requirementRule), ...[data.limits.line_rate_gbps].filter(Boolean).map(lineRateRule)];
   const overall = schemes.flatMap((scheme) => Object.values(scheme.throughput_gbps));
   const yaxis = axis("throughput (Gb/s)", wideRange([...buckets.flatMap(([, rates]) => rates), ...overall, ...lines.map(({ y0 }) => y0)]));
-  const note = ({ victim_share, throughput_gbps }) => [
+  const note = ({ victim_share, worst_victims_share, throughput_gbps }) => [
     ...Object.entries(throughput_gbps).map(([tag, gbps]) => `${tag || "untagged"} ${show("gigabits_per_second", gbps)}`),
     ...(victim_share === null ? [] : [`victims' share, all flows together, ${show("share", victim_share)}`]),
+    ...(worst_victims_share === null ? [] : [`worst victim ${worst_victims_share}`]),
   ].join(", ");
   return panelsOf(grid, schemes, note).map((plot, i) => {
     const { place, timeline, throughput_gbps } = schemes[i];

@@ -4,10 +4,10 @@ use fabric_explain::longest_wait;
 use fabric_measure::metrics::show_difference;
 use fabric_measure::{Figure, Metrics, Provenance, Provenances, show};
 use fabric_records::Engine;
-use fabric_scenario::{Better, Requirement};
+use fabric_scenario::{Better, Metric, Requirement, Unit};
 use serde::{Deserialize, Serialize};
 
-use super::{Bound, Cause, Diagnosis, RequirementStatus, RunResult};
+use super::{Bound, Cause, Diagnosis, RequirementStatus, RunResult, ShownFigure, is_estimate};
 
 /// One scheme against one requirement. Its worst seed decides, since nobody gets to choose the
 /// hash that their fabric draws.
@@ -125,14 +125,49 @@ impl Assessment {
     }
 
     /// If it fails, its causes, as in "pauses and path collisions". If none is known, the longest wait
-    /// is added, as in "unknown (62% paused)".
+    /// is added, as in "not tested (time spent: 62% paused)".
     pub fn causes_in_words(&self) -> Option<String> {
         let diagnosis =
             self.diagnosis.as_ref().filter(|_| self.status == RequirementStatus::Fail)?;
+        let cause = cause_in_words(diagnosis);
         Some(match longest_wait(self.requirement.metric, &diagnosis.waits) {
-            Some(wait) if diagnosis.cause == Cause::Unknown => format!("unknown ({wait})"),
-            _ => diagnosis.causes_in_words(),
+            Some(wait) if diagnosis.cause == Cause::Unknown => {
+                format!("{cause} (time spent: {wait})")
+            }
+            _ => cause,
         })
+    }
+
+    /// Whether any run came to an end by which it can be judged. If none did, it has neither passed nor failed.
+    pub fn is_judged(&self) -> bool {
+        self.seeds > 0 || self.status == RequirementStatus::Fail
+    }
+
+    /// The word that a table has for its mark.
+    pub fn word(&self) -> &'static str {
+        if self.is_judged() { self.status.word() } else { "not judged" }
+    }
+
+    /// The worst seed's figure, or its [objection](Self::objection).
+    pub fn figure(&self) -> Option<ShownFigure> {
+        let shown = ShownFigure::of(self.requirement.metric, self.worst?.0, Some(&self.source));
+        Some(match self.objection() {
+            Some(objection) => ShownFigure { text: objection.to_owned(), ..shown },
+            None => shown,
+        })
+    }
+
+    /// If the figure is the share of one transfer's time that was paused, both times, as in "paused for 500 µs of 2 ms".
+    pub fn pause_in_words(&self) -> Option<String> {
+        let is_share =
+            matches!(self.requirement.metric, Metric::PausedShare | Metric::PausedShareMax);
+        // Windows of packets correct the share, and not the times that it was taken from.
+        let (from_ns, until_ns) =
+            self.source.during_ns.filter(|_| is_share && !is_estimate(&self.source))?;
+        let whole_ns = until_ns.saturating_sub(from_ns) as f64;
+        let [paused, whole] =
+            [self.worst?.0 * whole_ns, whole_ns].map(|it| show(Unit::Nanoseconds, it));
+        Some(format!("paused for {paused} of {whole}"))
     }
 
     /// If it fails although its figure would pass, the words to show in place of that figure.
@@ -150,6 +185,7 @@ impl Assessment {
     /// The verb for its mark, which follows "it" and comes before its [title](Self::title).
     pub fn verb(&self) -> &'static str {
         match self.status {
+            _ if !self.is_judged() => "is not judged on",
             RequirementStatus::Pass => "meets",
             RequirementStatus::Unsure => "may or may not meet",
             RequirementStatus::Fail | RequirementStatus::Unmeasured => "fails",
@@ -164,7 +200,8 @@ impl Assessment {
             RequirementStatus::Pass | RequirementStatus::Fail | RequirementStatus::Unsure,
         ) = (self.worst, self.status)
         else {
-            return "could not be measured".to_owned();
+            let words = if self.is_judged() { "could not be measured" } else { "no run ended" };
+            return words.to_owned();
         };
         let mut text = show(metric.unit(), worst);
         if let Some(margin) = self.margin_in_words() {
@@ -193,7 +230,18 @@ impl Assessment {
             (_, Better::Lower) => "over",
             (_, Better::Higher) => "short",
         };
-        Some(format!("{} {side}", show_difference(metric.unit(), (worst - limit).abs())))
+        let about = if is_estimate(&self.source) { "about " } else { "" };
+        Some(format!("{about}{} {side}", show_difference(metric.unit(), (worst - limit).abs())))
+    }
+}
+
+/// The causes of a miss, as in "pauses and path collisions". Only a bound or a rerun names one, so if there is none,
+/// this says whether the reruns are still to be done.
+pub fn cause_in_words(diagnosis: &Diagnosis) -> String {
+    match diagnosis.cause {
+        Cause::Unknown if diagnosis.needs_reruns => "not tested".to_owned(),
+        Cause::Unknown => "not found".to_owned(),
+        _ => diagnosis.causes_in_words(),
     }
 }
 

@@ -36,6 +36,12 @@ pub(crate) fn statement(runs: &[RunResult]) -> Option<String> {
     sentences.reduce(|text, next| text + " " + &next)
 }
 
+/// Returns the sentence with which a headline names those of the `engines` that give estimates, if any does.
+pub fn estimates_sentence(engines: impl IntoIterator<Item = Engine>) -> Option<String> {
+    let names = listed(engines.into_iter().filter(|it| !it.is_packet()).sorted().dedup())?;
+    Some(format!("That rests on {names} estimates."))
+}
+
 /// Names the requirements that a scheme may or may not meet, or else its delivery if that is unsure.
 pub(crate) fn unsure_titles(result: &SchemeResult) -> Option<String> {
     let unsure = result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure);

@@ -5,13 +5,12 @@ use std::collections::BTreeSet;
 use fabric_measure::phrases::listed;
 use fabric_measure::text::{aligned, paragraph, printable};
 use fabric_measure::units::Plain;
-use fabric_measure::{Figure, show};
 use fabric_scenario::{Bill, BillTotals, PriceKey};
 use serde::Serialize;
 use thousands::Separable;
 
 use crate::scheme_words::caveats;
-use crate::{FailureCost, SchemeResult, Verdict};
+use crate::{FailureCost, SchemeResult, Verdict, estimates_sentence};
 
 /// One fabric, and how its schemes fared.
 #[derive(Clone, Debug, PartialEq, Serialize)]
@@ -148,6 +147,8 @@ impl DesignVerdict {
                 );
             }
         }
+        let engines = designs.iter().flat_map(|design| &design.verdict.engines).copied();
+        answer.extend(estimates_sentence(engines).map(|sentence| format!(" {sentence}")));
         notes.extend(common_notes(&designs));
         notes.extend(reservations(&designs));
         Self { answer, cheapest, cheapest_on_sale, notes, designs }
@@ -181,10 +182,7 @@ impl DesignVerdict {
             add(&format!("  {}", asked.title()), &|it, _| {
                 let own =
                     it.result().requirements.iter().find(|own| own.title() == asked.title())?;
-                let Figure(worst) = own.worst?;
-                let figure = own
-                    .objection()
-                    .map_or_else(|| show(own.requirement.metric.unit(), worst), Into::into);
+                let figure = own.figure()?;
                 let basis = own.basis_in_words().map(|it| format!(" ({it})")).unwrap_or_default();
                 Some(format!("{} {figure}{basis}", own.status.word()))
             });
@@ -259,6 +257,10 @@ fn common_notes(designs: &[Design]) -> Vec<String> {
     }
     if designs.iter().any(|it| it.passes && it.result().seeds.len() == 1) {
         notes.push("That is on one seed. Add `--seeds 5` before you rely on it.".to_owned());
+    }
+    if designs.iter().any(|it| it.result().seeds.len() > 1 && !it.result().requirements.is_empty())
+    {
+        notes.push("Each requirement has the figure of its worst seed.".to_owned());
     }
     notes.extend(note_on_omissions(&designs.iter().flat_map(|it| it.bill.omissions()).collect()));
     notes

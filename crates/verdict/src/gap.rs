@@ -7,6 +7,8 @@ use serde::Serialize;
 use statrs::distribution::{ContinuousCDF, StudentsT};
 use statrs::statistics::Statistics;
 
+use crate::{is_estimate, with_sign};
+
 /// The chance that all the intervals between two schemes hold at once.
 pub const CONFIDENCE: f64 = 0.95;
 
@@ -51,6 +53,13 @@ pub struct Gap {
     pub is_sure: bool,
     /// Whether it is ahead, or behind, by 20% or more on every seed. With few seeds that may not be sure.
     pub is_wide_on_every_seed: bool,
+    /// Whether either figure is an estimate.
+    pub has_estimates: bool,
+    /// Whether the intervals of those estimates overlap, so that packets could give either order on any number of seeds.
+    pub is_within_error: bool,
+    /// How many seeds were compared.
+    #[serde(skip)]
+    pub(crate) seeds: usize,
     /// The largest difference on any seed, as the ranking values it, if the seeds disagree about the lead.
     #[serde(skip)]
     luck: f64,
@@ -141,6 +150,9 @@ impl Gap {
             lead,
             is_sure,
             is_wide_on_every_seed,
+            has_estimates: false,
+            is_within_error: false,
+            seeds: ratios.len(),
             luck,
         }
     }
@@ -154,11 +166,12 @@ impl Gap {
         sources: [impl Iterator<Item = &'a Provenances>; 2],
     ) -> Self {
         let key = self.key();
-        let intervals =
-            sources.map(|all| Vec::from_iter(all.filter_map(|it| it.get(&key)?.interval)));
-        if intervals.iter().all(Vec::is_empty) {
+        let sources = sources.map(|all| Vec::from_iter(all.filter_map(|it| it.get(&key))));
+        self.has_estimates = sources.iter().flatten().any(|it| is_estimate(it));
+        if !self.has_estimates {
             return self;
         }
+        let intervals = sources.map(|all| Vec::from_iter(all.iter().filter_map(|it| it.interval)));
         // How far each typical figure may be too high, and too low.
         let errors = |intervals: &[[Figure; 2]], Figure(figure)| {
             [0, 1].map(|end| match &Vec::from_iter(intervals.iter().map(|it| it[end].0))[..] {
@@ -170,9 +183,14 @@ impl Gap {
         let (own, leaders) =
             (errors(&intervals[0], self.figure), errors(&intervals[1], self.leader));
         let difference = Figure(self.figure.0 - self.leader.0);
-        let [Figure(low), Figure(high)] = self.interval.unwrap_or([difference; 2]);
-        let [low, high] = [low - own[0] - leaders[1], high + own[1] + leaders[0]];
-        self.is_sure &= low > 0.0 || high < 0.0;
+        let widened = |[Figure(low), Figure(high)]: [Figure; 2]| {
+            [low - own[0] - leaders[1], high + own[1] + leaders[0]]
+        };
+        let is_one_sided = |[low, high]: [f64; 2]| low > 0.0 || high < 0.0;
+        self.is_within_error = !is_one_sided(widened([difference; 2]));
+        self.is_wide_on_every_seed &= !self.is_within_error;
+        let [low, high] = widened(self.interval.unwrap_or([difference; 2]));
+        self.is_sure &= is_one_sided([low, high]);
         let most = ceiling(self.metric).unwrap_or(f64::INFINITY);
         let [low, high] = [low, high].map(|end| end.clamp(-most, most));
         self.interval = self.interval.and(low.is_finite().then_some([Figure(low), Figure(high)]));
@@ -197,6 +215,32 @@ impl Gap {
         }
     }
 
+    /// Whether the scheme may be said to be ahead or behind. One seed says nothing of luck, so its difference
+    /// counts, and whoever states it says that it is one seed's.
+    pub fn is_difference(&self) -> bool {
+        self.lead != RelativeRank::Tied
+            && !self.is_within_error
+            && (self.is_sure || self.seeds == 1 || self.is_wide_on_every_seed)
+    }
+
+    /// Where the scheme stands, for a table.
+    pub fn word(&self) -> &'static str {
+        match (self.lead, self.is_sure || self.seeds == 1) {
+            _ if self.is_within_error => "intervals overlap",
+            (RelativeRank::Tied, _) => "tied",
+            _ if !self.is_difference() => "too close",
+            (RelativeRank::Ahead, false) => "ahead on each seed",
+            (RelativeRank::Behind, false) => "behind on each seed",
+            (RelativeRank::Ahead, true) => "ahead",
+            (RelativeRank::Behind, true) => "behind",
+        }
+    }
+
+    /// One of its two figures, with the sign of an estimate if it has those.
+    pub fn shown(&self, Figure(figure): Figure) -> String {
+        with_sign(show(self.metric.unit(), figure), self.has_estimates && figure.is_finite())
+    }
+
     /// The logarithm of the factor between the two figures, as the ranking values it.
     pub(super) fn size(&self) -> f64 {
         distance(self.metric, self.figure.0, self.leader.0)
@@ -219,8 +263,7 @@ impl Gap {
 
     /// "9 ms against 6 ms (by +2.1 ms to +3.8 ms)".
     pub fn finding(&self) -> String {
-        let show = |Figure(figure)| show(self.metric.unit(), figure);
-        format!("{} against {}{}", show(self.figure), show(self.leader), self.by())
+        format!("{} against {}{}", self.shown(self.figure), self.shown(self.leader), self.by())
     }
 
     /// " (by +2.1 ms to +3.8 ms)", or nothing if there is no interval.
@@ -234,6 +277,7 @@ impl Gap {
         if let Some([low, Figure(f64::INFINITY)]) = self.interval {
             return match low.0 > 0.0 {
                 true => format!(" (by {} or more)", signed(low)),
+                false if self.has_estimates => " (no interval)".to_owned(),
                 false => " (too few seeds for an interval)".to_owned(),
             };
         }

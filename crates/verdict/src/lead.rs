@@ -146,6 +146,16 @@ impl Lead {
         self.rivals_key.losses > self.leaders_key.losses
     }
 
+    /// Whether the leader is ahead only on estimates whose intervals overlap.
+    pub fn is_within_error(&self) -> bool {
+        let gains = || {
+            self.gaps.iter().chain([&self.losses]).filter(|gap| gap.lead == RelativeRank::Behind)
+        };
+        self.objections.is_empty()
+            && gains().next().is_some()
+            && gains().all(|gap| gap.is_within_error)
+    }
+
     /// Whether the two are far apart on every seed, on some metric or by an objection.
     pub fn is_wide_on_every_seed(&self) -> bool {
         let mut gaps = self.gaps.iter().chain([&self.losses]);
@@ -306,8 +316,10 @@ fn objections(leader: &Standing, rival: &Standing) -> Vec<(MetricKey, RelativeRa
     leader.assessments.iter().zip(&rival.assessments).filter_map(of).collect()
 }
 
+/// Where figures are estimates, that must hold at any point of their intervals.
 fn scores_far_better_on_every_seed(leader: &Standing, rival: &Standing) -> bool {
     leader.runs.iter().zip(&rival.runs).all(|(&ours, &theirs)| {
-        Score::of(&[ours]).lead_over(&Score::of(&[theirs])) >= WIDE_FACTOR.ln()
+        let ours = Score::of(&[(&View::AtWorst.of(ours), ours.1)]);
+        ours.lead_over(&Score::of(&[(&View::AtBest.of(theirs), theirs.1)])) >= WIDE_FACTOR.ln()
     })
 }

@@ -16,6 +16,7 @@ mod gap;
 mod identity;
 pub mod judge;
 mod lead;
+mod marks;
 mod mishaps;
 mod on_sale;
 mod out_of_reach;
@@ -39,15 +40,17 @@ use std::collections::BTreeSet;
 use fabric_explain::{BackoffTiming, Incast};
 use fabric_measure::{JobIterations, Metrics};
 use fabric_model::hardware::Hardware;
+use fabric_records::Engine;
 use fabric_scenario::Requirement;
 use serde::Serialize;
 
 use candidate::{Candidate, rank, shared_seeds};
-use lead::Lead;
+use lead::{Lead, Order};
 use mishaps::Mishaps;
 
-pub use assessment::{Assessment, requirement_title};
+pub use assessment::{Assessment, cause_in_words, requirement_title};
 pub use auto_seeds::AutoSeeds;
+pub use basis::estimates_sentence;
 pub use comparison::Comparison;
 pub use designs::{Design, DesignVerdict, note_on_omissions};
 pub use fabric_explain::{Bound, Cause, Diagnoses, Diagnosis};
@@ -57,12 +60,14 @@ pub use gap::typical;
 pub use gap::{CONFIDENCE, Gap, RelativeRank};
 pub use identity::{BUILD, JUDGING, MEASURING};
 pub use lead::Certainty;
+pub use marks::{
+    KEY_TO_ESTIMATES, MarkCounts, ShownFigure, is_estimate, is_unfinished, part_measured, with_sign,
+};
 pub use pass::overall_status;
 pub use prediction::predicted_worst;
 pub use rank_key::{RankKey, lost_operations, unexcused_losses};
 pub use run_result::{CERTAIN_MISS, RunResult, Termination};
 pub use scope::{NamedRun, RunIdentity, Scope, shortfall};
-pub use text::gap_word;
 pub use variant::{AnalysedRun, SetupOf, Variant};
 pub use watchdog::WatchdogActions;
 pub use words::{LOSSES, Statements, note_on_domains};
@@ -108,6 +113,9 @@ pub struct Verdict {
     pub passing_settings: Option<String>,
     /// The runs and the requirements that it judged, and the runs that it lacks.
     pub scope: Scope,
+    /// The engines of its runs.
+    #[serde(skip)]
+    engines: BTreeSet<Engine>,
 }
 
 /// A job's iterations, and the run that it was in.
@@ -288,6 +296,7 @@ impl Verdict {
             failures: Vec::new(),
             passing_settings: None,
             scope,
+            engines: runs.iter().map(|run| run.basis).collect(),
         }
     }
 
@@ -337,13 +346,32 @@ impl Verdict {
     /// The answer for a listing, with the reservations that missing runs or one seed call for.
     pub fn headline(&self) -> String {
         let parts = self.scope.shortfall().into_iter().chain([self.statements.answer.clone()]);
-        let answer = Vec::from_iter(parts).join(" ");
+        let answer = Vec::from_iter(parts.chain(self.estimates_sentence())).join(" ");
         match self.certainty {
             Certainty::QuickLook => format!("{answer} That is on one seed."),
             Certainty::TooClose => format!("{answer} First place is too close to call."),
             Certainty::Unsure => format!("{answer} First place is not sure."),
             _ => answer,
         }
+    }
+
+    /// Names the engines, if any run did not simulate every packet.
+    fn estimates_sentence(&self) -> Option<String> {
+        estimates_sentence(self.engines.iter().copied())
+    }
+
+    /// The best rival whose place behind the leader rests on what estimates cannot tell. Only more packets can settle
+    /// that, because an engine errs alike on every seed.
+    pub fn left_open_by_estimates(&self) -> Option<&SchemeResult> {
+        let leader_has_failed = self.leader()?.grade == Grade::Fails;
+        let is_open = |&(rival, lead): &(&SchemeResult, &Lead)| {
+            let is_close = lead.order == Order::WithinError || lead.is_within_error();
+            lead.certainty != Certainty::Clear
+                && lead.gaps.iter().any(|gap| gap.has_estimates)
+                && (rival.grade == Grade::Unsure
+                    || is_close && !leader_has_failed && rival.grade != Grade::Fails)
+        };
+        self.rivals().find(is_open).map(|(rival, _)| rival)
     }
 
     /// The verdict as `verdict.json` holds it.
@@ -358,6 +386,11 @@ impl Verdict {
 }
 
 impl SchemeResult {
+    /// How many of the requirements have each mark.
+    pub fn mark_counts(&self) -> MarkCounts {
+        self.requirements.iter().map(|it| it.status).collect()
+    }
+
     /// The requirements that it does not pass, other than those that are unsure.
     pub fn shortfalls(&self) -> impl Iterator<Item = &Assessment> {
         self.requirements
@@ -377,10 +410,12 @@ fn scope_of(runs: &[RunResult], requirements: &[Requirement]) -> Scope {
         let (scheme, digest) = (run.scheme.clone(), run.digest.clone());
         let named = NamedRun { scheme, seed: run.seed, digest, ..NamedRun::default() };
         if run.termination.is_result() {
-            let (met, mark) = (Some(run.count_met(requirements)), Some(run.status(requirements)));
-            scope.runs.push(NamedRun { met, mark, ..named });
+            let MarkCounts { met, unsure, .. } = run.mark_counts(requirements);
+            let mark = Some(run.status(requirements));
+            scope.runs.push(NamedRun { met: Some(met), unsure, mark, ..named });
         } else {
-            scope.missing.push(named);
+            let was_stopped = run.termination != Termination::Interrupted;
+            scope.missing.push(NamedRun { was_stopped, ..named });
         }
     }
     scope.runs.sort();

@@ -3,7 +3,7 @@
 use fabric_measure::{Metrics, Provenances, RequirementStatus};
 use fabric_scenario::{Metric, MetricKey, Requirement};
 
-use crate::{Assessment, RunResult, Termination, unexcused_losses};
+use crate::{Assessment, MarkCounts, RunResult, Termination, unexcused_losses};
 
 /// Returns whether the `runs` of one configuration pass, fail or are unsure, given their `assessments`.
 ///
@@ -70,10 +70,9 @@ impl RunResult {
         overall_status(&run, &assessments, self.has_trouble())
     }
 
-    /// Counts the `requirements` that this run is sure to meet.
-    pub fn count_met(&self, requirements: &[Requirement]) -> usize {
-        let marks = requirements.iter().map(|it| self.metrics.mark(it, &self.sources));
-        marks.filter(|&mark| mark == RequirementStatus::Pass).count()
+    /// Counts the `requirements` by this run's mark on each.
+    pub fn mark_counts(&self, requirements: &[Requirement]) -> MarkCounts {
+        requirements.iter().map(|it| self.metrics.mark(it, &self.sources)).collect()
     }
 
     pub(crate) fn has_trouble(&self) -> bool {

@@ -43,6 +43,12 @@ pub struct NamedRun {
     pub dir: Option<String>,
     /// How many of the requirements it is sure to meet, if it was judged.
     pub met: Option<usize>,
+    /// How many of the others are unsure, and so not known to be missed.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub unsure: usize,
+    /// Whether its own scenario stopped it before its load had ended, as `until` does.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_stopped: bool,
     /// Whether it passes, if it was judged. The verdicts of earlier versions do not say.
     #[serde(default)]
     pub mark: Option<RequirementStatus>,
@@ -91,7 +97,15 @@ impl Scope {
 
     /// A sentence that counts the missing runs, if there are any.
     pub fn shortfall(&self) -> Option<String> {
-        shortfall(self.missing.len(), self.runs.len() + self.missing.len())
+        let total = self.runs.len() + self.missing.len();
+        let stopped = self.missing.iter().filter(|run| run.was_stopped).count();
+        let of_stopped = (stopped > 0).then(|| {
+            let all = counted(total as u64, "run");
+            format!("As asked, {stopped} of {all} stopped before the load had ended, and so cannot be judged.")
+        });
+        let sentences =
+            shortfall(self.missing.len() - stopped, total).into_iter().chain(of_stopped);
+        sentences.reduce(|text, next| text + " " + &next)
     }
 
     /// All the runs that it names.
@@ -133,6 +147,10 @@ impl NamedRun {
         let (digest, scenario_hash) = (self.digest.as_deref(), self.scenario_hash.as_deref());
         Some((self.dir.as_deref()?, RunIdentity { digest, scenario_hash }))
     }
+}
+
+fn is_zero(count: &usize) -> bool {
+    *count == 0
 }
 
 fn comparison_of(run_dir: &str) -> &Path {

@@ -1,10 +1,9 @@
 //! The verdict as plain text. Its two sentences come last, where the eye rests.
 
 use fabric_explain::Diagnosis;
-use fabric_measure::show;
 use fabric_measure::text::{bullets, paragraph, printable, table_of};
 
-use crate::{Assessment, CONFIDENCE, Gap, Grade, RelativeRank, SchemeResult, Verdict};
+use crate::{Assessment, CONFIDENCE, Grade, SchemeResult, Verdict, cause_in_words};
 
 impl Verdict {
     /// For a terminal, ending in the two sentences and with no final newline.
@@ -39,7 +38,7 @@ impl Verdict {
 }
 
 fn failure(result: &SchemeResult, assessment: &Assessment, diagnosis: &Diagnosis) -> String {
-    let (cause, evidence) = (diagnosis.causes_in_words(), &diagnosis.evidence);
+    let (cause, evidence) = (cause_in_words(diagnosis), &diagnosis.evidence);
     format!("{}, {}: {cause}. {evidence}", result.scheme, assessment.title())
 }
 
@@ -58,7 +57,7 @@ fn requirements(verdict: &Verdict) -> Option<String> {
         for (place, result) in verdict.schemes.iter().enumerate() {
             let assessment = &result.requirements[index];
             let title = if place == 0 { assessment.title() } else { String::new() };
-            let status = assessment.status.word();
+            let status = assessment.word();
             table.add_row([&title, &result.scheme, status, &assessment.finding()].map(printable));
         }
     }
@@ -70,30 +69,17 @@ fn ranking(verdict: &Verdict) -> Option<String> {
     let leader = verdict.leader()?;
     let interval = match verdict.seeds.len() {
         1 => "Against the best".to_owned(),
-        _ => format!("Against the best ({:.0}% interval)", 100.0 * CONFIDENCE),
+        _ => format!("Geometric mean, against the best ({:.0}% interval)", 100.0 * CONFIDENCE),
     };
     let mut table = table_of(["Compared on", "Scheme", "", &interval]);
     let compared = &verdict.schemes.get(1)?.gaps;
     for first in compared {
-        let figure = show(first.metric.unit(), first.leader.0);
+        let figure = first.shown(first.leader);
         table.add_row([&first.title(), &heading(leader), "", &figure].map(printable));
         for rival in &verdict.schemes {
             let Some(gap) = rival.gaps.iter().find(|it| it.key() == first.key()) else { continue };
-            let word = gap_word(gap, verdict);
-            table.add_row(["", &heading(rival), word, &gap.finding()].map(printable));
+            table.add_row(["", &heading(rival), gap.word(), &gap.finding()].map(printable));
         }
     }
     (!compared.is_empty()).then(|| table.to_string())
-}
-
-/// Where a rival stands against the leader.
-pub fn gap_word(gap: &Gap, verdict: &Verdict) -> &'static str {
-    match (gap.lead, gap.is_sure || verdict.seeds.len() == 1) {
-        (RelativeRank::Tied, _) => "tied",
-        (_, false) if !gap.is_wide_on_every_seed => "too close",
-        (RelativeRank::Ahead, false) => "ahead on each seed",
-        (RelativeRank::Behind, false) => "behind on each seed",
-        (RelativeRank::Ahead, true) => "ahead",
-        (RelativeRank::Behind, true) => "behind",
-    }
 }

@@ -8,11 +8,12 @@ use fabric_measure::metrics::Measures;
 use fabric_measure::timeline::Timeline;
 use fabric_measure::{
     Congestion, CounterTotal, Counters, JobIterations, MetricKey, Metrics, Provenances, Setup,
-    Traffic, has_records, unless_read_failed,
+    Traffic, Unit, has_records, show, unless_read_failed,
 };
 use fabric_records::{Error, Records, Run, Summary, parallel};
 
 use crate::expected_timeouts::Timeouts;
+use crate::{ShownFigure, Termination, with_sign};
 
 /// Finds a run's setup.
 pub type SetupOf<'a> = dyn Fn(&Run) -> Result<Setup, fabric_scenario::Error> + Sync + 'a;
@@ -158,9 +159,27 @@ impl Variant {
     }
 
     /// A figure on the seed that has the worst.
-    pub fn worst(&self, key: &MetricKey) -> Option<f64> {
-        let figures = self.seeds.iter().filter_map(|run| run.metrics.get(key));
-        figures.min_by(|&a, &b| key.metric.better().lead(a, b).total_cmp(&0.0))
+    pub fn worst(&self, key: &MetricKey) -> Option<ShownFigure> {
+        let figures = self.seeds.iter().filter_map(|run| Some((run.metrics.get(key)?, run)));
+        let (figure, run) =
+            figures.min_by(|a, b| key.metric.better().lead(a.0, b.0).total_cmp(&0.0))?;
+        Some(ShownFigure::of(key.metric, figure, run.sources.get(key)))
+    }
+
+    /// Whether the tables of any of its runs are the fluid model's. A sampled run's windows correct only its metrics.
+    pub fn has_fluid_tables(&self) -> bool {
+        self.measured().any(|(run, _)| !run.basis().is_packet())
+    }
+
+    /// Whether `until` stopped any of its runs.
+    pub fn was_stopped(&self) -> bool {
+        self.seeds.iter().any(|run| Termination::of(&run.summary) == Termination::Stopped)
+    }
+
+    /// The [share of all ports' busy time that was paused](Congestion::paused_share_of_busy_time), on the worst seed.
+    pub fn paused_share_of_all_traffic(&self) -> Option<String> {
+        let shares = self.measured().filter_map(|(_, it)| it.paused_share_of_busy_time());
+        Some(with_sign(show(Unit::Share, shares.reduce(f64::max)?), self.has_fluid_tables()))
     }
 
     /// The incasts of all its seeds.

@@ -12,6 +12,7 @@ use super::{
     Assessment, CONFIDENCE, Certainty, Gap, Grade, RelativeRank, RequirementStatus, RunResult,
     SchemeResult, Termination, Verdict, basis, drawback, on_sale, queue_limit, watchdog,
 };
+use crate::marks::{is_estimate, with_sign};
 use crate::scheme_words::{all_requirements, caveats, lacks, name_seeds};
 
 /// What the ranking counts as lost, in the words of a sentence.
@@ -109,6 +110,7 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
     let none = no_scheme(verdict, leader);
     let is_alone = verdict.certainty == Certainty::Unopposed;
     let first = first_place(verdict, leader);
+    let closest = if is_first_within_error(verdict) { "may come closest" } else { "comes closest" };
     let claim = match (shortfalls(leader), leader.requirements.is_empty()) {
         (None, _) if leader.grade == Grade::Unsure => {
             let unsure = basis::unsure_titles(leader).unwrap_or_default();
@@ -130,13 +132,16 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
             not_on_every_seed(verdict, leader, &format!("fails {missed}"))
         }
         (Some(missed), _) if graded(verdict, Grade::Unsure).is_some() => {
-            format!("{none} is known to meet {all}. {scheme} comes closest, but fails {missed}")
+            let unsure = graded(verdict, Grade::Unsure).unwrap_or_default();
+            format!(
+                "{none} is known to meet {all}, though {unsure} may. {scheme} {first}, but fails {missed}"
+            )
         }
         (Some(missed), _) => match nearer_rivals(verdict) {
             Some(rivals) => {
                 format!("{none} meets {all}. {scheme} meets the most, but fails {missed}. {rivals}")
             }
-            None => format!("{none} meets {all}. {scheme} comes closest, but fails {missed}"),
+            None => format!("{none} meets {all}. {scheme} {closest}, but fails {missed}"),
         },
         (None, true) => without_requirements(verdict, leader, &subject),
         (None, false) if leader.grade == Grade::Fails => {
@@ -154,8 +159,19 @@ fn who_leads(verdict: &Verdict, leader: &SchemeResult) -> String {
         (None, false) if passing == 1 => format!("{subject} alone meets {all}"),
         (None, false) => format!("{subject} {first} of the {passing} schemes that meet {all}"),
     };
+    with_reservations(claim, leader)
+}
+
+/// Ends the `claim` about a `leader`, and adds what it leaves out.
+fn with_reservations(claim: String, leader: &SchemeResult) -> String {
+    let claim = match basis::unsure_titles(leader) {
+        Some(unsure) if leader.shortfalls().next().is_some() && leader.mark_counts().unsure > 0 => {
+            format!("{claim}. It is unsure on {unsure}")
+        }
+        _ => claim,
+    };
     match caveats(leader) {
-        Some(caveats) => format!("{claim}. Note that {scheme} {caveats}."),
+        Some(caveats) => format!("{claim}. Note that {} {caveats}.", leader.scheme),
         None => format!("{claim}."),
     }
 }
@@ -200,8 +216,14 @@ fn first_place(verdict: &Verdict, leader: &SchemeResult) -> String {
     };
     match verdict.schemes.iter().find(is_tied) {
         Some(rival) => format!("ties with {} for first", rival.scheme),
+        None if is_first_within_error(verdict) => "may rank first".to_owned(),
         None => "ranks first".to_owned(),
     }
+}
+
+/// Whether the intervals of estimates overlap on all that the leader has over some rival.
+fn is_first_within_error(verdict: &Verdict) -> bool {
+    verdict.rivals().any(|(_, lead)| lead.is_within_error())
 }
 
 /// Among which of the `passing` schemes the leader is first and by what, if there are no requirements.
@@ -256,7 +278,10 @@ fn nearer_rivals(verdict: &Verdict) -> Option<String> {
     let misses_more_by_less = |Lead { leaders_key, rivals_key, .. }: &Lead| {
         rivals_key.misses > leaders_key.misses && rivals_key.distance < leaders_key.distance
     };
-    let rivals = verdict.rivals().filter(|(_, lead)| misses_more_by_less(lead));
+    // The key counts an unsure requirement by its estimate, which a sentence must not call a miss.
+    let is_sure = |result: &SchemeResult| result.mark_counts().unsure == 0;
+    verdict.leader().filter(|it| is_sure(it))?;
+    let rivals = verdict.rivals().filter(|(it, lead)| is_sure(it) && misses_more_by_less(lead));
     let rivals = Vec::from_iter(rivals.map(|(rival, _)| rival));
     let verb = if rivals.len() == 1 { "fails" } else { "fail" };
     let names = listed_briefly(rivals.iter().map(|rival| &rival.scheme))?;
@@ -278,7 +303,9 @@ fn missed(assessment: &Assessment) -> String {
     let metric = assessment.requirement.metric;
     let figure = match (assessment.status, assessment.worst) {
         (RequirementStatus::Fail, Some(Figure(worst))) => {
-            show(metric.unit(), worst) + &assessment.source.remark(metric)
+            let figure = with_sign(show(metric.unit(), worst), is_estimate(&assessment.source));
+            let seed = if assessment.seeds > 1 { " on its worst seed" } else { "" };
+            figure + seed + &assessment.source.remark(metric)
         }
         _ => "not measured".to_owned(),
     };
@@ -300,7 +327,7 @@ fn how_sure(verdict: &Verdict, leader: &SchemeResult) -> String {
     let (scheme, is_sure): (_, fn(&Gap) -> bool) = (&leader.scheme, |gap| gap.is_sure);
     match verdict.certainty {
         Certainty::QuickLook => {
-            format!("This is one seed: a quick look, in which {}.", evidence(|_| true))
+            format!("This is one seed: a quick look, in which {}.", evidence(Gap::is_difference))
         }
         Certainty::TooClose => {
             let close = [rival].into_iter().chain(deciding.map(|(rival, _)| rival));
@@ -378,6 +405,9 @@ fn against(
         (Some(figures), Some(broke)) => format!("{figures}, and {other} {broke}"),
         (None, Some(broke)) => format!("{other} {broke}"),
         (Some(figures), None) => figures,
+        (None, None) if lead.gaps.iter().any(|gap| gap.is_within_error) => {
+            format!("the intervals of the estimates do not set {one} apart from {other}")
+        }
         (None, None) => format!("no figure sets {one} apart from {other}"),
     }
 }
@@ -417,9 +447,12 @@ fn why(result: &SchemeResult, leader: &str, runs: &[RunResult]) -> Vec<String> {
     why.extend(listed(result.shortfalls().map(missed)).map(|it| format!("It fails {it}.")));
     why.extend(basis::why_unsure(result));
     why.extend(caveats(result).map(|caveats| format!("It {caveats}.")));
-    why.extend(lost_more(result).then(|| format!("It lost more {LOSSES} than {leader}.")));
+    why.extend(result.lead.as_ref().filter(|lead| lead.is_by_losses()).map(|lead| {
+        let verb = if lead.losses.is_within_error { "may lose" } else { "lost" };
+        format!("It {verb} more {LOSSES} than {leader}.")
+    }));
     for (lead, side) in [(RelativeRank::Behind, "behind"), (RelativeRank::Ahead, "ahead of")] {
-        let gaps = result.gaps.iter().filter(|gap| gap.lead == lead);
+        let gaps = result.gaps.iter().filter(|gap| gap.lead == lead && !gap.is_within_error);
         let (sure, unsure): (Vec<_>, Vec<_>) = gaps.partition(|gap| gap.is_sure);
         for (gaps, verb) in [(sure, "is"), (unsure, "may be")] {
             let metrics = listed(gaps.iter().map(|gap| gap.key().title()));

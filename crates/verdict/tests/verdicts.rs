@@ -4,7 +4,7 @@ use fabric_measure::{Figure, Metric, MetricKey, Provenances, Requirement};
 use fabric_model::hardware::Hardware;
 use fabric_model::schemes::AnyScheme;
 use fabric_model::settings::Settings;
-use fabric_records::{Status, Summary};
+use fabric_records::{Engine, Status, Summary};
 use fabric_verdict::{
     Certainty, Gap, Grade, RelativeRank, RequirementStatus, RunResult, SchemeResult, Termination,
     Verdict, WatchdogActions,
@@ -239,7 +239,8 @@ fn when_all_fail_the_nearest_is_named_but_not_chosen() {
     let verdict = judge([reads("far", &[30.0, 30.0]), reads("near", &[9.0, 9.0])], &[UNDER_8_MS]);
     assert_eq!(
         verdict.sentences[0],
-        "No scheme meets the requirement. near comes closest, but fails read p99 under 8 ms (9 ms)."
+        "No scheme meets the requirement. near comes closest, but fails read p99 under 8 ms (9 ms on its \
+         worst seed)."
     );
 }
 
@@ -251,8 +252,8 @@ fn a_scheme_that_meets_the_most_but_misses_by_far_is_not_called_the_closest() {
     assert_eq!(
         verdict.sentences[0],
         "No scheme meets both requirements. timid meets the most, but fails read p99 under 8 ms \
-         (80 ms). near fails more of them, but by less in total. That has a price: against near, \
-         timid is better on time paused (0% against 2%), but 8.9 times worse on read p99 (80 ms \
+         (80 ms on its worst seed). near fails more of them, but by less in total. That has a price: \
+         against near, in geometric means of 2 seeds, timid is better on time paused (0% against 2%), but 8.9 times worse on read p99 (80 ms \
          against 9 ms)."
     );
 }
@@ -273,7 +274,10 @@ fn a_read_that_never_finished_loses_and_is_shown() {
     let sound = with(reads("sound", &[7.0; 4]), Metric::Undelivered, 0.0);
     let verdict = judge([lossy, sound], &[UNDER_8_MS]);
     assert_eq!(verdict.certainty, Certainty::Clear);
-    let why = ["It fails read p99 under 8 ms (never).", "It left 12 messages undelivered."];
+    let why = [
+        "It fails read p99 under 8 ms (never on its worst seed).",
+        "It left 12 messages undelivered.",
+    ];
     assert_eq!(result(&verdict, "lossy").why[..2], why);
     assert!(verdict.json().contains(r#""worst": "inf""#));
 }
@@ -407,6 +411,90 @@ fn a_first_place_that_costs_far_more_than_it_gains_says_so() {
     assert!(!first_sentence(3.9).contains("price"));
 }
 
+/// Makes the `metric` of these `runs` a sampled estimate that may be off by this `factor`.
+fn estimated(mut runs: Vec<RunResult>, metric: Metric, factor: f64) -> Vec<RunResult> {
+    for run in &mut runs {
+        let figure = run.metrics.get(metric).unwrap();
+        let source = run.sources.entry(metric.into()).or_default();
+        source.interval = Some([figure / factor, figure * factor].map(Figure));
+        (source.basis, run.basis) = (Engine::Sampled, Engine::Sampled);
+    }
+    runs
+}
+
+#[test]
+fn no_sentence_or_table_makes_a_difference_of_intervals_that_overlap() {
+    for seeds in [1, 2, 5] {
+        let scheme = |name, read_ms, bandwidth, factor| {
+            let runs = with(reads(name, &vec![read_ms; seeds]), Metric::BusBandwidth, bandwidth);
+            estimated(runs, Metric::ReadP99, factor)
+        };
+        let verdict = |factor| {
+            let schemes = [scheme("wide", 7.85, 26.0, factor), scheme("quick", 5.0, 25.0, factor)];
+            judge(schemes, &[(Metric::BusBandwidth, "over 35GB/s")])
+        };
+        let text = verdict(1.5).text();
+        for claim in ["price", "loses on", "ahead"] {
+            assert!(!text.contains(claim), "{seeds} seeds: {text}");
+        }
+        assert!(text.contains("intervals overlap") && text.contains("~5 ms"), "{text}");
+        let apart = verdict(1.1);
+        assert!(apart.sentences[0].contains(" worse on read p99 (~7.85 ms against ~5 ms)"));
+        assert!(!apart.sentences[0].contains("57%"), "{}", apart.sentences[0]);
+        assert!(apart.headline().contains("That rests on sampled estimates."));
+    }
+}
+
+#[test]
+fn a_price_says_how_it_combines_seeds_and_states_no_gain_that_may_be_luck() {
+    let fair = |mut runs: Vec<RunResult>, figures: [f64; 3]| {
+        let with_figure = |(run, it)| with(vec![run], Metric::Fairness, it).remove(0);
+        Vec::from_iter(runs.drain(..).zip(figures).map(with_figure))
+    };
+    let price = |figures| {
+        let slow = fair(reads("slow", &[7.0, 7.2, 8.4]), figures);
+        let quick = fair(reads("quick", &[4.9, 5.04, 5.88]), [0.8; 3]);
+        let asked = [(Metric::ReadP99, "under 1ms"), (Metric::Fairness, "over 0.805")];
+        judge([slow, quick], &asked).statements.drawback.unwrap()
+    };
+    assert_eq!(
+        price([0.9; 3]),
+        "That has a price: against quick, in geometric means of 3 seeds, slow is 12% better on incast \
+         fairness (0.9 against 0.8), but 43% worse on read p99 (7.51 ms against 5.26 ms), where its \
+         worst seed fails with 8.4 ms."
+    );
+    assert!(
+        price([0.81, 0.99, 0.81])
+            .contains("slow is not surely better on anything, and is 43% worse")
+    );
+}
+
+#[test]
+fn a_first_place_between_intervals_that_overlap_is_not_stated_as_a_fact() {
+    let answer = |asked: &[(Metric, &str)], rival_ms| {
+        let schemes = [("a", 5.0), ("b", rival_ms)];
+        let runs = schemes.map(|(name, ms)| estimated(reads(name, &[ms]), Metric::ReadP99, 1.3));
+        judge(runs, asked).statements.answer
+    };
+    assert!(answer(&[], 6.0).starts_with("a may rank first of 2"));
+    assert!(answer(&[], 60.0).starts_with("a ranks first of 2"));
+    let too_tight = [(Metric::ReadP99, "under 1ms")];
+    assert!(answer(&too_tight, 6.0).contains("a may come closest"));
+    assert!(answer(&too_tight, 60.0).contains("a comes closest"));
+}
+
+#[test]
+fn only_packets_settle_a_place_that_an_unsure_mark_decides() {
+    let verdict = |rival_ms| {
+        let schemes = [("sure", 5.0), ("rival", rival_ms)];
+        let runs = schemes.map(|(name, ms)| estimated(reads(name, &[ms]), Metric::ReadP99, 1.3));
+        judge(runs, &[UNDER_8_MS])
+    };
+    assert_eq!(verdict(7.0).left_open_by_estimates().unwrap().scheme, "rival");
+    assert_eq!(verdict(5.5).left_open_by_estimates().unwrap().scheme, "rival");
+    assert!(verdict(20.0).left_open_by_estimates().is_none());
+}
+
 #[test]
 fn slowdowns_are_compared_by_their_ratio_and_no_interval_goes_under_one() {
     let gap = |figures: [f64; 2]| Gap::paired(&Metric::SlowdownP99.into(), &figures, &[1.25; 2], 1);
@@ -467,7 +555,7 @@ fn a_scheme_does_not_lead_because_it_lacks_the_seed_that_a_rival_failed_on() {
     assert_eq!(
         verdict.sentences[0],
         "No scheme is known to meet the requirement on every seed. whole ranks first on the seeds \
-         that it shares with each rival, but fails read p99 under 8 ms (9 ms)."
+         that it shares with each rival, but fails read p99 under 8 ms (9 ms on its worst seed)."
     );
 
     // Nor is it nearer to a limit that both miss.
@@ -526,7 +614,7 @@ fn a_scheme_is_not_chosen_over_one_that_delivered_what_it_lost() {
     assert_eq!(
         verdict.statements.answer,
         "No scheme that delivers every message meets the requirement. patient comes closest, but \
-         fails no pause frames (50)."
+         fails no pause frames (50 on its worst seed)."
     );
 
     // A scenario can allow for losses, and then the requirements decide.
@@ -575,7 +663,7 @@ fn of_schemes_that_all_lose_messages_the_one_that_lost_more_ranks_lower() {
     assert_eq!(
         judge(schemes(), &[calm]).statements.answer,
         "No scheme that loses the fewest reads, flows and iterations meets the requirement. patient comes closest, \
-         but fails time paused under 1% (90%). Note that patient left 40 messages undelivered."
+         but fails time paused under 1% (90% on its worst seed). Note that patient left 40 messages undelivered."
     );
     assert_eq!(
         judge(schemes(), &[]).statements.answer,
@@ -617,7 +705,10 @@ fn on_two_seeds_a_read_that_never_finished_loses_but_not_surely() {
     let verdict = judge([lossy, sound], &[UNDER_8_MS]);
     assert_eq!(verdict.statements.answer, "sound alone meets the requirement.");
     assert_eq!(verdict.certainty, Certainty::Unsure);
-    let why = ["It fails read p99 under 8 ms (never).", "It left 6 messages undelivered."];
+    let why = [
+        "It fails read p99 under 8 ms (never on its worst seed).",
+        "It left 6 messages undelivered.",
+    ];
     assert_eq!(result(&verdict, "lossy").why[..2], why);
     assert!(verdict.json().contains(r#""worst": "inf""#));
 }

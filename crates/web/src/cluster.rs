@@ -197,6 +197,7 @@ impl Source for Cluster {
         Ok(RunDetails {
             entry: self.entries(std::slice::from_ref(&record))?.remove(0),
             has_report: has_tables(&record),
+            sweep: None,
             result: record.result.map(|it| it.measured),
             attempts: record.attempts,
             warning,
@@ -233,6 +234,10 @@ impl Source for Cluster {
         headline
     }
 
+    fn prefix_of_runs(&self, _: &str) -> Option<String> {
+        Some(String::new())
+    }
+
     fn warnings(&self) -> Vec<String> {
         Vec::new()
     }
@@ -247,6 +252,7 @@ impl Source for Cluster {
             },
             id: sweep.id.to_string(),
             name: sweep.name,
+            varied: sweep.settings,
             origin: sweep.owner,
             when: sweep.submitted,
             total: sweep.runs,

@@ -1,9 +1,9 @@
 //! The little of a run's result that a row of a list has room for.
 
-use fabric_measure::{Metric, MetricKey, Requirement, show};
-use fabric_records::Status;
+use fabric_measure::{Metric, MetricKey, Requirement};
+use fabric_records::{Engine, Status};
 use fabric_study::MeasuredRun;
-use fabric_verdict::{RequirementStatus, Scope};
+use fabric_verdict::{MarkCounts, RequirementStatus, Scope, ShownFigure};
 
 const MAX_FIGURES: usize = 3;
 
@@ -22,7 +22,9 @@ const USUAL: [Metric; 6] = [
 pub struct Highlights {
     /// Those of its comparison's verdict if that judged it, and otherwise its own.
     pub requirements: Vec<Requirement>,
-    pub met: usize,
+    pub counts: MarkCounts,
+    /// The engine that its figures rest on.
+    pub basis: Engine,
     pub status: RequirementStatus,
     /// Whether its comparison has a verdict with which it could not be compared.
     pub is_left_out: bool,
@@ -32,7 +34,7 @@ pub struct Highlights {
     pub is_finished: bool,
     pub broken_promises: Vec<String>,
     /// Each metric's title and figure. They are in the same order for all runs of a scenario.
-    pub figures: Vec<(String, String)>,
+    pub figures: Vec<(String, ShownFigure)>,
 }
 
 impl Highlights {
@@ -48,12 +50,14 @@ impl Highlights {
             }
         }
         let figures = keys.iter().filter_map(|key| {
-            Some((key.title(), show(key.metric.unit(), run.observed_metrics()?.get(key)?)))
+            let figure = run.observed_metrics()?.get(key)?;
+            Some((key.title(), ShownFigure::of(key.metric, figure, run.sources.get(key))))
         });
         Self {
             requirements: requirements.clone(),
             is_left_out: false,
-            met: result.count_met(requirements),
+            counts: result.mark_counts(requirements),
+            basis: result.basis,
             status: result.status(requirements),
             has_deadlocked: result.has_deadlocked(),
             is_finished: run.summary.status == Status::Finished,
@@ -65,9 +69,11 @@ impl Highlights {
     /// Takes the run's mark from the verdict with this `scope`, in which the run's folder is `dir`.
     pub fn judged_by(self, scope: &Scope, dir: &str) -> Self {
         let judged = scope.runs.iter().find(|run| run.dir.as_deref() == Some(dir));
-        match judged.and_then(|run| run.met.zip(run.mark)) {
-            Some((met, status)) => {
-                Self { requirements: scope.requirements.clone(), met, status, ..self }
+        match judged.and_then(|run| Some((run.met?, run.unsure, run.mark?))) {
+            Some((met, unsure, status)) => {
+                let failed = scope.requirements.len().saturating_sub(met.saturating_add(unsure));
+                let counts = MarkCounts { met, failed, unsure };
+                Self { requirements: scope.requirements.clone(), counts, status, ..self }
             }
             None => Self { is_left_out: true, ..self },
         }

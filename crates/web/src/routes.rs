@@ -10,7 +10,7 @@ use axum::http::{HeaderValue, StatusCode, header};
 use axum::middleware::map_response;
 use axum::response::{Html, IntoResponse, Response};
 use axum::routing::{MethodRouter, get};
-use fabric_report::theme;
+use fabric_report::{linked_to_site, theme};
 use tokio::sync::Semaphore;
 
 use crate::pages::{self, Content, Tab};
@@ -85,7 +85,7 @@ fn run(source: &dyn Source, query: &Query) -> Result<Content> {
 /// Those under way come first, and then the newest.
 fn sweeps(source: &dyn Source, query: &Query) -> Result<Content> {
     let (mut all, is_wanted) = (source.sweeps()?, query.searcher());
-    all.retain(|it| is_wanted(&format!("{} {}", it.name, it.origin).to_lowercase()));
+    all.retain(|it| is_wanted(&format!("{} {} {}", it.name, it.varied, it.origin).to_lowercase()));
     all.sort_by_key(|it| Reverse((it.state == SweepState::UnderWay, it.when)));
     let first = query.after.as_ref().and_then(|after| after.parse().ok()).unwrap_or(0);
     let next = (all.len().saturating_sub(first) > PAGE).then(|| (first + PAGE).to_string());
@@ -138,8 +138,12 @@ async fn report(State(site): State<Arc<Site>>, Parsed(pairs): Parsed<Pairs>) -> 
         // The work goes on even if the browser hangs up, and so must the turn.
         let _turn = turn;
         match pairs.iter().find(|(key, _)| key == "sweep") {
-            Some((_, sweep)) => source.sweep_report(sweep),
-            None => source.runs_report(&picked_runs(&pairs)?),
+            Some((_, sweep)) => {
+                let runs_at =
+                    source.prefix_of_runs(sweep).map(|it| pages::run_address("/run", &it));
+                Ok(linked_to_site(&source.sweep_report(sweep)?, runs_at.as_deref()))
+            }
+            None => Ok(linked_to_site(&source.runs_report(&picked_runs(&pairs)?)?, None)),
         }
     });
     match made.await {

@@ -43,6 +43,8 @@ pub trait Source: Send + Sync + 'static {
     fn count_states(&self, sweep: &SweepEntry) -> Result<Option<StateCounts>>;
     /// A sweep's report, as HTML.
     fn sweep_report(&self, id: &str) -> Result<String>;
+    /// What must precede the key of a run of this sweep to give the run's id, if its runs are kept here.
+    fn prefix_of_runs(&self, sweep: &str) -> Option<String>;
 }
 
 /// How many of a sweep's runs are in each state.
@@ -180,6 +182,8 @@ pub struct RunDetails {
     pub result: Option<MeasuredRun>,
     /// Whether its tables are there to make a report from.
     pub has_report: bool,
+    /// The id of the one sweep or comparison that it belongs to, if it has such a one.
+    pub sweep: Option<String>,
     pub attempts: Vec<Attempt>,
     pub warning: Option<String>,
 }
@@ -189,6 +193,8 @@ pub struct RunDetails {
 pub struct SweepEntry {
     pub id: String,
     pub name: String,
+    /// What sets it apart from others of that name: the keys that it varies, or the values that it was given.
+    pub varied: String,
     /// Its owner, or its folder.
     pub origin: String,
     pub when: Timestamp,

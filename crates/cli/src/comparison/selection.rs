@@ -118,7 +118,8 @@ impl Selection {
             self.runs.iter().map(|it| ((&it.summary.scheme, it.summary.seed), it)).collect();
         for run in scope.runs.iter_mut().chain(&mut scope.missing) {
             if let Some(found) = places.get(&(&run.scheme.clone(), run.seed)) {
-                *run = NamedRun { met: run.met, mark: run.mark, ..named(found, dir) };
+                let NamedRun { digest, scenario_hash, dir, .. } = named(found, dir);
+                *run = NamedRun { digest, scenario_hash, dir, ..run.clone() };
             }
         }
         scope.left_out = self.left_out.iter().map(|run| named(run, dir)).collect();
@@ -146,8 +147,7 @@ fn named(run: &Run, dir: &Path) -> NamedRun {
         digest: run.summary.digest.clone(),
         scenario_hash: run.scenario_hash().map(str::to_owned),
         dir: run.dir.strip_prefix(dir).ok().map(|it| it.to_string_lossy().into_owned()),
-        met: None,
-        mark: None,
+        ..NamedRun::default()
     }
 }
 

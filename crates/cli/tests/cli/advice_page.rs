@@ -30,6 +30,8 @@ fn an_answer_has_its_changes_and_its_evidence_on_one_sheet_and_can_be_made_again
         Vec::from_iter(browser.texts("#results .status")[..2].iter().map(|it| it.starts_with('✓'))),
         [false, true]
     );
+    let seeds = browser.texts("#results thead .standing");
+    assert_eq!(seeds[0], seeds[1], "a gain is between runs on the same seeds");
     assert!(browser.text("#certainty").contains("Confirmed on seeds"));
     assert!(browser.text("#assumed").contains("watchdog"));
     assert_eq!(browser.text("h1"), HOSTILE);
@@ -59,4 +61,17 @@ fn the_closest_candidate_is_not_recommended_and_its_miss_is_explained() {
     assert!(browser.text(".remaining").starts_with("Why it misses"));
     let page = browser.text("main").to_lowercase();
     assert!(!page.contains("what to choose") && !page.contains("to change"), "{page}");
+}
+
+#[test]
+fn a_gain_is_never_shown_between_two_different_seeds() {
+    let (test_dir, _browser) = advise("--set requirements.bus_bandwidth=>7GB/s --fresh-seeds 2");
+    let stored = std::fs::read(test_dir.path("o/advice.json")).unwrap();
+    let mut advice: fabric_verdict::advice::Advice = serde_json::from_slice(&stored).unwrap();
+    let gain = advice.best.as_mut().unwrap().gain.take().unwrap();
+    assert!(gain.before.seeds == gain.after.seeds && !gain.before.passes && gain.after.passes);
+
+    let browser = Browser::showing(&fabric_report::advice_html(&advice));
+    assert!(!browser.text("#results thead").contains("As it stands"));
+    assert!(browser.text("#unpaired").starts_with("As it stands, dcqcn misses"));
 }

@@ -138,11 +138,14 @@ fn a_run_under_way_says_how_far_it_has_come() {
     let test_dir = test_dir();
     fs::create_dir(test_dir.path("results")).unwrap();
     let site = Site::serve(&test_dir, "");
-    let _run =
-        test_dir.start("run scenario.toml --scheme dcqcn --set reads.bytes=50GB --threads 1");
+    let _run = test_dir.start(
+        "run scenario.toml --scheme dcqcn --set reads.bytes=50GB --threads 1 --out results/o",
+    );
     let is_part_way =
         |page: String| (1..100).any(|percent| page.contains(&format!("> {percent}%")));
     wait_for("progress", || is_part_way(site.get("/runs?state=running")).then_some(()));
+    let page = site.get("/run?run=o/dcqcn/seed-1");
+    assert!(page.contains("of its payload has been sent") && !page.contains("no result"), "{page}");
 }
 
 #[test]

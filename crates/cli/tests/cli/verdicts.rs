@@ -2,6 +2,7 @@
 
 mod passing;
 mod unsure;
+mod wording;
 
 use std::time::{Duration, SystemTime};
 

@@ -1,11 +1,12 @@
 //! The report of `advise`. Its first page has the decision, and what was tried follows.
 
 use fabric_measure::phrases::{capitalised, counted};
-use fabric_measure::show;
+use fabric_measure::{show, with_note};
 use fabric_verdict::advice::{
     Advice, AdvisedChange, ChangeClass, Configuration, Evaluation, Outcome, name_seeds,
+    name_worst_seed,
 };
-use fabric_verdict::requirement_title;
+use fabric_verdict::{is_estimate, part_measured, requirement_title};
 use maud::{Markup, html};
 use thousands::Separable;
 
@@ -136,30 +137,37 @@ fn changes(best: &Configuration, currency: Option<&str>) -> Markup {
     }
 }
 
-/// A column for the scheme before the changes, after them, and under each stress.
+/// A column for the scheme before the changes, after them, and under each stress. Two columns show what the changes
+/// gain only if they have the same seeds, so the one before is always followed by such a one.
 fn results(advice: &Advice, best: &Configuration) -> Markup {
-    let baseline = advice.baselines.iter().find(|it| it.scheme == best.scheme);
-    let before = baseline.filter(|_| !best.changes.is_empty());
     let after = match (advice.outcome, best.changes.is_empty()) {
         (_, true) => "As it stands",
         (Outcome::Meets, false) => "As advised",
         (_, false) => "With the changes",
     };
-    let mut columns = Vec::from_iter(before.map(|it| ("As it stands".to_owned(), it)));
-    columns.push((after.to_owned(), &best.result));
+    let mut columns = Vec::new();
+    if let Some(gain) = &best.gain {
+        columns
+            .extend([("As it stands".to_owned(), &gain.before), (after.to_owned(), &gain.after)]);
+    }
+    if best.gain.as_ref().is_none_or(|gain| gain.after.seeds != best.result.seeds) {
+        columns.push((after.to_owned(), &best.result));
+    }
     let stresses = best.stress_tests.iter();
     columns.extend(stresses.filter_map(|it| Some((it.title(), it.result.as_ref()?))));
+    let mut assessments = columns.iter().flat_map(|(_, result)| &result.requirements);
+    let has_estimates = assessments.any(|it| is_estimate(&it.source));
     html! {
         div.scrolls { table #results .decision {
             thead { tr {
                 th scope="col" { (best.scheme) }
                 @for (title, result) in &columns {
-                    th scope="col" { (title) span.standing { (name_seeds(&result.seeds)) } }
+                    th scope="col" { (title) span.standing { (name_worst_seed(&result.seeds)) } }
                 }
             } }
             tbody {
                 @for requirement in &advice.requirements { tr {
-                    th scope="row" { (requirement_title(requirement)) }
+                    th scope="row" { (with_note(requirement_title(requirement), part_measured(requirement.metric))) }
                     @for (_, result) in &columns {
                         @let found = result.requirements.iter().find(|it| it.requirement == *requirement);
                         td { @if let Some(it) = found { (sheet::assessment(it)) } }
@@ -171,7 +179,22 @@ fn results(advice: &Advice, best: &Configuration) -> Markup {
                 } }
             }
         } }
+        @if has_estimates { (sheet::key_to_estimates()) }
+        @if let Some(sentence) = miss_on_other_seeds(advice, best) { p #unpaired { (prose(&sentence)) } }
     }
+}
+
+/// Says why the scenario needs a change, if the table cannot show that because the `best` lacks the seed of the miss.
+fn miss_on_other_seeds(advice: &Advice, best: &Configuration) -> Option<String> {
+    let is_shown =
+        best.changes.is_empty() || best.gain.as_ref().is_some_and(|it| !it.before.passes);
+    let baseline = advice.baselines.iter().find(|it| it.scheme == best.scheme && !is_shown)?;
+    let failure = baseline.failure_in("misses", |it| format!("“{}”", it.title()))?;
+    Some(format!(
+        "As it stands, {} {failure} on {}.",
+        best.scheme,
+        name_worst_seed(&baseline.seeds)
+    ))
 }
 
 /// The evidence for the cause of each requirement that the `result` still misses.
@@ -216,7 +239,7 @@ fn certainty(advice: &Advice) -> Markup {
             li.warn[confirmation.is_marginal] { (confirmation.sentence()) }
         }
         @if advice.outcome != Outcome::Impossible && best.is_some() {
-            li { (sheet::WHAT_A_SEED_IS) " Each column gives the worst of its own seeds." }
+            li { (sheet::WHAT_A_SEED_IS) " Only columns with the same seeds can be set against each other." }
         }
         @for test in best.iter().flat_map(|it| &it.stress_tests) {
             @match &test.result {
@@ -281,12 +304,12 @@ fn trials(advice: &Advice) -> Option<Markup> {
                         @for change in &trial.changes { div { (prose(change)) } }
                         (defects(&trial.result))
                     }
-                    td { (trial.result.seeds.len()) @if trial.has_estimate { " (estimate)" } }
+                    td.seeds { (name_seeds(&trial.result.seeds)) @if trial.has_estimate { " (estimate)" } }
                     @for it in &trial.result.requirements { td { (sheet::marked_figure(it)) } }
                 } } }
             } }
             p.caption {
-                "The configurations are in the order in which they were tried, each with its worst seed. "
+                "The configurations are in the order in which they were tried, each with its worst seed. Rows with other seeds differ by luck too. "
                 @if advice.trials.len() > MAX_TRIALS { "These are the first " (MAX_TRIALS) ". " }
                 "The page " code { "runs.html" } " beside this one plots every run."
             }

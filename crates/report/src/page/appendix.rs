@@ -20,6 +20,10 @@ pub fn figures(comparison: &Comparison) -> Option<Section> {
     let scorecard = Scorecard::of(comparison);
     let places = Vec::from_iter(best_first(comparison).into_iter().map(|(place, ..)| place));
     let content = html! {
+        p.caption {
+            "These figures pool the samples of all seeds and loads, unless a row says otherwise. The first page \
+            and the requirements go by the worst load on the worst seed."
+        }
         @for shown in places.chunks(MAX_COLUMNS) {
             div.scrolls { table {
                 thead { tr { td {} @for &place in shown {

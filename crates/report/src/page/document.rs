@@ -82,6 +82,15 @@ pub fn headline_of_page(start: &str) -> Option<String> {
     Some(text).filter(|text| !text.is_empty())
 }
 
+/// Gives a `page` that a server shows a link to that server's lists. If it is a sweep's page, and the address of each
+/// of its runs is `runs_at` followed by the run's key, its rows link to their runs too.
+pub fn linked_to_site(page: &str, runs_at: Option<&str>) -> String {
+    const LINKS: &str = r#"<div class="links">"#;
+    let link =
+        html! { (PreEscaped(LINKS)) a #site href="/" data-runs-at=[runs_at] { "← All results" } };
+    page.replacen(LINKS, &link.0, 1)
+}
+
 /// The crate follows plotly.js with 2 MB of MathJax, for which no page has a use.
 fn plotly_script() -> String {
     const END: &str = "</script>";

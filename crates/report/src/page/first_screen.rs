@@ -5,16 +5,18 @@ use std::collections::BTreeSet;
 
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::text::first_sentence;
-use fabric_measure::{MetricKey, show};
+use fabric_measure::{Metric, MetricKey};
 use fabric_records::Engine;
 use fabric_verdict::judge::{given_fabrics, main_assumptions};
-use fabric_verdict::{Certainty, Comparison, Grade, RelativeRank, Statements, Verdict};
+use fabric_verdict::{
+    Certainty, Comparison, Gap, Grade, RequirementStatus, Statements, Variant, Verdict,
+};
 use maud::{Markup, html};
 
 use super::document::scheme;
 use super::scorecard::{Entry, MAX_COLUMNS, best_first, headlines, noted, standing};
 use super::sheet::{self, prose};
-use crate::render::{alerts, backoff_cell, overflow_cell};
+use crate::render::{ALL_TRAFFIC_PAUSED, alerts, backoff_cell, overflow_cell};
 
 /// Figures that no requirement names are added until there are this many with the requirements.
 const MAX_FIGURES: usize = 6;
@@ -48,6 +50,7 @@ pub fn of(title: &str, comparison: &Comparison) -> Markup {
             } @else {
                 (rows(verdict, &entries))
             }
+            @if comparison.variants.iter().any(Variant::has_fluid_tables) { (sheet::key_to_estimates()) }
             div.basis {
                 div #certainty {
                     h2 { "How sure that is" }
@@ -94,9 +97,9 @@ fn about_seeds(verdict: &Verdict) -> String {
     let rule = match verdict.seeds.len() {
         1 => " Run several before you order.",
         _ if has_requirements => {
-            " The worst seed decides each requirement, and gives every figure above."
+            " The worst seed decides each requirement, and gives every figure in the table."
         }
-        _ => " Each figure above is that of the worst seed.",
+        _ => " Each figure in the table is that of the worst seed.",
     };
     format!("{}{rule}", sheet::WHAT_A_SEED_IS)
 }
@@ -134,6 +137,7 @@ fn other_figures(entries: &[Entry]) -> Vec<MetricKey> {
 
 fn columns(verdict: &Verdict, entries: &[Entry]) -> Markup {
     let asked = entries.iter().take(1).flat_map(|(.., result)| &result.requirements);
+    let is_fluid = entries.iter().any(|(_, variant, _)| variant.has_fluid_tables());
     let row = |label: &str, cell: &dyn Fn(&Entry) -> Markup| {
         html! { tr { th scope="row" { (label) } @for entry in entries { td { (cell(entry)) } } } }
     };
@@ -144,24 +148,26 @@ fn columns(verdict: &Verdict, entries: &[Entry]) -> Markup {
                 (row(&noted(it.title(), &it.requirement.key(), entries), &|(.., result)| sheet::assessment(&result.requirements[index])))
             } }
             tbody {
-                @for key in other_figures(entries) { (row(&noted(key.title(), &key, entries), &|it| figure(it, &key))) }
+                @if misses_limit_on_pauses(entries) { (row(ALL_TRAFFIC_PAUSED, &all_traffic_paused)) }
+                @for key in other_figures(entries) { (row(&noted(key.title(), &key, entries), &|it| figure(it, &key, true))) }
                 (row("packets lost to full queues", &|(_, variant, _)| html! { (overflow_cell(variant)) }))
-                (row("senders backed off", &|(_, variant, _)| html! { (backoff_cell(variant)) }))
+                (row(if is_fluid { "senders backed off (fluid model)" } else { "senders backed off" }, &|(_, variant, _)| html! { (backoff_cell(variant)) }))
                 (row("hardware", &hardware))
             }
         } }
     }
 }
 
-/// Only the schemes that might be chosen have their margins here. The scorecard has them all.
+/// Only the schemes that might be chosen have their margins and intervals here. The scorecard has them all.
 fn rows(verdict: &Verdict, entries: &[Entry]) -> Markup {
-    let figures = other_figures(entries);
+    let (figures, misses_pauses) = (other_figures(entries), misses_limit_on_pauses(entries));
     html! {
         div.scrolls { table.decision.league {
             thead { tr {
                 td {}
                 th scope="col" { "hardware" }
                 @for it in &entries[0].2.requirements { th scope="col" { (noted(it.title(), &it.requirement.key(), entries)) } }
+                @if misses_pauses { th scope="col" { (ALL_TRAFFIC_PAUSED) } }
                 @for key in &figures { th scope="col" { (noted(key.title(), key, entries)) } }
             } }
             tbody { @for entry @ (.., result) in entries {
@@ -170,9 +176,10 @@ fn rows(verdict: &Verdict, entries: &[Entry]) -> Markup {
                     th scope="row" { (heading(verdict, entry)) }
                     td { (hardware(entry)) }
                     @for it in &result.requirements {
-                        td { (sheet::marked_figure(it)) @if is_featured { (sheet::margin(it)) } }
+                        td { (sheet::marked_figure(it)) @if is_featured { (sheet::margin(it)) (sheet::interval(it.figure().as_ref())) } }
                     }
-                    @for key in &figures { td { (figure(entry, key)) } }
+                    @if misses_pauses { td { (all_traffic_paused(entry)) } }
+                    @for key in &figures { td { (figure(entry, key, is_featured)) } }
                 }
             } }
         } }
@@ -185,10 +192,11 @@ fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
     // A scheme that does not pass is not recommended, so its tag must not praise it.
     let is_met = result.grade == Grade::Passes;
     let is_tied = verdict.schemes.get(1).is_some_and(|second| {
-        second.grade == result.grade && second.gaps.iter().all(|it| it.lead == RelativeRank::Tied)
+        second.grade == result.grade && !second.gaps.iter().any(Gap::is_difference)
     });
     let is_unsure = matches!(verdict.certainty, Certainty::TooClose | Certainty::Unsure);
-    let is_too_close = is(&verdict.best) && (is_tied || is_unsure);
+    let is_too_close =
+        is(&verdict.best) && (is_tied || is_unsure || verdict.left_open_by_estimates().is_some());
     let tag = match (is(&verdict.best), is(&verdict.best_on_sale)) {
         (true, _) => Some("best"),
         (false, true) => Some("best on sale"),
@@ -213,8 +221,24 @@ fn heading(verdict: &Verdict, entry @ &(place, _, result): &Entry) -> Markup {
 }
 
 /// The worst seed's figure, as for a requirement. A mean would hide a seed on which hashes collide.
-fn figure((_, variant, _): &Entry, key: &MetricKey) -> Markup {
-    html! { (variant.worst(key).map_or("–".to_owned(), |it| show(key.metric.unit(), it))) }
+fn figure((_, variant, _): &Entry, key: &MetricKey, has_interval: bool) -> Markup {
+    html! {
+        @if let Some(figure) = variant.worst(key) {
+            @if has_interval || figure.interval.is_none() { (figure) (sheet::interval(Some(&figure))) }
+            @else { span title=[&figure.interval] { (figure) } }
+        } @else { "–" }
+    }
+}
+
+fn misses_limit_on_pauses(entries: &[Entry]) -> bool {
+    entries.iter().flat_map(|(.., result)| &result.requirements).any(|it| {
+        matches!(it.requirement.metric, Metric::PausedShare | Metric::PausedShareMax)
+            && matches!(it.status, RequirementStatus::Fail | RequirementStatus::Unsure)
+    })
+}
+
+fn all_traffic_paused((_, variant, _): &Entry) -> Markup {
+    html! { (variant.paused_share_of_all_traffic().as_deref().unwrap_or("–")) }
 }
 
 fn hardware((.., result): &Entry) -> Markup {

@@ -3,6 +3,7 @@
 mod advice;
 mod appendix;
 mod backoffs;
+mod caveats;
 mod colours;
 mod counters;
 mod designs;
@@ -26,7 +27,7 @@ mod why;
 
 pub use advice::advice_html;
 pub use designs::designs_html;
-pub use document::{headline_of_page, prepare};
+pub use document::{headline_of_page, linked_to_site, prepare};
 pub use report::{html, is_page_of_comparison};
 pub use sweep::{Sweep, SweepRun};
 pub use sweep_points::{SweepSummary, best_run_of_page};

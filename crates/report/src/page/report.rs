@@ -2,8 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use fabric_measure::SizeClass;
 use fabric_measure::timeline::Timeline;
+use fabric_measure::{Metric, SizeClass};
 use fabric_verdict::{Comparison, Variant};
 use maud::html;
 use serde::Serialize;
@@ -12,7 +12,8 @@ use super::distributions::Distributions;
 use super::document::{document, navigation};
 use super::limits::Limits;
 use super::pause_map::{self, PauseMap};
-use super::{appendix, backoffs, first_screen, iterations, plots, scorecard, why};
+use super::section::Section;
+use super::{appendix, backoffs, caveats, first_screen, iterations, plots, scorecard, why};
 
 const SCRIPTS: &[&str] = &[
     include_str!("../../web/distributions.js"),
@@ -33,6 +34,8 @@ struct Data<'a> {
 struct Scheme<'a> {
     label: &'a str,
     victim_share: Option<f64>,
+    /// The metric of that name, which the first page has.
+    worst_victims_share: Option<String>,
     /// The throughput of each tag that is plotted message by message, over all seeds.
     throughput_gbps: BTreeMap<&'a str, f64>,
     timeline: Option<&'a Timeline>,
@@ -52,6 +55,7 @@ pub fn html(comparison: &Comparison) -> String {
     let schemes = comparison.variants.iter().map(|variant| Scheme {
         label: &variant.scheme,
         victim_share: variant.traffic.victim_share(),
+        worst_victims_share: variant.worst(&Metric::VictimShare.into()).map(|it| it.text),
         timeline: variant.featured().map(|(_, timeline)| timeline),
         throughput_gbps: throughput_gbps(variant),
         episodes: PauseMap::all_of(variant),
@@ -64,22 +68,28 @@ pub fn html(comparison: &Comparison) -> String {
         limits: Limits::of(comparison),
     };
     let title = comparison.summaries().next().map_or("", |run| &run.scenario);
-    let makers = [
-        iterations::section,
-        plots::speed,
-        pause_map::section,
-        plots::queues,
-        backoffs::section,
-        plots::incast,
-        plots::qp_trace,
-        plots::bystanders,
-        why::section,
-        scorecard::section,
-        appendix::assumptions,
-        appendix::figures,
-        super::counters::section,
+    let from_tables = |section: Option<Section>, metrics: &[Metric]| {
+        section.map(|it| Section {
+            content: html! { (caveats::above(comparison, metrics)) (it.content) },
+            ..it
+        })
+    };
+    let sections = [
+        from_tables(iterations::section(comparison), &[Metric::IterationTime]),
+        from_tables(plots::speed(comparison), &[Metric::ReadP99, Metric::BusBandwidth]),
+        from_tables(pause_map::section(comparison), &[Metric::PeakQueue]),
+        from_tables(plots::queues(comparison), &[Metric::PeakQueue]),
+        from_tables(backoffs::section(comparison), &[]),
+        from_tables(plots::incast(comparison), &[Metric::Fairness]),
+        from_tables(plots::qp_trace(comparison), &[]),
+        from_tables(plots::bystanders(comparison), &[Metric::VictimShare]),
+        from_tables(why::section(comparison), &[]),
+        scorecard::section(comparison),
+        appendix::assumptions(comparison),
+        from_tables(appendix::figures(comparison), &[]),
+        from_tables(super::counters::section(comparison), &[]),
     ];
-    let sections: Vec<_> = makers.iter().filter_map(|make| make(comparison)).collect();
+    let sections = Vec::from_iter(sections.into_iter().flatten());
     let ids: Vec<_> =
         sections.iter().map(|section| format!("about-{}", section.link.to_lowercase())).collect();
     let links = ids.iter().zip(&sections).map(|(id, section)| (id.as_str(), section.link));

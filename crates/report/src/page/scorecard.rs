@@ -7,8 +7,8 @@ use std::ops::Range;
 use fabric_check::{Finding, Promise};
 use fabric_measure::{Metric, MetricKey, Unit, maximum_note, show, with_note};
 use fabric_verdict::{
-    CONFIDENCE, Comparison, Grade, RelativeRank, RequirementStatus, SchemeResult, Variant, Verdict,
-    gap_word, typical,
+    CONFIDENCE, Comparison, Grade, RelativeRank, RequirementStatus, SchemeResult, ShownFigure,
+    Variant, is_estimate, part_measured, typical,
 };
 use maud::{Markup, html};
 
@@ -34,7 +34,7 @@ pub type Entry<'a> = (usize, &'a Variant, &'a SchemeResult);
 
 pub fn section(comparison: &Comparison) -> Option<Section> {
     let (verdict, entries) = (&comparison.verdict, best_first(comparison));
-    let groups = groups(verdict, &entries);
+    let groups = groups(&entries);
     let content = html! {
         @for first in (0..entries.len()).step_by(MAX_COLUMNS) {
             (columns(&groups, &entries, first..entries.len().min(first + MAX_COLUMNS)))
@@ -70,7 +70,7 @@ struct Group {
     rows: Vec<(String, Vec<Markup>)>,
 }
 
-fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
+fn groups(entries: &[Entry]) -> Vec<Group> {
     let row = |label: &str, cell: &dyn Fn(&Entry) -> Markup| {
         (label.to_owned(), entries.iter().map(cell).collect())
     };
@@ -81,12 +81,17 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
         title: if is_pooled { "Requirements, on the worst seed" } else { "Requirements" }.into(),
         rows: asked
             .enumerate()
-            .map(|(index, it)| row(&it.title(), &|(.., result)| requirement(result, index)))
+            .map(|(index, it)| {
+                row(
+                    &with_note(it.title(), part_measured(it.requirement.metric)),
+                    &|(.., result)| requirement(result, index),
+                )
+            })
             .collect(),
     };
     let metrics = headlines(entries).into_iter().map(|key| {
         let label = noted(key.title(), &key, entries);
-        row(&label, &|entry| figure(entry, &key, verdict))
+        row(&label, &|entry| figure(entry, &key))
     });
     let lost = row("failed or unfinished messages", &|(_, variant, _)| undelivered(variant));
     let figures = Group {
@@ -104,10 +109,12 @@ fn groups(verdict: &Verdict, entries: &[Entry]) -> Vec<Group> {
     [requirements, figures, promises].into_iter().filter(|group| !group.rows.is_empty()).collect()
 }
 
-/// Adds to a metric's `title` that it is really a maximum, if it has too few samples to be anything else.
+/// Adds to a metric's `title` that it is really a maximum, if it has too few samples to be anything else, or else
+/// which part of the load it is taken from.
 pub fn noted(title: String, key: &MetricKey, entries: &[Entry]) -> String {
     let seeds = entries.iter().flat_map(|(_, variant, _)| &variant.seeds);
-    with_note(title, maximum_note(key, seeds.map(|it| &it.sources)).as_deref())
+    let maximum = maximum_note(key, seeds.map(|it| &it.sources));
+    with_note(title, maximum.as_deref().or(part_measured(key.metric)))
 }
 
 fn columns(groups: &[Group], entries: &[Entry], shown: Range<usize>) -> Markup {
@@ -153,7 +160,8 @@ fn requirement(result: &SchemeResult, index: usize) -> Markup {
     let assessment = &result.requirements[index];
     html! {
         small { (assessment.finding()) } " "
-        @if assessment.status == RequirementStatus::Pass { b.status.good { "✓ pass" } }
+        @if !assessment.is_judged() { b.status.warn { (assessment.word()) } }
+        @else if assessment.status == RequirementStatus::Pass { b.status.good { "✓ pass" } }
         @else if assessment.status == RequirementStatus::Unsure { b.status.warn { "? unsure" } }
         @else { b.status.bad { "✗ fail" } }
         @if let Some(cause) = assessment.causes_in_words() {
@@ -179,14 +187,17 @@ fn typical_figure((_, variant, result): &Entry, key: &MetricKey) -> Option<f64> 
     result.typical.get(key).or_else(|| (!own.is_empty()).then(|| typical(key.metric, &own)))
 }
 
-fn figure(entry @ (.., result): &Entry, key: &MetricKey, verdict: &Verdict) -> Markup {
+fn figure(entry @ (_, variant, result): &Entry, key: &MetricKey) -> Markup {
     let (metric, figure) = (key.metric, typical_figure(entry, key));
     let gap = result.gaps.iter().find(|gap| gap.key() == *key);
-    let figure = figure.map_or("–".to_owned(), |figure| show(metric.unit(), figure));
+    // A mean is unfinished, or an estimate, if the figure of any seed is.
+    let sources = variant.seeds.iter().filter_map(|seed| seed.sources.get(key));
+    let source = sources.max_by_key(|it| (it.never_finished.is_some(), is_estimate(it)));
+    let figure = figure.map_or("–".to_owned(), |it| ShownFigure::of(metric, it, source).text);
     let Some(gap) = gap else { return html! { b { (figure) } } };
     let is_surely = |lead| gap.is_sure && gap.lead == lead;
     html! {
-        small.good[is_surely(RelativeRank::Ahead)].bad[is_surely(RelativeRank::Behind)] { (gap_word(gap, verdict)) }
+        small.good[is_surely(RelativeRank::Ahead)].bad[is_surely(RelativeRank::Behind)] { (gap.word()) }
         " " b { (figure) }
         @if gap.figure != gap.leader { small.interval { (gap.by()) } }
     }

@@ -1,8 +1,8 @@
 //! The parts that the first page of a report shares with that of advice. Each prints on one sheet.
 
-use fabric_measure::show;
+use fabric_measure::with_note;
 use fabric_model::hardware::Availability;
-use fabric_verdict::{Assessment, RequirementStatus};
+use fabric_verdict::{Assessment, KEY_TO_ESTIMATES, RequirementStatus, ShownFigure};
 use maud::{Markup, html};
 
 pub const WHAT_A_SEED_IS: &str =
@@ -35,28 +35,41 @@ pub fn assumptions(sentences: &[String]) -> Markup {
     }
 }
 
-/// The figure, whether it passes, by how much, and the cause if it does not.
+/// The figure, whether it passes, by how much, the interval of an estimate, and the cause if it fails.
 pub fn assessment(assessment: &Assessment) -> Markup {
     let cause = assessment.causes_in_words();
     html! {
         (marked_figure(assessment))
         (margin(assessment))
+        (interval(assessment.figure().as_ref()))
+        @if let Some(pause) = assessment.pause_in_words() { span.detail { (pause) } }
         @if let Some(cause) = cause { span.cause { "cause: " (cause) } }
     }
 }
 
-/// The worst seed's figure, after a tick or a cross.
+/// The worst seed's figure, after a tick, a cross or a question mark.
 pub fn marked_figure(assessment: &Assessment) -> Markup {
-    let unit = assessment.requirement.metric.unit();
-    let figure = assessment.worst.map(|worst| show(unit, worst.0)).unwrap_or_default();
+    let figure = assessment.figure().map(|it| it.text).unwrap_or_default();
+    let title = |mark| with_note(mark, assessment.basis_in_words().as_deref());
     html! {
         @match assessment.status {
-            RequirementStatus::Pass => b.status.good title="pass" { "✓ " (figure) },
-            RequirementStatus::Fail => b.status.bad title="fail" { "✗ " (assessment.objection().unwrap_or(&figure)) },
-            RequirementStatus::Unsure => b.status.warn title="unsure" { "? " (figure) },
+            _ if !assessment.is_judged() => span.status.warn { (assessment.word()) },
+            RequirementStatus::Pass => b.status.good title=(title("pass")) { "✓ " (figure) },
+            RequirementStatus::Fail => b.status.bad title=(title("fail")) { "✗ " (figure) },
+            RequirementStatus::Unsure => b.status.warn title=(title("unsure")) { "? " (figure) },
             RequirementStatus::Unmeasured => b.status.warn { "✗ not measured" },
         }
     }
+}
+
+/// The engine and the interval of a `figure`, if it is an estimate.
+pub fn interval(figure: Option<&ShownFigure>) -> Markup {
+    html! { @if let Some(interval) = figure.and_then(|it| it.interval.as_ref()) { span.detail { (interval) } } }
+}
+
+/// The key to a table that has estimates.
+pub fn key_to_estimates() -> Markup {
+    html! { p.caption.key-to-marks { "✓ passes, ✗ fails and ? is unsure. " (KEY_TO_ESTIMATES) } }
 }
 
 pub fn margin(assessment: &Assessment) -> Markup {

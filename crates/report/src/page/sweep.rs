@@ -1,8 +1,10 @@
 //! A sweep's runs, as its page and its summary need them.
 
 use fabric_measure::{Metrics, Provenances, Requirement};
+use fabric_records::Engine;
 use fabric_verdict::{
-    Assessment, RequirementStatus, Termination, WatchdogActions, overall_status, shortfall,
+    Assessment, KEY_TO_ESTIMATES, RequirementStatus, Termination, WatchdogActions, overall_status,
+    shortfall,
 };
 
 use super::sweep_page::Words;
@@ -22,6 +24,8 @@ pub struct Sweep {
 /// One run of a [`Sweep`].
 #[derive(Clone, Debug, Default)]
 pub struct SweepRun {
+    /// The key by which its folder or a cluster knows it.
+    pub key: String,
     /// The scheme's label.
     pub scheme: String,
     /// The seed. Runs that differ in nothing else make one point.
@@ -80,16 +84,20 @@ impl Sweep {
         [self.engine_note(), self.queue_limit_note(), self.watchdog_note()].into_iter().flatten()
     }
 
+    /// The engine of each run that did not simulate every packet.
+    pub(super) fn engines_of_estimates(&self) -> impl Iterator<Item = Engine> {
+        self.runs.iter().filter_map(|run| {
+            run.sources.values().map(|it| it.basis).filter(|it| !it.is_packet()).min()
+        })
+    }
+
     /// Says which runs did not simulate every packet, if any did not.
     fn engine_note(&self) -> Option<String> {
-        let of_run = |run: &SweepRun| {
-            run.sources.values().map(|it| it.basis).filter(|it| !it.is_packet()).min()
-        };
-        let engines = Vec::from_iter(self.runs.iter().filter_map(of_run));
+        let engines = Vec::from_iter(self.engines_of_estimates());
         let names =
             fabric_measure::phrases::listed(std::collections::BTreeSet::from_iter(&engines))?;
         Some(format!(
-            "The figures of {} are {names} estimates. A requirement that is unsure is not counted as met.",
+            "The figures of {} are {names} estimates. {KEY_TO_ESTIMATES} It is then neither met nor missed.",
             fabric_measure::phrases::counted(engines.len() as u64, "run")
         ))
     }

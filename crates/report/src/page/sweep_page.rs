@@ -1,12 +1,13 @@
 //! The page of a sweep: which points meet the requirements, the best trade-offs, and each metric
 //! against the swept settings.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
 use fabric_measure::phrases::counted;
 use fabric_measure::{Better, Figure, Metric, MetricKey, Requirement, Unit, maximum_note};
 use fabric_model::units::{Bytes, Duration, Rate};
-use fabric_verdict::RequirementStatus;
+use fabric_verdict::{RequirementStatus, is_estimate, is_unfinished, part_measured};
+use itertools::Itertools;
 use maud::{Markup, html};
 use serde::Serialize;
 
@@ -36,6 +37,8 @@ struct PointRow {
     limits: Vec<(usize, f64)>,
     /// The indices of the metrics whose requirements it is sure not to meet.
     misses: Vec<usize>,
+    /// Those of the metrics whose requirements it may or may not meet.
+    open: Vec<usize>,
 }
 
 #[derive(Serialize)]
@@ -48,7 +51,7 @@ struct Setting<'a> {
 struct Heading {
     name: MetricKey,
     title: String,
-    /// Says so if it is a percentile that is the maximum of its samples.
+    /// Says so if it is a percentile that is the maximum of its samples, or the figure of one part of the load.
     note: Option<String>,
     unit: Unit,
     better: Better,
@@ -57,6 +60,7 @@ struct Heading {
 /// A run, with its words as places in the lists of [`Data`].
 #[derive(Serialize)]
 struct Row<'a> {
+    key: &'a str,
     scheme: usize,
     /// As text, since a script's numbers cannot hold every seed.
     seed: String,
@@ -64,6 +68,35 @@ struct Row<'a> {
     trouble: Option<&'a str>,
     mark: Option<RequirementStatus>,
     figures: Vec<Option<Figure>>,
+    /// The ends of those figures that are estimates, by their index.
+    intervals: BTreeMap<usize, [Figure; 2]>,
+    /// The indices of the figures whose load did not end.
+    unfinished: Vec<usize>,
+}
+
+impl<'a> Row<'a> {
+    fn of(run: &'a SweepRun, metrics: &[MetricKey], scheme: usize, values: Vec<usize>) -> Self {
+        let interval = |(index, key): (usize, &MetricKey)| {
+            let ends = run.sources.get(key).filter(|source| is_estimate(source))?.interval?;
+            Some((index, ends.map(|end| rounded(end.0))))
+        };
+        let is_unfinished = |key: &MetricKey| {
+            run.metrics
+                .get(key)
+                .is_some_and(|it| is_unfinished(key.metric, it, run.sources.get(key)))
+        };
+        Self {
+            key: &run.key,
+            scheme,
+            seed: run.seed.to_string(),
+            values,
+            trouble: run.trouble.as_deref(),
+            mark: run.status(),
+            figures: metrics.iter().map(|key| run.metrics.get(key).map(rounded)).collect(),
+            intervals: metrics.iter().enumerate().filter_map(interval).collect(),
+            unfinished: metrics.iter().positions(is_unfinished).collect(),
+        }
+    }
 }
 
 /// Numbers words in the order in which they are first seen.
@@ -109,7 +142,7 @@ pub(super) fn requirements(summary: &SweepSummary) -> Markup {
     }
 }
 
-fn trade_offs(has_requirements: bool) -> Markup {
+fn trade_offs(has_requirements: bool, has_estimates: bool) -> Markup {
     html! {
         section #trade-offs {
             h2 { "The best trade-offs" }
@@ -124,10 +157,15 @@ fn trade_offs(has_requirements: bool) -> Markup {
                     "It shows its worst seed for a metric that has a requirement, and otherwise the \
                     mean. Dashed lines are the requirements, and a hollow point misses at least one. \
                     Stars mark the Pareto front among the points that meet them all. If none does, \
-                    a diamond marks the nearest miss. "
+                    a diamond marks the nearest. "
                 } @else {
                     "It is averaged over its seeds. Stars mark the Pareto front: no other point is \
                     as good in both metrics and better in one. "
+                }
+                @if has_estimates {
+                    @if has_requirements { "A square is a point that is unsure. " }
+                    "Bars span the intervals of the estimates, so points whose bars overlap may be in either order. \
+                    A bar without an upper end is cut off. "
                 }
                 span #front-count {}
             }
@@ -166,7 +204,15 @@ impl Sweep {
         let summary = self.summary_of(&points);
         let headline = summary.as_ref().map(|it| it.headline.clone());
         let headline = headline.or_else(|| self.shortfall()).unwrap_or_default();
-        document(&self.title, &headline, &data.schemes, &self.body(&data, summary), &data, &scripts)
+        let body = self.body(&data, summary);
+        self.naming_best_run(document(
+            &self.title,
+            &headline,
+            &data.schemes,
+            &body,
+            &data,
+            &scripts,
+        ))
     }
 
     fn data(&self, points: &[Point]) -> Data<'_> {
@@ -182,19 +228,14 @@ impl Sweep {
         let mut runs = Vec::new();
         for run in &self.runs {
             let written = run.values.iter().map(String::as_str).chain(std::iter::repeat(""));
-            runs.push(Row {
-                scheme: schemes.place(&run.scheme),
-                seed: run.seed.to_string(),
-                values: values.iter_mut().zip(written).map(|(all, one)| all.place(one)).collect(),
-                trouble: run.trouble.as_deref(),
-                mark: run.status(),
-                figures: metrics.iter().map(|key| run.metrics.get(key).map(rounded)).collect(),
-            });
+            let values = values.iter_mut().zip(written).map(|(all, one)| all.place(one)).collect();
+            runs.push(Row::of(run, &metrics, schemes.place(&run.scheme), values));
         }
         let heading = |key: &MetricKey| Heading {
             name: key.clone(),
             title: key.title(),
-            note: maximum_note(key, self.runs.iter().map(|run| &run.sources)),
+            note: maximum_note(key, self.runs.iter().map(|run| &run.sources))
+                .or(part_measured(key.metric).map(str::to_owned)),
             unit: key.metric.unit(),
             better: key.metric.better(),
         };
@@ -211,6 +252,9 @@ impl Sweep {
             misses: point
                 .misses()
                 .filter(|it| it.status != RequirementStatus::Unsure)
+                .map(|it| index_of(&it.requirement))
+                .collect(),
+            open: (point.misses().filter(|it| it.status == RequirementStatus::Unsure))
                 .map(|it| index_of(&it.requirement))
                 .collect(),
         };
@@ -254,7 +298,7 @@ impl Sweep {
                     }
                     div.controls #filters {}
                 }
-                (trade_offs(summary.is_some()))
+                (trade_offs(summary.is_some(), self.engines_of_estimates().next().is_some()))
                 section #metrics {
                     h2 { "Each metric against the settings" }
                     div.controls { label { "Against " select #against {} } }

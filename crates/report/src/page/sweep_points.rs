@@ -5,7 +5,10 @@ use std::collections::BTreeMap;
 
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::{Figure, Metric, MetricKey, Requirement};
-use fabric_verdict::{Assessment, LOSSES, RankKey, RequirementStatus, overall_status};
+use fabric_verdict::{
+    Assessment, Gap, LOSSES, RankKey, RelativeRank, RequirementStatus, estimates_sentence,
+    overall_status,
+};
 use itertools::Itertools;
 
 use super::{Sweep, SweepRun};
@@ -36,7 +39,9 @@ pub(super) struct Point<'a> {
 
 /// Says in a sentence how a point did against one requirement.
 fn finding(it: &Assessment) -> String {
-    format!("It {} {}: {}.", it.verb(), it.title(), it.finding())
+    let seed =
+        if it.seeds > 1 { format!(", on the worst of {} seeds", it.seeds) } else { String::new() };
+    format!("It {} {}{seed}: {}.", it.verb(), it.title(), it.finding())
 }
 
 impl Point<'_> {
@@ -89,10 +94,40 @@ impl Sweep {
         best.runs.first().copied()
     }
 
-    /// The page, which also gives the key of its [`Self::best_run`] for [`best_run_of_page`].
-    pub fn html_naming_best_run(&self, key_of: impl Fn(usize) -> String) -> String {
-        let Some(best) = self.best_run() else { return self.html() };
-        self.html().replacen("<title>", &format!("{BEST_RUN}{}\"><title>", key_of(best)), 1)
+    /// Adds to the `page` the key of the [best run](Self::best_run), for [`best_run_of_page`].
+    pub(super) fn naming_best_run(&self, page: String) -> String {
+        let Some(best) = self.best_run() else { return page };
+        page.replacen("<title>", &format!("{BEST_RUN}{}\"><title>", self.runs[best].key), 1)
+    }
+
+    /// Whether the `best` point is ahead of its `rival` only by figures that noise or the error of estimates could
+    /// reverse. Points that differ in their limits, their losses or their number of misses are never that close.
+    fn is_too_close(&self, best: &Point, rival: &Point) -> bool {
+        let standing =
+            |it: &Point| (it.status, it.has_trouble, it.key.losses, it.first.requirements.clone());
+        let has_same_misses =
+            best.key.misses == rival.key.misses || best.status == RequirementStatus::Unsure;
+        if best.has_trouble || standing(best) != standing(rival) || !has_same_misses {
+            return false;
+        }
+        let runs = |point: &Point| point.runs.iter().map(|&index| &self.runs[index]).collect_vec();
+        let theirs = runs(rival).into_iter().map(|run| (run.seed, run)).collect::<BTreeMap<_, _>>();
+        let pairs = runs(best)
+            .into_iter()
+            .filter_map(|run| Some([*theirs.get(&run.seed)?, run]))
+            .collect_vec();
+        let is_behind = |assessment: &Assessment| {
+            let key = assessment.requirement.key();
+            let figures = |side: usize| pairs.iter().map(|it| it[side].metrics.get(&key)).collect();
+            let (Some::<Vec<_>>(theirs), Some::<Vec<_>>(ours)) = (figures(0), figures(1)) else {
+                return true;
+            };
+            let sources = [0, 1].map(|side| pairs.iter().map(move |it| &it[side].sources));
+            let gap = Gap::paired(&key, &theirs, &ours, best.assessments.len())
+                .allowing_for_estimates(sources);
+            gap.lead == RelativeRank::Behind && gap.is_difference()
+        };
+        pairs.is_empty() || !best.assessments.iter().any(is_behind)
     }
 
     /// Every point, best first, by the key that ranks schemes in a verdict. Those with trouble come last,
@@ -143,12 +178,11 @@ impl Sweep {
         }
     }
 
-    pub(super) fn summary_of(&self, points: &[Point]) -> Option<SweepSummary> {
-        points.iter().find(|point| !point.assessments.is_empty())?;
+    /// Says how many of the `points` meet the requirements, and which is the best. There is at least one.
+    fn headline(&self, points: &[Point]) -> String {
         let best = &points[0];
         let (name, all) = (best.name(&self.settings), counted(points.len() as u64, "point"));
-        let meeting = || points.iter().filter(|point| point.meets_requirements());
-        let passing = meeting().count();
+        let passing = points.iter().filter(|point| point.meets_requirements()).count();
         let loses_more = |point: &Point| !point.has_trouble && point.key.losses > best.key.losses;
         let the = match points.iter().any(loses_more) {
             true => format!("Of those that lose the fewest {LOSSES}, the"),
@@ -157,6 +191,8 @@ impl Sweep {
         let misses_a_limit =
             |point: &Point| point.misses().any(|it| it.status == RequirementStatus::Fail);
         let was_any_stopped = self.runs.iter().any(|run| !run.certain_misses.is_empty());
+        let unsure = points.iter().filter(|it| it.status == RequirementStatus::Unsure).count();
+        let meet = if unsure > 0 { "are sure to meet" } else { "meet" };
         let headline = match passing {
             _ if best.has_trouble && self.shortfall().is_some() => {
                 "No point has a sound result on all its seeds yet.".to_owned()
@@ -165,23 +201,34 @@ impl Sweep {
                 format!("None of {all} meets the requirements.")
             }
             _ if best.has_trouble => {
-                "No point meets the requirements, because each has a run that \
+                "No point is known to meet the requirements, because each has a run that \
                                       is incomplete, deadlocked or broke a promise."
                     .to_owned()
             }
-            0 if points.iter().any(|it| it.status == RequirementStatus::Unsure) => {
+            0 if unsure > 0 => {
                 format!(
                     "None of {all} is sure to meet the requirements. {the} likeliest is {name}."
                 )
             }
             0 => format!("None of {all} meets the requirements. {the} nearest miss is {name}."),
+            1 if unsure > 0 => format!("1 of {all} is sure to meet the requirements: {name}."),
             1 => format!("1 of {all} meets the requirements: {name}."),
             _ => format!(
-                "{passing} of {all} meet the requirements. {the} one with the most room under its \
+                "{passing} of {all} {meet} the requirements. {the} one with the most room under its \
                  tightest limit is {name}."
             ),
         };
-        let headline = self.shortfall().into_iter().chain([headline]).join(" ");
+        let rival = points.get(1).filter(|rival| self.is_too_close(best, rival));
+        let rival =
+            rival.map(|it| format!("It is too close to call against {}.", it.name(&self.settings)));
+        let estimates = estimates_sentence(self.engines_of_estimates());
+        self.shortfall().into_iter().chain([headline]).chain(rival).chain(estimates).join(" ")
+    }
+
+    pub(super) fn summary_of(&self, points: &[Point]) -> Option<SweepSummary> {
+        points.iter().find(|point| !point.assessments.is_empty())?;
+        let (best, all) = (&points[0], counted(points.len() as u64, "point"));
+        let meeting = || points.iter().filter(|point| point.meets_requirements());
         let lost = Some(best.undelivered).filter(|&count| count > 0);
         let lost =
             lost.map(|count| format!("It leaves {} undelivered.", counted(count, "message")));
@@ -190,8 +237,12 @@ impl Sweep {
 
         let remark = |point: &Point| format!("{} also meets them.", point.name(&self.settings));
         let mut remarks = Vec::from_iter(meeting().take(MAX_POINTS_LISTED).skip(1).map(remark));
-        if passing > MAX_POINTS_LISTED {
+        if meeting().count() > MAX_POINTS_LISTED {
             remarks.push("The table of runs has the others that meet them.".to_owned());
+        }
+        let unsure = points.iter().filter(|it| it.status == RequirementStatus::Unsure).count();
+        if unsure > 0 {
+            remarks.push(format!("The estimates cannot tell at {unsure} of {all}."));
         }
         let fails_by_losses = |point: &&Point| {
             point.status == RequirementStatus::Fail
@@ -210,7 +261,7 @@ impl Sweep {
         {
             remarks.push(format!("The requirement \"{title}\" fails at {count} of {all}."));
         }
-        Some(SweepSummary { headline, findings, remarks })
+        Some(SweepSummary { headline: self.headline(points), findings, remarks })
     }
 }
 

@@ -3,7 +3,7 @@
 use fabric_measure::phrases::capitalised;
 use fabric_measure::text::first_sentence;
 use fabric_measure::{Unit, show};
-use fabric_verdict::{Comparison, Variant};
+use fabric_verdict::{Comparison, Variant, cause_in_words};
 use maud::{Markup, html};
 
 use super::document::scheme;
@@ -20,7 +20,7 @@ pub fn section(comparison: &Comparison) -> Option<Section> {
             @let failures = comparison.verdict.failures().filter(|it| it.0.scheme == result.scheme);
             @let failures = Vec::from_iter(failures);
             @for (_, assessment, diagnosis) in &failures {
-                @let title = format!("{}: {}.", capitalised(&assessment.title()), diagnosis.causes_in_words());
+                @let title = format!("{}: {}.", capitalised(&assessment.title()), cause_in_words(diagnosis));
                 div.cause { (finding(&title, &diagnosis.evidence)) }
             }
             // The first reason lists the failures, or says why the scheme is not ranked.

@@ -21,7 +21,7 @@ pub(super) fn rows(section: &mut Section) {
     for &name in names.iter().take(MAX_JOBS) {
         let of_job = if names.len() > 1 { format!(" of {name}") } else { String::new() };
         let mut row = |label: &str, has_share, figure: &dyn Fn(&MeanIteration) -> f64| {
-            section.row(label, |variant| {
+            section.of_load(label, Metric::IterationTime, |variant| {
                 let time_ns = mean_over_seeds(variant, name, figure)?;
                 let share = time_ns / mean_over_seeds(variant, name, &|it| it.iteration_time_ns)?;
                 Some(match has_share && share.is_finite() {
@@ -65,7 +65,7 @@ pub(super) fn rows(section: &mut Section) {
     }
     // Without computation, an iteration of a repeated collective is just that collective.
     if names.is_empty() && variants.iter().any(computes_between_collectives) {
-        section.row("Iteration time, slowest job", |variant| {
+        section.of_load("Iteration time, slowest job", Metric::IterationTime, |variant| {
             let figures =
                 variant.seeds.iter().filter_map(|it| it.metrics.get(Metric::IterationTime));
             mean(figures).map(Nanos)

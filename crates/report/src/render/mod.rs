@@ -19,6 +19,9 @@ pub use brief::schemes::{backoff_cell, overflow_cell};
 pub use nccl_tests::{compared as collectives, nccl_tests};
 pub use terminal::{answers as answers_text, explanations, table};
 
+/// The label of the row that follows a missed limit on the time paused, which is that of one transfer.
+pub(crate) const ALL_TRAFFIC_PAUSED: &str = "time paused (of ports' busy time)";
+
 /// Why a run is incomplete, or `None` if it finished.
 pub(crate) fn why_incomplete(summary: &Summary) -> Option<&str> {
     let reason = match summary.is_under_way {

@@ -22,8 +22,14 @@ pub fn compared(comparison: &Comparison) -> Option<String> {
     let mut lines = Vec::new();
     for variant in &comparison.variants {
         for (series, sizes) in &variant.traffic.collectives {
-            lines.push(printable(format!("# {}: {series}", variant.scheme)));
-            lines.extend(sizes.iter().map(|(&bytes, results)| row(series, bytes, results)));
+            let engine = if variant.has_fluid_tables() { ", in the fluid model" } else { "" };
+            lines.push(printable(format!("# {}: {series}{engine}", variant.scheme)));
+            lines.extend(sizes.iter().map(|(&bytes, results)| match results.time.mean() {
+                Some(Nanos::NEVER) | None if variant.was_stopped() => {
+                    format!("# {bytes:10} B had not ended when the run was stopped")
+                }
+                _ => row(series, bytes, results),
+            }));
             lines.extend(choices(sizes));
         }
     }

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 
+use fabric_measure::Metric;
 use fabric_records::Summary;
-use fabric_verdict::Variant;
+use fabric_verdict::{AnalysedRun, Variant};
 use thousands::Separable;
 
 pub struct Row {
@@ -28,6 +29,24 @@ impl<'a> Section<'a> {
             let cells = figures.into_iter().map(cell).collect();
             self.rows.push(Row { label: label.to_string(), cells });
         }
+    }
+
+    /// Adds a row that rests on the same reads, iterations or messages as this `metric`. If `until` stopped a run
+    /// before they had ended, they have no figure, although they count as never finished.
+    pub fn of_load<T: Display>(
+        &mut self,
+        label: impl Display,
+        metric: Metric,
+        figure: impl Fn(&Variant) -> Option<T>,
+    ) {
+        let is_unfinished = |run: &AnalysedRun| {
+            run.sources.get(&metric.into()).is_some_and(|it| it.never_finished.is_some())
+        };
+        self.row(label, |variant| {
+            let is_cut_short = variant.was_stopped() && variant.seeds.iter().any(is_unfinished);
+            figure(variant)
+                .map(|it| if is_cut_short { "unfinished".to_owned() } else { it.to_string() })
+        });
     }
 
     /// Adds a row for a count in the summary.

@@ -6,7 +6,7 @@ use std::fmt::Display;
 use fabric_measure::phrases::counted;
 use fabric_measure::samples::is_maximum;
 use fabric_measure::units::{Bytes, Nanos, Timestamp};
-use fabric_measure::{Metric, Samples, show};
+use fabric_measure::{Metric, Samples};
 use fabric_records::{DropCause, Summary};
 use fabric_verdict::{Comparison, Variant};
 use thousands::Separable;
@@ -114,21 +114,26 @@ fn status(variant: &Variant) -> String {
 }
 
 fn operations(section: &mut Section) {
-    storage_times(section, "Read", |variant| &variant.traffic.read_time);
-    storage_times(section, "Write", |variant| &variant.traffic.write_time);
-    section.row("Incast fairness, mean / worst", |variant| {
+    storage_times(section, "Read", Metric::ReadMax, |variant| &variant.traffic.read_time);
+    storage_times(section, "Write", Metric::WriteMax, |variant| &variant.traffic.write_time);
+    section.of_load("Incast fairness, mean / worst", Metric::Fairness, |variant| {
         pair(variant.traffic.fairness.mean(), variant.traffic.fairness.min())
     });
     collectives(section);
 }
 
-fn storage_times(section: &mut Section, kind: &str, times: fn(&Variant) -> &Samples<Nanos>) {
+fn storage_times(
+    section: &mut Section,
+    kind: &str,
+    metric: Metric,
+    times: fn(&Variant) -> &Samples<Nanos>,
+) {
     for (name, percent) in [("p50", 50.0), ("p99", 99.0)] {
         let counts = section.variants.iter().map(|variant| times(variant).iter().len());
         let label = format!("{kind} time, {name}{}", maximum_note(percent, counts));
-        section.row(label, |variant| times(variant).percentile(percent));
+        section.of_load(label, metric, |variant| times(variant).percentile(percent));
     }
-    section.row(format!("{kind} time, max"), |variant| times(variant).max());
+    section.of_load(format!("{kind} time, max"), metric, |variant| times(variant).max());
 }
 
 /// Each series at its largest size, since a mean over a sweep of sizes would mean nothing. Several
@@ -144,16 +149,16 @@ fn collectives(section: &mut Section) {
         let bandwidth = |variant: &Variant| results(variant)?.overall_bus_bandwidth(bytes);
         if (shown.len(), sizes) != (1, 1) {
             let label = format!("Bus bandwidth, {series}, {}", Bytes::from(bytes));
-            section.row(label, bandwidth);
+            section.of_load(label, Metric::BusBandwidth, bandwidth);
             continue;
         }
         let name = &series.name;
-        section.row(format!("{name} time, mean / worst"), |variant| {
+        section.of_load(format!("{name} time, mean / worst"), Metric::BusBandwidth, |variant| {
             let time = results(variant)?.time;
             pair(time.mean(), time.max())
         });
-        section.row(format!("{name} bus bandwidth, mean"), bandwidth);
-        section.row(format!("{name} bus bandwidth, worst"), |variant| {
+        section.of_load(format!("{name} bus bandwidth, mean"), Metric::BusBandwidth, bandwidth);
+        section.of_load(format!("{name} bus bandwidth, worst"), Metric::BusBandwidth, |variant| {
             results(variant)?.bus_bandwidth.min()
         });
     }
@@ -163,10 +168,14 @@ fn messages(section: &mut Section) {
     for class in section.keys(|variant| &variant.traffic.slowdown) {
         let samples = section.variants.iter().filter_map(|it| it.traffic.slowdown.get(class));
         let note = maximum_note(99.0, samples.map(|samples| samples.iter().len()));
-        section.row(format!("FCT slowdown {class}, p50 / p99{note}"), |variant| {
-            let slowdown = variant.traffic.slowdown.get(class)?;
-            pair(slowdown.percentile(50.0), slowdown.percentile(99.0))
-        });
+        section.of_load(
+            format!("FCT slowdown {class}, p50 / p99{note}"),
+            Metric::SlowdownP99,
+            |variant| {
+                let slowdown = variant.traffic.slowdown.get(class)?;
+                pair(slowdown.percentile(50.0), slowdown.percentile(99.0))
+            },
+        );
     }
 
     let variants = section.variants;
@@ -184,6 +193,7 @@ fn messages(section: &mut Section) {
     section.row(format!("Throughput of {}", counted(hidden, "more tag")), |_| {
         (hidden > 0).then_some("not shown")
     });
+    section.row("Victims' share, worst victim", |it| it.worst(&Metric::VictimShare.into()));
     section.row("Victims' share, all flows together", |variant| {
         Some(format!("{:.1}%", 100.0 * variant.traffic.victim_share()?))
     });
@@ -201,10 +211,8 @@ fn pauses(section: &mut Section) {
                 Some(Nanos(variant.congestion.paused_by_tier.get(tier)?.0 / ports as f64))
             });
         }
-        section.row("Time paused, worst transfer", |variant| {
-            let shares = variant.seeds.iter().filter_map(|it| it.metrics.get(Metric::PausedShare));
-            Some(show(Metric::PausedShare.unit(), shares.reduce(f64::max)?))
-        });
+        section.row("Time paused, worst transfer", |it| it.worst(&Metric::PausedShare.into()));
+        section.row("Time paused, of ports' busy time", Variant::paused_share_of_all_traffic);
     }
     section.total("PFC pause frames", |run| run.pause.frames);
     section.row("Longest PFC pause", |c| {

@@ -55,6 +55,28 @@ fn a_point_is_not_the_best_if_another_lost_fewer_messages() {
     assert!(headline([20.0, 50.0]).ends_with("the nearest miss is patient."));
 }
 
+#[test]
+fn the_best_point_is_not_set_apart_from_one_that_wins_on_other_seeds() {
+    let headline = |others_ms: [f64; 3]| {
+        let point = |buffer, times: [f64; 3]| {
+            (1..).zip(times).map(move |(seed, read_ms)| SweepRun {
+                seed,
+                requirements: vec![Requirement::parse(Metric::ReadP99, "9ms").unwrap()],
+                ..run("hpcc", buffer, read_ms, 0.0)
+            })
+        };
+        sweep(point("8MB", [4.0, 6.0, 5.0]).chain(point("9MB", others_ms)))
+            .summary()
+            .unwrap()
+            .headline
+    };
+    assert!(
+        headline([6.1, 4.0, 5.0])
+            .ends_with("too close to call against hpcc with switch.buffer=9MB.")
+    );
+    assert!(headline([4.4, 6.6, 5.5]).ends_with("is hpcc with switch.buffer=8MB."));
+}
+
 fn starred_read_times(browser: &Browser) -> serde_json::Value {
     browser.wait_for_plots();
     browser.eval("byId('front').data.find(trace => trace.uid === 'front').y")

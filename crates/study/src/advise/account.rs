@@ -5,7 +5,7 @@ use fabric_config::rounding::Rounding;
 use fabric_measure::phrases::counted;
 use fabric_records::PathRecords;
 use fabric_verdict::advice::{
-    self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation,
+    self, Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation, Gain,
     Impossibility, NotExported, Outcome, Premises, StressTest, Worth,
 };
 
@@ -14,8 +14,8 @@ use super::driver::{Driver, Reason};
 use super::lost_tail::can_aim_at_last_packets;
 use super::trials::{Trial, TrialId, Trials};
 use super::{Advised, scenario_file};
-use crate::MeasuredRun;
 use crate::changes::{Catalogue, Change, Class, Difference};
+use crate::{Error, MeasuredRun, SearchRuns};
 
 /// What a search came to.
 pub(super) enum Conclusion {
@@ -72,7 +72,7 @@ pub(super) fn advice(driver: &mut Driver, conclusion: Conclusion, reused_runs: u
         search_seeds,
         first_unused_seed: confirmer.next_seed,
         baselines: baselines.iter().filter_map(|&id| trials[id].result.clone()).collect(),
-        best: best.map(|id| configuration(trials, id)),
+        best: best.map(|id| configuration(trials, id, baselines)),
         impossible: Vec::new(),
         trials: listed_trials(trials),
         notes: notes(trials, written, &conclusion),
@@ -110,7 +110,7 @@ fn premises(trials: &Trials, id: TrialId) -> Premises {
     experiment.map(|it| Premises::of(candidate.label(), &it)).unwrap_or_default()
 }
 
-fn configuration(trials: &mut Trials, id: TrialId) -> Configuration {
+fn configuration(trials: &mut Trials, id: TrialId, baselines: &[TrialId]) -> Configuration {
     let worths = (0..trials[id].candidate.changes.len()).map(|it| worth(trials, id, it));
     let worths = Vec::from_iter(worths);
     let candidate = &trials[id].candidate;
@@ -137,6 +137,10 @@ fn configuration(trials: &mut Trials, id: TrialId) -> Configuration {
         roundings: candidate.roundings.iter().map(Rounding::to_string).collect(),
         not_exported: not_exported(&trials[id], trials.first_seed),
         result: trials[id].result.clone().expect("the best trial has been run"),
+        gain: (!changes.is_empty())
+            .then(|| on_shared_seeds(trials, [baselines[candidate.scheme], id]))
+            .flatten()
+            .map(|[before, after]| Gain { before, after }),
         confirmation: None,
         stress_tests: Vec::new(),
         failing_run: trials.failing_run(id),
@@ -195,15 +199,39 @@ fn worth(trials: &mut Trials, id: TrialId, position: usize) -> Worth {
         Ok(without) => without,
         Err(reason) => return Worth::Required { reason },
     };
-    let is_shared = |seed: &u64| {
-        trials[without].runs.contains_key(seed)
-            && [id, without].iter().all(|&it| trials[it].estimated_seed != Some(*seed))
-    };
-    let seeds = Vec::from_iter(trials[id].runs.keys().copied().filter(is_shared));
-    if seeds.is_empty() {
-        return Worth::Unmeasured;
+    match on_shared_seeds(trials, [id, without]) {
+        Some([with, without]) => Worth::Measured { with, without },
+        None => Worth::Unmeasured,
     }
-    Worth::Measured { with: trials.evaluate(id, &seeds), without: trials.evaluate(without, &seeds) }
+}
+
+/// Judges `both` trials on the seeds on which each has had a full run, if there are any.
+fn on_shared_seeds(trials: &Trials, both: [TrialId; 2]) -> Option<[Evaluation; 2]> {
+    let is_shared = |&seed: &u64| both.iter().all(|&id| trials[id].has_full_run(seed));
+    let seeds = Vec::from_iter(trials[both[0]].runs.keys().copied().filter(is_shared));
+    (!seeds.is_empty()).then(|| both.map(|id| trials.evaluate(id, &seeds)))
+}
+
+/// If the best trial shares no seed with its scheme's baseline, runs the baseline on one, so that the advice can show
+/// what the changes gain. That takes a run only if the budget has one left.
+pub(super) fn pair_with_baseline(
+    driver: &mut Driver,
+    conclusion: &Conclusion,
+    search_runs: &mut SearchRuns<'_>,
+) -> Result<(), Error> {
+    let Some(best) = conclusion.best(driver) else { return Ok(()) };
+    let trials = &mut driver.trials;
+    let baseline = driver.baselines[trials[best].candidate.scheme];
+    let is_wanted = !matches!(conclusion, Conclusion::Impossible(_))
+        && trials.remaining() > 0
+        && on_shared_seeds(trials, [baseline, best]).is_none();
+    match trials[best].runs.keys().find(|&&seed| trials[best].has_full_run(seed)) {
+        Some(&seed) if is_wanted => {
+            search_runs.announce("running the scenario as it is, on the same seed".to_owned());
+            trials.run(search_runs, [(baseline, seed)])
+        }
+        _ => Ok(()),
+    }
 }
 
 fn listed_trials(trials: &Trials) -> Vec<advice::Trial> {

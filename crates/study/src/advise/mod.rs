@@ -180,6 +180,7 @@ impl Adviser {
                 "`until` stopped a run of the scenario as it is, which may need no change; give a later time, or none".into(),
             ));
         }
+        account::pair_with_baseline(&mut self.driver, &conclusion, search_runs)?;
         Ok(account::of(self.driver, conclusion, search_runs.reused()))
     }
 

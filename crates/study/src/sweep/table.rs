@@ -3,9 +3,9 @@
 use std::collections::BTreeSet;
 use std::path::Path;
 
-use fabric_measure::{Metric, MetricKey, Requirement, maximum_note, show};
+use fabric_measure::{Metric, MetricKey, Requirement, maximum_note};
 use fabric_report::SweepRun;
-use fabric_verdict::{Termination, WatchdogActions};
+use fabric_verdict::{ShownFigure, Termination, WatchdogActions};
 
 use super::parquet;
 use super::parquet::Cells;
@@ -95,6 +95,7 @@ impl Row<'_> {
     fn on_page(&self) -> SweepRun {
         let measured = self.outcome.measured();
         SweepRun {
+            key: self.job.key.to_string(),
             scheme: self.job.label.clone(),
             seed: self.job.seed,
             ecn: self.ecn(),
@@ -163,7 +164,10 @@ impl Table<'_> {
             .chain(has_requirements.then(|| "requirements".to_owned()))
             .chain(titles);
         let rows = self.rows().map(|row| {
-            let shown = |key: &MetricKey| row.figure(key).map(|it| show(key.metric.unit(), it));
+            let shown = |key: &MetricKey| {
+                let source = row.outcome.measured()?.sources.get(key);
+                Some(ShownFigure::of(key.metric, row.figure(key)?, source).text)
+            };
             let status = match row.outcome {
                 // The diagnosis follows the table, once for each scheme.
                 Outcome::Done(_) if row.outcome.failure().is_some() => "failed".to_owned(),
@@ -318,7 +322,7 @@ impl Table<'_> {
 
     /// Its page.
     pub fn html(&self) -> String {
-        self.page().html_naming_best_run(|index| self.manifest.jobs[index].key.to_string())
+        self.page().html()
     }
 
     /// What its page shows.

@@ -37,7 +37,7 @@ impl Tuned {
         let mut parts = vec![format!("Tuned against tuned: {}", self.verdict.sentences.join("\n"))];
         parts.extend(self.note_on_domains.clone());
         parts.push(format!(
-            "Searched on {}. Each winner against the defaults, on {}, with 95% intervals:",
+            "Searched on {}. Each winner against the defaults, on {}, as geometric means with 95% intervals:",
             name_seeds(&self.seeds),
             name_seeds(&self.fresh_seeds)
         ));
@@ -72,6 +72,7 @@ impl TunedScheme {
         lines.extend(describe_ecn(&self.ecn).map(|ecn| format!("  It ran with ECN at {ecn}.")));
         lines.extend(confirmation.gaps.iter().map(|gap| {
             let side = match (gap.lead, gap.is_sure) {
+                _ if gap.is_within_error => "too close for the estimates to call",
                 (RelativeRank::Tied, _) => "tied",
                 (_, false) => "too close to call",
                 (RelativeRank::Ahead, true) => "better",

@@ -82,6 +82,7 @@ impl Evaluation {
         describe: impl Fn(&Assessment) -> String,
     ) -> Option<String> {
         let missed = |it: &Assessment| match it.status {
+            _ if !it.is_judged() => format!("is not judged on {}", describe(it)),
             RequirementStatus::Unsure => format!("is unsure on {}", describe(it)),
             _ => format!("{verb} {}", describe(it)),
         };

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use evaluation::Evaluation;
 pub use premises::Premises;
-pub use words::name_seeds;
+pub use words::{name_seeds, name_worst_seed};
 
 /// The result of a search for the cheapest change that meets a scenario's requirements.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -89,6 +89,10 @@ pub struct Configuration {
     pub not_exported: Vec<NotExported>,
     /// How it did on every seed that it was run on.
     pub result: Evaluation,
+    /// It and its scheme's baseline on the seeds that both were run on, if it has changes and there are such seeds.
+    /// Only these two results may be set against each other.
+    #[serde(default)]
+    pub gain: Option<Gain>,
     /// How it did on seeds that had no part in choosing it. Only an answer has this.
     pub confirmation: Option<Confirmation>,
     /// How it did with a failed link, with more load and as it would be exported. Only an answer has these.
@@ -96,6 +100,15 @@ pub struct Configuration {
     /// A run of it that did not pass, if there was one.
     #[serde(default)]
     pub failing_run: Option<FailingRun>,
+}
+
+/// A scheme before and after its changes, on the same seeds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Gain {
+    /// The result without any change.
+    pub before: Evaluation,
+    /// The result with all the changes.
+    pub after: Evaluation,
 }
 
 /// How to repeat a run of `advised.toml` that did not pass.

@@ -2,8 +2,8 @@
 
 use fabric_measure::phrases::{capitalised, counted};
 
-use super::{Advice, Configuration, Evaluation, Outcome, name_seeds};
-use crate::{Assessment, RequirementStatus};
+use super::{Advice, Configuration, Evaluation, Outcome, name_worst_seed};
+use crate::{Assessment, cause_in_words};
 
 impl Advice {
     /// The answer, then the changes, the evidence and the notes. It has no final newline.
@@ -99,12 +99,12 @@ fn change_lines(configuration: &Configuration, currency: Option<&str>) -> Vec<St
 
 /// Each requirement, with the evidence for the cause of each miss.
 fn result_lines(result: &Evaluation) -> Vec<String> {
-    let mut lines = vec![format!("On {}:", name_seeds(&result.seeds))];
+    let mut lines = vec![format!("On {}:", name_worst_seed(&result.seeds))];
     for assessment in &result.requirements {
         lines.push(requirement_line(assessment));
         let diagnosis = assessment.diagnosis.iter();
         lines.extend(
-            diagnosis.map(|it| format!("        Cause: {}. {}", it.causes_in_words(), it.evidence)),
+            diagnosis.map(|it| format!("        Cause: {}. {}", cause_in_words(it), it.evidence)),
         );
     }
     lines.extend(result.defects.iter().map(|defect| format!("  FAIL  It {defect}.")));
@@ -112,6 +112,6 @@ fn result_lines(result: &Evaluation) -> Vec<String> {
 }
 
 fn requirement_line(assessment: &Assessment) -> String {
-    let mark = RequirementStatus::word(assessment.status);
+    let mark = assessment.word();
     format!("  {mark}  {}: {}", assessment.title(), assessment.finding())
 }

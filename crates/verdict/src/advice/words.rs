@@ -1,7 +1,7 @@
 //! The sentences that the terminal and the page share.
 
 use fabric_measure::phrases::{counted, listed};
-use fabric_measure::show;
+use fabric_measure::{Provenances, show};
 use fabric_model::hardware::Availability;
 use itertools::Itertools;
 use thousands::Separable;
@@ -10,7 +10,7 @@ use super::{
     Advice, AdvisedChange, ChangeClass, Configuration, Confirmation, Evaluation, Impossibility,
     NotExported, Outcome, Stress, StressTest, Worth,
 };
-use crate::{Assessment, RequirementStatus, requirement_title};
+use crate::{Assessment, Gap, RequirementStatus, requirement_title};
 
 impl Advice {
     /// The answer in one sentence, worked out from the other fields.
@@ -169,7 +169,9 @@ impl Worth {
     pub fn sentence(&self) -> String {
         match self {
             Self::Measured { with, without } => match losses(with, without) {
-                Some(losses) => format!("Without it, {losses} (on {}).", name_seeds(&with.seeds)),
+                Some(losses) => {
+                    format!("Without it, {losses} (on {}).", name_worst_seed(&with.seeds))
+                }
                 None => {
                     format!("Without it, nothing more is missed on {}.", name_seeds(&with.seeds))
                 }
@@ -182,10 +184,7 @@ impl Worth {
 
 /// What is lost in going from `with` to `without`: the requirements that are then missed by more.
 fn losses(with: &Evaluation, without: &Evaluation) -> Option<String> {
-    let figure = |it: &Assessment| match it.worst {
-        Some(worst) => show(it.requirement.metric.unit(), worst.0),
-        None => "not measured".to_owned(),
-    };
+    let figure = |it: &Assessment| it.figure().map_or("not measured".to_owned(), |it| it.text);
     // A change that only adds room is measured by the requirement that is then tightest.
     let with_room = without.requirements.iter().filter(|it| it.requirement.limit > 0.0);
     let margin = |it: &Assessment| it.margin.map_or(0.0, |margin| margin.0);
@@ -195,7 +194,15 @@ fn losses(with: &Evaluation, without: &Evaluation) -> Option<String> {
         let before = with.requirements.iter().find(|it| it.requirement == after.requirement)?;
         let subject = after.requirement.key().title();
         let (worse, better) = (figure(after), figure(before));
+        let gap = after.worst.zip(before.worst).map(|(worse, better)| {
+            let key = after.requirement.key();
+            let sources =
+                [after, before].map(|it| Provenances::from([(key.clone(), it.source.clone())]));
+            Gap::paired(&key, &[worse.0], &[better.0], 1)
+                .allowing_for_estimates(sources.each_ref().map(std::iter::once))
+        });
         let remark = match after.status {
+            _ if gap.is_some_and(|it| it.is_within_error) => ", though their intervals overlap",
             RequirementStatus::Unsure => ", which is too near the limit to tell",
             _ if without.passes => ", which still passes",
             _ => "",
@@ -263,6 +270,12 @@ pub fn name_seeds(seeds: &[u64]) -> String {
     });
     let noun = if seeds.len() == 1 { "seed" } else { "seeds" };
     format!("{noun} {}", listed(spans).unwrap_or_default())
+}
+
+/// "seed 3" or "the worst of seeds 2 to 9", for the figures of a result on these `seeds`.
+pub fn name_worst_seed(seeds: &[u64]) -> String {
+    let which = if seeds.len() > 1 { "the worst of " } else { "" };
+    format!("{which}{}", name_seeds(seeds))
 }
 
 #[cfg(test)]

@@ -18,6 +18,7 @@ use jiff::Timestamp;
 use serde::Deserialize;
 
 use super::reports::StoredReports;
+use super::varied::{Inputs, describe};
 use super::verdict::{Identities, StoredVerdict};
 use crate::source::{Durability, RunEntry, SweepEntry, SweepState};
 
@@ -42,6 +43,7 @@ pub struct IndexedSweep {
     /// Only a comparison has one.
     pub verdict: Option<StoredVerdict>,
     reports: Arc<StoredReports>,
+    pub inputs: Arc<Inputs>,
     /// Why its stored answer cannot be repeated, if it cannot.
     pub objection: Option<String>,
     /// Whether another build made its newest run.
@@ -275,9 +277,12 @@ fn sweeps(
         if let (0, Some(verdict)) = (entry.total, &verdict) {
             (entry.total, entry.ended) = (verdict.run_count(), verdict.run_count());
         }
-        (id, IndexedSweep { entry, dir, verdict, reports, objection, is_of_other_build })
+        let inputs = Inputs::read(&runs, before.map(|it| &it.inputs));
+        (id, IndexedSweep { entry, dir, verdict, reports, inputs, objection, is_of_other_build })
     };
-    members.into_iter().map(indexed).collect()
+    let mut sweeps = members.into_iter().map(indexed).collect();
+    describe(&mut sweeps);
+    sweeps
 }
 
 /// What the driver of a sweep or a search publishes, of which only this matters here.
@@ -327,6 +332,7 @@ fn sweep(id: String, dir: &Path, published: Published, runs: &[&IndexedRun]) -> 
     let newest = runs.first();
     SweepEntry {
         name: newest.map_or(&id, |run| &run.name).clone(),
+        varied: String::new(),
         origin: id.clone(),
         when: newest.map(|run| run.when).max(published_at).max(reported_at).unwrap_or_default(),
         total: progress.total,

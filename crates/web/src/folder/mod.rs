@@ -3,6 +3,7 @@
 mod index;
 mod measurer;
 mod reports;
+mod varied;
 mod verdict;
 
 use std::io::Read;
@@ -94,7 +95,9 @@ impl Folder {
     }
 
     fn find(&self, id: &str) -> Result<IndexedRun> {
-        let found = self.index().runs.iter().find(|run| run.entry.id == id).cloned();
+        // A sweep's page knows a run by its key, and not whether more than its figures were kept.
+        let is_meant = |own: &str| own == id || own.strip_suffix(".json") == Some(id);
+        let found = self.index().runs.iter().find(|run| is_meant(&run.entry.id)).cloned();
         found.and_then(|run| self.reread(&run)).ok_or(Error::NotFound("run"))
     }
 }
@@ -142,8 +145,9 @@ impl Source for Folder {
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);
         let result = measured.and_then(Result::ok);
         let has_report = result.is_some() && run_folder(&run.file).is_some();
+        let sweep = run.sweep.clone();
         let entry = marked(result.as_ref().map(Highlights::of), run, &self.latest().index);
-        Ok(RunDetails { entry, result, has_report, attempts: Vec::new(), warning })
+        Ok(RunDetails { entry, result, has_report, sweep, attempts: Vec::new(), warning })
     }
 
     fn runs_report(&self, ids: &[String]) -> Result<String> {
@@ -156,6 +160,11 @@ impl Source for Folder {
 
     fn sweeps(&self) -> Result<Vec<SweepEntry>> {
         Ok(self.index().sweeps.values().map(|sweep| sweep.entry.clone()).collect())
+    }
+
+    fn prefix_of_runs(&self, sweep: &str) -> Option<String> {
+        let prefix = format!("{}runs/", prefix_of(sweep));
+        self.index().runs.iter().any(|run| run.entry.id.starts_with(&prefix)).then_some(prefix)
     }
 
     fn warnings(&self) -> Vec<String> {

@@ -2,10 +2,9 @@
 
 use std::collections::BTreeSet;
 
-use fabric_measure::{MetricKey, show};
 use maud::html;
 
-use super::runs::{estimate, name, outcome, state};
+use super::runs::{figure, name, outcome, state, title};
 use super::{Content, limits, run_address};
 use crate::source::RunDetails;
 
@@ -14,16 +13,15 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
     let keys = BTreeSet::from_iter(results.flat_map(|it| it.metrics.iter().map(|(key, _)| key)));
     let picks = Vec::from_iter(runs.iter().map(|run| ("run", &run.entry.id)));
     let picks = serde_urlencoded::to_string(picks).expect("an id is plain text");
-    let figure = |run: &RunDetails, key: &MetricKey| {
-        let figure = run.result.as_ref().and_then(|it| it.observed_metrics()?.get(key));
-        figure.map_or("–".to_owned(), |figure| show(key.metric.unit(), figure))
-    };
     let body = html! {
         @if runs.iter().all(|run| run.has_report) {
             p {
                 a.button href={ "/report?" (picks) } { "Report" } " "
                 span.soft { "A report ranks schemes, so its runs must share their fabric and load." }
             }
+        }
+        @if runs.iter().any(|run| run.entry.seed != runs[0].entry.seed) {
+            aside { "These runs have different seeds, so their figures differ by luck as well." }
         }
         div #comparison .scrolls { table {
             thead { tr { td {} @for RunDetails { entry, .. } in runs {
@@ -40,9 +38,8 @@ pub fn comparison(runs: &[RunDetails]) -> Content {
                     } }
                 } }
                 @for key in keys {
-                    tr { th scope="row" { (key.title()) } @for run in runs { td {
-                        (figure(run, key))
-                        @if let Some(result) = &run.result { (estimate(key, &result.sources)) }
+                    tr { th scope="row" { (title(key)) } @for run in runs { td {
+                        @if let Some(figure) = run.result.as_ref().and_then(|it| figure(it, key)) { (figure) } @else { "–" }
                     } } }
                 }
             }

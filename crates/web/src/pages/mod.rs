@@ -86,7 +86,7 @@ pub(crate) fn address(path: &str, query: &Query) -> String {
     format!("{path}?{}", serde_urlencoded::to_string(query).expect("a query is plain text"))
 }
 
-fn run_address(path: &str, id: &str) -> String {
+pub(crate) fn run_address(path: &str, id: &str) -> String {
     address(path, &Query { run: Some(id.into()), ..Query::default() })
 }
 

@@ -1,13 +1,17 @@
 //! The list of runs, and the page of one.
 
 use fabric_cluster::{Attempt, State};
-use fabric_measure::{MetricKey, Provenances, show};
+use fabric_measure::{MetricKey, with_note};
 use fabric_records::{Status, Summary};
 use fabric_study::MeasuredRun;
-use fabric_verdict::RequirementStatus;
+use fabric_verdict::{
+    Assessment, KEY_TO_ESTIMATES, RequirementStatus, ShownFigure, Termination, part_measured,
+};
 use maud::{Markup, html};
 
-use super::{Content, STATES, count, limits, pager, run_address, search, table, time};
+use super::{
+    Content, STATES, count, limits, pager, run_address, search, sweep_address, table, time,
+};
 use crate::highlights::Highlights;
 use crate::source::{Durability, Page, Query, RunDetails, RunEntry};
 
@@ -37,7 +41,7 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
             td { (state(run)) }
             td.outcome { @if let Some(it) = &run.highlights { (outcome(it)) } }
             td.figures { @for (title, figure) in run.highlights.iter().flat_map(|it| &it.figures) {
-                div { span.soft { (title) } " " (figure) }
+                div title=[&figure.interval] { span.soft { (title) } " " (figure) }
             } }
             td { (durability(run.durability)) }
             td.soft { (run.origin) }
@@ -70,29 +74,46 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
             @if page.warnings.is_empty() || !page.rows.is_empty() {
                 (table(&header, page.rows.iter().map(row)))
             }
+            @if page.rows.iter().flat_map(|run| &run.highlights).any(|it| !it.basis.is_packet()) {
+                p.soft { (KEY_TO_ESTIMATES) " Point at a figure for its interval." }
+            }
             (pager(path, query, &page.next))
         }
     }
 }
 
-pub fn run(RunDetails { entry, result, has_report, attempts, warning }: &RunDetails) -> Content {
+pub fn run(
+    RunDetails { entry, result, has_report, sweep, attempts, warning }: &RunDetails,
+) -> Content {
     let body = html! {
         // Checking and measuring a result is too much work to do over and over.
         div #run data-live[entry.durability.is_none()] {
             @if let Some(warning) = warning { aside { (warning) } }
             dl {
                 @if !entry.varied.is_empty() { dt { "Varied" } dd { (entry.varied) } }
-                dt { "State" } dd { (state(entry)) }
-                dt { "Kept on" } dd {
-                    (durability(entry.durability))
-                    @if entry.durability.is_none() { "There is no result to keep." }
+                dt { "State" } dd {
+                    (state(entry))
+                    @if entry.state == State::Running { " of its payload has been sent. This page fills in when it ends." }
                 }
-                dt { "From" } dd { (entry.origin) }
+                @if let Some(it) = &entry.highlights { dt { "Requirements" } dd.outcome { (outcome(it)) } }
+                @if entry.durability.is_some() || !matches!(entry.state, State::Running | State::Queued) {
+                    dt { "Kept on" } dd {
+                        (durability(entry.durability))
+                        @if entry.durability.is_none() { "There is no result to keep." }
+                    }
+                }
+                dt { "From" } dd {
+                    @if let Some(sweep) = sweep { a #sweep-of-run href=(sweep_address("/sweep", sweep)) { (entry.origin) } }
+                    @else { (entry.origin) }
+                }
                 dt { "When" } dd { (time(entry.when)) }
                 dt { "Id" } dd { code { (entry.id) } }
                 @if let Some(result) = result { (facts(&result.summary)) }
             }
             @if *has_report { p { a.button href=(run_address("/report", &entry.id)) { "Report" } } }
+            @if let Some((result, highlights)) = result.as_ref().zip(entry.highlights.as_ref()) {
+                (requirements(result, highlights))
+            }
             @if let Some(result) = result { (figures(result)) }
             @if !attempts.is_empty() {
                 h2 { "Attempts" }
@@ -118,25 +139,33 @@ pub(super) fn state(run: &RunEntry) -> Markup {
 }
 
 pub(super) fn outcome(highlights: &Highlights) -> Markup {
-    let Highlights { requirements, met, has_deadlocked, is_finished, broken_promises, .. } =
-        highlights;
-    let (limits, requirements) = (limits(requirements), requirements.len());
+    let Highlights {
+        requirements,
+        counts,
+        basis,
+        has_deadlocked,
+        is_finished,
+        broken_promises,
+        ..
+    } = highlights;
+    let limits = limits(requirements);
     html! {
         @if *has_deadlocked {
             span.bad { "✗ deadlocked" }
         } @else if !is_finished {
             span.soft { "not judged" }
-        } @else if requirements == 0 {
+        } @else if requirements.is_empty() {
             span.soft { "none stated" }
         } @else if highlights.status == RequirementStatus::Pass {
-            span.good title=(limits) { "✓ meets all" }
+            span.good title=(limits) { "✓ " (counts.phrase()) }
         } @else if highlights.status == RequirementStatus::Unsure {
-            span.warn title=(limits) { "? unsure" }
-        } @else if *met == requirements {
+            span.warn title=(limits) { "? " @if counts.unsure > 0 { (counts.phrase()) } @else { "unsure of delivery" } }
+        } @else if counts.failed == 0 {
             span.bad title=(limits) { @if broken_promises.is_empty() { "✗ lost messages" } @else { "✗ fails" } }
         } @else {
-            span.bad title=(limits) { "✗ meets " (met) " of " (requirements) }
+            span.bad title=(limits) { "✗ " (counts.phrase()) }
         }
+        @if !basis.is_packet() { div.soft.engine { (basis) " estimate" } }
         @if highlights.is_left_out {
             div.soft { "by its own requirements; the verdict leaves it out" }
         }
@@ -166,16 +195,48 @@ fn facts(summary: &Summary) -> Markup {
     }
 }
 
-/// Names the engine and the interval of a figure, if it is an estimate.
-pub(super) fn estimate(key: &MetricKey, sources: &Provenances) -> Markup {
-    let words = sources.get(key).and_then(|source| source.basis_in_words(key.metric));
-    html! { @if let Some(words) = words { " " span.soft { "(" (words) ")" } } }
+/// A figure of a `run`, with its engine and its interval if it is an estimate.
+pub(super) fn figure(run: &MeasuredRun, key: &MetricKey) -> Option<Markup> {
+    let figure =
+        ShownFigure::of(key.metric, run.observed_metrics()?.get(key)?, run.sources.get(key));
+    Some(
+        html! { (figure) @if let Some(words) = &figure.interval { " " span.soft { "(" (words) ")" } } },
+    )
+}
+
+/// A metric's title, with the part of the load that it is taken from.
+pub(super) fn title(key: &MetricKey) -> String {
+    with_note(key.title(), part_measured(key.metric))
+}
+
+/// How a `run` that has finished did against each requirement that its `highlights` count.
+fn requirements(run: &MeasuredRun, highlights: &Highlights) -> Markup {
+    let sources = run.judged_sources();
+    let row = |requirement| {
+        let it = Assessment::of(requirement, &[(&run.metrics, &sources)]);
+        let class = match it.status {
+            RequirementStatus::Pass => "good",
+            RequirementStatus::Unsure => "warn",
+            RequirementStatus::Fail | RequirementStatus::Unmeasured => "bad",
+        };
+        html! { td { (it.title()) } td class=(class) { (it.word()) } td { (it.finding()) } }
+    };
+    html! {
+        @if highlights.is_finished && !highlights.requirements.is_empty() {
+            h2 { "Requirements" }
+            div #marks { (table(&["Requirement", "Mark", "Figure"], highlights.requirements.iter().map(row))) }
+        }
+    }
 }
 
 fn figures(run @ MeasuredRun { summary, sources, .. }: &MeasuredRun) -> Markup {
-    let rows = run.observed_metrics().into_iter().flat_map(|it| it.iter()).map(|(key, figure)| {
-        let remark = sources.get(key).map(|source| source.remark(key.metric)).unwrap_or_default();
-        html! { td { (key.title()) } td { (show(key.metric.unit(), figure)) (estimate(key, sources)) (remark) } }
+    let was_stopped = !Termination::of(summary).is_result();
+    let rows = run.metrics.iter().filter_map(|(key, _)| {
+        // What a stopped run had left to do has not failed to finish.
+        let source = sources.get(key).filter(|it| !was_stopped || it.never_finished.is_none());
+        let remark = source.map(|source| source.remark(key.metric)).unwrap_or_default();
+        let figure = figure(run, key)?;
+        Some(html! { td { (title(key)) } td { (figure) (remark) } })
     });
     html! {
         @if !summary.diagnosis.is_empty() {
@@ -183,6 +244,7 @@ fn figures(run @ MeasuredRun { summary, sources, .. }: &MeasuredRun) -> Markup {
             pre { (summary.diagnosis.join("\n")) }
         }
         h2 { "Figures" @if summary.status != Status::Finished { ", up to where it stopped" } }
+        @if !summary.basis().is_packet() { p.soft { (KEY_TO_ESTIMATES) } }
         div #figures { (table(&["Metric", "Figure"], Vec::from_iter(rows).into_iter())) }
     }
 }

@@ -13,7 +13,7 @@ use crate::source::{Headline, Page, Query, RunEntry, StateCounts, SweepEntry, Sw
 pub fn sweeps(query: &Query, page: &Page<(SweepEntry, Option<Headline>)>) -> Content {
     let row = |(sweep, headline): &(SweepEntry, Option<Headline>)| {
         html! {
-            td { a href=(sweep_address("/sweep", &sweep.id)) { (sweep.name) } }
+            td { a href=(sweep_address("/sweep", &sweep.id)) { (sweep.name) } div.varied.soft { (sweep.varied) } }
             td { (state(sweep)) }
             td.headline { @if let Some(headline) = headline { (headline.text) } }
             td { @if sweep.has_report { a.report href=(sweep_address("/report", &sweep.id)) { "Report" } } }
@@ -48,6 +48,7 @@ pub fn sweep(
     let body = html! {
         div #sweep data-live {
             dl {
+                @if !sweep.varied.is_empty() { dt { "Varied" } dd { (sweep.varied) } }
                 dt { "State" } dd { (state(sweep)) }
                 @if let Some(headline) = headline {
                     dt { "Verdict" } dd.headline { (headline.text) }

@@ -96,8 +96,8 @@ impl NextStep {
             let purpose = "to see it with a real switch's watchdog";
             return Self::new(purpose, again("run", schemes, more));
         }
-        if chosen.grade == Grade::Unsure {
-            return Self::to_decide(again("run", schemes, seeds(args.seeds)), own, chosen);
+        if let Some(unsure) = undecided(verdict, chosen) {
+            return Self::to_decide(again("run", schemes, seeds(args.seeds)), own, unsure);
         }
         if chosen.grade == Grade::Unconfirmed || chosen.shortfalls().next().is_some() {
             let on_sale = only_those_on_sale(verdict, &known).filter(|_| !is_folder);
@@ -241,6 +241,11 @@ fn on_all_seeds(mut words: Vec<String>, verdict: &Verdict) -> Vec<String> {
     words.retain(|word| !word.starts_with("--seed "));
     words.extend([format!("--seeds {count}"), format!("--seed {first}")]);
     words
+}
+
+/// The `chosen` scheme if it is unsure, or else a rival whose place the estimates leave open.
+fn undecided<'a>(verdict: &'a Verdict, chosen: &'a SchemeResult) -> Option<&'a SchemeResult> {
+    if chosen.grade == Grade::Unsure { Some(chosen) } else { verdict.left_open_by_estimates() }
 }
 
 /// Whether no result is on sale, and the lossless watchdog has shaped one. Lost messages come first.

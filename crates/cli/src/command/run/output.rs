@@ -1,6 +1,9 @@
 //! What `run` prints: one screen by default, everything with `--verbose`, or data with `--json`.
 
+use std::collections::BTreeMap;
+
 use fabric_bench::{MissingRun, Results};
+use fabric_measure::Figure;
 use fabric_measure::text::{WIDTH as TERMINAL_WIDTH, clipped};
 use serde_json::{Value, json};
 
@@ -118,12 +121,16 @@ fn data(
     let (results, next) = results.unzip();
     let path = |name: &str| results.map(|it| it.dir().join(name).to_string_lossy().into_owned());
     let runs = results.iter().flat_map(|results| results.runs()).map(|run| {
+        let keys = run.metrics().iter().map(|(key, _)| key);
+        let intervals = keys.filter_map(|key| Some((key, run.interval(key)?.map(Figure))));
         json!({
             "scheme": run.scheme(),
             "seed": run.seed(),
             "dir": run.dir().to_string_lossy(),
             "summary": run.summary(),
             "metrics": run.metrics(),
+            "basis": run.summary().basis(),
+            "intervals": BTreeMap::from_iter(intervals),
         })
     });
     let missing = missing

@@ -52,7 +52,7 @@ fn a_large_run_shows_its_waits_and_has_no_cause_until_explain_is_asked() {
         reads = [{ servers = 100, clients = 1, bytes = '1B', count = 4000, every = '2us' }]";
     let test_dir = TestDir::with_scenario(scenario);
     let ended = test_dir.call("run scenario.toml --out out").exits(0);
-    ended.prints("unknown (").prints("explain DIR --causes");
+    ended.prints("not tested (time spent: ").prints("explain DIR --causes");
     let failed = assert_cause(&verdict_in(&test_dir), "unknown");
     assert_eq!(failed["needs_reruns"], true);
     assert!(evidence(&failed).contains("at failed links or nodes"), "{failed}");

@@ -5,16 +5,24 @@ use std::cmp::Ordering;
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened, width};
 use fabric_measure::{Figure, show};
-use fabric_scenario::{Metric, MetricKey, Requirement, Unit};
-use fabric_verdict::{Assessment, Comparison, Grade, RequirementStatus, SchemeResult};
+use fabric_scenario::{Metric, MetricKey, Requirement};
+use fabric_verdict::{
+    Assessment, Comparison, Grade, KEY_TO_ESTIMATES, MarkCounts, RequirementStatus, SchemeResult,
+    Variant, part_measured,
+};
 use itertools::Itertools;
 
-use super::Detail;
+use super::{Detail, by_importance};
+use crate::render::ALL_TRAFFIC_PAUSED;
 
-const MAX_LABEL_WIDTH: usize = 45;
+const MAX_COLUMNS: usize = 6;
+/// The most that a label takes, and the most if a column would not fit otherwise.
+const LABEL_WIDTHS: [usize; 2] = [45, 36];
 const MIN_SUBJECT_WIDTH: usize = 16;
 const MAX_ROWS_WITH_FIGURES: usize = 6;
 const MIN_FIGURES: usize = 2;
+/// Puts a figure that has no mark under those that have one.
+const INDENT: &str = "     ";
 
 /// The figures that are shown if the load has them and no requirement names them, the most
 /// important first.
@@ -39,31 +47,29 @@ struct Row {
 }
 
 pub(super) fn lines(comparison: &Comparison, detail: Detail) -> Vec<String> {
-    let mut schemes = by_importance(comparison);
-    schemes.truncate(detail.columns);
-    let mut failures = comparison.verdict.failures().map(|(.., diagnosis)| diagnosis);
-    let hint = (detail.notes > 0 && failures.any(|it| it.needs_reruns && it.causes.is_empty()))
-        .then(|| {
-            "  `fabric-bench explain DIR --causes` finds the unknown causes by reruns.".to_owned()
-        });
-    while !schemes.is_empty() {
-        let (rows, summary) = rows(comparison, &schemes, detail);
-        let lines = aligned(rows.iter().map(|row| &row.cells[..]));
-        if lines.iter().all(|line| width(line) <= WIDTH) {
-            return with_causes(&rows, lines).into_iter().chain(summary).chain(hint).collect();
-        }
-        schemes.pop();
-    }
-    Vec::new()
-}
-
-/// The schemes that have figures: the best, the best on sale, and then the others by rank.
-fn by_importance(comparison: &Comparison) -> Vec<&SchemeResult> {
-    let verdict = &comparison.verdict;
-    let all = verdict.leader().into_iter().chain(verdict.leader_on_sale()).chain(&verdict.schemes);
     let has_figures =
         |result: &&SchemeResult| result.grade == Grade::Refused || !result.seeds.is_empty();
-    all.filter(has_figures).unique_by(|result| &result.scheme).collect()
+    let all = Vec::from_iter(by_importance(comparison).filter(has_figures));
+    let mut failures = comparison.verdict.failures().map(|(.., diagnosis)| diagnosis);
+    let hint = (detail.notes > 0 && failures.any(|it| it.needs_reruns && it.causes.is_empty()))
+        .then(|| "  `fabric-bench explain DIR --causes` tests the causes by reruns.".to_owned());
+    // A column costs no line, so only the terminal's width limits them. Labels are cut before a scheme is left out.
+    for (count, label_width) in
+        (1..=all.len().min(MAX_COLUMNS)).rev().cartesian_product(LABEL_WIDTHS)
+    {
+        let schemes =
+            all[..count].iter().copied().sorted_by_key(|it| it.rank.unwrap_or(usize::MAX));
+        let (rows, summary) = rows(comparison, &Vec::from_iter(schemes), detail, label_width);
+        let lines = aligned(rows.iter().map(|row| &row.cells[..]));
+        if lines.iter().all(|line| width(line) <= WIDTH) {
+            let has_estimates =
+                rows.iter().flat_map(|row| &row.cells[1..]).any(|it| it.contains('~'));
+            let key = has_estimates.then(|| format!("  {KEY_TO_ESTIMATES}"));
+            let lines = with_causes(&rows, lines, detail).into_iter();
+            return lines.chain(summary).chain(key).chain(hint).collect();
+        }
+    }
+    Vec::new()
 }
 
 /// Returns the rows under their heading, and a line about the requirements that have none.
@@ -71,7 +77,9 @@ fn rows(
     comparison: &Comparison,
     schemes: &[&SchemeResult],
     detail: Detail,
+    label_width: usize,
 ) -> (Vec<Row>, Vec<String>) {
+    let label = |title, key: &MetricKey| label(title, key, comparison, label_width);
     let requirements = &schemes[0].requirements;
     let assessments = |index: usize| schemes.iter().map(move |result| &result.requirements[index]);
     let is_met = |index: usize| assessments(index).all(|it| it.status == RequirementStatus::Pass);
@@ -79,17 +87,37 @@ fn rows(
         (0..requirements.len()).partition(|&index| detail.has_passing_rows || !is_met(index));
     hidden.extend(in_rows.drain(detail.requirements.min(in_rows.len())..));
 
-    let mut rows = Vec::from_iter(in_rows.into_iter().map(|index| {
-        let label =
-            label(requirements[index].title(), &requirements[index].requirement.key(), comparison);
+    let limits_pauses = |&index: &usize| {
+        matches!(
+            requirements[index].requirement.metric,
+            Metric::PausedShare | Metric::PausedShareMax
+        )
+    };
+    let last_on_pauses = in_rows.iter().copied().rfind(|it| limits_pauses(it) && !is_met(*it));
+    let mut rows = Vec::new();
+    for index in in_rows {
+        let label = label(requirements[index].title(), &requirements[index].requirement.key());
         let cells = [label].into_iter().chain(assessments(index).map(cell)).collect();
-        Row { cells, causes: causes(schemes, index) }
-    }));
+        rows.push(Row { cells, causes: causes(schemes, index) });
+        if Some(index) == last_on_pauses {
+            let label = format!("  {ALL_TRAFFIC_PAUSED}");
+            rows.extend(figure_row(
+                comparison,
+                schemes,
+                label,
+                INDENT,
+                Variant::paused_share_of_all_traffic,
+            ));
+        }
+    }
     let is_required =
         |key: &MetricKey| requirements.iter().any(|it| it.requirement.metric == key.metric);
     let keys = FIGURES.map(MetricKey::from).into_iter().filter(|key| !is_required(key));
-    let indent = if rows.is_empty() { "" } else { "     " };
-    let figures = keys.filter_map(|key| figure_row(comparison, schemes, &key, indent));
+    let indent = if rows.is_empty() { "" } else { INDENT };
+    let figures = keys.filter_map(|key| {
+        let worst = |variant: &Variant| Some(variant.worst(&key)?.text);
+        figure_row(comparison, schemes, label(key.title(), &key), indent, worst)
+    });
     // Requirements are figures too, so the more there are, the fewer others are needed.
     let wanted = MAX_ROWS_WITH_FIGURES.saturating_sub(requirements.len()).max(MIN_FIGURES);
     rows.extend(figures.take(detail.figures.min(wanted)));
@@ -97,13 +125,20 @@ fn rows(
         rows.insert(0, heading(schemes, rows.iter().any(|row| row.causes.is_some())));
     }
 
-    let summary = match hidden.iter().filter(|&&index| !is_met(index)).count() as u64 {
+    let worst_mark = |&index: &usize| assessments(index).map(|it| it.status).max();
+    let summary = match hidden.iter().filter_map(worst_mark).collect() {
         _ if hidden.is_empty() => return (rows, Vec::new()),
-        0 => met(if rows.is_empty() { "Met" } else { "Also met" }, schemes, &hidden),
-        failed => format!(
-            "The report has {}, of which {failed} FAIL.",
-            counted(hidden.len() as u64, "more requirement")
-        ),
+        MarkCounts { failed: 0, unsure: 0, .. } => {
+            met(if rows.is_empty() { "Met" } else { "Also met" }, schemes, &hidden)
+        }
+        MarkCounts { failed, unsure, .. } => {
+            let counts = [(failed, "FAIL"), (unsure, "unsure")].into_iter().filter(|it| it.0 > 0);
+            format!(
+                "The report has {}, of which {}.",
+                counted(hidden.len() as u64, "more requirement"),
+                counts.map(|(count, word)| format!("{count} {word}")).join(" and ")
+            )
+        }
     };
     (rows, clipped("", &summary, 1))
 }
@@ -120,10 +155,7 @@ fn met(opening: &str, schemes: &[&SchemeResult], indices: &[usize]) -> String {
     });
     match rooms.min_by(|a, b| a.1.total_cmp(&b.1)) {
         Some((nearest, _)) if width(&all) > WIDTH && indices.len() > 1 => {
-            let figures = schemes
-                .iter()
-                .map(|it| &it.requirements[*nearest])
-                .filter_map(|it| Some(shown(it.requirement.metric.unit(), it.worst?.0)));
+            let figures = schemes.iter().filter_map(|it| it.requirements[*nearest].figure());
             let (figures, others) =
                 (figures.format(", "), counted(indices.len() as u64 - 1, "other"));
             format!("{opening} by {names}: {} ({figures}) and {others}.", title(nearest))
@@ -148,46 +180,36 @@ fn heading(schemes: &[&SchemeResult], has_failures: bool) -> Row {
 
 /// Adds what a reader would otherwise take the figure for: a percentile of many samples, or a share
 /// of the whole run.
-fn label(title: String, key: &MetricKey, comparison: &Comparison) -> String {
+fn label(title: String, key: &MetricKey, comparison: &Comparison, max_width: usize) -> String {
     let runs = comparison.variants.iter().flat_map(|variant| &variant.seeds);
     let samples = runs.filter_map(|run| run.sources.get(key)?.maximum_of).max();
     let remark = match (samples, key.metric) {
         (Some(1), _) => " (only one)".to_owned(),
         (Some(samples), _) => format!(" (max of {samples})"),
-        (None, Metric::PausedShare) if key.load.is_none() => " (worst transfer)".to_owned(),
-        (None, Metric::PausedShare) => " (worst)".to_owned(),
-        _ => String::new(),
+        (None, Metric::PausedShare) if key.load.is_some() => " (worst)".to_owned(),
+        (None, metric) => part_measured(metric).map(|it| format!(" ({it})")).unwrap_or_default(),
     };
     // The limit is at the end of the title, so it is the subject that is cut.
     let (label, subject) = (format!("  {title}{remark}"), key.title());
-    let room = MAX_LABEL_WIDTH.saturating_sub(width(&label) - width(&subject));
+    let room = max_width.saturating_sub(width(&label) - width(&subject));
     label.replacen(&subject, &shortened(&subject, room.max(MIN_SUBJECT_WIDTH)), 1)
 }
 
 fn cell(assessment: &Assessment) -> String {
     let Requirement { metric, limit, .. } = assessment.requirement;
-    if let Some(objection) = assessment.objection() {
-        return format!("FAIL {objection}");
-    }
-    let (status, worst) = match (assessment.status, assessment.worst) {
-        (RequirementStatus::Pass, Some(Figure(worst))) => ("pass", worst),
-        (RequirementStatus::Fail, Some(Figure(worst))) => ("FAIL", worst),
-        (RequirementStatus::Unsure, Some(Figure(worst))) => ("unsure", worst),
-        _ => return "not measured".to_owned(),
+    let is_measured = assessment.status != RequirementStatus::Unmeasured;
+    let Some((figure, Figure(worst))) =
+        assessment.figure().zip(assessment.worst).filter(|_| is_measured)
+    else {
+        return if assessment.is_judged() { "not measured" } else { assessment.word() }.to_owned();
     };
     // A figure that is rounded to its limit would seem to contradict the word before it.
-    let figure = shown(metric.unit(), worst);
     let side = match worst.total_cmp(&limit) {
-        Ordering::Less if figure == shown(metric.unit(), limit) => "<",
-        Ordering::Greater if figure == shown(metric.unit(), limit) => ">",
+        Ordering::Less if figure.text == show(metric.unit(), limit) => "<",
+        Ordering::Greater if figure.text == show(metric.unit(), limit) => ">",
         _ => "",
     };
-    format!("{status} {side}{figure}")
-}
-
-/// A time is infinite if what it times never finished.
-fn shown(unit: Unit, figure: f64) -> String {
-    if figure.is_infinite() { "unfinished".to_owned() } else { show(unit, figure) }
+    format!("{} {side}{figure}", assessment.word())
 }
 
 /// "pauses" if all the schemes that fail do so for one reason, and otherwise "dcqcn: pauses; hpcc:
@@ -210,27 +232,25 @@ fn causes(schemes: &[&SchemeResult], index: usize) -> Option<String> {
     }
 }
 
-/// Each scheme's figure on its worst seed, as for a requirement.
+/// A row with a `figure` of each scheme, unless none has it.
 fn figure_row(
     comparison: &Comparison,
     schemes: &[&SchemeResult],
-    key: &MetricKey,
+    label: String,
     indent: &str,
+    figure: impl Fn(&Variant) -> Option<String>,
 ) -> Option<Row> {
-    let worst = |result: &&SchemeResult| {
-        comparison.variants.iter().find(|it| it.scheme == result.scheme)?.worst(key)
+    let of_scheme = |result: &&SchemeResult| {
+        figure(comparison.variants.iter().find(|it| it.scheme == result.scheme)?)
     };
-    let figures = Vec::from_iter(schemes.iter().map(worst));
+    let figures = Vec::from_iter(schemes.iter().map(of_scheme));
     figures.iter().flatten().next()?;
-    let cells = figures.into_iter().map(|figure| {
-        format!("{indent}{}", figure.map_or("-".to_owned(), |it| shown(key.metric.unit(), it)))
-    });
-    let cells = [label(key.title(), key, comparison)].into_iter().chain(cells).collect();
-    Some(Row { cells, causes: None })
+    let cells = figures.iter().map(|it| format!("{indent}{}", it.as_deref().unwrap_or("-")));
+    Some(Row { cells: [label].into_iter().chain(cells).collect(), causes: None })
 }
 
 /// Puts each row's causes in a last column, or on a line of their own if they do not fit there.
-fn with_causes(rows: &[Row], lines: Vec<String>) -> Vec<String> {
+fn with_causes(rows: &[Row], lines: Vec<String>, detail: Detail) -> Vec<String> {
     let column = lines.iter().map(|line| width(line)).max().unwrap_or(0) + 3;
     let fits = |causes: &String| column + width(causes) <= WIDTH;
     let has_column = rows.iter().skip(1).any(|row| row.causes.as_ref().is_some_and(fits));
@@ -240,7 +260,7 @@ fn with_causes(rows: &[Row], lines: Vec<String>) -> Vec<String> {
             Some(causes) if has_column && fits(causes) => {
                 all.push(format!("{line:column$}{causes}"))
             }
-            Some(causes) if index > 0 => {
+            Some(causes) if index > 0 && detail.has_lines_of_causes => {
                 all.push(line);
                 all.extend(clipped("      cause: ", causes, 1));
             }

@@ -9,7 +9,8 @@ pub(super) mod schemes;
 
 use fabric_measure::phrases::counted;
 use fabric_measure::text::{WIDTH, clipped, first_sentence};
-use fabric_verdict::{Comparison, Statements};
+use fabric_verdict::{Comparison, SchemeResult, Statements};
+use itertools::Itertools;
 
 use super::alerts::Alert;
 
@@ -21,8 +22,8 @@ struct Detail {
     has_drawback: bool,
     has_settings: bool,
     notes: usize,
-    /// The most schemes that have a column of figures.
-    columns: usize,
+    /// Whether causes that do not fit beside their row get a line under it.
+    has_lines_of_causes: bool,
     /// The most rows of figures that no requirement names.
     figures: usize,
     /// Whether a requirement that all those schemes meet has a row of its own.
@@ -43,7 +44,7 @@ impl Detail {
             has_drawback: true,
             has_settings: true,
             notes: 3,
-            columns: 6,
+            has_lines_of_causes: true,
             figures: 6,
             has_passing_rows: true,
             requirements: max_lines,
@@ -65,19 +66,29 @@ impl Detail {
         clear(&mut self.has_settings)
             || lower(&mut self.notes, 1)
             || lower(&mut self.figures, 2)
-            || lower(&mut self.columns, 2)
             || clear(&mut self.has_drawback)
             || clear(&mut self.has_answers_in_sentences)
+            || clear(&mut self.has_lines_of_causes)
             || lower(&mut self.figures, 0)
             || clear(&mut self.has_passing_rows)
             || lower(&mut self.scheme_rows, 4)
             || lower(&mut self.notes, 0)
             || clear(&mut self.has_blank_lines)
-            || lower(&mut self.scheme_rows, 2)
+            || lower(&mut self.scheme_rows, 3)
             || lower(&mut self.paragraph_lines, 2)
             || lower(&mut self.requirements, 1)
             || lower(&mut self.paragraph_lines, 1)
     }
+}
+
+/// The schemes in the order in which they keep their place on the screen: the best, the best on sale, the one that the
+/// user named first and so probably compares the others with, and then the rest by rank.
+fn by_importance(comparison: &Comparison) -> impl Iterator<Item = &SchemeResult> {
+    let verdict = &comparison.verdict;
+    let is_first = |it: &&SchemeResult| it.scheme == comparison.variants[0].scheme;
+    let featured =
+        [verdict.leader(), verdict.leader_on_sale(), verdict.schemes.iter().find(is_first)];
+    featured.into_iter().flatten().chain(&verdict.schemes).unique_by(|result| &result.scheme)
 }
 
 /// Returns the lines, each at most [`WIDTH`] characters wide. There are at most `max_lines` of them,

@@ -5,11 +5,11 @@ use fabric_explain::{BackoffTiming, Incast};
 use fabric_measure::phrases::{counted, listed};
 use fabric_measure::text::{MAX_NAME_WIDTH, WIDTH, aligned, clipped, shortened};
 use fabric_measure::units::Nanos;
-use fabric_verdict::{Comparison, Grade, RequirementStatus, SchemeResult, Variant};
+use fabric_verdict::{Cause, Comparison, Grade, RequirementStatus, SchemeResult, Variant};
 use itertools::Itertools;
 use thousands::Separable;
 
-use super::Detail;
+use super::{Detail, by_importance};
 use crate::render::answers::QUESTION;
 use crate::render::backoffs;
 
@@ -28,7 +28,9 @@ pub(super) fn lines(comparison: &Comparison, detail: Detail) -> Vec<String> {
         let start = format!("  {}: ", shortened(&variant.scheme, MAX_NAME_WIDTH));
         clipped(&start, &sentences(variant), detail.paragraph_lines)
     });
-    [QUESTION.to_owned()].into_iter().chain(answers).collect()
+    let is_fluid = comparison.variants.iter().any(Variant::has_fluid_tables);
+    let question = if is_fluid { format!("{QUESTION} (fluid model)") } else { QUESTION.to_owned() };
+    [question].into_iter().chain(answers).collect()
 }
 
 fn sentences(variant: &Variant) -> String {
@@ -172,16 +174,17 @@ fn table(
 ) -> Vec<String> {
     // A line that names one hidden scheme would take as much room as its row.
     let count = if schemes.len() > max_rows + 1 { max_rows } else { schemes.len() };
-    let best_on_sale = comparison.verdict.best_on_sale.as_ref();
-    let mut places = Vec::from_iter(0..schemes.len());
-    places.sort_by_key(|&place| place > 0 && Some(&schemes[place].0.scheme) != best_on_sale);
+    let place = |result: &SchemeResult| schemes.iter().position(|it| it.0.scheme == result.scheme);
+    let mut places = Vec::from_iter(by_importance(comparison).filter_map(place));
     let mut hidden = places.split_off(count);
     places.sort_unstable();
     hidden.sort_unstable();
 
     let has_requirements = schemes.iter().any(|(result, _)| !result.requirements.is_empty());
     let last = if has_requirements { "Requirements met" } else { "" };
-    let heading = ["Ranking", "Hardware", "Overflow", "Senders backed off", last].map(String::from);
+    let is_fluid = comparison.variants.iter().any(Variant::has_fluid_tables);
+    let backoffs = if is_fluid { "Senders backed off (fluid)" } else { "Senders backed off" };
+    let heading = ["Ranking", "Hardware", "Overflow", backoffs, last].map(String::from);
     let rows =
         Vec::from_iter([heading].into_iter().chain(places.iter().map(|&it| row(schemes[it]))));
     let mut lines = aligned(rows.iter().map(|cells| &cells[..]));
@@ -231,7 +234,8 @@ pub fn backoff_cell(variant: &Variant) -> String {
     let has_trouble = variant.congestion.first_pause.is_some() || losses(variant) != [0; 3];
     match (late, not_enough) {
         _ if variant.congestion.first_backoff.is_none() && has_trouble => "never".to_owned(),
-        (1.., _) => format!("late in {late} of {}", counted(all as u64, "incast")),
+        (1.., 1..) => format!("late in {late}, too little in {not_enough} of {all}"),
+        (1.., 0) => format!("late in {late} of {}", counted(all as u64, "incast")),
         (0, 1..) => format!("too little in {not_enough} of {all}"),
         _ if count(variant, BackoffTiming::Unknown) > 0 => "unknown".to_owned(),
         _ if variant.congestion.first_pause.is_some() => "some, but ports paused".to_owned(),
@@ -242,10 +246,8 @@ pub fn backoff_cell(variant: &Variant) -> String {
 
 /// "all", or "1 of 3 (pauses, line rate)" with the causes of those that it fails.
 fn outcome(result: &SchemeResult) -> String {
-    let all = result.requirements.len();
-    let unsure =
-        result.requirements.iter().filter(|it| it.status == RequirementStatus::Unsure).count();
-    match (result.grade, result.shortfalls().count()) {
+    let counts = result.mark_counts();
+    match (result.grade, counts.failed) {
         (Grade::Deadlocked, _) => "deadlocked".to_owned(),
         (Grade::Refused | Grade::InvariantViolated | Grade::Interrupted, _) => {
             "did not finish".to_owned()
@@ -253,18 +255,22 @@ fn outcome(result: &SchemeResult) -> String {
         (Grade::Unconfirmed, _) => {
             format!("all, but on {}", counted(result.seeds.len() as u64, "seed"))
         }
-        _ if all == 0 => String::new(),
+        _ if result.requirements.is_empty() => String::new(),
         (Grade::Fails, 0) if !result.broken_promises.is_empty() => "broke a promise".to_owned(),
         (Grade::Fails, 0) => "lost messages".to_owned(),
-        (Grade::Unsure, 0) if unsure == 0 => "all, but may lose messages".to_owned(),
-        (_, 0) if unsure > 0 => format!("{} of {all}, {unsure} unsure", all - unsure),
-        (_, 0) => "all".to_owned(),
-        (_, missed) => {
-            let causes = result.shortfalls().map(|it| match (it.status, it.cause()) {
-                (RequirementStatus::Fail, Some(cause)) => cause.to_string(),
-                _ => "not measured".to_owned(),
+        (Grade::Unsure, 0) if counts.unsure == 0 => "all, but may lose messages".to_owned(),
+        (_, 0) => counts.cell(),
+        _ => {
+            let causes = result.shortfalls().filter_map(|it| match (it.status, it.cause()) {
+                (RequirementStatus::Fail, Some(Cause::Unknown)) => None,
+                (RequirementStatus::Fail, Some(cause)) => Some(cause.to_string()),
+                _ => Some("not measured".to_owned()),
             });
-            format!("{} of {all} ({})", all - missed - unsure, causes.unique().join(", "))
+            // After a count of unsure marks, causes would read as theirs.
+            match causes.unique().join(", ") {
+                causes if causes.is_empty() || counts.unsure > 0 => counts.cell(),
+                causes => format!("{} ({causes})", counts.cell()),
+            }
         }
     }
 }

@@ -132,7 +132,7 @@ impl Trial {
     }
 
     /// Whether its run on this `seed` is more than an estimate.
-    fn has_full_run(&self, seed: u64) -> bool {
+    pub fn has_full_run(&self, seed: u64) -> bool {
         self.runs.contains_key(&seed) && self.estimated_seed != Some(seed)
     }
 
