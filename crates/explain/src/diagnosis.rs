@@ -34,6 +34,8 @@ pub enum Cause {
     Pauses,
     /// Packets overtake each other, and go-back-N sends them again.
     Reordering,
+    /// The retransmission timeout expires before an ACK can be back, so data that was not lost is sent again.
+    EarlyTimeouts,
     /// A rank starts late.
     Straggler,
     /// A host takes data in slowly.
@@ -107,6 +109,7 @@ impl fmt::Display for Cause {
             Self::OtherTraffic => "other traffic",
             Self::Pauses => "pauses",
             Self::Reordering => "reordering",
+            Self::EarlyTimeouts => "early timeouts",
             Self::Straggler => "straggler",
             Self::SlowReceiver => "slow receiver",
             Self::Fault => "fault",

@@ -85,6 +85,10 @@ impl Inquiry {
             let cure = "More `nic.qps`, spraying or packed placement would reduce the collisions.";
             sentences.push(cure.to_owned());
         }
+        if causes.contains(&Cause::EarlyTimeouts) {
+            let cure = "`nic.rto`, and `nccl.rto` for collectives, should be longer than a round trip with its queues.";
+            sentences.push(cure.to_owned());
+        }
         if needs_reruns {
             let sought = if causes.is_empty() { "the cause" } else { "any further cause" };
             sentences
@@ -416,6 +420,7 @@ impl Inquiry {
             Removal::SlowReceivers(_) => "without its slow receivers",
             Removal::Stragglers | Removal::LateSenders => "in which no sender starts late",
             Removal::Reordering => "with selective repeat",
+            Removal::EarlyTimeouts => "in which a timeout resends only what was lost",
             Removal::Pauses => "with buffers so large that switches never pause",
             Removal::Collisions { .. } => {
                 "that avoids collisions by choosing a path for each packet"

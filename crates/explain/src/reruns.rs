@@ -35,6 +35,9 @@ pub enum Removal {
     LateSenders,
     /// Receivers accept packets out of order.
     Reordering,
+    /// A sender that times out asks its receiver what is missing before it resends, and no timeout is shorter than
+    /// two round trips. A timeout that is long enough for every queue would instead make real losses dearer.
+    EarlyTimeouts,
     /// Switches have so much buffer that they never pause.
     Pauses,
     /// Packets are spread over all paths, and the uplinks of each switch share their capacity equally.

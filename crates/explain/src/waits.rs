@@ -103,6 +103,7 @@ fn name(metric: Metric, wait: Cause) -> &'static str {
         (Cause::PathCollisions, _) => "on unevenly loaded links",
         (Cause::OtherTraffic, _) => "behind other loads",
         (Cause::Reordering, _) => "resending what came out of order",
+        (Cause::EarlyTimeouts, _) => "resending what was not lost",
         (Cause::Straggler, _) => "waiting for a late sender",
         (Cause::SlowReceiver, _) => "at a slow receiver",
         (Cause::Fault, _) => "at failed links or nodes",

@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use fabric_model::ecn::PortEcn;
 use fabric_model::ids::NodeId;
-use fabric_model::settings::Recovery;
+use fabric_model::settings::{Recovery, TimeoutAction};
 use fabric_model::topology::{Tier, Topology};
 use fabric_model::units::{Bytes, Rate};
 use fabric_model::workload::{Load, LoadKind, Traffic, WriteStarts};
@@ -41,6 +41,7 @@ pub(crate) fn of(fabric: &Fabric, tags: &[String], label: &str, written: &TomlNo
     warnings.extend(kmin_out_of_reach(fabric, label));
     warnings.extend(nothing_slows_senders(fabric, label));
     warnings.extend(short_flowlet_gap(fabric, label));
+    warnings.extend(short_timeout(fabric));
     warnings.extend(ecn_for_absent_speeds(fabric, written));
     warnings.extend(scaled_alpha(fabric, written));
     warnings.extend(rounded_oversubscription(fabric, written));
@@ -468,6 +469,21 @@ fn short_flowlet_gap(fabric: &Fabric, label: &str) -> Option<Warning> {
              sends data again, and may wait for `nic.rto`; raise the gap, or set \
              `nic.recovery` to \"selective-repeat\"",
             delay.as_nanos().div_ceil(1000)
+        ),
+    })
+}
+
+/// A timeout that resends must outlast the round trip, or it expires whenever a QP begins to send.
+fn short_timeout(Fabric { settings, base_rtt, .. }: &Fabric) -> Option<Warning> {
+    let timeouts = [(&["nic.rto"], settings.nic.rto), (&["nccl.rto"], settings.job_timers().rto)];
+    let (keys, rto) = timeouts.into_iter().find(|(_, rto)| rto < base_rtt)?;
+    (settings.nic.timeout_action == TimeoutAction::Resend).then(|| Warning {
+        keys,
+        text: format!(
+            "`{}` ({rto}) is shorter than the longest round trip, which is about {}us, so senders \
+             will send data again that was not lost; raise it",
+            keys[0],
+            base_rtt.as_nanos().div_ceil(1000)
         ),
     })
 }

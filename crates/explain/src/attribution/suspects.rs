@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use fabric_measure::{Metric, deadlocks};
 use fabric_model::ids::NodeId;
 use fabric_model::schemes::AnyScheme;
-use fabric_model::settings::{Balance, Recovery};
+use fabric_model::settings::{Balance, Recovery, TimeoutAction};
 use fabric_model::workload::{Load, LoadKind, WriteStarts, Writes};
 use fabric_records::Error;
 use rustc_hash::FxHashSet;
@@ -59,6 +59,9 @@ pub(super) fn of(
     let is_limited = settings.switch.limits_headroom();
     add(is_limited && summary.drops.overflow > 0, Cause::Headroom, Removal::HeadroomLimits);
 
+    // Needless resends make a run so erratic that taking any small trouble away can seem to help.
+    add(may_time_out_early(cx)?, Cause::EarlyTimeouts, Removal::EarlyTimeouts);
+
     let slow = settings.nic.slow_receivers.iter().enumerate();
     let own = slow.filter(|(_, it)| {
         pairs.iter().any(|&(_, dst)| it.hosts.0.iter().any(|ids| ids.contains(&dst)))
@@ -66,11 +69,7 @@ pub(super) fn of(
     let own = Vec::from_iter(own.map(|(position, _)| position));
     add(!own.is_empty(), Cause::SlowReceiver, Removal::SlowReceivers(own));
 
-    let has_stragglers = fabric.loads.iter().any(|load| match &load.kind {
-        LoadKind::Collective(job) => !job.stragglers.ranks.is_empty(),
-        LoadKind::Job(job) => !job.stragglers.ranks.is_empty(),
-        _ => false,
-    });
+    let has_stragglers = has_stragglers(&fabric.loads);
     add(has_stragglers, Cause::Straggler, Removal::Stragglers);
     let has_flows = summary.loads.iter().any(|it| it.kind == fabric_records::LoadKind::Flows);
     let has_late_sender = has_flows && !has_stragglers && waits.amount(Cause::Straggler) > 0.0;
@@ -107,6 +106,30 @@ pub(super) fn of(
         add(true, cause, removal);
     }
     Ok(suspects)
+}
+
+fn has_stragglers(loads: &[Load]) -> bool {
+    loads.iter().any(|load| match &load.kind {
+        LoadKind::Collective(job) => !job.stragglers.ranks.is_empty(),
+        LoadKind::Job(job) => !job.stragglers.ranks.is_empty(),
+        _ => false,
+    })
+}
+
+/// Whether timeouts may have expired for packets that were not lost. That is certain if there are more
+/// timeouts than drops, and possible if a round trip through the deepest queue outlasts a timeout.
+fn may_time_out_early(cx: &Context) -> Result<bool, Error> {
+    let (settings, records) = (&cx.fabric.settings, &cx.run_index.records);
+    let mut timeouts = 0u64;
+    records.port_priorities.for_each(|it| timeouts = timeouts.saturating_add(it.timeouts))?;
+    let queueing_ns =
+        records.ports.iter().map(|it| it.peak_queue_bytes as f64 * 8e9 / it.rate_bps as f64);
+    let round_trip_ns = cx.fabric.base_rtt.as_nanos() as f64 + queueing_ns.fold(0.0, f64::max);
+    let is_short =
+        settings.nic.rto.min(settings.job_timers().rto).as_nanos() as f64 <= round_trip_ns;
+    Ok(settings.nic.timeout_action == TimeoutAction::Resend
+        && timeouts > 0
+        && (is_short || timeouts > cx.run_index.summary.drops.total()))
 }
 
 /// The change that spreads the traffic between these `pairs` of hosts evenly, unless it is even already.

@@ -57,6 +57,12 @@ fn a_flowlet_gap_that_is_shorter_than_the_queueing_delay_under_go_back_n() {
 }
 
 #[test]
+fn a_timeout_that_is_shorter_than_the_round_trip() {
+    assert_warns(&["nic.rto=2us"], "`nic.rto` (2us) is shorter than the longest round trip");
+    assert_warns(&["nccl.rto=2us"], "`nccl.rto` (2us) is shorter than the longest round trip");
+}
+
+#[test]
 fn thresholds_for_a_speed_that_no_port_has() {
     assert_warns(&["switch.ecn.by_rate.400Gbps.kmin=1kB"], "no switch has a 400Gbps port");
 }

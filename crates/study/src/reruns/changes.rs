@@ -9,7 +9,7 @@ use std::sync::Arc;
 use fabric_explain::{Removal, Rerun};
 use fabric_model::Experiment;
 use fabric_model::schemes::AnyScheme;
-use fabric_model::settings::{Balance, Headroom, PathSelection, Recovery, Settings};
+use fabric_model::settings::{Balance, Headroom, PathSelection, Recovery, Settings, TimeoutAction};
 use fabric_model::topology::Topology;
 use fabric_model::units::Bytes;
 use fabric_model::workload::{Flow, LoadKind, Reads, Traffic};
@@ -50,6 +50,12 @@ pub(super) fn apply(
             Removal::Stragglers => remove_stragglers(&mut traffic),
             Removal::LateSenders => start_late_senders_sooner(&mut traffic),
             Removal::Reordering => settings.nic.recovery = Recovery::SelectiveRepeat,
+            Removal::EarlyTimeouts => {
+                let least = fabric.base_rtt * 2;
+                settings.nic.timeout_action = TimeoutAction::Probe;
+                settings.nic.rto = settings.nic.rto.max(least);
+                settings.nccl.rto = settings.nccl.rto.map(|rto| rto.max(least));
+            }
             Removal::Pauses => unlimit_buffers(&mut settings),
             Removal::Collisions { by_nics } => {
                 // A switch sees only its own queues, so it could not avoid a slow link further on.

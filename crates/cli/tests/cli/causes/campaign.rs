@@ -70,6 +70,21 @@ fn a_short_fault_is_not_blamed_if_latency_leaves_most_of_the_gap() {
     assert_none_is_wrong(&[50_005, 70_606]);
 }
 
+/// This cause is not in [`CAUSES`], whose length decides what the seeds above plant.
+#[test]
+fn planted_early_timeouts_are_named() {
+    let answers = Mutex::new(BTreeMap::<_, Vec<_>>::new());
+    map_seeds(seeds("TIMEOUT_CAUSE_SEEDS", 0..30), |seed| {
+        if let Some(answer) = try_seed(seed, Cause::EarlyTimeouts, |balance| balance) {
+            answers.lock().unwrap().entry(answer).or_default().push(seed);
+        }
+    });
+    let answers = answers.into_inner().unwrap();
+    println!("{answers:?}");
+    let named = answers.keys().filter(|it| matches!(it, Answer::Named(_)));
+    assert_eq!(Vec::from_iter(named), [&Answer::Named(Cause::EarlyTimeouts)]);
+}
+
 fn assert_none_is_wrong(seeds: &[u64]) {
     let is_wrong = |&seed: &u64| {
         let planted = CAUSES[seed as usize % CAUSES.len()];

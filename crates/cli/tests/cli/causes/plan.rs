@@ -65,6 +65,7 @@ pub struct Plan {
     /// What each host sends, or what the client of a read receives.
     pub bytes: u64,
     pub late_ns: u64,
+    pub rto_ns: u64,
     /// More lines for the scenario, and for the flow file.
     pub tables: String,
     pub flows: String,
@@ -129,6 +130,7 @@ impl Plan {
             work_keys,
             bytes: (gbps / 8.0 * rng.u64(300_000..900_000) as f64) as u64,
             late_ns: 0,
+            rto_ns: 16_000_000,
             tables: String::new(),
             flows: String::new(),
             minor_faults: String::new(),
@@ -267,8 +269,9 @@ impl Plan {
             "seed = {seed}\nschemes = ['{scheme}']\n[topology]\n{shape}\nrate = \
              '{gbps}Gbps'\ndelay = '{delay_ns}ns'\n\
              [switch]\nbuffer = '{buffer_mb}MB'\nqueue_limit = '{}kB'\n[routing]\nbalance = '{balance}'\n\
-             [nic]\nqps = {connections}\nrecovery = '{recovery}'\nrto = '16ms'\ngive_up_after = '60ms'\n{load}\n{flows}\n{tables}{minor_faults}",
-            if *scheme == "pfc-only" { 300 } else { 4000 }
+             [nic]\nqps = {connections}\nrecovery = '{recovery}'\nrto = '{}ns'\ngive_up_after = '60ms'\n{load}\n{flows}\n{tables}{minor_faults}",
+            if *scheme == "pfc-only" { 300 } else { 4000 },
+            self.rto_ns
         )
     }
 

@@ -30,6 +30,7 @@ impl Pair {
             Cause::Pauses => pair.plant_pauses(rng),
             Cause::CongestionControl => pair.plant_poor_scheme(rng),
             Cause::Fault => pair.plant_fault(rng),
+            Cause::EarlyTimeouts => pair.plant_early_timeouts(rng),
             Cause::Unknown
             | Cause::Compute
             | Cause::LateStart
@@ -63,6 +64,13 @@ impl Pair {
             plan.delay_ns = 100;
         }
         self.with.delay_ns = rng.u64(5_000..40_000);
+    }
+
+    /// Cables so long that a round trip takes several timeouts.
+    fn plant_early_timeouts(&mut self, rng: &mut Rng) {
+        let delay_ns = rng.u64(5_000..20_000);
+        (self.with.delay_ns, self.without.delay_ns) = (delay_ns, delay_ns);
+        self.with.rto_ns = delay_ns * rng.u64(1..3);
     }
 
     fn plant_slow_receiver(&mut self, rng: &mut Rng) {

@@ -58,6 +58,24 @@ fn resends_after_drops_or_early_timeouts_are_not_called_reordering() {
     }
 }
 
+#[test]
+fn a_timeout_that_is_shorter_than_the_round_trip_is_named_and_not_the_line_rate() {
+    let scenario = r#"schemes = ["dcqcn"]
+priorities.lossless = []
+requirements.last_delivery = "under 1.5ms"
+flows = [{ file = "flows.csv" }]
+nic.rto = "100us"
+[topology]
+kind = "cables"
+devices = [{ role = "host", names = ["east", "west"] }, { role = "switch", names = ["one", "two"] }]
+cables = [{ a = "east", b = "one" }, { a = "west", b = "two" }, { a = "one", b = "two", delay = "150us" }]
+"#;
+    let verdict = verdict(scenario, "src,dst,bytes,start_ns\neast,west,10000000,0\n", "");
+    let failed = assert_cause(&verdict, "early_timeouts");
+    assert_eq!(failed["causes"].as_array().unwrap().len(), 1, "{failed}");
+    assert!(evidence(&failed).contains("`nic.rto`"), "{failed}");
+}
+
 /// Three flows cross four links each way, which could carry them all at line rate. It always runs on
 /// the default hardware, because under `ideal` REPS avoids a slow link and meets the requirement.
 const THREE_FLOWS: &str = r#"profile = "none"
