@@ -77,7 +77,7 @@ pub mod tables {
         BackoffRow, CollectiveRow, DeliveryRow, DropCause, DropRow, FaultRow, IncastRow,
         LossTotalRow, MessageRow, MoveRow, NodeRow, Outcome, PathRow, PauseRow, PortPriorityRow,
         PortRow, QpTraceRow, QueueRow, Real, Row, SlowdownRow, TABLES, Tier, TransferRow, TrimRow,
-        WatchdogRow,
+        WatchdogRow, XoffRow,
     };
 }
 

@@ -35,6 +35,7 @@ mod shortest_paths;
 mod staggered_incasts;
 mod waits;
 mod words;
+mod xoffs;
 
 use std::collections::BTreeMap;
 

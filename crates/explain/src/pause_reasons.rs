@@ -3,8 +3,8 @@
 //! A switch pauses a link because what came in on it waits in one of the switch's queues. If that
 //! queue has itself been paused, it only passes the pause on. If not, it is the origin. Each pause
 //! is looked at halfway through, since what keeps a long one going need not be what set it off.
-//! If the origin had no queue yet when such a pause began, it is held to cause that pause only from
-//! halfway through.
+//! If the paused link had not fed the origin yet when such a pause began, the origin is held to cause
+//! that pause only from halfway through.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -16,6 +16,7 @@ use super::pauses::{Pause, PauseId, queue_of, word_of};
 use super::recorded_paths::LOOKBACK_NS;
 use super::row_source::{IndexedRows, RowSource};
 use super::run_index::{EgressQueue, PortKey, RunIndex, Span};
+use super::xoffs::Xoffs;
 
 /// A queue only passes pauses on if it was paused for one part in this many of the time that it
 /// takes to drain.
@@ -31,7 +32,7 @@ pub(super) enum PauseReason {
     Queue {
         node: u32,
         port: u16,
-        /// Whether that queue did not exist yet when the pause began.
+        /// Whether the paused link had not fed that queue yet when the pause began.
         is_taken_over: bool,
     },
     /// A host or a hung switch sent the pause.
@@ -48,9 +49,10 @@ pub(super) struct PauseReasons(ExternalVec<1>);
 impl PauseReasons {
     pub fn of(run_index: &RunIndex, row_source: &RowSource) -> Result<Self, Error> {
         let mut reasons = Self(run_index.pauses.words());
-        let all = run_index.pauses.ids();
+        let (all, xoffs) = (run_index.pauses.ids(), Xoffs::of(run_index.records)?);
         for first in all.clone().step_by(PAUSES_AT_ONCE) {
-            reasons.find(first..all.end.min(first + PAUSES_AT_ONCE), run_index, row_source)?;
+            let some = first..all.end.min(first + PAUSES_AT_ONCE);
+            reasons.find(some, run_index, &xoffs, row_source)?;
         }
         mark_cycles(&mut reasons, run_index);
         Ok(reasons)
@@ -88,6 +90,7 @@ impl PauseReasons {
         &mut self,
         ids: Range<PauseId>,
         run_index: &RunIndex,
+        xoffs: &Xoffs,
         row_source: &RowSource,
     ) -> Result<(), Error> {
         let times = ids.into_par_iter().filter_map(|id| {
@@ -103,7 +106,7 @@ impl PauseReasons {
         }
         for (span, ids) in chunks.into_values() {
             let found: Vec<_> = row_source.during(span, |indexed| {
-                let of_pause = |&id| reason(&run_index.pauses.get(id), run_index, indexed);
+                let of_pause = |&id| reason(&run_index.pauses.get(id), run_index, xoffs, indexed);
                 ids.par_iter().map(of_pause).collect()
             })?;
             for (id, reason) in ids.into_iter().zip(found) {
@@ -169,7 +172,12 @@ fn decisive_time(pause: &Pause, run_index: &RunIndex) -> Option<Span> {
     Some(halfway.with_lead(flight_ns + run_index.summary.pause_reaction_ns))
 }
 
-fn reason(pause: &Pause, run_index: &RunIndex, indexed: &IndexedRows) -> Option<PauseReason> {
+fn reason(
+    pause: &Pause,
+    run_index: &RunIndex,
+    xoffs: &Xoffs,
+    indexed: &IndexedRows,
+) -> Option<PauseReason> {
     let (port_key, priority) = pause.egress;
     let (link, when) = (run_index.link(port_key)?, decisive_time(pause, run_index)?);
     if link.port.peer_tier == Tier::Host || run_index.hang_of(link.port.peer, when).is_some() {
@@ -186,7 +194,9 @@ fn reason(pause: &Pause, run_index: &RunIndex, indexed: &IndexedRows) -> Option<
     Some(match longest.filter(|_| total_ns * PAUSED_ONE_PART_IN >= lately.length_ns()) {
         Some((behind, _)) => PauseReason::Pause(behind),
         None => {
-            let is_taken_over = !was_fed_at_start(pause, queue, depth, run_index, indexed);
+            let recorded = xoffs.had_fed(&link.row, priority, pause.span.from_ns, queue.1);
+            let is_taken_over = !recorded
+                .unwrap_or_else(|| seems_fed_at_start(pause, queue, depth, run_index, indexed));
             PauseReason::Queue { node: queue.0, port: queue.1, is_taken_over }
         }
     })
@@ -202,9 +212,10 @@ pub(super) fn lead_up(pause: &Pause, run_index: &RunIndex) -> Span {
     Span::at(pause.span.from_ns).with_lead(round_trip_ns + summary.pause_reaction_ns)
 }
 
-/// Whether the paused link was already feeding `queue` when the pause began. `depth` is that of the
-/// queue halfway through the pause, and is zero if the queue is too shallow for samples to tell.
-fn was_fed_at_start(
+/// Whether the paused link was already feeding `queue` when the pause began, in a run that did not
+/// record that. `depth` is that of the queue halfway through the pause, and is zero if the queue is too
+/// shallow for samples to tell.
+fn seems_fed_at_start(
     pause: &Pause,
     queue: PortKey,
     depth: u64,

@@ -47,7 +47,7 @@ pub(super) struct TreePosition {
     pub tree: u32,
     /// How many links the pauses had crossed, with this one.
     pub hops: NonZeroU16,
-    /// Whether the pause began before its origin had a queue, so that something else set it off.
+    /// Whether the pause began before its link fed its origin, so that something else set it off.
     is_taken_over: bool,
 }
 

@@ -85,6 +85,9 @@ pub enum Event {
     /// A watchdog that drops has discarded so many `packets` as they arrived on `port`. Each also has an
     /// [`Event::Dropped`]. This comes at the end of the run, before the port's totals.
     ArrivalsDiscarded { port: PortId, priority: Priority, packets: u64 },
+    /// A switch has decided to pause the peer of `port`, whose packets wait at these `egress` ports. Ports that
+    /// are far apart take several records. There are none if they are the same as at the PG's last XOFF.
+    XoffSent { port: PortId, priority: Priority, egress: PortGroup },
 }
 
 /// The totals of some acknowledged slices of one collective or send. On the network they share a QP.

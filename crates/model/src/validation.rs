@@ -209,6 +209,9 @@ impl Record {
                 Event::Trimmed(trims) => {
                     is_own(trims.port) && trims.from <= trims.until && trims.until <= self.at
                 }
+                Event::XoffSent { port, egress, .. } => {
+                    is_own(port) && egress.last_index() < topology.ports(self.node).len()
+                }
                 Event::Blocked { ingress, egress, .. } => is_own(ingress) && is_own(egress),
                 Event::Posted { dst, .. } => is_host(self.node) && is_host(dst),
                 Event::Held { since, .. } => since <= self.at,

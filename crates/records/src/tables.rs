@@ -174,6 +174,13 @@ impl PathRow {
     }
 }
 
+impl XoffRow {
+    /// Whether the paused link's packets waited at `port`.
+    pub fn has_port(&self, port: u16) -> bool {
+        is_among(port, self.port, self.more_ports)
+    }
+}
+
 fn ports_from(first: u16, mut more: u64) -> impl Iterator<Item = u16> {
     let next = move || {
         let bit = more.trailing_zeros();
@@ -394,6 +401,22 @@ tables! {
         from_ns: u64,
         /// When it ended.
         until_ns: u64,
+    }
+
+    /// A switch sent XOFF, and the paused link's packets were in other queues than at its last XOFF.
+    xoffs: LongTable<XoffRow> {
+        /// When.
+        at_ns: u64,
+        /// The switch.
+        node: u32,
+        /// The port whose peer it paused.
+        ingress_port: u16,
+        /// The priority that it paused.
+        priority: u8,
+        /// The port at which those packets waited, or the lowest of several.
+        port: u16,
+        /// The others, where bit 0 stands for the port after `port`.
+        more_ports: u64,
     }
 
     /// A sample of a queue's depth, written while it is above a floor and once more afterwards.

@@ -230,7 +230,7 @@ fn commands_answer_alike_on_both_forms_of_random_scenarios_with_faults() {
 fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
     let scenario = "schemes = ['hpcc']
         profile = 'none'
-        seed = 50
+        seed = 78
         servers = { count = 8, gpus = 2 }
         storage = { hosts = 6, attach = 'own-leaves' }
         topology = { kind = 'rail-optimised', rate = '100Gbps', servers_per_leaf = 4, spines = 2 }
@@ -258,4 +258,28 @@ fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
     assert!(changed.iter().any(|&(right, _)| right == "too_late"), "{changed:?}");
     assert!(changed.iter().all(|&(_, said)| said == "unknown"), "{changed:?}");
     assert!(changed.len() < whole.len() / 4, "{changed:?}");
+}
+
+#[test]
+fn an_incast_is_not_excused_by_a_pause_that_its_queue_only_took_over() {
+    let scenario = "schemes = ['dcqcn']
+        seed = 167
+        servers = { count = 8, gpus = 2 }
+        storage = { hosts = 6, attach = 'own-leaves' }
+        topology = { kind = 'rail-optimised', rate = '100Gbps', servers_per_leaf = 4, spines = 2 }
+        records.queue_floor = '4kB'
+        nic = { rto = '300us', qps = 3 }
+        switch = { xoff = '15kB' }
+        reads = [
+            { servers = 'storage', clients = '0-2', count = 8, within = '2ms', bytes = '256KiB' },
+            { servers = 'storage', clients = '0-2', count = 12, within = '2ms', bytes = '1KiB', tag = 'small' },
+        ]
+        training = [{ ranks = '0-15', bytes = '1024KiB', iterations = 15 }]";
+    let [whole, condensed] = ["", "--set records.max_slice_rows=20000"].map(|flags| {
+        let incasts = Form::of(scenario, flags).json["verdict"]["incasts"].take();
+        let answer = |it: &serde_json::Value| (it["start_ns"].clone(), it["answer"].clone());
+        Vec::from_iter(incasts.as_array().unwrap().iter().map(answer))
+    });
+    assert!(whole.contains(&(1_344_018.into(), "too_late".into())), "{whole:?}");
+    assert_eq!(whole, condensed);
 }

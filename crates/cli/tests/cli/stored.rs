@@ -3,7 +3,8 @@
 //! Each archive in `stored/` was made with the commit that it is named after, from a 4-to-1 read of
 //! 64 KiB on a star of 5 hosts. It has a comparison `o`, without its page, into which DCQCN was run with
 //! `read_p99` under 8 ms, and then HPCC with that under 10 µs. `hpcc-messages.csv` is what that commit
-//! exported. Never make them again with a later build.
+//! exported. That of 8e71031c also has `starter` under the fluid engine and under the sampled engine.
+//! Never make them again with a later build.
 
 use std::fs;
 use std::process::Command;
@@ -11,7 +12,7 @@ use std::process::Command;
 use crate::harness::{INCAST, TestDir};
 use crate::site::Site;
 
-const COMMITS: [&str; 3] = ["9a084fb", "95afe40e", "578639dc"];
+const COMMITS: [&str; 4] = ["9a084fb", "95afe40e", "578639dc", "8e71031c"];
 
 fn unpacked(commit: &str) -> TestDir {
     let test_dir = TestDir::new();
@@ -24,12 +25,26 @@ fn unpacked(commit: &str) -> TestDir {
 
 #[test]
 fn the_runs_of_each_release_are_checked_explained_and_judged_by_their_latest_requirements() {
-    for (commit, read_p99) in COMMITS.into_iter().zip(["23.7 µs", "25.8 µs", "25.8 µs"]) {
+    for (commit, read_p99) in COMMITS.into_iter().zip(["23.7 µs", "25.8 µs", "25.8 µs", "25.8 µs"])
+    {
         let test_dir = unpacked(commit);
         test_dir.call("check o").exits(0).prints("2 kept every promise");
         test_dir.call("explain o").exits(0);
         test_dir.call("report o").exits(0).prints("No scheme meets").prints(read_p99);
     }
+}
+
+#[test]
+fn stored_estimates_are_checked_explained_and_judged() {
+    let test_dir = unpacked("8e71031c");
+    for engine in ["fluid", "sampled"] {
+        test_dir.call(&format!("check {engine}")).exits(0);
+        test_dir.call(&format!("explain {engine}")).exits(0);
+        test_dir.call(&format!("report {engine}")).exits(0).prints(&format!("{engine} engine"));
+        let stored = test_dir.run_folder(engine, "dcqcn", 1).export("messages --stored");
+        assert_eq!(stored.lines().count(), 848);
+    }
+    test_dir.call("report sampled").exits(0).prints("1.22 ms");
 }
 
 #[test]

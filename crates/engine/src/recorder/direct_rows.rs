@@ -5,7 +5,7 @@ use fabric_model::record::{Event, Record};
 use fabric_model::{Experiment, Fabric};
 use fabric_records::{
     BackoffRow, DeliveryRow, Error, IncastRow, OperationRow, PathRow, QpTraceRow, QueueRow, Real,
-    Row, RunWriter,
+    Row, RunWriter, XoffRow,
 };
 use rayon::prelude::*;
 
@@ -20,6 +20,7 @@ struct Rows {
     backoffs: Vec<BackoffRow>,
     incast: Vec<IncastRow>,
     paths: Vec<PathRow>,
+    xoffs: Vec<XoffRow>,
     qp_trace: Vec<QpTraceRow>,
     operations: Vec<OperationRow>,
 }
@@ -34,6 +35,7 @@ impl Rows {
                 Event::BackedOff { .. } => rows.backoffs.extend(backoff(record, fabric)),
                 Event::Metered { .. } => rows.incast.extend(incast(record)),
                 Event::PathUsed(_) => rows.paths.extend(path(record, fabric)),
+                Event::XoffSent { .. } => rows.xoffs.extend(xoff(record)),
                 Event::QpTraced { .. } => {
                     rows.qp_trace.extend(qp_trace(record, fabric).unwrap_or_default());
                 }
@@ -69,6 +71,7 @@ pub(super) fn write(
         task(pieces, |it| &mut it.backoffs, writer),
         task(pieces, |it| &mut it.incast, writer),
         task(pieces, |it| &mut it.paths, writer),
+        task(pieces, |it| &mut it.xoffs, writer),
         task(pieces, |it| &mut it.qp_trace, writer),
         task(pieces, |it| &mut it.operations, writer),
     ];
@@ -106,6 +109,18 @@ fn path(Record { node, event, .. }: &Record, fabric: &Fabric) -> Option<PathRow>
         port: used.egress.first.number(),
         more_ports: used.egress.more,
         bytes: used.bytes.0,
+    })
+}
+
+fn xoff(Record { at, node, event }: &Record) -> Option<XoffRow> {
+    let &Event::XoffSent { port, priority, egress } = event else { return None };
+    Some(XoffRow {
+        at_ns: at.as_nanos(),
+        node: node.0,
+        ingress_port: port.number(),
+        priority: priority.into(),
+        port: egress.first.number(),
+        more_ports: egress.more,
     })
 }
 

@@ -84,6 +84,7 @@ impl Totals<'_> {
             | Event::BackedOff { .. }
             | Event::QueueSampled { .. }
             | Event::PathUsed(_)
+            | Event::XoffSent { .. }
             | Event::QpTraced { .. }
             | Event::Metered { .. } => Ok(()),
             Event::Dropped { port, priority, src, dst, cause } => {

@@ -29,6 +29,7 @@ mod trimming;
 mod urgent;
 mod wake_timers;
 mod watchdog;
+mod xoff_log;
 
 use std::collections::BTreeSet;
 use std::hint::cold_path;
@@ -72,6 +73,7 @@ pub(crate) struct Switch {
     /// Present only if the run records its paths.
     path_log: Option<Box<PathLog>>,
     random: Random,
+    xoff_log: xoff_log::XoffLog,
     wakes: WakeTimers,
     pfc_timers: TimerQueue<PfcTimer>,
     changes: TimerQueue<FaultEvent>,
@@ -113,6 +115,7 @@ impl Switch {
             queues: Queues::new(attachments.len()),
             queue_monitor: QueueMonitor::new(attachments.len()),
             path_log: PathLog::new(fabric, id),
+            xoff_log: xoff_log::XoffLog::default(),
             random,
             wakes: WakeTimers::new(),
             pfc_timers: TimerQueue::default(),
@@ -211,7 +214,7 @@ impl Switch {
                 || (!is_admitted && self.buffer.must_pause_after_drop(pg)))
         {
             cold_path();
-            self.ports[ingress.index()].set_pausing(priority, true);
+            self.pause(pg, cx);
             if self.buffer.shares_port_headroom(pg) {
                 self.pause_all_beyond_allowance(ingress, cx);
             }

@@ -11,10 +11,10 @@ use crate::ids::PortId;
 impl Switch {
     /// Pauses every lossless priority of `port`, if it has exceeded its allowance.
     #[cold]
-    pub(super) fn pause_all_beyond_allowance(&mut self, port: PortId, cx: &Context<'_>) {
+    pub(super) fn pause_all_beyond_allowance(&mut self, port: PortId, cx: &mut Context<'_>) {
         let lossless = cx.fabric.settings.priorities.lossless;
         if self.buffer.exceeds_allowance(port, lossless) {
-            lossless.iter().for_each(|it| self.ports[port.index()].set_pausing(it, true));
+            lossless.iter().for_each(|it| self.pause((port, it), cx));
         }
     }
 

@@ -9,7 +9,8 @@
 //! | 9a084fb | Also latencies, the watchdog's action, and more tables |
 //!
 //! This module says what stands in for a missing table or column. A field that a summary lacks takes its
-//! default, which [`Summary`] documents. `crates/cli/tests/cli/stored` has a folder from each commit.
+//! default, which [`Summary`] documents. `crates/cli/tests/cli/stored` has a folder from each of
+//! these commits, and from 8e71031c.
 
 pub(crate) mod columns;
 
@@ -17,7 +18,7 @@ use serde::Deserialize;
 
 use crate::{
     CollectiveRow, Load, LoadKind, LossTotalRow, MoveRow, OperationRow, PathRow, PortPriorityRow,
-    QpTraceRow, Row, SlowdownRow, Summary, TransferRow, TrimRow,
+    QpTraceRow, Row, SlowdownRow, Summary, TransferRow, TrimRow, XoffRow,
 };
 
 /// The format that this version writes. Raise it when a reader of the present one would misread a
@@ -48,6 +49,7 @@ pub(crate) fn may_lack_table(table: &str, summary: &Summary) -> bool {
         || (table == TrimRow::TABLE && summary.trimmed_packets == 0)
         || (table == OperationRow::TABLE && !summary.loads.iter().any(is_job));
     would_be_empty
+        || table == XoffRow::TABLE
         || [PortPriorityRow::TABLE, QpTraceRow::TABLE, MoveRow::TABLE, LossTotalRow::TABLE]
             .contains(&table)
 }
