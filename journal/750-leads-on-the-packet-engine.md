@@ -47,7 +47,7 @@ Our first guess was that only the manual was wrong, since the lead's own case gi
 | Limit | Outcome |
 |---|---|
 | K19, estimates of memory | Sampled `llama-70b` now takes 1,416 MB on one thread, for an estimate of 1.4 GB. It was not run on all cores. Packed `planes-131k` takes 4.1 GB for an estimate of 22 GB, so [the wrong refusal is open](bugs/sprayed-run-that-fits-is-refused-for-memory.md). No fix was tried |
-| K20, memory that grows | A failed job of 3.5 million messages took 918 MB for an estimate of 1.2 GB. One of 71 million had 104 MB when it was stopped after 60 CPU-seconds. But a report takes 121 MB for 0.23 million pauses and 435 MB for 2.3 million, and [can abort](../known-issues/packets/report-on-many-pauses-aborts-for-memory/README.md). No fix was tried. The growth of `watchdog` and of checkpoints was not measured |
+| K20, memory that grows | A failed job of 3.5 million messages took 918 MB for an estimate of 1.2 GB. One of 71 million had 104 MB when it was stopped after 60 CPU-seconds. But a report takes 121 MB for 0.23 million pauses and 435 MB for 2.3 million, and [can abort](980-pause-trees-in-bounded-memory.md). No fix was tried. The growth of `watchdog` and of checkpoints was not measured |
 | K35, disagreements with hardware and with uet-htsim | Open, and no fix was tried. In cases 14 and 15 the measured NICs send CNPs without marks, by a rule that we do not know, so a fix would be a constant fitted to one group's figures. docs/validation.md gives each miss |
 | K36, idle leaves change the paths | They act as another seed, since a switch's hash follows its id, and we found no bias. Over 40 seeds, an all-to-all among 4 leaves took 339.3 ± 0.1 µs under REPS, and 339.4 ± 0.1 µs beside 3 idle leaves. With one path for each QP it took 414 ± 6 and 428 ± 7 µs. Those are standard errors |
 

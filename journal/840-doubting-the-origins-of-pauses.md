@@ -1,6 +1,6 @@
 # Doubting the origins of pauses in a condensed run
 
-**Problem.** A condensed run can call a late incast `already_paused`. This is **not fixed**.
+**Problem.** A condensed run can call a late incast `already_paused`. This try failed, and [a later one](981-recording-what-set-a-pause-off.md) fixed it.
 
 **Cause.** In the known issue's run, the pause from 1,340,694 to 1,346,978 ns has the same origin in both forms. With every row, the paused link did not feed that queue when the pause began, so the queue took the pause over. When condensed, a transfer that was between two slices makes `was_fed_at_start` true, and the queue is held to have caused the whole pause.
 

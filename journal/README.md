@@ -277,3 +277,12 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The cut that costs sixteen timeouts](810-the-cut-that-costs-sixteen-timeouts.md)
 - [Two unfinished fixes of the live fabric](830-two-unfinished-fixes-of-the-live-fabric.md)
 - [Doubting the origins of pauses in a condensed run](840-doubting-the-origins-of-pauses.md)
+- [NSCC between links of different rates](910-nscc-between-links-of-different-rates.md)
+- [A NAK for each overtaken packet](911-a-nak-for-each-overtaken-packet.md)
+- [Two messages that were faster than their ideal time](912-two-messages-faster-than-ideal.md)
+- [The tuner on two servers, and a latency for each protocol](920-the-tuner-and-a-latency-for-each-protocol.md)
+- [Steps under telemetry](960-steps-under-telemetry.md)
+- [The wait of feedback in a queue](961-the-wait-of-feedback.md)
+- [Expected failures of the estimates](962-expected-failures-of-the-estimates.md)
+- [Pause trees in bounded memory](980-pause-trees-in-bounded-memory.md)
+- [Recording what set a pause off](981-recording-what-set-a-pause-off.md)

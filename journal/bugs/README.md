@@ -959,3 +959,20 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`--survive link` failed a load that never leaves its leaf](survive-link-fails-a-load-that-never-leaves-its-leaf.md)
 - [A sweep did not count certain misses against their limit](sweep-does-not-count-certain-misses-against-their-limit.md)
 - [An unknown run stopped a fetch while a server was down](unknown-run-stops-a-fetch-while-a-server-is-down.md)
+- [`bus_bandwidth` passed a job that stalled for seconds](bus-bandwidth-passes-a-job-that-stalled.md)
+- [`calibrate` called a latency undetermined because the scenario's was too small](calibrate-cannot-fit-a-latency-from-zero.md)
+- [`calibrate` left a fit of two servers far off](calibrate-stays-far-off-on-two-servers.md)
+- [`calibrate` took a full send queue for a slow NIC](calibrate-takes-a-full-send-queue-for-a-slow-nic.md)
+- [The dropping watchdog let a stormed port's traffic in](dropping-watchdog-lets-a-stormed-ports-traffic-in.md)
+- [Estimates surely failed a small collective after an incast](estimates-surely-fail-a-collective-after-an-incast.md)
+- [Estimates surely passed a job under HPCC](estimates-surely-pass-a-job-under-hpcc.md)
+- [A fetch relabelled runs of fixed seeds as automatic](fetch-relabels-fixed-seeds-as-automatic.md)
+- [The import read five of NCCL's numbers as only older versions do](import-cuts-a-retry-count-that-nccl-now-ignores.md)
+- [The import left out NCCL's current names for its limits on channels](import-leaves-out-nccls-current-names-for-channels.md)
+- [`nscc` adapted quickly to delay alone where switches trim](nscc-adapts-to-delay-where-switches-trim.md)
+- [`nscc` favoured senders with faster links](nscc-favours-senders-with-faster-links.md)
+- [A comparison of designs that began no run removed the earlier verdict](refused-comparison-of-designs-removes-the-earlier-verdict.md)
+- [A report called a run interrupted while it was running](report-calls-a-running-run-interrupted.md)
+- [Under `credit`, a sampled run waited for a timeout after a short isolation](sampled-credit-waits-for-a-timeout-after-a-short-isolation.md)
+- [`--survive link` passed an answer that another cut failed](survive-link-passes-an-answer-that-another-cut-fails.md)
+- [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
