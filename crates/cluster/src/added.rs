@@ -1,7 +1,7 @@
 //! The notes in a server's file of the servers that were added after it.
 //!
-//! The list of servers is in the stores. If the first servers all come back with empty disks, only
-//! their files can tell them from a new cluster. So each file names the later servers, which a server
+//! The list of servers is in the stores. If the first servers all come back with old disks, only
+//! their files can tell them that the cluster has grown. So each file names the later servers, which a server
 //! then asks for the list before it counts majorities by an earlier one.
 
 use std::fs;

@@ -8,7 +8,7 @@
 //!
 //! | Part | Holds |
 //! |---|---|
-//! | [`setup`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
+//! | [`setup`], [`first_start`], [`local`], [`slurm`] | making a cluster's files, and starting its processes |
 //! | `members`, `votes`, `added`, [`resize`] | the list of servers, and changing it |
 //! | `placement` | which servers hold a file, without I/O |
 //! | `run` | the rules of a run's attempts, without I/O |
@@ -32,6 +32,7 @@ mod earlier;
 mod endorsement;
 mod error;
 mod etcd;
+pub mod first_start;
 #[doc(hidden)]
 pub mod fuzzing;
 mod gang;

@@ -22,7 +22,7 @@ use crate::process::{own_command, single_threaded_runtime};
 use crate::server_client::ServerClient;
 use crate::setup::{DEFAULT_COPIES, DEFAULT_PORT, Setup, cluster_file, server_file, servers_in};
 use crate::slurm::{Array, Task};
-use crate::{Client, ClusterFile, ServerFile};
+use crate::{Client, ClusterFile, ServerFile, first_start};
 
 /// Generous, since a thousand workers may be starting on a busy machine.
 const TIME_TO_START: Duration = Duration::from_secs(120);
@@ -221,6 +221,11 @@ impl Folder {
         {
             let problem = format!("{} has a cluster of another shape", self.0.display());
             return Err(Kind::Invalid.because(problem));
+        }
+        // The servers take no copy of the permit, and this folder may have been copied before they ever ran.
+        let has_run = servers.iter().any(|&index| self.0.join(server_name(index)).exists());
+        if first_start::has_permit(&self.0) && !has_run {
+            first_start::write_permit(&self.0, &first)?;
         }
         Ok(first)
     }

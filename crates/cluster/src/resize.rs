@@ -15,7 +15,7 @@ use crate::error::{At, Kind, Result};
 use crate::members::{Addresses, Change, Members, server_name};
 use crate::server_client::ServerClient;
 use crate::setup::{certify, cluster_file, server_file, servers_in, staged_toml};
-use crate::{ClusterFile, Remote, ServerFile, added, machine};
+use crate::{ClusterFile, Remote, ServerFile, added, first_start, machine};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Copying a large store may take hours, but the cluster answers all the while.
@@ -35,6 +35,8 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
     let (remote, _lock) = (Remote::open(dir)?, lock(dir)?);
     let known = servers_in(dir)?;
     let status = remote.call(&GetStatus {})?;
+    // The cluster may have been begun from a copy of this folder.
+    first_start::remove_permit(dir)?;
     let members = latest(&remote, dir, remote.call(&ShareMembers { known: None })?)?;
     let last = members.servers.keys().chain(&members.removed).chain(&known).max();
     let index = last.map_or(0, |last| last + 1);

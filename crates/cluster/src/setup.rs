@@ -13,6 +13,7 @@ use uuid::Uuid;
 pub use crate::config::KeyPair;
 use crate::config::{ClusterFile, EtcdSettings, MAX_NUMBER, ServerFile};
 use crate::error::{At, Kind, Result};
+use crate::first_start;
 pub use crate::members::DEFAULT_COPIES;
 use crate::members::{MAX_SERVERS, server_name};
 
@@ -65,7 +66,8 @@ pub(crate) fn servers_in(dir: &Path) -> Result<Vec<usize>> {
 }
 
 impl Setup {
-    /// Writes `cluster.toml` and a `server-<n>.toml` for each server. It overwrites no file.
+    /// Writes `cluster.toml` and a `server-<n>.toml` for each server, and the permit for their
+    /// [first start](first_start). It overwrites no cluster's file.
     pub fn write(&self, dir: &Path) -> Result<()> {
         if cluster_file(dir).exists() {
             return Err(Kind::Invalid.because(format!("{} has a cluster already", dir.display())));
@@ -83,6 +85,7 @@ impl Setup {
         std::fs::DirBuilder::new().recursive(true).mode(0o700).create(dir).at(dir)?;
         fabric_durable::sync_name(dir).at(dir)?;
         servers.iter().try_for_each(|file| write_toml(&server_file(dir, file.index()), file))?;
+        first_start::write_permit(dir, &servers[0])?;
         write_toml(&cluster_file(dir), &servers[0].cluster)
     }
 

@@ -149,6 +149,7 @@ calls! {
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
     "peer/unsound" ListUnsound => std::collections::BTreeSet<crate::Hash>, SHORT_DEADLINE;
     "peer/members" ShareMembers => crate::members::Members, Duration::from_secs(2);
+    "servers/init" Init => (), SHORT_DEADLINE;
     "servers/change" ChangeMembers => crate::members::Members, SHORT_DEADLINE;
     "peer/status" GetPeerStatus => PeerStatus, Duration::from_secs(1);
 }

@@ -60,6 +60,10 @@ pub(crate) struct ShareMembers {
     pub known: Option<Members>,
 }
 
+/// Tells a server that its cluster is new, so that it may begin with an empty folder.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Init {}
+
 /// Adds a server, or begins to remove one. The answer is the list after that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChangeMembers(pub Change);

@@ -88,13 +88,16 @@ impl Version {
     }
 }
 
+/// Whether the folder has an earlier version's member, set aside or not.
+pub(crate) fn has_ledger(dir: &Path) -> bool {
+    dir.join("etcd/earlier").exists()
+        || !dir.join(LEDGER_VERSION_FILE).exists() && dir.join("etcd/data/member/wal").exists()
+}
+
 /// Moves an earlier version's member out of the way of the next one, and returns where it is.
 pub(crate) fn set_ledger_aside(dir: &Path) -> Result<Option<PathBuf>> {
     let (data, aside) = (dir.join("etcd/data"), dir.join("etcd/earlier"));
-    if !dir.join(LEDGER_VERSION_FILE).exists()
-        && data.join("member/wal").exists()
-        && !aside.exists()
-    {
+    if has_ledger(dir) && !aside.exists() {
         fabric_durable::rename(&data, &aside).at(&data)?;
     }
     Ok(aside.exists().then_some(aside))

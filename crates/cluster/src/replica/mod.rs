@@ -183,6 +183,7 @@ impl Replica {
             has_pending_change,
             awaited,
             high_water_mark,
+            is_blank: self.own.is_blank,
             ..own
         };
         *self = Self::open(self.index, self.own.servers.clone(), own, records);
@@ -196,6 +197,7 @@ impl Replica {
         self.catalog.boots.heard.retain(|server, _| servers.contains(server));
         self.own.awaited.retain(|server| !servers.contains(server));
         self.own.servers = servers;
+        self.own.is_blank = false;
         self.own.has_pending_change = false;
         self.own.may_lack_earlier_records = !has_grown;
         self.round += 1;
@@ -233,6 +235,12 @@ impl Replica {
     /// Notes that, of the servers which its list lacks, only these have yet to answer.
     pub fn await_only(&mut self, servers: Vec<usize>) {
         self.own.awaited = servers;
+        self.try_to_catch_up();
+    }
+
+    /// Notes that the cluster is new, so that blank stores lack nothing.
+    pub fn begin(&mut self) {
+        self.own.is_blank = false;
         self.try_to_catch_up();
     }
 
@@ -598,6 +606,7 @@ impl Replica {
         let copied = BTreeMap::from_iter(copied.chain([(self.index, &self.own)]));
         let has_survivor = copied.values().any(|it| it.disk == Disk::LastSurvivor);
         self.own.is_caught_up = standing::obstacle(copied, &self.own).is_none();
+        self.own.is_blank &= !self.own.is_caught_up;
         self.is_rescued = has_survivor && self.own.is_caught_up;
     }
 

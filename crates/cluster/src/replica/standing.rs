@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 
 use crate::api::RequestId;
+use crate::first_start::ALL_EMPTY;
 use crate::members::server_name;
 use crate::revocation::Serial;
 
@@ -45,6 +46,9 @@ pub(crate) struct Standing {
     #[serde(skip)]
     pub awaited: Vec<usize>,
     pub disk: Disk,
+    /// Nothing in its folder shows that the cluster has ever begun, and nobody has told it to begin.
+    #[serde(default)]
+    pub is_blank: bool,
     pub is_caught_up: bool,
     /// Its store may have results of an earlier version, which no record names yet.
     pub has_unrecorded_results: bool,
@@ -82,6 +86,7 @@ impl Standing {
             may_lack_earlier_records: false,
             awaited: Vec::new(),
             disk,
+            is_blank: false,
             is_caught_up: false,
             has_unrecorded_results: true,
             high_water_mark: 0,
@@ -100,7 +105,7 @@ pub(crate) fn majority(servers: usize) -> usize {
 /// Each confirmed record is in most stores. So it is in one of any majority whose disks are known
 /// to be whole. Half of an even number will do, except around a change of the list, when a record may
 /// be in most stores of another list. Failing that, it is in one of all the stores, unless most of
-/// them have lost it.
+/// them have lost it. Stores that are all blank cannot tell whether they have.
 pub(super) fn obstacle(mut heard: BTreeMap<usize, &Standing>, own: &Standing) -> Option<String> {
     let indices = &own.servers;
     heard.retain(|_, it| it.servers == *indices);
@@ -138,6 +143,11 @@ pub(super) fn obstacle(mut heard: BTreeMap<usize, &Standing>, own: &Standing) ->
             "the disks of {} are old or empty, so confirmed results may be missing. Put the good \
              disks back, or see --last-survivor in docs/cluster.md",
             names(&old)
+        ))
+    } else if heard.values().all(|it| it.is_blank) {
+        Some(format!(
+            "{ALL_EMPTY}. If the cluster is new, run `fabric-bench cluster init`. Otherwise the \
+             disks must be put back, or the servers that were added must answer"
         ))
     } else {
         None

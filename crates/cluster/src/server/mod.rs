@@ -143,7 +143,7 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     if file.runs_etcd() {
         etcd_version()?;
     }
-    let Some(members) = membership::starting_members(&file, &dir, &listener)? else {
+    let Some(members) = membership::starting_members(&file, path, &dir, &listener)? else {
         return Ok(());
     };
     let server = &Arc::new(Server::new(file, path, members, &dir, disk)?);
@@ -226,6 +226,7 @@ impl Server {
                 file.index(),
                 &members,
                 awaited,
+                membership::is_blank(dir),
                 &store,
                 &machine,
                 disk,

@@ -86,6 +86,7 @@ impl Replication {
         index: usize,
         members: &Members,
         awaited: Vec<usize>,
+        is_blank: bool,
         store: &Store,
         machine: &str,
         disk: Disk,
@@ -96,7 +97,8 @@ impl Replication {
         let disk = if disk == Disk::Trusted { disk } else { Disk::Unverified };
         let Contents { records, unreadable } = store.records.read_all()?;
         let own = Standing::new(new_boot(), &identity(), machine, disk, memory);
-        let own = Standing { high_water_mark: latest(&unreadable), awaited, ..own };
+        let is_blank = is_blank && records.is_empty() && unreadable.is_empty();
+        let own = Standing { high_water_mark: latest(&unreadable), awaited, is_blank, ..own };
         let mut replica = Replica::open(index, members.indices(), own, records);
         replica.assume_machines(&members.joined_on);
         Ok(Self {

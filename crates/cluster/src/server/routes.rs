@@ -80,6 +80,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::get_upheld_list)
         .answer(Server::object_to_list)
         .answer(Server::share_members)
+        .answer(Server::init)
         .answer(Server::take_over_certificates)
         .answer(|server, _: ListUnsound| async move { Ok(server.unsound().clone()) })
         .answer(Server::find_earlier_results)

@@ -40,6 +40,18 @@ pub enum Command {
     },
     /// Make the token, certificates and settings for a cluster of several machines
     Setup(setup::Args),
+    /// Begin a new cluster, once its servers have been started on their machines
+    Init {
+        /// The folder that `cluster setup` wrote
+        #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
+        dir: PathBuf,
+        /// Begin with empty folders although the cluster has run before. Only if every disk is lost for good
+        // Off by default, because servers with empty folders would deny the results that absent disks
+        // hold. Use it if there are no such disks. It has no gain to measure. See
+        // journal/940-a-first-start-is-an-act-of-its-own.md.
+        #[arg(long)]
+        force: bool,
+    },
     /// Make the settings of one more server, which joins the running cluster when it starts
     AddServer {
         /// The name or address of its machine
@@ -177,6 +189,7 @@ pub fn cluster(command: Command) -> Outcome {
         Command::Up(args) => return up(&args),
         Command::Status(args) => return status::status(&args),
         Command::Setup(args) => return setup::setup(args),
+        Command::Init { dir, force } => return setup::init(&dir, force),
         Command::AddServer { host, dir } => return setup::add_server(&dir, &host),
         Command::RemoveServer { name, dir } => return setup::remove_server(&dir, &name),
         Command::Down { dir } => {

@@ -1,4 +1,4 @@
-//! `fabric-bench cluster setup`, `add-server` and `remove-server`.
+//! `fabric-bench cluster setup`, `init`, `add-server` and `remove-server`.
 
 use std::path::{Path, PathBuf};
 
@@ -67,9 +67,17 @@ pub fn setup(args: Args) -> Outcome {
         let command = format!("fabric-bench cluster server server-{number}.toml --dir DATA");
         print_line(format_args!("On {host}:\n    {command}"))?;
     }
+    let init = format!("fabric-bench cluster init --dir {}", args.dir.display());
+    print_line(format_args!("Here, once they have been started:\n    {init}"))?;
     print_line("On each worker:\n    fabric-bench cluster worker --cluster cluster.toml")?;
     let file = cluster_file(&args.dir);
     print_line(format_args!("Then:\n    fabric-bench cluster status --cluster {}", file.display()))
+}
+
+pub fn init(dir: &Path, is_forced: bool) -> Outcome {
+    super::print_client_warnings();
+    fabric_cluster::first_start::init(dir, is_forced)?;
+    print_line("The cluster is up.")
 }
 
 pub fn add_server(dir: &Path, host: &str) -> Outcome {

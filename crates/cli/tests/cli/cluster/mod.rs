@@ -3,6 +3,7 @@
 mod deletions;
 mod earlier;
 mod faults;
+mod first_start;
 mod folders;
 mod histories;
 mod late;

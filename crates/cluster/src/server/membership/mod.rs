@@ -33,7 +33,7 @@ use crate::replica::majority;
 use crate::revocation::Serial;
 use crate::server_client::ServerClient;
 use crate::{ClusterFile, ServerFile};
-pub(super) use start::starting_members;
+pub(super) use start::{is_blank, starting_members};
 use stored::Stored;
 
 const SHARE_EVERY: Duration = Duration::from_millis(500);
@@ -104,7 +104,7 @@ impl Membership {
         silent.iter().filter(|it| needs_all || it.has_joined).map(|it| it.number - 1).collect()
     }
 
-    /// Whether a server that hears of a later list may have taken itself for part of a new cluster.
+    /// Whether a server that hears of a later list may have begun with old disks, or as a new cluster.
     fn may_have_founded_again(&self) -> bool {
         self.began_empty
             && self.list.borrow().members.version == 0

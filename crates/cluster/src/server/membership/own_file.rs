@@ -10,7 +10,7 @@ use crate::server::Server;
 use crate::{ServerFile, added};
 
 impl Server {
-    /// The first servers would found a new cluster if they all lost their disks, unless their files name
+    /// The first servers would go on alone if they all came back with old disks, unless their files name
     /// a later server. So they do not cease to be a majority before that is so.
     pub(super) async fn object_for_own_file(
         self: Arc<Self>,

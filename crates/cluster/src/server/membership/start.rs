@@ -1,29 +1,49 @@
-//! The list with which a server starts, and how a new server joins.
+//! The list with which a server starts, how a new cluster begins, and how a new server joins.
 
 use std::future::ready;
 use std::net::TcpListener;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use axum::routing::post;
 use axum::{Json, Router};
 use tokio::sync::watch;
 
-use super::Stored;
-use crate::api::{Call, ChangeMembers, ShareMembers};
+use super::stored::{LIST, Stored};
+use crate::api::{Call, ChangeMembers, Init, ShareMembers};
 use crate::error::{Kind, Result};
 use crate::listener::HttpListener;
 use crate::members::{Change, Members};
 use crate::process::{shutdown_signal, single_threaded_runtime};
+use crate::server::Server;
 use crate::server_client::ServerClient;
-use crate::{Client, ServerFile};
+use crate::{Client, ServerFile, earlier, first_start, store};
 
 const SAY_WHY_EVERY: Duration = Duration::from_secs(10);
 
-/// The list with which the server in `dir` starts. One that is being added asks the cluster for it,
+/// Whether nothing in the server's folder, its records aside, shows that it has been part of a cluster.
+pub(in crate::server) fn is_blank(dir: &Path) -> bool {
+    !dir.join(LIST).exists() && !store::has_files(&dir.join("store")) && !earlier::has_ledger(dir)
+}
+
+impl Server {
+    /// Changes nothing on a server that has begun.
+    pub(in crate::server) async fn init(self: Arc<Self>, _: Init) -> Result<()> {
+        if self.replica().standing().is_blank {
+            let list = self.list();
+            self.change_stored(move |stored| stored.keep_list(&list.members)).await?;
+            self.replica().begin();
+        }
+        Ok(())
+    }
+}
+
+/// The list with which the server in `dir` starts, whose `file` is at `path`. One that is being added asks the cluster for it,
 /// for as long as that takes. It returns `None` if the server is told to stop meanwhile.
 pub(in crate::server) fn starting_members(
     file: &ServerFile,
+    path: &Path,
     dir: &Path,
     listener: &TcpListener,
 ) -> Result<Option<Members>> {
@@ -36,7 +56,10 @@ pub(in crate::server) fn starting_members(
             stored.keep_list(&members).map(|()| members)?
         }
     };
-    members.check_has(file).map(|()| Some(members))
+    members.check_has(file)?;
+    let begin = || if is_blank(dir) { stored.keep_list(&members) } else { Ok(()) };
+    first_start::use_permit(path, file, begin)?;
+    Ok(Some(members))
 }
 
 fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {

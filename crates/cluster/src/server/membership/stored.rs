@@ -13,7 +13,7 @@ use crate::error::{At, Result};
 use crate::members::{DEFAULT_COPIES, Members};
 use crate::votes::Votes;
 
-const LIST: &str = "store/members.json";
+pub(super) const LIST: &str = "store/members.json";
 const VOTES: &str = "store/votes.json";
 const GONE_ON: &str = "store/gone-on.json";
 

@@ -239,6 +239,7 @@ fn the_server_that_is_named_is_removed_after_a_backup_has_brought_another_back()
     fs::remove_dir_all(cluster.test_dir.path("c")).unwrap();
     cluster.copy("backup", "c");
     let mut servers = cluster.start_servers(1..=4);
+    cluster.test_dir.call("cluster init --dir c").exits(0);
     cluster.wait_until_up_to_date(4);
     cluster.remove_server(2).exits(0);
     servers.remove(&2).unwrap().wait().exits(2);
@@ -279,9 +280,30 @@ fn a_first_server_is_not_outnumbered_before_its_file_names_an_added_server() {
 }
 
 #[test]
+fn an_empty_first_server_with_its_first_file_waits_for_the_added_ones() {
+    let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
+    let first_file = fs::read(cluster.test_dir.path("c/server-1.toml")).unwrap();
+    cluster.add_server();
+    cluster.add_server();
+    let added = cluster.start_servers(2..=3);
+    cluster.wait_until_up_to_date(3);
+    let runs = cluster.save_runs(1, 1);
+    added.values().for_each(|it| signal(it.child.id(), Signal::STOP));
+    cluster.lose(1);
+
+    cluster.test_dir.write("c/server-1.toml", first_file);
+    let _first = cluster.start_server("server-1");
+    cluster.wait_until_it_says(0, "every server's folder is empty");
+    added.values().for_each(|it| signal(it.child.id(), Signal::CONT));
+    assert_eq!(wait_for("its answer", || cluster.runs_at(0)).len(), runs.len());
+}
+
+#[test]
 fn a_first_server_that_has_begun_a_new_cluster_catches_up_once_it_hears_of_the_added_ones() {
     let cluster = Cluster::new("--servers 1 --workers 0 --as-separate-machines");
     cluster.copy("c/server-1.toml", "stale.toml");
+    fs::create_dir(cluster.test_dir.path("stale")).unwrap();
+    cluster.copy("c/cluster.toml", "stale");
     cluster.add_server();
     cluster.add_server();
     let mut added = cluster.start_servers(2..=3);
@@ -291,8 +313,8 @@ fn a_first_server_that_has_begun_a_new_cluster_catches_up_once_it_hears_of_the_a
     added.remove(&2);
     cluster.lose(1);
 
-    // Until another server calls it, nothing tells it from the first server of a new cluster.
     let _first = cluster.test_dir.start("cluster server stale.toml --dir c/server-1");
+    cluster.test_dir.call("cluster init --force --dir stale").exits(0);
     wait_for("a cluster of its own", || cluster.runs_at(0));
     signal(added[&3].child.id(), Signal::CONT);
     wait_for("it to hear of the others", || {
@@ -317,7 +339,7 @@ fn an_empty_first_server_that_is_called_as_it_starts_never_answers_alone() {
     added.remove(&2);
     cluster.lose(1);
 
-    // With etcd, it might answer as a cluster of its own before the third server has called it.
+    // Its etcd runs only once the third server has called it.
     cluster.copy("stale.toml", "c/server-1.toml");
     let has_heard = r#"grep -q '"version":[1-9]' c/server-1/store/members.json || exit 1"#;
     let _first = cluster.start_server_after("server-1", has_heard, "");

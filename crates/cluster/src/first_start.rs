@@ -1,0 +1,101 @@
+//! A cluster's first start, which is an act of its own.
+//!
+//! Servers with empty folders cannot tell a new cluster from one whose disks were lost, so they never
+//! begin by themselves. `cluster setup` leaves a permit beside the servers' files, and the first start
+//! uses it up. That is either [`init`], or the start of a server from its file in that very folder.
+
+use std::fs::{self, Metadata};
+use std::io;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use fabric_durable::{AtomicFile, folder_of};
+
+use crate::api::{GetStatus, Init};
+use crate::error::{At, Kind, Result};
+use crate::server_client::ServerClient;
+use crate::{ClusterFile, Hash, Remote, ServerFile};
+
+/// How servers say that they wait for a first start.
+pub(crate) const ALL_EMPTY: &str = "every server's folder is empty";
+
+fn permit_in(dir: &Path) -> PathBuf {
+    dir.join("first-start")
+}
+
+/// A backup of the permit outlasts the first start. So the text names the permit's own inode, and a server
+/// takes no copy of it, nor a permit of another cluster.
+fn text_of_permit(permit: &Metadata, server: &ServerFile) -> String {
+    let identity = (permit.ino(), permit.created().ok(), server.clone().authorities().take());
+    let identity = Hash::of(&serde_json::to_vec(&identity).unwrap_or_default());
+    format!("# This cluster has never started. Its first start removes this file.\n{identity}\n")
+}
+
+/// Leaves the permit in `dir`, for the cluster of this `server`.
+pub(crate) fn write_permit(dir: &Path, server: &ServerFile) -> Result<()> {
+    let path = permit_in(dir);
+    let write = || {
+        let staged = AtomicFile::private(&path)?;
+        let text = text_of_permit(&staged.file().metadata()?, server);
+        staged.with(text.as_bytes())?.commit()
+    };
+    write().at(&path)
+}
+
+/// Whether `dir` has the permit, or a copy of it.
+pub(crate) fn has_permit(dir: &Path) -> bool {
+    permit_in(dir).exists()
+}
+
+pub(crate) fn remove_permit(dir: &Path) -> Result<()> {
+    let path = permit_in(dir);
+    match fabric_durable::remove_file(&path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        removed => removed.at(&path),
+    }
+}
+
+/// If the permit is beside the file at `path`, this has the `server` `begin` the cluster and uses the permit up.
+/// A server that is killed between the two steps does both again.
+pub(crate) fn use_permit(
+    path: &Path,
+    server: &ServerFile,
+    begin: impl FnOnce() -> Result<()>,
+) -> Result<()> {
+    let (dir, permit) = (folder_of(path), permit_in(folder_of(path)));
+    let found = permit.metadata().ok().zip(fs::read_to_string(&permit).ok());
+    if found.is_none_or(|(metadata, text)| text != text_of_permit(&metadata, server)) {
+        return Ok(());
+    }
+    begin()?;
+    remove_permit(dir).map_err(|error| {
+        Kind::Invalid.because(format!(
+            "{error}. The cluster's first start must use that file up, so remove it and start again"
+        ))
+    })
+}
+
+/// Begins the cluster whose files are in `dir`, and waits until it answers. Unless `is_forced`, it does so
+/// only once, and later calls only wait.
+pub fn init(dir: &Path, is_forced: bool) -> Result<()> {
+    let remote = Remote::open(dir)?;
+    if is_forced || has_permit(dir) {
+        // Every server is needed anyway. So the permit is kept until each has answered.
+        for server in ServerClient::to_each(&ClusterFile::read(dir)?)? {
+            let init = |_| server.call_although_unhealthy(&Init {});
+            remote.wait(remote.client.on_any_server(init))?;
+        }
+        remove_permit(dir)?;
+    }
+    remote.call(&GetStatus {}).map(drop).map_err(|mut error| {
+        if error.message.contains(ALL_EMPTY) {
+            error.message = format!(
+                "{ALL_EMPTY}, but this cluster has had its first start, since {} is gone. Put the \
+                 disks back, or start the servers that were added. If every disk is lost for good, \
+                 or the cluster has never run, repeat this command with --force",
+                permit_in(dir).display()
+            );
+        }
+        error
+    })
+}
