@@ -28,7 +28,7 @@ The earlier test therefore passed only if the third server's call beat etcd's st
 | A server notes its first start in its file | It would pass that test, which copies the file after that start. It does nothing for a read-only file or for the one from `cluster setup`, which are the files that lack `[[added]]` |
 | A cluster's first start needs a flag or a command of its own | It is the only complete fix. It breaks the documented start of a new cluster, as [journal 640](640-the-leads-and-admitted-limits-of-the-servers.md) found, and was not built |
 
-The answer is wrong all the same, so it is [a known issue](../known-issues/servers/empty-first-server-with-its-first-file-answers-alone/README.md), whose script shows it without a race.
+The answer is wrong all the same, so it became a known issue, whose script showed it without a race. [Journal 940](940-a-first-start-is-an-act-of-its-own.md) has the fix.
 
 Each order of the race now has a test.
 
