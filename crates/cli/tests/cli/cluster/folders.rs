@@ -52,7 +52,9 @@ fn a_server_refuses_another_clusters_folder_whichever_part_of_it_is_left() {
     // An earlier build left no mark, but it did leave its cluster's certificate.
     fs::remove_file(test_dir.path("c/server-1/cluster-id")).unwrap();
     assert_refused(test_dir, "new", "c/server-1", "another cluster");
-    cluster.up(0);
+    // Its own cluster still takes the folder, whose store is lost.
+    let _server = cluster.start_server("server-1");
+    test_dir.call("cluster init --force --dir c").exits(0);
 }
 
 #[test]
