@@ -40,4 +40,4 @@ The other suspicions were [a timer in place of an answer](bugs/stalled-servers-l
 | `remove-server` changes the token | Every user and worker would be shut out at each removal, and the manual promises that an earlier `cluster.toml` works |
 | Servers have tokens of their own, and only a hash of the team's | It does nothing for the files that exist, and breaks the documented way to change the token. It was not built |
 
-So [the token stays valid](../known-issues/servers/removed-servers-token-still-opens-the-api/README.md) until the operator changes it. After that the file opens nothing, where before it took a new cluster.
+So the token stayed valid until the operator changed it. After that the file opened nothing, where before it took a new cluster. [Journal 941](941-servers-without-the-token.md) took the token out of the file.

@@ -4,16 +4,14 @@
 //! their files can tell them that the cluster has grown. So each file names the later servers, which a server
 //! then asks for the list before it counts majorities by an earlier one.
 
-use std::fs;
-use std::os::unix::fs::{MetadataExt, fchown};
 use std::path::Path;
 
-use fabric_durable::AtomicFile;
 use serde::{Deserialize, Serialize};
 
 use crate::ServerFile;
-use crate::error::{At, Result};
+use crate::error::Result;
 use crate::members::Members;
+use crate::setup::rewrite;
 
 /// A server that `add-server` has made a file for. It may have been removed since.
 #[derive(Clone, Serialize, Deserialize)]
@@ -61,13 +59,5 @@ pub(crate) fn note_in(path: &Path, members: &Members, has_joined: bool) -> Resul
         return Ok(());
     }
     let notes = toml::to_string(&Notes { added }).expect("the settings are plain");
-    let rewrite = || {
-        let path = path.canonicalize()?;
-        let (text, before) = (fs::read_to_string(&path)?, fs::metadata(&path)?);
-        let staged = AtomicFile::private(&path)?.with(format!("{text}\n{notes}").as_bytes())?;
-        fchown(staged.file(), Some(before.uid()), Some(before.gid()))?;
-        staged.file().set_permissions(before.permissions())?;
-        staged.commit()
-    };
-    rewrite().at(path)
+    rewrite(path, |text| Ok(format!("{text}\n{notes}")))
 }

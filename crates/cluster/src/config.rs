@@ -50,7 +50,7 @@ pub struct ServerFile {
     pub copies: Option<usize>,
     /// Set for a server that is added to a running cluster. Its own URLs are then the last of each list.
     pub(crate) joins: Option<Joining>,
-    /// How to reach all the servers.
+    /// How to reach all the servers. Its `token` may be only a hash, so calls go by [`Self::as_caller`].
     pub cluster: ClusterFile,
     pub(crate) tls: Option<KeyPair>,
     pub(crate) etcd: EtcdSettings,

@@ -16,6 +16,11 @@ use crate::config::cryptography;
 use crate::members::Members;
 use crate::revocation::Serial;
 
+/// Why a new server is refused.
+pub(crate) const UNSIGNED: &str = "no server's key has signed the new server's authority, or only \
+    that of a removed one. Remove the new server, and make a new file with this version's `add-server`";
+
+/// A signature by a server's key.
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) struct Endorsement {
@@ -28,11 +33,15 @@ pub(crate) struct Endorsement {
 impl ServerFile {
     /// Returns `None` if the file has no key that can sign.
     pub(crate) fn endorse(&self, authority: &str) -> Option<Endorsement> {
+        self.sign(&statement(authority))
+    }
+
+    pub(crate) fn sign(&self, statement: &[u8]) -> Option<Endorsement> {
         let (pair, provider) = (self.tls.as_ref().or(self.etcd.client.as_ref())?, cryptography());
         let key = PrivateKeyDer::from_pem_slice(pair.key.as_bytes()).ok()?;
         let schemes = provider.signature_verification_algorithms.supported_schemes();
         let signer = provider.key_provider.load_private_key(key).ok()?.choose_scheme(&schemes)?;
-        let signature = signer.sign(&statement(authority)).ok()?;
+        let signature = signer.sign(statement).ok()?;
         Some(Endorsement { signer: pair.certificate.clone(), signature })
     }
 
@@ -71,15 +80,20 @@ impl Endorsement {
         Serial::of(&self.signer)
     }
 
-    fn check(&self, authority: &str, trusted: &BTreeSet<&str>) -> Option<()> {
+    pub fn check(&self, authority: &str, trusted: &BTreeSet<&str>) -> Option<()> {
+        self.verify(&statement(authority), trusted)
+    }
+
+    /// Returns `None` unless this signs `statement`, by a certificate of one of the `trusted` authorities.
+    pub fn verify(&self, statement: &[u8], trusted: &BTreeSet<&str>) -> Option<()> {
         let parse = |pem: &str| CertificateDer::from_pem_slice(pem.as_bytes()).ok();
         let (signer, roots) =
             (parse(&self.signer)?, Vec::from_iter(trusted.iter().filter_map(|it| parse(it))));
         let roots = Vec::from_iter(roots.iter().filter_map(|it| anchor_from_trusted_cert(it).ok()));
-        let (signer, statement) = (EndEntityCert::try_from(&signer).ok()?, statement(authority));
+        let signer = EndEntityCert::try_from(&signer).ok()?;
         ALL_VERIFICATION_ALGS
             .iter()
-            .find(|&&it| signer.verify_signature(it, &statement, &self.signature).is_ok())?;
+            .find(|&&it| signer.verify_signature(it, statement, &self.signature).is_ok())?;
         let (now, usage) = (UnixTime::now(), KeyUsage::client_auth());
         signer
             .verify_for_usage(ALL_VERIFICATION_ALGS, &roots, &[], now, usage, None, None)

@@ -18,6 +18,7 @@
 //! | `store`, `bundle` | a server's files and records, and a run folder packed as one |
 //! | `earlier` | the readers of earlier versions' stores and ledgers |
 //! | [`listener`], `server_client` | the two ends of a request: TLS, the token and deadlines |
+//! | `credentials`, `endorsement`, `revocation` | how a server proves itself, and whose certificates count |
 //! | `gang` | the workers that share one split run, or the windows of a sampled one |
 
 mod added;
@@ -27,6 +28,7 @@ mod bundle;
 mod catalog;
 mod client;
 mod config;
+mod credentials;
 mod delta;
 mod earlier;
 mod endorsement;

@@ -1,4 +1,4 @@
-//! Adding a server to a running cluster and removing one, from the folder that `cluster setup` wrote.
+//! Adding a server to a running cluster, removing one and changing the token, from the folder that `cluster setup` wrote.
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -8,13 +8,16 @@ use futures_util::future::join_all;
 use reqwest::Url;
 
 use crate::api::{
-    Call, ChangeMembers, GetPeerStatus, GetRevision, GetStatus, PeerStatus, ShareMembers,
+    Call, ChangeMembers, GetPeerStatus, GetRevision, GetStatus, HandCertificates, PeerStatus,
+    ShareMembers,
 };
 use crate::config::{Joining, MAX_NUMBER};
+use crate::credentials::{set_token_in, take_token_out_of};
 use crate::error::{At, Kind, Result};
 use crate::members::{Addresses, Change, Members, server_name};
+use crate::replica::majority;
 use crate::server_client::ServerClient;
-use crate::setup::{certify, cluster_file, server_file, servers_in, staged_toml};
+use crate::setup::{certify, cluster_file, new_token, server_file, servers_in, staged_toml};
 use crate::{ClusterFile, Remote, ServerFile, added, first_start, machine};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
@@ -87,6 +90,7 @@ pub fn add_server(dir: &Path, host: &str) -> Result<NewServer> {
             format!("{} has the file of a server on {host} already; start that one", dir.display());
         return Err(Kind::Invalid.because(problem));
     }
+    let file = file.without_token();
     staged_toml(&path, &file)?.commit_new().at(&path)?;
     known
         .iter()
@@ -109,7 +113,8 @@ fn machine_of_new_server(index: usize, others: &[(String, Option<String>)]) -> O
 }
 
 /// Has the server of this `name` taken out of the cluster, which happens once the others hold its files.
-pub fn remove_server(dir: &Path, name: &str) -> Result<()> {
+/// Returns whether its file had the token, which other copies of that file then still have.
+pub fn remove_server(dir: &Path, name: &str) -> Result<bool> {
     let no_name =
         || Kind::Invalid.because(format!("`{name}` is not a server's name, such as server-2"));
     let index = (0..MAX_NUMBER).find(|&index| server_name(index) == name).ok_or_else(no_name)?;
@@ -120,8 +125,22 @@ pub fn remove_server(dir: &Path, name: &str) -> Result<()> {
 
     let _lock = lock(dir)?;
     let members = latest(&remote, dir, members)?;
+    let removed = path.with_extension("removed");
     if path.exists() {
-        fabric_durable::rename(&path, &path.with_extension("removed")).at(&path)?;
+        fabric_durable::rename(&path, &removed).at(&path)?;
+    }
+    let mut had_token = false;
+    if let Ok(file) = ServerFile::read(&removed) {
+        // The others have not heard the certificate of a server that was never started.
+        let certificate =
+            HandCertificates(file.serial().map(|it| (index, it)).into_iter().collect());
+        if ask_each(&remote, dir, &members, &certificate)?.len() < majority(members.servers.len()) {
+            let problem = format!(
+                "{name} is removed, but most servers must answer for its certificate to be revoked. Repeat this command"
+            );
+            return Err(Kind::Unavailable.because(problem));
+        }
+        had_token = take_token_out_of(&removed)?;
     }
     let mut cluster = ClusterFile::read(dir)?.with(&members);
     // The folder may also have the files of servers that are yet to be started.
@@ -131,7 +150,20 @@ pub fn remove_server(dir: &Path, name: &str) -> Result<()> {
         let authority = file.joins.and_then(|it| it.authority).unwrap_or_default();
         cluster.authority = cluster.authority.map(|all| all + &authority);
     }
-    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir)
+    staged_toml(&cluster_file(dir), &cluster)?.commit().at(dir).map(|()| had_token)
+}
+
+/// Puts a new token in `cluster.toml`, and its hash in every server's file. Servers take it up when they start.
+pub fn change_token(dir: &Path) -> Result<()> {
+    ClusterFile::read(dir)?;
+    let (_lock, token) = (lock(dir)?, new_token());
+    let paths = Vec::from_iter(servers_in(dir)?.into_iter().map(|index| server_file(dir, index)));
+    let files = paths.iter().map(|path| ServerFile::read(path)).collect::<Result<Vec<_>>>()?;
+    for (path, mut file) in paths.iter().zip(files) {
+        file.cluster.token.clone_from(&token);
+        set_token_in(path, &file.without_token().cluster.token)?;
+    }
+    set_token_in(&cluster_file(dir), &token)
 }
 
 /// Waits until most servers have stored a list that has removed server `index`, and returns it.

@@ -21,6 +21,10 @@ use crate::error::{At, Kind, Result};
 /// The certificate revocation list in a server's folder. etcd reads it for every new connection.
 pub(crate) const LIST: &str = "revoked.crl";
 
+/// Why a new server is refused.
+pub(crate) const REVOKED: &str =
+    "that is a removed server's certificate; make a new file with `add-server`";
+
 /// A certificate's serial number, which is a hash of its key.
 #[serde_as]
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -49,6 +49,11 @@ impl ServerClient {
         Ok(cluster.servers.iter().map(server_client).collect())
     }
 
+    /// The same server and connections, with another bearer `token`.
+    pub fn showing(&self, token: Arc<str>) -> Self {
+        Self { token, ..self.clone() }
+    }
+
     pub async fn call<C: Call>(&self, call: &C) -> Result<C::Reply> {
         self.with_health_checks(self.call_although_unhealthy(call)).await
     }

@@ -151,5 +151,6 @@ calls! {
     "peer/members" ShareMembers => crate::members::Members, Duration::from_secs(2);
     "servers/init" Init => (), SHORT_DEADLINE;
     "servers/change" ChangeMembers => crate::members::Members, SHORT_DEADLINE;
+    "peer/certificates" HandCertificates => (), Duration::from_secs(5);
     "peer/status" GetPeerStatus => PeerStatus, Duration::from_secs(1);
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::{Blob, RequestId};
 use crate::Hash;
 use crate::members::{Change, Members};
+use crate::revocation::Serial;
 
 /// Asks a server to hold an intact, fsynced copy of each of these files.
 #[derive(Serialize, Deserialize)]
@@ -67,6 +68,10 @@ pub(crate) struct Init {}
 /// Adds a server, or begins to remove one. The answer is the list after that.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ChangeMembers(pub Change);
+
+/// Tells a server of certificates, by the index of their owner, that it may have to revoke.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HandCertificates(pub BTreeSet<(usize, Serial)>);
 
 /// A server answers this even before it has caught up.
 #[derive(Serialize, Deserialize)]

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use axum::Router;
 use axum::body::{Body, HttpBody, to_bytes};
-use axum::http::{HeaderValue, Request, header};
+use axum::http::{Extensions, HeaderValue, Request, header};
 use axum::response::Response;
 use hyper::body::Incoming;
 use hyper::server::conn::http1;
@@ -22,7 +22,7 @@ use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 
 use super::handshakes::Handshakes;
-use super::token::{Token, unauthorized};
+use super::token::{presented_token, unauthorized};
 use crate::api::{MAX_FILE_BYTES, MAX_REQUEST_BYTES};
 use crate::unauthenticated::{ConnectionSlot, UnauthenticatedConnections};
 
@@ -34,10 +34,13 @@ const BUFFER_BYTES: usize = 64 << 10;
 /// How long a caller that has been refused gets to read why.
 const LINGER: Duration = Duration::from_secs(5);
 
+type Admits = dyn Fn(&[u8], &mut Extensions) -> bool + Send + Sync;
+
 /// What all connections share.
 pub(super) struct ListenerState {
     pub tls: Option<Handshakes>,
-    pub token: Token,
+    /// Whether a token lets its request in. It may add who is calling to the request's extensions.
+    pub admits: Box<Admits>,
     pub routes: TowerToHyperService<Router>,
     pub unauthenticated: UnauthenticatedConnections,
 }
@@ -91,8 +94,9 @@ impl Connection {
         _ = http.max_buf_size(BUFFER_BYTES).serve_connection(TokioIo::new(stream), service).await;
     }
 
-    async fn answer(&self, request: Request<Incoming>) -> Result<Response, axum::Error> {
-        if !self.state.token.is_in(request.headers()) {
+    async fn answer(&self, mut request: Request<Incoming>) -> Result<Response, axum::Error> {
+        let token = presented_token(request.headers());
+        if !token.is_some_and(|token| (self.state.admits)(&token, request.extensions_mut())) {
             return Ok(with_connection_close(unauthorized()));
         }
         *self.slot() = None;

@@ -1,5 +1,6 @@
 //! A server: a store, an etcd member and the API. Any server can answer anything.
 
+mod access;
 mod admission;
 mod attempts;
 mod carry_over;
@@ -53,7 +54,6 @@ use crate::config::listening_address;
 use crate::earlier::Version;
 use crate::error::{At, Kind, Result};
 use crate::ledger::Ledger;
-use crate::listener::HttpListener;
 use crate::members::Members;
 use crate::process::{raise_open_file_limit, set_process_name, shutdown_signal, start_runtime};
 pub use crate::replica::Disk;
@@ -199,10 +199,11 @@ fn bind(runtime: &Runtime, address: SocketAddr) -> Result<TcpListener> {
 }
 
 async fn listen(server: &Arc<Server>, listener: TcpListener, pages: Router) -> Result<()> {
-    let (token, tls) = (server.file.cluster.token.clone(), server.file.tls.clone());
-    let http = HttpListener { listener, token, tls };
+    let judge = server.clone();
+    let identify = move |bearer: &[u8]| judge.access_of(bearer);
     tracing::info!("listening on {}", server.url());
-    http.serve(routes::all(server, pages)).await
+    crate::listener::serve(listener, server.file.tls.as_ref(), identify, routes::all(server, pages))
+        .await
 }
 
 impl Server {

@@ -82,6 +82,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::share_members)
         .answer(Server::init)
         .answer(Server::take_over_certificates)
+        .answer(Server::get_hand_over_key)
         .answer(|server, _: ListUnsound| async move { Ok(server.unsound().clone()) })
         .answer(Server::find_earlier_results)
         .answer(|server, _: GetStoreVersion| async move { Ok(*super::lock(&server.version)) })
@@ -89,6 +90,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .route_layer(from_fn(keep_from_browsers))
         .with_state(server.clone())
         .merge(pages)
+        .layer(from_fn(super::access::restrict))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .layer(from_fn(with_errors_as_json))
 }
@@ -224,7 +226,7 @@ async fn require_build(request: Request, next: Next) -> Result<Response> {
     Ok(next.run(request).await)
 }
 
-async fn with_body_read(request: Request) -> Result<(Request, Bytes)> {
+pub(super) async fn with_body_read(request: Request) -> Result<(Request, Bytes)> {
     let (parts, body) = request.into_parts();
     let body = Bytes::from_request(Request::from_parts(parts.clone(), body), &()).await;
     let body = body.map_err(|refusal| match refusal.status() == Kind::TooLarge.status() {

@@ -68,6 +68,12 @@ pub enum Command {
         #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
         dir: PathBuf,
     },
+    /// Put a new token in the cluster's files, which shuts out every earlier copy of them
+    ChangeToken {
+        /// The folder that `cluster setup` wrote
+        #[arg(long, value_name = "DIR", default_value = USUAL_DIR)]
+        dir: PathBuf,
+    },
     /// Be a server, until told to stop
     Server(ServerArgs),
     /// Be a worker, until told to stop
@@ -192,6 +198,7 @@ pub fn cluster(command: Command) -> Outcome {
         Command::Init { dir, force } => return setup::init(&dir, force),
         Command::AddServer { host, dir } => return setup::add_server(&dir, &host),
         Command::RemoveServer { name, dir } => return setup::remove_server(&dir, &name),
+        Command::ChangeToken { dir } => return setup::change_token(&dir),
         Command::Down { dir } => {
             return print_line(format_args!("Ended {} processes.", Folder::new(&dir)?.down()?));
         }
@@ -199,7 +206,7 @@ pub fn cluster(command: Command) -> Outcome {
             log_with_times();
             let file = ServerFile::read(&args.file)?;
             server::serve(server::Options {
-                pages: fabric_web::routes(fabric_web::Cluster::new(&file.cluster)?),
+                pages: fabric_web::routes(fabric_web::Cluster::new(&file.as_caller())?),
                 file,
                 path: &args.file,
                 dir: &args.dir,

@@ -1,4 +1,4 @@
-//! `fabric-bench cluster setup`, `init`, `add-server` and `remove-server`.
+//! `fabric-bench cluster setup`, `init`, `add-server`, `remove-server` and `change-token`.
 
 use std::path::{Path, PathBuf};
 
@@ -6,7 +6,7 @@ use fabric_cluster::resize::NewServer;
 use fabric_cluster::setup::{DEFAULT_COPIES, DEFAULT_PORT, KeyPair, Setup, TeamEtcd, cluster_file};
 
 use super::USUAL_DIR;
-use crate::exit::{Failure, Outcome, print_line};
+use crate::exit::{Failure, Outcome, eprint_line, print_line};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -101,9 +101,23 @@ pub fn add_server(dir: &Path, host: &str) -> Outcome {
 
 pub fn remove_server(dir: &Path, name: &str) -> Outcome {
     super::print_client_warnings();
-    fabric_cluster::resize::remove_server(dir, name)?;
+    if fabric_cluster::resize::remove_server(dir, name)? {
+        eprint_line(format_args!(
+            "warning: the file of {name} had the token, so its other copies still open the cluster. \
+             Destroy them, or run `cluster change-token`"
+        ));
+    }
     print_line(format_args!(
         "{name} is removed. The other servers hold its files, so its folder may go."
+    ))
+}
+
+pub fn change_token(dir: &Path) -> Outcome {
+    fabric_cluster::resize::change_token(dir)?;
+    print_line(format_args!(
+        "The files in {} have a new token. Copy each to its machine, restart every server and \
+         worker, and give users the new cluster.toml.",
+        dir.display()
     ))
 }
 

@@ -561,7 +561,8 @@ fn a_peer_that_has_another_token_is_not_blamed_on_the_caller() {
     test_dir.call(&format!("cluster setup --servers {first},{second} --dir c {flags}")).exits(0);
     let mut file = ClusterFile::read(&test_dir.path("c/cluster.toml")).unwrap();
     let settings = fs::read_to_string(test_dir.path("c/server-2.toml")).unwrap();
-    test_dir.write("c/server-2.toml", settings.replace(&file.token, "another-token-of-its-own"));
+    let line = settings.lines().find(|line| line.starts_with("token = ")).unwrap();
+    test_dir.write("c/server-2.toml", settings.replace(line, "token = 'another-token-of-its-own'"));
     let remote = Remote::open(&test_dir.path("c/cluster.toml")).unwrap();
     let cluster = Cluster { remote, test_dir };
     let servers = ["server-1", "server-2"].map(|name| cluster.start_server(name));

@@ -57,9 +57,7 @@ impl Server {
         if let Change::Add { certificate: Some(serial), .. } = &change
             && self.revoked().contains(serial)
         {
-            let problem =
-                "that is a removed server's certificate; make a new file with `add-server`";
-            return Err(Kind::Invalid.because(problem));
+            return Err(Kind::Invalid.because(crate::revocation::REVOKED));
         }
         // A new server joins etcd only once the others' members trust it, and only the last one waits.
         let up = self.ask_each(self.servers_up(), &GetPeerStatus {}).await;

@@ -2,6 +2,7 @@
 //!
 //! A removal is proved for the files that the cluster had at that time. After a restore, the server may have
 //! saved others under a rival list. So it first hands over every record and file that the cluster lacks.
+//! Its certificate may be revoked by then, so it shows the [`crate::credentials::HandOverKey`].
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,20 +10,20 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
-use super::{SHARE_EVERY, ServerList};
+use super::{SHARE_EVERY, ServerList, Stored};
 use crate::api::{
-    Call, GetPeerStatus, LONG_DEADLINE, MAX_REQUEST_BYTES, MAX_RUNS, PeerStatus, ShareMembers,
+    Call, GetPeerStatus, HandCertificates, LONG_DEADLINE, MAX_REQUEST_BYTES, MAX_RUNS, PeerStatus,
+    ShareMembers,
 };
 use crate::catalog::{Name, Sealed};
 use crate::error::{Error, Kind, Result};
 use crate::process::run_blocking;
 use crate::replica::majority;
-use crate::revocation::Serial;
 use crate::server::Server;
 use crate::server::limits::check_limit;
 use crate::server_client::ServerClient;
 use crate::transfer::chunks_of;
-use crate::{Client, Hash};
+use crate::{Client, ClusterFile, Hash};
 
 /// Each request has its server go through the whole catalog.
 const FILES_IN_A_REQUEST: usize = 20_000;
@@ -38,16 +39,6 @@ pub(in crate::server) struct MergeRecords(Vec<String>);
 /// Has the cluster put on two machines those of these files that it uses. The answer is the ones that it could not.
 #[derive(Serialize, Deserialize)]
 pub(in crate::server) struct OfferFiles(BTreeSet<Hash>);
-
-/// Tells a server of certificates, by the index of their owner, that it may have to revoke.
-#[derive(Serialize, Deserialize)]
-pub(in crate::server) struct HandCertificates(BTreeSet<(usize, Serial)>);
-
-impl Call for HandCertificates {
-    const PATH: &str = "/api/peer/certificates";
-    const DEADLINE: Duration = Duration::from_secs(5);
-    type Reply = ();
-}
 
 impl Call for OfferRecords {
     const PATH: &str = "/api/peer/offer-records";
@@ -105,20 +96,35 @@ impl Server {
         if !PeerStatus::most_have_stored(&list.members, answers.values()) {
             return Ok(false);
         }
+        self.hand_over_to(list).await?;
+        let (is_latest, list) = (Arc::ptr_eq(list, &self.list()), list.clone());
+        if is_latest {
+            let leave = move |stored: &mut Stored| {
+                stored.keep_list(&list.members)?;
+                stored.forget_key()
+            };
+            _ = self.change_stored(leave).await;
+        }
+        Ok(is_latest)
+    }
+
+    async fn hand_over_to(&self, list: &ServerList) -> Result<()> {
+        let Some(key) = self.hand_over_key() else {
+            let problem = "its folder has no key for that. Copy `token` from cluster.toml into its \
+                           file, and start it again";
+            let has_nothing = self.replica().held().is_empty();
+            return has_nothing.then_some(()).ok_or(Kind::Unavailable.because(problem));
+        };
         self.hand_certificates_to(list).await?;
-        let cluster = Client::new(&self.file.cluster.with(&list.members))?;
+        let token = self.file.bearer(Some(key));
+        let cluster = Client::new(&ClusterFile { token, ..self.file.cluster.with(&list.members) })?;
         let hand_over = |server: ServerClient| async move {
             self.hand_records_to(&server).await?;
             self.hand_files_to(&server).await?;
             // What the others have stored may be a later list, which has this server again.
             self.share_with(server).await
         };
-        cluster.on_any_server(hand_over).await?;
-        let (is_latest, list) = (Arc::ptr_eq(list, &self.list()), list.clone());
-        if is_latest {
-            _ = self.change_stored(move |stored| stored.keep_list(&list.members)).await;
-        }
-        Ok(is_latest)
+        cluster.on_any_server(hand_over).await
     }
 
     /// A restored cluster neither takes up nor overrules a list whose authorities have no endorsements.

@@ -7,6 +7,7 @@
 mod addition;
 mod agreement;
 mod departure;
+mod keys;
 mod own_file;
 mod removal;
 mod rivals;
@@ -23,6 +24,7 @@ use futures_util::future::join_all;
 use tokio::sync::{Mutex, watch};
 use tokio::time::{sleep, timeout};
 
+use super::access::CheckedProofs;
 use super::{Server, lock};
 use crate::added::AddedServer;
 use crate::api::{Call, ShareMembers};
@@ -32,7 +34,10 @@ use crate::process::run_blocking;
 use crate::replica::majority;
 use crate::revocation::Serial;
 use crate::server_client::ServerClient;
-use crate::{ClusterFile, ServerFile};
+use crate::{ClusterFile, ServerFile, endorsement};
+pub(super) use departure::{MergeRecords, OfferFiles, OfferRecords};
+use keys::Keys;
+pub(super) use rivals::GetUpheldList;
 pub(super) use start::{is_blank, starting_members};
 use stored::Stored;
 
@@ -45,6 +50,7 @@ pub(super) struct ServerList {
     pub file: ServerFile,
     /// To every server by its index, this one included.
     pub clients: BTreeMap<usize, ServerClient>,
+    pub proofs: CheckedProofs,
 }
 
 pub(super) struct Membership {
@@ -66,15 +72,16 @@ pub(super) struct Membership {
     first_file: ServerFile,
     /// Where its settings are.
     own_file: PathBuf,
+    keys: Keys,
 }
 
 impl ServerList {
     fn new(file: &ServerFile, members: Members) -> Result<Arc<Self>> {
         let mut file = file.clone();
         *file.authorities() = members.authorities.clone();
-        let clients = ServerClient::to_each(&file.cluster.with(&members))?;
+        let clients = ServerClient::to_each(&file.as_caller().with(&members))?;
         let clients = members.indices().into_iter().zip(clients).collect();
-        Ok(Arc::new(Self { members, file, clients }))
+        Ok(Arc::new(Self { members, file, clients, proofs: CheckedProofs::default() }))
     }
 }
 
@@ -88,6 +95,7 @@ impl Membership {
             began_empty: stored.members.is_none() && !crate::store::has_files(&dir.join("store")),
             has_gone_on: AtomicBool::new(!stored.gone_on.with.is_empty()),
             first_file: ServerFile { added: Vec::new(), ..file.clone() },
+            keys: Keys::new(file, stored.key),
             stored: Arc::new(stored.into()),
             has_seen_first_change: AtomicBool::new(false),
             rival: None.into(),
@@ -140,7 +148,7 @@ impl Server {
     }
 
     pub(super) fn client_of(&self, index: usize) -> Result<ServerClient> {
-        let client = self.list().clients.get(&index).cloned();
+        let client = self.list().clients.get(&index).map(|it| self.with_key(it));
         client.ok_or_else(|| Kind::Unavailable.because(removal_of(index)))
     }
 
@@ -171,6 +179,7 @@ impl Server {
             self.endorse_lists(),
             self.hand_over_if_not_believed(),
             self.note_added_servers(),
+            self.keep_keys(),
             self.finish_agreements(),
             self.finish_removals(),
         );
@@ -186,10 +195,7 @@ impl Server {
     /// Fails unless the servers may choose `next`, which anybody with the token may have proposed.
     fn check_proposal(&self, next: &Members) -> Result<()> {
         self.check_members(next)?;
-        let problem = "no server's key has signed the new server's authority, or only that of a \
-                       removed one. Remove the new server, and make a new file with this version's \
-                       `add-server`";
-        self.can_vouch_for(next).then_some(()).ok_or(Kind::Invalid.because(problem))
+        self.can_vouch_for(next).then_some(()).ok_or(Kind::Invalid.because(endorsement::UNSIGNED))
     }
 
     /// Whether the keys of servers that have not been removed lead to every new authority of `members`.
@@ -293,7 +299,7 @@ impl Server {
             return;
         }
         let ask = |server: AddedServer| async move {
-            let (servers, token) = (vec![server.url], self.file.cluster.token.clone());
+            let (servers, token) = (vec![server.url], self.file.bearer(self.hand_over_key()));
             let cluster = ClusterFile { servers, token, authority: server.authority };
             self.share_with(ServerClient::to_each(&cluster)?.remove(0))
                 .await

@@ -86,7 +86,8 @@ impl Server {
 
     async fn statuses_of(&self, members: &Members) -> Vec<PeerStatus> {
         let Ok(list) = ServerList::new(&self.file, members.clone()) else { return Vec::new() };
-        let calls = list.clients.values().map(|it| it.call_although_unhealthy(&GetPeerStatus {}));
+        let clients = Vec::from_iter(list.clients.values().map(|it| self.with_key(it)));
+        let calls = clients.iter().map(|it| it.call_although_unhealthy(&GetPeerStatus {}));
         join_all(Vec::from_iter(calls)).await.into_iter().flatten().collect()
     }
 

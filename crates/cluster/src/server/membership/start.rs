@@ -1,5 +1,6 @@
 //! The list with which a server starts, how a new cluster begins, and how a new server joins.
 
+use std::collections::BTreeSet;
 use std::future::ready;
 use std::net::TcpListener;
 use std::path::Path;
@@ -12,11 +13,12 @@ use tokio::sync::watch;
 
 use super::stored::{LIST, Stored};
 use crate::api::{Call, ChangeMembers, Init, ShareMembers};
+use crate::credentials::HandOverKey;
 use crate::error::{Kind, Result};
-use crate::listener::HttpListener;
 use crate::members::{Change, Members};
 use crate::process::{shutdown_signal, single_threaded_runtime};
 use crate::server::Server;
+use crate::server::access::{Access, CheckedProofs};
 use crate::server_client::ServerClient;
 use crate::{Client, ServerFile, earlier, first_start, store};
 
@@ -72,7 +74,7 @@ fn join(file: &ServerFile, listener: &TcpListener) -> Result<Option<Members>> {
         certificate: file.serial(),
         machine: Some(file.own_machine()),
     });
-    let client = Client::new(&file.cluster)?.with_retry_timeout(SAY_WHY_EVERY);
+    let client = Client::new(&file.as_caller())?.with_retry_timeout(SAY_WHY_EVERY);
     // It may be a member already that has lost its disk, and then the others may be waiting for it.
     let ask = |server: ServerClient| {
         let add = &add;
@@ -110,14 +112,19 @@ async fn wait_to_be_told(file: &ServerFile, listener: &TcpListener) -> Option<Me
     let refuse = async || Kind::Unavailable.because("it is joining the cluster");
     let routes = Router::new().route(ShareMembers::PATH, post(note)).fallback(refuse);
     let listener = listener.try_clone().ok()?;
-    let http = HttpListener { listener, token: file.cluster.token.clone(), tls: file.tls.clone() };
+    let (proofs, known) = (CheckedProofs::default(), file.clone());
+    let identify = move |bearer: &[u8]| {
+        let has_token = HandOverKey::of(bearer).hash() == known.token_hash();
+        let access = proofs.access(bearer, &known, BTreeSet::new);
+        (has_token || matches!(access, Some(Access::All | Access::HandOver))).then_some(())
+    };
     let has_it = |members: &Members| {
         members.servers.get(&file.index()) == Some(&own)
             && file.check_members(members).is_ok()
             && file.can_vouch_for(members)
     };
     tokio::select! {
-        _ = http.serve(routes) => None,
+        _ = crate::listener::serve(listener, file.tls.as_ref(), identify, routes) => None,
         members = told.wait_for(|told| told.as_ref().is_some_and(has_it)) => members.ok()?.clone(),
     }
 }

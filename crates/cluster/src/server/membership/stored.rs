@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::has_same_keys;
 use crate::ServerFile;
+use crate::credentials::HandOverKey;
 use crate::error::{At, Result};
 use crate::members::{DEFAULT_COPIES, Members};
 use crate::votes::Votes;
@@ -16,6 +17,7 @@ use crate::votes::Votes;
 pub(super) const LIST: &str = "store/members.json";
 const VOTES: &str = "store/votes.json";
 const GONE_ON: &str = "store/gone-on.json";
+const KEY: &str = "store/hand-over-key.json";
 
 /// What is kept of `--trust-this-disk` or `--last-survivor` until the absent servers have been heard.
 #[derive(Default, Serialize, Deserialize)]
@@ -24,12 +26,19 @@ pub(super) struct GoneOn {
     pub with: BTreeSet<usize>,
 }
 
+#[derive(Serialize, Deserialize)]
+struct StoredKey {
+    key: HandOverKey,
+}
+
 /// Every method may wait for the disk.
 pub(super) struct Stored {
     dir: PathBuf,
     pub members: Option<Members>,
     pub votes: Votes,
     pub gone_on: GoneOn,
+    /// It may be that of an earlier token.
+    pub key: Option<HandOverKey>,
 }
 
 impl Stored {
@@ -42,7 +51,8 @@ impl Stored {
         };
         let votes = read(&dir.join(VOTES)).filter(is_current).unwrap_or_default();
         let gone_on = members.as_ref().and_then(|_| read(&dir.join(GONE_ON))).unwrap_or_default();
-        Self { dir: dir.to_owned(), members, votes, gone_on }
+        let key = read(&dir.join(KEY)).map(|StoredKey { key }| key);
+        Self { dir: dir.to_owned(), members, votes, gone_on, key }
     }
 
     /// The list with which the `founders` begin. If their files have new keys and the default number of
@@ -74,6 +84,19 @@ impl Stored {
     pub fn keep_gone_on(&mut self, with: BTreeSet<usize>) -> Result<()> {
         self.gone_on = GoneOn { with };
         write(&self.dir.join(GONE_ON), &self.gone_on)
+    }
+
+    pub fn keep_key(&mut self, key: HandOverKey) -> Result<()> {
+        if self.key.is_none_or(|stored| stored.hash() != key.hash()) {
+            write(&self.dir.join(KEY), &StoredKey { key })?;
+            self.key = Some(key);
+        }
+        Ok(())
+    }
+
+    pub fn forget_key(&mut self) -> Result<()> {
+        self.key = None;
+        fabric_durable::remove_file(&self.dir.join(KEY)).at(&self.dir)
     }
 
     pub fn keep_votes(&mut self, votes: Votes) -> Result<()> {

@@ -5,6 +5,7 @@ mod last_copies;
 mod lists;
 mod old_lists;
 mod placement;
+mod tokens;
 
 use std::fs;
 
