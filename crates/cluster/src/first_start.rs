@@ -12,7 +12,7 @@ use std::path::{Path, PathBuf};
 use fabric_durable::{AtomicFile, folder_of};
 
 use crate::api::{GetStatus, Init};
-use crate::error::{At, Kind, Result};
+use crate::error::{At, Error, Kind, Result};
 use crate::server_client::ServerClient;
 use crate::{ClusterFile, Hash, Remote, ServerFile};
 
@@ -87,15 +87,19 @@ pub fn init(dir: &Path, is_forced: bool) -> Result<()> {
         }
         remove_permit(dir)?;
     }
-    remote.call(&GetStatus {}).map(drop).map_err(|mut error| {
-        if error.message.contains(ALL_EMPTY) {
-            error.message = format!(
-                "{ALL_EMPTY}, but this cluster has had its first start, since {} is gone. Put the \
-                 disks back, or start the servers that were added. If every disk is lost for good, \
-                 or the cluster has never run, repeat this command with --force",
-                permit_in(dir).display()
-            );
-        }
-        error
-    })
+    remote.call(&GetStatus {}).map(drop).map_err(|error| explain(dir, error))
+}
+
+/// Says what to do if the `error` is that the servers wait for a first start, which the cluster in `dir` has had.
+pub(crate) fn explain(dir: &Path, error: Error) -> Error {
+    if !error.message.contains(ALL_EMPTY) {
+        return error;
+    }
+    error.kind.because(format!(
+        "{ALL_EMPTY}, but this cluster has had its first start, since {} is gone. Put the disks \
+         back, or start the servers that were added. If every disk is lost for good, or the cluster \
+         has never run, give `fabric-bench cluster init --force --dir {}`",
+        permit_in(dir).display(),
+        dir.display()
+    ))
 }

@@ -283,6 +283,9 @@ impl Folder {
                 }
             }
             match ask() {
+                Err(error) if error.message.contains(first_start::ALL_EMPTY) => {
+                    return Err(first_start::explain(&self.0, error));
+                }
                 Err(_) if began.elapsed() < TIME_TO_START => std::thread::sleep(POLL_INTERVAL),
                 answer => return answer,
             }

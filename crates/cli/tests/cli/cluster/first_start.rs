@@ -26,6 +26,19 @@ impl Cluster {
         })
     }
 
+    /// Has servers that are starting with empty folders begin, although the cluster has run before.
+    pub(super) fn begin_again(&self) {
+        let init = || self.test_dir.call("cluster init --force --dir c");
+        wait_for("a new beginning", || Some(init()).filter(|it| it.code != Some(3))).exits(0);
+    }
+
+    /// Does as [`Self::up`] where every server's folder is gone.
+    pub(super) fn up_afresh(&self, workers: usize) {
+        self.test_dir.call("cluster up --local --dir c").exits(3).complains("init --force");
+        self.begin_again();
+        self.up(workers);
+    }
+
     fn wait_until_all_wait(&self) {
         (0..3).for_each(|index| self.wait_until_it_says(index, "every server's folder is empty"));
     }

@@ -53,8 +53,7 @@ fn a_server_refuses_another_clusters_folder_whichever_part_of_it_is_left() {
     fs::remove_file(test_dir.path("c/server-1/cluster-id")).unwrap();
     assert_refused(test_dir, "new", "c/server-1", "another cluster");
     // Its own cluster still takes the folder, whose store is lost.
-    let _server = cluster.start_server("server-1");
-    test_dir.call("cluster init --force --dir c").exits(0);
+    cluster.up_afresh(0);
 }
 
 #[test]

@@ -28,6 +28,7 @@ impl Cluster {
 fn a_store_that_has_used_up_its_inodes_says_so_and_can_delete_a_whole_sweep() {
     let cluster = Cluster::new("--servers 1 --workers 1");
     let Some(_server) = cluster.move_server_1_to_disk("size=100m,nr_inodes=450") else { return };
+    cluster.begin_again();
     cluster.wait_for_servers(1);
     let _command =
         cluster.start("sweep scenario.toml --scheme hpcc --seeds 100 --metrics-only --out o");

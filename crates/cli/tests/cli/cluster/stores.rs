@@ -166,7 +166,7 @@ fn a_command_submits_its_sweep_again_if_every_disk_is_lost() {
     cluster.down();
     cluster.remove(&["server-1"], "");
 
-    cluster.up(1);
+    cluster.up_afresh(1);
     run.wait().exits(0).complains("submitted again");
 }
 
@@ -192,7 +192,7 @@ fn a_start_on_the_wrong_folders_that_is_put_right_one_server_at_a_time_loses_not
         ["c", "right"].map(|dir| SERVERS.map(|it| cluster.test_dir.path(&format!("{dir}/{it}"))));
     fs::create_dir(cluster.test_dir.path("right")).unwrap();
     (0..3).for_each(|index| fs::rename(&used[index], &right[index]).unwrap());
-    cluster.up(0);
+    cluster.up_afresh(0);
     // Its owner finds that a result has gone, and saves it again.
     let again = cluster.save_seed(2);
     assert_eq!(again.key, twice.key);
