@@ -30,7 +30,7 @@ impl Server {
         let (now, list) = (self.list(), ServerList::new(&self.file, next.clone())?);
         let share = ShareMembers { known: Some(now.members.clone()) };
         if let Some(newcomer) = next.newcomer.and_then(|index| list.clients.get(&index))
-            && let Err(error) = newcomer.call_although_unhealthy(&share).await
+            && let Err(error) = self.with_key(newcomer).call_although_unhealthy(&share).await
         {
             let name = server_name(self.file.index());
             return Ok(Some(format!("{name} cannot call the new server ({error})")));

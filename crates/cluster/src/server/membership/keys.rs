@@ -65,7 +65,7 @@ impl Server {
         Ok(self.hand_over_key())
     }
 
-    /// Has `client` show the key too, if this server has it.
+    /// Has `client` show the key too, if this server has it. The other server may not know this one's authority.
     pub(super) fn with_key(&self, client: &ServerClient) -> ServerClient {
         match self.membership.keys.known.get() {
             Some((_, bearer)) => client.showing(bearer.clone()),
