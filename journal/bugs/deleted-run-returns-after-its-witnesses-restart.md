@@ -10,11 +10,11 @@ The disks are the same as if the deletion had come first, and all servers had th
 
 ## Fix
 
-The run still returns, and `runs list` now says that it was deleted. Only clocks could tell the two histories apart. That rule was worked out and not built: a clock that goes back with a restored machine would make it delete a confirmed result.
+The run still returns, and `runs list` now says that it was deleted. Nobody looks for a run that they have deleted, so `status`, `runs show` and `runs fetch` say so too, and its record has `has_returned`. Only clocks could tell the two histories apart. That rule was worked out and not built: a clock that goes back with a restored machine would make it delete a confirmed result.
 
 ## Test
 
-`a_result_from_boots_that_a_deletion_never_saw_returns_and_can_be_deleted_for_good` checks the warning.
+`a_result_from_boots_that_a_deletion_never_saw_returns_and_can_be_deleted_for_good` checks those warnings.
 
 ## Cost
 

@@ -18,4 +18,4 @@ A server that has yet to catch up asks the others on its list for theirs. If one
 
 ## Cost
 
-A server that is catching up makes two more calls a second to each other server. After the handover it [does not exit](../../known-issues/servers/servers-added-before-an-upgrade-never-exit/README.md), and its log tells the operator to stop it.
+A server that is catching up makes two more calls a second to each other server. At first it [did not exit](servers-added-before-an-upgrade-never-exit.md) after the handover.

@@ -117,6 +117,7 @@ calls! {
     "revision" GetRevision => i64, SHORT_DEADLINE;
     "sweeps/submit" Submit => crate::Hash, LONG_DEADLINE;
     "sweeps/open" OpenSweep => Submitted, LONG_DEADLINE, dated: true;
+    "sweeps/earlier-runs" FindEarlierRuns => Vec<crate::RunRecord>, LONG_DEADLINE;
     "sweeps/follow" Follow => SweepUpdate, SHORT_DEADLINE;
     "sweeps/list" ListSweeps => Vec<SweepStatus>, SHORT_DEADLINE;
     "sweeps/find" FindSweep => Sweep, SHORT_DEADLINE;

@@ -90,6 +90,9 @@ pub(crate) struct PeerStatus {
     pub store_trouble: Option<String>,
     /// Its etcd, if that is running.
     pub etcd_pid: Option<u32>,
+    /// The major and the minor version that it last started.
+    #[serde(default)]
+    pub etcd_version: Option<(u32, u32)>,
     pub member: MemberState,
     /// The version of the list of servers that it and its etcd member have taken up.
     #[serde(default)]

@@ -257,6 +257,14 @@ pub struct ListRuns {
     pub search: String,
 }
 
+/// Asks for the runs that a sweep had before it was submitted again for another build, with their versions.
+/// The answer is a page of them in order of key, which is empty after the last.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindEarlierRuns {
+    pub sweep: Hash,
+    pub after: Option<Hash>,
+}
+
 /// The answer to [`ListRuns`].
 #[derive(Default, Serialize, Deserialize)]
 pub struct RunPage {

@@ -176,14 +176,17 @@ impl Catalog {
         }
         let at = sweep.submitted;
         sweep.is_cancelled = false;
-        if let Some(Submission { sweep: before, .. }) = self.sweep(sweep.id) {
+        let mut earlier_parts = Vec::new();
+        if let Some(last @ Submission { sweep: before, .. }) = self.sweep(sweep.id) {
+            let had = last.earlier_parts.iter().chain(&last.parts);
+            earlier_parts.extend(had.filter(|part| !parts.contains(part)));
             sweep.submitted = before.submitted;
             if !before.is_cancelled {
                 sweep.owner.clone_from(&before.owner);
             }
         }
         let (subject, submission) =
-            (sweep.id, Submission { sweep, id, at, parts, origin: self.origin() });
+            (sweep.id, Submission { sweep, id, at, parts, earlier_parts, origin: self.origin() });
         Ok(self.successor(subject, id, Body::Sweep(submission), as_of)?.seal())
     }
 

@@ -38,6 +38,8 @@ pub(crate) struct Catalog {
     places: HashMap<Hash, Vec<Place>>,
     runs: BTreeMap<Hash, Entry>,
     newest_first: BTreeSet<(Reverse<Timestamp>, Hash)>,
+    /// The runs that are listed only because their deletions had not seen their results.
+    returned: BTreeSet<Hash>,
     /// How many records have been added, and the count at which each subject last got one.
     changes: u32,
     changed_at: HashMap<Hash, u32>,
@@ -222,10 +224,9 @@ impl Catalog {
         self.place(run, sweep).is_some_and(Place::needs_tables)
     }
 
-    /// Whether a run is listed only because its deletion had not seen this result.
-    pub fn has_outlived_deletion(&self, run: Hash) -> bool {
-        self.run(run).is_some_and(|entry| entry.listing.state.has_result())
-            && self.subjects.live(run).any(|(_, record)| record.body == Body::Deletion(true))
+    /// The runs that are listed only because their deletions had not seen their results.
+    pub fn returned(&self) -> &BTreeSet<Hash> {
+        &self.returned
     }
 
     pub fn sweep(&self, sweep: Hash) -> Option<&Submission> {
@@ -243,6 +244,12 @@ impl Catalog {
     /// The sweeps that name a run, oldest first.
     pub fn sweeps_of(&self, run: Hash) -> impl Iterator<Item = Hash> {
         self.places.get(&run).into_iter().flatten().map(|place| place.sweep)
+    }
+
+    /// The runs that a sweep had before it was submitted again for another build, and that are still there.
+    pub fn earlier_runs_of(&self, sweep: Hash) -> impl Iterator<Item = Hash> {
+        let parts = self.sweep(sweep).map_or(&[][..], |it| &it.earlier_parts);
+        self.runs_in(parts).filter(|&run| self.run(run).is_some())
     }
 
     pub fn has_parts(&self, parts: &[Hash]) -> bool {
@@ -388,7 +395,10 @@ impl Catalog {
         if let Some(before) = self.runs.remove(&run) {
             self.newest_first.remove(&(Reverse(before.listing.submitted), run));
         }
+        self.returned.remove(&run);
         if let Some(entry) = self.entry(run) {
+            let is_deleted = self.subjects.live(run).any(|it| it.1.body == Body::Deletion(true));
+            self.returned.extend((is_deleted && entry.listing.state.has_result()).then_some(run));
             self.newest_first.insert((Reverse(entry.listing.submitted), run));
             self.runs.insert(run, entry);
         }

@@ -88,6 +88,9 @@ pub(crate) struct Submission {
     pub at: Timestamp,
     /// The subjects of its parts, in order.
     pub parts: Vec<Hash>,
+    /// The other parts that it had when it was submitted for earlier builds. Their results are deleted with it.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub earlier_parts: Vec<Hash>,
     #[serde(flatten)]
     pub origin: Origin,
 }
@@ -139,8 +142,20 @@ impl Record {
     pub fn replaces(&self, other: &Self) -> bool {
         // A late try of a request may have the same time as the record that has seen another try.
         (other.time, other.seen.len()) < (self.time, self.seen.len())
-            && (self.seen.contains(&other.id)
+            && (self.seen.contains(&other.id) && !self.lacks_files_of(other)
                 || other.listing().is_some_and(|it| self.overtakes(other.id, it)))
+    }
+
+    /// Whether both are results, and `other` is a try of a request that has merged something of which this
+    /// knows nothing. Two servers that take up one save make records with one id, and only one of them
+    /// may have the reruns of a second save.
+    fn lacks_files_of(&self, other: &Self) -> bool {
+        self.listing().zip(other.listing()).is_some_and(|(own, theirs)| {
+            own.state.has_result()
+                && theirs.state.has_result()
+                && !self.seen.is_superset(&other.seen)
+                && theirs.files.difference(&own.files).any(|file| !self.released.contains(file))
+        })
     }
 
     /// Whether this deletes a result that only an absent server had, since it has seen all of that

@@ -395,3 +395,54 @@ fn kept_after_a_restart(stores: [&[&Sealed]; 3], deletion: &Sealed) -> Vec<Name>
     assert!(admits_after(&[1], 1001));
     servers[0].catalog.results_to_keep_from(&deletion.record)
 }
+
+/// Checks the files of the records of the run `a` that count, whichever of the `records` arrives first.
+fn assert_live_files(records: &[Sealed], expected: &[&str]) {
+    for turn in 0..records.len() {
+        let mut records = records.to_vec();
+        records.rotate_left(turn);
+        let files = History::of(records).catalog.files_of(hash("a"));
+        assert_eq!(files, expected.iter().map(|it| hash(it)).collect());
+    }
+}
+
+fn with_file(name: &str) -> RunRecord {
+    RunRecord { inputs: [("file".into(), hash(name))].into(), ..run("a", State::Finished) }
+}
+
+#[test]
+fn a_save_that_has_seen_one_try_of_another_keeps_what_the_other_try_had_merged() {
+    let save = |history: &mut History, id, file| {
+        history.add(history.catalog.save(RequestId(id), &with_file(file), AsOf::NOW).unwrap());
+    };
+    let (mut one, mut other) = (History::of([]), History::of([]));
+    save(&mut other, 1, "second");
+    save(&mut other, 2, "first and second");
+    save(&mut one, 2, "first");
+    (0..3).for_each(|_| one.end("b", State::Failed));
+    save(&mut one, 3, "first and third");
+    one.merge(other);
+    assert_live_files(&one.records, &["first and second", "first and third"]);
+
+    save(&mut one, 4, "all");
+    assert_live_files(&one.records, &["all"]);
+}
+
+#[test]
+fn two_ledgers_that_commit_one_run_keep_both_results_until_it_is_deleted() {
+    let mut one = History::of([]);
+    one.submit("sweep", &["a"]);
+    let mut other = one.fork();
+    one.add(one.catalog.commit(RequestId(1), &with_file("one")));
+    other.add(other.catalog.commit(RequestId(2), &with_file("other")));
+    let before = one.fork();
+    one.merge(other.fork());
+    other.merge(before);
+    assert_live_files(&one.records, &["one", "other"]);
+    let shown = |history: &History| history.catalog.run(hash("a")).unwrap().record;
+    assert_eq!(shown(&one), shown(&other));
+    assert!(one.catalog.released_files().is_empty());
+
+    one.delete("a");
+    assert_live_files(&one.records, &[]);
+}

@@ -2,7 +2,9 @@
 //! found, and can be repeated at any step.
 
 use super::Client;
-use crate::api::{DeleteRuns, Deleted, FindRun, ForgetSweep, ListRuns, MAX_RUNS, Versioned};
+use crate::api::{
+    DeleteRuns, Deleted, FindEarlierRuns, FindRun, ForgetSweep, ListRuns, MAX_RUNS, Versioned,
+};
 use crate::error::{Kind, Result};
 use crate::run::check_may_delete;
 use crate::{Hash, RunRecord};
@@ -20,11 +22,20 @@ impl Client {
         self.delete(&records).await
     }
 
-    /// Deletes a sweep's runs, and then the sweep. If a run has not ended, it deletes nothing.
+    /// Deletes a sweep's runs, those of earlier builds too, and then the sweep. If a run has not ended, it deletes nothing.
     pub async fn delete_sweep(&self, sweep: Hash) -> Result<Deleted> {
         let call = ListRuns { sweep: Some(sweep), limit: usize::MAX, ..ListRuns::default() };
-        let found = self.list_versioned(Versioned { call, with_versions: true }).await?;
-        let deleted = self.delete(&found.runs).await?;
+        let mut runs = self.list_versioned(Versioned { call, with_versions: true }).await?.runs;
+        let mut after = None;
+        while let page = self.call(&FindEarlierRuns { sweep, after }).await?
+            && let Some(last) = page.last()
+        {
+            after = Some(last.key);
+            runs.extend(page);
+        }
+        runs.sort_by_key(|run| run.key);
+        runs.dedup_by_key(|run| run.key);
+        let deleted = self.delete(&runs).await?;
         match self.call(&ForgetSweep { sweep, only_if_empty: true }).await {
             Err(error) if error.kind == Kind::Gone => {
                 Ok(Deleted { is_sweep_kept: true, ..deleted })

@@ -41,6 +41,7 @@ impl Client {
 
     async fn fetch_with(&self, run: Hash, dir: &Path, threads: usize) -> Result<Run> {
         let record = self.call(&VerifyRun { run }).await?;
+        record.warning().inspect(|warning| tracing::warn!("warning: {warning}"));
         let result = record.result.ok_or(Kind::Invalid.because("the run has no result"))?;
         if dir.symlink_metadata().is_ok() {
             let dir = dir.to_owned();

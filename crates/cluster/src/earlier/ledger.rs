@@ -128,7 +128,14 @@ impl EarlierLedger {
             // A part that no store has keeps a sweep whose outline is lost from looking whole.
             parts.extend((planned.len() < sweep.runs).then_some(sweep.outline));
             let (subject, time, at) = (sweep.id, 1 + ids.len() as i64, sweep.submitted);
-            let body = Body::Sweep(Submission { sweep, id, at, parts, origin: Origin::default() });
+            let body = Body::Sweep(Submission {
+                sweep,
+                id,
+                at,
+                parts,
+                earlier_parts: Vec::new(),
+                origin: Origin::default(),
+            });
             records
                 .push(Record { id, ..bare(subject, time, ids.into_iter().collect(), body) }.seal());
         }

@@ -45,6 +45,9 @@ pub struct RunRecord {
     /// The owners of the other sweeps that have it. A server adds them when it answers.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub also_asked_by: BTreeSet<String>,
+    /// It was deleted, and has returned with a result that the deletion had not seen. A server sets this when it answers.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_returned: bool,
     /// When it was first asked for.
     pub submitted: Timestamp,
     /// How far it has come.
@@ -236,6 +239,14 @@ impl std::fmt::Display for State {
     }
 }
 
+pub(crate) fn warning_of_return(run: Hash) -> String {
+    format!(
+        "run {} was deleted, but has returned with a result that the deletion had not seen. That may \
+         be the later one, so it is kept until you delete it again",
+        run.short()
+    )
+}
+
 impl RunRecord {
     /// A run that nobody waits for yet.
     pub(crate) fn new(key: Hash, name: &str, scheme: &str, seed: u64, owner: &str) -> Self {
@@ -248,6 +259,7 @@ impl RunRecord {
             seed,
             owner: owner.to_owned(),
             also_asked_by: BTreeSet::new(),
+            has_returned: false,
             submitted: Timestamp::now(),
             state: State::Queued,
             reason: None,
@@ -265,6 +277,11 @@ impl RunRecord {
     pub fn title(&self) -> String {
         let parts = [&self.name, &self.settings, &self.varied].map(String::as_str);
         Vec::from_iter(parts.into_iter().filter(|part| !part.is_empty())).join(" ")
+    }
+
+    /// What its user must be told, if it [has returned](Self::has_returned).
+    pub fn warning(&self) -> Option<String> {
+        self.has_returned.then(|| warning_of_return(self.key))
     }
 
     /// Everyone who has asked for it, its owner first.

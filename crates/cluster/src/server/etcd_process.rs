@@ -38,11 +38,17 @@ pub(crate) fn etcd_version() -> Result<(u32, u32)> {
 
 /// Starts this server's member on the folder `data`, with `more` flags. It must be called by the main
 /// thread, since the kernel ends etcd when the calling thread ends.
-pub(super) fn start(file: &ServerFile, dir: &Path, data: &Path, more: &[String]) -> Result<Child> {
+pub(super) fn start(
+    file: &ServerFile,
+    dir: &Path,
+    data: &Path,
+    version: (u32, u32),
+    more: &[String],
+) -> Result<Child> {
     let (index, (authority, pair)) = (file.index(), file.keys_for_etcd());
     let (client, peer) = &file.own_addresses().etcd.expect("the server runs etcd");
     let scheme = if authority.is_some() && pair.is_some() { "https" } else { "http" };
-    let mut command = command_for(data)?;
+    let mut command = command_for(data, version);
     command.args([
         format!("--name={}", server_name(index)),
         format!("--advertise-client-urls={client}"),
@@ -71,7 +77,7 @@ pub(super) fn start(file: &ServerFile, dir: &Path, data: &Path, more: &[String])
 /// It listens only on Unix sockets in that folder, and has no certificate to show its former peers.
 /// As with [`start`], the main thread must call it.
 pub(super) fn start_in_isolation(data: &Path) -> Result<Child> {
-    spawn(command_for(data)?.current_dir(data).args([
+    spawn(command_for(data, etcd_version()?).current_dir(data).args([
         "--force-new-cluster",
         "--listen-peer-urls=unix://peer:0",
         &format!("--listen-client-urls=unix://{CLIENT_SOCKET}"),
@@ -83,9 +89,9 @@ fn spawn(command: &mut Command) -> Result<Child> {
     command.kill_on_drop(true).spawn().at(Path::new("etcd"))
 }
 
-fn command_for(data: &Path) -> Result<Command> {
+fn command_for(data: &Path, version: (u32, u32)) -> Command {
     let mut command = Command::from(tied_to_this_thread("etcd"));
-    command.args(FLAGS).args(flags_of(etcd_version()?));
+    command.args(FLAGS).args(flags_of(version));
     command.arg(format!("--data-dir={}", data.display()));
     // Debian's settings for its own service must not leak in.
     for (name, _) in std::env::vars_os() {
@@ -97,7 +103,7 @@ fn command_for(data: &Path) -> Result<Command> {
     if cfg!(target_arch = "aarch64") {
         command.env("ETCD_UNSUPPORTED_ARCH", "arm64");
     }
-    Ok(command)
+    command
 }
 
 /// Only servers have certificates, and one with several addresses may call from any of them. Before

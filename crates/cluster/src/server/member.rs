@@ -33,6 +33,8 @@ const LEARNERS_TURN: Duration = Duration::from_secs(10);
 pub(super) struct Member {
     pub state: MemberState,
     pub pid: Option<u32>,
+    /// The major and the minor version of etcd that it last ran.
+    pub version: Option<(u32, u32)>,
     pub is_leader: bool,
     /// Why it does not run.
     pub trouble: Option<String>,
@@ -357,10 +359,12 @@ impl Server {
             format!("--initial-cluster-token={}{generation:x}", self.file.etcd.prefix),
         ];
         revocation::write_list(&self.dir, &self.revoked())?;
-        let child = etcd_process::start(&list.file, &self.dir, &data, &flags)?;
+        let version = etcd_process::etcd_version()?;
+        let child = etcd_process::start(&list.file, &self.dir, &data, version, &flags)?;
         let ledger = Ledger::new(&list.file, generation, &self.admission.load)?;
         let mut member = lock(&self.member);
         (member.pid, member.state.generation) = (child.id(), Some(generation));
+        member.version = Some(version);
         (member.started_with, member.kept_out_by) = (Some(list.clone()), None);
         self.ledger.send_replace(Some(ledger.into()));
         Ok(child)

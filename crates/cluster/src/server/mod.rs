@@ -163,11 +163,14 @@ pub fn serve(options: Options<'_>) -> Result<()> {
     };
     let keeper = server.clone();
     let keep_the_list = runtime.spawn(async move { keeper.keep_the_list().await });
+    let waiter = server.clone();
+    let not_believed = runtime.spawn(async move { waiter.end_if_not_believed().await });
     let served = runtime.block_on(async {
         tokio::select! {
             failed = listen(server, listener, pages) => failed,
             failed = run => failed,
             _ = keep_the_list => Err(Kind::Local.because("a background task failed")),
+            why = not_believed => Err(why.unwrap_or_else(|error| Kind::Local.because(error))),
             stopped = shutdown_signal() => stopped,
         }
     });
@@ -317,6 +320,7 @@ impl Server {
             has_unread_ledger,
             store_trouble,
             etcd_pid: member.pid,
+            etcd_version: member.version,
             member: member.state,
             members_version,
             folder: self.folder,

@@ -34,6 +34,7 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer(Server::follow)
         .answer(Server::list_sweeps)
         .answer(Server::find_sweep)
+        .answer(Server::find_earlier_runs)
         .route_layer(from_fn_with_state(server.clone(), limit_queries))
         .merge(for_the_same_build())
         .answer(Server::verify_run)

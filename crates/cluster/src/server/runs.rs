@@ -10,8 +10,8 @@ use super::Server;
 use super::limits::{check_limit, check_name, check_result};
 use super::reruns::saves_of;
 use crate::api::{
-    DeleteRuns, FindRun, ListRuns, MAX_RUNS, ReadRuns, RequestId, RunPage, SaveRun, VerifyRun,
-    Versioned,
+    DeleteRuns, FindEarlierRuns, FindRun, ListRuns, MAX_RUNS, ReadRuns, RequestId, RunPage,
+    SaveRun, VerifyRun, Versioned,
 };
 use crate::catalog::{AsOf, Catalog, Name, Search};
 use crate::error::{Error, Kind, Result};
@@ -46,15 +46,7 @@ impl Server {
             _ = self.load_figures(run).await;
         }
         let mut warnings = self.warnings_of_doubt();
-        let returned =
-            runs.iter().filter(|run| self.replica().catalog.has_outlived_deletion(run.key));
-        warnings.extend(returned.map(|run| {
-            format!(
-                "run {} was deleted, but has a result that the deletion had not seen. That may be the \
-                 later one, so it is kept until you delete it again",
-                run.key.short()
-            )
-        }));
+        warnings.extend(runs.iter().filter_map(RunRecord::warning));
         Ok(RunPage { runs, next, warnings })
     }
 
@@ -66,6 +58,16 @@ impl Server {
         let mut run = self.run_starting_with(&find.key, with_versions).await?;
         _ = self.load_figures(&mut run).await;
         Ok(run)
+    }
+
+    pub(super) async fn find_earlier_runs(
+        self: Arc<Self>,
+        FindEarlierRuns { sweep, after }: FindEarlierRuns,
+    ) -> Result<Vec<RunRecord>> {
+        self.read_for_query().await?;
+        let keys = BTreeSet::from_iter(self.replica().catalog.earlier_runs_of(sweep));
+        let keys = keys.into_iter().filter(|&key| Some(key) > after).take(MAX_RUNS);
+        self.present_runs(&Vec::from_iter(keys), true).await
     }
 
     pub(super) async fn read_runs(
@@ -325,6 +327,7 @@ impl Server {
             let sweeps = catalog.sweeps_of(run.key).filter_map(|sweep| catalog.sweep(sweep));
             let owners = sweeps.map(|it| &it.sweep.owner).filter(|&owner| *owner != run.owner);
             run.also_asked_by = owners.cloned().collect();
+            run.has_returned = catalog.returned().contains(&run.key);
         }
         Ok((runs, reading))
     }

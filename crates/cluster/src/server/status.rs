@@ -12,8 +12,10 @@ use crate::Hash;
 use crate::api::{ClusterStatus, GetPeerStatus, GetStatus, ServerStatus};
 use crate::error::Result;
 use crate::members::server_name;
+use crate::run::warning_of_return;
 use crate::server_client::ServerClient;
 
+const RETURNS_NAMED: usize = 5;
 const TIME_TO_ANSWER: Duration = Duration::from_secs(1);
 /// A sweep that has had no run under way for this long is told why.
 const EXPLAIN_WAIT_AFTER: Duration = Duration::from_secs(2);
@@ -38,7 +40,16 @@ impl Server {
 
         let trouble_of = |index| answers.get(&index)?.1.store_trouble.clone();
         let mut warnings = [self.warnings(&servers, trouble_of), self.warnings_of_doubt()].concat();
+        warnings.extend(self.warnings_of_returns());
+        let working = answers.values().filter(|it| it.0).filter_map(|it| it.1.etcd_version).min();
         for (&index, (is_healthy, peer)) in &answers {
+            if let Some((own, others)) = peer.etcd_version.zip(working).filter(|it| it.0 < it.1) {
+                warnings.push(format!(
+                    "{} has etcd {}.{}, which cannot join the others' {}.{}; install the same version there",
+                    server_name(index),
+                    own.0, own.1, others.0, others.1
+                ));
+            }
             if *is_healthy && peer.has_unread_ledger {
                 warnings.push(format!(
                     "{} has not taken in its ledger from before the upgrade, so sweeps and owners may be \
@@ -83,6 +94,17 @@ impl Server {
         (!owners.is_empty()).then(|| {
             format!("waiting for a worker: runs of {owners} hold the cores ({cores} in all) or the memory")
         })
+    }
+
+    /// Nobody looks for a run that they have deleted, so its return is told here too.
+    fn warnings_of_returns(&self) -> Vec<String> {
+        let replica = self.replica();
+        let runs = replica.catalog.returned();
+        let named = runs.iter().take(RETURNS_NAMED).map(|&run| warning_of_return(run));
+        let more = runs.len().saturating_sub(RETURNS_NAMED);
+        let more = (more > 0)
+            .then(|| format!("{more} more of the deleted runs returned, which `runs list` names"));
+        named.chain(more).collect()
     }
 
     /// Says why a listing may not have every result.

@@ -30,8 +30,14 @@ impl Server {
         let runs = Vec::from_iter(self.replica().catalog.runs_in(&parts));
         if !self.replica().catalog.knows(sweep.id, request) {
             let (id, at, origin) = (sweep.id, sweep.submitted, Origin::default());
-            let whole =
-                Submission { sweep: sweep.clone(), id: request, at, parts: parts.clone(), origin };
+            let whole = Submission {
+                sweep: sweep.clone(),
+                id: request,
+                at,
+                parts: parts.clone(),
+                earlier_parts: Vec::new(),
+                origin,
+            };
             let files = self.replica().catalog.files_in(&Body::Sweep(whole));
             self.replicate_or_request_upload(files, Some((id, request))).await?;
             let record = self.replica().catalog.submit(request, sweep, parts, as_of)?;
@@ -130,9 +136,13 @@ impl Server {
         let record = {
             let catalog = &self.replica().catalog;
             let is_left = |run| catalog.is_in_sweep(run, sweep) && catalog.run(run).is_some();
+            let has_runs = |it: &Submission| {
+                catalog.runs_in(&it.parts).any(is_left)
+                    || catalog.earlier_runs_of(sweep).next().is_some()
+            };
             match catalog.sweep(sweep) {
                 None if catalog.records_of(sweep).any(|it| it.is_deletion()) => return Ok(()),
-                Some(it) if only_if_empty && catalog.runs_in(&it.parts).any(is_left) => {
+                Some(it) if only_if_empty && has_runs(it) => {
                     return Err(Kind::Gone.because("the sweep has runs that are not deleted"));
                 }
                 _ => catalog.forget(RequestId::default(), sweep, as_of)?,

@@ -13,7 +13,7 @@ use serde::Deserialize;
 
 use super::fetch::fetch;
 use super::{ClusterArg, local_time, print_json, table};
-use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line, print_warnings};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -95,6 +95,7 @@ pub fn runs(args: &Args) -> Outcome {
             if record.result.is_some() {
                 record = remote.call(&VerifyRun { run: record.key })?;
             }
+            print_warnings(record.warning().as_slice());
             if *json { print_json(&record) } else { print_line(describe(&record)) }
         }
         Command::Fetch { which, out } => {

@@ -365,7 +365,11 @@ fn a_result_from_boots_that_a_deletion_never_saw_returns_and_can_be_deleted_for_
 
         let _servers = cluster.rescue_in_order(order);
         cluster.assert_all_list(&[6], State::Finished);
-        cluster.call("runs list").exits(0).complains(&format!("{} was deleted", run.key.short()));
+        let (id, warning) = (run.key.short(), format!("{} was deleted", run.key.short()));
+        cluster.call("runs list").exits(0).complains(&warning);
+        cluster.call("cluster status").exits(0).prints(&warning);
+        cluster.call(&format!("runs show {id}")).exits(0).complains(&warning);
+        cluster.call(&format!("runs fetch {id} --out fetched")).exits(0).complains(&warning);
         cluster.wait_until_all_hold_everything();
         SERVERS.iter().for_each(|server| cluster.age(server, bundle(&run)));
         cluster.call(&format!("runs delete {}", run.key)).exits(0);

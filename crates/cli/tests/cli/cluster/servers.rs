@@ -153,3 +153,32 @@ pub(super) fn kill(mut server: Running) {
     server.child.kill().unwrap();
     server.wait();
 }
+
+#[test]
+fn status_names_a_server_whose_etcd_is_too_old_to_join() {
+    let cluster = Cluster::with_workers(0);
+    cluster.kill_server("server-3");
+    // The installed etcd plays a later one on the first two servers. On the third it is refused, as a real one would be.
+    let start = |name: &str, version: &str, run: &str| {
+        let etcd =
+            format!("#!/bin/sh\n[ $1 = --version ] && exec echo etcd Version: {version}\n{run}");
+        fs::create_dir(cluster.test_dir.path(name)).unwrap();
+        let path = cluster.test_dir.path(&format!("{name}/etcd"));
+        fs::write(&path, etcd).unwrap();
+        fs::set_permissions(path, fs::Permissions::from_mode(0o755)).unwrap();
+        cluster
+            .test_dir
+            .write(&format!("{name}/wrapper"), format!("PATH=$PWD/{name}:$PATH exec \"$@\""));
+        let server = format!("cluster server c/{name}.toml --dir c/{name}");
+        cluster.test_dir.start_under(&format!("sh {name}/wrapper"), &server)
+    };
+    let _newer = ["server-1", "server-2"].map(|name| {
+        cluster.kill_server(name);
+        start(name, "3.5.16", "PATH=${PATH#*:} exec etcd \"$@\"")
+    });
+    let _older = start("server-3", "3.4.23", "exit 1");
+    wait_for("the warning", || {
+        let said = cluster.call("cluster status").stdout;
+        said.contains("server-3 has etcd 3.4, which cannot join the others' 3.5").then_some(())
+    });
+}

@@ -34,6 +34,23 @@ impl Cluster {
 }
 
 #[test]
+fn deleting_a_sweep_after_an_upgrade_takes_the_results_that_it_had_before() {
+    let cluster = Cluster::with_workers(0);
+    let worker = cluster.start(WORKER);
+    let [earlier, other] = [1, 9].map(|seed| cluster.finish_run(seed));
+    kill(worker);
+    let waiting = cluster.start("sweep scenario.toml --scheme hpcc --seeds 3 --out o");
+    let id = cluster.sweep_of(3);
+
+    let _servers = cluster.upgrade_servers(BUILD);
+    waiting.wait().exits(3).complains("has been upgraded");
+    cluster.start_upgraded(&format!("sweeps cancel {id}")).wait().exits(0);
+    assert!(cluster.runs().iter().any(|run| run.key == earlier.key));
+    cluster.start_upgraded(&format!("runs delete --sweep {id}")).wait().exits(0);
+    assert_eq!(cluster.runs(), [other]);
+}
+
+#[test]
 fn a_sweep_that_is_queued_during_an_upgrade_is_done_whole_by_the_new_build() {
     let cluster = Cluster::with_workers(0);
     let worker = cluster.start(WORKER);

@@ -128,20 +128,27 @@ impl Server {
     }
 
     /// A restored cluster neither takes up nor overrules a list whose authorities have no endorsements.
-    /// A server that waits under such a list therefore hands over what it has without being told to.
-    pub(super) async fn hand_over_if_not_believed(&self) {
-        while !self.replica().standing().is_caught_up {
+    /// A server that waits under such a list therefore hands over what it has without being told to. This
+    /// then returns why it must end, unless most servers of its own list are working.
+    pub(in crate::server) async fn end_if_not_believed(&self) -> Error {
+        let is_caught_up = || self.replica().standing().is_caught_up;
+        while !is_caught_up() {
             for server in Vec::from_iter(self.other_servers()) {
                 if self.hand_over_unless_believed_by(&server).await.unwrap_or(false) {
-                    tracing::warn!(
-                        "the cluster has gone on from before this server was added, and now has its \
-                         results. Stop this server, and make a new file with `add-server`"
-                    );
-                    return;
+                    let members = self.list().members.clone();
+                    let statuses = self.statuses_of(&members).await;
+                    let working = statuses.iter().filter(|it| it.is_caught_up);
+                    if !PeerStatus::most_have_stored(&members, working) && !is_caught_up() {
+                        return Kind::Unavailable.because(
+                            "the cluster has gone on from before this server was added, and now has \
+                             its results. Make a new file with `add-server`, and use an empty folder",
+                        );
+                    }
                 }
             }
             tokio::time::sleep(SHARE_EVERY).await;
         }
+        std::future::pending().await
     }
 
     /// Returns whether it has handed over. It fails unless that `server` has a quorum.

@@ -177,7 +177,6 @@ impl Server {
             self.on_each_list(|| self.store_list()),
             self.on_each_list(|| self.forget_going_on()),
             self.endorse_lists(),
-            self.hand_over_if_not_believed(),
             self.note_added_servers(),
             self.keep_keys(),
             self.finish_agreements(),

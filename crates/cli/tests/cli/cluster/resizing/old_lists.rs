@@ -225,7 +225,7 @@ fn servers_that_were_added_without_endorsements_hand_their_results_to_a_restored
     let _restored = cluster.start_servers(1..=3);
     (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
 
-    let _fourth = cluster.start_later(4);
+    end_of(cluster.start_later(4)).exits(3).complains("now has its results");
     cluster.wait_for_copies(3, &runs, &[1, 2, 3]);
     cluster.assert_fetches(&runs);
 }
