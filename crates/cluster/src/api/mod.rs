@@ -148,7 +148,7 @@ calls! {
     "peer/find" FindFiles => Vec<crate::Hash>, SHORT_DEADLINE;
     "peer/earlier" FindEarlierResults => Vec<Option<Fingerprint>>, SHORT_DEADLINE;
     "peer/collect" CollectGarbage => (), SHORT_DEADLINE;
-    "peer/unsound" ListUnsound => std::collections::BTreeSet<crate::Hash>, SHORT_DEADLINE;
+    "peer/unsound" ListUnsound => std::collections::BTreeSet<crate::Hash>, Duration::from_secs(2);
     "peer/members" ShareMembers => crate::members::Members, Duration::from_secs(2);
     "servers/init" Init => (), SHORT_DEADLINE;
     "servers/change" ChangeMembers => crate::members::Members, SHORT_DEADLINE;

@@ -239,16 +239,12 @@ impl Server {
     }
 
     /// The files of which some server that should hold them can get no sound copy.
+    ///
+    /// A fetch may have shown that to another server a moment ago, so each is asked.
     pub(super) async fn unsound_anywhere(&self) -> BTreeSet<Hash> {
-        let (mut unsound, servers) = (self.unsound().clone(), self.mirror().servers.clone());
-        for index in
-            self.other_indices().filter(|it| servers.get(it).is_some_and(|it| it.unobtainable > 0))
-        {
-            if let Ok(client) = self.client_of(index) {
-                unsound.extend(client.call(&ListUnsound {}).await.unwrap_or_default());
-            }
-        }
-        unsound
+        let others = Vec::from_iter(self.replica().partners(self.uptime()));
+        let theirs = self.ask_each(others, &ListUnsound {}).await.into_values().flatten();
+        theirs.chain(self.unsound().clone()).collect()
     }
 
     pub(super) fn is_enough(&self, copies: &Copies) -> bool {

@@ -187,6 +187,12 @@ impl Server {
     /// Lets those of `runs` be simulated again that need a file of which no server has a sound copy. Each keeps
     /// its record, since a disk that has one may yet come back.
     pub(super) async fn give_up_lost_results(&self, runs: &[Hash]) -> Result<()> {
+        let has_result = |run: &Hash| {
+            self.replica().catalog.run(*run).is_some_and(|it| it.listing.state.has_result())
+        };
+        if !runs.iter().any(has_result) {
+            return Ok(());
+        }
         let unsound = self.unsound_anywhere().await;
         let is_suspect = |run: &&Hash| {
             let replica = self.replica();

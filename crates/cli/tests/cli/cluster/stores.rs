@@ -685,3 +685,25 @@ fn damage_that_a_fetch_has_found_is_acted_on_before_the_store_has_been_read_thro
     cluster.wait_for_warning("lacks files that it cannot get");
     cluster.call("run scenario.toml --scheme hpcc --out again").exits(0);
 }
+
+#[test]
+fn damage_that_a_fetch_has_just_shown_to_one_server_is_acted_on_by_another() {
+    let cluster = Cluster::with_workers(1);
+    let sweep = "sweep scenario.toml --scheme hpcc";
+    cluster.call(&format!("{sweep} --out first")).exits(0);
+    let run = cluster.runs().remove(0);
+    cluster.wait_for_every_copy(&run);
+    let mut second = ClusterFile::read(&cluster.test_dir.path("c")).unwrap();
+    second.servers = vec![second.servers.remove(1)];
+    cluster.test_dir.write("second.toml", toml::to_string(&second).unwrap());
+    // Reading these pipes stands for stores that take hours to read.
+    let pipes = SERVERS.map(|server| cluster.stored(server, Hash::of(b"a large result")));
+    assert!(Command::new("mkfifo").args(&pipes).status().unwrap().success());
+    let _writers = pipes.map(|pipe| File::options().write(true).open(pipe).unwrap());
+    SERVERS.iter().for_each(|it| fs::write(cluster.stored(it, bundle(&run)), "rot").unwrap());
+    let (first, out) = (cluster.client_of(0), cluster.test_dir.path("lost"));
+    assert!(cluster.remote.wait(first.fetch(run.key, &out)).is_err());
+
+    cluster.test_dir.call(&format!("{sweep} --out again --cluster second.toml")).exits(0);
+    cluster.call(&format!("runs fetch {} --out back", run.key)).exits(0);
+}
