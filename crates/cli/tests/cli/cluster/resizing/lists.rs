@@ -418,6 +418,8 @@ fn the_token_alone_gets_no_authority_trusted() {
             .parse::<toml::Table>()
             .unwrap()
     });
+    let token = fabric_cluster::ClusterFile::read(&cluster.test_dir.path("c")).unwrap().token;
+    forged["cluster"]["token"] = token.into();
     for part in ["authority", "endorsement"] {
         forged["joins"][part] = own["joins"][part].clone();
         cluster.test_dir.write("forged.toml", forged.to_string());
