@@ -35,4 +35,5 @@ None of these was built.
 ## Evidence
 
 `a_nic_that_only_seems_unused_waits_for_the_dead_host_that_knows_better` empties six disks, lets the rack meet at time zero, and kills the NIC before it hears the true time. Its successor waits, and is refused when the sender returns.
+With the leaf's own check taken out, that successor served from its empty disk without a warning, so the check is needed.
 The seeded worlds of `fabric-messaging` vouch too, with the same seeds as before.

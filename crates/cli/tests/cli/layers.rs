@@ -46,5 +46,6 @@ fn the_judge_of_the_promises_shares_no_code_with_what_it_judges() {
 #[test]
 fn exactly_once_messages_know_nothing_of_the_model() {
     assert_eq!(dependencies("messaging"), ["durable", "tls"]);
+    assert_eq!(dependencies("tls"), [""; 0]);
     assert_eq!(dependencies("durable"), [""; 0]);
 }
