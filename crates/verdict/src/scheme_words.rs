@@ -20,7 +20,10 @@ pub(super) fn requirements_met(result: &SchemeResult) -> Option<String> {
         return Some(lacks(result));
     }
     if let Some(unsure) = basis::unsure_titles(result) {
-        let failed = counted(result.shortfalls().count() as u64, "requirement");
+        let failed = match result.mark_counts().failed {
+            0 => "no requirement".to_owned(),
+            count => counted(count as u64, "requirement"),
+        };
         return Some(format!("fails {failed} and is unsure on {unsure}"));
     }
     let count = result.requirements.len();

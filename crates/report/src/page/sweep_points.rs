@@ -242,7 +242,7 @@ impl Sweep {
         }
         let unsure = points.iter().filter(|it| it.status == RequirementStatus::Unsure).count();
         if unsure > 0 {
-            remarks.push(format!("The estimates cannot tell at {unsure} of {all}."));
+            remarks.push(format!("The answer is unsure at {unsure} of {all}."));
         }
         let fails_by_losses = |point: &&Point| {
             point.status == RequirementStatus::Fail

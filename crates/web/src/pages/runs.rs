@@ -7,6 +7,7 @@ use fabric_study::MeasuredRun;
 use fabric_verdict::{
     Assessment, KEY_TO_ESTIMATES, RequirementStatus, ShownFigure, Termination, part_measured,
 };
+use jiff::{SignedDuration, Timestamp};
 use maud::{Markup, html};
 
 use super::{
@@ -93,7 +94,10 @@ pub fn run(
                 @if !entry.varied.is_empty() { dt { "Varied" } dd { (entry.varied) } }
                 dt { "State" } dd {
                     (state(entry))
-                    @if entry.state == State::Running { " of its payload has been sent. This page fills in when it ends." }
+                    @if entry.state == State::Running {
+                        @let began = attempts.last().map_or(entry.when, |it| it.started);
+                        " of its payload has been sent. It began " (time_since(began)) " ago, and its figures will be here when it ends."
+                    }
                 }
                 @if let Some(it) = &entry.highlights { dt { "Requirements" } dd.outcome { (outcome(it)) } }
                 @if entry.durability.is_some() || !matches!(entry.state, State::Running | State::Queued) {
@@ -122,6 +126,14 @@ pub fn run(
         }
     };
     Content { title: format!("{}: {}, seed {}", name(entry), entry.scheme, entry.seed), body }
+}
+
+/// "2m 5s".
+fn time_since(when: Timestamp) -> String {
+    format!(
+        "{:#}",
+        SignedDuration::from_secs(Timestamp::now().duration_since(when).as_secs().max(0))
+    )
 }
 
 pub(super) fn name(run: &RunEntry) -> &str {
