@@ -286,3 +286,15 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Expected failures of the estimates](962-expected-failures-of-the-estimates.md)
 - [Pause trees in bounded memory](980-pause-trees-in-bounded-memory.md)
 - [Recording what set a pause off](981-recording-what-set-a-pause-off.md)
+- [CI in 12 minutes: stages side by side, and a process for each test](900-ci-side-by-side.md)
+- [The release build takes 24.5 CPU-minutes, and misses the goal of 15](901-the-release-builds-cpu-time.md)
+- [One wording for figures, marks and differences](930-one-wording-for-figures-marks-and-differences.md)
+- [A first start is an act of its own](940-a-first-start-is-an-act-of-its-own.md)
+- [Servers without the token](941-servers-without-the-token.md)
+- [TLS for the live fabric](950-tls-for-the-live-fabric.md)
+- [Proof for a NIC that has never been used](951-proof-for-an-unused-nic.md)
+- [Lags, and the senders at the receiver's leaf](970-lags.md)
+- [The load of a port under PINT](971-the-load-of-a-port-under-pint.md)
+- [Cycles of unasked grants](972-cycles-of-unasked-grants.md)
+- [Drops that a window inherits](973-drops-that-a-window-inherits.md)
+- [New contradicted estimates](974-new-contradicted-estimates.md)

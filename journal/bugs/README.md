@@ -976,3 +976,22 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Under `credit`, a sampled run waited for a timeout after a short isolation](sampled-credit-waits-for-a-timeout-after-a-short-isolation.md)
 - [`--survive link` passed an answer that another cut failed](survive-link-passes-an-answer-that-another-cut-fails.md)
 - [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
+- [Advice showed a gain between two different seeds](advice-shows-a-gain-between-two-seeds.md)
+- [Deleting a sweep after an upgrade left the results that it had before](deleting-a-sweep-after-an-upgrade-leaves-its-earlier-results.md)
+- [Early timeouts were blamed on the line rate](early-timeouts-are-blamed-on-the-line-rate.md)
+- [An empty first server with its first file answered as a cluster of its own](empty-first-server-with-its-first-file-answers-alone.md)
+- [Estimates surely passed repeated incasts under HPCC and PINT](estimates-surely-pass-repeated-incasts-under-telemetry.md)
+- [Estimates surely passed the peak buffer of an all-to-all under RCCC](estimates-surely-pass-the-buffer-of-an-all-to-all-under-rccc.md)
+- [The first screen left out what its figures need](first-screen-leaves-out-what-its-figures-need.md)
+- [A headline stated overlapping estimates as a difference](headline-states-overlapping-estimates-as-a-difference.md)
+- [Lists and plots showed unsure as a miss, and estimates as exact](lists-and-plots-show-unsure-as-a-miss.md)
+- [A live node reads as down before it says why](live-node-reads-as-down-before-it-says-why.md)
+- [A live fabric's payloads crossed the network in clear text](payloads-cross-the-network-in-clear-text.md)
+- [The token in a removed server's file still opened the API](removed-servers-token-still-opens-the-api.md)
+- [A result was reused just after a fetch had found no sound copy of it](result-with-unnoticed-damage-is-not-simulated-again.md)
+- [A sampled run surely failed `overflow`, and packets dropped nothing](sampled-run-surely-fails-overflow-that-packets-lack.md)
+- [A save that was tried on two servers and raced two others lost reruns](save-that-races-two-others-loses-reruns.md)
+- [Servers that were added before an upgrade did not exit after a restore](servers-added-before-an-upgrade-never-exit.md)
+- [A server with an older etcd never came up, and `status` did not say why](servers-with-an-older-etcd-never-join.md)
+- [A run that `until` stopped was shown as awaited and infinitely slow](stopped-run-is-shown-as-awaited-and-infinitely-slow.md)
+- [A NIC that restarted before its first message waited for a dead host](unused-nic-waits-for-a-dead-host-after-a-restart.md)
