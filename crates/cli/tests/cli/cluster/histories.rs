@@ -434,7 +434,7 @@ fn a_deletion_spares_a_newer_result_of_its_run_that_an_absent_store_has() {
     cluster.call(&format!("runs delete {}", first.key)).exits(0);
     let _servers = cluster.bring_back_server_2(servers, false);
     cluster.assert_all_list(&[7], State::Finished);
-    assert_eq!(cluster.runs(), [newer]);
+    assert_eq!(cluster.runs(), [fabric_cluster::RunRecord { has_returned: true, ..newer }]);
     cluster.call(&format!("runs fetch {} --out back", first.key)).exits(0);
 }
 
