@@ -1,3 +1,6 @@
+# A runtime for plug-ins
+
+Only the measurements of this entry were committed. Its comparison of runtimes is lost.
 
 ## Measured
 

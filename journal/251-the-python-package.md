@@ -1,3 +1,6 @@
+# The Python package
+
+Only the measurements of this entry were committed.
 
 ## Measured
 
