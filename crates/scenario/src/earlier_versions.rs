@@ -64,6 +64,7 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
         }
     }
     keep_buckets_on_all_stages(file);
+    keep_adaptation_to_delay(file);
     keep_traffic_of_models(file)?;
     keep_stages_and_gathers(file)?;
     if has_two_channels_per_nic(file) {
@@ -105,6 +106,23 @@ fn keep_buckets_on_all_stages(file: &mut TomlNode) {
         for parallelism in jobs.iter_mut().filter_map(|job| job.get_mut("parallelism")) {
             if let TomlNode { location, value: Value::Table(keys) } = parallelism {
                 keys.entry("buckets_on_all_stages".into())
+                    .or_insert_with(|| TomlNode::new(location, Value::Boolean(true)));
+            }
+        }
+    }
+}
+
+/// A resolved scenario says whether NSCC adapts to delay where switches trim. One that does not is from a
+/// version in which it did.
+fn keep_adaptation_to_delay(file: &mut TomlNode) {
+    let trims = file.get("switch.trimming.enabled").map(|it| &it.value);
+    if is_stored(file)
+        && matches!(trims, Some(Value::Boolean(true)))
+        && let Some(TomlNode { value: Value::Table(schemes), .. }) = file.get_mut("scheme")
+    {
+        for scheme in schemes.values_mut().filter(|it| it.get("quick_adapt_targets").is_some()) {
+            if let TomlNode { location, value: Value::Table(keys) } = scheme {
+                keys.entry("adapts_to_delay_with_trimming".into())
                     .or_insert_with(|| TomlNode::new(location, Value::Boolean(true)));
             }
         }

@@ -67,6 +67,35 @@ fn nscc_shares_a_slow_receiver_equally_between_slow_and_fast_senders() {
     assert!(times[0] < 1.2 * times[1] && times[1] < 1.2 * times[0], "{times:?}");
 }
 
+/// The reads of the lighter priority wait so long that NSCC's trigger by delay decides their windows.
+#[test]
+fn a_run_from_before_nscc_s_setting_for_delay_repeats_with_its_digest() {
+    let test_dir = TestDir::with_scenario(
+        r#"
+        schemes = ["mine"]
+        scheme.mine = { base = "nscc", set.switch.trimming.enabled = true }
+        priorities = { lossless = [], weights = [1, 1, 1, 1, 15, 1, 1, 1] }
+        nic = { recovery = "selective-repeat", path_selection = "reps" }
+        topology = { kind = "star", hosts = 9, rate = "100Gbps", length = "3m" }
+        reads = [
+            { servers = "1-4", clients = "0", bytes = "1MB", tag = "low" },
+            { servers = "5-8", clients = "0", bytes = "10MB", tag = "high", priority = 4 },
+        ]
+        "#,
+    );
+    let digest = |what: &str, out: &str| {
+        test_dir.call(&format!("run {what} --threads 1 --out {out}")).exits(0);
+        test_dir.run_folder(out, "mine", 1).summary()["digest"].clone()
+    };
+    let adapting =
+        digest("scenario.toml --set scheme.mine.adapts_to_delay_with_trimming=true", "a");
+    assert_ne!(digest("scenario.toml", "b"), adapting);
+    let resolved = std::fs::read_to_string(test_dir.path("b/mine/seed-1/scenario.toml")).unwrap();
+    test_dir.write("earlier.toml", resolved.replace("adapts_to_delay_with_trimming = false\n", ""));
+    assert_eq!(digest("earlier.toml", "c"), adapting);
+    assert_ne!(digest("b/mine/seed-1/scenario.toml", "d"), adapting);
+}
+
 #[test]
 fn the_documented_table_has_what_its_command_gives() {
     let page = include_str!("../../../../docs/trimming.md");
