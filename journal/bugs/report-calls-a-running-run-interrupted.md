@@ -10,7 +10,7 @@ A summary says `interrupted` from the start, and only `serve` looked at the lock
 
 ## Fix
 
-Opening a run looks at that lock, so every reader knows. The folder's own lock is not tried, because holding it for an instant could refuse a `--resume`. Sentences that cannot know are worded to be true of both.
+Opening a run looks at that lock, so every reader knows, and `check` takes its words from the same place as `report`. The folder's own lock is not tried, because holding it for an instant could refuse a `--resume`. Sentences that cannot know are worded to be true of both.
 
 ## Test
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::{self, Display, Formatter};
 use std::path::PathBuf;
 
-use fabric_records::{Run, Status};
+use fabric_records::Run;
 
 /// How many offending rows are kept for each way of breaking a promise.
 const MAX_EXAMPLES: usize = 3;
@@ -134,8 +134,7 @@ impl CheckReport {
     }
 
     pub(crate) fn new(run: &Run, findings: Vec<Finding>) -> Self {
-        let reason = || run.summary.reason.clone().unwrap_or("no reason given".to_owned());
-        let unfinished = (run.summary.status == Status::Incomplete).then(reason);
+        let unfinished = run.summary.why_incomplete().map(str::to_owned);
         let why_not_judged = "the tables cannot be read";
         Self { dir: run.dir.clone(), unfinished, why_not_judged, is_estimated: false, findings }
     }

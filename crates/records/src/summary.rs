@@ -241,6 +241,15 @@ impl Summary {
         self.unlisted_messages.values().copied().fold(0, u64::saturating_add)
     }
 
+    /// Why the run is incomplete, or `None` if it finished.
+    pub fn why_incomplete(&self) -> Option<&str> {
+        let reason = match self.is_under_way {
+            true => "still running",
+            false => self.reason.as_deref().unwrap_or("no reason recorded"),
+        };
+        (self.status == Status::Incomplete).then_some(reason)
+    }
+
     /// Whether it was cut short, rather than ending with a result, as even a deadlock does.
     pub fn can_resume(&self) -> bool {
         matches!(self.reason.as_deref(), Some(Self::INTERRUPTED | Self::PROCESS_LOST))

@@ -78,7 +78,7 @@ fn no_ranking(verdict: &Verdict) -> [String; 2] {
             Grade::InvariantViolated,
             "broke an invariant of the model, which is a bug of the simulator or of a plug-in",
         ),
-        (Grade::Interrupted, "has not run to the end, and only a finished run is ranked"),
+        (Grade::Interrupted, "had not run to the end, and only a finished run is ranked"),
     ];
     let mut reasons: Vec<_> = (reasons.iter())
         .filter_map(|(grade, what)| Some(format!("{} {what}", graded(verdict, *grade)?)))

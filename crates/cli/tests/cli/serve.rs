@@ -162,6 +162,7 @@ fn a_report_tells_a_run_that_is_under_way_from_one_that_was_killed() {
         report.stdout
     );
     test_dir.call("explain o").exits(3).complains("is still running");
+    test_dir.call("check o").prints("incomplete (still running)");
     run.child.kill().unwrap();
     run.wait();
     let report = test_dir.call("report o").exits(0).prints("interrupted");

@@ -16,7 +16,6 @@ use super::document::scheme;
 use super::section::Section;
 use super::sheet::prose;
 use crate::render::answers::where_kept;
-use crate::render::why_incomplete;
 
 /// What the scorecard shows when there is no contest whose metrics it could show.
 const HEADLINES: [Metric; 7] = [
@@ -144,7 +143,7 @@ fn heading(entry @ &(place, variant, result): &Entry) -> Markup {
 /// Says so if a scheme is not ranked, or if any of its runs is incomplete.
 pub fn standing(&(_, variant, result): &Entry) -> Markup {
     let incomplete: BTreeSet<_> =
-        variant.seeds.iter().filter_map(|it| why_incomplete(&it.summary)).collect();
+        variant.seeds.iter().filter_map(|it| it.summary.why_incomplete()).collect();
     html! {
         @match (result.rank, result.grade) {
             (Some(_), _) if !result.missing_seeds.is_empty() => span.standing.warn { "lacks a seed that another failed on" },

@@ -11,7 +11,7 @@ use super::scorecard::best_first;
 use super::section::Section;
 use super::sheet::prose;
 use crate::render::answers::answer;
-use crate::render::{backoff_cell, overflow_cell, why_incomplete};
+use crate::render::{backoff_cell, overflow_cell};
 
 pub fn section(comparison: &Comparison) -> Option<Section> {
     let content = html! {
@@ -120,7 +120,7 @@ fn troubles(variant: &Variant) -> Markup {
     html! {
         @for seed in &variant.seeds {
             @let run = &seed.summary;
-            @if let Some(reason) = why_incomplete(run) {
+            @if let Some(reason) = run.why_incomplete() {
                 aside {
                     "Seed " (run.seed) " is incomplete (" (reason) ")."
                     ul { @for line in &run.diagnosis { li { (line) } } }

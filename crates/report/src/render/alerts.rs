@@ -12,8 +12,6 @@ use fabric_verdict::Comparison;
 use itertools::Itertools;
 use thousands::Separable;
 
-use crate::render::why_incomplete;
-
 /// One kind of trouble.
 pub struct Alert {
     /// What kind it is, as in "Incomplete".
@@ -29,10 +27,10 @@ pub fn alerts(comparison: &Comparison) -> Vec<Alert> {
     let scope = &comparison.verdict.scope;
     let begun = BTreeSet::from_iter(comparison.summaries().map(|run| (&run.scheme, run.seed)));
     let absent = scope.missing.iter().filter(|run| !begun.contains(&(&run.scheme, run.seed)));
-    let is_at_limit = |run: &&Summary| why_incomplete(run) == Some(Summary::TIME_LIMIT);
+    let is_at_limit = |run: &&Summary| run.why_incomplete() == Some(Summary::TIME_LIMIT);
     let (at_limit, others): (Vec<_>, Vec<_>) = comparison.summaries().partition(is_at_limit);
     alerts.extend(stopped_at_limit(&at_limit));
-    let stopped = others.into_iter().filter_map(|run| Some((&run.scheme, why_incomplete(run)?)));
+    let stopped = others.into_iter().filter_map(|run| Some((&run.scheme, run.why_incomplete()?)));
     let incomplete = Vec::from_iter(stopped.chain(absent.map(|run| (&run.scheme, "no result"))));
     if let Some(schemes) = names(incomplete.iter().map(|&(scheme, _)| scheme)) {
         let reasons = incomplete.iter().map(|(_, reason)| reason).unique().join(", ");

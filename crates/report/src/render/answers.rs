@@ -8,7 +8,7 @@ use fabric_measure::units::{Bytes, Nanos};
 use fabric_records::Summary;
 use fabric_verdict::{Comparison, Variant};
 
-use super::{backoffs, why_incomplete};
+use super::backoffs;
 
 pub const QUESTION: &str =
     "Did any queue overflow, and did senders back off before pauses were needed?";
@@ -22,7 +22,7 @@ pub struct Note<'a> {
 pub fn notes(comparison: &Comparison) -> Vec<Note<'_>> {
     let mut notes = Vec::new();
     for run in comparison.summaries() {
-        if let Some(reason) = why_incomplete(run) {
+        if let Some(reason) = run.why_incomplete() {
             let text = format!("{}, seed {}, is incomplete ({reason}).", run.scheme, run.seed);
             notes.push(Note { text, details: &run.diagnosis });
         }
@@ -53,7 +53,7 @@ pub fn where_kept(comparison: &Comparison) -> &'static str {
 /// those that went wrong and then tells the story of the worst.
 pub fn answer(variant: &Variant) -> String {
     let severity = |run: &Summary, congestion: &Congestion| {
-        let is_incomplete = why_incomplete(run).is_some();
+        let is_incomplete = run.why_incomplete().is_some();
         (
             run.drops.overflow,
             run.drops.lossy,
@@ -110,7 +110,7 @@ fn overflowed(run: &Summary) -> bool {
 }
 
 fn incomplete(run: &Summary) -> Option<String> {
-    let (reason, time) = (why_incomplete(run)?, Nanos::from(run.simulated_time_ns));
+    let (reason, time) = (run.why_incomplete()?, Nanos::from(run.simulated_time_ns));
     Some(format!("The run is incomplete ({reason}), so this covers only its first {time}."))
 }
 

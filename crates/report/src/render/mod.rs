@@ -11,8 +11,6 @@ mod rows;
 pub mod scorecard;
 mod terminal;
 
-use fabric_records::{Status, Summary};
-
 pub use alerts::alerts;
 pub use brief::brief;
 pub use brief::schemes::{backoff_cell, overflow_cell};
@@ -21,12 +19,3 @@ pub use terminal::{answers as answers_text, explanations, table};
 
 /// The label of the row that follows a missed limit on the time paused, which is that of one transfer.
 pub(crate) const ALL_TRAFFIC_PAUSED: &str = "time paused (of ports' busy time)";
-
-/// Why a run is incomplete, or `None` if it finished.
-pub(crate) fn why_incomplete(summary: &Summary) -> Option<&str> {
-    let reason = match summary.is_under_way {
-        true => "still running",
-        false => summary.reason.as_deref().unwrap_or("no reason recorded"),
-    };
-    (summary.status == Status::Incomplete).then_some(reason)
-}

@@ -11,8 +11,8 @@ use fabric_records::{DropCause, Summary};
 use fabric_verdict::{Comparison, Variant};
 use thousands::Separable;
 
+use super::iterations;
 use super::rows::{Row, Section};
-use super::{iterations, why_incomplete};
 
 /// A flow file may have a tag for every message, so only the tags with the most bytes get a row.
 const MAX_TAGS_SHOWN: usize = 6;
@@ -58,7 +58,7 @@ fn heading(variant: &Variant) -> Vec<String> {
         let some_of = if measured < seeds { format!("{measured} of ") } else { String::new() };
         lines.push(format!("{some_of}{seeds} seeds pooled"));
     }
-    if variant.seeds.iter().any(|seed| why_incomplete(&seed.summary).is_some()) {
+    if variant.seeds.iter().any(|seed| seed.summary.why_incomplete().is_some()) {
         lines.push("INCOMPLETE".to_owned());
     }
     lines
@@ -103,7 +103,7 @@ fn outcomes(section: &mut Section) {
 fn status(variant: &Variant) -> String {
     let mut counts = BTreeMap::<_, u64>::new();
     for seed in &variant.seeds {
-        *counts.entry(why_incomplete(&seed.summary).unwrap_or("finished")).or_default() += 1;
+        *counts.entry(seed.summary.why_incomplete().unwrap_or("finished")).or_default() += 1;
     }
     let is_mixed = counts.len() > 1;
     let describe = |(status, count): (&str, u64)| match is_mixed {
