@@ -230,7 +230,6 @@ fn commands_answer_alike_on_both_forms_of_random_scenarios_with_faults() {
 fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
     let scenario = "schemes = ['hpcc']
         profile = 'none'
-        seed = 78
         servers = { count = 8, gpus = 2 }
         storage = { hosts = 6, attach = 'own-leaves' }
         topology = { kind = 'rail-optimised', rate = '100Gbps', servers_per_leaf = 4, spines = 2 }
@@ -249,15 +248,19 @@ fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
         model = { parameters = 4e5, layers = 2, hidden = 64, sequence = 64 }
         parallelism = { tensor = 2, pipeline = 2, micro_batches = 4 }
         compute = { forward = '50us' }";
-    let [whole, condensed] = ["", "--set records.max_slice_rows=6000"].map(|flags| {
-        let incasts = Form::of(scenario, flags).json["verdict"]["incasts"].take();
-        Vec::from_iter(incasts.as_array().unwrap().iter().map(|it| it["answer"].clone()))
-    });
-    let changed =
-        Vec::from_iter(whole.iter().zip(&condensed).filter(|(right, said)| right != said));
-    assert!(changed.iter().any(|&(right, _)| right == "too_late"), "{changed:?}");
-    assert!(changed.iter().all(|&(_, said)| said == "unknown"), "{changed:?}");
-    assert!(changed.len() < whole.len() / 4, "{changed:?}");
+    for (seed, has_late_incast_in_doubt) in [(50, false), (78, true)] {
+        let scenario = format!("seed = {seed}\n{scenario}");
+        let [whole, condensed] = ["", "--set records.max_slice_rows=6000"].map(|flags| {
+            let incasts = Form::of(&scenario, flags).json["verdict"]["incasts"].take();
+            Vec::from_iter(incasts.as_array().unwrap().iter().map(|it| it["answer"].clone()))
+        });
+        let changed =
+            Vec::from_iter(whole.iter().zip(&condensed).filter(|(right, said)| right != said));
+        let is_late = changed.iter().any(|&(right, _)| right == "too_late");
+        assert_eq!(is_late, has_late_incast_in_doubt, "{seed}: {changed:?}");
+        assert!(changed.iter().all(|&(_, said)| said == "unknown"), "{seed}: {changed:?}");
+        assert!(changed.len() < whole.len() / 4, "{seed}: {changed:?}");
+    }
 }
 
 #[test]

@@ -56,7 +56,7 @@ const ALL_TO_ALL: &str =
 const FLAP: &str = "topology = { kind = 'clos', leaves = 4, hosts_per_leaf = 4, spines = 2 }
     training = [{ ranks = 16, bytes = '1MiB', iterations = 20, placement = 'spread' }]
     faults = [{ kind = 'link_down', a = 'leaf-0', b = 'spine-0', at = '1ms', for = '1ms' }]
-    nccl.rto = '200ms'";
+    nccl = { rto = '200ms', algo = 'tree' }";
 
 #[test]
 fn enough_headroom_and_routes_without_a_cycle_prove_that_nothing_is_lost() {
@@ -69,6 +69,7 @@ fn enough_headroom_and_routes_without_a_cycle_prove_that_nothing_is_lost() {
 
 #[test]
 fn a_flap_can_cost_a_timeout_and_no_more_than_one_for_each_change() {
+    assert!(run(FLAP, &[]).metrics.get(LastDelivery) > Some(200e6), "packets had no timeout");
     assert_held(FLAP, &[LastDelivery, IterationTime, BusBandwidth, BusBandwidthMin, Drops], "luck");
     let outcome = run(FLAP, SAMPLED);
     assert!((200e6..450e6).contains(&interval(&outcome, LastDelivery)[1]));
