@@ -120,7 +120,7 @@ impl Context<'_> {
         self.send_event(host, latency, OutOfBandEvent::Transfer(event));
     }
 
-    /// Tells `host` after a `delay` that a coarse unit has arrived there.
+    /// Tells `host` after a `delay` that a coarse unit or a clear-to-send has arrived there.
     pub fn announce_unit(&mut self, host: NodeId, delay: Duration, outcome: Outcome) {
         self.send_event(host, delay, OutOfBandEvent::UnitEnded(outcome));
     }

@@ -239,7 +239,8 @@ pub(crate) enum OutOfBandEvent {
     /// A step of a transfer inside a scale-up domain. It takes the domain's latency, and not
     /// [`crate::Fabric::out_of_band_delay`].
     Transfer(TransferEvent),
-    /// Tells the destination of a coarse unit that it has arrived, or has failed.
+    /// Tells the destination of a coarse unit that it has arrived, or has failed. A clear-to-send inside a
+    /// scale-up domain arrives in this way too.
     UnitEnded(Outcome),
 }
 

@@ -62,8 +62,12 @@ impl Arrival {
                 topology.is_host(self.node)
                     && match &**event {
                         OutOfBandEvent::DependencyResolved(..) => is_due,
-                        // A run with coarse units stays in one process.
-                        OutOfBandEvent::UnitEnded(_) => false,
+                        // A run with coarse units stays in one process, which leaves only clear-to-sends.
+                        OutOfBandEvent::UnitEnded(outcome) => {
+                            outcome.id.is_clear_to_send()
+                                && outcome.slices == 1
+                                && topology.domain_of(self.node).is_some()
+                        }
                         OutOfBandEvent::MessageAbandoned(trailer, _)
                         | OutOfBandEvent::MessageAcked(trailer) => {
                             is_due && is_valid_trailer(trailer, fabric)

@@ -161,3 +161,30 @@ fn under_random_faults_messages_arrive_once_and_in_order_on_any_number_of_thread
         assert_eq!(threaded.summary().digest, results.summary().digest, "seed {seed}");
     }
 }
+
+/// Returns when a send inside a domain starts, under these `faults`. Its receiver posts the clear-to-send at
+/// 1 ms, and 64 bytes would have the slow link for 512 ns.
+fn start_of_send_to_late_rank(faults: &[&str]) -> u64 {
+    let servers = "count = 2, gpus = 2, scale_up_rate = '1Gbps', scale_up_latency = '2us'";
+    let job = "ranks = '0-1', collective = 'send', bytes = '1kB', \
+               stragglers = { ranks = '1', delay = '1ms' }";
+    let setup = Setup::new(&format!("servers = {{ {servers} }}\ntopology.kind = 'rail-only'"));
+    let setup = setup.set("nccl.schedule", "nccl").load("training", job);
+    let setup = faults.iter().fold(setup, |setup, fault| setup.load("faults", fault));
+    setup.deliver().messages()[0].start_ns.unwrap()
+}
+
+#[test]
+fn a_clear_to_send_takes_only_the_latency_unless_an_outage_suspends_it() {
+    assert_eq!(start_of_send_to_late_rank(&[]), 1_002_000);
+    for node in [0, 1] {
+        let start_ns = |at, length| {
+            let fault = format!("kind = 'isolate', a = {node}, at = '{at}', for = '{length}'");
+            start_of_send_to_late_rank(&[&fault])
+        };
+        assert_eq!(start_ns("100us", "50us"), 1_002_000, "after an outage");
+        assert_eq!(start_ns("1003us", "50us"), 1_002_000, "before an outage");
+        assert_eq!(start_ns("950us", "100us"), 1_052_512, "posted during an outage");
+        assert_eq!(start_ns("1001us", "49us"), 1_050_512, "on its way when one begins");
+    }
+}

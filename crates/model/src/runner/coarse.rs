@@ -28,8 +28,8 @@ impl WorkloadRunner {
     /// - Several consecutive slices of a ring are one message, which must take its
     ///   [`ReadyMessage::extra_latencies`]. That needs `may_dilate_rings`, and that no fault takes any GPU out of service.
     /// - One clear-to-send may stand for several.
-    /// - Inside a scale-up domain, a slice is limited only by its sender's link, and a clear-to-send takes
-    ///   only the latency. Such slices are recorded as totals.
+    /// - Inside a scale-up domain, a slice is limited only by its sender's link. Such slices are
+    ///   recorded as totals.
     ///
     /// This does nothing if a fault ever takes a GPU of the host's domain out of service, or if receivers
     /// learn of messages only at their ACKs. [`crate::hand_over::HandOver::split_units`] undoes it.

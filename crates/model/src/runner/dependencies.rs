@@ -149,7 +149,7 @@ impl WorkloadRunner {
             }
             match &mut self.scale_up {
                 Some(link) if cx.fabric.topology.share_domain(cx.node, message.dst) => {
-                    link.post(ready, self.is_coarse, cx);
+                    link.post(ready, cx);
                     self.scale_up_timer = link.next_timer();
                 }
                 _ => {

@@ -11,7 +11,8 @@
 //!    have, so the busier end decides, and a lone message takes the latency plus its size over the rate.
 //! 3. `Ack`, on delivery.
 //!
-//! A `coarse` unit needs only one event.
+//! A `coarse` unit needs only one event. So does a clear-to-send, whose 64 bytes would have a link for
+//! less than a nanosecond: it takes the latency, and no share of either link.
 //!
 //! A crash, a freeze or an isolation takes a GPU's link out of service, which all GPUs of the domain
 //! see at once, as both ends of a cable do. Transfers to and from that GPU are suspended, and go on
@@ -124,18 +125,29 @@ impl ScaleUpLink {
         self.egress.units.change(replace);
     }
 
-    /// Begins to send a message of a host that uses coarse units, if it `is_coarse`.
+    /// Begins to send a message.
     #[inline]
-    pub fn post(&mut self, ready: &ReadyMessage, is_coarse: bool, cx: &mut Context<'_>) {
+    pub fn post(&mut self, ready: &ReadyMessage, cx: &mut Context<'_>) {
         self.work += ready.message.bytes.min(MAX_WORK_OF_SCALE_UP_TRANSFER);
         if matches!(ready.role, Role::Slices { .. } | Role::Dilated { .. } | Role::ForRelay { .. })
         {
             self.egress.post_unit(ready, cx);
-        } else if is_coarse && ready.message.id.is_clear_to_send() {
+        } else if ready.message.id.is_clear_to_send()
+            && self.arrives_unhindered(ready.message.dst, cx)
+        {
             cx.announce_unit(ready.message.dst, latency(cx), ready.outcome(ready.status));
         } else {
             self.egress.post(ready, &self.outages, cx);
         }
+    }
+
+    /// Returns whether `dst` is sure to act on what leaves now as soon as the latency has passed. If not, a
+    /// clear-to-send is sent like data, so that it can be suspended, given up and acknowledged.
+    #[inline]
+    fn arrives_unhindered(&self, dst: NodeId, cx: &Context<'_>) -> bool {
+        !self.outages.separate(cx.node, dst)
+            && self.changes.next_time() > cx.now + latency(cx)
+            && !cx.fabric.receivers_learn_at_ack()
     }
 
     /// Applies the faults and repairs that are due.
