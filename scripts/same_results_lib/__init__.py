@@ -1,0 +1,1 @@
+"""The generator of hostile scenarios that `scripts/same-results` uses."""
