@@ -37,11 +37,9 @@ pub fn destination_port(seed: u64) -> u16 {
     (seed as u16).wrapping_add(99)
 }
 
-/// Returns a switch's ECMP hash key, and the switch's random stream, from which the key was the
-/// first draw.
-pub(crate) fn key_of(switch: NodeId, seed: u64) -> (u64, Random) {
-    let mut random = Random::new(seed, "switch", switch.0.into());
-    (random.bits(), random)
+/// Returns a switch's ECMP hash key.
+pub(crate) fn key_of(switch: NodeId, seed: u64) -> u64 {
+    Random::new(seed, "switch", switch.0.into()).bits()
 }
 
 /// Returns the one of the equal-cost `ports` that `hash` selects, or `None` if there are none.

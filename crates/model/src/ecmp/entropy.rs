@@ -141,7 +141,7 @@ fn entropy_for_nic(header: Header, first_leaf: NodeId, nic: usize, fabric: &Fabr
     if leaves.len() < 2 || leaves.iter().any(|&leaf| leaf != leaves[0]) {
         return header.entropy;
     }
-    let (key, _) = key_of(leaves[0], *seed);
+    let key = key_of(leaves[0], *seed);
     let reaches_nic = |&entropy: &u16| {
         let hash =
             settings.routing.hash.of_header(Header { entropy, ..header }, key, leaves[0], fabric);

@@ -169,6 +169,6 @@ impl<'a> Tracer<'a> {
     pub(super) fn routes_and_key(&self, node: NodeId) -> &(Routes, u64) {
         let Fabric { topology, seed, .. } = self.fabric;
         let routes = || Routes::around(node, topology, &self.outages);
-        self.nodes[node.index()].get_or_init(|| (routes(), key_of(node, *seed).0))
+        self.nodes[node.index()].get_or_init(|| (routes(), key_of(node, *seed)))
     }
 }

@@ -8,7 +8,7 @@ use crate::ecn::PortEcn;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Kind, Packet};
-use crate::random::Random;
+use crate::random::IndexedRandom;
 use crate::telemetry::Hop;
 use crate::units::{Bytes, Rate};
 
@@ -24,6 +24,10 @@ struct ColdState {
     /// The thresholds for this port's rate, if the port marks.
     ecn: Option<PortEcn>,
     meter: Option<LoadMeter>,
+    /// Each port has its own streams, and reads them at the count of the bytes that it has sent. So
+    /// the order in which different ports send affects no draw.
+    marking_draws: IndexedRandom,
+    rounding_draws: IndexedRandom,
 }
 
 impl EcnAndInt {
@@ -32,7 +36,9 @@ impl EcnAndInt {
         let is_skipped = fabric.needs.skips_last_hop_marks && fabric.topology.is_host(peer);
         let ecn = fabric.ecn_at(switch, rate).filter(|_| !is_skipped);
         let meter = fabric.needs.pint.map(LoadMeter::new);
-        let cold = ColdState { ecn, meter };
+        let [marking_draws, rounding_draws] =
+            ["marks", "pint"].map(|it| IndexedRandom::new(fabric.seed, it, switch.0.into()));
+        let cold = ColdState { ecn, meter, marking_draws, rounding_draws };
         Self { rate, cold: Box::new(cold) }
     }
 
@@ -40,14 +46,15 @@ impl EcnAndInt {
     /// arrival instead would add the packet's time in the queue to the control loop's delay. Returns
     /// whether it marked the packet.
     #[inline(always)]
-    pub fn mark(&self, packet: &mut Packet, depth: Bytes, random: &mut Random) -> bool {
+    pub fn mark(&self, packet: &mut Packet, port: PortId, sent: Bytes, depth: Bytes) -> bool {
         let Some(ecn) = &self.cold.ecn else { return false };
         if depth <= ecn.kmin || packet.kind != Kind::Data {
             return false;
         }
         let ramp = (ecn.kmax - ecn.kmin).as_f64();
         let excess = (depth - ecn.kmin).as_f64();
-        let marks = excess > ramp || random.unit() * ramp < ecn.pmax * excess;
+        let draw = || self.cold.marking_draws.unit(port.0.into(), sent.0);
+        let marks = excess > ramp || draw() * ramp < ecn.pmax * excess;
         packet.is_marked |= marks;
         marks
     }
@@ -61,7 +68,6 @@ impl EcnAndInt {
         port: PortId,
         sent: Bytes,
         depth: Bytes,
-        random: &mut Random,
         cx: &Context<'_>,
     ) {
         let Some(telemetry) = packet.telemetry.as_mut().filter(|it| !it.is_full()) else { return };
@@ -69,7 +75,8 @@ impl EcnAndInt {
             && let Some(meter) = &mut self.cold.meter
         {
             let hop = Hop { at: cx.now, sent, queued: depth, rate: self.rate };
-            return meter.stamp(telemetry, &hop, cx.fabric.base_rtt, random);
+            let draw = self.cold.rounding_draws.unit(port.0.into(), sent.0);
+            return meter.stamp(telemetry, &hop, cx.fabric.base_rtt, draw);
         }
         let units = &cx.fabric.settings.telemetry;
         let place = cx.node.0 << 10 ^ u32::from(port.0);

@@ -4,7 +4,6 @@
 use serde::{Deserialize, Serialize};
 
 use crate::pint::PintEncoding;
-use crate::random::Random;
 use crate::telemetry::{Hop, Telemetry};
 use crate::units::{Bytes, Duration, Time};
 
@@ -24,14 +23,8 @@ impl LoadMeter {
     }
 
     /// Updates the port's utilisation as a packet leaves, and writes it into the packet if it is
-    /// higher than the value from earlier hops.
-    pub fn stamp(
-        &mut self,
-        telemetry: &mut Telemetry,
-        hop: &Hop,
-        base_rtt: Duration,
-        random: &mut Random,
-    ) {
+    /// higher than the value from earlier hops. The random `draw` decides which way it is rounded.
+    pub fn stamp(&mut self, telemetry: &mut Telemetry, hop: &Hop, base_rtt: Duration, draw: f64) {
         // A port never starts two frames at the same instant, so `elapsed` is above zero.
         let elapsed = hop.at - self.updated_at;
         let queued = hop.queued.as_f64() / hop.rate.bytes_in(base_rtt);
@@ -40,7 +33,7 @@ impl LoadMeter {
         self.load = (1.0 - weight) * self.load + weight * (queued + sending);
         self.updated_at = hop.at;
         self.sent = hop.sent;
-        telemetry.pint_code = telemetry.pint_code.max(self.code.encode(self.load, random.unit()));
+        telemetry.pint_code = telemetry.pint_code.max(self.code.encode(self.load, draw));
     }
 }
 
@@ -62,12 +55,7 @@ mod tests {
         let at = Time::ZERO + Duration::from_micros(micros);
         let hop = Hop { at, sent: Bytes(sent), queued: Bytes(queued), rate: Rate::REFERENCE };
         let mut telemetry = Telemetry::new(0, CODE.encode(upstream, 0.5), &[]);
-        meter.stamp(
-            &mut telemetry,
-            &hop,
-            Duration::from_micros(10),
-            &mut Random::new(1, "test", 0),
-        );
+        meter.stamp(&mut telemetry, &hop, Duration::from_micros(10), 0.5);
         let load = CODE.decode(telemetry.pint_code);
         assert!((load - expected).abs() < 1e-3, "{load}, expected {expected}");
     }

@@ -43,7 +43,6 @@ use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId, Priority};
 use crate::packet::{Frame, Kind, Packet};
 use crate::port::{PfcTimer, Port};
-use crate::random::Random;
 use crate::record::{Blockage, Event};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
@@ -72,7 +71,6 @@ pub(crate) struct Switch {
     queue_monitor: QueueMonitor,
     /// Present only if the run records its paths.
     path_log: Option<Box<PathLog>>,
-    random: Random,
     xoff_log: xoff_log::XoffLog,
     wakes: WakeTimers,
     pfc_timers: TimerQueue<PfcTimer>,
@@ -105,7 +103,7 @@ impl Switch {
             .map(|(port, attachment)| Port::new(port, attachment, fabric));
         let ecn_and_int =
             attachments.iter().map(|it| EcnAndInt::new(id, it.cable.rate, it.peer, fabric));
-        let (key, random) = crate::ecmp::key_of(id, fabric.seed);
+        let key = crate::ecmp::key_of(id, fabric.seed);
         Self {
             ports: ports.collect(),
             ecn_and_int: ecn_and_int.collect(),
@@ -116,7 +114,6 @@ impl Switch {
             queue_monitor: QueueMonitor::new(attachments.len()),
             path_log: PathLog::new(fabric, id),
             xoff_log: xoff_log::XoffLog::default(),
-            random,
             wakes: WakeTimers::new(),
             pfc_timers: TimerQueue::default(),
             changes: fault::changes(&fabric.faults, id, &fabric.topology),
@@ -319,20 +316,13 @@ impl Switch {
     ) {
         let link = &mut self.ports[egress.index()];
         if depth > cx.fabric.ecn.lowest_kmin
-            && self.ecn_and_int[egress.index()].mark(&mut packet, depth, &mut self.random)
+            && self.ecn_and_int[egress.index()].mark(&mut packet, egress, link.sent_bytes(), depth)
         {
             link.count_marked(packet.priority);
         }
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
             let sent = link.sent_bytes();
-            self.ecn_and_int[egress.index()].stamp(
-                &mut packet,
-                egress,
-                sent,
-                depth,
-                &mut self.random,
-                cx,
-            );
+            self.ecn_and_int[egress.index()].stamp(&mut packet, egress, sent, depth, cx);
         }
         self.transmissions += u64::from(!packet.kind.is_control());
         if packet.priority == Priority::ESCAPE && !link.joins_switches() {

@@ -42,14 +42,7 @@ impl Switch {
         let port = &mut self.ports[egress.index()];
         if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
             let sent = port.sent_bytes();
-            self.ecn_and_int[egress.index()].stamp(
-                &mut packet,
-                egress,
-                sent,
-                Bytes::ZERO,
-                &mut self.random,
-                cx,
-            );
+            self.ecn_and_int[egress.index()].stamp(&mut packet, egress, sent, Bytes::ZERO, cx);
         }
         port.send_urgent(packet);
         self.serve(egress, cx);
