@@ -45,7 +45,9 @@ fn every_scheme_is_traced_to_its_last_byte_without_changing_the_run() {
 
 #[test]
 fn dcqcns_first_cut_follows_a_cnp_and_about_halves_the_rate() {
-    let rows = Setup::incast(4, 3_000_000).scheme("dcqcn").deliver().rows::<QpTraceRow>();
+    // A row has the time of the last event in its interval, so only a short interval gives exact times.
+    let setup = Setup::incast(4, 3_000_000).scheme("dcqcn").set("records.trace_interval", "100ns");
+    let rows = setup.deliver().rows::<QpTraceRow>();
     let second_ns =
         |variable| rows.iter().filter(|it| &*it.variable == variable).nth(1).unwrap().at_ns;
 
