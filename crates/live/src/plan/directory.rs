@@ -32,6 +32,8 @@ impl Plan {
         let directory = json!({
             "id": id,
             "token": self.token,
+            // A client of an earlier release sends the token in clear text unless it finds this.
+            "proves_token": true,
             "has_given_names": self.fabric.topology.has_given_names(),
             "nodes": nodes,
         });

@@ -315,3 +315,12 @@ fn a_users_file_in_the_record_is_refused_before_the_folder_is_upgraded() {
     fabric.live.call("down").exits(2).complains("no node was ended");
     assert!(test_dir.contents() == before);
 }
+
+#[test]
+fn an_upgraded_folder_tells_earlier_clients_not_to_send_the_token() {
+    let fabric = Earlier::of("c35146c9", &["pair-0", "pair-1"]);
+    let test_dir = &fabric.live.test_dir;
+    test_dir.call("live down --dir pair-0").exits(0);
+    let listed = fs::read(test_dir.path("pair-0/fabric.json")).unwrap();
+    assert_eq!(serde_json::from_slice::<Value>(&listed).unwrap()["proves_token"], true);
+}
