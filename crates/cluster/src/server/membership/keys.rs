@@ -58,11 +58,12 @@ impl Server {
         self.membership.keys.note(key, &self.file)
     }
 
+    /// Until it has caught up, this server may not know that the caller's certificate is revoked.
     pub(in crate::server) async fn get_hand_over_key(
         self: Arc<Self>,
         _: GetHandOverKey,
     ) -> Result<Option<HandOverKey>> {
-        Ok(self.hand_over_key())
+        Ok(self.hand_over_key().filter(|_| self.replica().standing().is_caught_up))
     }
 
     /// Has `client` show the key too, if this server has it. The other server may not know this one's authority.

@@ -93,6 +93,21 @@ fn nothing_in_a_removed_servers_file_opens_the_api() {
 }
 
 #[test]
+fn a_server_that_has_lost_its_disk_gives_a_removed_one_no_key() {
+    let cluster = Cluster::new("--servers 4 --workers 0 --as-separate-machines");
+    let proof = cluster.server_file("c/server-4.toml").as_caller().token;
+    cluster.remove_server_in_the_end(4);
+    ["server-2", "server-3"].into_iter().for_each(|it| cluster.kill_server(it));
+    cluster.lose(1);
+
+    // A user's request tells it the key.
+    let _first = cluster.start_server("server-1");
+    cluster.wait_until_it_says(0, "catching up");
+    let (_, answer) = cluster.answer_to(&proof, "POST /api/peer/hand-over-key", &json!({}));
+    assert!(serde_json::from_str::<Hash>(&answer).is_err(), "{answer}");
+}
+
+#[test]
 fn a_new_servers_file_lets_it_only_join_and_not_even_that_once_it_is_removed() {
     let cluster = Cluster::with_workers(0);
     cluster.add_server();
