@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{Read, Write};
 use std::net::TcpStream;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command};
 use std::time::{Duration, SystemTime};
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -370,7 +370,10 @@ fn a_delete_that_arrives_late_leaves_a_result_that_was_saved_since() {
 }
 
 /// An etcd of the team's own, with its data in `etcd/`. It is killed when it is dropped.
-pub(super) struct TeamEtcd(Child);
+pub(super) struct TeamEtcd {
+    child: Child,
+    log: tempfile::NamedTempFile,
+}
 
 impl TeamEtcd {
     fn start(test_dir: &TestDir, host: &str) -> Self {
@@ -381,14 +384,23 @@ impl TeamEtcd {
         let (url, mut etcd) = (format!("http://{host}:7471"), Command::new("etcd"));
         etcd.args(["--listen-client-urls", &url, "--advertise-client-urls", &url]);
         etcd.args(["--listen-peer-urls", &format!("http://{host}:7472"), "--data-dir", "etcd"]);
-        Self(etcd.args(flags).current_dir(test_dir.path("")).stderr(Stdio::null()).spawn().unwrap())
+        let log = tempfile::NamedTempFile::new().unwrap();
+        etcd.args(flags).current_dir(test_dir.path("")).stderr(log.reopen().unwrap());
+        Self { child: etcd.spawn().unwrap(), log }
     }
 }
 
 impl Drop for TeamEtcd {
     fn drop(&mut self) {
-        _ = self.0.kill();
-        _ = self.0.wait();
+        if std::thread::panicking() {
+            let (status, said) = (self.child.try_wait(), fs::read_to_string(&self.log));
+            println!(
+                "etcd has the exit status {status:?}, and said:\n{}",
+                said.unwrap_or_default()
+            );
+        }
+        _ = self.child.kill();
+        _ = self.child.wait();
     }
 }
 
