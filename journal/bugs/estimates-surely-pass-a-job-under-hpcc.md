@@ -6,16 +6,16 @@ A comparison with packets on drawn scenarios found it, as case 400312. A collect
 
 ## Cause
 
-Steps of 5 µs hide the short queues for which HPCC cuts its rates.
+HPCC got one ACK for a whole step, so it missed short queues and had too few rounds. Telemetry also scaled every queue down, and in large runs hid a part of it.
 
 ## Fix
 
-A run of up to 100 GB whose scheme reads telemetry [takes the shortest step](../960-steps-under-telemetry.md), and a solo takes the steps of its run. Both estimates now give about 355 µs.
+A scheme gets [several ACKs within a step](../965-acks-within-a-step.md), [turns hide nothing](../966-turns-under-telemetry.md), and a solo takes the steps of its run. Both estimates now give 389 µs, and their intervals hold the packets' figure.
 
 ## Test
 
-`figures::hpcc_cuts_a_job_beside_short_bursts_about_as_deeply_as_with_packets` and `figures::the_solo_of_a_large_run_has_the_steps_of_that_run_and_so_corrects_all_of_their_error` in the tests of `fabric-sampled`.
+`figures::hpcc_cuts_a_job_beside_short_bursts_about_as_deeply_as_with_packets`, `figures::hpcc_cuts_such_a_job_in_a_large_run_too` and `far_off::job_beside_short_bursts_under_hpcc` in the tests of `fabric-sampled`.
 
 ## Cost
 
-Such a run has up to five times as many steps. A larger run keeps the error.
+The fluid pass of a hall under HPCC takes nearly twice as long.

@@ -6,6 +6,7 @@ use crate::bursts::Bursts;
 use crate::meter::Meter;
 use crate::port_load::PortLoad;
 use crate::shared::{Count, Flag, Real, Stamped};
+use crate::shown_queue::ShownQueue;
 
 /// The index of a link: one port, or all the ports over which packets are sprayed.
 pub(crate) type LinkId = u32;
@@ -50,6 +51,8 @@ pub(crate) struct LinkCell {
     pub load: Meter,
     /// The bytes that the link can send in a step.
     pub capacity: u64,
+    /// Serve: the last step in which the link was served. Its queues may have ended that step empty.
+    pub served_step: Count,
     /// The link of the other direction.
     pub reverse: LinkId,
     /// Whether some thread serves the link.
@@ -109,8 +112,8 @@ pub(crate) struct QueueCell {
     pub forced_step: Count,
     /// Serve: the last step for which the watchdog has lifted a pause with a timed XON.
     pub released_step: Count,
-    /// Send: the step until which telemetry allows for the bursts of QPs that take turns.
-    pub bursts_until: Count,
+    /// Serve: what telemetry shows of the queue.
+    pub shown: ShownQueue,
     /// Serve: what the port writes into packets under PINT.
     pub port_load: PortLoad,
     /// Serve: the queue's counters.

@@ -20,8 +20,8 @@ use crate::round::Rounds;
 const CLEAR: Turns = Turns { senders: 1, stride: 16 };
 const CONGESTED: Turns = Turns { senders: 2, stride: 16 };
 
-/// The same under a scheme that reads telemetry, which shows it every burst.
-const WITH_TELEMETRY: Turns = Turns { senders: 4, stride: 8 };
+/// The same under a scheme that reads telemetry, which shows it every burst; see journal/966.
+const WITH_TELEMETRY: Turns = Turns { senders: 8, stride: 8 };
 
 /// For how many steps a lane counts as congested once one of its QPs has met a queue.
 const CONGESTED_STEPS: u64 = 64;

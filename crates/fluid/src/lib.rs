@@ -47,6 +47,7 @@ mod routing;
 mod run;
 mod shard;
 mod shared;
+mod shown_queue;
 mod signals;
 mod snapshot;
 mod stepper;

@@ -27,6 +27,8 @@ pub(crate) struct Network<'a> {
     pub max_stride: u8,
     /// Whether QPs take turns, and lanes plan rounds.
     pub has_shortcuts: bool,
+    /// See [`Resolution::has_incasts`].
+    pub has_incasts: bool,
     /// Whether the slices of all collectives are recorded only as totals, as those of NCCL always are.
     is_condensed: bool,
     /// Whether a long ring may move several slices at once. Such units have no window and take the ring's mean latency,
@@ -70,7 +72,8 @@ impl<'a> Network<'a> {
     pub fn new(experiment: &'a Experiment, resolution: Resolution) -> Result<Self, Invalid> {
         let fabric = &experiment.fabric;
         refuse_what_is_not_modelled(fabric)?;
-        let (Resolution { step, has_shortcuts }, sizes) = (resolution, &fabric.settings.packet);
+        let (Resolution { step, has_shortcuts, has_incasts }, sizes) =
+            (resolution, &fabric.settings.packet);
         let mut changes =
             Vec::from_iter(fabric.faults.iter().flat_map(|it| changes_of(it, fabric, step)));
         changes.sort_unstable();
@@ -94,6 +97,7 @@ impl<'a> Network<'a> {
             step,
             max_stride: (MAX_TIME_BETWEEN_TURNS / step) as u8,
             has_shortcuts,
+            has_incasts,
             is_condensed: experiment.is_condensed(),
             dilates_rings: fabric.topology.cables().all(|it| it.delay.as_picos() < LONG_STEP),
             longest_pause: if watchdog.is_on() || may_have_cycles {

@@ -17,7 +17,6 @@ use crate::classes::{self, ByClass, Class};
 use crate::clock::{Picos, time};
 use crate::context::Context;
 use crate::links::Link;
-use crate::qp::smooth_drain_time;
 
 /// A queue is not calm if its link needs more steps than this for it.
 const MAX_CALM_STEPS: f64 = 2.0;
@@ -26,7 +25,7 @@ const MAX_CALM_STEPS: f64 = 2.0;
 const MIN_WHOLE_BATCHES_IN_A_STEP: u64 = 3;
 
 /// A link has an incast if it is offered more than this many times what it can send.
-const MIN_INCAST_LOAD: u64 = 2;
+pub(crate) const MIN_INCAST_LOAD: u64 = 2;
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct BusyLink {
@@ -160,6 +159,7 @@ impl BusyLink {
         }
         assert!(all_sent <= cell.capacity, "a link has sent more than its rate allows");
         cell.load.correct(total, all_sent);
+        cell.served_step.set(step);
         let held = cx.board.pools[link.pool as usize].get();
         cx.board.pool_peaks[link.pool as usize].raise_to(held);
         cx.signals.fullest_buffer =
@@ -454,6 +454,14 @@ impl Queue {
         self.mean_sent += (sent as f32 - self.mean_sent) * step / waited.max(step);
         let drain_time = (self.depth() as f64 / link.capacity.max(1.0) * cx.step.length) as f32;
         let at_recent_rate = self.depth() as f32 * step / self.mean_sent;
+        if cx.net.fabric.needs.telemetry {
+            cell.shown.advance(
+                [cell.drain_time.get(), drain_time],
+                cell.wait_ahead.get(),
+                link,
+                cx,
+            );
+        }
         cell.drain_time.set(drain_time);
         cell.wait_of_next.set(at_recent_rate.min(waited).max(drain_time));
     }
@@ -476,7 +484,7 @@ impl Queue {
             .set(is_shallow && marking == 0.0 && !cell.was_paused.get() && !cell.may_pause.get());
         if cx.net.fabric.needs.pint.is_some() {
             let utilisation = (sent as f64 / link.capacity.max(1.0)) as f32;
-            cell.port_load.add(utilisation, smooth_drain_time(cell, cx), cx);
+            cell.port_load.add(utilisation, cell.drain_time.get(), cx);
         }
         let totals = &cell.totals;
         totals.marked_bytes.set(totals.marked_bytes.get() + (marking * sent as f64) as u64);

@@ -29,17 +29,19 @@ pub(crate) struct Resolution {
     pub step: Picos,
     /// Whether QPs take turns, and lanes plan rounds.
     pub has_shortcuts: bool,
+    /// Whether the run has reads, writes or flows, whose senders can start at one instant towards one receiver.
+    pub has_incasts: bool,
 }
 
 impl Resolution {
     /// A step is no longer than the shortest round trip, so that feedback about it never arrives within it. A NIC sends
     /// once in each step, so with [chains](has_chains) the limit is one way. A very large run takes longer steps.
     ///
-    /// A scheme that reads telemetry cuts its rate for queues that last less than a round trip, and such a step hides
-    /// them. So a run that can do without shortcuts then takes the shortest step that its links allow; see journal/960.
+    /// An incast brings many steps' worth of queue within one step, and telemetry then decides which senders starve. So a
+    /// run that has both and can do without shortcuts takes the shortest step that its links allow; see journal/965.
     pub fn of(experiment: &Experiment) -> Self {
         let (fabric, payload) = (&experiment.fabric, experiment.expected_payload());
-        let round_trip = shortest_round_trip(fabric);
+        let (round_trip, has_incasts) = (shortest_round_trip(fabric), has_incasts(experiment));
         let are_long = match fabric.settings.fluid_steps {
             FluidSteps::Auto => {
                 experiment.planned_messages() > MANY_MESSAGES && payload > MANY_BYTES
@@ -47,17 +49,23 @@ impl Resolution {
             chosen => chosen == FluidSteps::Long,
         };
         if are_long && round_trip * 5 >= LONG_STEP * 2 {
-            return Self { step: LONG_STEP, has_shortcuts: true };
+            return Self { step: LONG_STEP, has_shortcuts: true, has_incasts };
         }
         let has_shortcuts = payload > MIN_BYTES_FOR_SHORTCUTS;
         let mut longest = if has_chains(fabric) { round_trip / 2 } else { round_trip };
-        if fabric.needs.telemetry && !has_shortcuts {
+        if fabric.needs.telemetry && !has_shortcuts && has_incasts {
             longest = longest.min(shortest_for_slowest_link(fabric));
         }
         let [.., shortest] = SHORT_STEPS;
         let step = SHORT_STEPS.into_iter().find(|&step| step <= longest).unwrap_or(shortest);
-        Self { step, has_shortcuts }
+        Self { step, has_shortcuts, has_incasts }
     }
+}
+
+fn has_incasts(experiment: &Experiment) -> bool {
+    let mut kinds = experiment.fabric.loads.iter().map(|load| &load.kind);
+    !experiment.flows.is_empty()
+        || kinds.any(|it| matches!(it, LoadKind::Reads(_) | LoadKind::Writes(_)))
 }
 
 /// Returns the shortest step in which every link and every receiver always moves [`MIN_CAPACITY`], if there is one.

@@ -1,6 +1,7 @@
 //! What a QP does in the last phase of a step: its bytes move on, and those that arrive cause feedback.
 
-use super::control::{Acks, HopLoad};
+use super::control::Acks;
+use super::telemetry::HopLoad;
 use super::transit::{Passage, Watch};
 use super::{Posted, Qp, Wait};
 use crate::board::TAG_BUCKETS;
@@ -141,7 +142,7 @@ impl Qp {
                 busiest = self.probe.read(
                     links,
                     self.class,
-                    (rtt, times.1 > step.until),
+                    (rtt, times.1 > step.until, self.stride),
                     &mut self.random,
                     cx,
                 );

@@ -10,11 +10,13 @@ use fabric_model::telemetry::{Hop, Telemetry};
 use fabric_model::units::{Bytes, Duration};
 use serde::{Deserialize, Serialize};
 
+use super::telemetry::{HopLoad, Sending};
 use crate::clock::{NEVER, Picos, Step, picos, time};
 use crate::network::Network;
 
 /// A scheme gets one ACK for a whole step while its QP meets no queue. It gets them one by one, up to this
-/// many, in a step that has marks, because some schemes average over ACKs and not over time.
+/// many, in a step that has marks, because some schemes average over ACKs and not over time. So it does with
+/// [telemetry](super::telemetry).
 const MAX_ACKS_IN_A_STEP: u64 = 16;
 
 /// DCQCN's first cut leaves slightly more than half the rate, and should count as backing off.
@@ -46,6 +48,8 @@ pub(crate) struct Control {
     /// The byte counter of the one hop that telemetry shows, which stands for the busiest.
     hop_sent: u64,
     hop_at: Picos,
+    /// It is kept only under telemetry.
+    pub(super) last_sending: Sending,
     /// The bytes that have been sent, and are too few for another call of a plug-in's `on_sent`.
     unreported: u64,
     pub state: AnyState,
@@ -62,16 +66,6 @@ pub(super) struct Acks {
     pub marking: f32,
     pub busiest: HopLoad,
     pub switches: u8,
-}
-
-/// What telemetry shows of one link.
-#[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
-pub(super) struct HopLoad {
-    /// The share of its rate at which the link has sent since the QP last looked.
-    pub utilisation: f32,
-    /// How long the link needs for its queue, in picoseconds.
-    pub drain_time: f32,
-    pub pint_code: u16,
 }
 
 impl Control {
@@ -94,6 +88,7 @@ impl Control {
             acked: 0,
             hop_sent: 0,
             hop_at: 0,
+            last_sending: Sending::default(),
             unreported: 0,
             path,
             state,
@@ -164,12 +159,10 @@ impl Control {
             {
                 // A scheme compares the telemetry of two ACKs, so the first step must have two.
                 if net.fabric.needs.telemetry && self.hop_at == 0 {
-                    self.acknowledge(
-                        Acks { until: acks.from, bytes: 0, ..acks },
-                        step.until,
-                        random,
-                        net,
-                    );
+                    let drain_times = [acks.busiest.drain_times[0]; 2];
+                    let busiest = HopLoad { drain_times, ..acks.busiest };
+                    let first = Acks { until: acks.from, bytes: 0, busiest, ..acks };
+                    self.acknowledge(first, step.until, random, net);
                 }
                 self.acknowledge(acks, step.until, random, net);
             }
@@ -183,27 +176,41 @@ impl Control {
 
     fn acknowledge(&mut self, acks: Acks, latest: Picos, random: &mut Random, net: &Network<'_>) {
         let needs = &net.fabric.needs;
-        let packets = acks.bytes.div_ceil(net.packet);
-        let count = match acks.marking > 0.0 && needs.reads_marks_from_acks() {
-            true => packets.div_ceil(net.fabric.ack_interval.into()).min(MAX_ACKS_IN_A_STEP),
-            false => 1,
-        };
-        let arrival = |remaining: u64| {
-            let early =
-                if remaining <= 1 { 0 } else { (acks.until - acks.from) * (remaining - 1) / count };
-            (acks.until - early).min(latest - 1)
-        };
+        let of_packets = acks.bytes.div_ceil(net.packet).div_ceil(net.fabric.ack_interval.into());
         // Built-in schemes compare a hop's time only with its last. A plug-in may subtract it from the ACK's.
         let is_plugin = matches!(net.fabric.scheme, AnyScheme::Plugin(_));
-        let stamped = Acks { until: if is_plugin { arrival(count) } else { acks.until }, ..acks };
-        let telemetry = needs.telemetry.then(|| self.telemetry(&stamped, needs.pint.is_some()));
-        let earliest = if is_plugin { self.hop_at } else { 0 };
+        let last_stamp = if is_plugin { acks.until.min(latest - 1) } else { acks.until };
+        let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
+        let count = if needs.telemetry {
+            // No two stamps share a nanosecond.
+            of_packets.min(of_stamps / 1000)
+        } else if acks.marking > 0.0 && needs.reads_marks_from_acks() {
+            of_packets
+        } else {
+            1
+        }
+        .clamp(1, MAX_ACKS_IN_A_STEP);
         let mut left = acks.bytes;
         for remaining in (1..=count).rev() {
             let bytes = if remaining == 1 { left } else { left / remaining };
             left -= bytes;
             self.in_flight = self.in_flight.saturating_sub(bytes);
-            let [newly_acked, in_flight] = [bytes, self.in_flight].map(|it| in_window(it, net));
+            let before_last = |length: Picos| length * (remaining - 1) / count;
+            let mut at = (acks.until - before_last(acks.until - acks.from)).min(latest - 1);
+            let (mut in_flight, mut telemetry) = (self.in_flight, None);
+            if needs.telemetry {
+                let stamp = last_stamp - before_last(of_stamps);
+                let further = self.last_sending.further_bytes(stamp, latest, net.step);
+                in_flight = in_flight.saturating_add_signed(further as i64);
+                telemetry = Some(match needs.pint {
+                    Some(_) => Telemetry::new(TELEMETRY_PATH, acks.busiest.pint_code, &[]),
+                    None => self.one_hop(stamp, acks.busiest.in_ack(count + 1 - remaining, count)),
+                });
+                if is_plugin {
+                    at = at.max(self.hop_at);
+                }
+            }
+            let [newly_acked, in_flight] = [bytes, in_flight].map(|it| in_window(it, net));
             self.acked += newly_acked.0;
             let ack = Ack {
                 acked: Bytes(self.acked),
@@ -216,17 +223,13 @@ impl Control {
                 hops: acks.switches,
                 telemetry: telemetry.as_ref(),
             };
-            self.signal(arrival(remaining).max(earliest), CcEvent::Ack(&ack), net);
+            self.signal(at, CcEvent::Ack(&ack), net);
         }
     }
 
     /// Returns telemetry with one hop of the QP's own line rate, which is as loaded as the busiest link.
-    fn telemetry(&mut self, acks: &Acks, is_pint: bool) -> Telemetry {
-        let HopLoad { utilisation, drain_time, pint_code } = acks.busiest;
-        if is_pint {
-            return Telemetry::new(TELEMETRY_PATH, pint_code, &[]);
-        }
-        let (rate, at) = (self.path.line_rate, acks.until.max(self.hop_at + 1));
+    fn one_hop(&mut self, stamp: Picos, (utilisation, drain_time): (f32, f32)) -> Telemetry {
+        let (rate, at) = (self.path.line_rate, stamp.max(self.hop_at + 1));
         let per_pico = rate.as_bps() / 8e12;
         self.hop_sent += (f64::from(utilisation) * per_pico * (at - self.hop_at) as f64) as u64;
         self.hop_at = at;

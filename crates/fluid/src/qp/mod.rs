@@ -15,6 +15,7 @@ mod recovery;
 mod rerouting;
 mod ring_latency;
 mod sending;
+mod telemetry;
 mod transit;
 mod unasked;
 
@@ -39,7 +40,6 @@ use credit::Credit;
 use pacer::Pacer;
 pub(crate) use pacer::{Allowance, Turns};
 use probe::Probe;
-pub(crate) use probe::smooth_drain_time;
 use recovery::Recovery;
 use rerouting::Outage;
 use ring_latency::RingLatency;

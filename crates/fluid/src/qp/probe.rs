@@ -4,37 +4,23 @@ use fabric_model::random::Random;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::control::HopLoad;
-use crate::board::{LinkId, QueueCell};
+use super::telemetry::HopLoad;
+use crate::board::LinkId;
 use crate::context::Context;
-
-/// Telemetry hides a queue of this share of a round of turns. See `journal/313-long-steps.md`.
-const HIDDEN_SHARE_OF_ROUND: f32 = 1.0 / 3.0;
-
-/// A queue forgets a burst within so many of its rounds.
-const ROUNDS_TO_FORGET: u64 = 8;
-
-/// Tells the queues of these `links` that a QP sends for so many steps, its `stride`, at once.
-pub(super) fn note_burst(links: &[LinkId], class: u8, stride: u8, cx: &Context<'_>) {
-    for queue in links.iter().filter_map(|&link| cx.board.congested(link, class)) {
-        queue.bursts_until.raise_to(cx.step.number + ROUNDS_TO_FORGET * u64::from(stride));
-    }
-}
-
-/// Returns the drain time of a `queue`, less what the bursts of turns add to it. All QPs must see the same, or those
-/// that see less would keep a queue that starves the others.
-pub(crate) fn smooth_drain_time(queue: &QueueCell, cx: &Context<'_>) -> f32 {
-    let steps = queue.bursts_until.get().saturating_sub(cx.step.number + 1) / ROUNDS_TO_FORGET;
-    (queue.drain_time.get() - steps as f32 * HIDDEN_SHARE_OF_ROUND * cx.step.length as f32).max(0.0)
-}
 
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
 pub(super) struct Probe {
     /// The step of the last reading, and what each link had sent by its end.
     step: u64,
     sent: SmallVec<[u64; 5]>,
-    /// Under PINT, the moving average of the utilisation. A port keeps its own only while it is served.
-    smoothed: f32,
+    /// Under PINT, the moving average of each link's utilisation. Its port knows only the steps in which it was served.
+    ///
+    /// A packet carries the highest average. The average of the highest would be higher, if links are busy in turn.
+    averages: Vec<f32>,
+}
+
+fn of_place<T: Copy>(readings: &[T], place: Option<usize>) -> Option<T> {
+    readings.get(place?).copied()
 }
 
 impl Probe {
@@ -42,17 +28,23 @@ impl Probe {
     /// and counts only by its queue until it has.
     pub fn change_links(&mut self, old: &[LinkId], new: &[LinkId]) {
         if !self.sent.is_empty() {
-            let reading = |link| old.iter().zip(&self.sent).find(|it| it.0 == link).map(|it| *it.1);
-            self.sent = new.iter().map(|link| reading(link).unwrap_or(u64::MAX)).collect();
+            let places = new.iter().map(|link| old.iter().position(|it| it == link));
+            (self.sent, self.averages) = (
+                places.clone().map(|it| of_place(&self.sent, it).unwrap_or(u64::MAX)).collect(),
+                match self.averages.is_empty() {
+                    true => Vec::new(),
+                    false => places.map(|it| of_place(&self.averages, it).unwrap_or(0.0)).collect(),
+                },
+            );
         }
     }
 
-    /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt`.
+    /// Returns the load of the busiest of these `links`, for a QP with this `base_rtt` and `stride`.
     pub fn read(
         &mut self,
         links: &[LinkId],
         class: u8,
-        (base_rtt, is_round): (f32, bool),
+        (base_rtt, is_round, stride): (f32, bool, u8),
         random: &mut Random,
         cx: &Context<'_>,
     ) -> HopLoad {
@@ -64,41 +56,53 @@ impl Probe {
             self.step = step - 1;
         }
         let steps = (step - std::mem::replace(&mut self.step, step)) as i64 as f32;
-        // With packets, a queue grows for one round trip before its senders slow down. Here it has a step more,
-        // and would cut them too deeply if it were shown whole; see journal/316.
-        let shown_share = base_rtt / (base_rtt + cx.step.length as f32);
-        let (mut busiest, mut highest, mut busiest_link) = (HopLoad::default(), 0.0, None);
-        for (&link, earlier) in links.iter().zip(&mut self.sent) {
+        let (pint, has_had_break) = (cx.net.fabric.needs.pint, steps > f32::from(stride));
+        if pint.is_some() {
+            self.averages.resize(links.len(), 0.0);
+        }
+        let (mut busiest, mut highest) = (None, 0.0);
+        for (hop, (&link, earlier)) in links.iter().zip(&mut self.sent).enumerate() {
             let cell = cx.board.link(link);
             let total = cell.load.up_to(&cx.step);
             let since_last = total.saturating_sub(std::mem::replace(earlier, total));
-            let (sent, steps) =
+            let (sent, over) =
                 if is_round { (cell.load.in_step(&cx.step), 1.0) } else { (since_last, steps) };
-            let utilisation = (sent as i64 as f32 / (cell.capacity as i64 as f32 * steps)).min(1.0);
-            let queue = cx.board.congested(link, class);
-            let drain_time = queue.map_or(0.0, |it| shown_share * smooth_drain_time(it, cx));
-            let load = utilisation + drain_time / base_rtt;
+            let utilisation = (sent as i64 as f32 / (cell.capacity as i64 as f32 * over)).min(1.0);
+            let (queue, mut drain_times) = (cx.board.queue(link, class), [0.0; 2]);
+            let load = if let Some(average) = self.averages.get_mut(hop) {
+                let period = cx.net.fabric.base_rtt.as_picos() as f32;
+                let weight = (steps * cx.step.length as f32 / period).min(1.0);
+                *average += weight * (with_acks(utilisation, link, cx) - *average);
+                let [when_served, of_queue] = queue.port_load.now(cx);
+                when_served.max(*average) + of_queue
+            } else {
+                if cell.served_step.get() == step {
+                    drain_times = queue.shown.drain_times(base_rtt, cx);
+                }
+                utilisation + drain_times[1] / base_rtt
+            };
             if load > highest {
-                busiest = HopLoad { utilisation, drain_time, pint_code: 0 };
-                highest = load;
-                busiest_link = Some(link);
+                (busiest, highest) = (Some((link, utilisation, drain_times)), load);
             }
         }
-        if let Some(link) = busiest_link {
-            let of_acks = cx.acks_on(link) as f32 / cx.board.link(link).capacity as f32;
-            busiest.utilisation = (busiest.utilisation + of_acks).min(1.0);
+        if let Some(encoding) = pint {
+            let pint_code = encoding.encode(highest.into(), random.unit());
+            return HopLoad { pint_code, ..HopLoad::default() };
         }
-        if let Some(encoding) = cx.net.fabric.needs.pint {
-            let period = cx.net.fabric.base_rtt.as_picos() as f32;
-            let weight = (steps * cx.step.length as f32 / period).min(1.0);
-            self.smoothed += weight * (busiest.utilisation - self.smoothed);
-            // An average lags behind its queue, so it is shown whole.
-            let loads = links.iter().map(|&link| {
-                let [utilisation, queue] = cx.board.queue(link, class).port_load.now(cx);
-                utilisation.max(self.smoothed) + queue
-            });
-            busiest.pint_code = encoding.encode(loads.fold(0.0, f32::max).into(), random.unit());
-        }
-        busiest
+        let Some((link, since_last, drain_times)) = busiest else { return HopLoad::default() };
+        let cell = cx.board.link(link);
+        let recent = match has_had_break {
+            true if drain_times[1] > 0.0 => 1.0,
+            true => cell.load.in_step(&cx.step) as f32 / cell.capacity as f32,
+            false => since_last,
+        };
+        let [utilisation_before, utilisation] =
+            [since_last, recent].map(|it| with_acks(it, link, cx));
+        HopLoad { utilisation_before, utilisation, drain_times, pint_code: 0 }
     }
+}
+
+/// Adds the share of a `link` that ACKs take to the `utilisation` by its data.
+fn with_acks(utilisation: f32, link: LinkId, cx: &Context<'_>) -> f32 {
+    (utilisation + cx.acks_on(link) as f32 / cx.board.link(link).capacity as f32).min(1.0)
 }

@@ -3,6 +3,7 @@
 use fabric_model::ids::QpId;
 use fabric_model::record::Event;
 
+use super::telemetry::Sending;
 use super::{Allowance, Posted, Qp, Turns};
 use crate::clock::{NEVER, Picos, Step};
 use crate::completions::Completions;
@@ -166,7 +167,12 @@ impl Qp {
 
         let rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
         self.pacer.on_sent(self.sent_in_step, rate);
-        self.control.on_sent(cx.step.middle(), self.sent_in_step, self.sent == self.end, cx.net);
+        let (bytes, is_last) = (self.sent_in_step, self.sent == self.end);
+        if cx.net.fabric.needs.telemetry {
+            let goes_on = !is_last && self.stride == 1;
+            self.control.last_sending = Sending { from, until, bytes: bytes as f32, goes_on };
+        }
+        self.control.on_sent(cx.step.middle(), bytes, is_last, cx.net);
         self.control.probe_if_asked(|| {
             let waits =
                 [&self.route.data, &self.route.acks].map(|it| cx.board.wait_along(it, self.class));
@@ -204,9 +210,6 @@ impl Qp {
     pub fn offer(&mut self, round: Option<usize>, cx: &mut Context<'_>) {
         let Some(&last_link) = self.route.data.last() else { return };
         let (route, sent) = (&self.route.data, self.sent_in_step);
-        if self.stride > 1 && sent > 0 && cx.net.fabric.needs.telemetry {
-            super::probe::note_burst(&route[1..], self.class, self.stride, cx);
-        }
         if self.is_burst(cx) {
             cx.board.bursts[last_link as usize].add(
                 sent,

@@ -86,8 +86,8 @@ cases! {
     peak_buffer_of_an_all_to_all: PeakBuffer, wrong under [];
     queues_that_fill_together: PeakBuffer, wrong under [];
     repeated_reads_under_hpcc: ReadP99, wrong under [Fluid];
-    job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [Sampled];
-    job_under_pint: IterationTime, wrong under [Sampled];
+    job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [];
+    job_under_pint: IterationTime, wrong under [];
     all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [Sampled];
     timely_at_an_incast: ReadP99, wrong under [Fluid, Sampled];
 }

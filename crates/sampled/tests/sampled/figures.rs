@@ -191,19 +191,42 @@ fn a_lost_clear_to_send_is_charged_no_timeout_if_a_later_one_reveals_it() {
 }
 
 #[test]
+fn a_lost_last_clear_to_send_is_charged_its_timeout_although_the_peer_has_slices_left() {
+    let text = "topology = { kind = 'star', hosts = 16, rate = '100Gbps' }
+        jobs = [{ ranks = '0-1', model = { parameters = 8e6, layers = 4, hidden = 512, sequence = 256 }, parallelism = { sharding = 'full' }, compute = { forward = '200us' }, iterations = 1 }]
+        reads = [{ servers = '8-15', clients = '1', count = 4, bytes = '1MiB', within = '1ms' }]
+        faults = [{ kind = 'isolate', a = 0, at = '216us', for = '1700us' }]";
+    let packets = run_under("credit", text, &[]).metrics.get(LastDelivery).unwrap();
+    assert!(packets > 4e9, "packets have no timeout, and end after {packets} ns");
+    assert_near(("credit", text), SAMPLED, LastDelivery, 0.01);
+}
+
+fn job_beside_short_bursts(seed: u64) -> String {
+    format!(
+        "seed = {seed}
+         topology = {{ kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '400Gbps' }}
+         training = [{{ ranks = '22,27,29,21,6,19,30,3', bytes = '8MiB', iterations = 2, collective = 'all-to-all', compute = '500us' }}]
+         background = [{{ hosts = '5,2,6,31,23,29,7,8,15,12,0,17,19,20,30,4', load = 0.1, duration = '1ms', sizes = [['1kB', 0], ['10kB', 80], ['2MB', 100]] }}]
+         nic.ack_priority = 6"
+    )
+}
+
+#[test]
 fn hpcc_cuts_a_job_beside_short_bursts_about_as_deeply_as_with_packets() {
     for seed in [400312, 2, 4] {
-        let text = format!(
-            "seed = {seed}
-             topology = {{ kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '400Gbps' }}
-             training = [{{ ranks = '22,27,29,21,6,19,30,3', bytes = '8MiB', iterations = 2, collective = 'all-to-all', compute = '500us' }}]
-             background = [{{ hosts = '5,2,6,31,23,29,7,8,15,12,0,17,19,20,30,4', load = 0.1, duration = '1ms', sizes = [['1kB', 0], ['10kB', 80], ['2MB', 100]] }}]
-             nic.ack_priority = 6"
-        );
         for engine in [FLUID, SAMPLED] {
-            assert_near(("hpcc", &text), engine, CollectiveTime, 0.2);
+            assert_near(("hpcc", &job_beside_short_bursts(seed)), engine, CollectiveTime, 0.15);
         }
     }
+}
+
+#[test]
+fn hpcc_cuts_such_a_job_in_a_large_run_too() {
+    let [estimates, packets] = [&["engine=fluid", "fluid_steps=long"][..], &[]].map(|sets| {
+        let run = |seed| run_under("hpcc", &job_beside_short_bursts(seed), sets);
+        (1..=10).map(|seed| run(seed).metrics.get(CollectiveTime).unwrap()).sum::<f64>()
+    });
+    assert!((estimates / packets - 1.0).abs() <= 0.2, "{estimates} for {packets}");
 }
 
 #[test]
