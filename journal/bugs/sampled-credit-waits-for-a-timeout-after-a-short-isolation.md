@@ -14,4 +14,4 @@ A QP is charged no timeout if its connection has a later slice, and the peer is 
 
 ## Test
 
-`figures::a_lost_clear_to_send_is_charged_no_timeout_if_a_later_one_reveals_it` in the tests of `fabric-sampled`.
+`figures::a_lost_clear_to_send_is_charged_no_timeout_if_a_later_one_reveals_it` and `figures::a_lost_last_clear_to_send_is_charged_its_timeout_although_the_peer_has_slices_left` in the tests of `fabric-sampled`, and a unit test of a lost slice in its `timeouts.rs`.

@@ -87,3 +87,58 @@ pub(crate) fn of_fluid_model(state: &HandOver, loads: &Loads<'_>) -> BTreeSet<Pa
     let silent = state.hosts.iter().flat_map(|it| &it.qps).filter(|qp| qp.idle_until > state.now);
     silent.flat_map(|qp| &qp.messages).map(|it| Part::of(&it.message.message, loads)).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use fabric_fluid::Fluid;
+    use fabric_model::hand_over::UnderWay;
+    use fabric_model::units::Bytes;
+    use fabric_scenario::{Request, Scenario};
+
+    use super::*;
+
+    #[test]
+    fn a_lost_slice_is_charged_no_timeout_if_the_peer_will_clear_another() {
+        let text = "topology = { kind = 'star', hosts = 2, rate = '100Gbps' }
+            training = [{ ranks = 2, bytes = '64MiB' }]
+            nccl.max_nchannels = 1";
+        let (text, schemes) = (Some(text.to_owned()), vec!["dcqcn".to_owned()]);
+        let scenario = Scenario::load(&Request { text, schemes, ..Request::default() }).unwrap();
+        let experiment = scenario.build("dcqcn", 1).unwrap();
+        let (fabric, mut fluid) = (&experiment.fabric, Fluid::new(&experiment).unwrap());
+        let mut states = (1..400).map(|step| {
+            fluid.advance(Time::ZERO + Duration::from_micros(5 * step), 1, &mut Vec::new());
+            let mut state = fluid.snapshot_of_busy_qps();
+            state.split_units(fabric);
+            state
+        });
+        let has_slices = |qps: &[QpState]| qps.first().is_some_and(|it| !it.messages.is_empty());
+        let mut end = states
+            .find(|it| has_slices(&it.hosts[0].qps) && !it.hosts[1].clear_to_sends.is_empty())
+            .expect("slices and a clear-to-send are under way together");
+
+        // The sender has sent its slices into a fault, and the peer has yet to send its clear-to-send.
+        let [src, dst] = [0, 1].map(|it| end.hosts[it].runner.host());
+        for slice in &mut end.hosts[0].qps[0].messages {
+            (slice.sent, slice.is_delivered) = (slice.message.message.bytes, false);
+        }
+        let qp = end.hosts[0].qps[0].clone();
+        let clear_to_send = end.hosts[1].clear_to_sends.remove(0);
+        let unsent = UnderWay { sent: Bytes::ZERO, is_delivered: false, ..clear_to_send };
+        end.hosts[1].qps = vec![QpState { dst: src, messages: vec![unsent], ..qp.clone() }];
+
+        let QpState { port, priority, .. } = qp;
+        let event = Event::Dropped { port, priority, src, dst, cause: DropCause::CrashedOrCut };
+        let loss = [Record { at: end.now, node: dst, event }];
+        let summary = fabric_engine::initial_summary(&experiment, "test", "dcqcn");
+        let timeouts = |end: &HandOver| {
+            let loads = Loads::of(&summary);
+            Vec::from_iter(
+                at_end((end, &BTreeSet::new()), &loss, Time::NEVER, &loads, fabric).into_values(),
+            )
+        };
+        assert_eq!(timeouts(&end), []);
+        end.hosts[1].qps.clear();
+        assert_eq!(timeouts(&end), [fabric.qp_timers(qp.channel).rto]);
+    }
+}
