@@ -30,8 +30,8 @@ Single seeds move by 10% with any small change, and even steps of 0.25 µs are n
 
 An incast brings many steps' worth of queue within one step. With steps of 5 µs, the read p99 of plain scenario 961157 was 884 µs for 242 µs. Handing over a step's ACKs in two parts gave 602 µs. So a small run keeps the shortest step if it has reads, writes or flows, and otherwise takes the usual one.
 
-With whole queues and steps of 5 µs, the reads of `hall-512` alone had a p99 of 1.31 ms for 0.97 ms. A run with incasts therefore still scales down the part of a queue beyond one round trip, which gives 1.00 ms.
-Doing that in every run cost case 400312 45 µs. Scaling only what a link's own fast growth had brought was worse for both.
+With whole queues and steps of 5 µs, the reads of `hall-512` alone had a p99 of 1.31 ms for 0.97 ms. A large run with incasts therefore still scales down the part of a queue beyond one round trip, which gives 1.00 ms.
+Doing that in every run cost case 400312 45 µs. Doing it with steps of 1 µs too made the sampled interval of `repeated_reads_under_hpcc` miss by 3%. Scaling only what a link's own fast growth had brought was worse for both.
 
 ## The queue at departure
 
@@ -50,7 +50,7 @@ In case 963237, senders at the receiver's own switch lacked their head start. [L
 
 ## Other scenarios
 
-These are plain drawn scenarios, each against one packet run. A cell has the mean absolute and the worst error.
+These are plain drawn scenarios, each against one packet run. A cell has the mean absolute and the worst error. The last column was measured while small runs still scaled down the queues of incasts.
 
 | Scheme and figure | Steps of 1 µs | As built |
 |---|---|---|

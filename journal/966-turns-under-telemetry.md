@@ -24,4 +24,4 @@ The cells are errors against packets, as logarithms of ratios. The first figure 
 
 ## The cost
 
-The fluid pass of `hall-512` under HPCC took 205 CPU-seconds in place of 115, in one run of a development build on a busy machine. Its mean iteration time moved by 0.4%. That hall has no packet run under HPCC to compare with.
+The fluid pass of `hall-512` under HPCC took 223 CPU-seconds in place of 115, in one run of a development build on a busy machine. Its mean iteration time moved by 0.8%, and its read p99 went from 1.09 to 1.88 ms. That hall has no packet run under HPCC to compare with.

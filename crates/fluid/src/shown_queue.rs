@@ -31,10 +31,12 @@ impl ShownQueue {
     /// Returns the drain times that a QP with this `base_rtt` sees at the start and the end of the step.
     ///
     /// With packets, an incast grows for one round trip before its senders slow down. Here it has a step more, and would
-    /// cut them too deeply if it were shown whole. So a run with incasts shows only a part of what exceeds a round trip.
+    /// cut them too deeply if it were shown whole. The long steps of a large run would make that correction hide the short
+    /// queues of its jobs, so there it applies only to what exceeds a round trip.
     pub fn drain_times(&self, base_rtt: f32, cx: &Context<'_>) -> [f32; 2] {
         let step = if cx.net.has_incasts { cx.step.length as f32 } else { 0.0 };
+        let whole = if cx.net.has_shortcuts { base_rtt } else { 0.0 };
         let ends = self.ends.each_ref().map(Real::get);
-        ends.map(|it| it - (it - base_rtt).max(0.0) * step / (base_rtt + step))
+        ends.map(|it| it - (it - whole).max(0.0) * step / (base_rtt + step))
     }
 }
