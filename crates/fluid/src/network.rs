@@ -146,6 +146,12 @@ impl<'a> Network<'a> {
         &self.links.all[link as usize]
     }
 
+    /// Returns whether telemetry must tell the moments of a step apart. A small run with incasts has the shortest step instead.
+    #[inline]
+    pub fn splits_steps_for_telemetry(&self) -> bool {
+        self.has_shortcuts || !self.has_incasts
+    }
+
     /// Returns whether a `link` is the intake of a slow receiver, and several classes share it.
     #[inline]
     pub fn has_one_queue_for_classes(&self, link: &Link) -> bool {

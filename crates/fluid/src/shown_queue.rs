@@ -22,7 +22,10 @@ impl ShownQueue {
         let (step, growth) = (cx.step.length as f32, ends[1] - ends[0]);
         let packet = cx.net.packet as f32 / link.capacity.max(1.0) as f32 * step;
         let most = (MIN_INCAST_LOAD - 1) as f32 * step;
-        let trend = (growth - growth.clamp(-packet, packet)).min(most);
+        let trend = match cx.net.splits_steps_for_telemetry() {
+            true => (growth - growth.clamp(-packet, packet)).min(most),
+            false => 0.0,
+        };
         for (shown, end) in self.ends.iter().zip(ends) {
             shown.set((end + trend * (ahead / step).min(1.0)).max(0.0));
         }

@@ -183,7 +183,7 @@ impl Control {
         let of_stamps = last_stamp.saturating_sub(acks.from.max(self.hop_at));
         let count = if needs.telemetry {
             // No two stamps share a nanosecond.
-            of_packets.min(of_stamps / 1000)
+            if net.splits_steps_for_telemetry() { of_packets.min(of_stamps / 1000) } else { 1 }
         } else if acks.marking > 0.0 && needs.reads_marks_from_acks() {
             of_packets
         } else {

@@ -85,7 +85,7 @@ cases! {
     slow_receivers: CollectiveTime, wrong under [Fluid, Sampled];
     peak_buffer_of_an_all_to_all: PeakBuffer, wrong under [];
     queues_that_fill_together: PeakBuffer, wrong under [];
-    repeated_reads_under_hpcc: ReadP99, wrong under [Fluid];
+    repeated_reads_under_hpcc: ReadP99, wrong under [];
     job_beside_short_bursts_under_hpcc: CollectiveTime, wrong under [];
     job_under_pint: IterationTime, wrong under [];
     all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [Sampled];
