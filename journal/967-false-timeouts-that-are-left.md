@@ -1,7 +1,7 @@
 # False timeouts that are left
 
 A search for tests of [the rule on prompted QPs](bugs/sampled-credit-waits-for-a-timeout-after-a-short-isolation.md) ran 124 isolations of one host of a small job under `credit`.
-In 15, the sampled figure had a timeout of 4.3 s, and one packet run had none. This one ends after 6.5 ms with packets. Its intervals were not examined.
+In 15, the sampled figure had a timeout of 4.3 s, and one packet run had none. This one ends after 6.5 ms with packets. Its mark is unsure, with an interval that has no end, and it is the expected failure `isolation_under_credit`.
 
 ```toml
 schemes=['credit']

@@ -83,6 +83,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - 911 [A NAK for each overtaken packet](911-a-nak-for-each-overtaken-packet.md)
 - 912 [Two messages that were faster than their ideal time](912-two-messages-faster-than-ideal.md)
 - 920 [The tuner on two servers, and a latency for each protocol](920-the-tuner-and-a-latency-for-each-protocol.md)
+- 990 [A clear-to-send inside a domain is one event](990-a-clear-to-send-in-one-event.md)
+- 991 [One driver for `[[training]]` and `[[jobs]]` was built, and lost](991-one-driver-for-training-and-jobs.md)
 
 ## The packet engine, commands and run folders
 
@@ -131,6 +133,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 750 [Leads on the packet engine and its loads](750-leads-on-the-packet-engine.md)
 - 980 [Pause trees in bounded memory](980-pause-trees-in-bounded-memory.md)
 - 981 [Recording what set a pause off](981-recording-what-set-a-pause-off.md)
+- 1000 [A switch whose ports catch up](1000-a-switch-whose-ports-catch-up.md)
 
 ## The fluid and sampled engines
 
@@ -167,6 +170,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 972 [Cycles of unasked grants](972-cycles-of-unasked-grants.md)
 - 973 [Drops that a window inherits](973-drops-that-a-window-inherits.md)
 - 974 [New contradicted estimates](974-new-contradicted-estimates.md)
+- 965 [ACKs within a step](965-acks-within-a-step.md)
+- 966 [Turns under telemetry](966-turns-under-telemetry.md)
+- 967 [False timeouts that are left](967-false-timeouts-that-are-left.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -350,3 +356,4 @@ One file for each design decision: the problem, the options with their numbers, 
 - 670 [Fuzzing again: the new readers held, and three forged run folders did not](670-fuzzing-again.md)
 - 900 [CI in 12 minutes: stages side by side, and a process for each test](900-ci-side-by-side.md)
 - 901 [The release build takes 24.5 CPU-minutes, and misses the goal of 15](901-the-release-builds-cpu-time.md)
+- 985 [Trying to break the corrected answers](985-trying-to-break-the-corrected-answers.md)

@@ -166,6 +166,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`describe` left out the messages to a checkpoint's relays](describe-leaves-out-the-legs-to-relays.md)
 - [Killed sampled runs left folders in `$TMPDIR` for good](killed-runs-leave-their-scratch-folders.md)
 - [A sprayed run that fitted was refused for its memory](sprayed-run-that-fits-is-refused-for-memory.md)
+- [An earlier run of NSCC with trimming repeated as another run](earlier-nscc-run-repeats-without-its-trigger.md)
 
 ## The fluid and sampled engines
 
@@ -892,6 +893,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A save that was tried on two servers and raced two others lost reruns](save-that-races-two-others-loses-reruns.md)
 - [Servers that were added before an upgrade did not exit after a restore](servers-added-before-an-upgrade-never-exit.md)
 - [A server with an older etcd never came up, and `status` did not say why](servers-with-an-older-etcd-never-join.md)
+- [A server with an empty disk gave a removed one the hand-over key](empty-server-gives-a-removed-one-the-hand-over-key.md)
 
 ## The live fabric
 
@@ -1010,6 +1012,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A live node reads as down before it says why](live-node-reads-as-down-before-it-says-why.md)
 - [A live fabric's payloads crossed the network in clear text](payloads-cross-the-network-in-clear-text.md)
 - [A NIC that restarted before its first message waited for a dead host](unused-nic-waits-for-a-dead-host-after-a-restart.md)
+- [Earlier clients sent the token across the network to an upgraded fabric](earlier-clients-send-the-token-to-an-upgraded-fabric.md)
 
 ## Tests, builds, reviews and documents
 

@@ -4,7 +4,7 @@
 //! switches differ by 1 ns. The case lists the engines for which that is false. It fails if the claim is true for one of
 //! those, so that the engine is taken off the list, and also if the claim is false for any other.
 //!
-//! The cases are those of journals 600, 721 and 960; see `journal/962-expected-failures-of-the-estimates.md`.
+//! The cases are those of journals 600, 721, 960 and 967; see `journal/962-expected-failures-of-the-estimates.md`.
 
 use std::path::Path;
 
@@ -90,4 +90,5 @@ cases! {
     job_under_pint: IterationTime, wrong under [];
     all_to_all_on_a_chain_under_hpcc: CollectiveTime, wrong under [Sampled];
     timely_at_an_incast: ReadP99, wrong under [Fluid, Sampled];
+    isolation_under_credit: IterationTime, wrong under [Fluid, Sampled];
 }

@@ -35,7 +35,7 @@ pub(super) fn lines(comparison: &Comparison, detail: Detail) -> Vec<String> {
 
 fn sentences(variant: &Variant) -> String {
     if variant.measured().next().is_none() {
-        return "It was stopped before its records were written.".to_owned();
+        return "It has not run far enough to write its records.".to_owned();
     }
     let overflow = match losses(variant) {
         [0, 0, 0] if queues_at_limit(variant) > 0 => format!(
