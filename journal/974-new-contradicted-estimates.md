@@ -1,7 +1,7 @@
 # New contradicted estimates
 
 After the changes of journals 970 to 973, the campaign ran seeds 970001 to 970400, and 305 seeds from 971001 on. Of those, 660 scenarios had figures, and six had a sure mark that packets contradict.
-All six have as many without those changes. Their causes have not been traced.
+All six have as many without those changes. Journals [975](975-turns-of-grants.md), [976](976-acks-within-a-step.md), [977](977-units-that-share-a-qp.md) and [978](978-two-cases-under-hpcc.md) have their causes.
 
 | Case | Scenario | The sure estimate | Packets | Since |
 |---|---|---|---|---|

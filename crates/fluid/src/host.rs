@@ -3,6 +3,7 @@
 //! A workload sees exact times, and not steps. A message's arrival is known only at the end of the step in
 //! which its last byte left, which on a short path can be after that arrival. So each host has a clock of its
 //! own, which stays at its last event. It takes a late event at its true time if the clock allows that.
+//! The records of messages have the true times in any case.
 
 use std::collections::VecDeque;
 
@@ -113,7 +114,8 @@ impl Host {
     #[inline]
     pub fn handle_event(&mut self, index: u32, at: Picos, earliest: Picos, cx: &mut Context<'_>) {
         let fabric = cx.net.fabric;
-        self.clock = self.clock.max(at).max(earliest);
+        let recorded_at = at.max(earliest);
+        self.clock = self.clock.max(recorded_at);
         if let Some(delivery) = self.deliveries.pop_front_if(|it| it.at == at) {
             let Delivery { posted_at, src, qp, sequence, ref ready, .. } = delivery;
             let id = ready.message.id;
@@ -121,14 +123,14 @@ impl Host {
                 self.clearances.note(slice, posted_at, fabric);
             } else if !cx.net.is_tallied(ready) {
                 cx.record(
-                    self.clock,
+                    recorded_at,
                     ready.message.dst,
                     Event::Delivered { id, src, qp: QpId(qp), sequence },
                 );
             }
             self.runner.on_delivered(fabric, time(self.clock), ready, &mut cx.out);
         } else if let Some(completion) = self.nic.completions.take_due(at) {
-            self.end_message(completion, cx);
+            self.end_message(Completion { at: recorded_at, ..completion }, cx);
         } else {
             self.runner.on_timer(fabric, time(self.clock), &mut cx.out);
         }
@@ -155,7 +157,8 @@ impl Host {
         } else if completion.is_acked && cx.net.is_tallied(&ready) {
             let began = ready.ready_at().or(ready.held_since()).unwrap_or(posting.start);
             let began = began.min(time(self.clearances.first_for(message.id)));
-            let mut slices = Slices::one(message, posting, began, time(last_byte_at), now);
+            let mut slices =
+                Slices::one(message, posting, began, time(last_byte_at), time(completion.at));
             slices.count = ready.slices().into();
             let at_once = ready
                 .window()
@@ -170,11 +173,11 @@ impl Host {
         };
         if let Some(event) = event {
             qp.has_backed_off = false;
-            cx.record(self.clock, src, event);
+            cx.record(completion.at, src, event);
         }
         if fabric.qps_between(src, message.dst) == QpCount::PerMessage && !qp.is_active {
             if let Some(slices) = qp.tally.open {
-                cx.record(self.clock, src, Event::SlicesEnded(Box::new(slices)));
+                cx.record(completion.at, src, Event::SlicesEnded(Box::new(slices)));
             }
             self.nic.close(completion.qp);
         }

@@ -140,9 +140,9 @@ impl Lane {
         self.entries.is_empty()
     }
 
-    /// Returns whether any QP may have more to send.
-    pub fn has_unsent(&self) -> bool {
-        self.entries.len() > self.draining as usize
+    /// Returns how many QPs may have more to send.
+    pub fn unsent(&self) -> usize {
+        self.entries.len() - self.draining as usize
     }
 
     /// Iterates over the [slots](Qp::slot) of the lane's QPs.

@@ -14,7 +14,7 @@ use crate::board::{Board, LinkId};
 use crate::classes::{self, Class};
 use crate::clock::{NEVER, Picos, picos};
 use crate::links::{Link, Links, Pool};
-use crate::resolution::{LONG_STEP, MIN_CAPACITY, Resolution};
+use crate::resolution::{LONG_STEP, MIN_CAPACITY, Resolution, shortest_round_trip};
 use crate::routing::{Routing, time_to_converge};
 
 /// The longest time between two turns of a QP at its NIC.
@@ -23,6 +23,8 @@ const MAX_TIME_BETWEEN_TURNS: Picos = 80_000_000;
 pub(crate) struct Network<'a> {
     pub fabric: &'a Fabric,
     pub step: Picos,
+    /// Whether a message can be sent and acknowledged within one step.
+    pub has_acks_within_steps: bool,
     /// The steps in [`MAX_TIME_BETWEEN_TURNS`].
     pub max_stride: u8,
     /// Whether QPs take turns, and lanes plan rounds.
@@ -95,6 +97,7 @@ impl<'a> Network<'a> {
         Ok(Self {
             fabric,
             step,
+            has_acks_within_steps: shortest_round_trip(fabric) < step,
             max_stride: (MAX_TIME_BETWEEN_TURNS / step) as u8,
             has_shortcuts,
             has_incasts,

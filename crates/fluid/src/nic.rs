@@ -148,7 +148,11 @@ impl Nic {
         if cx.net.fabric.needs.telemetry && (self.has_timed_messages || self.lag > 0) {
             self.share_lag(id, had_more, cx);
         }
-        if !had_more {
+        if had_more {
+            self.qps[id as usize].interleave_newest(cx);
+        } else {
+            let others = || self.lanes.iter().map(Lane::unsent).sum();
+            self.qps[id as usize].join_turns(others, cx);
             self.wake(id, cx);
         }
     }
@@ -157,7 +161,7 @@ impl Nic {
     /// not. Messages that wait for the NIC together must keep their order, so all of them take the least lag of any.
     fn share_lag(&mut self, id: u32, had_more: bool, cx: &Context<'_>) {
         let own = if self.has_timed_messages { self.qps[id as usize].lag_of_newest(cx) } else { 0 };
-        if !had_more && !self.lanes.iter().any(Lane::has_unsent) {
+        if !had_more && !self.lanes.iter().any(|it| it.unsent() > 0) {
             self.lag = own;
         } else if own < self.lag {
             self.lag = own;

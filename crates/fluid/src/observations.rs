@@ -15,6 +15,9 @@ use crate::resolution::{has_chains, shortest_round_trip};
 pub struct Observations {
     /// The length of a step.
     pub step: Duration,
+    /// For how long a queue can grow with packets, and not in this model. That is a step, or a round trip if senders set their
+    /// rates by telemetry, since they then drift apart for that long.
+    pub blind_time: Duration,
     /// Whether messages wait for each other, and one can cross the fabric in less than a step.
     pub slows_chains: bool,
     /// The priorities that carry data.
@@ -42,8 +45,10 @@ impl Observations {
             }
         }
         let late = board.late_round_trips.iter().map(|it| Duration::from_picos(it.get()));
+        let drift = if net.fabric.needs.telemetry { shortest_round_trip(net.fabric) } else { 0 };
         Self {
             step: Duration::from_picos(net.step),
+            blind_time: Duration::from_picos(net.step.max(drift)),
             slows_chains: has_chains(net.fabric) && 2 * net.step > shortest_round_trip(net.fabric),
             priorities: net.classes.iter().map(|it| it.priority).collect(),
             timers,

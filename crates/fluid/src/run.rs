@@ -210,7 +210,7 @@ impl<'a> Fluid<'a> {
         let shards = team.sizes.iter().enumerate().map(shard).collect();
         drop(links);
         let mut stepper = Stepper { team, shards, pool: &mut self.pool };
-        (*now, *next_event) = stepper.run(*next_event, until, self.net.step);
+        (*now, *next_event) = stepper.run(*next_event, until, &self.net);
         let (mut signals, mut contexts) = (Signals::default(), Vec::new());
         for shard in &mut stepper.shards {
             let shard = shard.get_mut().expect("a panic ends the run");

@@ -210,9 +210,30 @@ impl<'a> Shard<'a> {
                 self.links.swap_remove(index);
             }
         }
+        self.end_step();
+    }
+
+    /// Posts the shard's mail, and says when it next has something to do.
+    pub fn end_step(&mut self) {
         self.post_mail();
         let of_domains = self.next_events.iter().copied().min().unwrap_or(NEVER);
         self.state().next_event.lower_to(if self.links.is_empty() { of_domains } else { 0 });
+    }
+
+    /// Handles the events that the last `step` of a slot has made due within itself. The next step could not date them back.
+    pub fn catch_up(&mut self, step: Step) {
+        self.collect_mail();
+        for (domain, next_event) in self.domains.iter_mut().zip(&mut self.next_events) {
+            if *next_event < step.until {
+                self.cx.step = step;
+                domain.run_workloads(&self.team.places, &mut self.outgoing, &mut self.cx);
+                self.cx.step = Step::around(step.until, self.cx.net.step);
+                domain.post(&mut self.cx);
+                *next_event = domain.next_event();
+            }
+        }
+        self.cx.step = step;
+        self.state().next_event.set(NEVER);
     }
 
     /// Leaves nothing in the mail, and sorts the records, so that the caller only has to merge them.

@@ -55,19 +55,25 @@ pub(crate) fn take(
 
 fn state_of(qp: &Qp, arriving: &mut Arriving, now: Picos, net: &Network<'_>) -> QpState {
     let first = qp.posted - qp.messages.len() as u64;
+    // The offsets up to which earlier messages account for the bytes that have yet to be sent, and to arrive. Interleaved
+    // messages have some of each other's offsets.
+    let (mut unsent_from, mut missing_from) = (qp.sent, qp.arrived);
     let messages = (0..).zip(&qp.messages).map(|(index, posted)| {
         let bytes = posted.ready.message.bytes;
-        let payload_up_to = |offset: u64| {
+        let payload_up_to = |offset: &mut u64| {
             let on_wire = net.on_wire(bytes);
-            let done = on_wire.saturating_sub(posted.end.saturating_sub(offset));
+            let done = on_wire.saturating_sub(posted.end.saturating_sub(*offset));
+            *offset += on_wire - done;
             Bytes((u128::from(bytes.0) * u128::from(done) / u128::from(on_wire)) as u64)
         };
         let is_arriving = arriving.remove(&(qp.address.src, qp.id, first + index));
+        let sent = payload_up_to(&mut unsent_from);
+        let arrived = payload_up_to(&mut missing_from).min(sent);
         UnderWay {
             message: posted.ready.clone(),
             posted_at: time(posted.posted_at),
-            sent: payload_up_to(qp.sent),
-            arrived: payload_up_to(if is_arriving { posted.end - 1 } else { qp.arrived }),
+            sent,
+            arrived: if is_arriving { payload_up_to(&mut (posted.end - 1)) } else { arrived },
             is_delivered: index < u64::from(qp.arriving) && !is_arriving,
         }
     });

@@ -5,7 +5,8 @@ use std::sync::Mutex;
 
 use fabric_forkjoin::Pool;
 
-use crate::clock::{Picos, Step};
+use crate::clock::{Picos, SLOT, Step};
+use crate::network::Network;
 use crate::shard::{Shard, Team};
 
 /// A phase is shared among threads from this much work, which takes one thread about 10 µs.
@@ -21,15 +22,15 @@ pub(crate) struct Stepper<'a, 'b> {
 }
 
 impl<'b> Stepper<'_, 'b> {
-    /// Takes every step of this `length` in which something happens, from that of `next` up to `until`.
+    /// Takes every step in which something happens, from that of `next` up to `until`.
     /// Returns the end of the last, and when something happens next.
-    pub fn run(&mut self, mut next: Picos, until: Picos, length: Picos) -> (Picos, Picos) {
+    pub fn run(&mut self, mut next: Picos, until: Picos, net: &Network<'_>) -> (Picos, Picos) {
         let states = &self.team.states;
         let (mut due, mut serving, mut is_used) =
             (Vec::new(), Vec::new(), vec![false; states.len()]);
         let (mut now, mut work) = (0, 0);
         while next < until {
-            let step = Step::around(next, length);
+            let step = Step::around(next, net.step);
             due.clear();
             due.extend((0..states.len()).filter(|&it| states[it].next_event.get() < step.until));
             // The work of a step is known only once it has been sent, and is often like that of the last.
@@ -45,6 +46,15 @@ impl<'b> Stepper<'_, 'b> {
             }
             self.phase(&serving, links / 2, Shard::serve);
             self.phase(&due, work + links / 4, Shard::settle);
+            if net.has_acks_within_steps && step.until.is_multiple_of(SLOT) {
+                due.clear();
+                due.extend(
+                    (0..states.len()).filter(|&it| states[it].next_event.get() < step.until),
+                );
+                due.iter().for_each(|&shard| is_used[shard] = true);
+                self.phase(&due, work, |shard| shard.catch_up(step));
+                self.phase(&due, work, Shard::end_step);
+            }
             now = step.until;
             next =
                 states.iter().map(|it| it.next_event.get()).fold(Picos::MAX, Picos::min).max(now);

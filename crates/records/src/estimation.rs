@@ -7,7 +7,8 @@ use serde::{Deserialize, Serialize};
 pub struct Estimation {
     /// The length of a step. No time is known more exactly.
     pub step_ns: u64,
-    /// The most bytes that can reach one switch in a step. No queue is known more exactly.
+    /// The most bytes that can reach one switch in a step, or in a round trip under a scheme that reads telemetry. No queue is
+    /// known more exactly.
     pub step_bytes: u64,
     /// What packets can do in this run, and the estimates do not show.
     pub gaps: Vec<Gap>,

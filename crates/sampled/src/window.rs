@@ -45,6 +45,8 @@ pub(crate) struct WindowResult {
     pub(crate) timeouts: BTreeMap<Part, Duration>,
     /// The figures of the time after the warm-up, from what finished in it.
     pub(crate) figures: Metrics,
+    /// For each share of time paused whose operation the window may have cut off, the nanoseconds that it is a share of.
+    pub(crate) parts_paused: BTreeMap<String, u64>,
     /// See [`PausedTimes`].
     pub(crate) paused: Duration,
     pub(crate) lossless_queues_at_limit: u64,
@@ -166,6 +168,7 @@ impl PacketWindow<'_> {
             progress: ProgressByPart::new(),
             timeouts: BTreeMap::new(),
             figures: of_finished(&measures),
+            parts_paused: parts_paused(&measures),
             paused: paused.of_worst_queues(),
             lossless_queues_at_limit: measures.congestion.lossless_queues_at_limit,
             losses: run.summary.losses_at_full_queues(),
@@ -250,6 +253,15 @@ fn of_finished(measures: &Measures) -> Metrics {
         }
     });
     figures.collect()
+}
+
+/// Returns the [`WindowResult::parts_paused`] of a window with these `measures`.
+fn parts_paused(measures: &Measures) -> BTreeMap<String, u64> {
+    let parts = measures.sources.iter().filter_map(|(key, source)| {
+        let (from_ns, until_ns) = source.during_ns?;
+        source.never_finished.map(|_| (key.to_string(), until_ns - from_ns))
+    });
+    parts.collect()
 }
 
 /// For how long each queue was paused within a span.

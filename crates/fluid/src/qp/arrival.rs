@@ -213,9 +213,9 @@ impl Qp {
                 .ack_class
                 .filter(|&class| ack_wait > 0 && cx.board.has_pauses(&self.route.acks, class));
             let ack_wait = if paused_class.is_some() { 0 } else { ack_wait };
-            // The receiver may take the message as late as the end of this step, and the ACK must follow that.
-            self.last_ack =
-                self.last_ack.max(at + self.route.back + ack_wait).max(step.until + 1000);
+            // Unless the end of a slot catches up, the receiver's record may be as late as the end of this step.
+            let earliest = if net.has_acks_within_steps { step.from } else { step.until } + 1000;
+            self.last_ack = self.last_ack.max(at + self.route.back + ack_wait).max(earliest);
             let (src, sequence) = (self.address.src, first_sequence + u64::from(self.arriving));
             cx.deliveries.push(Delivery {
                 at,

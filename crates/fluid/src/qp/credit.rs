@@ -7,6 +7,7 @@ use fabric_model::schemes::{CcEvent, CreditRules, GrantConfig};
 use fabric_model::units::Duration;
 use serde::{Deserialize, Serialize};
 
+use super::Qp;
 use super::control::{Control, in_window};
 use super::unasked::BusyPeriod;
 use crate::board::LinkId;
@@ -28,7 +29,27 @@ pub(super) struct Credit {
     /// Its weight at the receiver, which does not fall while it gets less than it asks for. Grants go in turn, so a QP
     /// keeps its share up to the end of its message.
     weight: u64,
+    /// What it counts for in this step.
+    claim: u64,
+    /// The bytes by which it has yet to get ahead of an even share; see [`Qp::join_turns`].
+    lead: u64,
+    /// Whether its last grant was less than it had asked for.
+    is_contested: bool,
+    /// Under RCCC, the credit for which it has room beyond what it asks for.
+    room: u64,
     pub period: BusyPeriod,
+}
+
+impl Qp {
+    /// Notes that the QP begins to ask for credit, after so many `others` of its NIC.
+    ///
+    /// Grants go in turn, so each QP stays ahead of those that asked later, by up to a grant. The first gets one more, before
+    /// the next request arrives. A chain of hops multiplies these differences; see `journal/975-turns-of-grants.md`.
+    pub fn join_turns(&mut self, others: impl FnOnce() -> usize, cx: &Context<'_>) {
+        if let (Some(credit), Some(config)) = (&mut self.credit, &cx.net.fabric.needs.granting) {
+            credit.lead = 2 * u64::from(config.packets) * cx.net.packet / (others() as u64 + 1);
+        }
+    }
 }
 
 impl Credit {
@@ -41,6 +62,10 @@ impl Credit {
         };
         let [sure, all] =
             [unasked, config.speculative].map(|it| control.path.line_rate.bytes_in(it) as u64);
+        if matches!(config.rules, CreditRules::Rccc { .. }) {
+            self.grants.clear();
+            (self.coming, self.balance) = (0, self.balance.min(all));
+        }
         self.balance = self.balance.max(sure);
         self.spare = all.saturating_sub(self.balance);
     }
@@ -56,11 +81,11 @@ impl Credit {
         }
     }
 
-    /// Asks the receiver behind `link` for credit, for a QP that has so many `unsent` bytes.
+    /// Asks the receiver behind `link` for credit, for a QP that has so many `unsent` bytes `from` that time.
     pub fn ask(
         &mut self,
         link: LinkId,
-        unsent: u64,
+        (from, unsent): (Picos, u64),
         config: &GrantConfig,
         control: &Control,
         cx: &Context<'_>,
@@ -72,7 +97,14 @@ impl Credit {
         self.asked = wanted.min(in_step).min(cell.capacity);
         self.weight = if self.asked > 0 { self.weight.max(self.asked) } else { 0 };
         if self.asked > 0 {
-            cx.board.asked[link as usize].add(cx.step.number, self.weight);
+            // A QP takes its turns only from when it asks, and counts double until it has its lead.
+            let part = ((cx.step.until - from) as f64 / cx.step.length).min(1.0);
+            let weight = self.weight << u32::from(self.lead > 0 && self.is_contested);
+            self.claim = (weight as f64 * part).ceil() as u64;
+            cx.board.asked[link as usize].add(cx.step.number, self.claim);
+        }
+        if matches!(config.rules, CreditRules::Rccc { .. }) {
+            self.room = most.saturating_sub(self.balance + self.coming + self.asked);
         }
     }
 
@@ -84,12 +116,24 @@ impl Credit {
         if of_all <= cell.capacity {
             self.balance += spare;
         }
+        let (grantable, mut amount) = (cell.capacity as f64 * config.link_share, 0);
         if asked > 0 {
-            let share = cell.capacity as f64 * config.link_share / of_all as f64;
-            let amount = ((self.weight as f64 * share + 0.5) as u64).clamp(1, asked);
-            if amount == asked {
-                self.weight = 0;
+            let share = grantable / of_all as f64;
+            amount = ((self.claim as f64 * share + 0.5) as u64).clamp(1, asked);
+            if self.is_contested && of_all > self.claim {
+                self.lead = self.lead.saturating_sub(amount / 2);
             }
+        }
+        self.is_contested = amount < asked;
+        if !self.is_contested {
+            self.weight = 0;
+        }
+        // An RCCC receiver grants unasked what the others leave of its link.
+        if let room @ 1.. = std::mem::take(&mut self.room) {
+            let sharers = cx.board.sharers[link as usize].get(cx.step.number).max(1);
+            amount += room.min((grantable as u64).saturating_sub(of_all) / sharers);
+        }
+        if amount > 0 {
             self.grants.push_back((at, amount));
             self.coming += amount;
         }

@@ -7,6 +7,7 @@ mod arrival;
 mod backlog;
 mod control;
 mod credit;
+mod interleaving;
 pub(crate) mod lag;
 mod pacer;
 mod prefetching;
@@ -123,6 +124,8 @@ pub(crate) struct Posted {
     lateness: u32,
     /// The part of its route's latency that it spends before it is sent, and not after; see [`lag`].
     lag: u32,
+    /// The window of other traffic whose slices take turns with its own; see [`interleaving`].
+    window_of_others: u32,
     /// When its last byte left and, once that is known, when it arrives.
     pub last_byte_at: Picos,
     pub ready: ReadyMessage,
@@ -247,7 +250,11 @@ impl Qp {
         self.end += cx.net.on_wire(ready.message.bytes);
         self.posted += 1;
         let others = (self.messages.len() - self.sending as usize).min(254) as u8;
-        self.most_waiting = if others == 0 { 1 } else { self.most_waiting.max(others + 1) };
+        self.most_waiting = match self.messages.back() {
+            _ if others == 0 => 1,
+            Some(last) if last.yields_to(&ready) => self.most_waiting,
+            _ => self.most_waiting.max(others + 1),
+        };
         // An empty ring buffer starts again at its first slot, which is the likeliest to be in the cache.
         if self.messages.is_empty() {
             self.messages.clear();
@@ -257,6 +264,7 @@ impl Qp {
             posted_at: now,
             lateness: 0,
             lag: 0,
+            window_of_others: 0,
             last_byte_at: now,
             ready,
         });

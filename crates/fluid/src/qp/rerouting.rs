@@ -86,7 +86,11 @@ impl Qp {
         if let Some(oldest) = self.messages.get(self.arriving as usize)
             && crashes.any(|it| [src, dst].contains(&it.node) && it.is_in_force(time(cx.step.from)))
         {
-            self.arrived = oldest.end - cx.net.on_wire(oldest.ready.message.bytes);
+            let before =
+                self.arriving.checked_sub(1).map_or(0, |it| self.messages[it as usize].end);
+            let first_byte = oldest.end - cx.net.on_wire(oldest.ready.message.bytes);
+            // Interleaved messages have some of each other's offsets.
+            self.arrived = first_byte.clamp(before, self.arrived);
             self.rewind(self.sent - self.arrived);
         }
     }

@@ -127,7 +127,8 @@ impl Qp {
         let mut rate = self.control.limits.rate.as_bps() * BYTES_PER_PICO;
         if let Some(window) = message.ready.window() {
             // The units of several ranks share a relay's QP. Their slices would take turns, so their windows add up.
-            rate = rate.min(window.as_f64() * f64::from(self.most_waiting) / round_trip());
+            let own = window.as_f64() * f64::from(self.most_waiting);
+            rate = rate.min((own + f64::from(message.window_of_others)) / round_trip());
         }
         let line_rate = self.control.path.line_rate.as_bps() * BYTES_PER_PICO;
         let mut allowance = self.pacer.allow(rate, line_rate, (turns, span), cx)?;
@@ -224,10 +225,11 @@ impl Qp {
             _ => self.transit.offer(route, self.class, sent, cx),
         }
         if let Some(config) = &cx.net.fabric.needs.granting
-            && self.next_to_send().is_none_or(|(from, _)| from < cx.step.until)
+            && let from = self.next_to_send().map_or(0, |it| it.0)
+            && from < cx.step.until
             && let Some(credit) = &mut self.credit
         {
-            credit.ask(last_link, self.end - self.sent, config, &self.control, cx);
+            credit.ask(last_link, (from, self.end - self.sent), config, &self.control, cx);
             self.count_as_sharer(cx);
         }
     }

@@ -211,7 +211,6 @@ impl<'a> FabricEvidence<'a> {
     /// Otherwise it stays the `fluid` share, unless a window has a larger one. The interval also holds the fluid share,
     /// scaled by how much longer the packets were paused.
     fn paused_share(&self, key: &MetricKey, fluid: f64) -> Range {
-        let seen = self.most(key);
         if self.run.summary.lossless_priorities.is_empty() {
             return Range::exactly(0.0);
         }
@@ -220,6 +219,7 @@ impl<'a> FabricEvidence<'a> {
         let scaled = (fluid * ratio).min(1.0);
         let during = self.run.sources.get(key).and_then(|it| it.during_ns);
         let worst = during.map(|(from_ns, until_ns)| Span::of_nanos(from_ns, until_ns));
+        let seen = self.share_of_whole(key, worst);
         let is_seen =
             |span| self.samples.iter().any(|it| it.share >= 1.0 && it.window.span.contains(span));
         let range = match worst {
@@ -234,7 +234,11 @@ impl<'a> FabricEvidence<'a> {
             None if self.has_long_operations(key) => Range::exactly(0.0).including(seen),
             None => Range::exactly(seen),
         };
-        let Range { figure, low, high } = range.widened(NOISE_OF_SHARES);
+        // An operation that a window has cut off may also end just after it.
+        let of_part =
+            if worst.is_some() && self.has_long_operations(key) { 0.0 } else { self.most(key) };
+        let Range { figure, low, high } =
+            Range { high: range.high.max(of_part), ..range }.widened(NOISE_OF_SHARES);
         let (low, high) = (low - MIN_NOISE_OF_SHARES, high + MIN_NOISE_OF_SHARES);
         // Packets need not have the longest pause, even if a window had it, because that inherited its queue.
         let longest = self.run.metrics.get(Metric::LongestPause).unwrap_or_default();
@@ -249,6 +253,23 @@ impl<'a> FabricEvidence<'a> {
             return Range { low: if paused > 0.0 { range.low } else { wide.low }, ..wide };
         }
         range
+    }
+
+    /// Returns the largest share of time paused in any window. An operation that a window has cut off is taken to last as long
+    /// as the fluid model's `worst`, or else its usual one.
+    fn share_of_whole(&self, key: &MetricKey, worst: Option<Span>) -> f64 {
+        let usual =
+            |metric| self.run.metrics.get(MetricKey::of_load(self.run.tag_of(key)?, metric));
+        let whole = worst.map(|it| it.length().as_nanos() as f64);
+        let whole = whole.or(usual(Metric::ReadP50)).or(usual(Metric::WriteP50));
+        let shares = self.samples.iter().filter_map(|Sample { packets, .. }| {
+            let part = packets.parts_paused.get(&key.to_string()).zip(whole);
+            Some(
+                packets.figures.get(key)?
+                    * part.map_or(1.0, |(&it, whole)| (it as f64 / whole).min(1.0)),
+            )
+        });
+        shares.fold(0.0, f64::max)
     }
 
     /// Returns whether the share is one of a collective. A window holds only a part of that, or does not know

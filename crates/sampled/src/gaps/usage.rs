@@ -25,7 +25,7 @@ pub(super) struct SwitchUsage {
     /// The most bytes that the fluid model held in the switch, and in one of its queues.
     pub peak_buffer: f64,
     pub peak_queue: f64,
-    /// The most bytes that can reach the switch in a step, and one of its ports.
+    /// The most bytes that can reach the switch in the [`Observations::blind_time`], and one of its ports in a step.
     pub step_bytes: f64,
     pub step_bytes_of_port: f64,
     /// The longest that a port to another switch needed for its queue, and whether such a port was paused.
@@ -78,11 +78,12 @@ impl Usage {
                     Event::PortTotals { port, totals } if !totals.by_priority.is_empty() => {
                         busy_nodes.insert(switch.node);
                         let link = fabric.topology.outgoing(switch.node, *port);
-                        let in_step = link.cable.rate.bytes_in(observed.step)
-                            + fabric.largest_frame().as_f64();
+                        let [in_step, unseen] = [observed.step, observed.blind_time].map(|it| {
+                            link.cable.rate.bytes_in(it) + fabric.largest_frame().as_f64()
+                        });
                         switch.has_paused |= totals.pause_frames_sent > 0;
                         switch.has_trimmed |= totals.trimmed_packets > 0;
-                        switch.step_bytes += in_step;
+                        switch.step_bytes += unseen;
                         switch.step_bytes_of_port = switch.step_bytes_of_port.max(in_step);
                         switch.peak_queue = switch.peak_queue.max(totals.peak_queue.as_f64());
                         if !link.to_host {

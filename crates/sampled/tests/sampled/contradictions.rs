@@ -357,3 +357,88 @@ fn packets_test_the_drops_of_the_fluid_model_at_a_queue_that_nearly_fills() {
     assert!(exact == 0.0 && fluid > 0.0 && sampled == 0.0, "{exact}, {fluid} and {sampled}");
     assert_eq!(interval(&runs[2], Overflow)[0], 0.0);
 }
+
+const STAR: &str = "topology = { kind = 'star', hosts = 32, rate = '100Gbps' }";
+
+#[test]
+fn the_turns_of_grants_move_the_slices_of_a_broadcast_apart() {
+    let text = format!(
+        "seed = 970372
+        {STAR}
+        training = [{{ ranks = '0,11,14,19,13,20,4,9,16,2,31,27,24,26,23,5', bytes = '16MiB', iterations = 4, collective = 'broadcast' }}]
+        nic.qps = 4"
+    );
+    assert_right("credit", &text, CollectiveTime, 1.15);
+}
+
+#[test]
+fn a_small_ring_on_long_cables_lives_on_the_unasked_grants_of_rccc() {
+    let text = "topology = { kind = 'star', hosts = 32, rate = '100Gbps', delay = '5us' }
+        training = [{ ranks = 16, bytes = '2MiB', iterations = 4, collective = 'all-reduce' }]";
+    assert_right("rccc", text, CollectiveTime, 1.1);
+}
+
+#[test]
+fn a_message_can_be_acknowledged_within_its_step() {
+    // The second is the last step before the run can be cut.
+    for start_ns in [0, 99_500] {
+        let folder = tempfile::tempdir().unwrap();
+        let path = folder.path().join("flows.csv");
+        std::fs::write(&path, format!("src,dst,bytes,start_ns\n0,1,30,{start_ns}\n")).unwrap();
+        let text = format!(
+            "profile = 'ideal'
+            topology = {{ kind = 'star', hosts = 4, rate = '400Gbps', length = '3m' }}
+            flows = [{{ file = '{}' }}]",
+            path.display()
+        );
+        assert_right("dcqcn-window", &text, SlowdownP99, 1.1);
+    }
+}
+
+#[test]
+fn two_jobs_take_turns_on_the_qps_that_they_share() {
+    let hosts = Vec::from_iter((0..32).map(|it| format!("h{it}")));
+    let down =
+        String::from_iter((0..32).map(|it| format!("{{ a = 'h{it}', b = 's{}' }},", it / 8)));
+    let text = format!(
+        "seed = 971212
+        topology.kind = 'cables'
+        topology.rate = '25Gbps'
+        topology.length = '3m'
+        topology.devices = [{{ role = 'host', names = {hosts:?} }}, {{ role = 'switch', names = ['s0', 's1', 's2', 's3'] }}]
+        topology.cables = [{down}{{ a = 's0', b = 's1' }}, {{ a = 's1', b = 's2' }}, {{ a = 's2', b = 's3' }}]\n"
+    );
+    let loads = "jobs = [{ ranks = '10,1,9,27,20,29,11,31,16,2,6,4,14,24,21,26', model = { parameters = 4e6, layers = 4, hidden = 512, sequence = 256, experts = 16, experts_per_token = 2, expert_parameters = 3e6 }, parallelism = { expert = 8, sharding = 'none' }, compute = { forward = '10us' }, iterations = 2 }]
+        training = [{ ranks = '13,9,30,3,24,28,5,18,27,10,29,14,19,17,7,0', bytes = '8MiB', iterations = 4, collective = 'all-to-all' }]
+        nccl.p2p_net_chunksize = '16KiB'
+        switch.buffer = '8MB'
+        load_scale = 2";
+    assert_right("dctcp", &(text + loads), CollectiveTime, 1.2);
+}
+
+#[test]
+fn the_part_of_a_read_in_a_window_does_not_have_the_share_of_the_whole() {
+    let text = "seed = 971260
+        topology = { kind = 'rail-only', rate = '200Gbps', servers_per_leaf = 4 }
+        servers = { count = 8, gpus = 4, domain = 8 }
+        storage = { hosts = 8, attach = 'own-network' }
+        reads = [{ servers = 'storage', clients = '0,1', count = 12, bytes = '1MiB', within = '2ms' }]
+        nic.qps = 4
+        requirements = { paused_share = 'under 23%', read_p50 = 'under 7.7ms', read_p99 = 'under 9.7ms' }";
+    assert_right("hpcc", text, PausedShare, 1.25);
+}
+
+#[test]
+fn senders_under_hpcc_drift_apart_for_a_round_trip() {
+    let text = format!(
+        "seed = 971275
+        {STAR}
+        jobs = [{{ ranks = '8,6,31,15,13,22,4,16,26,14,1,7,9,27,0,28', model = {{ parameters = 4e6, layers = 4, hidden = 512, sequence = 256, experts = 16, experts_per_token = 2, expert_parameters = 3e6 }}, parallelism = {{ expert = 8, sharding = 'optimiser' }}, compute = {{ forward = '10us' }}, iterations = 1 }}]
+        switch.preset = 'tomahawk-5'
+        nic.recovery = 'selective-repeat'"
+    );
+    assert_held("hpcc", &text, PeakBuffer);
+    // A read between two other hosts makes the steps shorter than a round trip.
+    let read = "reads = [{ servers = '2', clients = '3', count = 1, bytes = '4kB' }]";
+    assert_held("hpcc", &format!("{text}\n{read}"), PeakBuffer);
+}
