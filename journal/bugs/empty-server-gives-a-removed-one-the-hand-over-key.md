@@ -11,7 +11,7 @@ A server learns of revocations from its disk and from the others, but it learns 
 
 ## Fix
 
-A server gives the key only once it has caught up. Until it has heard another server, it [still trusts the certificate](../../known-issues/servers/old-disk-trusts-a-removed-servers-file/README.md) for its other calls.
+A server gives the key only once it has caught up. Its other calls were [a bug of their own](old-disk-trusts-a-removed-servers-file.md).
 
 ## Test
 

@@ -1,5 +1,6 @@
 //! The files that `cluster setup` writes: one for clients and workers, and one for each server.
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::path::Path;
 use std::time::Duration;
@@ -15,6 +16,7 @@ use crate::endorsement::Endorsement;
 use crate::error::{Kind, Result};
 use crate::machine;
 use crate::members::{Addresses, DEFAULT_COPIES, Members};
+use crate::revocation::Serial;
 
 const MIN_TOKEN_LENGTH: usize = 16;
 /// The highest number of a server. Each that is added takes a new one.
@@ -48,6 +50,9 @@ pub struct ServerFile {
     pub keep_free_mb: Option<u64>,
     /// How many servers hold each file. Earlier versions wrote none, and then it is all of them.
     pub copies: Option<usize>,
+    /// The certificates of removed servers, of which an old or empty disk knows nothing.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub(crate) revoked: BTreeSet<Serial>,
     /// Set for a server that is added to a running cluster. Its own URLs are then the last of each list.
     pub(crate) joins: Option<Joining>,
     /// How to reach all the servers. Its `token` may be only a hash, so calls go by [`Self::as_caller`].

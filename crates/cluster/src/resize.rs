@@ -1,5 +1,6 @@
 //! Adding a server to a running cluster, removing one and changing the token, from the folder that `cluster setup` wrote.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
@@ -18,7 +19,7 @@ use crate::members::{Addresses, Change, Members, server_name};
 use crate::replica::majority;
 use crate::server_client::ServerClient;
 use crate::setup::{certify, cluster_file, new_token, server_file, servers_in, staged_toml};
-use crate::{ClusterFile, Remote, ServerFile, added, first_start, machine};
+use crate::{ClusterFile, Remote, ServerFile, added, first_start, machine, revocation};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// Copying a large store may take hours, but the cluster answers all the while.
@@ -131,6 +132,10 @@ pub fn remove_server(dir: &Path, name: &str) -> Result<bool> {
     }
     let mut had_token = false;
     if let Ok(file) = ServerFile::read(&removed) {
+        let revoked = BTreeSet::from_iter(file.serial());
+        for other in servers_in(dir).unwrap_or_default() {
+            revocation::note_in(&server_file(dir, other), &revoked, &BTreeSet::new())?;
+        }
         // The others have not heard the certificate of a server that was never started.
         let certificate =
             HandCertificates(file.serial().map(|it| (index, it)).into_iter().collect());

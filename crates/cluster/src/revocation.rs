@@ -2,6 +2,7 @@
 //!
 //! The first servers share an authority, so no authority can be dropped. Each server tells the others the
 //! serial number of its certificate, and they refuse that number once the list has removed the server.
+//! The servers' files name it too, since a server may come back with a disk from before the removal.
 
 use std::collections::BTreeSet;
 use std::path::Path;
@@ -14,9 +15,11 @@ use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use serde_with::base64::Base64;
 use serde_with::serde_as;
+use toml::Spanned;
 
 use crate::ServerFile;
 use crate::error::{At, Kind, Result};
+use crate::setup::rewrite;
 
 /// The certificate revocation list in a server's folder. etcd reads it for every new connection.
 pub(crate) const LIST: &str = "revoked.crl";
@@ -43,6 +46,35 @@ impl ServerFile {
         let for_etcd = self.etcd.client.as_ref().filter(|_| self.runs_etcd());
         Serial::of(&self.tls.as_ref().or(for_etcd)?.certificate)
     }
+}
+
+/// Has the server's file at `path` name the `revoked` certificates too, and none that has been `reinstated`.
+/// The rest of its text stays.
+pub(crate) fn note_in(
+    path: &Path,
+    revoked: &BTreeSet<Serial>,
+    reinstated: &BTreeSet<Serial>,
+) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Place {
+        revoked: Option<Spanned<toml::Value>>,
+    }
+    let file = ServerFile::read(path)?;
+    // An operator may have given all servers one certificate.
+    let (mut notes, own) = (&file.revoked | revoked, file.serial());
+    notes.retain(|it| !reinstated.contains(it) && Some(it) != own.as_ref());
+    if notes == file.revoked {
+        return Ok(());
+    }
+    let notes = toml::Value::try_from(notes).expect("they are strings");
+    rewrite(path, |text| {
+        let place = toml::from_str::<Place>(text)
+            .map_err(|it| Kind::Invalid.because(format!("{}: {}", path.display(), it.message())))?;
+        Ok(match place.revoked.map(|it| it.span()) {
+            Some(span) => format!("{}{notes}{}", &text[..span.start], &text[span.end..]),
+            None => format!("revoked = {notes}\n{text}"),
+        })
+    })
 }
 
 /// Writes the [`LIST`] in `dir`. No authority's key is left, and etcd checks no signature, so any key may sign.

@@ -130,6 +130,7 @@ impl Setup {
                 machine: self.as_separate_machines.then(|| server_name(index)),
                 keep_free_mb: None,
                 copies: Some(self.copies),
+                revoked: Default::default(),
                 joins: None,
                 cluster: cluster.clone(),
                 tls: self.has_tls.then(|| pairs[index].clone()),

@@ -95,7 +95,7 @@ impl Server {
             return Some(Access::All);
         }
         let list = self.list();
-        list.proofs.access(bearer, &list.file, || self.revoked())
+        list.proofs.access(bearer, &list.file, || self.refused())
     }
 }
 

@@ -108,7 +108,8 @@ pub fn remove_server(dir: &Path, name: &str) -> Outcome {
         ));
     }
     print_line(format_args!(
-        "{name} is removed. The other servers hold its files, so its folder may go."
+        "{name} is removed. The other servers hold its files, so its folder may go.\n\
+         Their files now revoke its certificate. Copy them again to any server that is down or cannot write its own."
     ))
 }
 

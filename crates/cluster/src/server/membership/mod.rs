@@ -178,6 +178,7 @@ impl Server {
             self.on_each_list(|| self.forget_going_on()),
             self.endorse_lists(),
             self.note_added_servers(),
+            self.note_revocations(),
             self.keep_keys(),
             self.finish_agreements(),
             self.finish_removals(),

@@ -1,11 +1,14 @@
-//! Keeps the notes of [`crate::added`] in this server's own file.
+//! Keeps the notes of [`crate::added`] and [`crate::revocation`] in this server's own file.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use super::SHARE_EVERY;
 use crate::error::Result;
 use crate::members::{Members, server_name};
 use crate::process::run_blocking;
 use crate::replica::majority;
+use crate::revocation::{self, Serial};
 use crate::server::Server;
 use crate::{ServerFile, added};
 
@@ -51,6 +54,44 @@ impl Server {
                 );
             }
             _ = lists.changed().await;
+        }
+    }
+
+    /// The certificates that open nothing here: those that the store or this server's file has revoked.
+    pub(in crate::server) fn refused(&self) -> BTreeSet<Serial> {
+        &self.revoked() | &(&self.file.revoked - &self.reinstated())
+    }
+
+    /// The certificates that this server's file revokes, but whose removal a restore has undone. Until the
+    /// server has caught up, a list that has their owners may only be old.
+    fn reinstated(&self) -> BTreeSet<Serial> {
+        let (list, replica) = (self.list(), self.replica());
+        let standing = replica.standing();
+        let known = &standing.memory.certificates;
+        let in_use = list.members.servers.keys().filter_map(|index| known.get(index));
+        in_use
+            .filter(|it| standing.is_caught_up && self.file.revoked.contains(it))
+            .cloned()
+            .collect()
+    }
+
+    /// A certificate may be heard of later than its server's removal, so this does not wait for a new list.
+    pub(super) async fn note_revocations(&self) {
+        let mut noted = Default::default();
+        loop {
+            let now = (self.revoked(), self.reinstated());
+            if noted != now {
+                noted = now.clone();
+                let path = self.membership.own_file.clone();
+                let note = move || revocation::note_in(&path, &now.0, &now.1);
+                if let Err(error) = run_blocking(note).await {
+                    tracing::warn!(
+                        "cannot note the revoked certificates in this server's file, so replace it with \
+                         the one that `remove-server` has rewritten: {error}"
+                    );
+                }
+            }
+            self.sleep_unless_the_list_changes(SHARE_EVERY).await;
         }
     }
 }

@@ -1,6 +1,5 @@
 //! The list with which a server starts, how a new cluster begins, and how a new server joins.
 
-use std::collections::BTreeSet;
 use std::future::ready;
 use std::net::TcpListener;
 use std::path::Path;
@@ -115,7 +114,7 @@ async fn wait_to_be_told(file: &ServerFile, listener: &TcpListener) -> Option<Me
     let (proofs, known) = (CheckedProofs::default(), file.clone());
     let identify = move |bearer: &[u8]| {
         let has_token = HandOverKey::of(bearer).hash() == known.token_hash();
-        let access = proofs.access(bearer, &known, BTreeSet::new);
+        let access = proofs.access(bearer, &known, || known.revoked.clone());
         (has_token || matches!(access, Some(Access::All | Access::HandOver))).then_some(())
     };
     let has_it = |members: &Members| {

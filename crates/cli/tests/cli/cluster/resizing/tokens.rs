@@ -108,6 +108,54 @@ fn a_server_that_has_lost_its_disk_gives_a_removed_one_no_key() {
 }
 
 #[test]
+fn a_server_with_an_old_or_empty_disk_refuses_a_removed_one_until_a_restore_undoes_the_removal() {
+    let cluster = Cluster::new("--servers 4 --workers 0 --as-separate-machines");
+    let proof = cluster.server_file("c/server-4.toml").as_caller().token;
+    cluster.save_runs(1, 1);
+    (1..=4).for_each(|it| cluster.kill_server(&format!("server-{it}")));
+    cluster.copy("c", "image");
+    let restore = |number: usize| {
+        let folder = format!("server-{number}");
+        wait_for("its removal", || {
+            fs::remove_dir_all(cluster.test_dir.path(&format!("c/{folder}"))).ok()
+        });
+        cluster.copy(&format!("image/{folder}"), &format!("c/{folder}"));
+    };
+    let is_noted = |file: &str| cluster.text_of(file).contains("revoked = [\"");
+    let status_for =
+        |token: &str| cluster.answer_to(token, "POST /api/peer/certificates", &json!([])).0;
+
+    // The first server has a file of its own, which `remove-server` does not reach.
+    cluster.copy("c/server-1.toml", "own.toml");
+    let start_first = || cluster.test_dir.start("cluster server own.toml --dir c/server-1");
+    let servers = (start_first(), cluster.start_servers(2..=4));
+    cluster.wait_until_up_to_date(4);
+    assert_eq!(status_for(&proof), 200);
+    cluster.remove_server_in_the_end(4);
+    wait_for("its note", || is_noted("own.toml").then_some(()));
+    drop(servers);
+
+    restore(1);
+    let old = start_first();
+    cluster.wait_until_it_says(0, "catching up");
+    let second = cluster.server_file("c/server-2.toml").as_caller().token;
+    assert_eq!([status_for(&proof), status_for(&second)], [503, 200]);
+    drop(old);
+    let empty = cluster.test_dir.start("cluster server c/server-1.toml --dir empty");
+    cluster.wait_until_it_says(0, "catching up");
+    assert_eq!([status_for(&proof), status_for(&second)], [503, 200]);
+    drop(empty);
+
+    (1..=4).for_each(restore);
+    cluster.copy("image/server-4.toml", "c/server-4.toml");
+    cluster.copy("image/cluster.toml", "c/cluster.toml");
+    let _servers = (start_first(), cluster.start_servers(2..=4));
+    cluster.wait_until_up_to_date(4);
+    assert_eq!(status_for(&proof), 200);
+    wait_for("its note to go", || (!is_noted("own.toml")).then_some(()));
+}
+
+#[test]
 fn a_new_servers_file_lets_it_only_join_and_not_even_that_once_it_is_removed() {
     let cluster = Cluster::with_workers(0);
     cluster.add_server();
