@@ -15,7 +15,9 @@ A server's file lists the revoked certificates under `revoked`. `remove-server` 
 A server refuses those certificates from its start, and also while it waits to be told a list.
 
 A restore of the whole cluster undoes a removal. So once a server has caught up under a list that has a certificate's owner, it admits that certificate and takes it out of its file.
-It can catch up meanwhile, because it still calls the server that it refuses.
+We first thought that it could always catch up meanwhile, because it still calls the server that it refuses. `a_rescued_list_outlasts_a_restart_before_a_later_disk_returns` then failed:
+a later disk waited for two restored servers to catch up, and they waited to read its records. So the file's notes do not apply to a caller that also shows the hand-over key, which is only on servers' disks.
+If a removed server's disk may have leaked, the token must be changed in any case.
 
 A server that was down during the removal, or cannot write its file, depends on the operator to copy that file again. The command says so.
 We did not build the alternative, in which a server that has not caught up admits only callers with the hand-over key. After a change of the token no server has that key, so they would all wait for a user.

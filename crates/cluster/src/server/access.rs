@@ -50,13 +50,15 @@ struct Checked {
 
 impl CheckedProofs {
     /// What a `bearer` token opens at the server that has this `file`, if it is a server's proof.
+    /// `revoked` is told whether the caller has shown the [`HandOverKey`].
     pub fn access(
         &self,
         bearer: &[u8],
         file: &ServerFile,
-        revoked: impl FnOnce() -> BTreeSet<Serial>,
+        revoked: impl FnOnce(bool) -> BTreeSet<Serial>,
     ) -> Option<Access> {
-        let (checked, revoked) = (self.check(bearer, file)?, revoked());
+        let checked = self.check(bearer, file)?;
+        let revoked = revoked(checked.has_key);
         let counts = |serial: &Serial| !revoked.contains(serial);
         Some(match &checked.signer {
             Some(Signer { serial, endorsers: None }) if counts(serial) => Access::All,
@@ -95,7 +97,7 @@ impl Server {
             return Some(Access::All);
         }
         let list = self.list();
-        list.proofs.access(bearer, &list.file, || self.refused())
+        list.proofs.access(bearer, &list.file, |has_key| self.refused(has_key))
     }
 }
 

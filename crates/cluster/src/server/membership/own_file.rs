@@ -58,8 +58,14 @@ impl Server {
     }
 
     /// The certificates that open nothing here: those that the store or this server's file has revoked.
-    pub(in crate::server) fn refused(&self) -> BTreeSet<Serial> {
-        &self.revoked() | &(&self.file.revoked - &self.reinstated())
+    ///
+    /// A caller that `has_key` has a server's disk, and a restore may have made it a member again. This server
+    /// may be unable to catch up before that one has, so only the store decides then.
+    pub(in crate::server) fn refused(&self, has_key: bool) -> BTreeSet<Serial> {
+        match has_key {
+            true => self.revoked(),
+            false => &self.revoked() | &(&self.file.revoked - &self.reinstated()),
+        }
     }
 
     /// The certificates that this server's file revokes, but whose removal a restore has undone. Until the

@@ -114,7 +114,7 @@ async fn wait_to_be_told(file: &ServerFile, listener: &TcpListener) -> Option<Me
     let (proofs, known) = (CheckedProofs::default(), file.clone());
     let identify = move |bearer: &[u8]| {
         let has_token = HandOverKey::of(bearer).hash() == known.token_hash();
-        let access = proofs.access(bearer, &known, || known.revoked.clone());
+        let access = proofs.access(bearer, &known, |_| known.revoked.clone());
         (has_token || matches!(access, Some(Access::All | Access::HandOver))).then_some(())
     };
     let has_it = |members: &Members| {
