@@ -51,6 +51,10 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
             None => fluid_interval(key, fluid, &measured, run),
         };
         source.basis = if sampled(key).is_some() { Engine::Sampled } else { Engine::Fluid };
+        let ends = match inexact(key, fluid) {
+            Some(figure) => with_waits(ends, [fluid, figure], key.metric, source, run),
+            None => ends,
+        };
         let ends =
             within_a_step(on_any_critical_path(ends, key.metric, &measured), key.metric, run);
         intervals.insert(key, gaps::widen(ends, inexact(key, fluid), key, source, &measured, run));
@@ -83,6 +87,23 @@ pub(crate) fn apply(run: &Summary, measured: Metrics, sources: &mut Provenances)
 struct Interval<'a> {
     ends: [f64; 2],
     reason: Option<&'a str>,
+}
+
+/// A read or a write that waits on its QP behind a long message inherits the whole error of that message. Windows have
+/// corrected the `fluid` figure of the `metric` to `figure`.
+fn with_waits(
+    [low, high]: [f64; 2],
+    [fluid, figure]: [f64; 2],
+    metric: Metric,
+    source: &Provenance,
+    run: &Summary,
+) -> [f64; 2] {
+    let key = MetricKey { load: source.load.clone(), metric }.to_string();
+    let waiting = run.estimation.as_ref().and_then(|it| it.waiting.get(&key));
+    let Some(waiting) = waiting.filter(|_| fluid.is_finite()) else { return [low, high] };
+    let is_decisive = waiting.fluid_ns as f64 >= fluid;
+    let earlier = if is_decisive { waiting.fluid_ns.saturating_sub(waiting.least_ns) } else { 0 };
+    [low.min(figure - earlier as f64).max(0.0), high.max(waiting.most_ns as f64 + figure - fluid)]
 }
 
 /// The fluid model knows no time more exactly than a step, and windows begin in its state.

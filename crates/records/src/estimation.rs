@@ -1,5 +1,7 @@
 //! What the figures of a fluid or sampled run leave open.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 
 /// The resolution of the fluid model in one run, and what that model has left out of the run.
@@ -12,6 +14,20 @@ pub struct Estimation {
     pub step_bytes: u64,
     /// What packets can do in this run, and the estimates do not show.
     pub gaps: Vec<Gap>,
+    /// The percentiles of reads and writes that waits behind other loads can decide, by the key of their figure.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub waiting: BTreeMap<String, Waiting>,
+}
+
+/// The time of a read or a write that may wait on its QP behind the messages of another load.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Waiting {
+    /// Its time in the fluid model, until its last ACK.
+    pub fluid_ns: u64,
+    /// That time if those messages end as early as they can with packets.
+    pub least_ns: u64,
+    /// That time if they end as late as they can.
+    pub most_ns: u64,
 }
 
 /// Something that packets can do in a run, and that its estimates do not show.

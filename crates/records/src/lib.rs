@@ -49,7 +49,7 @@ pub use checksum::{add_checksum, has_valid_checksum};
 pub use condensed::{Condensed, Occurrences, UnsentSlices};
 pub use engine::{Engine, Estimate, SampledWindow, Sampling};
 pub use error::Error;
-pub use estimation::{Effect, Estimation, Gap};
+pub use estimation::{Effect, Estimation, Gap, Waiting};
 pub use external_vec::ExternalVec;
 pub use folder::{ensure_plain_folder, open_plain, read_plain, run_dir};
 pub use hashes::renew_hashes;

@@ -22,6 +22,7 @@ use crate::sampler::Sampler;
 use crate::span::Span;
 use crate::survey::{MAX_TAGS, Survey};
 use crate::task::WindowTask;
+use crate::waits::Waits;
 
 /// The model is advanced by slots, which are the resolution of the survey. Each takes a barrier of all threads,
 /// so they are short only until [`SHORT_SLOTS_UNTIL`], within which a small run has ended.
@@ -32,8 +33,7 @@ const SHORT_SLOTS_UNTIL: Duration = Duration::from_millis(50);
 const NOT_FINISHED: &str = "nothing follows the end of a run";
 
 /// What a sampled run notes during the pass.
-pub(crate) struct Notes<'a> {
-    pub loads: &'a Loads<'a>,
+pub(crate) struct Notes {
     pub budget: Budget,
     pub required_tags: Vec<String>,
     pub survey: Survey,
@@ -41,13 +41,11 @@ pub(crate) struct Notes<'a> {
     pub early: EarlyWindows,
 }
 
-impl<'a> Notes<'a> {
-    /// The `loads` are those of the run's `summary`.
+impl Notes {
     pub fn new(
         experiment: &Experiment,
         requirements: &[Requirement],
         summary: &Summary,
-        loads: &'a Loads<'a>,
         budget: Budget,
     ) -> Self {
         let required_tags = Vec::from_iter(requirements.iter().filter_map(|it| it.load.clone()));
@@ -67,7 +65,7 @@ impl<'a> Notes<'a> {
         let decisive = Vec::from_iter(decisive.map(|(id, _)| id));
         let early = EarlyWindows::new(experiment, &decisive, budget);
         let (survey, restart_points) = Default::default();
-        Self { loads, budget, required_tags, survey, restart_points, early }
+        Self { budget, required_tags, survey, restart_points, early }
     }
 
     /// Gives the `sampler` the early windows that have ended by `now`.
@@ -106,12 +104,14 @@ impl<'a> Notes<'a> {
 
 pub(crate) struct FluidPass<'scope, 'a> {
     experiment: &'a Experiment,
+    loads: &'a Loads<'a>,
     max_threads: usize,
     /// It is `None` once the run has ended.
     fluid: Option<Fluid<'a>>,
     /// It is known once the run has ended.
     pub usage: Option<Usage>,
-    pub notes: Option<Notes<'a>>,
+    pub notes: Option<Notes>,
+    pub waits: Option<Waits>,
     /// The share of the network's traffic that is behind it, which only a sampled run knows.
     pub traffic_done: Rc<Cell<Option<f64>>>,
     /// It has the run's cores, and leaves some to the pass.
@@ -119,13 +119,15 @@ pub(crate) struct FluidPass<'scope, 'a> {
 }
 
 /// A checkpoint. The restart points come first, so that their blobs are those of the checkpoint before.
-type Saved<'a> = (Option<(RestartPoints, Survey, EarlyWindows)>, Vec<Sample>, &'a [u8]);
+type Saved<'a> =
+    (Option<(RestartPoints, Survey, EarlyWindows)>, Vec<Sample>, Option<Waits>, &'a [u8]);
 
 impl<'scope, 'a> FluidPass<'scope, 'a> {
     pub fn new(
         experiment: &'a Experiment,
         sampler: Sampler<'scope, 'a>,
-        mut notes: Option<Notes<'a>>,
+        loads: &'a Loads<'a>,
+        mut notes: Option<Notes>,
     ) -> Result<Self, Error> {
         let max_threads = fabric_engine::useful_threads(&experiment.fabric.topology);
         let fluid = Fluid::new(experiment)?;
@@ -134,6 +136,8 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
         }
         Ok(Self {
             experiment,
+            loads,
+            waits: Waits::of(experiment),
             max_threads,
             fluid: Some(fluid),
             usage: None,
@@ -141,6 +145,15 @@ impl<'scope, 'a> FluidPass<'scope, 'a> {
             traffic_done: Rc::default(),
             sampler,
         })
+    }
+
+    fn note(&mut self, records: &[Record]) {
+        if let Some(notes) = &mut self.notes {
+            notes.survey.add_records(records, self.loads, &self.experiment.fabric.topology);
+        }
+        if let Some(waits) = &mut self.waits {
+            waits.add_records(records, self.loads, self.experiment);
+        }
     }
 
     fn fluid(&self) -> &Fluid<'a> {
@@ -164,9 +177,10 @@ impl NetworkModel for FluidPass<'_, '_> {
         let threads = self.sampler.poll().clamp(1, self.max_threads);
         let Some(notes) = &mut self.notes else {
             fluid.advance(until, threads, records);
-            return !fluid.is_idle();
+            self.note(records);
+            return !self.fluid().is_idle();
         };
-        let Notes { loads, budget, survey, restart_points, early, .. } = notes;
+        let Notes { budget, survey, restart_points, early, .. } = notes;
         if early.open(survey, fluid, until, self.experiment) {
             restart_points.take(fluid, threads);
         } else if budget.can_look_back || budget.asked >= 1.0 {
@@ -176,10 +190,10 @@ impl NetworkModel for FluidPass<'_, '_> {
         let signals = fluid.advance(until, threads, records);
         restart_points.work_since += began.elapsed().as_secs_f64() * threads as f64;
         survey.add_slot(Span { from, until: fluid.now() }, signals);
-        survey.add_records(records, loads, &self.experiment.fabric.topology);
         self.traffic_done.set(Some((survey.transmissions() / budget.transmissions).min(1.0)));
         notes.start_early_windows(fluid.now(), &mut self.sampler);
-        !fluid.is_idle()
+        self.note(records);
+        !self.fluid().is_idle()
     }
 
     fn now(&self) -> Time {
@@ -196,8 +210,13 @@ impl NetworkModel for FluidPass<'_, '_> {
             (if budget.can_look_back { points.thinned() } else { points.clone() }, survey, early)
         });
         let state = self.fluid().state().pack(self.sampler.cores.all.min(self.max_threads));
-        postcard::to_stdvec(&(noted, &self.sampler.samples, serde_bytes::Bytes::new(&state)))
-            .expect("a state is plain data")
+        postcard::to_stdvec(&(
+            noted,
+            &self.sampler.samples,
+            &self.waits,
+            serde_bytes::Bytes::new(&state),
+        ))
+        .expect("a state is plain data")
     }
 
     fn is_about_to_shrink(&self) -> bool {
@@ -208,12 +227,12 @@ impl NetworkModel for FluidPass<'_, '_> {
     }
 
     fn restore(&mut self, saved: &[u8]) -> bool {
-        let Ok((noted, samples, state)) = postcard::from_bytes::<Saved<'_>>(saved) else {
+        let Ok((noted, samples, waits, state)) = postcard::from_bytes::<Saved<'_>>(saved) else {
             return false;
         };
         let Some(state) = State::unpack(state, self.sampler.cores.all) else { return false };
         let Ok(fluid) = Fluid::from_state(self.experiment, state) else { return false };
-        self.fluid = Some(fluid);
+        (self.fluid, self.waits) = (Some(fluid), waits);
         self.sampler.restore(samples);
         if let Some((notes, (restart_points, survey, early))) = self.notes.as_mut().zip(noted) {
             notes.restart_points = restart_points;
@@ -235,8 +254,6 @@ impl NetworkModel for FluidPass<'_, '_> {
         self.usage =
             Some(Usage::of(observed, &records[first_total..], end, &self.experiment.fabric));
         // The totals of each QP's last slices come only now.
-        if let Some(Notes { loads, survey, .. }) = &mut self.notes {
-            survey.add_records(records, loads, &self.experiment.fabric.topology);
-        }
+        self.note(records);
     }
 }

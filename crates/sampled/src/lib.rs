@@ -39,6 +39,7 @@ mod task;
 mod thinning;
 mod timeouts;
 mod triggers;
+mod waits;
 mod window;
 
 pub use error::Error;

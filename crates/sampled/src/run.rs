@@ -112,7 +112,7 @@ impl Simulation<'_> {
         output.summary.path_records = None;
         let initial = output.summary.clone();
         let loads = &Loads::of(&initial);
-        let notes = budget.map(|it| Notes::new(experiment, self.requirements, &initial, loads, it));
+        let notes = budget.map(|it| Notes::new(experiment, self.requirements, &initial, it));
         let means = &Means {
             experiment,
             executor: budget.and(self.executor).inspect(|it| it.pass_has_begun()),
@@ -124,7 +124,7 @@ impl Simulation<'_> {
         };
         std::thread::scope(|scope| {
             let sampler = Sampler::new(scope, means, Cores::of(self.placement)?);
-            self.record(FluidPass::new(experiment, sampler, notes)?, output)
+            self.record(FluidPass::new(experiment, sampler, loads, notes)?, output)
         })
     }
 
@@ -149,7 +149,7 @@ impl Simulation<'_> {
         let recording = ModelRun { experiment, threads, control, checkpoints: *checkpoints };
         let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
-        let FluidPass { notes, sampler, usage, .. } = &mut pass;
+        let FluidPass { notes, sampler, usage, waits, .. } = &mut pass;
         sampler.end_pass();
         output.writer.finish_with(summary, |run| {
             let mut summary = run.summary.clone();
@@ -165,6 +165,10 @@ impl Simulation<'_> {
                         self.sample(run, (notes, usage), &solos, sampler),
                     )?;
                 }
+                // Windows do not narrow these, so they are added once all have been chosen.
+                if let Some((waits, estimation)) = waits.as_ref().zip(summary.estimation.as_mut()) {
+                    estimation.waiting = waits.of_percentiles(&summary.loads);
+                }
             }
             summary.wall_seconds += started.elapsed().as_secs_f64();
             summary.placement =
@@ -177,7 +181,7 @@ impl Simulation<'_> {
     fn sample(
         &self,
         mut run: Run,
-        (notes, usage): (&Notes<'_>, &Usage),
+        (notes, usage): (&Notes, &Usage),
         solos: &[(Window, f64)],
         sampler: &mut Sampler<'_, '_>,
     ) -> Result<Combined, Error> {

@@ -54,6 +54,7 @@ pub(crate) fn of_pass(experiment: &Experiment, usage: &Usage) -> Estimation {
         step_ns: usage.observed.step.as_nanos(),
         step_bytes: usage.switches.iter().map(|it| it.step_bytes as u64).max().unwrap_or(0),
         gaps: gaps.0,
+        waiting: Default::default(),
     }
 }
 

@@ -442,3 +442,14 @@ fn senders_under_hpcc_drift_apart_for_a_round_trip() {
     let read = "reads = [{ servers = '2', clients = '3', count = 1, bytes = '4kB' }]";
     assert_held("hpcc", &format!("{text}\n{read}"), PeakBuffer);
 }
+
+#[test]
+fn a_small_read_ends_when_the_long_message_ahead_of_it_does() {
+    let text = "seed = 985065
+        topology = { kind = 'clos', hosts_per_leaf = 8, leaves = 4, spines = 2, rate = '100Gbps' }
+        background = [{ hosts = '5,17,31,2,16,19,6,28,20,0,26,25,27,21,12,9', load = 0.6, duration = '1ms', pairs = false, bytes = '2MB' }]
+        reads = [{ servers = '26,21,19,15,25,27,13,4,22,16,7,6', clients = '24,14,31,2', count = 1, bytes = '4kB', within = '2ms' }]
+        nic = { rto = '10ms', timeout_action = 'probe' }
+        requirements.read_max = 'under 49us'";
+    assert_held("hpcc-pint", text, ReadMax);
+}
