@@ -41,6 +41,32 @@ enum Suite {
     Simai(SimaiArgs),
     /// Run drawn scenarios under the fluid and sampled engines, and compare them with packet runs
     Fluid(FluidArgs),
+    /// Compare those engines with stored packet runs of halls, and make the packet runs that are missing
+    Corpus(CorpusArgs),
+}
+
+#[derive(clap::Args)]
+struct CorpusArgs {
+    /// A folder of scenarios with their exact-runs.csv, such as validation/halls/first
+    folder: PathBuf,
+    /// First draw the Nth set of 20 halls into the folder. Files that exist are kept
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u32).range(1..))]
+    draw: Option<u32>,
+    /// Make the missing packet runs, and no estimates
+    #[arg(long, conflicts_with_all = ["estimates", "json"])]
+    exact_only: bool,
+    /// Keep the estimates in this CSV file, and reuse those that the same build left there
+    #[arg(long, value_name = "FILE")]
+    estimates: Option<PathBuf>,
+    /// The share of the traffic that gets packets in the sampled runs
+    #[arg(long, value_name = "SHARE", default_value = "10%")]
+    coverage: fabric_model::settings::Coverage,
+    /// The most threads to use (default: every core)
+    #[arg(long, value_name = "N")]
+    threads: Option<NonZeroUsize>,
+    /// Print JSON, with each scenario's file, instead of tables
+    #[arg(long)]
+    json: bool,
 }
 
 #[derive(clap::Args)]
@@ -134,6 +160,7 @@ impl Args {
             Some(Suite::UetHtsim(args)) => args.common.threads,
             Some(Suite::Simai(args)) => args.common.threads,
             Some(Suite::Fluid(args)) => args.threads,
+            Some(Suite::Corpus(args)) => args.threads,
             None => self.threads,
         }
     }
@@ -145,6 +172,7 @@ pub fn validate(args: Args) -> Outcome {
         Some(Suite::UetHtsim(args)) => against_uet_htsim(args),
         Some(Suite::Simai(args)) => against_simai(args),
         Some(Suite::Fluid(args)) => against_packets(args),
+        Some(Suite::Corpus(args)) => against_corpus(args),
         None => against_hpcc_ns3(args),
     }
 }
@@ -165,8 +193,35 @@ fn against_packets(args: FluidArgs) -> Outcome {
     let cases = fluid::validate(&plan, &|share| bar.set(share))?;
     drop(bar);
     print_line(if json { fluid::render::json(&cases) } else { fluid::render::text(&cases) })?;
+    Ok(exit_of(&cases))
+}
+
+fn against_corpus(args: CorpusArgs) -> Outcome {
+    let CorpusArgs { folder, draw, exact_only, estimates, coverage, threads, json } = args;
+    if let Some(set) = draw {
+        fluid::corpus::draw(&folder, set.into())?;
+    }
+    let corpus = fluid::corpus::Corpus::open(&folder)?;
+    let commit = option_env!("FABRIC_COMMIT").unwrap_or("unknown");
+    let threads = threads.map_or(0, NonZeroUsize::get);
+    let bar = Bars::default().add("packet runs".to_owned());
+    corpus.complete(&fluid::corpus::Work { commit, threads, on_progress: &|it| bar.set(it) })?;
+    drop(bar);
+    if exact_only {
+        return Ok(Exit::Done);
+    }
+    let bar = Bars::default().add("estimates".to_owned());
+    let work = fluid::corpus::Work { commit, threads, on_progress: &|it| bar.set(it) };
+    let cases = corpus.compare(&coverage.to_string(), estimates.as_deref(), &work)?;
+    drop(bar);
+    let render = if json { fluid::render::json } else { fluid::render::text_of_corpus };
+    print_line(render(&cases))?;
+    Ok(exit_of(&cases))
+}
+
+fn exit_of(cases: &[fluid::Case]) -> Exit {
     let mut figures = cases.iter().flat_map(|case| &case.figures);
-    Ok(if figures.any(fluid::Comparison::is_contradicted) { Exit::Failed } else { Exit::Done })
+    if figures.any(fluid::Comparison::is_contradicted) { Exit::Failed } else { Exit::Done }
 }
 
 fn against_hardware(args: HardwareArgs) -> Outcome {

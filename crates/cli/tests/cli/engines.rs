@@ -124,6 +124,20 @@ fn the_validation_compares_both_ways_of_sampling_with_packets() {
 }
 
 #[test]
+fn validate_corpus_stores_its_packet_runs_and_counts_the_decided_marks() {
+    let test_dir = TestDir::with_scenario(
+        "schemes = ['dcqcn']
+         topology = { kind = 'star', hosts = 4 }
+         training = [{ ranks = 4, bytes = '1MiB' }]
+         requirements.bus_bandwidth = 'over 1MB/s'",
+    );
+    test_dir.call("validate corpus . --threads 2").exits(0).prints("Marks decided").prints("of 1,");
+    let table = std::fs::read_to_string(test_dir.path("exact-runs.csv")).unwrap();
+    assert_eq!(table.lines().count(), 1 + 3);
+    test_dir.call("validate corpus nowhere").exits(2);
+}
+
+#[test]
 fn the_export_of_a_fluid_run_says_that_its_slices_have_no_rows() {
     let test_dir = TestDir::with_scenario(
         "schemes = ['dcqcn']

@@ -33,7 +33,7 @@ const THEMES: [Theme; 5] =
 
 const SCHEMES: [&str; 4] = ["dcqcn", "hpcc", "sprayed", "trimmed"];
 
-const VARIANTS: &str = r#"
+pub(super) const VARIANTS: &str = r#"
 [scheme.sprayed]
 base = "dcqcn"
 set = { routing.balance = "adaptive-packet", nic.recovery = "selective-repeat" }
@@ -51,15 +51,15 @@ pub struct Drawn {
     /// What it is about.
     pub theme: Theme,
     /// The label of its one scheme.
-    pub scheme: &'static str,
+    pub scheme: String,
     /// The scenario file.
     pub toml: String,
 }
 
-struct Dice(Random);
+pub(super) struct Dice(pub Random);
 
 impl Dice {
-    fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
+    pub fn one_of<T: Copy, const N: usize>(&mut self, choices: [T; N]) -> T {
         choices[self.0.below(N)]
     }
 }
@@ -110,7 +110,7 @@ impl Drawn {
              [requirements]\noverflow = \"none\"\n{}\n{VARIANTS}{tables}",
             requirements.join("\n"),
         );
-        Self { number, theme, scheme, toml }
+        Self { number, theme, scheme: scheme.to_owned(), toml }
     }
 
     /// Draws again for as long as the scenario is refused.
@@ -120,12 +120,23 @@ impl Drawn {
             let toml = format!(
                 "name = 'varied-{number}'\nschemes = ['{scheme}']\nseed = {number}\n{text}"
             );
-            let request = Request { text: Some(toml.clone()), ..Request::default() };
-            if Scenario::load(&request).is_ok_and(|it| it.build(scheme, number).is_ok()) {
-                return Self { number, theme: Theme::Varied, scheme, toml };
+            if is_accepted(&toml) {
+                return Self { number, theme: Theme::Varied, scheme: scheme.to_owned(), toml };
             }
         }
     }
+
+    /// Loads the scenario, with `sets` laid over it.
+    pub(super) fn load(&self, sets: Vec<String>) -> Result<Scenario, fabric_scenario::Error> {
+        Scenario::load(&Request { text: Some(self.toml.clone()), sets, ..Request::default() })
+    }
+}
+
+/// Returns whether a scenario file could be run under all its schemes.
+pub(super) fn is_accepted(toml: &str) -> bool {
+    let request = Request { text: Some(toml.to_owned()), ..Request::default() };
+    Scenario::load(&request)
+        .is_ok_and(|it| it.labels().iter().all(|label| it.build(label, it.seed()).is_ok()))
 }
 
 const OF_RINGS: &str = "bus_bandwidth = \"over 1MB/s\"\niteration_time = \"under 100s\"";

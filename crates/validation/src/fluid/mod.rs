@@ -2,24 +2,28 @@
 //!
 //! A packet run is chaotic: one nanosecond more in a switch can move a figure by a tenth. So each scenario has
 //! several packet runs that differ by that much, and an error is the distance from their range.
+//!
+//! [`validate`] draws small scenarios and makes all their runs. The [`corpus`] has larger ones, whose packet runs
+//! are stored.
 
+pub mod corpus;
 mod draw;
+mod measured;
 pub mod render;
 mod varied;
 
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use fabric_measure::{Figure, MetricKey, Metrics, Provenances, Setup, Unit};
-use fabric_records::Records;
-use fabric_scenario::{Request, Scenario};
+use fabric_measure::{Figure, Metric, MetricKey, Unit};
 use rayon::prelude::*;
 use serde::Serialize;
 
 pub use draw::{Drawn, Theme};
 
 use crate::Error;
-use crate::scratch::{ScratchRun, on_threads};
+use crate::scratch::on_threads;
+use measured::{Measured, Variant};
 
 /// Limits are tried this far from the packet runs' median, on each side.
 const DISTANCE_OF_LIMITS: f64 = 0.2;
@@ -72,8 +76,10 @@ pub struct Comparison {
     pub sampled: Estimate,
     /// What it says with the long steps and the windows of a very large run.
     pub sampled_as_large: Estimate,
-    /// What one more packet run says, which shows how small an error can be.
-    pub further_packet_run: Estimate,
+    /// What one more packet run says, which shows how small an error can be. The corpus has none.
+    pub further_packet_run: Option<Estimate>,
+    #[serde(skip)]
+    limits: Vec<f64>,
 }
 
 /// A figure with its interval.
@@ -85,7 +91,38 @@ pub struct Estimate {
     pub interval: [Figure; 2],
 }
 
+impl Case {
+    fn new(drawn: Drawn, figures: Vec<Comparison>, [_, sampled, large]: &[Measured; 3]) -> Self {
+        Self {
+            drawn,
+            figures,
+            coverage: sampled.coverage,
+            coverage_as_large: large.coverage,
+            has_solo: sampled.has_solo,
+        }
+    }
+}
+
 impl Comparison {
+    /// The `estimates` are the runs of [`Variant::estimates`]. Returns `None` if one of them lacks the figure.
+    fn new(
+        key: MetricKey,
+        packets: Vec<Figure>,
+        limits: Vec<f64>,
+        estimates: &[Measured; 3],
+    ) -> Option<Self> {
+        let [fluid, sampled, large] = estimates.each_ref().map(|it| it.figures.get(&key).copied());
+        Some(Self {
+            key,
+            packets,
+            limits,
+            fluid: fluid?,
+            sampled: sampled?,
+            sampled_as_large: large?,
+            further_packet_run: None,
+        })
+    }
+
     fn range(&self) -> [f64; 2] {
         [self.packets[0].0, self.packets[self.packets.len() - 1].0]
     }
@@ -109,21 +146,15 @@ impl Comparison {
         high.0 < least || most < low.0
     }
 
-    /// Returns the limits that are tried: "none" for a count, and otherwise one on each side of the median.
-    pub fn limits(&self) -> Vec<f64> {
-        let median = self.packets[self.packets.len() / 2].0;
-        let distance = match self.key.metric.unit() {
-            Unit::Count => return vec![0.5],
-            Unit::Share => (median * DISTANCE_OF_LIMITS).max(MIN_DISTANCE_OF_SHARES),
-            _ => median * DISTANCE_OF_LIMITS,
-        };
-        [median - distance, median + distance].into_iter().filter(|&limit| limit > 0.0).collect()
+    /// Returns the limits that are tried.
+    pub fn limits(&self) -> &[f64] {
+        &self.limits
     }
 
     /// Returns for how many of those limits an `estimate` is unsure.
     pub fn unsure(&self, estimate: Estimate) -> usize {
         let [low, high] = estimate.interval;
-        self.limits().into_iter().filter(|limit| (low.0..=high.0).contains(limit)).count()
+        self.limits.iter().filter(|&limit| (low.0..=high.0).contains(limit)).count()
     }
 
     /// Returns whether every packet run contradicts a pass or a fail of any estimate.
@@ -138,7 +169,7 @@ impl Comparison {
         let ([least, most], [low, high]) = (self.range(), estimate.interval);
         let is_between =
             |&limit: &f64| (high.0 < limit && limit < least) || (most < limit && limit < low.0);
-        self.limits().into_iter().filter(is_between).count()
+        self.limits.iter().copied().filter(is_between).count()
     }
 }
 
@@ -157,71 +188,31 @@ pub fn validate(plan: &Plan, on_progress: &(dyn Fn(f64) + Sync)) -> Result<Vec<C
 
 fn compare(drawn: Drawn, plan: &Plan, on_run: &(dyn Fn() + Sync)) -> Result<Case, Error> {
     let latency_ns = fabric_model::settings::SwitchSettings::default().latency.as_nanos();
-    let windows = vec!["engine=sampled".to_owned(), format!("coverage={}", plan.coverage)];
-    let usual: Simulate = ScratchRun::new;
-    let estimates = [
-        (usual, vec!["engine=fluid".to_owned()]),
-        (usual, windows.clone()),
-        (ScratchRun::as_large, [windows, vec!["fluid_steps=long".to_owned()]].concat()),
-    ];
-    let exact = (0..=plan.packet_runs)
-        .rev()
-        .map(|more| (usual, vec![format!("switch.latency={}ns", latency_ns + more)]));
-    let runs = Vec::from_iter(estimates.into_iter().chain(exact)).into_par_iter();
-    let runs =
-        runs.map(|(simulate, sets)| Measured::of(&drawn, simulate, sets).inspect(|_| on_run()));
+    let exact = (0..=plan.packet_runs).rev().map(|more| Variant::exact(latency_ns + more));
+    let variants = Vec::from_iter(Variant::estimates(&plan.coverage).into_iter().chain(exact));
+    let runs = variants.into_par_iter().map(|it| Measured::of(&drawn, &it).inspect(|_| on_run()));
     let runs = runs.collect::<Result<Vec<_>, _>>()?;
-    let ([fluid, sampled, large, further], packets) =
-        runs.split_first_chunk().expect("four runs are compared with the others");
-    let figures = fluid.keys.iter().filter_map(|key| {
-        let figures = packets.iter().map(|run| run.metrics.get(key).map(Figure));
-        let mut packets = figures.collect::<Option<Vec<_>>>()?;
-        packets.sort_by(|a, b| a.0.total_cmp(&b.0));
-        Some(Comparison {
-            key: key.clone(),
-            packets,
-            fluid: fluid.estimate(key)?,
-            sampled: sampled.estimate(key)?,
-            sampled_as_large: large.estimate(key)?,
-            further_packet_run: further.estimate(key)?,
-        })
+    let (estimates, exact) = runs.split_first_chunk().expect("three runs are estimates");
+    let (further, packets) = exact.split_first().expect("one packet run is compared with the rest");
+    let requirements = drawn.load(Vec::new())?.requirements().to_vec();
+    let figures = requirements.iter().filter_map(|requirement| {
+        let key = requirement.key();
+        let packets = Measured::sorted(&key, packets)?;
+        let limits = limits_around(key.metric, &packets, DISTANCE_OF_LIMITS);
+        let further_packet_run = Some(*further.figures.get(&key)?);
+        Some(Comparison { further_packet_run, ..Comparison::new(key, packets, limits, estimates)? })
     });
-    Ok(Case {
-        figures: figures.collect(),
-        coverage: sampled.coverage,
-        coverage_as_large: large.coverage,
-        has_solo: sampled.has_solo,
-        drawn,
-    })
+    Ok(Case::new(drawn, figures.collect(), estimates))
 }
 
-/// Simulates a scenario under one label and seed.
-type Simulate = fn(&Scenario, &str, u64) -> Result<ScratchRun, Error>;
-
-/// What is kept of one run.
-struct Measured {
-    keys: Vec<MetricKey>,
-    metrics: Metrics,
-    sources: Provenances,
-    has_solo: bool,
-    coverage: f64,
-}
-
-impl Measured {
-    fn of(drawn: &Drawn, simulate: Simulate, sets: Vec<String>) -> Result<Self, Error> {
-        let request = Request { text: Some(drawn.toml.clone()), sets, ..Request::default() };
-        let scenario = Scenario::load(&request)?;
-        let run = simulate(&scenario, drawn.scheme, drawn.number)?;
-        let setup = Setup::given(&scenario, &run)?;
-        let (metrics, sources) = Metrics::of(&run.summary, &Records::read(&run)?, Some(&setup))?;
-        let keys = setup.requirements.iter().map(|it| it.key()).collect();
-        let has_solo = run.summary.sampling.as_ref().is_some_and(|it| !it.solos.is_empty());
-        Ok(Self { keys, metrics, sources, has_solo, coverage: run.summary.coverage() })
-    }
-
-    fn estimate(&self, key: &MetricKey) -> Option<Estimate> {
-        let figure = Figure(self.metrics.get(key)?);
-        let interval = self.sources.get(key).and_then(|it| it.interval).unwrap_or([figure; 2]);
-        Some(Estimate { figure, interval })
-    }
+/// Returns the limits to try for a `metric`: "none" for a count, and otherwise one on each side of the median of
+/// the sorted figures of `packets`, the share `distance` of it away.
+fn limits_around(metric: Metric, packets: &[Figure], distance: f64) -> Vec<f64> {
+    let median = packets[packets.len() / 2].0;
+    let distance = match metric.unit() {
+        Unit::Count => return vec![0.5],
+        Unit::Share => (median * distance).max(MIN_DISTANCE_OF_SHARES),
+        _ => median * distance,
+    };
+    [median - distance, median + distance].into_iter().filter(|&limit| limit > 0.0).collect()
 }

@@ -5,11 +5,22 @@ use fabric_measure::{Metric, Unit, show};
 
 use super::{Case, Comparison, Estimate};
 
+type Choice = fn(&Comparison) -> Option<Estimate>;
+
+const ENGINES: [(&str, Choice); 4] = [
+    ("fluid", |it| Some(it.fluid)),
+    ("sampled", |it| Some(it.sampled)),
+    ("sampled as if large", |it| Some(it.sampled_as_large)),
+    ("one more packet run", |it| it.further_packet_run),
+];
+
 /// The kinds of figure whose errors are summed up together.
-const KINDS: [(&str, Metric); 8] = [
+const KINDS: [(&str, Metric); 10] = [
     ("iteration time", Metric::IterationTime),
     ("bus bandwidth", Metric::BusBandwidth),
+    ("throughput", Metric::Throughput),
     ("read p99", Metric::ReadP99),
+    ("slowest write", Metric::WriteMax),
     ("time paused", Metric::PausedShare),
     ("overflow", Metric::Overflow),
     ("drops", Metric::Drops),
@@ -24,13 +35,42 @@ pub fn json(cases: &[Case]) -> String {
 
 /// Returns a table of every figure, and one that sums up each kind.
 pub fn text(cases: &[Case]) -> String {
+    let limits =
+        "Limits were tried 20% above and below their median, and at least 10 points from a share.";
+    tables(cases, limits)
+}
+
+/// Returns the same for the [corpus](super::corpus), with the share of the marks that each engine decided.
+pub fn text_of_corpus(cases: &[Case]) -> String {
+    let limits = "Each figure had one limit, above or below their median: by 5% for an iteration, 25% for a \
+                  bandwidth and 50% for a tail, and by at least 10 points for a share.";
+    let mut text = tables(cases, limits) + "\n\nMarks decided on iterations, bandwidths and tails:";
+    for (engine, of) in ENGINES {
+        let figures = cases.iter().flat_map(|case| &case.figures);
+        let figures =
+            figures.filter(|it| !matches!(it.key.metric.unit(), Unit::Count | Unit::Share));
+        let (mut all, mut unsure) = (0, 0);
+        for (figure, estimate) in figures.filter_map(|it| Some((it, of(it)?))) {
+            all += figure.limits().len();
+            unsure += figure.unsure(estimate);
+        }
+        if all > 0 {
+            let decided = all - unsure;
+            let share = show(Unit::Share, decided as f64 / all as f64);
+            text += &format!("\n  {engine}: {decided} of {all}, or {share}");
+        }
+    }
+    text
+}
+
+fn tables(cases: &[Case], limits: &str) -> String {
     let mean = |of: fn(&Case) -> f64| {
         show(Unit::Share, cases.iter().map(of).sum::<f64>() / cases.len() as f64)
     };
     let note = format!(
-        "An error is the distance from the range of the packet runs. Limits were tried 20% above and below \
-         their median, and at least 10 points from a share. Windows had {} of the traffic, and {} with the \
-         steps and the windows of a very large run. In {} of {} scenarios the reads also had packets alone.",
+        "An error is the distance from the range of the packet runs. {limits} Windows had {} of the traffic, \
+         and {} with the steps and the windows of a very large run. In {} of {} scenarios the reads also had \
+         packets alone.",
         mean(|it| it.coverage),
         mean(|it| it.coverage_as_large),
         cases.iter().filter(|it| it.has_solo).count(),
@@ -67,7 +107,7 @@ fn figures(cases: &[Case]) -> Table {
             let miss = if it.is_missed_by(it.sampled) { "MISS " } else { "" };
             table.add_row([
                 name.to_lowercase(),
-                it.key.metric.title().to_owned(),
+                it.key.title(),
                 between(it.range()),
                 show_error(unit, it.error(it.fluid)),
                 show_error(unit, it.error(it.sampled)),
@@ -83,37 +123,36 @@ fn totals(cases: &[Case]) -> Table {
         "engine",
         "figure",
         "mean error",
+        "9 in 10",
         "worst",
         "intervals missed",
+        "endless",
         "unsure",
         "contradicted",
     ]);
-    type Choice = fn(&Comparison) -> Estimate;
-    let engines: [(&str, Choice); 4] = [
-        ("fluid", |it| it.fluid),
-        ("sampled", |it| it.sampled),
-        ("sampled as if large", |it| it.sampled_as_large),
-        ("one more packet run", |it| it.further_packet_run),
-    ];
-    for (engine, of) in engines {
+    for (engine, of) in ENGINES {
         for (name, metric) in KINDS {
             let all =
                 cases.iter().flat_map(|case| &case.figures).filter(|it| it.key.metric == metric);
-            let all = Vec::from_iter(all);
-            let errors = || all.iter().map(|it| it.error(of(it)));
-            let Some(worst) = errors().max_by(|a, b| a.abs().total_cmp(&b.abs())) else { continue };
-            let mean = errors().map(f64::abs).sum::<f64>() / all.len() as f64;
-            let sum = |count: &dyn Fn(&Comparison) -> usize| {
-                all.iter().map(|it| count(it)).sum::<usize>()
+            let all = Vec::from_iter(all.filter_map(|it| Some((it, of(it)?))));
+            let mut errors = Vec::from_iter(all.iter().map(|(it, estimate)| it.error(*estimate)));
+            errors.sort_by(|a, b| a.abs().total_cmp(&b.abs()));
+            let Some(&worst) = errors.last() else { continue };
+            let mean = errors.iter().map(|it| it.abs()).sum::<f64>() / all.len() as f64;
+            let ninth_decile = errors[(9 * errors.len()).div_ceil(10) - 1].abs();
+            let sum = |count: fn(&Comparison, Estimate) -> usize| {
+                all.iter().map(|(it, estimate)| count(it, *estimate)).sum::<usize>()
             };
             table.add_row([
                 engine.to_owned(),
                 name.to_owned(),
                 show_error(metric.unit(), mean).replace('+', ""),
+                show_error(metric.unit(), ninth_decile).replace('+', ""),
                 show_error(metric.unit(), worst),
-                format!("{} of {}", sum(&|it| it.is_missed_by(of(it)).into()), all.len()),
-                format!("{} of {}", sum(&|it| it.unsure(of(it))), sum(&|it| it.limits().len())),
-                sum(&|it| it.contradictions(of(it))).to_string(),
+                format!("{} of {}", sum(|it, of| it.is_missed_by(of).into()), all.len()),
+                sum(|_, of| of.interval[1].0.is_infinite().into()).to_string(),
+                format!("{} of {}", sum(Comparison::unsure), sum(|it, _| it.limits().len())),
+                sum(Comparison::contradictions).to_string(),
             ]);
         }
     }
