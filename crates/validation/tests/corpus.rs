@@ -36,6 +36,27 @@ fn column(table: &Path, name: &str) -> Vec<String> {
 }
 
 #[test]
+fn each_half_of_the_corpus_has_three_finished_packet_runs_of_every_scenario() {
+    for half in ["first", "second"] {
+        let folder =
+            Path::new(env!("CARGO_MANIFEST_DIR")).join("../../validation/halls").join(half);
+        assert_eq!(Corpus::open(&folder).unwrap().missing().unwrap(), [""; 0]);
+        let column = |name| column(&folder.join("exact-runs.csv"), name);
+        assert_eq!(column("finished"), ["true"; 20 * 2 * 3]);
+        for scheme in ["dcqcn", "hpcc", "sprayed", "trimmed"] {
+            assert_eq!(column("scheme").iter().filter(|it| *it == scheme).count(), 10 * 3);
+        }
+        assert!(column("digest").iter().all(|it| it.len() == 64));
+        for metric in ["dense.iteration_time", "finetune.bus_bandwidth", "loader.read_p99"] {
+            assert!(
+                column(metric).iter().all(|it| it.parse::<f64>().unwrap().is_normal()),
+                "{metric}"
+            );
+        }
+    }
+}
+
+#[test]
 fn a_set_that_is_drawn_loads_and_replaces_no_file() {
     let folder = tempfile::tempdir().unwrap();
     let kept = folder.path().join("hall-41.toml");
