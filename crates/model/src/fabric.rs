@@ -21,7 +21,8 @@ use crate::record::PathRecords;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
 use crate::settings::{
-    PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings, SwitchSettings,
+    CollectiveSchedule, Engine, PathSelection, QpCount, ReceiverLearns, RecordSettings, Settings,
+    SwitchSettings,
 };
 use crate::topology::{DirectedLink, Topology};
 use crate::units::{Bytes, Duration, Rate, Time};
@@ -246,6 +247,16 @@ impl Fabric {
     /// and not from the delivery.
     pub fn receivers_learn_at_ack(&self) -> bool {
         self.settings.dependencies.receiver_learns == ReceiverLearns::AtAck
+    }
+
+    /// Returns whether the messages that are acknowledged inside a scale-up domain enter the digest as a
+    /// [`crate::fold::Fold`]. They do in a packet run of NCCL's collectives, where they are most of the messages.
+    pub fn folds_transfers(&self) -> bool {
+        self.settings.engine == Engine::Packet
+            && self.settings.nccl.schedule != CollectiveSchedule::Ideal
+            && self.settings.records.digest_in_order != Some(true)
+            && !self.receivers_learn_at_ack()
+            && self.loads.iter().any(Load::is_of_collectives)
     }
 
     /// Returns how long the fabric must stand still before it counts as deadlocked. In this time

@@ -105,6 +105,7 @@ pub mod ecn;
 mod experiment;
 mod fabric;
 pub mod fault;
+pub mod fold;
 pub mod hand_over;
 pub mod hardware;
 mod headroom_shortfall;

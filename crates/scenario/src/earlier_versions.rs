@@ -63,6 +63,10 @@ pub(crate) fn add_implied_keys(file: &mut TomlNode) -> Result<Option<Location>, 
             file.merge(&on.under("unsent_before_ports").under("records"))?;
         }
     }
+    if is_stored_with_nccl(file) && file.get("records.digest_in_order").is_none() {
+        let on = TomlNode::new(&location, Value::Boolean(true));
+        file.merge(&on.under("digest_in_order").under("records"))?;
+    }
     keep_buckets_on_all_stages(file);
     keep_adaptation_to_delay(file);
     keep_traffic_of_models(file)?;

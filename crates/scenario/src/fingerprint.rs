@@ -38,9 +38,10 @@ impl Fingerprint {
         // An earlier version may have written the same settings under their former names.
         let Ok(mut whole) = canonical_table(text) else { return Ok(None) };
         whole.retain(|key, _| !PER_RUN.contains(&key));
-        // This changes only the digest, and the scenarios of earlier versions lack it.
+        // These change only the digest, and the scenarios of earlier versions lack them.
         if let Some(Value::Table(records)) = whole.get_mut("records") {
             records.remove("unsent_before_ports");
+            records.remove("digest_in_order");
         }
         let settings = keys_of::<Settings>();
         let (variant, shared): (Table, Table) =

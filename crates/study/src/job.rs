@@ -105,8 +105,10 @@ impl Job {
             return true;
         }
         let other = Self { scenario: String::from_utf8_lossy(toml).into_owned(), ..self.clone() };
-        // An earlier version's scenario implies this key, which changes no result.
-        let matters = |line: &&str| !line.contains("unsent_before_ports");
+        // An earlier version's scenario implies these keys, which change no result.
+        let matters = |line: &&str| {
+            !line.contains("unsent_before_ports") && !line.contains("digest_in_order")
+        };
         other.load().is_ok_and(|it| {
             let resolved = it.resolved(&self.label, it.seed()).toml;
             resolved.lines().filter(matters).eq(self.scenario.lines().filter(matters))

@@ -200,4 +200,10 @@ fn jobs_keep_the_channels_the_buckets_and_the_timers_that_they_had() {
     assert_eq!(run.digest(), "091065e51806c20fe1dd92c657f8a037fec57df54a5b836e9c1b30121fcf27d9");
     test_dir.call("run again/dcqcn/seed-1/scenario.toml --out third").exits(0);
     assert_eq!(test_dir.run_folder("third", "dcqcn", 1).digest(), run.digest());
+
+    test_dir.call("run scenario.toml --out condensed --set records.max_slice_rows=0").exits(0);
+    assert_eq!(test_dir.run_folder("condensed", "dcqcn", 1).digest(), run.digest());
+    test_dir.call("run scenario.toml --out folded --set records.digest_in_order=false").exits(0);
+    let folded = test_dir.run_folder("folded", "dcqcn", 1);
+    assert!(folded.digest() != run.digest() && folded.export("messages") == run.export("messages"));
 }

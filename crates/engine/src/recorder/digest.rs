@@ -1,13 +1,18 @@
 //! The digest of a run: a hash of every message's outcome and times, and of every port's counters.
 //! Comparing digests shows whether two runs had the same results.
 //!
+//! The messages are hashed in the order in which they end, except for those that [`Fabric::folds_transfers`] names.
+//! Their [`Fold`] comes last.
+//!
 //! BLAKE3 is a tree of hashes. This module keeps the tree's upper levels itself, so that the pieces
 //! below are hashed in parallel, and so that a checkpoint can hold the state.
 
 use blake3::hazmat::{
     ChainingValue, HasherExt, Mode, merge_subtrees_non_root, merge_subtrees_root,
 };
-use fabric_model::record::{Event, PortTotals, Record};
+use fabric_model::Fabric;
+use fabric_model::fold::Fold;
+use fabric_model::record::{Ending, Event, PortTotals, Record};
 use fabric_model::units::Time;
 use fabric_records::parallel;
 use rayon::prelude::*;
@@ -29,19 +34,33 @@ pub(super) struct Digest {
     /// The input after those pieces. It is not empty if there are any, so none of them is the root.
     #[serde(with = "serde_bytes")]
     tail: Vec<u8>,
+    fold: Fold,
 }
 
 impl Digest {
     /// Adds `records` to the hash. Each that ends a message has its time of delivery in `deliveries`.
-    pub fn add(&mut self, records: &[&Record], deliveries: &RecordTimes) {
+    pub fn add(&mut self, records: &[&Record], deliveries: &RecordTimes, fabric: &Fabric) {
+        let folds_transfers = fabric.folds_transfers();
         let encode = |(task, records): (usize, &[&Record])| {
-            let mut bytes = Vec::with_capacity(32 * records.len());
+            let (mut bytes, mut fold) = (Vec::with_capacity(32 * records.len()), Fold::default());
             for (position, record) in (task * RECORDS_PER_TASK..).zip(records) {
-                encode(record, || deliveries.get(position), &mut bytes);
+                match record.event {
+                    Event::Ended { ref message, posting: Some(posting), ending: Ending::Acked }
+                        if folds_transfers
+                            && fabric.topology.share_domain(record.node, message.dst) =>
+                    {
+                        let delivered = deliveries.get(position).unwrap_or(Time::NEVER);
+                        let times = [posting.start, delivered, record.at];
+                        fold.add(Fold::of(record.node, message, times));
+                    }
+                    _ => encode(record, || deliveries.get(position), &mut bytes),
+                }
             }
-            bytes
+            (bytes, fold)
         };
-        self.hash(parallel::map(records.chunks(RECORDS_PER_TASK).enumerate(), encode));
+        let parts: Vec<_> = parallel::map(records.chunks(RECORDS_PER_TASK).enumerate(), encode);
+        parts.iter().for_each(|&(_, fold)| self.fold.add(fold));
+        self.hash(parts.into_iter().map(|(bytes, _)| bytes).collect());
     }
 
     /// Adds the concatenation of `parts` to the input.
@@ -76,7 +95,10 @@ impl Digest {
         }
     }
 
-    pub fn finish(self) -> String {
+    pub fn finish(mut self) -> String {
+        if self.fold != Fold::default() {
+            self.hash(vec![self.fold.0.to_le_bytes().to_vec()]);
+        }
         let Some((largest, others)) = self.subtrees.split_first() else {
             return blake3::hash(&self.tail).to_string();
         };

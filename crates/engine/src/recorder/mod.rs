@@ -118,7 +118,7 @@ impl<'a> Recorder<'a> {
         let Self { condenser, lookups, digest, awaited_legs, .. } = self;
         if self.is_condensed {
             let add_to_digest = |records: &[&Record], times: &_| {
-                digest.add(records, times);
+                digest.add(records, times, &lookups.experiment.fabric);
                 awaited_legs.observe(records, times, &lookups.experiment.fabric);
             };
             let Remainder { records, totals } = condenser.condense(records, lookups, add_to_digest);
@@ -148,7 +148,7 @@ impl<'a> Recorder<'a> {
             let times = messages.pair(records, fabric);
             let hash = || {
                 if adds_to_digest {
-                    digest.add(records, &times.delivered);
+                    digest.add(records, &times.delivered, fabric);
                     awaited_legs.observe(records, &times.delivered, fabric);
                 }
                 times.unsent_legs(records, fabric)

@@ -161,6 +161,10 @@ pub struct RecordSettings {
     /// Whether a host's unsent messages enter the digest before its ports' counters, as in versions up to
     /// 578639dc, whose stored scenarios imply this. It changes no result. Unset, they enter afterwards.
     pub unsent_before_ports: Option<bool>,
+    /// Whether the messages inside scale-up domains enter the digest in the order of their ends, as in versions up to
+    /// 8e71031c, whose stored scenarios imply this. It changes no result, but slows a condensed run. Unset, their order does not count.
+    // Off by default, because it needs a record of each slice. See journal/1040-totals-of-slices-in-place.md.
+    pub digest_in_order: Option<bool>,
 }
 
 impl RecordSettings {
@@ -182,6 +186,7 @@ impl Default for RecordSettings {
             max_slice_rows: None,
             paths: None,
             unsent_before_ports: None,
+            digest_in_order: None,
         }
     }
 }
