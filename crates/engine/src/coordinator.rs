@@ -135,6 +135,8 @@ fn record_the_end<'a>(
 ) -> Result<crate::recorder::Recorder<'a>, Error> {
     // No more checkpoints will be taken, so the final records need not be added to their log.
     batcher.checkpointer = None;
+    // The final records include some earlier deliveries, and a batch must be in order of time.
+    batcher.flush()?;
     let mut last = executor.finish(now)?;
     last.ensure_no_violation(&experiment.fabric, now)?;
     if matches!(end, EndReason::Stopped(_)) {

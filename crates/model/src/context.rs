@@ -10,6 +10,7 @@ use crate::packet::{
 };
 use crate::packet_pool::PacketPool;
 use crate::record::{DropCause, Event, Record};
+use crate::tally::Tally;
 use crate::units::{Duration, Time};
 use crate::verbs::Completion;
 
@@ -37,9 +38,22 @@ pub struct Outbox {
     /// What NICs report about work requests, in order. It stays empty unless someone posts one.
     pub completions: Vec<Completion>,
     pub(crate) packet_pool: PacketPool,
+    /// If present, it takes the place of most records of slices.
+    pub(crate) tally: Option<Tally>,
 }
 
 impl Outbox {
+    /// Returns an outbox that adds up slices, if the run is condensed. The caller must then call
+    /// [`Self::record_tally`] whenever it takes the records.
+    pub fn tallying(fabric: &Fabric) -> Self {
+        Self { tally: Tally::of(fabric), ..Self::default() }
+    }
+
+    /// Turns what has been added up into a record. Its time is that of one of the things that it stands for.
+    pub fn record_tally(&mut self) {
+        self.records.extend(self.tally.as_mut().and_then(Tally::take));
+    }
+
     /// Adds a `frame` that arrives `at` this time on a port of another node.
     #[cold]
     #[inline(never)]

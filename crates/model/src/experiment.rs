@@ -29,7 +29,7 @@ pub struct Experiment {
     pub tags: Vec<String>,
 }
 
-fn is_condensed(loads: &[Load], settings: &Settings) -> bool {
+pub(crate) fn is_condensed(loads: &[Load], settings: &Settings) -> bool {
     let loads = loads.iter().filter(|load| load.is_of_collectives());
     let most = settings.records.max_slice_rows;
     loads.map(Load::messages).fold(0, u64::saturating_add)

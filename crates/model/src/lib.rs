@@ -138,6 +138,7 @@ pub mod schemes;
 pub mod settings;
 mod switch;
 mod switch_tester;
+pub mod tally;
 pub mod tap;
 pub mod telemetry;
 mod timer_queue;

@@ -259,15 +259,22 @@ pub(crate) struct TransferEvent {
 /// How far a transfer inside a scale-up domain has got.
 #[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum TransferStep {
-    /// The first byte has been sent.
-    Begin { trailer: MessageTrailer, bytes: Bytes },
+    /// The first byte has been sent. A message that `is_tallied` gets a [`Receipt`] in place of a record.
+    Begin { trailer: MessageTrailer, bytes: Bytes, is_tallied: bool },
     /// The last byte has been sent.
     End,
     /// The sender has given up. Only the receiver knows whether a message that had begun was
     /// delivered all the same.
     Abandon { trailer: MessageTrailer, has_begun: bool },
     /// The message has been delivered.
-    Ack,
+    Ack(Option<Receipt>),
+}
+
+/// Tells a sender which message was delivered, and when.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Receipt {
+    pub id: MessageId,
+    pub at: Time,
 }
 
 impl Arrival {

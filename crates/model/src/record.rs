@@ -9,6 +9,7 @@ pub use crate::control::PausedPort;
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId, TagId};
 use crate::message::Message;
 pub use crate::message::Waiting;
+use crate::tally::Tallied;
 use crate::tap::CapturedFrame;
 use crate::units::{Bytes, Duration, Time};
 
@@ -88,6 +89,14 @@ pub enum Event {
     /// A switch has decided to pause the peer of `port`, whose packets wait at these `egress` ports. Ports that
     /// are far apart take several records. There are none if they are the same as at the PG's last XOFF.
     XoffSent { port: PortId, priority: Priority, egress: PortGroup },
+    /// Some hosts have added up slices that stayed in their domains, which have no other records, and have noted what
+    /// [`Event::Held`] and [`Event::Cleared`] would say. See [`crate::Outbox::tallying`].
+    Tallied(Box<Tallied>),
+    /// The run ends with unfinished messages on a connection, whose first so many `messages` have been tallied.
+    TalliedEarlier { qp: QpId, messages: u64 },
+    /// A receiver has reported the delivery of a slice that is to be tallied, but that slice was not the next one
+    /// that the sender had sent to it on that connection.
+    Misdelivered { id: MessageId },
 }
 
 /// The totals of some acknowledged slices of one collective or send. On the network they share a QP.

@@ -84,11 +84,11 @@ impl Arrival {
 fn is_valid_transfer(event: &TransferEvent, at: NodeId, fabric: &Fabric) -> bool {
     fabric.topology.share_domain(event.from, at)
         && match &event.step {
-            TransferStep::Begin { trailer, bytes } => {
+            TransferStep::Begin { trailer, bytes, .. } => {
                 *bytes <= Bytes::MAX_INPUT && is_valid_trailer(trailer, fabric)
             }
             TransferStep::Abandon { trailer, .. } => is_valid_trailer(trailer, fabric),
-            TransferStep::End | TransferStep::Ack => true,
+            TransferStep::End | TransferStep::Ack(_) => true,
         }
 }
 
@@ -186,6 +186,10 @@ impl Record {
                         && (1..=MAX_COUNTED).contains(&slices.count)
                         && slices.first.bytes <= Bytes::MAX_INPUT
                 }
+                Event::Tallied(ref tallied) => {
+                    tallied.collectives.iter().all(|it| it.slices <= MAX_COUNTED)
+                }
+                Event::TalliedEarlier { .. } | Event::Misdelivered { .. } => is_host(self.node),
                 Event::Delivered { src, .. } | Event::Metered { src, .. } => is_host(src),
                 Event::QpTraced { dst, ref samples, .. } => {
                     let mut values = samples.iter().flat_map(|sample| &sample.changed);

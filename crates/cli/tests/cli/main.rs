@@ -93,6 +93,7 @@ mod stalled_jobs;
 mod stopped_runs;
 mod stored;
 mod sweep;
+mod tallied;
 mod tier_settings;
 mod todays_jobs;
 mod trimming;

@@ -39,6 +39,14 @@ impl AwaitedLegs {
             return;
         }
         for (position, record) in records.iter().enumerate() {
+            // A relay lists a leg that it has posted. That leg may be tallied, so its end need have no record.
+            if let Event::Delivered { id, .. } = record.event
+                && !learns_at_ack
+                && !self.0.is_empty()
+                && let Some(leg) = next_leg(&fabric.loads, id)
+            {
+                self.0.remove(&leg.id);
+            }
             let Event::Ended { message, .. } = record.event else { continue };
             self.0.remove(&message.id);
             if awaits_news((position, record)) {

@@ -53,6 +53,7 @@ impl Digest {
                         let times = [posting.start, delivered, record.at];
                         fold.add(Fold::of(record.node, message, times));
                     }
+                    Event::Tallied(ref tallied) => fold.add(tallied.fold),
                     _ => encode(record, || deliveries.get(position), &mut bytes),
                 }
             }

@@ -78,6 +78,9 @@ impl Totals<'_> {
             Event::Delivered { .. }
             | Event::OperationEnded(_)
             | Event::SlicesEnded(_)
+            | Event::Tallied(_)
+            | Event::TalliedEarlier { .. }
+            | Event::Misdelivered { .. }
             | Event::Posted { .. }
             | Event::Held { .. }
             | Event::Cleared { .. }

@@ -22,6 +22,7 @@ impl Scheduler<'_> {
             slot.node.read_meter(self.fabric, now, EPOCH, &mut self.outbox);
         }
         self.update_progress();
+        self.outbox.record_tally();
         // The next epoch will have about as many records, and growing a list to that size would copy them.
         let next = Vec::with_capacity(self.outbox.records.len() * 9 / 8);
         let records = std::mem::replace(&mut self.outbox.records, next);

@@ -136,7 +136,7 @@ impl<'a> Scheduler<'a> {
             let (inputs, remote_inputs) = inputs[lp].iter().partition(|it| it.is_local);
             LogicalProcess { indices, clock, inputs, remote_inputs }
         });
-        let mut outbox = Outbox::default();
+        let mut outbox = Outbox::tallying(fabric);
         outbox.inboxes = Inboxes::new(export_inboxes.end, inbox_of);
         let mut scheduler = Self {
             fabric,

@@ -5,11 +5,11 @@
 use super::WorkloadRunner;
 use crate::context::Context;
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, QpId};
+use crate::ids::{MessageId, NodeId, QpId};
 use crate::message::copy_of;
 use crate::packet::{MessageTrailer, OutOfBandEvent};
 use crate::record::{Ending, Event};
-use crate::units::Duration;
+use crate::units::{Duration, Time};
 use crate::workload::{CompletionStatus, Dependency, Outcome, ReadyMessage, Role, launch_of};
 
 /// Returns whether a receiver's workload still waits for a message on which the sender has given up,
@@ -27,6 +27,13 @@ fn record_posting(&ReadyMessage { message, role, .. }: &ReadyMessage, cx: &mut C
     {
         cx.record(Event::Posted { id: message.id, dst: message.dst });
     }
+}
+
+/// Has the tally note that this host has worked on the slice `id` `since` then, and returns whether it did.
+#[inline]
+fn tally_beginning(id: MessageId, since: Time, cx: &mut Context<'_>) -> bool {
+    let tally = cx.out.tally.as_mut();
+    tally.is_some_and(|it| it.begin((cx.now, cx.node), id, since, &cx.fabric.loads))
 }
 
 impl WorkloadRunner {
@@ -142,9 +149,15 @@ impl WorkloadRunner {
                 | Role::Dilated { .. }
                 | Role::ForRelay { .. }
                 | Role::ClearToSends { .. } => {}
-                Role::Held { since } => cx.record(Event::Held { id: message.id, since }),
+                Role::Held { since } => {
+                    if !tally_beginning(message.id, since, cx) {
+                        cx.record(Event::Held { id: message.id, since });
+                    }
+                }
                 Role::ClearToSend { first, messages } => {
-                    cx.record(Event::Cleared { first, messages });
+                    if !tally_beginning(first, cx.now, cx) {
+                        cx.record(Event::Cleared { first, messages });
+                    }
                 }
             }
             match &mut self.scale_up {

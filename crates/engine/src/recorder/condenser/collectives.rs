@@ -5,6 +5,7 @@ use std::ops::Range;
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, TagId};
 use fabric_model::record::Slices;
+use fabric_model::tally::CollectiveTally;
 use fabric_model::units::Time;
 use fabric_model::workload::{Load, LoadKind, Repetition};
 use fabric_records::CollectiveRow;
@@ -133,6 +134,11 @@ impl CollectiveTotals {
             acked,
             ..Self::begun(collective, slices.began)
         }
+    }
+
+    pub fn tallied(collective: &Collective, tally: &CollectiveTally) -> Self {
+        let CollectiveTally { slices, bytes, began, start, delivered, acked, .. } = *tally;
+        Self { slices, bytes: bytes.0, start, delivered, acked, ..Self::begun(collective, began) }
     }
 
     #[inline]

@@ -29,7 +29,11 @@ pub(super) struct OrderCheck {
     next_end: u64,
     /// How many messages have ended.
     pub ended: u64,
+    /// How many came before those, and were checked by their sender.
+    skipped: u64,
 }
+
+pub(super) const OUT_OF_TURN: &str = "deliveries that are repeated or out of order";
 
 type Violation = Option<&'static str>;
 
@@ -39,7 +43,13 @@ impl OrderCheck {
         let is_in_turn = delivery.sequence >= self.next_delivery;
         self.next_delivery = self.next_delivery.max(delivery.sequence.saturating_add(1));
         self.unpaired.push_back(delivery);
-        (!is_in_turn).then_some("deliveries that are repeated or out of order")
+        (!is_in_turn).then_some(OUT_OF_TURN)
+    }
+
+    /// Skips the first so many `messages`, which their sender has checked. Returns one that has been delivered again.
+    pub fn skip(&mut self, messages: u64) -> Option<MessageId> {
+        (self.skipped, self.next_ack, self.next_end) = (messages, messages, messages);
+        self.unpaired.iter().find(|it| it.sequence < messages).map(|it| it.id)
     }
 
     /// Takes the end of a message, and returns its delivery if it had one.
@@ -76,7 +86,7 @@ impl OrderCheck {
 
     /// Judges the connection once all its messages have ended.
     pub fn finish(&self) -> Violation {
-        if self.ended != self.next_end {
+        if self.ended.saturating_add(self.skipped) != self.next_end {
             Some("messages numbered out of turn")
         } else {
             (self.next_delivery > self.next_end).then_some("deliveries of unknown messages")
@@ -93,7 +103,7 @@ mod tests {
     use super::*;
 
     /// Plays steps such as `d0` (message 0 is delivered), `w0` (to the wrong host), `a0` (acknowledged),
-    /// `f0` (failed) and `u0` (unfinished), and returns the first violation.
+    /// `t2` (two were tallied), `f0` (failed) and `u0` (unfinished), and returns the first violation.
     fn first_violation(steps: &str) -> Violation {
         let mut check = OrderCheck::default();
         let found = steps.split(' ').find_map(|step| {
@@ -103,6 +113,7 @@ mod tests {
             let ending = match kind {
                 "d" => return check.deliver(Delivery { id, sequence, at, host: dst }),
                 "w" => return check.deliver(Delivery { id, sequence, at, host: NodeId(2) }),
+                "t" => return check.skip(sequence).map(|_| OUT_OF_TURN),
                 "a" => Ending::Acked,
                 "f" => Ending::Failed,
                 _ => Ending::Unfinished(Waiting::ForAck),
@@ -116,7 +127,7 @@ mod tests {
 
     #[test]
     fn sound_histories_pass_even_with_failures() {
-        for steps in ["d0 d1 a0 a1", "f0 d1 a1", "d0 f0 d1 u1 u2", "f0 d0 d1 a1"] {
+        for steps in ["d0 d1 a0 a1", "f0 d1 a1", "d0 f0 d1 u1 u2", "f0 d0 d1 a1", "d2 t2 u2 u3"] {
             assert_eq!(first_violation(steps), None, "{steps}");
         }
     }
@@ -130,6 +141,9 @@ mod tests {
             ("a0 d0", "reported delivered but never received"),
             ("w0 a0", "deliveries to the wrong host"),
             ("d1 u0 u1", "gaps"),
+            ("d3 t2 u2 u3", "gaps"),
+            ("d1 t2 u2", "deliveries that are repeated or out of order"),
+            ("t2 u3", "messages numbered out of turn"),
             ("d1 a1", "messages numbered out of turn"),
             ("d0 a0 a0", "messages numbered out of turn"),
             ("d0 a0 d1", "deliveries of unknown messages"),

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::collectives::{Collective, CollectiveCache, CollectiveTotals};
 use super::failures::Failures;
-use super::order::{Delivery, OrderCheck};
+use super::order::{Delivery, OUT_OF_TURN, OrderCheck};
 use super::paths::UsedPorts;
 use super::slowdowns::{self, Group, NewSlowdowns};
 use super::transfers::Transfer;
@@ -28,6 +28,8 @@ pub(super) struct Shard {
     pub collectives: FxHashMap<(u64, u32), CollectiveTotals>,
     /// How often each kind of violation of order was found, and the first message that had it.
     violations: FxHashMap<String, (u64, MessageId)>,
+    /// How many slices their senders have checked.
+    tallied: u64,
     pub failures: Failures,
     #[serde(skip)]
     known_collectives: CollectiveCache,
@@ -96,7 +98,13 @@ impl Shard {
         lookups: &Lookups<'_>,
     ) -> ShardOutput<'r> {
         let Self {
-            connections, collectives, violations, failures, known_collectives: known, ..
+            connections,
+            collectives,
+            violations,
+            tallied,
+            failures,
+            known_collectives: known,
+            ..
         } = self;
         let (fabric, lookup) = (&lookups.experiment.fabric, lookups.with(&mut self.lookups));
         let output = ShardOutput::default();
@@ -129,6 +137,21 @@ impl Shard {
                         pass.add_transfer(connection, collective, transfer);
                     }
                 }
+                Event::Tallied(ref tally) => {
+                    for totals in &tally.collectives {
+                        if let Some(it) = known.find(MessageId(totals.ids.start), fabric) {
+                            *tallied = tallied.saturating_add(totals.slices);
+                            pass.add_totals(it, CollectiveTotals::tallied(it, totals));
+                        }
+                    }
+                }
+                Event::TalliedEarlier { qp, messages } => {
+                    let order = &mut connections.entry((node, qp)).or_default().order;
+                    if let Some(repeated) = order.skip(messages) {
+                        pass.note(Some(OUT_OF_TURN), repeated);
+                    }
+                }
+                Event::Misdelivered { id } => pass.note(Some(OUT_OF_TURN), id),
                 Event::Held { id, since } => pass.begin(known.find(id, fabric), since),
                 Event::Cleared { first, .. } => pass.begin(known.find(first, fabric), at),
                 Event::BackedOff { id, qp } if known.find(id, fabric).is_some() => {
@@ -165,6 +188,7 @@ impl Shard {
 
     /// Adds what the checks of order have found to the summary of a run that has ended.
     pub fn report_order(&self, fabric: &Fabric, condensed: &mut Condensed) {
+        condensed.checked_messages = condensed.checked_messages.saturating_add(self.tallied);
         for (kind, &(count, id)) in &self.violations {
             condensed.add_violation(kind, count, format!("message {}", id.0));
         }

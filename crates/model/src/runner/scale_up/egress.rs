@@ -13,7 +13,7 @@ use crate::context::Context;
 use crate::ids::{NodeId, Priority, QpId};
 use crate::invariants::{Checked, invariant};
 use crate::message::{ChannelKind, copy_of};
-use crate::packet::{MessageTrailer, TransferStep};
+use crate::packet::{MessageTrailer, Receipt, TransferStep};
 use crate::prefetch::prefetch;
 use crate::record::{Ending, Event, Posting, Waiting};
 use crate::runner::Endings;
@@ -66,6 +66,8 @@ struct Connection {
     unsent: Fifo,
     /// Whether the receiver has been told that the current message has begun.
     has_begun: bool,
+    /// Whether its acknowledged messages go to the tally, and have no records.
+    is_tallied: bool,
     next_sequence: u64,
     /// Since when one of the two ends has been out of service, or [`Time::NEVER`].
     suspended_since: Time,
@@ -102,7 +104,14 @@ impl Egress {
         self.link.next_finish().min(self.give_up_timers.next_time())
     }
 
-    pub fn post(&mut self, ready: &ReadyMessage, outages: &Outages, cx: &mut Context<'_>) {
+    /// Begins to send a message, which `may_fail` if an outage has begun or will.
+    pub fn post(
+        &mut self,
+        ready: &ReadyMessage,
+        outages: &Outages,
+        may_fail: bool,
+        cx: &mut Context<'_>,
+    ) {
         let ReadyMessage { message, channel, .. } = *ready;
         let unused = QpId::scale_up(self.connections.closed + self.connections.open.len() as u32);
         let qp = match cx.fabric.settings.nic.qps {
@@ -120,6 +129,9 @@ impl Egress {
                 sent: Fifo::default(),
                 unsent: Fifo::default(),
                 has_begun: false,
+                is_tallied: !may_fail
+                    && ChannelKind::of(channel) == ChannelKind::NcclData
+                    && cx.out.tally.as_ref().is_some_and(|it| it.takes_transfers),
                 next_sequence: 0,
                 suspended_since: if is_suspended { cx.now } else { Time::NEVER },
                 work_left: None,
@@ -180,6 +192,29 @@ impl Egress {
         }
     }
 
+    /// Handles the acknowledgement of a tallied message. Each delivery makes one, and none is lost or overtaken. So
+    /// delivery is exactly once and in order if each is for the oldest message that its connection has sent.
+    pub fn on_receipt(
+        &mut self,
+        (from, qp, sequence): (NodeId, QpId, u64),
+        receipt: Receipt,
+        endings: &mut Endings,
+        cx: &mut Context<'_>,
+    ) {
+        let oldest = self.connections.get_mut(qp).and_then(|it| self.messages.oldest(it.sent));
+        let is_in_turn = oldest.is_some_and(|Posted { message, posting, .. }| {
+            (message.dst, message.id, posting.sequence) == (from, receipt.id, sequence)
+                && posting.start <= receipt.at
+        });
+        if !is_in_turn {
+            return cx.record(Event::Misdelivered { id: receipt.id });
+        }
+        let (message, posting) = self.remove_oldest(qp, cx);
+        let tally = cx.out.tally.as_mut().expect("a tally lasts for the whole run");
+        tally.add(cx.node, &message, [posting.start, receipt.at, cx.now], &cx.fabric.loads);
+        endings.push(Outcome::of(message.id, CompletionStatus::Succeeded));
+    }
+
     /// Suspends the connections of which one end has gone out of service, and resumes those of which
     /// both are back.
     pub fn follow_outages(&mut self, outages: &Outages, cx: &mut Context<'_>) {
@@ -233,6 +268,17 @@ impl Egress {
         endings: &mut Endings,
         cx: &mut Context<'_>,
     ) {
+        let (message, posting) = self.remove_oldest(qp, cx);
+        let ending = match status {
+            CompletionStatus::Succeeded => Ending::Acked,
+            CompletionStatus::Failed => Ending::Failed,
+        };
+        cx.record(Event::Ended { message, posting: Some(posting), ending });
+        endings.push(Outcome::of(message.id, status));
+    }
+
+    #[inline]
+    fn remove_oldest(&mut self, qp: QpId, cx: &Context<'_>) -> (Message, Posting) {
         let connection = self.connections.get_mut(qp).expect("the connection is open");
         if connection.sent.is_empty() {
             self.messages.transfer(&mut connection.unsent, &mut connection.sent);
@@ -245,17 +291,19 @@ impl Egress {
             self.connections.close_oldest_if_idle();
         }
         self.unfinished_messages -= 1;
-        let ending = match status {
-            CompletionStatus::Succeeded => Ending::Acked,
-            CompletionStatus::Failed => Ending::Failed,
-        };
-        cx.record(Event::Ended { message, posting: Some(posting), ending });
-        endings.push(Outcome::of(message.id, status));
+        (message, posting)
     }
 
     /// Records the messages that are still unfinished at the end of the run.
     pub fn finish(mut self, cx: &mut Context<'_>) {
         std::mem::take(&mut self.units).finish(cx);
+        for (qp, connection) in self.connections.ids().zip(&self.connections.open) {
+            if connection.is_tallied && !connection.is_idle() {
+                let unfinished = connection.sent.len() + connection.unsent.len();
+                let messages = connection.next_sequence - u64::from(unfinished);
+                cx.record(Event::TalliedEarlier { qp, messages });
+            }
+        }
         for posted in self.unfinished() {
             let ending = Ending::Unfinished(Waiting::ForScaleUp);
             cx.record(Event::Ended {
@@ -336,7 +384,11 @@ impl Connection {
         let Posting { qp, sequence, .. } = current.posting;
         let bytes = current.message.bytes;
         if !std::mem::replace(&mut self.has_begun, true) {
-            let step = TransferStep::Begin { trailer: current.trailer(), bytes };
+            let step = TransferStep::Begin {
+                trailer: current.trailer(),
+                bytes,
+                is_tallied: self.is_tallied,
+            };
             cx.send_in_domain(self.dst, qp, sequence, step);
         }
         let work = self.work_left.take().unwrap_or_else(|| time_on_link(bytes, cx));

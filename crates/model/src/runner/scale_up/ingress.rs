@@ -1,16 +1,18 @@
 //! The receiving half of a GPU's scale-up link.
 
+use std::collections::VecDeque;
+
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::fair_share::FairShare;
 use super::fifos::{Fifo, Fifos};
-use super::{Outages, in_order, time_on_link};
+use super::{Outages, in_order, latency, time_on_link};
 use crate::context::Context;
 use crate::ids::{NodeId, QpId};
 use crate::invariants::{Checked, invariant};
-use crate::packet::{MessageTrailer, TransferStep};
-use crate::record::Event;
+use crate::packet::{MessageTrailer, Receipt, TransferStep};
+use crate::record::{Event, Record};
 use crate::units::{Bytes, Duration, Time};
 
 /// A connection to this GPU: its sender, and the number that the sender gave it.
@@ -24,6 +26,9 @@ pub(super) struct Ingress {
     /// Only connections with an undelivered message have an entry.
     connections: FxHashMap<RemoteQp, Connection>,
     messages: Fifos<Incoming>,
+    /// The latest receipts, with their connections and sequence numbers. Those that are still on their way when
+    /// the run ends become records.
+    receipts: VecDeque<(Receipt, RemoteQp, u64)>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -31,6 +36,7 @@ struct Connection {
     /// The messages that have begun and have not been delivered, oldest first.
     messages: Fifo,
     state: State,
+    is_tallied: bool,
 }
 
 /// How far a connection has got with its oldest message.
@@ -68,6 +74,7 @@ impl Ingress {
         from: RemoteQp,
         trailer: MessageTrailer,
         bytes: Bytes,
+        is_tallied: bool,
         outages: &Outages,
         cx: &Context<'_>,
     ) {
@@ -78,7 +85,7 @@ impl Ingress {
                 self.link.add(cx.now, from, time_on_link(bytes, cx));
                 State::Receiving
             };
-            Connection { messages: Fifo::default(), state }
+            Connection { messages: Fifo::default(), state, is_tallied }
         });
         self.messages.push(&mut connection.messages, Incoming { trailer, bytes, has_ended: false });
     }
@@ -149,15 +156,37 @@ impl Ingress {
         from @ (src, qp): RemoteQp,
         cx: &mut Context<'_>,
     ) -> MessageTrailer {
-        let trailer @ MessageTrailer { id, sequence, .. } = self.remove_oldest(from, cx);
-        cx.record(Event::Delivered { id, src, qp, sequence });
-        cx.send_in_domain(src, qp, sequence, TransferStep::Ack);
+        let (trailer @ MessageTrailer { id, sequence, .. }, is_tallied) =
+            self.remove_oldest(from, cx);
+        let receipt = is_tallied.then_some(Receipt { id, at: cx.now });
+        if let Some(receipt) = receipt {
+            self.forget_arrived_receipts(cx);
+            self.receipts.push_back((receipt, from, sequence));
+        } else {
+            cx.record(Event::Delivered { id, src, qp, sequence });
+        }
+        cx.send_in_domain(src, qp, sequence, TransferStep::Ack(receipt));
         trailer
     }
 
-    /// Removes the oldest message of a connection that is not on the link, and starts on the next.
-    fn remove_oldest(&mut self, from: RemoteQp, cx: &Context<'_>) -> MessageTrailer {
+    fn forget_arrived_receipts(&mut self, cx: &Context<'_>) {
+        while self.receipts.pop_front_if(|it| it.0.at + latency(cx) < cx.now).is_some() {}
+    }
+
+    /// Records the deliveries of which the senders have not heard by the end of the run.
+    pub fn finish(mut self, cx: &mut Context<'_>) {
+        self.forget_arrived_receipts(cx);
+        for (Receipt { id, at }, (src, qp), sequence) in self.receipts {
+            let event = Event::Delivered { id, src, qp, sequence };
+            cx.out.records.push(Record { at, node: cx.node, event });
+        }
+    }
+
+    /// Removes the oldest message of a connection that is not on the link, and starts on the next. Returns
+    /// also whether it is tallied.
+    fn remove_oldest(&mut self, from: RemoteQp, cx: &Context<'_>) -> (MessageTrailer, bool) {
         let connection = self.connections.get_mut(&from).expect("the connection has a message");
+        let is_tallied = connection.is_tallied;
         let oldest = self.messages.pop(&mut connection.messages).expect("no connection is empty");
         let subscribers = std::mem::take(&mut oldest.trailer.subscribers);
         let trailer = MessageTrailer { subscribers, ..oldest.trailer };
@@ -171,7 +200,7 @@ impl Ingress {
                 connection.state = State::Receiving;
             }
         }
-        trailer
+        (trailer, is_tallied)
     }
 
     pub fn check_invariants(&self, is_peer: impl Fn(NodeId) -> bool) -> Checked {

@@ -19,6 +19,9 @@
 //! when it is back, after a crash from their first bytes. No event is ever lost, so nothing is
 //! retransmitted and nothing can be delivered twice. A message that has been suspended for
 //! `nic.give_up_after` fails.
+//!
+//! While no such fault is to come, no message can fail. The slices of a condensed run then have no records: the `Ack`
+//! says what was delivered, and the sender checks that and adds it to the [tally](crate::tally).
 
 mod coarse;
 mod egress;
@@ -137,7 +140,7 @@ impl ScaleUpLink {
         {
             cx.announce_unit(ready.message.dst, latency(cx), ready.outcome(ready.status));
         } else {
-            self.egress.post(ready, &self.outages, cx);
+            self.egress.post(ready, &self.outages, self.has_outages(), cx);
         }
     }
 
@@ -177,6 +180,7 @@ impl ScaleUpLink {
     }
 
     pub fn finish(self, cx: &mut Context<'_>) {
+        self.ingress.finish(cx);
         self.egress.finish(cx);
     }
 
@@ -211,8 +215,8 @@ impl WorkloadRunner {
         let TransferEvent { from, qp, sequence, step } = event;
         let link = self.scale_up.as_mut().expect("only the hosts of a domain get its events");
         match step {
-            TransferStep::Begin { trailer, bytes } => {
-                link.ingress.begin((from, qp), trailer, bytes, &link.outages, cx);
+            TransferStep::Begin { trailer, bytes, is_tallied } => {
+                link.ingress.begin((from, qp), trailer, bytes, is_tallied, &link.outages, cx);
             }
             TransferStep::End => {
                 if let Some(trailer) = link.ingress.end((from, qp), cx) {
@@ -223,8 +227,9 @@ impl WorkloadRunner {
                 let was_delivered = has_begun && !link.ingress.abandon((from, qp), sequence, cx);
                 self.on_abandonment(&trailer, was_delivered, cx);
             }
-            TransferStep::Ack => {
-                link.egress.on_ack(qp, sequence, &mut self.endings, cx);
+            TransferStep::Ack(None) => link.egress.on_ack(qp, sequence, &mut self.endings, cx),
+            TransferStep::Ack(Some(receipt)) => {
+                link.egress.on_receipt((from, qp, sequence), receipt, &mut self.endings, cx);
             }
         }
         self.update_scale_up_timer();

@@ -1,0 +1,142 @@
+//! Adds up slices where they end, so that a condensed run needs no records of them. See journal 1040.
+//!
+//! One tally serves all the hosts of an outbox, so it stays in the cache, and no node has more to save. Its sums
+//! do not depend on their order, so it does not matter which hosts share one or how often it is recorded.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::experiment::is_condensed;
+use crate::fabric::Fabric;
+use crate::fold::Fold;
+use crate::ids::{MessageId, NodeId};
+use crate::message::Message;
+use crate::record::{Event, Record};
+use crate::settings::Engine;
+use crate::units::{Bytes, Time};
+use crate::workload::{Load, LoadKind, launch_of};
+
+/// What some hosts have added up within one epoch.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tallied {
+    /// The totals of each collective or send that they worked on.
+    pub collectives: Vec<CollectiveTally>,
+    /// The hash of the slices that those count.
+    pub fold: Fold,
+}
+
+/// The totals of some acknowledged slices of one collective or send. There may be none.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+pub struct CollectiveTally {
+    /// The ids of the whole collective.
+    pub ids: Range<u64>,
+    /// How many slices there are.
+    pub slices: u64,
+    /// Their payload.
+    pub bytes: Bytes,
+    /// The earliest time at which a slice, which need not be one of them, was ready, cleared to send or posted.
+    pub began: Time,
+    /// When the first was posted.
+    pub start: Time,
+    /// When the last was delivered.
+    pub delivered: Time,
+    /// When the last was acknowledged.
+    pub acked: Time,
+}
+
+/// The totals that have not been recorded yet.
+#[derive(Debug, Default)]
+pub(crate) struct Tally {
+    /// Whether it takes the slices inside a domain. Otherwise it only notes when collectives begin.
+    pub takes_transfers: bool,
+    open: Tallied,
+    /// The position of each open collective, by its first id.
+    positions: BTreeMap<u64, usize>,
+    /// The position that was used last.
+    last: usize,
+    /// When and where something was last added.
+    added: Option<(Time, NodeId)>,
+}
+
+impl Tally {
+    /// Returns an empty tally, if a run of `fabric` has a use for one.
+    pub fn of(fabric: &Fabric) -> Option<Self> {
+        // The slices of training with stragglers have transfers even inside a domain.
+        let has_stragglers = |load: &Load| match &load.kind {
+            LoadKind::Collective(job) => !job.stragglers.ranks.is_empty(),
+            _ => false,
+        };
+        let takes_transfers = fabric.folds_transfers() && !fabric.loads.iter().any(has_stragglers);
+        (fabric.settings.engine == Engine::Packet && is_condensed(&fabric.loads, &fabric.settings))
+            .then(|| Self { takes_transfers, ..Self::default() })
+    }
+
+    /// Notes that `host` has worked on the slice `id` `since` then. Returns false if that is not a slice.
+    #[inline]
+    pub fn begin(
+        &mut self,
+        (now, host): (Time, NodeId),
+        id: MessageId,
+        since: Time,
+        loads: &[Load],
+    ) -> bool {
+        let Some(totals) = self.find(id, loads) else { return false };
+        totals.began = totals.began.min(since);
+        self.added = Some((now, host));
+        true
+    }
+
+    /// Adds a `slice` from `src`, with the `times` of its start, its delivery and its ACK.
+    #[inline]
+    pub fn add(&mut self, src: NodeId, slice: &Message, times: [Time; 3], loads: &[Load]) {
+        let [start, delivered, acked] = times;
+        let totals = self.find(slice.id, loads).expect("NCCL's channels carry only slices");
+        totals.slices += 1;
+        totals.bytes += slice.bytes;
+        totals.began = totals.began.min(start);
+        totals.start = totals.start.min(start);
+        totals.delivered = totals.delivered.max(delivered);
+        totals.acked = totals.acked.max(acked);
+        self.open.fold.add(Fold::of(src, slice, times));
+        self.added = Some((acked, src));
+    }
+
+    /// Takes all that has been added, if anything has.
+    pub fn take(&mut self) -> Option<Record> {
+        let (at, node) = self.added.take()?;
+        self.positions.clear();
+        Some(Record { at, node, event: Event::Tallied(Box::new(std::mem::take(&mut self.open))) })
+    }
+
+    #[inline]
+    fn find(&mut self, id: MessageId, loads: &[Load]) -> Option<&mut CollectiveTally> {
+        if !self.open.collectives.get(self.last).is_some_and(|it| it.ids.contains(&id.0)) {
+            self.last = self.position_of(id, loads)?;
+        }
+        self.open.collectives.get_mut(self.last)
+    }
+
+    fn position_of(&mut self, id: MessageId, loads: &[Load]) -> Option<usize> {
+        let all = &mut self.open.collectives;
+        if let Some((_, &position)) = self.positions.range(..=id.0).next_back()
+            && all[position].ids.contains(&id.0)
+        {
+            return Some(position);
+        }
+        let launch = launch_of(loads, id)?;
+        let first_id = launch.first_id.0;
+        self.positions.insert(first_id, all.len());
+        all.push(CollectiveTally {
+            ids: first_id..first_id.saturating_add(launch.plan.ids()),
+            slices: 0,
+            bytes: Bytes::ZERO,
+            began: Time::NEVER,
+            start: Time::NEVER,
+            delivered: Time::ZERO,
+            acked: Time::ZERO,
+        });
+        Some(all.len() - 1)
+    }
+}
