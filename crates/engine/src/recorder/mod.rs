@@ -185,7 +185,7 @@ impl<'a> Recorder<'a> {
     pub fn restore(&mut self, state: &[u8]) -> bool {
         let Ok(restored) = postcard::from_bytes(state) else { return false };
         (self.digest, self.condenser, self.awaited_legs) = restored;
-        self.digest.is_valid()
+        self.digest.is_valid() && self.condenser.is_valid()
     }
 
     /// Writes the rows of one entry of a [`Log`] again.

@@ -11,6 +11,7 @@
 //! decided for all shards together is decided at the end of a [`PERIOD`] of simulated time.
 
 mod collectives;
+mod connections;
 mod failures;
 mod incasts;
 mod losses;
@@ -153,7 +154,9 @@ impl Condenser {
             let batch =
                 shard::Batch { records: part, limits: self.limits, route_changes: &route_changes };
             let outputs: Vec<_> = (self.shards.par_iter_mut().enumerate())
-                .map(|(number, shard)| shard.condense(batch, shards.positions(number), lookups))
+                .map(|(number, shard)| {
+                    shard.condense(batch, &Vec::from_iter(shards.positions(number)), lookups)
+                })
                 .collect();
             let found = Vec::from_iter(outputs.iter().map(|it| &it.deliveries));
             let deliveries = RecordTimes::merge(part.len(), &found);
@@ -221,6 +224,11 @@ impl Condenser {
         if self.limits.thins_paths {
             self.thinning.note("paths", self.period_end);
         }
+    }
+
+    /// Returns whether a state that was read from a checkpoint is possible.
+    pub fn is_valid(&self) -> bool {
+        self.shards.iter().all(Shard::is_valid)
     }
 
     /// Returns all that is still held, once the run has no more records.

@@ -38,6 +38,12 @@ pub(super) const OUT_OF_TURN: &str = "deliveries that are repeated or out of ord
 type Violation = Option<&'static str>;
 
 impl OrderCheck {
+    /// Starts loading the oldest delivery, or the place for the next, into the CPU cache.
+    #[inline]
+    pub fn prefetch(&self) {
+        fabric_model::prefetch_start(self.unpaired.as_slices().0);
+    }
+
     #[inline]
     pub fn deliver(&mut self, delivery: Delivery) -> Violation {
         let is_in_turn = delivery.sequence >= self.next_delivery;

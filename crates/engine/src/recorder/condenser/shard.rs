@@ -3,8 +3,9 @@
 use std::borrow::Cow;
 
 use fabric_model::Fabric;
-use fabric_model::ids::{MessageId, NodeId, QpId};
+use fabric_model::ids::MessageId;
 use fabric_model::record::{Ending, Event, PathRecords, PathUse, Posting, Record, Slices};
+use fabric_model::tally::Tallied;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Message;
 use fabric_records::Condensed;
@@ -12,9 +13,9 @@ use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
 
 use super::collectives::{Collective, CollectiveCache, CollectiveTotals};
+use super::connections::{Connection, Connections};
 use super::failures::Failures;
-use super::order::{Delivery, OUT_OF_TURN, OrderCheck};
-use super::paths::UsedPorts;
+use super::order::{Delivery, OUT_OF_TURN};
 use super::slowdowns::{self, Group, NewSlowdowns};
 use super::transfers::Transfer;
 use super::turns::Turns;
@@ -23,7 +24,7 @@ use crate::recorder::shards::FoundTimes;
 
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Shard {
-    connections: FxHashMap<(NodeId, QpId), Connection>,
+    connections: Connections,
     /// The totals of the present period, by [`Collective::key`].
     pub collectives: FxHashMap<(u64, u32), CollectiveTotals>,
     /// How often each kind of violation of order was found, and the first message that had it.
@@ -35,18 +36,6 @@ pub(super) struct Shard {
     known_collectives: CollectiveCache,
     #[serde(skip)]
     lookups: Cache,
-}
-
-#[derive(Default, Serialize, Deserialize)]
-struct Connection {
-    order: OrderCheck,
-    /// The transfer that is open for each series.
-    transfers: Vec<Transfer>,
-    /// Whether a back-off has been kept since a transfer was last closed.
-    has_backed_off: bool,
-    ports: UsedPorts,
-    /// When timeouts moved it to another path, in order.
-    moves: Vec<Time>,
 }
 
 /// How much detail the present period keeps.
@@ -94,34 +83,30 @@ impl Shard {
     pub fn condense<'r>(
         &mut self,
         batch: Batch<'_, 'r>,
-        positions: impl Iterator<Item = usize>,
+        positions: &[usize],
         lookups: &Lookups<'_>,
     ) -> ShardOutput<'r> {
-        let Self {
-            connections,
-            collectives,
-            violations,
-            tallied,
-            failures,
-            known_collectives: known,
-            ..
-        } = self;
+        let Self { connections, collectives, violations, failures, .. } = self;
+        let (tallied, known) = (&mut self.tallied, &mut self.known_collectives);
         let (fabric, lookup) = (&lookups.experiment.fabric, lookups.with(&mut self.lookups));
         let output = ShardOutput::default();
         let mut pass = Pass { batch, position: 0, lookup, collectives, violations, output };
-        positions.for_each(|position| {
+        for (count, &position) in positions.iter().enumerate() {
+            if count.is_multiple_of(Connections::PREFETCHED_RECORDS) {
+                connections.prefetch(batch.records, &positions[count..]);
+            }
             pass.position = position;
             let Record { at, node, ref event } = *batch.records[position];
             match *event {
                 Event::Delivered { id, src, qp, sequence } => {
-                    let order = &mut connections.entry((src, qp)).or_default().order;
+                    let order = &mut connections.get((src, qp)).order;
                     pass.note(order.deliver(Delivery { id, sequence, at, host: node }), id);
                     if known.find(id, fabric).is_none() {
                         pass.keep();
                     }
                 }
                 Event::Ended { message, posting: Some(posting), ending } => {
-                    let connection = connections.entry((node, posting.qp)).or_default();
+                    let connection = connections.get((node, posting.qp));
                     pass.end(connection, known.find(message.id, fabric), message, posting, ending);
                 }
                 Event::Ended { message, posting: None, ending: Ending::Failed } => {
@@ -131,59 +116,53 @@ impl Shard {
                     }
                 }
                 Event::SlicesEnded(ref slices) => {
-                    let Some(collective) = known.find(slices.first.id, fabric) else { return };
-                    if let Some(transfer) = pass.count(collective, slices) {
-                        let connection = connections.entry((node, slices.posting.qp)).or_default();
-                        pass.add_transfer(connection, collective, transfer);
+                    let collective = known.find(slices.first.id, fabric);
+                    if let Some(it) = collective.filter(|it| pass.count(it, slices)) {
+                        pass.add_transfer(connections.get((node, slices.posting.qp)), it, slices);
                     }
                 }
                 Event::Tallied(ref tally) => {
-                    for totals in &tally.collectives {
-                        if let Some(it) = known.find(MessageId(totals.ids.start), fabric) {
-                            *tallied = tallied.saturating_add(totals.slices);
-                            pass.add_totals(it, CollectiveTotals::tallied(it, totals));
-                        }
-                    }
+                    *tallied = tallied.saturating_add(pass.tally(tally, known))
                 }
                 Event::TalliedEarlier { qp, messages } => {
-                    let order = &mut connections.entry((node, qp)).or_default().order;
-                    if let Some(repeated) = order.skip(messages) {
-                        pass.note(Some(OUT_OF_TURN), repeated);
-                    }
+                    let repeated = connections.get((node, qp)).order.skip(messages);
+                    repeated.into_iter().for_each(|id| pass.note(Some(OUT_OF_TURN), id));
                 }
                 Event::Misdelivered { id } => pass.note(Some(OUT_OF_TURN), id),
                 Event::Held { id, since } => pass.begin(known.find(id, fabric), since),
                 Event::Cleared { first, .. } => pass.begin(known.find(first, fabric), at),
                 Event::BackedOff { id, qp } if known.find(id, fabric).is_some() => {
-                    let connection = connections.entry((node, qp)).or_default();
+                    let connection = connections.get((node, qp));
                     if !std::mem::replace(&mut connection.has_backed_off, true) {
                         pass.keep();
                     }
                 }
                 Event::PathUsed(used) if batch.limits.thins_paths => {
-                    pass.thin_path(connections.entry((used.src, used.qp)).or_default(), used);
+                    pass.thin_path(connections.get((used.src, used.qp)), used);
                 }
                 Event::QpMoved { qp, .. } => {
-                    connections.entry((node, qp)).or_default().moves.push(at);
+                    connections.get((node, qp)).moves.push(at);
                     pass.keep();
                 }
                 _ => pass.keep(),
             }
-        });
+        }
         pass.output
     }
 
     /// Takes the open transfers, and the records of paths that were held back, in order of connection.
     pub fn drain(&mut self) -> (Vec<Transfer>, Vec<Record>) {
-        let mut connections =
-            Vec::from_iter(self.connections.iter_mut().map(|(&key, it)| (key, it)));
-        connections.sort_unstable_by_key(|&(key, _)| key);
         let (mut transfers, mut paths) = (Vec::new(), Vec::new());
-        for (_, connection) in connections {
+        self.connections.for_each(|connection| {
             transfers.extend(std::mem::take(&mut connection.transfers));
             paths.extend(connection.ports.drain());
-        }
+        });
         (transfers, paths)
+    }
+
+    /// Returns whether a state that was read from a checkpoint is possible.
+    pub fn is_valid(&self) -> bool {
+        self.connections.is_valid()
     }
 
     /// Adds what the checks of order have found to the summary of a run that has ended.
@@ -192,7 +171,7 @@ impl Shard {
         for (kind, &(count, id)) in &self.violations {
             condensed.add_violation(kind, count, format!("message {}", id.0));
         }
-        for (&(src, qp), Connection { order, .. }) in &self.connections {
+        for ((src, qp), Connection { order, .. }) in self.connections.iter() {
             condensed.checked_messages = condensed.checked_messages.saturating_add(order.ended);
             if let Some(kind) = order.finish() {
                 condensed.add_violation(
@@ -235,6 +214,20 @@ impl<'r> Pass<'_, 'r> {
         self.collectives.entry(collective.key).and_modify(|it| it.add(&totals)).or_insert(totals);
     }
 
+    /// Adds a `tally` to the totals, and returns how many slices it has.
+    fn tally(&mut self, tally: &Tallied, known: &mut CollectiveCache) -> u64 {
+        let mut slices = 0u64;
+        for totals in &tally.collectives {
+            if let Some(it) =
+                known.find(MessageId(totals.ids.start), &self.lookup.experiment.fabric)
+            {
+                slices = slices.saturating_add(totals.slices);
+                self.add_totals(it, CollectiveTotals::tallied(it, totals));
+            }
+        }
+        slices
+    }
+
     /// Notes that a host worked on a `collective` at this `time`.
     fn begin(&mut self, collective: Option<&Collective>, time: Time) {
         match collective {
@@ -259,8 +252,8 @@ impl<'r> Pass<'_, 'r> {
         if ending == Ending::Acked {
             let slices =
                 Slices::one(message, posting, posting.start, delivery.at, at.max(posting.start));
-            if let Some(transfer) = self.count(collective, &slices) {
-                self.add_transfer(connection, collective, transfer);
+            if self.count(collective, &slices) {
+                self.add_transfer(connection, collective, &slices);
             }
         } else {
             let Delivery { id, sequence, at, host } = delivery;
@@ -270,28 +263,41 @@ impl<'r> Pass<'_, 'r> {
         }
     }
 
-    /// Adds `slices` to the totals and the slowdowns, and returns them as a transfer if they need one.
+    fn uses_network(&self, slices: &Slices) -> bool {
+        !self.lookup.experiment.fabric.topology.share_domain(self.record().node, slices.first.dst)
+    }
+
+    /// Adds `slices` to the totals of their `collective`, and returns whether they need a transfer too.
     #[inline]
-    fn count(&mut self, collective: &Collective, slices: &Slices) -> Option<Transfer> {
-        let (acked, src) = (slices.acked, self.record().node);
-        self.add_totals(collective, CollectiveTotals::of(collective, slices, acked));
-        let &Slices { first: Message { dst, bytes, tag, .. }, count, posting, .. } = slices;
-        let uses_network = !self.lookup.experiment.fabric.topology.share_domain(src, dst);
-        if !uses_network && !collective.has_stragglers {
-            return None;
-        }
+    fn count(&mut self, collective: &Collective, slices: &Slices) -> bool {
+        self.add_totals(collective, CollectiveTotals::of(collective, slices, slices.acked));
+        collective.has_stragglers || self.uses_network(slices)
+    }
+
+    /// Adds `slices` to the slowdowns, and to a transfer of their `connection`.
+    #[inline]
+    fn add_transfer(
+        &mut self,
+        connection: &mut Connection,
+        collective: &Collective,
+        slices: &Slices,
+    ) {
+        let &Slices { first: Message { dst, bytes, tag, .. }, count, posting, acked, .. } = slices;
+        let (src, uses_network) = (self.record().node, self.uses_network(slices));
         let (bytes, elapsed_ns) = match count {
             0 | 1 => (bytes.0, acked.as_nanos().saturating_sub(posting.start.as_nanos())),
             _ => (bytes.0 / count, slices.in_flight.as_nanos() / count),
         };
-        let slowdown =
-            elapsed_ns as f64 / self.lookup.ideal(src, dst, Bytes(bytes)).1.max(1) as f64;
+        let ideal_ns = connection.ideal((src, dst), Bytes(bytes), &mut self.lookup);
+        let slowdown = elapsed_ns as f64 / ideal_ns.max(1) as f64;
         if uses_network {
             let group =
                 Group { load: collective.load, tag: tag.0, decade: Group::decade_of(bytes) };
             self.output.slowdowns.entry(group).or_default().push(slowdowns::count(slowdown, count));
         }
-        Some(Transfer {
+        let moves = |time| connection.moves.partition_point(|&it| it <= time) as u32;
+        let routes = self.routes(posting.start, acked);
+        let new = Transfer {
             src,
             slices: *slices,
             acked,
@@ -301,20 +307,8 @@ impl<'r> Pass<'_, 'r> {
             place: collective.place,
             turns: Turns::FIRST,
             last_id: collective.ids.start,
-            routes: self.routes(posting.start, acked),
-        })
-    }
-
-    #[inline]
-    fn add_transfer(
-        &mut self,
-        connection: &mut Connection,
-        collective: &Collective,
-        mut new: Transfer,
-    ) {
-        let moves = |time| connection.moves.partition_point(|&it| it <= time) as u32;
-        new.routes.0 += moves(new.slices.posting.start);
-        new.routes.1 += moves(new.acked);
+            routes: (routes.0 + moves(posting.start), routes.1 + moves(acked)),
+        };
         let max_span = self.batch.limits.max_transfer_span.filter(|_| !collective.has_stragglers);
         let open = match connection.transfers.binary_search_by_key(&new.series, |it| it.series) {
             Ok(index) => &mut connection.transfers[index],
