@@ -7,7 +7,7 @@ use std::path::{Path, PathBuf};
 use crate::journal::{Journal, Owner};
 use crate::replication::{Dialer, Link};
 use crate::server::Server;
-use crate::state_machine::{Effect, StateMachine};
+use crate::state_machine::{Effect, StateMachine, WallClock};
 use crate::{
     Config, Datagram, Error, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Progress,
 };
@@ -204,10 +204,10 @@ impl Endpoint {
         self.state_machine.handle_clock_leap();
     }
 
-    /// The NIC has had no link for so long, in wall time times the pace, or has one if this is 0.
-    /// That counts towards giving a message up.
-    pub fn set_unlinked_ns(&mut self, unlinked_ns: u64) {
-        self.state_machine.set_unlinked_ns(unlinked_ns);
+    /// A message is given up only once it has waited by this clock too. Call it before every
+    /// [`Self::poll`], or never if the simulated clock is the only one.
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.state_machine.set_wall_clock(wall_clock);
     }
 
     /// The transport has been replaced, and has dropped every datagram that it had.

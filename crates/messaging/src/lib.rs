@@ -41,7 +41,7 @@ pub use replication::{BackupStore, Dialer};
 pub use state::format_2::epoch_of_format_2;
 pub use state::format_3::upgraded_lsn;
 pub use state::{HistoryEntry, Progress, Role};
-pub use state_machine::{Freshness, LeafProgress, PeerAnswers, PeerEvidence};
+pub use state_machine::{Freshness, LeafProgress, PeerAnswers, PeerEvidence, WallClock};
 
 /// What an endpoint needs to know of its fabric.
 #[derive(Debug, Clone)]

@@ -9,7 +9,7 @@ use std::time::Duration as WallTime;
 
 use anyhow::{Context, Result};
 use fabric_messaging::{
-    Config, Endpoint, Error, Freshness, LeafProgress, PeerAnswers, PeerEvidence, Witness,
+    Config, Endpoint, Error, Freshness, LeafProgress, PeerAnswers, PeerEvidence, WallClock, Witness,
 };
 use fabric_model::ids::NodeId;
 use fabric_model::units::Time;
@@ -317,8 +317,11 @@ impl<'a> NicAdapter<'a> {
         if links.join_times().next().is_some() {
             self.linked_at = links.uptime;
         }
-        let unlinked = plan.timing.in_simulated_time(links.uptime - self.linked_at);
-        self.endpoint.set_unlinked_ns(unlinked.as_nanos());
+        let paced_ns = |span| plan.timing.in_simulated_time(span).as_nanos();
+        self.endpoint.set_wall_clock(WallClock {
+            awake_ns: paced_ns(links.uptime),
+            unlinked_ns: paced_ns(links.uptime - self.linked_at),
+        });
         if let Some(leaf_progress) = self.leaves.progress(links.uptime) {
             self.handle_leaf_progress(leaf_progress)?;
             self.endpoint.set_is_a_leaf_down(!self.leaves.have_all_answered());

@@ -4,6 +4,7 @@
 //! caller makes durable, and only then [`StateMachine::release`].
 
 mod fencing;
+mod patience;
 mod peer_evidence;
 mod peers;
 mod recovery;
@@ -19,6 +20,7 @@ mod step_tests;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::mem;
 
+pub use patience::WallClock;
 pub use peer_evidence::{PeerAnswers, PeerEvidence};
 pub use recovery::{Freshness, LeafProgress};
 use retransmitter::Retransmitter;
@@ -110,8 +112,7 @@ pub struct StateMachine {
     uncommitted_arrivals: BTreeMap<StreamId, Option<u64>>,
     /// Since when it has waited for its backups' disks without making up for that time.
     disk_wait_since_ns: Option<u64>,
-    /// For how long the NIC has been without any link, which the simulated clock does not show.
-    unlinked_ns: u64,
+    wall_clock: Option<WallClock>,
 
     sessions: BTreeMap<ClientId, Session>,
     /// The positions in the inbox that have arrived since this process started, and that no client
@@ -156,7 +157,7 @@ impl StateMachine {
             receipts_owed: BTreeSet::new(),
             uncommitted_arrivals: BTreeMap::new(),
             disk_wait_since_ns: None,
-            unlinked_ns: 0,
+            wall_clock: None,
             sessions: BTreeMap::new(),
             unseen: BTreeSet::new(),
         }

@@ -4,8 +4,8 @@ use std::mem;
 
 use serde::{Deserialize, Serialize};
 
-use super::retransmitter::Due;
-use super::{Effect, Stage, StateMachine};
+use super::retransmitter::{Due, Retransmitter};
+use super::{Effect, Stage, StateMachine, WallClock};
 use crate::limits::{self, INBOX_BYTES};
 use crate::protocol::Outcome;
 use crate::state::{Entry, Message, Receipt, StreamId};
@@ -40,13 +40,15 @@ impl StateMachine {
     /// The clock has skipped or hurried through time that the rest of the fabric had left behind,
     /// which must not count towards giving a message up.
     pub fn handle_clock_leap(&mut self) {
-        self.retransmitters.values_mut().for_each(|it| it.handle_clock_leap());
+        self.retransmitters.values_mut().for_each(|it| it.patience.renew());
     }
 
-    /// The NIC has had no link for so long, or has one if this is 0. Its clock stands still
-    /// meanwhile, but its messages must still end.
-    pub fn set_unlinked_ns(&mut self, unlinked_ns: u64) {
-        self.unlinked_ns = unlinked_ns;
+    pub fn set_wall_clock(&mut self, wall_clock: WallClock) {
+        self.wall_clock = Some(wall_clock);
+    }
+
+    pub(super) fn wall_clock(&self, now_ns: u64) -> WallClock {
+        self.wall_clock.unwrap_or(WallClock { awake_ns: now_ns, unlinked_ns: 0 })
     }
 
     /// The transport has been replaced, and has dropped every datagram that it had.
@@ -79,7 +81,7 @@ impl StateMachine {
             }
             Contents::Storing => {
                 if let Some(retransmitter) = self.retransmitters.get_mut(&stream) {
-                    retransmitter.handle_storing();
+                    retransmitter.patience.renew();
                 }
             }
             Contents::Gap(receipt) => {
@@ -176,11 +178,11 @@ impl StateMachine {
 
     pub(super) fn give_up_overdue(&mut self, now_ns: u64) {
         let mut retransmitters = mem::take(&mut self.retransmitters);
-        for (&id, retransmitter) in &mut retransmitters {
-            while let Some(oldest) = self.state.outbox.stream(id).pending.front()
-                && oldest.lsn <= self.committed_lsn()
-                && retransmitter.waited_ns(oldest, now_ns).saturating_add(self.unlinked_ns)
-                    >= self.config.give_up_after_ns
+        let (committed, wall) = (self.committed_lsn(), self.wall_clock(now_ns));
+        for (&id, Retransmitter { patience, .. }) in &mut retransmitters {
+            while patience
+                .waited_ns(self.state.outbox.stream(id), committed, now_ns, wall)
+                .is_some_and(|waited_ns| waited_ns >= self.config.give_up_after_ns)
             {
                 self.end_oldest(id, Outcome::Failed, now_ns);
             }

@@ -10,8 +10,9 @@
 use std::mem;
 use std::ops::Range;
 
+use super::patience::Patience;
 use crate::limits::{self, WINDOW_BYTES};
-use crate::state::{PendingMessage, Stream};
+use crate::state::Stream;
 
 /// What a stream is to hand to the transport.
 pub enum Due {
@@ -31,8 +32,7 @@ pub struct Retransmitter {
     deadline_ns: Option<u64>,
     /// Whether a message is known or likely to be lost, so that there is no point in a query.
     has_lost: bool,
-    /// Since when an accepted message has waited without any moving or being confirmed.
-    stuck_since_ns: Option<u64>,
+    pub patience: Patience,
     /// Whether the receiver has been queried, and has since neither confirmed a message nor asked
     /// for one again.
     is_owed_a_receipt: bool,
@@ -60,7 +60,7 @@ impl Retransmitter {
 
     /// A message was confirmed, so the next is given its time afresh.
     pub fn handle_progress(&mut self) {
-        self.stuck_since_ns = None;
+        self.patience.renew();
         self.deadline_ns = None;
         self.is_owed_a_receipt = false;
     }
@@ -69,29 +69,8 @@ impl Retransmitter {
     /// crossing for ever to a receiver that will not take it.
     pub fn handle_send_progress(&mut self) {
         if !self.is_owed_a_receipt {
-            self.stuck_since_ns = None;
+            self.patience.renew();
         }
-    }
-
-    /// The stream has waited for so long only for its own NIC's backups, which does not count.
-    pub fn handle_disk_wait(&mut self, waited_ns: u64, now_ns: u64) {
-        self.stuck_since_ns =
-            self.stuck_since_ns.map(|at| at.saturating_add(waited_ns).min(now_ns));
-    }
-
-    /// The receiver has a message, and waits only for its backups' disks.
-    pub fn handle_storing(&mut self) {
-        self.stuck_since_ns = None;
-    }
-
-    /// The receiver could not be reached in the time that was caught up on, so the wait begins afresh.
-    pub fn handle_clock_leap(&mut self) {
-        self.stuck_since_ns = None;
-    }
-
-    /// How long an accepted message, the stream's oldest, has waited while the stream got nowhere.
-    pub fn waited_ns(&mut self, oldest: &PendingMessage, now_ns: u64) -> u64 {
-        now_ns.saturating_sub(oldest.at_ns.max(*self.stuck_since_ns.get_or_insert(now_ns)))
     }
 
     /// What to hand to the transport now.

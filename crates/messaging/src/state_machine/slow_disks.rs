@@ -33,8 +33,9 @@ impl StateMachine {
             let &(id, sequence) = self.in_transport.get(&datagram.datagram_id)?;
             (sequence == self.state.outbox.stream(id).floor()).then_some(id)
         });
+        let wall = self.wall_clock(now_ns);
         for id in BTreeSet::from_iter(oldest_held) {
-            self.retransmitters.entry(id).or_default().handle_disk_wait(waited_ns, now_ns);
+            self.retransmitters.entry(id).or_default().patience.excuse(waited_ns, now_ns, wall);
         }
     }
 }

@@ -360,6 +360,40 @@ fn time_that_the_clock_skips_does_not_count_towards_giving_a_message_up() {
 }
 
 #[test]
+fn each_message_gets_its_whole_time_by_the_wall_clock_however_the_simulated_one_hurries() {
+    const HALF: u64 = GIVE_UP_NS / 2;
+    let failures = |sender: &mut TestEndpoint, now_ns, awake_ns| {
+        sender.state_machine.set_wall_clock(super::WallClock { awake_ns, unlinked_ns: 0 });
+        sender.at(now_ns);
+        sender.outcomes().len()
+    };
+    let mut sender = TestEndpoint::new(0);
+    assert_eq!(failures(sender.posts(&["a"], 0), 0, 0), 0);
+    assert_eq!(failures(sender.posts(&["b"], 0), 0, HALF), 0);
+    for (awake_ns, count) in
+        [(GIVE_UP_NS - 1, 0), (GIVE_UP_NS, 1), (HALF + GIVE_UP_NS - 1, 1), (HALF + GIVE_UP_NS, 2)]
+    {
+        assert_eq!(failures(&mut sender, 9 * GIVE_UP_NS, awake_ns), count);
+    }
+    // Nor does the wall clock suffice, while the fabric is slower than its pace.
+    assert_eq!(failures(sender.posts(&["c"], 0), 9 * GIVE_UP_NS, 2 * GIVE_UP_NS), 2);
+    assert_eq!(failures(&mut sender, 10 * GIVE_UP_NS - 1, 20 * GIVE_UP_NS), 2);
+    assert_eq!(failures(&mut sender, 10 * GIVE_UP_NS, 20 * GIVE_UP_NS), 3);
+}
+
+#[test]
+fn time_without_a_link_counts_only_from_when_a_wait_began() {
+    let mut sender = TestEndpoint::new(0);
+    sender.posts(&["a"], 0);
+    for (waited_ns, outcomes) in [(0, &[][..]), (GIVE_UP_NS - 1, &[]), (GIVE_UP_NS, &[Failed])] {
+        let awake_ns = GIVE_UP_NS + waited_ns;
+        sender.state_machine.set_wall_clock(super::WallClock { awake_ns, unlinked_ns: awake_ns });
+        sender.at(0);
+        assert_eq!(sender.outcomes(), outcomes);
+    }
+}
+
+#[test]
 fn a_receiver_that_has_forgotten_even_one_receipt_finds_out() {
     let mut sender = TestEndpoint::new(0);
     let receipt = TestEndpoint::new(1).gets(&sender.posts(&["a"], 0).at(0)).at(1);

@@ -1,5 +1,11 @@
 //! Every request gets its answer, and a node that ends says why.
 
+use std::time::{Duration, Instant};
+
+use fabric_messaging::client::Client;
+use fabric_messaging::protocol::{Outcome, Outgoing, Reply, Request};
+use rustix::process::Signal;
+
 use super::{Live, TWO_RACKS};
 use crate::harness::wait_for;
 use crate::plugins::{build_mine, on_ack};
@@ -18,6 +24,24 @@ fn a_host_without_a_link_answers_its_clients_and_holds_up_no_other() {
         send.exits(2).complains("there is no host 0");
         live.call("down").exits(0);
     }
+}
+
+#[test]
+fn a_message_does_not_fail_early_for_an_outage_from_before_it_was_sent() {
+    const PATIENCE: Duration = Duration::from_secs(5);
+    let live = Live::up(TWO_RACKS, "--pace 200us --silence 2s --set nic.give_up_after=1ms");
+    live.deliver((2, 0), 0..1);
+    live.kill(0);
+    let mut client = Client::connect(&live.nic(2)).unwrap();
+    // The other rack gives the leaf up and runs on for 3 s, through which the NIC will then hurry.
+    live.signal(5, Signal::STOP);
+    std::thread::sleep(PATIENCE);
+    let (key, payload, sent_at) = ("late".to_owned(), vec![].into(), Instant::now());
+    client.request(&Request::Send(Outgoing { key, dst: 0, priority: 3, payload })).unwrap();
+    live.signal(5, Signal::CONT);
+    assert!(matches!(client.reply().unwrap(), Reply::Accepted { .. }));
+    assert!(matches!(client.reply().unwrap(), Reply::Ended { outcome: Outcome::Failed, .. }));
+    assert!(sent_at.elapsed() >= PATIENCE, "it failed after {:?}", sent_at.elapsed());
 }
 
 #[test]
