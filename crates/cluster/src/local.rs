@@ -8,11 +8,13 @@ use std::fs::{self, File};
 use std::io::Write;
 use std::net::Ipv4Addr;
 use std::os::unix::fs::OpenOptionsExt;
+use std::os::unix::net::UnixDatagram;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Stdio};
 use std::time::{Duration, Instant};
 
 use futures_util::future::join_all;
+use rustix::net::sockopt::socket_cookie;
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::api::{ClusterStatus, FolderId, GetPeerStatus, GetStatus, ServerStatus, WorkerStatus};
@@ -49,8 +51,21 @@ pub struct UpOptions {
 }
 
 /// One of Linux's 16 million loopback addresses, so that many clusters can use the same ports.
+///
+/// All processes take them in turn, since an address must stay its owner's while nothing listens on
+/// it. Only a kernel that cannot say whose turn it is leaves that to chance.
 pub fn own_loopback() -> Ipv4Addr {
-    Ipv4Addr::new(127, fastrand::u8(1..255), fastrand::u8(..), fastrand::u8(1..255))
+    let turn = next_turn().unwrap_or_else(|| fastrand::u64(..));
+    let [b, c, d] = [turn / (254 * 256) % 254 + 1, turn / 254 % 256, turn % 254 + 1];
+    Ipv4Addr::new(127, b as u8, c as u8, d as u8)
+}
+
+/// A number that no other process gets. The kernel counts up for each socket that is asked for its
+/// cookie. It counts afresh after a reboot, which a folder outlasts, so each boot has its own start.
+fn next_turn() -> Option<u64> {
+    let start = u32::from_str_radix(crate::machine::identity()?.get(..8)?, 16).ok()?;
+    let cookie = socket_cookie(UnixDatagram::unbound().ok()?).ok()?;
+    Some(cookie.wrapping_add(start.into()))
 }
 
 impl Folder {
@@ -311,5 +326,19 @@ impl Folder {
 
     fn file(&self, name: &str, extension: &str) -> PathBuf {
         self.0.join(name).with_extension(extension)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    /// Among so many random addresses, about 75 would be drawn twice.
+    #[test]
+    fn no_loopback_address_is_given_out_twice() {
+        const COUNT: usize = 50_000;
+        let addresses = BTreeSet::from_iter((0..COUNT).map(|_| super::own_loopback()));
+        assert_eq!(addresses.len(), COUNT);
+        assert!(addresses.iter().all(|it| it.is_loopback() && it.octets()[1] != 0));
     }
 }
