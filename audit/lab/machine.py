@@ -3,6 +3,9 @@
 import contextlib
 import os
 import signal
+import socket
+import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -55,6 +58,14 @@ class Machine:
 
     def _ip(self, *words):
         shell(*self.prefix, "ip", *words)
+
+    def new_socket(self) -> socket.socket:
+        """A TCP socket of this machine, for a client that runs beside the server."""
+        hand_over = "from socket import *; send_fds(socket(fileno=0), [b'.'], [socket().detach()])"
+        ours, theirs = socket.socketpair()
+        with ours, theirs:
+            subprocess.run([*self.prefix, sys.executable, "-c", hand_over], stdin=theirs.fileno(), check=True)
+            return socket.socket(fileno=socket.recv_fds(ours, 1, 1)[1][0])
 
     def pids(self):
         return [int(pid) for pid in shell("ip", "netns", "pids", self.name).split()]

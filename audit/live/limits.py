@@ -4,6 +4,7 @@ Four hosts have the usual clients. Each story has others to itself, and leaves t
 """
 
 import contextlib
+import itertools
 import random
 import re
 import socket
@@ -16,7 +17,7 @@ from .bulk import Reader, Writer
 from .clients import Clients
 from .fabric import TOKEN, Fabric
 from .faults import Stage, lose_power
-from .protocol import Connection, TlsSocket, dial
+from .protocol import ClearSocket, Connection, TlsSocket, dial
 
 MIB = 1 << 20
 # Fast enough to fill 128 MiB in seconds.
@@ -141,9 +142,14 @@ def say_too_much_or_too_little(stage):
     }
     stage.note("restart", 0)
     stage.fabric.restart(0)
-    for what, request in requests.items():
+    ways = {
+        "under TLS": lambda: TlsSocket(address(stage, 0), TOKEN),
+        "in the clear": lambda: ClearSocket(address(stage, 0), stage.fabric.machine_of(0).new_socket()),
+        "in the clear from afar": lambda: ClearSocket(address(stage, 0), socket.socket()),
+    }
+    for (way, connect), (what, request) in itertools.product(ways.items(), requests.items()):
         heard, has_hung_up = b"", True
-        with TlsSocket(address(stage, 0), TOKEN) as nic:
+        with connect() as nic:
             nic.sendall(request.encode())
             try:
                 while more := nic.read(4096):
@@ -151,8 +157,9 @@ def say_too_much_or_too_little(stage):
             except OSError as error:
                 has_hung_up = not isinstance(error, socket.timeout)
         words = [line.split()[0] for line in heard.decode(errors="replace").splitlines()]
+        has_token = hello in request and "afar" not in way
         stage.fabric.recorder.note(
-            "bad_request", request=what, has_token=hello in request, heard=words, has_hung_up=has_hung_up
+            "bad_request", request=f"{what} {way}", has_token=has_token, heard=words, has_hung_up=has_hung_up
         )
 
 

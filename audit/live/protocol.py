@@ -18,6 +18,24 @@ def dial(address, seconds=PATIENCE_SECONDS):
     return socket.create_connection((name, int(port)), timeout=seconds)
 
 
+class ClearSocket(socket.SocketIO):
+    """A connection without TLS, which a NIC allows only from its own machine."""
+
+    def __init__(self, address: str, unconnected: socket.socket) -> None:
+        super().__init__(unconnected, "rb")
+        self._socket = unconnected
+        name, port = address.rsplit(":", 1)
+        unconnected.settimeout(PATIENCE_SECONDS)
+        unconnected.connect((name, int(port)))
+
+    def sendall(self, data: bytes) -> None:
+        self._socket.sendall(data)
+
+    def close(self) -> None:
+        super().close()
+        self._socket.close()
+
+
 class TlsSocket(io.RawIOBase):
     """One thread may write while another reads, which an `ssl.SSLSocket` does not allow."""
 

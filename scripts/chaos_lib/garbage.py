@@ -1,6 +1,7 @@
 """Nonsense for a node's sockets."""
 
 import contextlib
+import ipaddress
 import socket
 import time
 
@@ -53,6 +54,23 @@ def expect_hang_up_after_welcome(address: str, token: str, nonsense: bytes) -> N
         raise Broken(f"{address} did not hang up on {nonsense[:40]!r}") from None
 
 
+def pelt_in_the_clear(address: str, token: str, nonsense: bytes, is_torn: bool = False) -> None:
+    """A NIC welcomes a client without TLS only from its own machine, and then hangs up on nonsense."""
+    try:
+        with dial(address) as connection, connection.makefile("rb") as replies:
+            own, peer = connection.getsockname()[0], connection.getpeername()[0]
+            connection.sendall(f"hello 1 {token}\n".encode())
+            answer = replies.readline()
+            if answer.startswith(b"welcome") != (own == peer or ipaddress.ip_address(own).is_loopback):
+                raise Broken(f"{address} answered {answer!r} to a greeting in the clear from {own}")
+            with contextlib.suppress(ConnectionError):
+                connection.sendall(nonsense)
+                if not is_torn:
+                    replies.read()
+    except TimeoutError:
+        raise Broken(f"{address} did not hang up on {nonsense[:40]!r} in the clear") from None
+
+
 def pelt(status, token, random):
     """Sends garbage to each socket of a node, which must hang up on it."""
     anywhere = [random.randbytes(100_000), b"\xff" * 2000, bytes(2000), b"GET / HTTP/1.1\r\n\r\n"]
@@ -65,9 +83,11 @@ def pelt(status, token, random):
     if status["client"]:
         for nonsense in [*anywhere, b"send huge 0 3 99999999999999999999\n", b"ack -1\n"]:
             expect_hang_up_after_welcome(status["client"], token, nonsense)
-        # Neither may be delivered, and the judge would see it if one were.
+            pelt_in_the_clear(status["client"], token, nonsense)
+        # None of these may be delivered, and the judge would see it if one were.
         dst = int(status["id"] == 0)
-        for hello in ("hello 1 wrong", "hello 3 nonce\nproof wrong"):
+        for hello in ("hello 1 wrong", "hello 2 nonce\nproof wrong", "hello 3 nonce\nproof wrong"):
             expect_hang_up(status["client"], f"{hello}\nsend forged {dst} 3 1\nx".encode())
         with contextlib.closing(greet(status["client"], token)) as connection:
             connection.write(f"send torn {dst} 3 100", b"half of it")
+        pelt_in_the_clear(status["client"], token, f"send torn-clear {dst} 3 100\nhalf of it".encode(), is_torn=True)
