@@ -32,13 +32,14 @@ A condensed run with that key tallies only `Held` and `Cleared`.
 
 ## What each change gains
 
-Builds ran at once on one core of a machine that was heavily overloaded, under `dcqcn`, once each. Whole runs include the setup, and the counting of unsent slices at the end, which was
+Only condensed runs under one scheme were timed, on one thread. Builds ran at once on one core of a machine that was heavily overloaded, under `dcqcn`, once each. Whole runs include the setup, and the counting of unsent slices at the end, which was
 about a fifth of `alltoall` and two fifths of `expert-rings`.
 
 | CPU seconds of the whole run | Before | The tally | And prefetching |
 |---|--:|--:|--:|
 | `alltoall` | 55.5 | 52.9 | 52.6 |
 | `expert-rings` | 50.3 | 46.0 | 46.1 |
+| `trees` | 196.0 | 147.2 | 145.0 |
 
 The profiles cover the last 60% of the simulation. Only the two figures of `alltoall` on the right come from runs that shared a core; the others are good to perhaps 20%.
 
@@ -70,5 +71,6 @@ A server that is one object, with its transfers in one array and no events betwe
 
 ## Checks
 
-`scripts/same-results`, with every run condensed and the digest left out, found the tables and summaries of the build before in 120 of 120 scenarios, mostly of jobs, with faults, on threads, in processes and resumed.
+`scripts/same-results`, with every run condensed and the digest left out, found the tables and summaries of the build before in all 202 scenarios that it compared, 82 of them with the prefetching.
+They were mostly of jobs, with faults, on threads, in processes and resumed. Not all of them have slices inside a domain.
 The tests in `tallied.rs` compare condensed runs with the rows of whole ones, for drawn ends and faults, and hand a sender a receipt twice or not at all.
