@@ -152,7 +152,8 @@ impl MessageTrace {
         message_trace.backoffs_ns.sort_unstable();
         message_trace.backoffs_ns.dedup();
         message_trace.count_losses(run_index.records, span, until_acked)?;
-        message_trace.reordering = find_reordering(run_index, &[(message, until_acked)])?[0];
+        let since_cleared = until_acked.hull(Span::at(message.cleared_ns.unwrap_or(span.from_ns)));
+        message_trace.reordering = find_reordering(run_index, &[(message, since_cleared)])?[0];
         message_trace.late_ack = LateAck::of(message, analysis, indexed);
         if run_index.fabric.is_some_and(|fabric| fabric.needs.depends_on_prompt_acks()) {
             message_trace.worst_ack_hop = worst_ack_hop(message, span, analysis, indexed);

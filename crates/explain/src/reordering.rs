@@ -4,7 +4,7 @@
 //! discards whatever comes early. No table records that. But with flowlets, `paths` has every data
 //! packet that enters a switch. So whatever the first switch received beyond the size of the QP's
 //! messages was sent again, and a silence as long as the retransmission timeout (RTO) shows a wait
-//! for that timeout.
+//! for that timeout. A clear-to-send has no records, but a slice that waited as long for one shows its timeout.
 
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
@@ -31,7 +31,7 @@ pub struct Reordering {
     pub sent_bytes: u64,
     /// How much of that it had sent before.
     pub resent_bytes: u64,
-    /// For how long the message waited for retransmission timeouts.
+    /// For how long the message, or its clear-to-send, waited for retransmission timeouts.
     pub timeout_wait_ns: u64,
 }
 
@@ -146,20 +146,29 @@ impl QpHistory {
             sent_bytes: row.bytes,
             needed_bytes: 0,
         }));
-        let mut periods = merged(sent.iter().chain(&self.messages));
-        let period = periods.find(|it| it.span.touches(span))?;
-
         let timers = match launch_of(&fabric.loads, MessageId(message.id)) {
             Some(_) => fabric.settings.job_timers(),
             None => fabric.settings.plain_timers(),
         };
         let min_silence_ns = MIN_SILENCE_IN_RTOS * timers.rto.as_nanos() as f64;
-        let timeout_wait_ns = merged(sent.iter())
+        let start_ns = message.start_ns?;
+        let uncleared = message.cleared_ns.map(|it| it.max(message.ready_ns.unwrap_or(0)));
+        let uncleared =
+            uncleared.map(|from_ns| Span { from_ns, until_ns: start_ns }).filter(|&it| {
+                it.overlap_ns(span) as f64 >= min_silence_ns
+                    && run_index.faults_during(it).next().is_none()
+            });
+        let own = Span { from_ns: span.from_ns.max(start_ns).min(span.until_ns), ..span };
+        let mut periods = merged(sent.iter().chain(&self.messages));
+        let period = periods.find(|it| it.span.touches(uncleared.map_or(own, |_| span)))?;
+
+        let silent_ns: u64 = merged(sent.iter())
             .tuple_windows()
             .map(|(a, b)| Span { from_ns: a.span.until_ns, until_ns: b.span.from_ns })
-            .map(|silence| silence.overlap_ns(span))
+            .map(|silence| silence.overlap_ns(own))
             .filter(|&time_ns| time_ns as f64 >= min_silence_ns)
             .sum();
+        let timeout_wait_ns = silent_ns + uncleared.map_or(0, |it| it.overlap_ns(span));
         let resent_bytes = period.sent_bytes.saturating_sub(period.needed_bytes);
 
         let rows = self.paths.iter().filter(|it| recorded_paths::span_of(it).touches(period.span));
@@ -167,8 +176,8 @@ impl QpHistory {
             !rows.map(|it| (it.node, it.port)).unique().map(|it| it.0).all_unique();
         let reordering =
             Reordering { sent_bytes: period.sent_bytes, resent_bytes, timeout_wait_ns };
-        (has_changed_path && (resent_bytes > 0 || timeout_wait_ns > 0))
-            .then_some((period.span, reordering))
+        (uncleared.is_some() || (has_changed_path && (resent_bytes > 0 || timeout_wait_ns > 0)))
+            .then_some((uncleared.map_or(period.span, |_| span.hull(period.span)), reordering))
     }
 }
 

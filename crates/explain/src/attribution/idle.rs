@@ -18,10 +18,12 @@ use crate::{Cause, Reordering};
 pub(super) fn add(analysis: &BottleneckAnalysis, losses: Losses, costs: &mut Costs) {
     let transfer = analysis.transfer;
     let idle_ns = |costs: &Costs| transfer.excess_ns() - costs.total();
+    // The resends of data do not hold up a reply, but a clear-to-send can time out.
+    let is_relevant = |it: &Reordering| !transfer.is_ack || it.timeout_wait_ns > 0;
+    if let Some(reordering) = losses.reordering.filter(is_relevant) {
+        add_reordering(analysis, reordering, idle_ns(costs), costs);
+    }
     if !transfer.is_ack {
-        if let Some(reordering) = losses.reordering {
-            add_reordering(analysis, reordering, idle_ns(costs), costs);
-        }
         add_paused_acks(analysis, idle_ns(costs), costs);
     }
     let (wait, example) = after_drops(analysis, losses).unwrap_or_else(|| idle_links(analysis));
