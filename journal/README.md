@@ -85,6 +85,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 920 [The tuner on two servers, and a latency for each protocol](920-the-tuner-and-a-latency-for-each-protocol.md)
 - 990 [A clear-to-send inside a domain is one event](990-a-clear-to-send-in-one-event.md)
 - 991 [One driver for `[[training]]` and `[[jobs]]` was built, and lost](991-one-driver-for-training-and-jobs.md)
+- 992 [NSCC's shares and the phase of a cable](992-nsccs-shares-and-the-phase-of-a-cable.md)
 
 ## The packet engine, commands and run folders
 
@@ -134,6 +135,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 980 [Pause trees in bounded memory](980-pause-trees-in-bounded-memory.md)
 - 981 [Recording what set a pause off](981-recording-what-set-a-pause-off.md)
 - 1000 [A switch whose ports catch up](1000-a-switch-whose-ports-catch-up.md)
+- 1040 [Totals of slices in place](1040-totals-of-slices-in-place.md)
 
 ## The fluid and sampled engines
 
@@ -173,6 +175,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - 965 [ACKs within a step](965-acks-within-a-step.md)
 - 966 [Turns under telemetry](966-turns-under-telemetry.md)
 - 967 [False timeouts that are left](967-false-timeouts-that-are-left.md)
+- 975 [Turns of grants, and unasked credit](975-turns-of-grants.md)
+- 976 [ACKs within a step](976-acks-within-a-step.md)
+- 977 [Units that share a QP](977-units-that-share-a-qp.md)
+- 978 [Two cases under HPCC](978-two-cases-under-hpcc.md)
+- 993 [Reads behind long messages](993-reads-behind-long-messages.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -314,6 +321,9 @@ One file for each design decision: the problem, the options with their numbers, 
 - 830 [Two unfinished fixes of the live fabric](830-two-unfinished-fixes-of-the-live-fabric.md), superseded by [951](951-proof-for-an-unused-nic.md)
 - 950 [TLS for the live fabric](950-tls-for-the-live-fabric.md)
 - 951 [Proof for a NIC that has never been used](951-proof-for-an-unused-nic.md)
+- 955 [The cluster and the live fabric, tried from outside](955-the-cluster-and-the-live-fabric-from-outside.md)
+- 956 [A client's message waits by two clocks](956-a-wait-by-two-clocks.md)
+- 957 [Loopback addresses are taken in turn](957-loopback-addresses-in-turn.md)
 
 ## Tests, builds, reviews and documents
 

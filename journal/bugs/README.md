@@ -86,6 +86,8 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`nscc` adapted quickly to delay alone where switches trim](nscc-adapts-to-delay-where-switches-trim.md)
 - [`nscc` favoured senders with faster links](nscc-favours-senders-with-faster-links.md)
 - [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
+- [A message failed early for an outage from before it was sent](message-fails-for-an-outage-from-before-it-was-sent.md)
+- [The timeout of a clear-to-send that was overtaken was not traced](timeout-of-a-clear-to-send-is-not-traced.md)
 
 ## The packet engine, commands and run folders
 
@@ -279,6 +281,12 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Estimates surely passed repeated incasts under HPCC and PINT](estimates-surely-pass-repeated-incasts-under-telemetry.md)
 - [Estimates surely passed the peak buffer of an all-to-all under RCCC](estimates-surely-pass-the-buffer-of-an-all-to-all-under-rccc.md)
 - [A sampled run surely failed `overflow`, and packets dropped nothing](sampled-run-surely-fails-overflow-that-packets-lack.md)
+- [A sampled run surely failed a broadcast under `credit`](estimates-surely-fail-a-broadcast-under-credit.md)
+- [Estimates surely failed messages that are shorter than a step](estimates-surely-fail-messages-that-are-shorter-than-a-step.md)
+- [Estimates surely passed a small read that waited behind a long message](estimates-surely-pass-a-read-behind-a-long-message.md)
+- [A fluid run surely failed a small ring under RCCC](fluid-run-surely-fails-a-small-ring-under-rccc.md)
+- [A fluid run surely passed a job that shares its QPs](fluid-run-surely-passes-a-job-that-shares-its-qps.md)
+- [A sampled run took the time paused of a part of a read for that of the whole](sampled-run-takes-a-part-of-a-read-for-the-whole.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -894,6 +902,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [Servers that were added before an upgrade did not exit after a restore](servers-added-before-an-upgrade-never-exit.md)
 - [A server with an older etcd never came up, and `status` did not say why](servers-with-an-older-etcd-never-join.md)
 - [A server with an empty disk gave a removed one the hand-over key](empty-server-gives-a-removed-one-the-hand-over-key.md)
+- [A server with an old or empty disk trusted a removed server's file](old-disk-trusts-a-removed-servers-file.md)
 
 ## The live fabric
 
