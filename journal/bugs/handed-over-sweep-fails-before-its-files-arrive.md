@@ -18,4 +18,4 @@ The jobs and inputs of a sweep's parts are uploaded before their records are mer
 
 ## Cost
 
-An input that the cluster has already may be uploaded again. A departing server that has the records but not the files, as with more servers than copies, can still fail the runs.
+An input that the cluster has already may be uploaded again. A departing server that has the records but not the files, as with more servers than copies, is the subject of [another page](handed-over-sweep-fails-if-another-server-has-its-files.md).

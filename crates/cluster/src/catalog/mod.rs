@@ -304,6 +304,13 @@ impl Catalog {
         }
     }
 
+    /// The files of those parts of a `submission` that have a queued run.
+    pub fn files_awaited_by(&self, submission: &Submission) -> BTreeSet<Hash> {
+        let is_queued = |run: &PlannedRun| self.state_in(submission, run.key) == State::Queued;
+        let parts = submission.parts.iter().filter_map(|&part| self.part(part)?.part());
+        parts.filter(|part| part.runs.iter().any(is_queued)).flat_map(Part::files).collect()
+    }
+
     /// Every file that the stores should hold.
     pub fn files_in_use(&self) -> BTreeSet<Hash> {
         self.subjects.from(Hash::MIN).flat_map(|subject| self.files_of(subject)).collect()

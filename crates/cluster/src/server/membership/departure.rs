@@ -15,7 +15,7 @@ use crate::api::{
     Call, GetPeerStatus, HandCertificates, LONG_DEADLINE, MAX_REQUEST_BYTES, MAX_RUNS, PeerStatus,
     ShareMembers,
 };
-use crate::catalog::{Name, Sealed};
+use crate::catalog::{Name, Part, Record, Sealed};
 use crate::error::{Error, Kind, Result};
 use crate::process::run_blocking;
 use crate::replica::majority;
@@ -32,7 +32,8 @@ const FILES_IN_A_REQUEST: usize = 20_000;
 #[derive(Serialize, Deserialize)]
 pub(in crate::server) struct OfferRecords(Vec<Name>);
 
-/// Has the cluster merge the records that have these texts, as those of any disk that returns.
+/// Has the cluster merge the records that have these texts, as those of any disk that returns. It fails
+/// with [`Kind::MissingFile`] if it has merged all but the sweeps whose queued runs lack their files.
 #[derive(Serialize, Deserialize)]
 pub(in crate::server) struct MergeRecords(Vec<String>);
 
@@ -119,8 +120,7 @@ impl Server {
         let token = self.file.bearer(Some(key));
         let cluster = Client::new(&ClusterFile { token, ..self.file.cluster.with(&list.members) })?;
         let hand_over = |server: ServerClient| async move {
-            self.hand_records_to(&server).await?;
-            self.hand_files_to(&server).await?;
+            self.hand_store_to(&server).await?;
             // What the others have stored may be a later list, which has this server again.
             self.share_with(server).await
         };
@@ -159,8 +159,7 @@ impl Server {
         if theirs.has(&self.file) || their_file.can_vouch_for(&self.list().members) {
             return Ok(false);
         }
-        self.hand_records_to(server).await?;
-        self.hand_files_to(server).await?;
+        self.hand_store_to(server).await?;
         // A store may have nothing to offer, and only a server with a quorum answers this.
         server.call(&OfferRecords(Vec::new())).await.map(|_| true)
     }
@@ -175,29 +174,51 @@ impl Server {
         is_known.then_some(()).ok_or(Kind::Unavailable.because("most servers must answer"))
     }
 
+    /// A sweep that is held back for want of its files delays nothing else.
+    async fn hand_store_to(&self, server: &ServerClient) -> Result<()> {
+        let held_back = self.hand_records_to(server).await?;
+        self.hand_files_to(server).await?;
+        held_back.map_or(Ok(()), Err)
+    }
+
     /// A record that cannot be read is left out. The files of a sweep go ahead of its records, since a queued
-    /// run fails if no server on the list has them.
-    async fn hand_records_to(&self, server: &ServerClient) -> Result<()> {
-        let mut held = self.replica().held();
+    /// run fails if no server on the list has them. Returns why some sweep is held back, if one is.
+    async fn hand_records_to(&self, server: &ServerClient) -> Result<Option<Error>> {
+        let (mut held, mut held_back) = (self.replica().held(), None);
         // A sweep's parts are earlier than its own record, and must arrive first.
         held.sort_by_key(|&Name(_, time, _)| time);
         for names in held.chunks(MAX_RUNS) {
             let lacking = server.call(&OfferRecords(names.to_vec())).await?;
-            let records = self.store.records.clone();
-            let texts = lacking.into_iter().filter_map(move |it| Some(records.read(it).ok()?.text));
-            let texts = run_blocking(move || Ok(Vec::from_iter(texts))).await?;
-            let sealed = Vec::from_iter(texts.iter().cloned().filter_map(Sealed::parse));
+            let texts = self.read_texts(lacking).await?;
+            // Another server may have handed a sweep's parts over without their files.
+            let mut parts = BTreeSet::new();
+            for Sealed { record, .. } in texts.iter().cloned().filter_map(Sealed::parse) {
+                parts.extend(record.part().map(|_| record.subject));
+                parts.extend(record.submission().into_iter().flat_map(|it| &it.parts));
+            }
+            let parts = held.iter().copied().filter(|Name(subject, ..)| parts.contains(subject));
             let mut inputs = BTreeSet::new();
-            for part in sealed.iter().filter_map(|it| it.record.part()) {
-                inputs.extend(part.files());
+            for sealed in
+                self.read_texts(parts.collect()).await?.into_iter().filter_map(Sealed::parse)
+            {
+                inputs.extend(sealed.record.part().into_iter().flat_map(Part::files));
             }
             self.upload_sound_files(server, inputs).await?;
             let longest = texts.iter().map(String::len).max().unwrap_or(1);
             for texts in texts.chunks((MAX_REQUEST_BYTES / 4 / longest).max(1)) {
-                server.call(&MergeRecords(texts.to_vec())).await?;
+                match server.call(&MergeRecords(texts.to_vec())).await {
+                    Err(error) if error.kind == Kind::MissingFile => held_back = Some(error),
+                    merged => merged?,
+                }
             }
         }
-        Ok(())
+        Ok(held_back)
+    }
+
+    async fn read_texts(&self, names: Vec<Name>) -> Result<Vec<String>> {
+        let records = self.store.records.clone();
+        let texts = names.into_iter().filter_map(move |it| Some(records.read(it).ok()?.text));
+        run_blocking(move || Ok(Vec::from_iter(texts))).await
     }
 
     /// Uploads those of these `files` of which this server has a sound copy, and returns them.
@@ -253,7 +274,36 @@ impl Server {
         };
         // All are looked at before any fails, so that one round of questions settles every doubt.
         let records = Vec::from_iter(texts.into_iter().map(admit));
-        self.write(records.into_iter().collect::<Result<_>>()?).await
+        let records: Vec<_> = records.into_iter().collect::<Result<_>>()?;
+        let (sweeps, others): (Vec<_>, _) =
+            records.into_iter().partition(|it| it.record.submission().is_some());
+        self.write(others).await?;
+        let (mut ready, mut held_back) = (Vec::new(), Ok(()));
+        for sweep in sweeps {
+            match self.secure_files_of(&sweep.record).await {
+                Ok(()) => ready.push(sweep),
+                Err(error) => held_back = Err(error),
+            }
+        }
+        self.write(ready).await.and(held_back)
+    }
+
+    /// Puts the files that a sweep's queued runs need on two machines. A departing server may have the
+    /// sweep's `record` while only another has those files, and the runs would fail without them.
+    async fn secure_files_of(&self, record: &Record) -> Result<()> {
+        let Some(submission) = record.submission() else { return Ok(()) };
+        let files = self.replica().catalog.files_awaited_by(submission);
+        if files.is_empty() || self.replica().catalog.knows(record.subject, record.id) {
+            return Ok(());
+        }
+        match self.replicate_or_request_upload(files, Some((record.subject, record.id))).await {
+            Err(error) if error.kind == Kind::MissingFile => Err(Kind::MissingFile.because(format!(
+                "the queued sweep {} lacks a file. Start the other servers that the cluster has gone on \
+                 without, or submit the sweep again",
+                record.subject.short()
+            ))),
+            copies => copies.map(drop),
+        }
     }
 
     pub(in crate::server) async fn take_over_certificates(

@@ -368,3 +368,37 @@ fn a_queued_sweep_is_not_handed_over_ahead_of_its_files() {
     wait_for("its attempt", || fourth.complained().contains("must hand its results").then_some(()));
     assert_eq!(wait_for("the runs", || cluster.runs_at(0)).len(), 1);
 }
+
+#[test]
+fn a_server_without_a_queued_sweeps_files_waits_for_the_one_that_has_them() {
+    let (_etcd, cluster) = with_image(3);
+    let mut servers = cluster.replace_first_two();
+    (3..=5).for_each(|it| _ = cluster.stored_list_with(it, "removed", 2));
+    let files_of = |number: usize| {
+        let store = cluster.test_dir.path(&format!("c/server-{number}/store"));
+        let folders = (0..=255).filter_map(|it| fs::read_dir(store.join(format!("{it:02x}"))).ok());
+        Vec::from_iter(folders.flatten().map(|it| it.unwrap().path()))
+    };
+    // Each of the other two must then confirm the sweep.
+    servers.remove(&3);
+    let asker = cluster.start("run scenario.toml --scheme hpcc --seed 2");
+    wait_for("the sweep", || cluster.runs_at(1).filter(|runs| runs.len() == 2));
+    wait_for("the sweep", || cluster.runs_at(2).filter(|runs| runs.len() == 2));
+    drop((asker, servers));
+    // With more servers than copies, a server has every record but only a share of the files.
+    files_of(4).iter().for_each(|file| fs::remove_file(file).unwrap());
+    cluster.restore_all();
+    let _restored = cluster.start_servers(1..=3);
+    (0..3).for_each(|index| _ = wait_for("its answer", || cluster.runs_at(index)));
+
+    let mut fourth = cluster.start_later(4);
+    wait_for("its attempt", || {
+        let has_ended = fourth.child.try_wait().unwrap().is_some();
+        (has_ended || fourth.complained().contains("submit the sweep again")).then_some(())
+    });
+    assert_eq!(wait_for("the runs", || cluster.runs_at(0)).len(), 1);
+    for server in [cluster.start_later(5), fourth] {
+        end_of(server).exits(3);
+    }
+    cluster.begin_attempt();
+}
