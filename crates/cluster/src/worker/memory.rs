@@ -85,9 +85,11 @@ impl Memory {
         }
     }
 
-    /// The size of the partial gang in which the worker could not hold this `partition`, or 0.
+    /// The size up to which a gang leaves the worker too much of this `partition`, or 0. A claim that was
+    /// made before a refusal may still send the worker to a full gang.
     pub fn too_few_for(&self, partition: Hash) -> usize {
-        self.refused.get(&partition).and_then(|&(_, partial_gang)| partial_gang).unwrap_or(0)
+        let refusal = self.refused.get(&partition);
+        refusal.map_or(0, |&(_, partial_gang)| partial_gang.unwrap_or(usize::MAX))
     }
 
     pub fn note_kill(&mut self, held: u64) {
@@ -131,5 +133,6 @@ mod tests {
         assert_eq!((memory.too_large(&[], 0), memory.too_few_for(partition)), (vec![], 2));
         memory.refuse(partition, None, true);
         assert_eq!(memory.too_large(&[], 0), [partition]);
+        assert_eq!(memory.too_few_for(partition), usize::MAX);
     }
 }

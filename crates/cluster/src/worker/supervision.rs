@@ -28,6 +28,7 @@ pub(super) struct AttemptState {
     pub sweep: Hash,
     pub is_interactive: bool,
     pub is_helper: bool,
+    is_follower: bool,
     /// Whether it leads a sampled run.
     pub has_windows: AtomicBool,
     /// Whether it has had to begin again for want of memory.
@@ -69,6 +70,7 @@ impl AttemptState {
             sweep,
             is_interactive,
             is_helper: matches!(role, Role::Helper(_)),
+            is_follower: matches!(role, Role::Follower(_)),
             has_windows: AtomicBool::new(false),
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
@@ -186,11 +188,13 @@ impl Worker {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         let (mut is_suspended, mut outcome, mut held) = (state.is_suspended.subscribe(), None, 0);
         is_suspended.mark_changed();
-        let (mut meter, mut used, mut most_used) = (Meter::of(pid), cores.count(), 1);
+        // A follower has no partition until it has joined its gang, and the leader may yet turn it away.
+        let (mut meter, mut is_joining) = (Meter::of(pid), state.is_follower);
+        let (mut used, mut most_used) = (cores.count(), 1);
         loop {
             let line = tokio::select! {
                 line = process.reports.next_line() => line.ok().flatten().unwrap_or_default(),
-                _ = ticks.tick() => {
+                _ = ticks.tick(), if !is_joining => {
                     most_used = most_used.max(used);
                     held = self.check_memory(meter.bytes(), most_used, state)?;
                     continue;
@@ -219,7 +223,7 @@ impl Worker {
                 Ok(Report::Threads(count)) => used = count,
                 Ok(Report::Freed(count)) => used = used.saturating_sub(count),
                 Ok(Report::CanGrow) => state.has_windows.store(true, Relaxed),
-                Ok(Report::MostlyWaiting) => used = 0,
+                Ok(Report::MostlyWaiting) => (used, is_joining) = (0, false),
                 Ok(Report::PartialGang(size)) => _ = state.partial_gang.set(size),
                 Ok(Report::Tenths(done)) => state.tenths.store(done, Relaxed),
                 Ok(Report::Note(note)) => tracing::info!("{note}"),
@@ -238,8 +242,7 @@ impl Worker {
         }
         drop(process.reports);
         let ended = process.child.wait().await.at(dir.path())?;
-        let bytes = state.bytes.load(Relaxed);
-        outcome.unwrap_or_else(|| Err(self.explain_end(ended, &process.log, bytes, held)))
+        outcome.unwrap_or_else(|| Err(self.explain_end(ended, &process.log, state, held)))
     }
 
     /// Notes the `bytes` of an attempt's process, which has used at most so many `cores`, and returns what all the
@@ -273,8 +276,15 @@ impl Worker {
         Ok(held)
     }
 
-    /// Why a process has ended without a word, when it had so many `bytes` of all that were `held`.
-    fn explain_end(&self, ended: ExitStatus, log: &Path, bytes: u64, held: u64) -> AttemptFailure {
+    /// Why a process has ended without a word, when all the runs `held` so many bytes.
+    fn explain_end(
+        &self,
+        ended: ExitStatus,
+        log: &Path,
+        state: &AttemptState,
+        held: u64,
+    ) -> AttemptFailure {
+        let bytes = state.bytes.load(Relaxed);
         let (mut memory, mut said) = (self.memory(), fs::read_to_string(log).unwrap_or_default());
         if ended.signal() == Some(Signal::KILL.as_raw()) {
             if held > bytes {

@@ -2,7 +2,7 @@
 
 use std::fs;
 
-use fabric_cluster::api::{Claim, Interrupt, Join};
+use fabric_cluster::api::{Claim, Interrupt, Join, Leave};
 use fabric_cluster::{Cause, RunRecord, State};
 
 use super::servers::kill;
@@ -159,6 +159,26 @@ fn leaves_out_a_small_follower(processes: usize) {
     // The small worker may have been the first leader.
     causes.retain(|&cause| cause != Cause::OutOfMemory);
     assert_eq!(causes, [Cause::Crowded, Cause::Committed]);
+}
+
+#[test]
+fn a_small_worker_does_not_end_an_attempt_whose_gang_it_has_yet_to_join() {
+    let cluster = Cluster::new("--servers 1 --workers 1");
+    cluster.test_dir.write("large.toml", LARGE);
+    // The leader waits for these two workers, which never ask for work.
+    let join = Join { build: fabric_study::BUILD.into(), status: Default::default() };
+    let absent = [(); 2].map(|()| cluster.remote.call(&join).unwrap());
+    wait_for_workers(&cluster, 3);
+    let run = cluster.start("run large.toml --processes 4 --out o");
+    wait_for("its attempt", || cluster.runs().pop().filter(|it| it.state == State::Running));
+    let small = cluster.start(&format!("{WORKER} --memory-mb 1"));
+    std::thread::sleep(std::time::Duration::from_secs(3));
+    let ended = causes(&cluster.runs()[0]);
+    let status = cluster.remote.call(&fabric_cluster::api::GetStatus {}).unwrap();
+    let has_lease_ended = status.workers.len() < 4;
+    assert!(ended.is_empty() || has_lease_ended, "{ended:?}: {}", small.complained());
+    absent.into_iter().for_each(|worker| _ = cluster.remote.call(&Leave { worker }));
+    run.wait().exits(0);
 }
 
 #[test]
