@@ -9,7 +9,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::collective::{Completion, Participant};
-use super::{CompletionStatus, Granularity, Launch, Load, Message, ReadyMessage};
+use super::{CompletionStatus, Granularity, Launch, Load, ReadyMessage};
 use crate::ids::TagId;
 use crate::units::Time;
 
@@ -153,16 +153,15 @@ impl Participants {
         Some(ended)
     }
 
-    /// Returns the operation that has this first message id, with the messages that it has yet to post.
-    pub fn remaining<'a>(
+    /// Returns the operation that has this first message id, with its participant.
+    pub fn under_way<'a>(
         &self,
         first_id: u64,
         loads: &'a [Load],
-    ) -> Option<(Launch<'a>, Vec<Message>)> {
+    ) -> Option<(Launch<'a>, &Participant)> {
         let current = self.current.as_ref().filter(|it| it.ids.start == first_id);
         let running = current.or_else(|| self.others.get(&first_id).map(|it| &**it))?;
-        let launch = running.launch(loads);
-        Some((launch, running.participant.remaining(launch)))
+        Some((running.launch(loads), &running.participant))
     }
 
     /// Starts loading what the next event is likely to need into the CPU cache.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use super::collective::{Participant, Remaining};
 use super::storage::Writer;
 use super::{Launch, Load, Message, Storage};
 use crate::ids::TagId;
@@ -57,11 +58,11 @@ impl Unsent {
         }
     }
 
-    /// Adds these `messages` of a collective to the current part.
-    pub(super) fn add_of_launch(&mut self, messages: &[Message], launch: Launch<'_>) {
-        let unlisted = messages.get(self.room..).unwrap_or_default();
-        self.count(launch.tag, launch.count_later_legs(unlisted));
-        self.add(messages.iter().copied(), Waiting::ForEarlierStep);
+    /// Adds the remaining messages of a `participant` in a collective to the current part.
+    pub(super) fn add_of_launch(&mut self, participant: &Participant, launch: Launch<'_>) {
+        let Remaining { listed, unlisted } = participant.remaining(launch, self.room);
+        self.count(launch.tag, unlisted);
+        self.add(listed, Waiting::ForEarlierStep);
     }
 
     /// Adds the remaining messages of a `writer` to the current part.

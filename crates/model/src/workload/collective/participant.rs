@@ -31,6 +31,15 @@ pub(crate) enum CompletionKind {
     Cleared,
 }
 
+/// The messages that a rank has yet to send in one operation.
+#[derive(Default)]
+pub(crate) struct Remaining {
+    /// The first ones.
+    pub listed: Vec<Message>,
+    /// How many others there are, with the legs on which relays would pass those on.
+    pub unlisted: u64,
+}
+
 /// The state of one rank in one execution of a [`Plan`].
 ///
 /// Completions that arrive before [`Self::begin`] must be kept until after it. Each method appends
@@ -162,13 +171,21 @@ impl Participant {
         }
     }
 
-    /// Returns the messages that this rank has not yet handed to the NIC.
-    pub fn remaining(&self, launch: Launch<'_>) -> Vec<Message> {
-        match &self.progress {
+    /// Returns the messages that this rank has not yet handed to the NIC, and lists at `most` so many.
+    pub fn remaining(&self, launch: Launch<'_>, most: usize) -> Remaining {
+        let mut listed = match &self.progress {
+            Progress::Nccl(progress) => return progress.remaining(launch, most),
             Progress::Ideal(progress) => progress.remaining(launch),
-            Progress::Nccl(progress) => progress.remaining(launch),
             Progress::Collapsed(progress) => progress.remaining(launch),
             Progress::Simai(progress) => progress.remaining(launch),
-        }
+        };
+        let unlisted = listed.len().saturating_sub(most) as u64;
+        listed.truncate(most);
+        Remaining { listed, unlisted }
+    }
+
+    /// Counts all the messages of `rank`, with the legs on which relays pass them on.
+    pub fn count_messages(rank: usize, launch: Launch<'_>) -> u64 {
+        Self::new(rank, launch.plan).remaining(launch, 0).unlisted
     }
 }

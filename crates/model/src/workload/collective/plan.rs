@@ -229,7 +229,9 @@ impl Launch<'_> {
         let has_relays = matches!(&self.plan.schedule, Schedule::Nccl(it) if it.has_relays());
         let transport = has_relays.then(|| nccl::Transport::new(*self));
         for (rank, &host) in self.communicator.hosts().iter().enumerate() {
-            for message in super::Participant::new(rank, self.plan).remaining(*self) {
+            for message in
+                super::Participant::new(rank, self.plan).remaining(*self, usize::MAX).listed
+            {
                 visit(host, message);
                 for (relay, forwarded) in transport.iter().flat_map(|it| it.later_legs(message.id))
                 {
@@ -246,17 +248,6 @@ impl Launch<'_> {
                 nccl::Transport::new(*self).later_legs(id).collect()
             }
             _ => Vec::new(),
-        }
-    }
-
-    /// Returns in how many messages relays pass on these `messages`.
-    pub(in crate::workload) fn count_later_legs(&self, messages: &[Message]) -> u64 {
-        match &self.plan.schedule {
-            Schedule::Nccl(it) if it.has_relays() => {
-                let transport = nccl::Transport::new(*self);
-                messages.iter().map(|it| transport.later_legs(it.id).count() as u64).sum()
-            }
-            _ => 0,
         }
     }
 

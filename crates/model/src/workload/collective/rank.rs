@@ -114,17 +114,13 @@ impl Rank {
         let (load, mut iteration) = (&loads[self.owner.load as usize], self.iteration);
         while iteration < job.iterations() {
             let launch = job.launch(load, iteration);
-            let under_way = participants.remaining(launch.first_id.0, loads);
-            let has_begun = under_way.is_some();
-            let messages = match under_way {
-                Some((_, messages)) => messages,
-                None => Participant::new(self.rank, launch.plan).remaining(launch),
-            };
-            unsent.add_of_launch(&messages, launch);
+            let under_way = participants.under_way(launch.first_id.0, loads).map(|it| it.1);
+            let unbegun = Participant::new(self.rank, launch.plan);
+            unsent.add_of_launch(under_way.unwrap_or(&unbegun), launch);
             iteration += 1;
-            if !has_begun && !unsent.has_room() {
+            if under_way.is_none() && !unsent.has_room() {
                 // The other iterations of this size have as many messages.
-                let count = messages.len() as u64 + launch.count_later_legs(&messages);
+                let count = Participant::count_messages(self.rank, launch);
                 let next_size = iteration.next_multiple_of(job.iterations_per_size);
                 unsent.count(launch.tag, count * u64::from(next_size - iteration));
                 iteration = next_size;

@@ -17,8 +17,8 @@ use super::pattern::{ConnectionId, Pattern, Steps};
 use super::transport::{Address, Leg, Transport};
 use crate::prefetch::prefetch;
 use crate::units::{Duration, Time};
-use crate::workload::collective::{Completion, CompletionKind, Launch};
-use crate::workload::{CompletionStatus, Granularity, Message, ReadyMessage, Role, SortedQueue};
+use crate::workload::collective::{Completion, CompletionKind, Launch, Remaining};
+use crate::workload::{CompletionStatus, Granularity, ReadyMessage, Role, SortedQueue};
 use dilated::Dilated;
 
 /// A rank with no more thread groups than this prefetches them all, before it knows which an event is for.
@@ -213,8 +213,9 @@ impl Progress {
         }
     }
 
-    pub fn remaining(&self, launch: Launch<'_>) -> Vec<Message> {
-        let (transport, mut messages) = (Transport::new(launch), Vec::new());
+    /// Once `most` messages are listed, this takes time for each connection and not for each slice.
+    pub fn remaining(&self, launch: Launch<'_>, most: usize) -> Remaining {
+        let (transport, mut remaining) = (Transport::new(launch), Remaining::default());
         let pattern = transport.pattern();
         for number in 0..pattern.thread_groups() {
             let (current, opened) = match self.thread_groups.get(number as usize) {
@@ -227,13 +228,17 @@ impl Progress {
                 (current..).map_while(|index| pattern.stage(self.shared.rank, number, index));
             for id in stages.flat_map(|stage| stage.outbound) {
                 let path = transport.path(id);
-                for slice in posted.next().unwrap_or(0)..path.connection.slices {
-                    let slicing = &path.connection.slicing;
-                    messages.extend(transport.stripes(path.forwards(0), slicing, slice));
-                }
+                let (leg, slicing) = (path.forwards(0), &path.connection.slicing);
+                let slices = posted.next().unwrap_or(0)..path.connection.slices;
+                let count = slices.len() as u64 * u64::from(leg.stripes);
+                let messages = slices.flat_map(|slice| transport.stripes(leg, slicing, slice));
+                let before = remaining.listed.len();
+                remaining.listed.extend(messages.take(most - before));
+                let unlisted = count - (remaining.listed.len() - before) as u64;
+                remaining.unlisted += unlisted * u64::from(path.legs());
             }
         }
-        messages
+        remaining
     }
 }
 

@@ -23,8 +23,8 @@ impl Executor {
             unsent.begin_part();
             if let Some(writer) = &communication.writer {
                 unsent.add_of_writer(writer, &job.storage, Waiting::ForEarlierStep);
-            } else if let Some((launch, messages)) = participants.remaining(first_id, loads) {
-                unsent.add_of_launch(&messages, launch);
+            } else if let Some((launch, participant)) = participants.under_way(first_id, loads) {
+                unsent.add_of_launch(participant, launch);
             }
         }
         self.count_later_operations(&loads[self.owner.load as usize], job, unsent);
@@ -45,9 +45,7 @@ impl Executor {
                     job.storage.messages(bytes) * legs
                 }
                 (None, Some((plan, launch))) => *by_plan.entry(plan).or_insert_with(|| {
-                    let participant = Participant::new(self.position_in(launch, load), launch.plan);
-                    let messages = participant.remaining(launch);
-                    messages.len() as u64 + launch.count_later_legs(&messages)
+                    Participant::count_messages(self.position_in(launch, load), launch)
                 }),
                 (None, None) => 0,
             };
