@@ -3,7 +3,7 @@
 //! The count assumes that nothing is lost and that packets take shortest paths. Where a load has very
 //! many pairs of hosts, or draws them during the run, the length of its paths comes from a sample.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 
@@ -11,7 +11,7 @@ use crate::experiment::Experiment;
 use crate::ids::NodeId;
 use crate::path_lengths::{LeafDistances, PathLength};
 use crate::random::Random;
-use crate::units::{Bytes, Duration};
+use crate::units::{Bytes, Duration, Time};
 use crate::workload::job::{Job, OpKind};
 use crate::workload::{
     Background, Communicator, Load, LoadKind, Plan, Reads, Storage, WriteStarts, Writes,
@@ -66,8 +66,18 @@ struct Counter<'a> {
 }
 
 impl Census {
-    /// Counts what `experiment` will send.
+    /// Counts what `experiment` will send, if it runs to the end of its loads.
     pub fn of(experiment: &Experiment) -> Self {
+        Self::up_to(experiment, Time::NEVER)
+    }
+
+    /// Estimates what `experiment` will send by its `until`. A load that waits for its own messages is taken
+    /// to keep its hosts' NICs busy, so the counts may be well above the truth.
+    pub fn until_stopped(experiment: &Experiment) -> Self {
+        Self::up_to(experiment, experiment.fabric.settings.stop_time())
+    }
+
+    fn up_to(experiment: &Experiment, stop: Time) -> Self {
         let fabric = &experiment.fabric;
         let distances = match &fabric.leaf_distances {
             Some(distances) => distances,
@@ -76,20 +86,19 @@ impl Census {
         let random = Random::new(0, "census", 0);
         let mut counter = Counter { experiment, distances, random, total: Self::default() };
         for load in &fabric.loads {
-            match &load.kind {
-                LoadKind::Collective(job) => {
-                    let each_size = f64::from(job.iterations()) / job.plans().len() as f64;
-                    let calls = job.plans().iter().map(|it| (job.communicator(), it, each_size));
-                    counter.add_calls(calls);
-                }
-                LoadKind::Job(job) => counter.add_job(load, job),
-                LoadKind::Reads(reads) if reads.reads.is_empty() => {}
-                LoadKind::Reads(reads) => counter.add_reads(load, reads),
-                LoadKind::Writes(writes) => counter.add_writes(load, writes),
-                LoadKind::Background(background) => counter.add_background(load, background),
+            let before = counter.total;
+            counter.add_load(load);
+            if stop != Time::NEVER {
+                let hosts = load.hosts.iter().copied();
+                counter.cut_short(before, share_offered(load, stop), hosts, stop);
             }
         }
+        let before = counter.total;
         counter.add_flows();
+        if stop != Time::NEVER {
+            let senders = BTreeSet::from_iter(experiment.flows.iter().map(|it| it.src));
+            counter.cut_short(before, 1.0, senders.into_iter(), stop);
+        }
         counter.total
     }
 
@@ -103,7 +112,63 @@ impl Census {
     }
 }
 
+/// Returns the share of a `load` that is due before `stop`, or 1 if it has no times of its own.
+fn share_offered(load: &Load, stop: Time) -> f64 {
+    let share = |due: usize, all: usize| due as f64 / all.max(1) as f64;
+    match &load.kind {
+        LoadKind::Reads(Reads { reads, .. }) => {
+            share(reads.iter().filter(|it| it.at < stop).count(), reads.len())
+        }
+        LoadKind::Writes(Writes { starts: WriteStarts::Planned(writes), .. }) => {
+            share(writes.iter().filter(|it| it.at < stop).count(), writes.len())
+        }
+        LoadKind::Background(plan) if stop <= plan.from => 0.0,
+        LoadKind::Background(plan) if stop < plan.until => {
+            (stop - plan.from).ratio(plan.until - plan.from)
+        }
+        _ => 1.0,
+    }
+}
+
 impl Counter<'_> {
+    fn add_load(&mut self, load: &Load) {
+        match &load.kind {
+            LoadKind::Collective(job) => {
+                let each_size = f64::from(job.iterations()) / job.plans().len() as f64;
+                self.add_calls(job.plans().iter().map(|it| (job.communicator(), it, each_size)));
+            }
+            LoadKind::Job(job) => self.add_job(load, job),
+            LoadKind::Reads(reads) if reads.reads.is_empty() => {}
+            LoadKind::Reads(reads) => self.add_reads(load, reads),
+            LoadKind::Writes(writes) => self.add_writes(load, writes),
+            LoadKind::Background(background) => self.add_background(load, background),
+        }
+    }
+
+    /// Of what has been added since the total was `before`, keeps the share that is `offered` by `stop`, or
+    /// less if the NICs of the `senders` cannot send so much by then. QPs are opened early, and all stay.
+    fn cut_short(
+        &mut self,
+        before: Census,
+        offered: f64,
+        senders: impl Iterator<Item = NodeId>,
+        stop: Time,
+    ) {
+        let (topology, total) = (&self.experiment.fabric.topology, &mut self.total);
+        let most: f64 = senders.map(|it| topology.nic_rate(it).bytes_in(stop - Time::ZERO)).sum();
+        let share = offered.min(most / (total.work - before.work).max(1.0));
+        for (count, before) in [
+            (&mut total.messages, before.messages),
+            (&mut total.clear_to_sends, before.clear_to_sends),
+            (&mut total.packets, before.packets),
+            (&mut total.link_transmissions, before.link_transmissions),
+            (&mut total.ack_transmissions, before.ack_transmissions),
+            (&mut total.work, before.work),
+        ] {
+            *count = before + (*count - before) * share;
+        }
+    }
+
     /// Returns how many links a packet crosses, which is none inside a scale-up domain.
     fn links(&self, src: NodeId, dst: NodeId) -> f64 {
         let topology = &self.experiment.fabric.topology;

@@ -95,6 +95,26 @@ fn the_estimated_counts_are_close_to_those_of_a_run_for_every_kind_of_load() {
 }
 
 #[test]
+fn the_census_of_a_stopped_run_counts_what_it_sends_by_then() {
+    for load in [
+        "background = [{ hosts = 'all', bytes = '16KiB', load = 0.2, duration = '1s' }]",
+        "training = [{ collective = 'all-reduce', ranks = 16, bytes = '1GiB' }]",
+    ] {
+        let fabric = "topology = { kind = 'clos', hosts_per_leaf = 4, leaves = 4, spines = 4 }";
+        let test_dir =
+            TestDir::with_scenario(&format!("schemes = ['hpcc']\nuntil = '1ms'\n{fabric}\n{load}"));
+        test_dir.call("run scenario.toml --out out --threads 1");
+        let request =
+            Request { scenario: Some(test_dir.path("scenario.toml")), ..Request::default() };
+        let experiment = Scenario::load(&request).unwrap().build("hpcc", 1).unwrap();
+        let sent = test_dir.run_folder("out", "hpcc", 1).summary()["link_transmissions"].as_f64();
+        let ratio = Census::until_stopped(&experiment).link_transmissions / sent.unwrap();
+        // `describe` promises a factor of two. The whole loads are over a hundred times as large.
+        assert!((0.9..2.0).contains(&ratio), "{ratio} for {load}");
+    }
+}
+
+#[test]
 fn a_run_that_cannot_fit_in_memory_is_refused_before_it_starts() {
     let test_dir = TestDir::new();
     let run = |memory: &str| {

@@ -54,7 +54,7 @@ struct Work {
 
 impl Estimate {
     pub fn of(experiment: &Experiment) -> Self {
-        let census = Census::of(experiment);
+        let census = Census::until_stopped(experiment);
         let (settings, topology) = (&experiment.fabric.settings, &experiment.fabric.topology);
         let ports = topology.nodes().map(|node| topology.ports(node).len()).sum::<usize>() as f64;
         let data_transmissions = census.link_transmissions - census.ack_transmissions;
@@ -87,7 +87,9 @@ impl Estimate {
             useful_cores: cores.max(1.0),
         });
         let windows = if engine == Engine::Sampled { USUAL_WINDOWS_AT_ONCE } else { 1.0 };
-        let peak_bytes = MemoryNeeds::under(experiment, &census, engine).with_windows(windows);
+        // A run that is stopped also lists messages that it has not sent.
+        let whole = settings.until.map_or(census, |_| Census::of(experiment));
+        let peak_bytes = MemoryNeeds::under(experiment, &whole, engine).with_windows(windows);
         Self { census, parts, peak_bytes }
     }
 
@@ -162,6 +164,22 @@ mod tests {
     use super::*;
 
     /// Journal 293 has the runs' CPU seconds, and journal 750 their peaks in megabytes.
+    #[test]
+    fn a_run_is_expected_to_take_only_as_long_as_its_until_allows() {
+        let seconds = |sets: &[&str]| {
+            let path =
+                format!("{}/../../bench/scenarios/hall-16k.toml", env!("CARGO_MANIFEST_DIR"));
+            let sets = Vec::from_iter(["engine=packet"].iter().chain(sets).map(|&it| it.into()));
+            let request = Request { scenario: Some(path.into()), sets, ..Request::default() };
+            Estimate::of(&Scenario::load(&request).unwrap().build("dcqcn", 1).unwrap())
+                .seconds_on(1)
+        };
+        let whole = seconds(&[]);
+        assert!(whole > 10_000.0, "{whole}");
+        assert!((seconds(&["until=1000s"]) / whole - 1.0).abs() < 1e-9);
+        assert!(seconds(&["until=250us"]) < whole / 100.0);
+    }
+
     #[test]
     fn each_engines_time_and_memory_are_near_what_was_measured() {
         for (name, engine, seconds, megabytes) in [
