@@ -475,7 +475,7 @@ impl Workload {
     /// Returns the messages that have not started, so that a run which ends early can list them.
     /// Background traffic is left out, because there is no bound on how much of it is still to
     /// come.
-    pub(crate) fn into_remaining(self, loads: &[Load]) -> Unsent {
+    pub(crate) fn into_remaining(self, loads: &[Load]) -> Unsent<'_> {
         let mut unsent = Unsent::new(
             self.schedule.into_iter().flat_map(|it| Vec::from_iter(it.remaining())).collect(),
             loads,

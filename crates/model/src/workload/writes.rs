@@ -190,7 +190,7 @@ impl StorageClient {
 
     /// Adds the messages that this host has not handed to the NIC: first those of the writes that
     /// have begun, and then those of later writes.
-    pub fn add_remaining(mut self, load: &Load, plan: &Writes, unsent: &mut Unsent) {
+    pub fn add_remaining(mut self, load: &Load, plan: &Writes, unsent: &mut Unsent<'_>) {
         for writer in &self.writers {
             unsent.add_of_writer(writer, &plan.storage, Waiting::ForEarlierStep);
             unsent.begin_part();

@@ -109,7 +109,7 @@ impl Rank {
         loads: &[Load],
         job: &Collective,
         participants: &Participants,
-        unsent: &mut Unsent,
+        unsent: &mut Unsent<'_>,
     ) {
         let (load, mut iteration) = (&loads[self.owner.load as usize], self.iteration);
         while iteration < job.iterations() {

@@ -17,7 +17,7 @@ impl Executor {
         loads: &[Load],
         job: &Job,
         participants: &Participants,
-        unsent: &mut Unsent,
+        unsent: &mut Unsent<'_>,
     ) {
         for (&first_id, communication) in &self.communications {
             unsent.begin_part();
@@ -30,7 +30,7 @@ impl Executor {
         self.count_later_operations(&loads[self.owner.load as usize], job, unsent);
     }
 
-    fn count_later_operations(&self, load: &Load, job: &Job, unsent: &mut Unsent) {
+    fn count_later_operations(&self, load: &Load, job: &Job, unsent: &mut Unsent<'_>) {
         if self.iteration == job.iterations {
             return;
         }
