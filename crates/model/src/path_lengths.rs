@@ -145,11 +145,15 @@ fn search(from: usize, links: &[Row], has_leaf: &[bool]) -> Row {
     while let Some(near) = frontier.pop_front() {
         let so_far = reached[near].unwrap_or_default();
         for &(far, link) in &links[near] {
-            let (known, way) = (&mut reached[far as usize], so_far.then(link));
-            if known.is_none() {
-                frontier.push_back(far as usize);
+            match &mut reached[far as usize] {
+                // Most links lead back towards the start.
+                Some(known) if known.links <= so_far.links => {}
+                Some(known) => *known = known.shortest(so_far.then(link)),
+                unreached => {
+                    *unreached = Some(so_far.then(link));
+                    frontier.push_back(far as usize);
+                }
             }
-            *known = Some(known.map_or(way, |known| known.shortest(way)));
         }
     }
     let leaves = (0..).zip(reached).filter(|&(class, _)| has_leaf[class as usize]);
