@@ -12,6 +12,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use fabric_model::Fabric;
+use fabric_model::fault::Fault;
 use fabric_model::ids::NodeId;
 use fabric_model::topology::{ScaleUp, Tier};
 use fabric_model::units::{Duration, Time};
@@ -61,12 +62,21 @@ impl InputChannel {
     }
 }
 
-/// Returns a time before which no host sends a PFC frame. Only a slow receiver or a fault makes one do so.
+/// Returns a time before which no host sends a PFC frame. Only a slow receiver makes one do so, or a fault
+/// of a host or of its link.
 fn earliest_pfc_from_a_host(fabric: &Fabric) -> Time {
     if fabric.nics_can_restart || !fabric.settings.nic.slow_receivers.is_empty() {
         return Time::ZERO;
     }
-    fabric.faults.iter().map(|fault| fault.from).fold(Time::NEVER, Time::min)
+    let topology = &fabric.topology;
+    let strikes_a_host = |fault: &&Fault| {
+        let mut ports = topology.port_ids(fault.node).zip(topology.ports(fault.node));
+        topology.is_host(fault.node)
+            || ports.any(|(id, port)| {
+                topology.is_host(port.peer) && fault.strikes(fault.node, id, topology)
+            })
+    };
+    fabric.faults.iter().filter(strikes_a_host).map(|fault| fault.from).fold(Time::NEVER, Time::min)
 }
 
 /// Returns the input channels of each LP in the `own` partition, which consists of `nodes`. They include
