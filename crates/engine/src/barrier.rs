@@ -18,8 +18,9 @@ pub(crate) const EPOCH: Duration = Duration::from_micros(100);
 /// The number of full packets that take a core about a second to simulate.
 const MAX_PACKETS_BETWEEN_BARRIERS: f64 = 4e6;
 
-/// Returns the simulated time between the barriers of `fabric`, which divides an epoch. A run can be
-/// stopped only at a barrier, so a fabric whose epoch could take many seconds has several in each.
+/// Returns a simulated time that divides an epoch, and that takes `fabric` about a second at its busiest.
+/// A run can be stopped only at a barrier, so barriers are this far apart unless a
+/// [`Horizon`](crate::horizon::Horizon) recedes.
 pub(crate) fn barrier_interval(fabric: &Fabric) -> Duration {
     let topology = &fabric.topology;
     let bytes: f64 = topology.hosts().map(|host| topology.capacity(host).bytes_in(EPOCH)).sum();
@@ -56,6 +57,8 @@ pub(crate) struct BarrierState {
     pub from: Time,
     /// The end of the epoch that `from` lies in.
     until: Time,
+    /// Whether a pause in this epoch has exceeded the watchdog's bound.
+    pub has_overrun: bool,
     deadlock_detector: DeadlockDetector,
     stall_detector: StallDetector,
 }
@@ -89,6 +92,10 @@ impl BarrierState {
     /// was read from a checkpoint.
     pub fn is_valid(&self) -> bool {
         self.from < Time::NEVER && self.until == self.from.next_multiple(EPOCH)
+    }
+
+    pub fn end_of_epoch(&self) -> Time {
+        self.until
     }
 
     /// Returns the time of the next barrier, for barriers that are `interval` apart.

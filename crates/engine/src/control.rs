@@ -9,7 +9,7 @@ use fabric_records::{RunWriter, Summary};
 
 /// Progress reporting and cancellation for one run.
 pub struct RunControl<'a> {
-    /// Called at every barrier with the fraction, from 0 to 1, of the expected work that has been
+    /// Called at the first barrier and at the end of each epoch, with the fraction, from 0 to 1, of the expected work that has been
     /// done. See [`fabric_model::ProgressCounters::work`].
     pub on_progress: &'a dyn Fn(f64),
     /// Setting this flag cancels the run, which ends at its next barrier with the status

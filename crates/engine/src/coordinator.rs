@@ -18,6 +18,7 @@ use crate::control::stop_rule::{StopRule, count_unsent};
 use crate::deadlock::{self, DeadlockTest, Work};
 use crate::error::Error;
 use crate::executor::Executor;
+use crate::horizon::Horizon;
 use crate::partitioning::useful_threads;
 use crate::pause_bound_check::PauseBoundCheck;
 
@@ -47,13 +48,20 @@ impl Coordinator<'_> {
         let mut began = None;
         // A load that has ended by the stop time ends with its epoch, as it would without one.
         let mut is_ending = false;
-        let (mut end, progress, now) = loop {
-            let now = barrier.next(interval).min(if is_ending { Time::NEVER } else { stop_time });
+        let (end, progress, now) = loop {
+            let last = barrier.end_of_epoch().min(if is_ending { Time::NEVER } else { stop_time });
+            // A rule ends the run at a barrier, which must then be the same in every placement.
+            let limit = stop_rule.as_ref().map_or(last, |_| barrier.next(interval).min(last));
+            let mut horizon = Horizon::after(barrier.from, interval, limit);
             // The next event may come after the stop time, but no window may be empty.
-            let report = executor.advance(barrier.from.min(now - Duration::from_picos(1)), now)?;
+            let from = barrier.from.min(horizon.time() - Duration::from_picos(1));
+            let (report, now) = (executor.advance_to(from, &mut horizon)?, horizon.time());
             report.ensure_no_violation(&experiment.fabric, now)?;
+            let is_first = began.is_none();
             began.get_or_insert_with(|| UNIX_EPOCH.elapsed().unwrap_or_default().as_secs_f64());
-            let refused = bound_check.check(&report.records);
+            barrier.has_overrun |= PauseBoundCheck::has_overrun(&report.records);
+            let is_overrun = now == last && std::mem::take(&mut barrier.has_overrun);
+            let refused = is_overrun.then(|| bound_check.refusal()).flatten();
             let end = refused.or(barrier.advance(&report, now, quiet_periods));
             let progress = report.progress;
             is_ending |= now == stop_time && progress.busy_hosts == 0;
@@ -64,7 +72,10 @@ impl Coordinator<'_> {
                     .map(EndReason::Stopped)
             });
             batcher.add(report.records)?;
-            (control.on_progress)(share_done(progress));
+            // Some callers count these calls, so the barriers that follow the wall time have none.
+            if is_first || now == last {
+                (control.on_progress)(share_done(progress));
+            }
             if let Some(end) = end {
                 break (end, progress, now);
             }
@@ -85,7 +96,6 @@ impl Coordinator<'_> {
             return Err(Error::TooManyUnsentMessages);
         }
         let mut recorder = record_the_end(experiment, executor, &mut batcher, end, now)?;
-        let cycles = recorder.take_cycles();
         let test = DeadlockTest {
             experiment,
             control,
@@ -96,20 +106,30 @@ impl Coordinator<'_> {
             },
             progress: share_done(progress),
         };
-        let reports = match test.judge(&cycles) {
-            Err(Error::StoppedWhileTestingCycles) => {
-                end = EndReason::Interrupted;
-                deadlock::leave_untested(cycles)
-            }
-            reports => reports?,
-        };
-        recorder.write_cycles(&reports)?;
+        let end = test_cycles(&test, &mut recorder)?.unwrap_or(end);
         Ok(Summary {
             began_unix_seconds: began,
             placement: executor.placement(),
             ..recorder.conclude(end, progress, now)
         })
     }
+}
+
+/// Has the run's cycles of pauses tested, and writes their reports. Returns a new reason for the run's end if
+/// it is stopped meanwhile.
+fn test_cycles(
+    test: &DeadlockTest<'_>,
+    recorder: &mut crate::recorder::Recorder<'_>,
+) -> Result<Option<EndReason>, Error> {
+    let cycles = recorder.take_cycles();
+    let (reports, end) = match test.judge(&cycles) {
+        Err(Error::StoppedWhileTestingCycles) => {
+            (deadlock::leave_untested(cycles), Some(EndReason::Interrupted))
+        }
+        reports => (reports?, None),
+    };
+    recorder.write_cycles(&reports)?;
+    Ok(end)
 }
 
 fn take_checkpoint(

@@ -5,6 +5,7 @@ use fabric_model::units::Time;
 
 use crate::barrier_report::BarrierReport;
 use crate::error::Error;
+use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 
 /// Runs all the partitions of a run, and keeps them synchronised between barriers.
@@ -12,6 +13,10 @@ pub(crate) trait Executor {
     /// Runs every node up to the barrier at `until`. The caller guarantees that no node has an
     /// event before `from`, so the time until then can be skipped.
     fn advance(&mut self, from: Time, until: Time) -> Result<BarrierReport, Error>;
+    /// Does as [`Self::advance`], up to the `horizon`. The executor may let that recede meanwhile.
+    fn advance_to(&mut self, from: Time, horizon: &mut Horizon) -> Result<BarrierReport, Error> {
+        self.advance(from, horizon.time())
+    }
     /// Takes a snapshot of every node at the current barrier. The snapshots are in no particular
     /// order.
     fn save(&mut self) -> Result<Vec<Snapshot>, Error>;

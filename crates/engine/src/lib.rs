@@ -36,7 +36,7 @@
 //!
 //! All partitions meet at a *barrier* at each multiple of 100 µs of simulated time, except where
 //! nothing has happened since the last one. That time is an *epoch*. A very large or fast fabric has
-//! barriers within each epoch too, so that it can be stopped soon. Only at a barrier does the engine
+//! barriers within an epoch too, as its wall time requires, so that it can be stopped soon. Only at a barrier does the engine
 //! collect records, check invariants, report progress, take a checkpoint or end the run.
 //!
 //! # Why every placement gives the same result
@@ -73,6 +73,7 @@ mod deadlock;
 mod error;
 mod executor;
 mod heartbeat;
+mod horizon;
 mod initial_state;
 mod lookahead;
 mod machines;

@@ -25,14 +25,16 @@ impl<'a> PauseBoundCheck<'a> {
         Self { experiment, safe: OnceCell::new() }
     }
 
-    /// Returns why the run ends, if `records` show that it must be refused.
-    pub fn check(&self, records: &[Vec<Record>]) -> Option<EndReason> {
+    /// Returns whether `records` show a pause that has exceeded the bound.
+    pub fn has_overrun(records: &[Vec<Record>]) -> bool {
         let is_overrun = |record: &Record| {
             matches!(record.event, Event::WatchdogActed { step: WatchdogStep::Overrun, .. })
         };
-        if !records.iter().flatten().any(is_overrun) {
-            return None;
-        }
+        records.iter().flatten().any(is_overrun)
+    }
+
+    /// Returns why a run that has had such a pause ends, if it must be refused.
+    pub fn refusal(&self) -> Option<EndReason> {
         if !self.experiment.fabric.settings.watchdog.is_lossless() {
             return Some(EndReason::HostNotReleased);
         }

@@ -16,6 +16,7 @@ use crate::barrier::{EPOCH, barrier_interval};
 use crate::control::RunControl;
 use crate::deadlock::{CycleFinder, DeadlockTest, Work};
 use crate::error::Error;
+use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode};
 use crate::partitioning::Partitioning;
 use crate::scheduler::Scheduler;
@@ -96,19 +97,19 @@ pub fn run_window(
                 if control.should_stop.load(Ordering::Relaxed) {
                     return Err(Error::StoppedInWindow);
                 }
-                let now = from.next_multiple(interval).min(until);
-                let report = executor.advance(from, now)?;
+                let end_of_epoch = from.next_multiple(EPOCH);
+                let mut horizon = Horizon::after(from, interval, end_of_epoch.min(until));
+                let (report, now) = (executor.advance_to(from, &mut horizon)?, horizon.time());
                 report.ensure_no_violation(fabric, now)?;
-                work = Work {
-                    transmissions: report.progress.transmissions,
-                    barriers: work.barriers + 1,
-                };
+                work.transmissions = report.progress.transmissions;
+                if now == end_of_epoch.min(until) {
+                    work.barriers += EPOCH.as_picos() / interval.as_picos();
+                }
                 let mut records = Vec::from_iter(report.records.into_iter().flatten());
                 records.sort_by_key(|it| (it.at, it.node));
                 records.iter().for_each(|record| cycles.observe(record, fabric));
                 on_event(WindowEvent::Records(records));
                 // As in a run, an epoch that has begun keeps its last barrier.
-                let end_of_epoch = from.next_multiple(EPOCH);
                 (from, is_done) = (report.next_event, report.progress.busy_hosts == 0);
                 if now < end_of_epoch {
                     from = from.clamp(now, end_of_epoch - Duration::from_picos(1));

@@ -5,6 +5,7 @@ use fabric_model::packet::Arrival;
 use fabric_model::units::Time;
 
 use super::Scheduler;
+use crate::horizon::Horizon;
 use crate::lookahead::{CORE_LP, HOST_LP, InputChannel, LEAF_LP, SPINE_LP};
 
 /// At most this many windows of hosts and leaves are chosen at once, because idle time is skipped only
@@ -15,9 +16,16 @@ impl Scheduler<'_> {
     /// Runs all the LPs until `until`, skipping idle time, and passes each arrival for another
     /// partition to `export`. Every arrival from other partitions that is due before `until` must
     /// already have been accepted.
-    pub fn run(&mut self, until: Time, mut export: impl FnMut(usize, Arrival)) {
+    pub fn run(&mut self, until: Time, export: impl FnMut(usize, Arrival)) {
+        self.run_to(&mut Horizon::at(until), export);
+    }
+
+    /// Does as [`Self::run`], up to a `horizon` that may recede.
+    pub fn run_to(&mut self, horizon: &mut Horizon, mut export: impl FnMut(usize, Arrival)) {
         loop {
-            let idle_until = self.next_event().min(until);
+            let next_event = self.next_event();
+            let until = horizon.ahead_of(next_event);
+            let idle_until = next_event.min(until);
             // An entry can tell its time only until the inboxes' base has passed it.
             if idle_until == until || self.next_export() < idle_until {
                 self.export_arrivals(&mut export);

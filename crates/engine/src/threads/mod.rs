@@ -21,6 +21,7 @@ use fabric_model::units::Time;
 use crate::barrier_report::BarrierReport;
 use crate::error::Error;
 use crate::executor::{Executor, count_with_noun};
+use crate::horizon::Horizon;
 use crate::initial_state::{InitialState, MigratingNode, Snapshot};
 use crate::scheduler::Scheduler;
 use crate::spare_cores::{BorrowedCores, SpareCores};
@@ -31,6 +32,12 @@ use tuner::{CpuUsage, Sample, ThreadTuner};
 /// times as long as that took, or as [`LEAST_RESIZE_TIME`].
 const RUNS_PER_RESIZE: u32 = 100;
 const LEAST_RESIZE_TIME: Duration = Duration::from_millis(1);
+
+/// A long epoch gets a barrier after this much wall time, divided by the threads that the run may use.
+/// A run can then be stopped soon, its records take little memory, and barriers take little of its time.
+const THREAD_TIME_BETWEEN_BARRIERS: Duration = Duration::from_millis(500);
+/// A run with a script is a test of what must not depend on the placement, so it has many such barriers.
+const THREAD_TIME_BETWEEN_SCRIPTED_BARRIERS: Duration = Duration::from_micros(300);
 
 /// The [`Executor`] on the caller's thread.
 struct ThreadExecutor<'a> {
@@ -126,6 +133,11 @@ impl ThreadExecutor<'_> {
         }
     }
 
+    fn are_partitions_stale(&self) -> bool {
+        self.partitions.threads > 1
+            && self.time_since_resize > self.resize_time.max(LEAST_RESIZE_TIME) * RUNS_PER_RESIZE
+    }
+
     /// Asks every scheduler for a `report`, and merges those.
     fn gather(
         &mut self,
@@ -155,21 +167,30 @@ impl ThreadExecutor<'_> {
 }
 
 impl Executor for ThreadExecutor<'_> {
-    fn advance(&mut self, _: Time, until: Time) -> Result<BarrierReport, Error> {
+    fn advance(&mut self, from: Time, until: Time) -> Result<BarrierReport, Error> {
+        self.advance_to(from, &mut Horizon::at(until))
+    }
+
+    fn advance_to(&mut self, from: Time, horizon: &mut Horizon) -> Result<BarrierReport, Error> {
         self.grow();
-        let asked_for = self.next_active.take();
-        if let Some(active) = self.script.next().copied().or(asked_for)
+        let (scripted, asked_for) = (self.script.next().copied(), self.next_active.take());
+        if let Some(active) = scripted.or(asked_for)
             && active != self.partitions.threads
         {
             self.resize(active);
-        } else if self.partitions.threads > 1
-            && self.time_since_resize > self.resize_time.max(LEAST_RESIZE_TIME) * RUNS_PER_RESIZE
-        {
+        } else if self.are_partitions_stale() {
             self.resize(self.partitions.threads);
         }
         let (began, cpu_began) = (Instant::now(), ThreadTime::now());
-        let busy_time = self.partitions.run(until, &mut self.pool);
-        let report = self.gather(|scheduler| scheduler.report(until));
+        // The first barrier comes early, because nothing is measured before it.
+        if self.transmissions.is_some() {
+            let time = scripted
+                .map_or(THREAD_TIME_BETWEEN_BARRIERS, |_| THREAD_TIME_BETWEEN_SCRIPTED_BARRIERS);
+            // The tuner's trials of fewer threads must not take longer than that.
+            horizon.recede_until(began + time / self.threads as u32);
+        }
+        let busy_time = self.partitions.run(horizon, &mut self.pool);
+        let report = self.gather(|scheduler| scheduler.report(horizon.time()));
         // This thread sleeps whenever it waits long for another, so its share of a core stands for all.
         let min_cpu_time = cpu_began.elapsed();
         let cpu_time = min_cpu_time * self.partitions.threads as u32;
@@ -179,8 +200,13 @@ impl Executor for ThreadExecutor<'_> {
             let transmissions = sent.saturating_sub(before);
             let wall = began.elapsed();
             self.time_since_resize += wall;
-            let epoch = Sample { epochs: 1, transmissions, wall, usage };
-            self.next_active = self.tuner.observe(epoch, self.resize_time);
+            // The tuner tells the load by the work in an equal simulated time.
+            let epoch =
+                Sample { epochs: horizon.intervals_since(from), transmissions, wall, usage };
+            // The first partitions knew nothing of the traffic, so they are no reason to try fewer threads.
+            if !(self.resize_time.is_zero() && self.are_partitions_stale() && self.tuner.fits()) {
+                self.next_active = self.tuner.observe(epoch, self.resize_time);
+            }
         }
         Ok(report)
     }

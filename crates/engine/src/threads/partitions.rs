@@ -16,6 +16,7 @@ use fabric_model::units::Time;
 
 use super::channels::{Channels, Position};
 use super::core_claim;
+use crate::horizon::Horizon;
 use crate::initial_state::InitialState;
 use crate::lookahead::{CORE_LP, HOST_LP, LEAF_LP, SPINE_LP};
 use crate::partitioning::Partitioning;
@@ -91,17 +92,20 @@ impl<'a> Partitions<'a> {
         Self { partitions, threads, channels, slowest, turns, are_hosts_local, do_shares_fit }
     }
 
-    /// Runs all nodes up to the barrier at `until`, and delivers all that they have sent. Returns the
+    /// Runs all nodes up to the barrier at the `horizon`, and delivers all that they have sent. Returns the
     /// wall time for which all threads together were simulating rather than waiting.
-    pub fn run(&mut self, until: Time, pool: &mut Pool) -> Duration {
+    pub fn run(&mut self, horizon: &mut Horizon, pool: &mut Pool) -> Duration {
         if let [only] = &self.partitions[..] {
             let began = Instant::now();
             core_claim::refresh(began);
-            lock(only).scheduler.run(until, |_, _| unreachable!("there is no other partition"));
+            lock(only)
+                .scheduler
+                .run_to(horizon, |_, _| unreachable!("there is no other partition"));
             return began.elapsed();
         }
         let mut tasks = Vec::new();
         for turn in [Turn::HostsAndSpines, Turn::LeavesAndCores].into_iter().cycle() {
+            let until = horizon.ahead_of(self.slowest.next_event);
             let is_over = self.slowest.next_event >= until;
             let has_work = |&number: &usize| {
                 self.channels.has_mail(number) || (self.turns[number][turn as usize] && !is_over)

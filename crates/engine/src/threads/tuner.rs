@@ -126,6 +126,11 @@ impl ThreadTuner {
         self.max_threads
     }
 
+    /// Returns whether the threads in use are within the limit.
+    pub fn fits(&self) -> bool {
+        self.threads <= self.max_threads
+    }
+
     /// Raises the limit by `extra` threads. A run that was using nearly all its threads should take
     /// the new ones at once, so for such a run this returns the new number of threads.
     pub fn allow_more(&mut self, extra: usize) -> Option<usize> {

@@ -133,7 +133,8 @@ fn an_impossible_checkpoint_is_ignored_though_its_hashes_are_right() {
         let (log, nodes) =
             (Vec::from_iter(log.into_iter().map(&mut put)), vec![put(&bytes((nodes, &recorder)))]);
         let from = if until == at(300) { at(200) } else { Time::ZERO };
-        let barrier = (from, until, ProgressCounters::default(), Time::ZERO, 0_u64, None::<()>);
+        let barrier =
+            (from, until, false, ProgressCounters::default(), Time::ZERO, 0_u64, None::<()>);
         let manifest = put(&bytes(("key", barrier, std::time::Duration::MAX, log, nodes)));
         store.publish(&[manifest], &blobs).unwrap();
 

@@ -77,6 +77,35 @@ fn a_run_whose_hosts_can_send_many_packets_stops_within_an_epoch_and_goes_on_to_
 }
 
 #[test]
+fn barriers_that_follow_the_wall_time_change_neither_the_result_nor_the_reports_of_progress() {
+    let (setup, plain) = (incast_beside_idle_hosts("100Tbps"), incast_beside_idle_hosts("100Gbps"));
+    let whole = setup.deliver();
+    for script in [vec![1], vec![3], vec![1, 4, 2]] {
+        let run = setup.run_on(&Placement::ScriptedThreadCounts(script));
+        assert_eq!(run.summary().digest, whole.summary().digest);
+        assert_eq!(run.messages(), whole.messages());
+    }
+    assert_eq!(whole.messages(), plain.deliver().messages());
+    assert_eq!(setup.progress().len(), plain.progress().len());
+}
+
+#[test]
+fn a_run_is_refused_for_its_bound_at_the_end_of_an_epoch_however_many_barriers_that_has() {
+    let rate = |host| if host < 257 { "100Gbps" } else { "100Tbps" };
+    let links = Vec::from_iter((0..287).map(|host| format!("{host} 287 {} 1us", rate(host))));
+    let setup = Setup::graph(287, 1, &links)
+        .set("switch.buffer", "28MB")
+        .set("switch.headroom", "80kB")
+        .set("watchdog.bound", "57us")
+        .flows((1..257).map(|src| flow(src, 0, 2_000_000)));
+    let [whole, cut] = [Placement::Threads(1), Placement::ScriptedThreadCounts(vec![1, 2])]
+        .map(|placement| setup.run_on(&placement).summary().clone());
+    assert_eq!(whole.reason.as_deref(), Some("bound_too_tight"));
+    assert_eq!(whole.simulated_time_ns % 100_000, 0);
+    assert_eq!(cut.digest, whole.digest);
+}
+
+#[test]
 fn a_run_that_is_stopped_as_it_resumes_does_not_read_all_of_a_long_log_and_keeps_its_checkpoint() {
     let load = "hosts = 'all', bytes = '1kB', load = 0.5, duration = '8ms'";
     let setup = Setup::star(4).load("background", load);
