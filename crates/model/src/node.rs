@@ -164,7 +164,7 @@ impl Node {
     pub fn next_timer(&self) -> Time {
         match &self.device {
             AnyDevice::Host(host) => host.next_timer(),
-            AnyDevice::Switch(switch) => switch.next_timer(),
+            AnyDevice::Switch(switch) => switch.next_event(),
             AnyDevice::Idle => Time::NEVER,
         }
     }

@@ -59,7 +59,11 @@ impl Node {
         }
         cursor.end_rank = InboxEntry::first_rank_at(until, base);
         cursor.until = until;
-        let next_timer = self.run(cursor, cx);
+        let mut next_timer = self.run(cursor, cx);
+        if let AnyDevice::Switch(switch) = &mut self.device {
+            switch.end_window(until, cx);
+            next_timer = switch.next_event();
+        }
         let left = cursor.entries.len();
         // The entries are empty, and forgetting them saves checking that.
         inbox.drain(..inbox.len() - left).for_each(std::mem::forget);
@@ -131,6 +135,11 @@ fn run_switch(
     cursor: &mut Cursor<'_>,
     cx: &mut Context<'_>,
 ) -> Time {
+    if filter.is_none() {
+        let count = cursor.entries.partition_point(|it| it.rank(cursor.base) < cursor.end_rank);
+        let due = cursor.entries.split_off_mut(..count).unwrap_or_default();
+        switch.receive_all(due, cursor.base, cx);
+    }
     run(switch, filter, cursor, cx)
 }
 

@@ -8,6 +8,7 @@
 mod buffer;
 mod cycles;
 pub(crate) mod harness;
+mod laziness;
 mod link_credits;
 mod links;
 mod path_selection;
@@ -34,6 +35,7 @@ mod default_hardware {
     mod cycles;
     #[allow(dead_code)]
     mod harness;
+    mod laziness;
     mod link_credits;
     mod links;
     mod path_selection;

@@ -160,6 +160,11 @@ impl Port {
         self.has_control_frames || !self.backlog.without(self.blocked).is_empty()
     }
 
+    /// Whether a PFC frame, a control frame or an urgent packet is waiting to be sent.
+    pub fn has_control_frames(&self) -> bool {
+        self.has_control_frames
+    }
+
     /// Whether a packet of `priority` may not be sent now, even if the port is idle.
     pub fn is_blocked(&self, priority: Priority) -> bool {
         self.blocked.contains(priority)
@@ -210,9 +215,17 @@ impl Port {
         (!std::mem::replace(&mut self.is_wake_set, true)).then_some(self.free_at)
     }
 
+    /// Sets the port's wake if it has a packet that it may send, and otherwise clears it. Returns
+    /// [`Self::wake_time`]. Which it will be is unpredictable, so this does not branch.
+    #[inline(always)]
+    pub fn set_wake_for_packets(&mut self) -> Time {
+        self.is_wake_set = !self.backlog.without(self.blocked).is_empty();
+        self.wake_time()
+    }
+
     /// When the device's timer for this port's next frame is due, or never if there is none.
     pub fn wake_time(&self) -> Time {
-        if self.is_wake_set { self.free_at } else { Time::NEVER }
+        std::hint::select_unpredictable(self.is_wake_set, self.free_at, Time::NEVER)
     }
 
     /// Notes that the device's timer for this port has fired.

@@ -12,6 +12,7 @@
 
 mod invariants;
 mod lending;
+mod peaks;
 mod shared_headroom;
 mod watermarks;
 
@@ -19,14 +20,14 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::port_priority_table::{PgId, PortPriority};
-use super::tracked_table::TrackedTable;
+use super::port_priority_table::{PgId, PortPriority, PortPriorityTable};
+use super::tracked_table::{Tracked, TrackedTable};
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority};
 use crate::settings::{SwitchSettings, XonOffsetCounts};
-use crate::units::Bytes;
+use crate::units::{Bytes, Time};
+use peaks::Candidates;
 use shared_headroom::HeadroomPool;
-use watermarks::Watermarks;
 
 /// Counts how the packet memory of one switch is used. The packets themselves are in the queues.
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -36,7 +37,10 @@ pub(super) struct SharedBuffer {
     held: Bytes,
     peak: Bytes,
     pgs: TrackedTable<IngressPg>,
-    watermarks: Watermarks,
+    /// The most that each PG has had in its headroom.
+    headroom_peaks: PortPriorityTable<Bytes>,
+    /// For each port: its alpha. It is read only if that depends on the rate.
+    alphas: Vec<f64>,
     /// For each port: the most that one of its PGs may take from a shared headroom pool.
     headroom_limits: Vec<Bytes>,
     /// For each PG that is served by link credits: the watchdog's own memory, which the PG may fill
@@ -47,6 +51,8 @@ pub(super) struct SharedBuffer {
     /// The bytes that are beyond the limits of their queues, but that
     /// [`Self::reclassify_over_limit`] has stopped counting as such in their PGs.
     reclassified_bytes: Bytes,
+    #[serde(skip)]
+    candidates: Candidates,
 }
 
 /// The counters of one slice of the buffer.
@@ -85,11 +91,50 @@ struct IngressPg {
     /// What the escape class held when routes last changed. See
     /// [`SharedBuffer::exempt_escape_bytes`].
     escape_exempt_bytes: Bytes,
-    alpha: f64,
+    /// The most that this PG has had in the shared pool.
+    pool_peak: Bytes,
     /// The index of the slice that this PG's port uses.
     slice: u8,
     /// Whether the headroom comes from the slice's headroom pool.
     shares_headroom: bool,
+    /// The number of the last candidate for a peak that this PG has had. See `peaks.rs`.
+    #[serde(skip)]
+    candidate: u8,
+    is_listed: bool,
+}
+
+impl Tracked for IngressPg {
+    fn is_listed(&mut self) -> &mut bool {
+        &mut self.is_listed
+    }
+}
+
+/// The XOFF threshold of one port's PGs.
+#[derive(Clone, Copy)]
+enum Threshold {
+    Static(Bytes),
+    /// So many times the free pool.
+    Alpha(f64),
+}
+
+impl Threshold {
+    /// Whether `bytes` are at most the threshold, when so much of the pool is `free`.
+    #[inline(always)]
+    fn allows(self, bytes: Bytes, free: Bytes) -> bool {
+        match self {
+            Self::Static(xoff) => bytes <= xoff,
+            Self::Alpha(alpha) => bytes.as_f64() <= free.as_f64() * alpha,
+        }
+    }
+}
+
+/// What became of a packet that was offered to the buffer while its counters may have been too high.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Admission {
+    Refused,
+    Admitted,
+    /// It was admitted, and may have set a peak. The caller must see to that.
+    AtPeak,
 }
 
 impl SharedBuffer {
@@ -106,7 +151,7 @@ impl SharedBuffer {
             }),
         }));
         let headroom_limits = fabric.headrooms(id);
-        let pgs = (0..).map(PortId).zip(fabric.topology.ports(id)).map(|(port, link)| {
+        let pgs = fabric.topology.port_ids(id).map(|port| {
             let slice = settings.slice_of(port);
             let shares_headroom = slices[slice].headroom_pool.is_some();
             IngressPg {
@@ -115,7 +160,6 @@ impl SharedBuffer {
                 } else {
                     headroom_limits[port.index()]
                 },
-                alpha: settings.alpha_at(link.cable.rate),
                 slice: slice as u8,
                 shares_headroom,
                 ..IngressPg::default()
@@ -123,7 +167,7 @@ impl SharedBuffer {
         });
         let mut pgs = TrackedTable::new(pgs.collect());
         for (port, (escape_xoff, headroom)) in (0..).map(PortId).zip(fabric.escape_buffers(id)) {
-            pgs[(port, Priority::ESCAPE)] = IngressPg {
+            *pgs.occupied((port, Priority::ESCAPE)) = IngressPg {
                 headroom_size: escape_xoff + headroom,
                 escape_xoff: escape_xoff.0.try_into().expect("it is the size of two frames"),
                 slice: settings.slice_of(port) as u8,
@@ -135,18 +179,33 @@ impl SharedBuffer {
             held: Bytes::ZERO,
             peak: Bytes::ZERO,
             pgs,
-            watermarks: Watermarks::new(headroom_limits.len()),
+            headroom_peaks: PortPriorityTable::new(vec![Bytes::ZERO; headroom_limits.len()]),
+            alphas: fabric
+                .topology
+                .ports(id)
+                .iter()
+                .map(|it| settings.alpha_at(it.cable.rate))
+                .collect(),
             headroom_limits,
             watchdog_memory: BTreeMap::new(),
             expedited: BTreeMap::new(),
             reclassified_bytes: Bytes::ZERO,
+            candidates: Candidates::default(),
         }
     }
 
-    pub fn prefetch(&self, priority: Priority) {
-        crate::prefetch(&self.slices[..]);
-        self.pgs.prefetch(priority);
-        self.watermarks.prefetch(priority);
+    #[inline(always)]
+    pub fn prefetch_pg(&self, ingress: PgId) {
+        crate::prefetch(&self.pgs[ingress]);
+    }
+
+    #[inline(always)]
+    fn threshold(&self, port: PortId, settings: &SwitchSettings) -> Threshold {
+        match settings.xoff {
+            Some(xoff) => Threshold::Static(xoff),
+            None if settings.alpha_scales_with_rate => Threshold::Alpha(self.alphas[port.index()]),
+            None => Threshold::Alpha(settings.alpha),
+        }
     }
 
     pub fn held(&self) -> Bytes {
@@ -157,18 +216,47 @@ impl SharedBuffer {
         self.peak
     }
 
-    /// Charges a lossless packet to its PG, and returns false if there is no room for it.
+    /// Charges a packet to a PG that uses no headroom, if that leaves the PG below its XOFF threshold.
+    /// What passes with counters that are too high would pass with exact ones.
+    #[inline(always)]
+    pub fn admit_below_threshold(
+        &mut self,
+        ingress: PgId,
+        size: Bytes,
+        settings: &SwitchSettings,
+    ) -> Admission {
+        let threshold = self.threshold(ingress.0, settings);
+        let pg = &mut self.pgs[ingress];
+        let free = &mut self.slices[usize::from(pg.slice)].free;
+        let wanted = (pg.shared_bytes + size).saturating_sub(settings.reserve);
+        let more = wanted - pg.in_pool(settings);
+        if more > *free || !threshold.allows(wanted + Bytes(1), *free - more) {
+            return Admission::Refused;
+        }
+        pg.shared_bytes += size;
+        *free -= more;
+        self.held += size;
+        if (self.held > self.peak) | (wanted > pg.pool_peak) {
+            Admission::AtPeak
+        } else {
+            Admission::Admitted
+        }
+    }
+
+    /// Charges a lossless packet to its PG, and returns false if there is no room for it. The counters
+    /// must be exact.
     #[inline(always)]
     pub fn admit(&mut self, ingress: PgId, size: Bytes, settings: &SwitchSettings) -> bool {
+        let threshold = self.threshold(ingress.0, settings);
         let pg = &mut self.pgs[ingress];
         let free = &mut self.slices[usize::from(pg.slice)].free;
         let in_pool = pg.in_pool(settings);
         let wanted = (pg.shared_bytes + size).saturating_sub(settings.reserve);
-        let fits = pg.is_within_threshold(wanted, *free, settings) && wanted - in_pool <= *free;
+        let fits = threshold.allows(wanted, *free) && wanted - in_pool <= *free;
         if fits && ingress.1 != Priority::ESCAPE {
             pg.shared_bytes += size;
             *free -= wanted - in_pool;
-            self.watermarks.observe_shared(ingress, wanted);
+            pg.pool_peak = pg.pool_peak.max(wanted);
         } else if self.find_headroom(ingress, size) {
             self.pgs.occupied(ingress).headroom_bytes += size;
             self.observe_headroom(ingress);
@@ -219,43 +307,63 @@ impl SharedBuffer {
     /// Frees the memory of a lossless packet. Headroom is freed first, as it must be empty before
     /// an XON.
     #[inline(always)]
-    pub fn release(&mut self, ingress: PgId, size: Bytes, settings: &SwitchSettings) {
+    pub fn release(
+        &mut self,
+        ingress: PgId,
+        size: Bytes,
+        left_at: Time,
+        settings: &SwitchSettings,
+    ) {
         let pg = self.pgs.occupied(ingress);
-        let in_pool = pg.in_pool(settings);
-        let from_headroom = pg.headroom_bytes.min(size);
-        pg.headroom_bytes -= from_headroom;
-        pg.escape_exempt_bytes = pg.escape_exempt_bytes.min(pg.headroom_bytes);
+        if self.candidates.come_after(left_at) {
+            self.candidates.correct_held(left_at, size);
+            self.candidates.correct_pg(ingress, pg.candidate, left_at, size);
+        }
+        self.held -= size;
+        let (in_pool, from_headroom) = (pg.in_pool(settings), pg.headroom_bytes.min(size));
         pg.shared_bytes -= size - from_headroom;
         self.slices[usize::from(pg.slice)].free += in_pool - pg.in_pool(settings);
-        self.held -= size;
+        if from_headroom > Bytes::ZERO {
+            pg.headroom_bytes -= from_headroom;
+            pg.escape_exempt_bytes = pg.escape_exempt_bytes.min(pg.headroom_bytes);
+        }
         if pg.shares_headroom {
             self.return_shared_headroom(ingress);
         }
     }
 
-    /// Charges a lossy packet to the shared pool of its `egress` port's slice, and returns false if
-    /// its egress queue, which already holds `queued`, is at its dynamic threshold.
-    #[inline]
+    /// Charges a lossy packet to the shared pool of its `egress` port's slice, unless its egress queue,
+    /// which already holds `queued`, is at its dynamic threshold.
+    #[inline(always)]
     pub fn admit_lossy(
         &mut self,
         egress: PortId,
         queued: Bytes,
         size: Bytes,
         settings: &SwitchSettings,
-    ) -> bool {
+    ) -> Admission {
         let Slice { free, lossy, .. } = &mut self.slices[settings.slice_of(egress)];
-        let fits = size <= *free && queued + size <= free.scaled(settings.lossy_alpha);
-        if fits {
-            *free -= size;
-            *lossy += size;
-            self.hold(size);
+        if size > *free || queued + size > free.scaled(settings.lossy_alpha) {
+            return Admission::Refused;
         }
-        fits
+        *free -= size;
+        *lossy += size;
+        self.held += size;
+        if self.held > self.peak { Admission::AtPeak } else { Admission::Admitted }
     }
 
     /// Frees the memory of a lossy packet that was queued at `egress`.
     #[inline]
-    pub fn release_lossy(&mut self, egress: PortId, size: Bytes, settings: &SwitchSettings) {
+    pub fn release_lossy(
+        &mut self,
+        egress: PortId,
+        size: Bytes,
+        left_at: Time,
+        settings: &SwitchSettings,
+    ) {
+        if self.candidates.come_after(left_at) {
+            self.candidates.correct_held(left_at, size);
+        }
         let slice = &mut self.slices[settings.slice_of(egress)];
         slice.free += size;
         slice.lossy -= size;
@@ -317,14 +425,16 @@ impl SharedBuffer {
         let in_pool = pg.in_pool(settings);
         pg.uses_headroom()
             || (in_pool > Bytes::ZERO
-                && !pg.is_within_threshold(in_pool + Bytes(1), self.free_for(pg), settings))
+                && !self
+                    .threshold(ingress.0, settings)
+                    .allows(in_pool + Bytes(1), self.free_for(pg)))
     }
 
     /// Whether a PG has drained to its XON threshold. Its headroom must be empty too, because the
     /// next XOFF may need all of it.
     pub fn may_resume(&self, ingress: PgId, settings: &SwitchSettings) -> bool {
         let pg = &self.pgs[ingress];
-        pg.may_resume(self.free_for(pg), settings)
+        pg.may_resume(self.threshold(ingress.0, settings), self.free_for(pg), settings)
     }
 
     /// What is unused of the shared pool that `pg` draws on.
@@ -346,19 +456,9 @@ impl IngressPg {
         self.shared_bytes.saturating_sub(settings.reserve)
     }
 
-    /// Whether `bytes` are at most the XOFF threshold. That is the static one if there is one, and
-    /// otherwise alpha times the `free` pool.
-    #[inline(always)]
-    fn is_within_threshold(&self, bytes: Bytes, free: Bytes, settings: &SwitchSettings) -> bool {
-        match settings.xoff {
-            Some(xoff) => bytes <= xoff,
-            None => bytes.as_f64() <= free.as_f64() * self.alpha,
-        }
-    }
-
     /// Whether this PG is at its XON threshold when so much of the pool is `free`.
     #[inline(always)]
-    fn may_resume(&self, free: Bytes, settings: &SwitchSettings) -> bool {
+    fn may_resume(&self, threshold: Threshold, free: Bytes, settings: &SwitchSettings) -> bool {
         let in_pool = self.in_pool(settings);
         let has_drained = || {
             let free = match settings.xon_offset_counts {
@@ -366,7 +466,7 @@ impl IngressPg {
                 // The threshold is taken as it would be if the PG held `xon_offset` more.
                 XonOffsetCounts::Drained => free.saturating_sub(settings.xon_offset),
             };
-            self.is_within_threshold(in_pool + settings.xon_offset, free, settings)
+            threshold.allows(in_pool + settings.xon_offset, free)
         };
         !self.uses_headroom() && (in_pool == Bytes::ZERO || has_drained())
     }

@@ -8,22 +8,19 @@ use crate::ecn::PortEcn;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Kind, Packet};
+use crate::port::Port;
 use crate::random::IndexedRandom;
-use crate::telemetry::Hop;
+use crate::telemetry::{Hop, Telemetry};
 use crate::units::{Bytes, Rate};
 
-/// The ECN marker and the INT source of one egress port.
+/// The ECN markers and the INT sources of one switch. Each list has an entry for each port.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct EcnAndInt {
-    rate: Rate,
-    cold: Box<ColdState>,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-struct ColdState {
-    /// The thresholds for this port's rate, if the port marks.
-    ecn: Option<PortEcn>,
-    meter: Option<LoadMeter>,
+    rates: Vec<Rate>,
+    /// The thresholds for the port's rate, if the port marks.
+    thresholds: Vec<Option<PortEcn>>,
+    /// It is empty unless the scheme needs PINT.
+    meters: Vec<LoadMeter>,
     /// Each port has its own streams, and reads them at the count of the bytes that it has sent. So
     /// the order in which different ports send affects no draw.
     marking_draws: IndexedRandom,
@@ -31,51 +28,79 @@ struct ColdState {
 }
 
 impl EcnAndInt {
-    /// Returns those of a port of `switch` that has this `rate`, and whose link leads to `peer`.
-    pub fn new(switch: NodeId, rate: Rate, peer: NodeId, fabric: &Fabric) -> Self {
-        let is_skipped = fabric.needs.skips_last_hop_marks && fabric.topology.is_host(peer);
-        let ecn = fabric.ecn_at(switch, rate).filter(|_| !is_skipped);
-        let meter = fabric.needs.pint.map(LoadMeter::new);
+    pub fn new(fabric: &Fabric, id: NodeId) -> Self {
+        let ports = fabric.topology.ports(id);
+        let thresholds = ports.iter().map(|port| {
+            let is_skipped =
+                fabric.needs.skips_last_hop_marks && fabric.topology.is_host(port.peer);
+            fabric.ecn_at(id, port.cable.rate).filter(|_| !is_skipped)
+        });
         let [marking_draws, rounding_draws] =
-            ["marks", "pint"].map(|it| IndexedRandom::new(fabric.seed, it, switch.0.into()));
-        let cold = ColdState { ecn, meter, marking_draws, rounding_draws };
-        Self { rate, cold: Box::new(cold) }
+            ["marks", "pint"].map(|it| IndexedRandom::new(fabric.seed, it, id.0.into()));
+        Self {
+            rates: ports.iter().map(|port| port.cable.rate).collect(),
+            thresholds: thresholds.collect(),
+            meters: ports.iter().filter_map(|_| fabric.needs.pint.map(LoadMeter::new)).collect(),
+            marking_draws,
+            rounding_draws,
+        }
     }
 
-    /// Marks a packet as RED does, by the `depth` of the queue that it leaves behind. Marking on
-    /// arrival instead would add the packet's time in the queue to the control loop's delay. Returns
-    /// whether it marked the packet.
+    pub fn prefetch_rates(&self) {
+        crate::prefetch(&self.rates[..]);
+    }
+
+    /// Marks and stamps a `packet` that is about to leave by `port`, and leaves `depth` in its queue.
     #[inline(always)]
-    pub fn mark(&self, packet: &mut Packet, port: PortId, sent: Bytes, depth: Bytes) -> bool {
-        let Some(ecn) = &self.cold.ecn else { return false };
-        if depth <= ecn.kmin || packet.kind != Kind::Data {
-            return false;
+    pub fn write(
+        &mut self,
+        packet: &mut Packet,
+        (port, link): (PortId, &mut Port),
+        depth: Bytes,
+        cx: &Context<'_>,
+    ) {
+        if depth > cx.fabric.ecn.lowest_kmin
+            && packet.kind == Kind::Data
+            && self.marks(port, link.sent_bytes(), depth)
+        {
+            packet.is_marked = true;
+            link.count_marked(packet.priority);
         }
+        if cx.fabric.needs.telemetry
+            && packet.kind == Kind::Data
+            && let Some(telemetry) = packet.telemetry.as_mut().filter(|it| !it.is_full())
+        {
+            self.stamp(telemetry, port, link.sent_bytes(), depth, cx);
+        }
+    }
+
+    /// Decides on a mark as RED does, by the `depth` of the queue that a packet leaves behind. Marking on
+    /// arrival instead would add the packet's time in the queue to the control loop's delay.
+    #[inline(always)]
+    fn marks(&self, port: PortId, sent: Bytes, depth: Bytes) -> bool {
+        let Some(ecn) = self.thresholds[port.index()].filter(|it| depth > it.kmin) else {
+            return false;
+        };
         let ramp = (ecn.kmax - ecn.kmin).as_f64();
         let excess = (depth - ecn.kmin).as_f64();
-        let draw = || self.cold.marking_draws.unit(port.0.into(), sent.0);
-        let marks = excess > ramp || draw() * ramp < ecn.pmax * excess;
-        packet.is_marked |= marks;
-        marks
+        excess > ramp || self.marking_draws.unit(port.0.into(), sent.0) * ramp < ecn.pmax * excess
     }
 
     /// Adds this hop to a packet's INT header: the bytes that `port` has `sent` so far, and the
     /// `depth` of the packet's queue.
     #[inline(always)]
-    pub fn stamp(
+    fn stamp(
         &mut self,
-        packet: &mut Packet,
+        telemetry: &mut Telemetry,
         port: PortId,
         sent: Bytes,
         depth: Bytes,
         cx: &Context<'_>,
     ) {
-        let Some(telemetry) = packet.telemetry.as_mut().filter(|it| !it.is_full()) else { return };
-        if cx.fabric.needs.pint.is_some()
-            && let Some(meter) = &mut self.cold.meter
-        {
-            let hop = Hop { at: cx.now, sent, queued: depth, rate: self.rate };
-            let draw = self.cold.rounding_draws.unit(port.0.into(), sent.0);
+        let rate = self.rates[port.index()];
+        if let Some(meter) = self.meters.get_mut(port.index()) {
+            let hop = Hop { at: cx.now, sent, queued: depth, rate };
+            let draw = self.rounding_draws.unit(port.0.into(), sent.0);
             return meter.stamp(telemetry, &hop, cx.fabric.base_rtt, draw);
         }
         let units = &cx.fabric.settings.telemetry;
@@ -85,7 +110,7 @@ impl EcnAndInt {
             at: cx.now,
             sent: sent.rounded_down(units.sent_unit),
             queued: depth.rounded_down(units.queue_unit),
-            rate: self.rate,
+            rate,
         });
     }
 }

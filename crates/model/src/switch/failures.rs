@@ -4,6 +4,7 @@
 use smallvec::SmallVec;
 
 use super::Switch;
+use super::pause_release::unexpedite;
 use super::port_grades::EgressState;
 use super::port_priority_table::QueueId;
 use super::queues::QueuedPacket;
@@ -52,6 +53,7 @@ impl Switch {
 
     /// Handles a control frame: first the port does its part, and then the switch does the rest.
     pub(super) fn receive_control(&mut self, port: PortId, control: Control, cx: &mut Context<'_>) {
+        self.catch_up_all(cx.now, cx);
         let link = &mut self.ports[port.index()];
         if !link.is_arrival_intact(cx.now) {
             return;
@@ -171,29 +173,34 @@ impl Switch {
     pub(super) fn discard(
         &mut self,
         port: PortId,
-        QueuedPacket { packet, ingress, charged_to, size, .. }: QueuedPacket,
+        queued: QueuedPacket,
         cause: DropCause,
         cx: &mut Context<'_>,
     ) {
-        cx.record_drop(port, &packet, cause);
-        self.release((ingress, charged_to), port, size, cx);
+        cx.record_drop(port, &queued.packet, cause);
+        let size = queued.size(cx.fabric.switch_settings(cx.node));
+        self.release((queued.ingress, queued.charged_to), port, size, cx);
     }
 
     /// Takes all packets out of a queue. They stay charged to their PGs, but no longer as over the
     /// queue's limit.
     pub(super) fn take_all(&mut self, queue: QueueId, cx: &mut Context<'_>) -> Vec<QueuedPacket> {
         let (port, priority) = queue;
-        self.ports[port.index()].backlog.remove(priority);
-        while let Some((ingress, size)) = self.queues.move_within_limit(queue, Bytes::MAX_INPUT) {
-            self.buffer.move_within_limit(
-                (ingress, priority),
-                size,
-                cx.fabric.switch_settings(cx.node),
-            );
+        let (link, settings) = (&mut self.ports[port.index()], cx.fabric.switch_settings(cx.node));
+        link.backlog.remove(priority);
+        while let Some((ingress, size)) =
+            self.queues.move_within_limit(queue, Bytes::MAX_INPUT, settings)
+        {
+            self.buffer.move_within_limit((ingress, priority), size, settings);
         }
         let mut all = Vec::new();
         while self.queues.bytes(queue) > Bytes::ZERO {
-            all.push(self.pop(queue, cx));
+            let queued = self.queues.pop(queue, settings).queued;
+            if queued.is_expedited {
+                let pg = (queued.ingress, queued.charged_to);
+                unexpedite(link, &mut self.buffer, pg, (priority, queued.packet.frame()), cx);
+            }
+            all.push(queued);
         }
         all
     }

@@ -9,6 +9,7 @@ use crate::fabric::Fabric;
 use crate::ids::{NodeId, Priority, PrioritySet};
 use crate::invariants::{CheckDepth, Checked, invariant};
 use crate::packet::Kind;
+use crate::port::Port;
 use crate::units::Bytes;
 
 /// What all the egress queues of a switch hold.
@@ -39,7 +40,27 @@ impl Switch {
             self.queues.include_idle_in_next_check();
             self.buffer.include_idle_in_next_check();
         }
-        self.check_counters(fabric, id)
+        self.check_counters(fabric, id)?;
+        if depth == CheckDepth::Full {
+            self.check_laziness()?;
+        }
+        Ok(())
+    }
+
+    /// Checks that the ports' wakes are timed if the order of their departures matters.
+    fn check_laziness(&self) -> Checked {
+        let pausing =
+            |link: &Port| PrioritySet::ALL.iter().filter(|&it| link.is_pausing(it)).count();
+        invariant!(
+            self.links().map(pausing).sum::<usize>() == self.pausing_pgs as usize,
+            "it is wrong about how many of its PGs are pausing"
+        );
+        invariant!(
+            self.schedule.is_timed()
+                || (self.pausing_pgs == 0 && !self.links().any(Port::has_control_frames)),
+            "its ports are lazy, although the order of their departures matters"
+        );
+        Ok(())
     }
 
     #[inline(never)]
@@ -65,15 +86,14 @@ impl Switch {
         );
         invariant!(self.path_log.iter().all(|log| log.fits(ports)), "its path log does not fit");
         self.buffer.check_structure(fabric, id)?;
-        self.queues.check_lists(ports)?;
+        self.queues.check_lists(ports, fabric.switch_settings(id))?;
         invariant!(
-            self.wakes.is_consistent()
+            self.schedule.is_consistent(&self.ports)
                 && self.pfc_timers.is_consistent()
                 && self.changes.is_consistent(),
             "its timers are out of order"
         );
-        let timed_ports = self.wakes.iter().chain(self.pfc_timers.iter().map(|timer| timer.port));
-        for port in timed_ports {
+        for port in self.pfc_timers.iter().map(|timer| timer.port) {
             invariant!(port.index() < ports, "it has a timer for a port that does not exist");
         }
         Ok(())
@@ -88,16 +108,14 @@ impl Switch {
         for queue in cell_ids() {
             let mut expedited_on_wire = Bytes::ZERO;
             for queued in self.queues.iter(queue) {
+                let size = queued.size(fabric.switch_settings(id));
                 if queued.is_expedited {
                     expedited_on_wire += queued.packet.frame() + fabric.settings.packet.gap;
                 } else if lossless_classes(fabric).contains(queued.charged_to) {
-                    *unexpedited.entry((queued.ingress, queued.charged_to)).or_default() +=
-                        queued.size;
+                    *unexpedited.entry((queued.ingress, queued.charged_to)).or_default() += size;
                 }
                 invariant!(
-                    queued.size == fabric.switch_settings(id).in_cells(queued.packet.frame())
-                        && queued.packet.priority == queue.1
-                        && queued.ingress.index() < self.ports.len(),
+                    queued.packet.priority == queue.1 && queued.ingress.index() < self.ports.len(),
                     "the queue of {} holds a packet that is wrongly labelled",
                     named(queue)
                 );
@@ -107,8 +125,7 @@ impl Switch {
                     named(queue)
                 );
                 if lossless_classes(fabric).contains(queued.charged_to) {
-                    *by_ingress.entry((queued.ingress, queued.charged_to)).or_default() +=
-                        queued.size;
+                    *by_ingress.entry((queued.ingress, queued.charged_to)).or_default() += size;
                 }
             }
             invariant!(

@@ -21,8 +21,8 @@ pub(super) struct LoadBalancer {
     /// flowlets.
     flowlets: Vec<Flowlet>,
     random: Random,
-    /// This covers no ports unless routing is adaptive.
-    grades: Box<PortGrades>,
+    /// Present if routing is adaptive.
+    grades: Option<Box<PortGrades>>,
 }
 
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -43,14 +43,36 @@ impl LoadBalancer {
             hash_seed,
             flowlets: vec![Flowlet::default(); entries],
             random: Random::new(fabric.seed, "balancer", id.0.into()),
-            grades: Box::new(PortGrades::new(graded_ports)),
+            grades: graded_ports.map(|ports| Box::new(PortGrades::new(ports))),
         }
     }
 
     /// Whether the tables have the sizes that the settings and the topology call for.
     pub fn fits(&self, fabric: &Fabric, id: NodeId) -> bool {
         let (entries, graded_ports) = table_sizes(fabric, id);
-        self.flowlets.len() == entries && self.grades.port_count() == Some(graded_ports)
+        self.flowlets.len() == entries
+            && self.grades.as_ref().map(|it| it.port_count()) == graded_ports.map(Some)
+    }
+
+    /// Whether the next choice among several ports will read the state of all ports.
+    #[inline(always)]
+    pub fn is_reading_due(&self, now: Time) -> bool {
+        self.grades.as_ref().is_some_and(|it| it.is_stale(now))
+    }
+
+    /// Returns what [`Self::pick`] will, if that depends on nothing but `packet` and its `candidates`.
+    #[inline(always)]
+    pub fn foresee(
+        &self,
+        packet: &Packet,
+        candidates: &[PortId],
+        cx: &Context<'_>,
+    ) -> Option<PortId> {
+        match (candidates, cx.fabric.settings.routing.balance) {
+            ([only], _) => Some(*only),
+            (_, Balance::Ecmp) => Some(select(candidates, self.hash(packet, cx))),
+            _ => None,
+        }
     }
 
     /// Chooses the egress port for `packet` among `candidates`, which must not be empty. ECMP does
@@ -88,8 +110,9 @@ impl LoadBalancer {
         state: EgressState<'_>,
         cx: &Context<'_>,
     ) -> PortId {
-        self.grades.refresh(state, cx);
-        self.grades.draw_best(candidates, &mut self.random)
+        let grades = self.grades.as_mut().expect("routing is adaptive");
+        grades.refresh(state, cx);
+        grades.draw_best(candidates, &mut self.random)
     }
 
     /// Returns the port of the packet's flowlet. A new flowlet starts after a gap, and under
@@ -103,11 +126,10 @@ impl LoadBalancer {
         cx: &Context<'_>,
     ) -> PortId {
         let routing = &cx.fabric.settings.routing;
-        let is_adaptive = routing.balance.is_adaptive();
         // A reading is due whether or not a flowlet starts. Otherwise a port's load would be
         // averaged over all the time since the last one started.
-        if is_adaptive {
-            self.grades.refresh(state, cx);
+        if let Some(grades) = &mut self.grades {
+            grades.refresh(state, cx);
         }
         let entry = self.hash(packet, cx) as usize % self.flowlets.len();
         let flowlet = &mut self.flowlets[entry];
@@ -115,8 +137,10 @@ impl LoadBalancer {
             flowlet.draw = self.random.bits() as u32;
             flowlet.port = None;
         }
-        if is_adaptive && flowlet.port.is_none_or(|port| !state.is_usable(port)) {
-            flowlet.port = Some(self.grades.draw_best(candidates, &mut self.random));
+        if let Some(grades) = &mut self.grades
+            && flowlet.port.is_none_or(|port| !state.is_usable(port))
+        {
+            flowlet.port = Some(grades.draw_best(candidates, &mut self.random));
         }
         flowlet.expires = cx.now + routing.flowlet_gap;
         let chosen = flowlet.port.filter(|port| candidates.contains(port));
@@ -130,9 +154,9 @@ fn select(candidates: &[PortId], draw: u32) -> PortId {
 }
 
 /// Returns how many flowlet entries switch `id` needs, and how many of its ports need readings.
-fn table_sizes(fabric: &Fabric, id: NodeId) -> (usize, usize) {
+fn table_sizes(fabric: &Fabric, id: NodeId) -> (usize, Option<usize>) {
     let routing = &fabric.settings.routing;
     let entries = if routing.balance.has_flowlets() { routing.flowlet_entries } else { 0 };
-    let ports = if routing.balance.is_adaptive() { fabric.topology.ports(id).len() } else { 0 };
+    let ports = routing.balance.is_adaptive().then(|| fabric.topology.ports(id).len());
     (entries as usize, ports)
 }

@@ -219,7 +219,7 @@ impl Switch {
             if ahead >= limit {
                 break;
             }
-            ahead += queued.size;
+            ahead += queued.size(cx.fabric.switch_settings(cx.node));
             if is_logged(&queued.packet) {
                 log.note(&queued.packet, (queued.ingress, egress), cx.now, Bytes::ZERO, cx);
             }

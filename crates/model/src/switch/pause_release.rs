@@ -6,10 +6,12 @@
 //! credits, which `port/link_credit.rs` describes.
 
 use super::Switch;
-use super::port_priority_table::{PgId, PortPriority, QueueId};
+use super::buffer::SharedBuffer;
+use super::port_priority_table::{PgId, PortPriority};
 use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::ids::{PortId, Priority, PrioritySet};
+use crate::port::Port;
 use crate::settings::{arrivals_within, round_trip_of_pause};
 use crate::units::Bytes;
 
@@ -111,17 +113,16 @@ impl Switch {
         queues.sort_by_key(|&(egress, class)| {
             (class != Priority::ESCAPE, self.ports[egress.index()].is_blocked(class))
         });
+        let settings = cx.fabric.switch_settings(cx.node);
         for queue in queues {
             if excess(self) == Bytes::ZERO {
                 break;
             }
-            for (queued, was_over_limit) in self.queues.remove_oldest(queue, pg, excess(self)) {
+            for (queued, was_over_limit) in
+                self.queues.remove_oldest(queue, pg, excess(self), settings)
+            {
                 if was_over_limit {
-                    self.buffer.move_within_limit(
-                        pg,
-                        queued.size,
-                        cx.fabric.switch_settings(cx.node),
-                    );
+                    self.buffer.move_within_limit(pg, queued.size(settings), settings);
                 }
                 self.push_expedited(queue.0, queued, cx);
             }
@@ -142,16 +143,10 @@ impl Switch {
         let queue @ (_, priority) = (egress, queued.packet.priority);
         link.backlog.insert(priority);
         link.add_expedited(priority, queued.packet.frame() + cx.fabric.settings.packet.gap);
-        self.buffer.add_expedited((queued.ingress, queued.charged_to), queued.size);
-        self.queues.push_expedited(queue, queued);
-        self.queue_monitor.observe(queue, self.queues.bytes(queue), cx);
-    }
-
-    /// Stops counting a packet of `pg` as expedited, because it has left `queue`.
-    #[cold]
-    pub(super) fn unexpedite(&mut self, queue: QueueId, pg: PgId, size: Bytes, on_wire: Bytes) {
-        self.ports[queue.0.index()].remove_expedited(queue.1, on_wire);
-        self.buffer.remove_expedited(pg, size);
+        let size = queued.size(cx.fabric.switch_settings(cx.node));
+        self.buffer.add_expedited((queued.ingress, queued.charged_to), size);
+        self.queues.push_expedited(queue, queued, size);
+        self.queue_monitor.observe(queue, self.queues.open(queue).queue, cx);
     }
 
     /// Goes on serving a PG whose link credit has been returned, or was lost with its link.
@@ -168,4 +163,17 @@ impl Switch {
             }
         }
     }
+}
+
+/// Stops counting a packet of `pg` as expedited, because it has left the queue of a `priority` at `link`.
+#[cold]
+pub(super) fn unexpedite(
+    link: &mut Port,
+    buffer: &mut SharedBuffer,
+    pg: PgId,
+    (priority, frame): (Priority, Bytes),
+    cx: &Context<'_>,
+) {
+    link.remove_expedited(priority, cx.fabric.settings.packet.on_wire(frame));
+    buffer.remove_expedited(pg, cx.fabric.switch_settings(cx.node).in_cells(frame));
 }

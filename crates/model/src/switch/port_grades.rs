@@ -57,9 +57,14 @@ impl PortGrades {
         (self.bands.len() == self.sent.len()).then_some(self.bands.len())
     }
 
+    /// Whether the sampling period that includes `now` has no reading yet.
+    pub fn is_stale(&self, now: Time) -> bool {
+        self.expires <= now
+    }
+
     /// Takes a new reading, unless this sampling period already has one.
     pub fn refresh(&mut self, state: EgressState<'_>, cx: &Context<'_>) {
-        if cx.now < self.expires {
+        if !self.is_stale(cx.now) {
             return;
         }
         let routing = &cx.fabric.settings.routing;

@@ -4,16 +4,17 @@
 use serde::{Deserialize, Serialize};
 
 use super::port_priority_table::{PortPriority, PortPriorityTable, QueueId};
-use super::queues::Queues;
+use super::queues::{Queue, Queues};
 use crate::context::Context;
-use crate::ids::{PortId, Priority, PrioritySet};
+use crate::ids::{PortId, PrioritySet};
 use crate::record::{Event, PortTotals, PriorityTotals};
 use crate::units::{Bytes, Duration, Time};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct QueueMonitor {
     next_sample: Time,
-    peaks: PortPriorityTable<QueuePeaks>,
+    /// The greatest depth of each queue before its last sample.
+    earlier_peaks: PortPriorityTable<Bytes>,
     /// The queues that are at or above `records.queue_floor`, which the next sample covers.
     sampled: Vec<PortPriority>,
     /// When the present burst began at each port: the arrival of the first bit of the last packet that
@@ -22,28 +23,15 @@ pub(super) struct QueueMonitor {
     filled: Vec<Option<(Time, Duration)>>,
 }
 
-#[derive(Debug, Clone, Default, Serialize, Deserialize)]
-struct QueuePeaks {
-    /// The greatest depth since the last sample.
-    recent_peak: Bytes,
-    /// The greatest depth before the last sample.
-    earlier_peak: Bytes,
-    is_sampled: bool,
-}
-
 impl QueueMonitor {
     pub fn new(ports: usize) -> Self {
         Self {
             next_sample: Time::NEVER,
-            peaks: PortPriorityTable::new(vec![QueuePeaks::default(); ports]),
+            earlier_peaks: PortPriorityTable::new(vec![Bytes::ZERO; ports]),
             sampled: Vec::new(),
             busy_since: vec![Time::ZERO; ports],
             filled: vec![None; ports],
         }
-    }
-
-    pub fn prefetch(&self, priority: Priority) {
-        self.peaks.prefetch(priority);
     }
 
     pub fn prefetch_bursts(&self) {
@@ -54,17 +42,19 @@ impl QueueMonitor {
         self.next_sample
     }
 
-    /// Notes that a queue has grown to `depth`.
+    /// Notes that a `queue` has grown, and returns whether that may have set a timer.
     #[inline(always)]
-    pub fn observe(&mut self, queue: QueueId, depth: Bytes, cx: &Context<'_>) {
+    pub fn observe(&mut self, id: QueueId, queue: &mut Queue, cx: &Context<'_>) -> bool {
         let settings = &cx.fabric.settings.records;
-        let peaks = &mut self.peaks[queue];
-        peaks.recent_peak = peaks.recent_peak.max(depth);
-        if depth >= settings.queue_floor && !peaks.is_sampled {
-            peaks.is_sampled = true;
-            self.sampled.push(queue);
+        queue.recent_peak = queue.recent_peak.max(queue.bytes());
+        let begins = (queue.bytes() >= settings.queue_floor) & !queue.is_sampled;
+        if begins {
+            std::hint::cold_path();
+            queue.is_sampled = true;
+            self.sampled.push(id);
             self.next_sample = self.next_sample.min(cx.now.next_multiple(settings.queue_interval));
         }
+        begins
     }
 
     /// Notes a packet for `port`, whose `first_bit` arrived at this time.
@@ -82,15 +72,16 @@ impl QueueMonitor {
 
     /// Records the depth of every queue that is being sampled, and stops sampling those that have
     /// drained.
-    pub fn sample(&mut self, queues: &Queues, cx: &mut Context<'_>) {
+    pub fn sample(&mut self, queues: &mut Queues, cx: &mut Context<'_>) {
         let settings = &cx.fabric.settings.records;
-        self.sampled.retain(|&queue @ (port, priority)| {
-            let (peaks, bytes) = (&mut self.peaks[queue], queues.bytes(queue));
-            let peak = std::mem::replace(&mut peaks.recent_peak, bytes);
-            peaks.earlier_peak = peaks.earlier_peak.max(peak);
+        self.sampled.retain(|&id @ (port, priority)| {
+            let queue = queues.open(id).queue;
+            let bytes = queue.bytes();
+            let peak = std::mem::replace(&mut queue.recent_peak, bytes);
+            self.earlier_peaks[id] = self.earlier_peaks[id].max(peak);
             cx.record(Event::QueueSampled { port, priority, bytes, peak });
-            peaks.is_sampled = bytes >= settings.queue_floor && bytes > Bytes::ZERO;
-            peaks.is_sampled
+            queue.is_sampled = bytes >= settings.queue_floor && bytes > Bytes::ZERO;
+            queue.is_sampled
         });
         self.next_sample =
             if self.sampled.is_empty() { Time::NEVER } else { cx.now + settings.queue_interval };
@@ -98,10 +89,10 @@ impl QueueMonitor {
 
     /// Adds the peak depth of `port`'s queues, and when one reached its limit, to the port's
     /// totals.
-    pub fn complete(&self, port: PortId, totals: &mut PortTotals) {
+    pub fn complete(&self, port: PortId, queues: &Queues, totals: &mut PortTotals) {
         for priority in PrioritySet::ALL.iter() {
-            let peaks = &self.peaks[(port, priority)];
-            let peak = peaks.recent_peak.max(peaks.earlier_peak);
+            let id = (port, priority);
+            let peak = queues.get(id).recent_peak.max(self.earlier_peaks[id]);
             if peak > Bytes::ZERO {
                 PriorityTotals::find_or_add(&mut totals.by_priority, priority).peak_queue = peak;
                 totals.peak_queue = totals.peak_queue.max(peak);

@@ -1,68 +1,115 @@
-//! A switch's egress queues, which are linked lists in one array of slots.
-//!
-//! A large switch has over a thousand queues. A ring buffer for each would spread the packets over
-//! far more memory than the cache holds. So all queues share one array, and the slot that was freed
-//! last is used first.
+//! A switch's egress queues, which are linked lists in one array of `slots`.
 
+mod census;
 mod invariants;
+mod slots;
+
+use std::hint::select_unpredictable;
 
 use serde::{Deserialize, Serialize};
 
-use super::port_priority_table::{PgId, QueueId};
-use super::tracked_table::TrackedTable;
+use super::port_priority_table::{PgId, PortPriorityTable, QueueId};
+use super::tracked_table::{Tracked, TrackedTable};
 use crate::ids::{PortId, Priority};
-use crate::packet::Packet;
-use crate::prefetch;
+use crate::settings::SwitchSettings;
 use crate::units::Bytes;
-
-/// The end of a list.
-const NONE: u32 = u32::MAX;
+use census::Censuses;
+pub(super) use slots::QueuedPacket;
+use slots::{NONE, Slots};
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct Queues {
     queues: TrackedTable<Queue>,
-    slots: Vec<Slot>,
-    first_free: u32,
+    slots: Slots,
+    /// How much of each queue is beyond its limit.
+    over_limit_bytes: PortPriorityTable<Bytes>,
+    #[serde(skip)]
+    censuses: Censuses,
 }
 
-/// A packet in a queue.
-#[derive(Debug, Clone, Serialize, Deserialize)]
-pub(super) struct QueuedPacket {
-    pub packet: Box<Packet>,
-    pub ingress: PortId,
-    /// The priority that the packet came in on. It differs from the packet's own in the escape
-    /// class.
-    pub charged_to: Priority,
-    /// The memory that the packet takes, in whole cells.
-    pub size: Bytes,
-    /// Whether the watchdog has moved the packet to the front of its queue.
-    pub is_expedited: bool,
-}
-
+/// All that an ordinary packet needs of its queue, in half a cache line.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 #[repr(align(32))]
-struct Slot {
-    queued: Option<QueuedPacket>,
-    next: u32,
-}
-
-#[derive(Debug, Clone, Serialize, Deserialize)]
-#[repr(align(32))]
-struct Queue {
+pub(super) struct Queue {
     head: u32,
     tail: u32,
     bytes: Bytes,
     /// The packets from here to the tail are beyond the queue's limit.
     first_over_limit: u32,
-    over_limit_bytes: Bytes,
+    /// The greatest depth since the last sample. The `queue_monitor` keeps this and `is_sampled`.
+    pub recent_peak: Bytes,
+    pub is_sampled: bool,
+    /// Whether the packet at the head is in a `census`.
+    #[serde(skip)]
+    is_counted: bool,
+    is_listed: bool,
+}
+
+impl Queue {
+    pub fn bytes(&self) -> Bytes {
+        self.bytes
+    }
+}
+
+impl Tracked for Queue {
+    fn is_listed(&mut self) -> &mut bool {
+        &mut self.is_listed
+    }
+}
+
+/// A queue that has been looked up in order to add a packet.
+pub(super) struct OpenQueue<'a> {
+    pub queue: &'a mut Queue,
+    slots: &'a mut Slots,
+}
+
+impl OpenQueue<'_> {
+    /// Adds a packet of this `size` at the tail.
+    #[inline(always)]
+    pub fn push(&mut self, queued: QueuedPacket, size: Bytes) {
+        let (slot, queue) = (self.slots.fill(queued), &mut *self.queue);
+        // Whether the queue is empty is unpredictable. If it is, the new slot is written in vain.
+        let is_empty = queue.head == NONE;
+        let (before, next) = select_unpredictable(is_empty, (slot, NONE), (queue.tail, slot));
+        self.slots[before].next = next;
+        queue.head = select_unpredictable(is_empty, slot, queue.head);
+        queue.tail = slot;
+        queue.bytes += size;
+    }
+}
+
+/// A packet that has been taken from the head of its queue.
+pub(super) struct Popped {
+    pub queued: QueuedPacket,
+    pub size: Bytes,
+    /// What is left in the queue.
+    pub depth: Bytes,
+    /// Whether any of that counts as beyond the queue's limit.
+    pub is_over_limit: bool,
 }
 
 impl Queues {
     pub fn new(ports: usize) -> Self {
-        let (bytes, over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
-        let empty =
-            Queue { head: NONE, tail: NONE, bytes, first_over_limit: NONE, over_limit_bytes };
-        Self { queues: TrackedTable::new(vec![empty; ports]), slots: Vec::new(), first_free: NONE }
+        let empty = Queue {
+            head: NONE,
+            tail: NONE,
+            bytes: Bytes::ZERO,
+            first_over_limit: NONE,
+            recent_peak: Bytes::ZERO,
+            is_sampled: false,
+            is_counted: false,
+            is_listed: false,
+        };
+        Self {
+            queues: TrackedTable::new(vec![empty; ports]),
+            slots: Slots::new(),
+            over_limit_bytes: PortPriorityTable::new(vec![Bytes::ZERO; ports]),
+            censuses: Censuses::default(),
+        }
+    }
+
+    pub fn get(&self, egress: QueueId) -> &Queue {
+        &self.queues[egress]
     }
 
     /// Returns the bytes that are queued at one egress port with one priority.
@@ -70,40 +117,32 @@ impl Queues {
         self.queues[egress].bytes
     }
 
-    /// Adds a packet at the tail of a queue, and returns the new depth.
-    /// If a packet is over the queue's limit, every packet
-    /// behind it must be too.
     #[inline(always)]
-    pub fn push(&mut self, egress: QueueId, queued: QueuedPacket, is_over_limit: bool) -> Bytes {
-        let size = queued.size;
-        let slot = self.fill_slot(queued, NONE);
-        let queue = &mut self.queues[egress];
-        match queue.head {
-            NONE => queue.head = slot,
-            _ => self.slots[queue.tail as usize].next = slot,
-        }
-        queue.tail = slot;
-        queue.bytes += size;
-        if is_over_limit {
-            queue.over_limit_bytes += size;
-            if queue.first_over_limit == NONE {
-                queue.first_over_limit = slot;
-            }
-        }
-        queue.bytes
+    pub fn open(&mut self, egress: QueueId) -> OpenQueue<'_> {
+        OpenQueue { queue: &mut self.queues[egress], slots: &mut self.slots }
     }
 
-    /// Adds a packet at the front, behind those that are expedited already.
-    pub fn push_expedited(&mut self, egress: QueueId, mut queued: QueuedPacket) {
-        let (mut before, mut after) = (NONE, self.queues[egress].head);
-        while let Some(Slot { queued: Some(QueuedPacket { is_expedited: true, .. }), next }) =
-            self.slots.get(after as usize)
-        {
-            before = std::mem::replace(&mut after, *next);
+    /// Counts the packet at the tail, which has this `size`, as beyond its queue's limit. Every packet that
+    /// comes behind such a one must be counted so too.
+    pub fn count_tail_over_limit(&mut self, egress: QueueId, size: Bytes) {
+        self.over_limit_bytes[egress] += size;
+        let queue = self.queues.occupied(egress);
+        if queue.first_over_limit == NONE {
+            queue.first_over_limit = queue.tail;
         }
-        queued.is_expedited = true;
-        self.queues[egress].bytes += queued.size;
-        let slot = self.fill_slot(queued, after);
+    }
+
+    /// Adds a packet of this `size` at the front, behind those that are expedited already.
+    pub fn push_expedited(&mut self, egress: QueueId, mut queued: QueuedPacket, size: Bytes) {
+        let (mut before, mut after, mut position) = (NONE, self.queues[egress].head, 0);
+        while let Some(&QueuedPacket { is_expedited: true, next, .. }) = self.slots.get(after) {
+            before = std::mem::replace(&mut after, next);
+            position += 1;
+        }
+        self.count_inserted(egress, position, queued.ingress);
+        (queued.is_expedited, queued.next) = (true, after);
+        self.queues[egress].bytes += size;
+        let slot = self.slots.fill(queued);
         self.link(egress, before, slot);
         if after == NONE {
             self.queues[egress].tail = slot;
@@ -117,23 +156,23 @@ impl Queues {
         egress: QueueId,
         pg: PgId,
         bytes: Bytes,
+        settings: &SwitchSettings,
     ) -> Vec<(QueuedPacket, bool)> {
         let (mut removed, mut total) = (Vec::new(), Bytes::ZERO);
-        let (mut before, mut at) = (NONE, self.queues[egress].head);
+        let (mut before, mut at, mut position) = (NONE, self.queues[egress].head, 0);
         let mut is_over_limit = false;
         while at != NONE && total < bytes {
             is_over_limit |= at == self.queues[egress].first_over_limit;
-            let slot = &mut self.slots[at as usize];
-            let next = slot.next;
-            let is_wanted =
-                |it: &mut QueuedPacket| (it.ingress, it.charged_to) == pg && !it.is_expedited;
-            let Some(queued) = slot.queued.take_if(is_wanted) else {
-                before = std::mem::replace(&mut at, next);
+            let slot = &self.slots[at];
+            if (slot.ingress, slot.charged_to) != pg || slot.is_expedited {
+                before = std::mem::replace(&mut at, slot.next);
+                position += 1;
                 continue;
-            };
-            slot.next = std::mem::replace(&mut self.first_free, at);
+            }
+            let (queued, next) = self.slots.take(at);
+            self.count_removed(egress, position, before, queued.ingress);
             self.link(egress, before, next);
-            let queue = &mut self.queues[egress];
+            let (queue, size) = (&mut self.queues[egress], queued.size(settings));
             if queue.tail == at {
                 queue.tail = before;
             }
@@ -141,10 +180,10 @@ impl Queues {
                 queue.first_over_limit = next;
             }
             if is_over_limit {
-                queue.over_limit_bytes -= queued.size;
+                self.over_limit_bytes[egress] -= size;
             }
-            queue.bytes -= queued.size;
-            total += queued.size;
+            queue.bytes -= size;
+            total += size;
             removed.push((queued, is_over_limit));
             at = next;
         }
@@ -155,92 +194,71 @@ impl Queues {
     fn link(&mut self, egress: QueueId, before: u32, slot: u32) {
         match before {
             NONE => self.queues[egress].head = slot,
-            _ => self.slots[before as usize].next = slot,
-        }
-    }
-
-    #[inline(always)]
-    fn fill_slot(&mut self, queued: QueuedPacket, next: u32) -> u32 {
-        let filled = Slot { queued: Some(queued), next };
-        if self.first_free == NONE {
-            self.slots.push(filled);
-            self.slots.len() as u32 - 1
-        } else {
-            // A free slot owns nothing, and not dropping it saves checking that.
-            let slot = &mut self.slots[self.first_free as usize];
-            let emptied = std::mem::ManuallyDrop::new(std::mem::replace(slot, filled));
-            // While queues grow, the next free slot is one that has long been unused.
-            self.prefetch_slot(emptied.next);
-            std::mem::replace(&mut self.first_free, emptied.next)
+            _ => self.slots[before].next = slot,
         }
     }
 
     /// Takes the packet at the head of a queue. That packet is never over the queue's limit.
     #[inline(always)]
-    pub fn pop(&mut self, egress: QueueId) -> QueuedPacket {
+    pub fn pop(&mut self, egress: QueueId, settings: &SwitchSettings) -> Popped {
         let queue = self.queues.occupied(egress);
-        let slot = &mut self.slots[queue.head as usize];
-        let queued = slot.queued.take().expect("a list holds only filled slots");
-        let next = std::mem::replace(&mut slot.next, self.first_free);
-        self.first_free = std::mem::replace(&mut queue.head, next);
-        queue.bytes -= queued.size;
-        queued
+        let (queued, next) = self.slots.take(queue.head);
+        self.slots.prefetch_packet(next);
+        let size = queued.size(settings);
+        queue.head = next;
+        queue.bytes -= size;
+        let (depth, is_over_limit) = (queue.bytes, queue.first_over_limit != NONE);
+        if queue.is_counted {
+            self.count_removed(egress, 0, NONE, queued.ingress);
+        }
+        Popped { queued, size, depth, is_over_limit }
     }
 
     /// Returns the packet at the tail of a queue, if the queue holds any.
     pub fn last_mut(&mut self, egress: QueueId) -> Option<&mut QueuedPacket> {
         let Queue { head, tail, .. } = self.queues[egress];
-        if head == NONE { None } else { self.slots[tail as usize].queued.as_mut() }
+        (head != NONE).then(|| &mut self.slots[tail])
     }
 
     pub fn prefetch(&self, priority: Priority) {
         self.queues.prefetch(priority);
-        self.prefetch_slot(self.first_free);
+        self.slots.prefetch(self.slots.first_free());
     }
 
-    /// Starts loading a slot into the cache, unless `index` is [`NONE`].
-    #[inline(always)]
-    fn prefetch_slot(&self, index: u32) {
-        if let Some(slot) = self.slots.get(index as usize) {
-            prefetch(slot);
-        }
-    }
-
-    /// Starts loading the packet at the head into the cache, and the slot after it.
+    /// Starts loading the packet at the head into the cache.
     #[inline(always)]
     pub fn prefetch_head(&self, egress: QueueId) {
-        if let Some(Slot { queued: Some(head), next }) =
-            self.slots.get(self.queues[egress].head as usize)
-        {
-            prefetch(&*head.packet);
-            self.prefetch_slot(*next);
-        }
+        self.slots.prefetch_packet(self.queues[egress].head);
     }
 
     /// Counts a queue's first over-limit packet as within `limit`, if it now is. Returns its
     /// ingress port and its size, so that the buffer can move its charge.
     #[inline(always)]
-    pub fn move_within_limit(&mut self, egress: QueueId, limit: Bytes) -> Option<(PortId, Bytes)> {
+    pub fn move_within_limit(
+        &mut self,
+        egress: QueueId,
+        limit: Bytes,
+        settings: &SwitchSettings,
+    ) -> Option<(PortId, Bytes)> {
         // `occupied` is safe here, because nothing is changed unless the queue holds a packet.
         let queue = self.queues.occupied(egress);
-        let slot = self.slots.get(queue.first_over_limit as usize)?;
-        let QueuedPacket { ingress, size, .. } = *slot.queued.as_ref()?;
-        (queue.bytes - queue.over_limit_bytes + size <= limit).then(|| {
-            queue.over_limit_bytes -= size;
-            queue.first_over_limit = slot.next;
-            (ingress, size)
+        let queued = self.slots.get(queue.first_over_limit)?;
+        let (size, over_limit_bytes) = (queued.size(settings), &mut self.over_limit_bytes[egress]);
+        (queue.bytes - *over_limit_bytes + size <= limit).then(|| {
+            *over_limit_bytes -= size;
+            queue.first_over_limit = queued.next;
+            (queued.ingress, size)
         })
     }
 
     /// A queue's packets, from the head.
     pub fn iter(&self, egress: QueueId) -> impl Iterator<Item = &QueuedPacket> {
-        let slot = |at: u32| self.slots.get(at as usize);
-        std::iter::successors(slot(self.queues[egress].head), move |before| slot(before.next))
-            .filter_map(|slot| slot.queued.as_ref())
+        let head = self.slots.get(self.queues[egress].head);
+        std::iter::successors(head, |before| self.slots.get(before.next))
     }
 
     /// Iterates over the packets of all queues, in no order.
     pub fn all(&self) -> impl Iterator<Item = &QueuedPacket> {
-        self.slots.iter().filter_map(|slot| slot.queued.as_ref())
+        self.queues.in_use().iter().flat_map(|&queue| self.iter(queue))
     }
 }

@@ -21,6 +21,8 @@ pub(super) struct Router {
     /// The forwarding table that ordinary packets follow. After a fault it is out of date for a
     /// while.
     installed: Routes,
+    /// How often `installed` has been replaced.
+    revision: u64,
     /// When `installed` is next to be replaced by `current`.
     install_at: Time,
     /// The forwarding table for the fabric without any fault.
@@ -40,6 +42,7 @@ impl Router {
         let configured = Routes::of(id, topology);
         Self {
             installed: configured.clone(),
+            revision: 0,
             install_at: Time::NEVER,
             configured,
             lsas: BTreeMap::new(),
@@ -114,12 +117,18 @@ impl Router {
         true
     }
 
+    /// Returns a number that changes whenever the answers of [`Self::ports_to`] may.
+    pub fn revision(&self) -> u64 {
+        self.revision
+    }
+
     pub fn install_at(&self) -> Time {
         self.install_at
     }
 
     pub fn install(&mut self, cx: &Context<'_>) {
         self.installed = self.current(cx).clone();
+        self.revision += 1;
         self.install_at = Time::NEVER;
     }
 
@@ -130,6 +139,7 @@ impl Router {
         self.escape = None;
         self.install_at = Time::NEVER;
         self.installed = self.configured.clone();
+        self.revision += 1;
     }
 
     fn lost_by(&self, switch: NodeId) -> &[NodeId] {

@@ -17,29 +17,40 @@ use crate::invariants::Checked;
 pub(super) struct TrackedTable<T> {
     cells: PortPriorityTable<T>,
     in_use: Vec<PortPriority>,
-    /// For each position in `cells`, whether it is in that list.
-    is_listed: Vec<bool>,
+}
+
+/// A cell that has room for the table's flag, which saves a look at another cache line.
+pub(super) trait Tracked {
+    /// Whether the cell is in the list of those in use. It must be false in a new cell.
+    fn is_listed(&mut self) -> &mut bool;
 }
 
 impl<T: Clone> TrackedTable<T> {
     /// Gives every priority of each port that port's value.
     pub fn new(by_port: Vec<T>) -> Self {
-        let is_listed = vec![false; by_port.len() * Priority::CLASSES];
-        Self { cells: PortPriorityTable::new(by_port), in_use: Vec::new(), is_listed }
+        Self { cells: PortPriorityTable::new(by_port), in_use: Vec::new() }
     }
 }
 
-impl<T> TrackedTable<T> {
+impl<T: Tracked> TrackedTable<T> {
     /// Starts loading every port's value for `priority` into the cache.
     pub fn prefetch(&self, priority: Priority) {
         self.cells.prefetch(priority);
-        let ports = self.is_listed.len() / Priority::CLASSES;
-        crate::prefetch(&self.is_listed[priority.index() * ports..][..ports]);
     }
 
     /// Whether the table has a cell for every priority of so many `ports`.
     pub fn is_for(&self, ports: usize) -> bool {
         self.cells.is_for(ports)
+    }
+
+    /// Lists the cells that may be in use, in no particular order.
+    pub fn in_use(&self) -> &[PortPriority] {
+        &self.in_use
+    }
+
+    /// Where a cell is among all the cells.
+    pub fn position(&self, cell_id: PortPriority) -> usize {
+        self.cells.position(cell_id)
     }
 
     /// A cell that holds a packet, and so is listed already. Leaving out the test makes departures
@@ -59,7 +70,7 @@ impl<T> TrackedTable<T> {
         for index in (0..self.in_use.len()).rev() {
             let cell_id = self.in_use[index];
             if !check(cell_id, &self.cells[cell_id])? {
-                self.is_listed[self.cells.position(cell_id)] = false;
+                *self.cells[cell_id].is_listed() = false;
                 self.in_use.swap_remove(index);
             }
         }
@@ -69,13 +80,7 @@ impl<T> TrackedTable<T> {
     /// Makes the next [`Self::check_in_use`] look at every cell.
     pub fn list_all(&mut self) {
         self.in_use = self.cells.cell_ids().collect();
-        self.is_listed = vec![true; self.in_use.len()];
-    }
-
-    #[inline(never)]
-    fn list(&mut self, cell_id: PortPriority) {
-        self.is_listed[self.cells.position(cell_id)] = true;
-        self.in_use.push(cell_id);
+        self.in_use.iter().for_each(|&cell_id| *self.cells[cell_id].is_listed() = true);
     }
 }
 
@@ -87,12 +92,20 @@ impl<T> Index<PortPriority> for TrackedTable<T> {
     }
 }
 
-impl<T> IndexMut<PortPriority> for TrackedTable<T> {
+impl<T: Tracked> IndexMut<PortPriority> for TrackedTable<T> {
     #[inline(always)]
     fn index_mut(&mut self, cell_id: PortPriority) -> &mut T {
-        if !self.is_listed[self.cells.position(cell_id)] {
-            self.list(cell_id);
+        let cell = &mut self.cells[cell_id];
+        if !*cell.is_listed() {
+            list(cell, cell_id, &mut self.in_use);
         }
-        &mut self.cells[cell_id]
+        cell
     }
+}
+
+#[cold]
+#[inline(never)]
+fn list(cell: &mut impl Tracked, cell_id: PortPriority, in_use: &mut Vec<PortPriority>) {
+    *cell.is_listed() = true;
+    in_use.push(cell_id);
 }

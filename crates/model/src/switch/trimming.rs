@@ -10,7 +10,6 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use super::Switch;
-use super::port_priority_table::QueueId;
 use super::queues::QueuedPacket;
 use crate::context::Context;
 use crate::fabric::Fabric;
@@ -55,6 +54,19 @@ impl Trimmer {
 
     pub fn prefetch(&self) {
         crate::prefetch::prefetch(&self.ports[..]);
+    }
+
+    /// Returns how deep `packet` may make its queue at `egress`. The trimming threshold applies only to
+    /// data, so the ACKs that share a queue with data still find room in it.
+    #[inline(always)]
+    pub fn max_depth_for(&self, packet: &Packet, egress: PortId, fabric: &Fabric) -> Bytes {
+        let settings = &fabric.settings.switch;
+        let limits = [
+            settings.queue_limit,
+            settings.trimming.queue_limit.filter(|_| packet.priority == settings.trimming.priority),
+            can_be_trimmed(packet, fabric).then(|| self.ports[egress.index()].threshold),
+        ];
+        limits.iter().fold(Bytes(u64::MAX), |least, limit| limit.map_or(least, |it| it.min(least)))
     }
 
     /// Counts `packet`, which is about to be trimmed at `port`.
@@ -104,11 +116,12 @@ impl Switch {
             return cx.drop_for_room(egress, &refused.packet);
         }
         let trimmer = self.trimmer.as_mut().expect("this switch trims");
+        let settings = cx.fabric.switch_settings(cx.node);
         // Packets of one size take the same memory, so exchanging them changes no count.
         if cx.fabric.settings.switch.trimming.selection == TrimSelection::ArrivingOrLast
             && trimmer.random.below(2) == 0
             && let Some(last) = self.queues.last_mut((egress, refused.packet.priority))
-            && last.size == refused.size
+            && last.size(settings) == refused.size(settings)
             && can_be_trimmed(&last.packet, cx.fabric)
         {
             std::mem::swap(last, &mut refused);
@@ -129,40 +142,27 @@ impl Switch {
         ingress: PortId,
         egress: PortId,
         packet: Box<Packet>,
-        cx: &Context<'_>,
+        cx: &mut Context<'_>,
     ) -> Result<(), QueuedPacket> {
         let settings = cx.fabric.switch_settings(cx.node);
-        let queue = (egress, packet.priority);
+        let (queue, trimmer) =
+            ((egress, packet.priority), self.trimmer.as_ref().expect("this switch trims"));
         let (size, depth) = (settings.in_cells(packet.frame()), self.queues.bytes(queue));
-        let is_admitted = depth + size <= self.max_depth_for(&packet, queue, cx.fabric)
-            && self.buffer.admit_lossy(egress, depth, size, settings);
-        let queued =
-            QueuedPacket { packet, ingress, charged_to: queue.1, size, is_expedited: false };
+        let is_admitted = depth + size <= trimmer.max_depth_for(&packet, egress, cx.fabric)
+            && self.admit_lossy((ingress, queue.1), egress, depth, size, cx);
+        let queued = QueuedPacket::new(packet, ingress);
         if !is_admitted {
             return Err(queued);
         }
         self.push(queue, queued, false, cx);
-        self.wake_for_work(egress, cx.now);
+        self.schedule.wake_for_work(egress, &mut self.ports[egress.index()], cx.now);
         Ok(())
-    }
-
-    /// Returns how deep `packet` may make its queue. The trimming threshold applies only to data,
-    /// so the ACKs that share a queue with data still find room in it.
-    fn max_depth_for(&self, packet: &Packet, queue: QueueId, fabric: &Fabric) -> Bytes {
-        let (egress, priority) = queue;
-        let settings = &fabric.settings.switch;
-        let trimmer = self.trimmer.as_ref().filter(|_| can_be_trimmed(packet, fabric));
-        let limits = [
-            settings.queue_limit,
-            settings.trimming.queue_limit.filter(|_| priority == settings.trimming.priority),
-            trimmer.map(|it| it.ports[egress.index()].threshold),
-        ];
-        limits.into_iter().flatten().min().unwrap_or(Bytes(u64::MAX))
     }
 }
 
 /// Returns whether `packet` is data of a priority that is trimmed. A probe travels as data, but has
 /// no payload to cut off.
+#[inline(always)]
 fn can_be_trimmed(packet: &Packet, fabric: &Fabric) -> bool {
     packet.kind == Kind::Data && packet.probe().is_none() && fabric.settings.trims(packet.priority)
 }

@@ -15,7 +15,7 @@ use super::Switch;
 use super::port_priority_table::PgId;
 use crate::context::Context;
 use crate::ids::PortId;
-use crate::packet::{Detour, Kind, Packet, Urgent};
+use crate::packet::{Detour, Packet, Urgent};
 use crate::units::Bytes;
 
 /// A pause is long once it has lasted for this share of `nic.give_up_after`.
@@ -40,10 +40,7 @@ impl Switch {
     ) {
         let Some(egress) = self.follow_pauses(ingress, egress, &mut packet, cx) else { return };
         let port = &mut self.ports[egress.index()];
-        if cx.fabric.needs.telemetry && packet.kind == Kind::Data {
-            let sent = port.sent_bytes();
-            self.ecn_and_int[egress.index()].stamp(&mut packet, egress, sent, Bytes::ZERO, cx);
-        }
+        self.transmitter.ecn_and_int.write(&mut packet, (egress, port), Bytes::ZERO, cx);
         port.send_urgent(packet);
         self.serve(egress, cx);
     }

@@ -1,4 +1,4 @@
-//! The timers at which a switch's ports send their next frames. Every packet that waits sets one.
+//! The timers at which a switch's ports send their next frames, while their order matters.
 //!
 //! They are in a heap with four children for each parent. A timer is one integer, so the least child is
 //! found without branches, which the CPU could not predict.
@@ -78,6 +78,11 @@ impl WakeTimers {
         keys[index] = if self.len > 0 { last } else { UNUSED };
         self.next_time = self.earliest();
         Some(PortId(earliest as u16))
+    }
+
+    pub fn clear(&mut self) {
+        self.keys[..std::mem::take(&mut self.len)].fill(UNUSED);
+        self.next_time = Time::NEVER;
     }
 
     /// Iterates over the ports that have a timer, in no particular order.

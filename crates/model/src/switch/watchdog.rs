@@ -141,7 +141,8 @@ impl Switch {
             *seen_at = cx.now;
             contents.clear();
             for queued in self.queues.iter(queue) {
-                *contents.entry(queued.ingress).or_default() += queued.size;
+                *contents.entry(queued.ingress).or_default() +=
+                    queued.size(cx.fabric.switch_settings(cx.node));
             }
         }
         contents

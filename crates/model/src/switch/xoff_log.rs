@@ -4,6 +4,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use super::Switch;
 use super::port_priority_table::PgId;
@@ -12,7 +13,9 @@ use crate::record::{Event, PortGroup};
 
 /// The ports that were last recorded for each PG. Most XOFFs of one PG have the same, and get no record.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
-pub(super) struct XoffLog(BTreeMap<PgId, Vec<PortGroup>>);
+pub(super) struct XoffLog(BTreeMap<PgId, Groups>);
+
+type Groups = SmallVec<[PortGroup; 2]>;
 
 impl Switch {
     /// Decides to send XOFF for a PG, unless it is pausing already.
@@ -22,13 +25,12 @@ impl Switch {
             return;
         }
         self.ports[port.index()].set_pausing(priority, true);
-        let mut fed = Vec::<PortGroup>::new();
-        for egress in self.port_ids() {
-            if self.queues.iter((egress, priority)).any(|it| it.ingress == port) {
-                match fed.last_mut().filter(|it| egress.0 - it.first.0 <= PortGroup::MAX_SPREAD) {
-                    Some(group) => group.insert(egress),
-                    None => fed.push(PortGroup::only(egress)),
-                }
+        self.pausing_pgs += 1;
+        let mut fed = Groups::new();
+        for egress in self.queues.ports_holding(pg) {
+            match fed.last_mut().filter(|it| egress.0 - it.first.0 <= PortGroup::MAX_SPREAD) {
+                Some(group) => group.insert(egress),
+                None => fed.push(PortGroup::only(egress)),
             }
         }
         let last = self.xoff_log.0.entry(pg).or_default();

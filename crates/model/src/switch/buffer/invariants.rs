@@ -153,6 +153,8 @@ impl SharedBuffer {
         };
         invariant!(
             self.pgs.is_for(ports)
+                && self.headroom_peaks.is_for(ports)
+                && self.alphas.len() == ports
                 && self.slices.len() == layouts.len()
                 && self.slices.iter().zip(&layouts).all(is_as_laid_out)
                 && self.headroom_limits == fabric.headrooms(id)

@@ -1,9 +1,11 @@
 //! The invariants of a switch's egress queues.
 
-use super::{NONE, Queues};
+use super::Queues;
+use super::slots::{NONE, Slot};
 use crate::fabric::Fabric;
 use crate::ids::{PortId, PrioritySet};
 use crate::invariants::{Checked, invariant};
+use crate::settings::SwitchSettings;
 use crate::switch::invariants::{QueueTotals, lossless_classes, named};
 use crate::switch::port_priority_table::PortPriority;
 use crate::units::Bytes;
@@ -19,7 +21,7 @@ impl Queues {
         let lossless = lossless_classes(fabric);
         let mut totals = QueueTotals::default();
         self.queues.check_in_use(|cell_id, queue| {
-            let (bytes, over_limit_bytes) = (queue.bytes.0, queue.over_limit_bytes.0);
+            let (bytes, over_limit_bytes) = (queue.bytes.0, self.over_limit_bytes[cell_id].0);
             let has_packets = queue.head != NONE;
             invariant!(
                 has_packets == (bytes > 0),
@@ -46,7 +48,7 @@ impl Queues {
             } else {
                 totals.lossy += queue.bytes;
             }
-            totals.over_limit_bytes += queue.over_limit_bytes;
+            totals.over_limit_bytes += Bytes(over_limit_bytes);
             Ok(has_packets)
         })?;
         Ok(totals)
@@ -58,13 +60,16 @@ impl Queues {
 
     /// Checks that every slot is in exactly one list, and that a queue's counters are the sums over
     /// its list. Until this has passed, a list may have a cycle, and [`Self::iter`] may never end.
-    pub fn check_lists(&self, ports: usize) -> Checked {
-        invariant!(self.queues.is_for(ports), "its queues are not those of its ports");
-        let mut is_listed = vec![false; self.slots.len()];
+    pub fn check_lists(&self, ports: usize, settings: &SwitchSettings) -> Checked {
+        invariant!(
+            self.queues.is_for(ports) && self.over_limit_bytes.is_for(ports),
+            "its queues are not those of its ports"
+        );
+        let mut is_listed = vec![false; self.slots.all().len()];
         let mut visit = |at: u32| match is_listed.get_mut(at as usize) {
             Some(seen @ false) => {
                 *seen = true;
-                Ok(&self.slots[at as usize])
+                Ok(&self.slots.all()[at as usize])
             }
             _ => Err("the lists of its queues are cross-linked".to_owned()),
         };
@@ -74,11 +79,12 @@ impl Queues {
                 let (mut bytes, mut over_limit_bytes) = (Bytes::ZERO, Bytes::ZERO);
                 let mut at = queue.head;
                 while at != NONE {
-                    let slot = visit(at)?;
-                    let queued = slot.queued.as_ref().ok_or("a queue's list has an empty slot")?;
-                    bytes += queued.size;
+                    let Slot::Filled(slot) = visit(at)? else {
+                        return Err("a queue's list has an empty slot".to_owned());
+                    };
+                    bytes += slot.size(settings);
                     if at == queue.first_over_limit || over_limit_bytes > Bytes::ZERO {
-                        over_limit_bytes += queued.size;
+                        over_limit_bytes += slot.size(settings);
                     }
                     invariant!(
                         (slot.next == NONE) == (at == queue.tail),
@@ -88,22 +94,23 @@ impl Queues {
                     at = slot.next;
                 }
                 invariant!(
-                    (bytes, over_limit_bytes) == (queue.bytes, queue.over_limit_bytes),
+                    (bytes, over_limit_bytes) == (queue.bytes, self.over_limit_bytes[cell_id]),
                     "the queue of {} counts {} B with {} B beyond its limit, but its packets take \
                      {} B and {} B",
                     named(cell_id),
                     queue.bytes.0,
-                    queue.over_limit_bytes.0,
+                    self.over_limit_bytes[cell_id].0,
                     bytes.0,
                     over_limit_bytes.0
                 );
             }
         }
-        let mut at = self.first_free;
+        let mut at = self.slots.first_free();
         while at != NONE {
-            let slot = visit(at)?;
-            invariant!(slot.queued.is_none(), "a packet is in the list of free slots");
-            at = slot.next;
+            let &Slot::Free { next } = visit(at)? else {
+                return Err("a packet is in the list of free slots".to_owned());
+            };
+            at = next;
         }
         invariant!(is_listed.iter().all(|&seen| seen), "a slot is in none of its lists");
         Ok(())
@@ -127,9 +134,7 @@ mod tests {
     fn one_byte_too_many_in_any_counter_of_a_queue_is_caught_at_the_next_barrier() {
         let (depth, byte) = (CheckDepth::Counters, Bytes(1));
         is_caught(depth, "but its queues hold", |it| it.queues[FULL].bytes += byte);
-        is_caught(depth, "beyond the limits of queues", |it| {
-            it.queues[FULL].over_limit_bytes += byte
-        });
+        is_caught(depth, "beyond the limits of queues", |it| it.over_limit_bytes[FULL] += byte);
         is_caught(depth, "port 4, priority 3 counts 1 B", |it| it.queues[UNUSED].bytes += byte);
     }
 
@@ -137,7 +142,7 @@ mod tests {
     fn a_list_that_never_ends_is_caught_by_the_full_check() {
         is_caught(CheckDepth::Full, "cross-linked", |it| {
             let head = it.queues[FULL].head;
-            it.slots[head as usize].next = head;
+            it.slots[head].next = head;
         });
     }
 }
