@@ -50,13 +50,27 @@ The figures are the CPU time in the switch's own functions, in ns for each trans
 | `hall-rings` | 77 | 72 | 60 | Not measured: the slice was mostly its start |
 | `hall-alltoall` | 127 | 130 | 103 | The same |
 
+The final build gave these, with the same digests. The slices of the hall were so short that their whole times are mostly their start.
+
+| Load | The switch, before and after | The whole run, before and after |
+|---|--:|--:|
+| `kestrel-pinned`, DCQCN | 133, 109 | 238, 210 |
+| `kestrel-pinned`, HPCC | 133, 113 | 249, 222 |
+| `hall-rings`, DCQCN | 75, 59 | |
+| `hall-rings`, HPCC | 90, 80 | |
+| `hall-rings`, trimmed | 80, 66 | |
+| `hall-rings`, sprayed | 83, 83 | |
+| 256 hosts to one, PFC alone | 1,850, 142 | 2,226, 367 |
+
+Spraying gains nothing, because its port is drawn only at the packet's turn.
+
 | Change, by itself | Without | With |
 |---|--:|--:|
 | Not walking the queues, with all other changes but the last form of routing ahead: 256 hosts to one, PFC alone | 2,592 | 158 |
 | Lazy wakes against timed ones, all else equal: `kestrel-pinned` under DCQCN, under HPCC, and `hall-rings` | 134, 153, 68 | 128, 149, 67 |
 | Candidates for peaks against catching up at once: `kestrel-pinned` under DCQCN, and under HPCC | 128, 146 | 128, 149 |
 
-The incast's whole run became 8 times as fast. Its cost had grown with the depth of the queue: 2,900 ns for each transmission with 8 MB from each host, and 10,000 with 32 MB.
+The incast's whole run became 6 to 8 times as fast. Its cost had grown with the depth of the queue: 2,900 ns for each transmission with 8 MB from each host, and 10,000 with 32 MB.
 
 **Laziness gains only 1 to 4% of the switch,** and the candidates gain nothing that these loads show. They remain because catching up at once scans every waiting port for each arrival while many queues grow, and no load here had many that grow for long. That was not measured.
 
@@ -65,7 +79,7 @@ The incast's whole run became 8 times as fast. Its cost had grown with the depth
 [A patch](patches/1000-batches-and-switches-for-each-try.patch) has these, and a switch for each comparison above.
 
 - **Routing in batches of 32, with their prefetches issued together,** gained nothing under DCQCN and lost 8 to 19% under HPCC. The batch waits for its misses, and nothing else runs meanwhile. Batches of 8 with the prefetches spread out gained 7 to 17% on Kestrel and nothing on the rings.
-- **Prefetching all ports at the start of a window** adds nothing once each packet prefetches its own. Those ports missed the cache even after it. It remains only where routing is not by ECMP, which was not timed.
+- **Prefetching all ports at the start of a window** adds nothing once each packet prefetches its own. Those ports missed the cache even after it. It remains only where routing is not by ECMP.
 - **Routing 3 or 6 packets ahead, and prefetching 14 or 24 ahead,** are all within noise of each other.
 - **The lazy switch on packets that travel by value** took 150 ns where the earlier engine took 135.
 
@@ -73,11 +87,11 @@ The incast's whole run became 8 times as fast. Its cost had grown with the depth
 
 The switch is about 1.2 times as fast without pauses, and the goal was three. It is still at three to six times the floor.
 
-- **Instructions:** 450 for each transmission of `kestrel-pinned`, from 530, counted with batches. They are spread thin. A packet that leaves at once takes about 290 at each switch: 40 in the loop, 60 to route, 40 to enter the next inbox, and the rest
+- **Instructions:** 450 for each transmission of `kestrel-pinned`, from 530, counted with batches. They are spread thin. A packet that leaves at once took about 290 at each switch in the first lazy build: roughly 40 in the loop, 60 to route, 40 to enter the next inbox, and the rest
   in counters and in some twenty tests for features that the prototype lacks. Each test reloads what it needs, because the compiler cannot tell that a write to an inbox leaves the switch alone.
 - **Wrong guesses of branches:** 2.7 for each transmission in a simulation of a simple predictor, as before. Laziness trades the heap's for those of catching up.
 - **Misses:** 1.9, as before. The largest is the packet itself, about 20 of 67 ns on `hall-rings`. A switch reads only 16 bytes of it, so a copy of those in the inbox would spare most packets that miss. That was not tried.
-- **Under heavy pauses** the timers of PFC now cost most. An XOFF sets two that are nearly always out of date when they fire. Dropping them would change the model, because a switch checks for XON at each.
+- **Under heavy pauses** the frames and timers of PFC now take about a third of the time of switches and ports. An XOFF sets two that are nearly always out of date when they fire. Dropping them would change the model, because a switch checks for XON at each.
 
 ## Wrong guesses
 
@@ -86,4 +100,4 @@ The switch is about 1.2 times as fast without pauses, and the goal was three. It
 
 ## How it was checked
 
-`scripts/same-results` compares every table with the engine before, on hostile scenarios in all placements. A test of one switch gives it the same arrivals in windows of 1 and of 500, and compares all that it sends and records.
+`scripts/same-results` compares every table with the engine before, on hostile scenarios in all placements. None of 181 differed, of which 108 had pauses. A test of one switch gives it the same arrivals in windows of 1 and of 500, and compares all that it sends and records.
