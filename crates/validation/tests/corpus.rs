@@ -117,6 +117,20 @@ fn estimates_are_judged_at_the_goals_distances_and_kept_with_their_intervals() {
 }
 
 #[test]
+fn a_hall_that_the_fluid_engine_refuses_is_named_and_the_others_are_compared() {
+    let (folder, _) = with_hall();
+    let fault = "[[faults]]\nkind = 'freeze'\na = 'host-0'\nat = '1us'\nfor = '1us'";
+    fs::write(folder.path().join("frozen.toml"), format!("{HALL}{fault}")).unwrap();
+    let corpus = Corpus::open(folder.path()).unwrap();
+    corpus.complete(&work("old")).unwrap();
+    let refused = corpus.refused();
+    assert_eq!(refused.len(), 2);
+    assert!(refused[0].starts_with("frozen under dcqcn: the fluid engine does not"), "{refused:?}");
+    let cases = corpus.compare("10%", None, &work("old")).unwrap();
+    assert_eq!(Vec::from_iter(cases.iter().map(|it| &it.drawn.toml)), [HALL, HALL]);
+}
+
+#[test]
 fn a_table_that_cannot_be_read_is_named_and_left_as_it_is() {
     let (folder, table) = with_hall();
     let corpus = Corpus::open(folder.path()).unwrap();

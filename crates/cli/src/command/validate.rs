@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use fabric_model::units::Bytes;
 use fabric_validation::{Error, Plan, fluid, hardware, render, simai, uet_htsim};
 
-use crate::exit::{Exit, Failure, Outcome, print_line};
+use crate::exit::{Exit, Failure, Outcome, eprint_line, print_line};
 use crate::progress::Bars;
 
 #[derive(clap::Args)]
@@ -209,6 +209,9 @@ fn against_corpus(args: CorpusArgs) -> Outcome {
     drop(bar);
     if exact_only {
         return Ok(Exit::Done);
+    }
+    for refused in corpus.refused() {
+        eprint_line(format_args!("warning: left out {refused}"));
     }
     let bar = Bars::default().add("estimates".to_owned());
     let work = fluid::corpus::Work { commit, threads, on_progress: &|it| bar.set(it) };

@@ -10,6 +10,7 @@ mod table;
 use std::path::{Path, PathBuf};
 use std::sync::Mutex;
 
+use fabric_engine::Placement;
 use fabric_measure::{Figure, Metric, MetricKey, Unit};
 use fabric_model::random::Random;
 use fabric_scenario::{Better, Request, Scenario};
@@ -47,6 +48,8 @@ struct Entry {
     latency_ns: u64,
     /// The figures that its requirements name.
     keys: Vec<MetricKey>,
+    /// If the fluid engine cannot simulate it, why.
+    refusal: Option<String>,
 }
 
 /// One run of an entry.
@@ -87,14 +90,23 @@ impl Corpus {
         Ok(jobs.filter(|job| job.result(&table).is_none()).map(|job| job.title()).collect())
     }
 
+    /// Names each hall and scheme that has no estimates because the fluid engine refuses it, with the reason.
+    pub fn refused(&self) -> Vec<String> {
+        let line = |it: &Entry| {
+            Some(format!("{} under {}: {}", it.hall, it.drawn.scheme, it.refusal.as_ref()?))
+        };
+        self.entries.iter().filter_map(line).collect()
+    }
+
     /// Makes the [missing](Self::missing) packet runs.
     pub fn complete(&self, work: &Work<'_>) -> Result<(), Error> {
         let jobs = Vec::from_iter(self.entries.iter().flat_map(Entry::exact_jobs));
         run_missing(&jobs, Some(&self.table), work).map(drop)
     }
 
-    /// Estimates every hall, and compares that with the stored packet runs, which must be complete. The estimates
-    /// are kept in the table `kept`, and those that this build left there are not made again.
+    /// Estimates every hall that is not [refused](Self::refused), and compares that with the stored packet runs,
+    /// which must be complete. The estimates are kept in the table `kept`, and those that this build left there are
+    /// not made again.
     pub fn compare(
         &self,
         coverage: &str,
@@ -103,13 +115,14 @@ impl Corpus {
     ) -> Result<Vec<Case>, Error> {
         let exact = Table::read(&self.table)?;
         let (mut marks, mut jobs) = (Vec::new(), Vec::new());
-        for entry in &self.entries {
+        let entries = self.entries.iter().filter(|it| it.refusal.is_none());
+        for entry in entries.clone() {
             let of_entry = entry.marks(&self.results(&entry.exact_jobs(), &exact)?);
             jobs.extend(entry.estimate_jobs(coverage, &of_entry));
             marks.push(of_entry);
         }
         let table = run_missing(&jobs, kept, work)?;
-        let cases = self.entries.iter().zip(marks).zip(jobs.as_chunks().0);
+        let cases = entries.zip(marks).zip(jobs.as_chunks().0);
         let cases = cases.map(|((entry, marks), jobs)| {
             let estimates = self.results(jobs, &table)?;
             let figures = marks.into_iter().filter_map(|Mark { key, packets, limit }| {
@@ -135,8 +148,14 @@ impl Entry {
             Scenario::load(&Request { scenario: Some(path.to_owned()), ..Request::default() })?;
         let toml = std::fs::read_to_string(path).map_err(|error| Error::about(path, error))?;
         let number = scenario.seed();
+        let sets = vec!["engine=fluid".to_owned()];
+        let fluid =
+            Scenario::load(&Request { text: Some(toml.clone()), sets, ..Request::default() })?;
         let entries = scenario.labels().iter().map(|label| {
+            let checked =
+                fabric_sampled::check_engine(&fluid.build(label, number)?, &Placement::Threads(1));
             Ok(Self {
+                refusal: checked.err().map(|it| it.to_string()),
                 hall: path.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
                 drawn: Drawn {
                     number,
