@@ -7,7 +7,6 @@ use crate::context::Context;
 use crate::fabric::Fabric;
 use crate::fault::FaultEvent;
 use crate::ids::PortId;
-use crate::inboxes::InboxEntry;
 use crate::packet::{Frame, Packet};
 use crate::timer_queue::TimerQueue;
 use crate::units::{Bytes, Time};
@@ -22,9 +21,6 @@ pub(crate) trait Device {
     -> Timers;
     /// Starts loading what the handling of `packet` needs into the CPU cache.
     fn prefetch_for_packet(&self, packet: &Packet);
-    /// Follows the pointers that [`Self::prefetch_for_packet`] has loaded for the first `coming` packets.
-    #[inline(always)]
-    fn prefetch_further(&self, _coming: &[InboxEntry]) {}
     /// Returns when the device's earliest timer expires, or [`Time::NEVER`] if it has none.
     fn next_timer(&self) -> Time;
     /// Handles at least one of the timers that expire at `cx.now`, which equals

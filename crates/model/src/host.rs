@@ -11,7 +11,6 @@ use crate::device::{Device, ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::FaultEvent;
 use crate::ids::{MessageId, NodeId, PortId};
-use crate::inboxes::InboxEntry;
 use crate::invariants::{CheckDepth, Checked};
 use crate::nic::{Cqe, Nic};
 use crate::packet::{Frame, Packet};
@@ -89,9 +88,24 @@ impl Host {
     /// See [`crate::Node::prefetch`].
     #[inline(always)]
     pub fn prefetch(&self, step: usize, until: Time) {
-        self.nic.prefetch(step);
+        self.nic.prefetch(step, until);
         if (step == 1 || step == 3) && self.nic.is_slow_path_due(until) {
             self.prefetch_slow_path(step / 2);
+        }
+    }
+
+    /// Follows the pointers that [`Device::prefetch_for_packet`] has loaded for these `packets` in `step` 0,
+    /// and those that step 0 has loaded in step 1.
+    #[inline(always)]
+    pub fn prefetch_further<'a>(&self, step: usize, packets: impl Iterator<Item = &'a Packet>) {
+        if step > 0 && !self.nic.has_options() {
+            return;
+        }
+        for packet in packets {
+            self.nic.prefetch_options(packet, step);
+            if step == 0 && packet.ends_message {
+                self.prefetch_completion(packet);
+            }
         }
     }
 
@@ -103,11 +117,10 @@ impl Host {
         self.runner.prefetch(step);
     }
 
-    /// Prefetches what the end of a message needs, if `packet` is its last or the reply to that. This
-    /// waits for one round of cache misses, but the message would otherwise wait for each in turn.
+    /// Prefetches what the end of a message needs, if `packet` is its last or the reply to that.
+    /// Step 0 of [`Self::prefetch_slow_path`] must have come some time before.
     #[inline(never)]
     fn prefetch_completion(&self, packet: &Packet) {
-        self.prefetch_slow_path(0);
         self.nic.prefetch_completion(packet);
         self.prefetch_slow_path(1);
     }
@@ -192,13 +205,8 @@ impl Device for Host {
     fn prefetch_for_packet(&self, packet: &Packet) {
         self.nic.prefetch_for_packet(packet);
         if packet.ends_message {
-            self.prefetch_completion(packet);
+            self.prefetch_slow_path(0);
         }
-    }
-
-    #[inline(always)]
-    fn prefetch_further(&self, coming: &[InboxEntry]) {
-        self.nic.prefetch_further(coming);
     }
 
     #[inline(always)]

@@ -8,12 +8,14 @@ use std::ops::Range;
 
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Arrival, Frame, Packet};
-use crate::prefetch::prefetch_box;
+use crate::prefetch::{prefetch_beyond, prefetch_box};
 use crate::units::{Duration, Time};
 
 const TIME_SHIFT: u32 = 32;
 const MAX_PORT: u16 = (1 << InboxEntry::PORT_BITS) - 1;
 const MAX_NODES: usize = 1 << (TIME_SHIFT - InboxEntry::PORT_BITS);
+/// Putting a packet in an inbox prefetches the place that is this many entries further on.
+const PREFETCH_DISTANCE: usize = 6;
 
 /// A packet in an inbox. It knows its time only relative to a *base*, which may be any time that is
 /// not later than its own, and not earlier than [`Inboxes::base`].
@@ -162,6 +164,7 @@ impl Inboxes {
                 let key = picos(at) << TIME_SHIFT | address(node, port);
                 let inbox = self.schedule(number as usize, at);
                 inbox.entries.push(InboxEntry { key, packet: Some(packet) });
+                prefetch_beyond(&inbox.entries, PREFETCH_DISTANCE);
                 Ok(())
             }
             _ => Err(packet),

@@ -2,6 +2,7 @@
 
 mod event_loop;
 mod hand_over;
+mod host_loop;
 mod idle;
 
 use serde::{Deserialize, Serialize};
@@ -45,7 +46,7 @@ enum AnyDevice {
 
 impl Node {
     /// The number of steps that [`Self::prefetch`] has.
-    pub const PREFETCH_STEPS: usize = 4;
+    pub const PREFETCH_STEPS: usize = 6;
 
     /// Creates node `id` as it is at the start of a run. A switch ignores `workload`.
     pub fn new(fabric: &Fabric, id: NodeId, workload: Workload) -> Self {

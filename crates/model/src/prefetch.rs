@@ -46,6 +46,12 @@ pub fn prefetch_start<T>(items: &[T]) {
     prefetch_line(items.as_ptr().cast());
 }
 
+/// Starts loading the place of the item that is so many `items` beyond the end of a list which is growing.
+#[inline(always)]
+pub(crate) fn prefetch_beyond<T>(list: &[T], items: usize) {
+    prefetch_line(list.as_ptr_range().end.wrapping_add(items).cast());
+}
+
 /// Prefetches one cache line for writing. A line that another core wrote last would otherwise be
 /// requested twice: once to read it, and again to own it.
 #[cfg(all(target_arch = "x86_64", not(miri)))]

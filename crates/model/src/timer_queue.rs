@@ -56,6 +56,9 @@ impl<T: Ord> TimerQueue<T> {
     }
 }
 
+/// So many timers, which are four levels of a heap, count as near its top.
+const TOP_TIMERS: usize = 15;
+
 /// A [`TimerQueue`] for the timers that packets set, each of which names only a QP.
 ///
 /// A timer is kept as one integer, with its time above its id. The heap then compares timers without
@@ -96,10 +99,25 @@ impl QpTimerQueue {
         self.next_time == self.earliest()
     }
 
+    /// Returns the ids of those timers near the top of the heap that expire before `until`.
+    #[inline(always)]
+    pub fn some_before(&self, until: Time) -> impl Iterator<Item = QpId> {
+        let end = u128::from(until.elapsed().as_picos()) << u64::BITS;
+        let top = if self.next_time < until { self.top() } else { &[] };
+        top.iter().filter(move |timer| timer.0 < end).map(|timer| QpId(timer.0 as u32))
+    }
+
+    #[inline(always)]
+    fn top(&self) -> &[Reverse<u128>] {
+        &self.items.as_slice()[..self.items.len().min(TOP_TIMERS)]
+    }
+
     /// Prefetches the earliest timers into the CPU's cache, if there are any.
     #[inline(always)]
     pub fn prefetch(&self) {
-        self.items.peek().map(crate::prefetch);
+        if !self.items.is_empty() {
+            crate::prefetch(self.top());
+        }
     }
 
     /// Removes and returns the earliest timer, if it has expired by `now`.

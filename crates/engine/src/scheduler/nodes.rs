@@ -63,10 +63,9 @@ impl Scheduler<'_> {
     #[inline(never)]
     fn run_hosts(&mut self, due: &[usize], window @ (start, end): (Time, Time)) {
         let latency = self.fabric.topology.scale_up().map_or(Duration::ZERO, |it| it.latency);
-        (0..HOSTS_AHEAD).for_each(|newest| self.prefetch_hosts(due, newest, end));
+        (0..HOSTS_AHEAD).for_each(|newest| self.prefetch_hosts(due, newest, window));
         for (position, &index) in due.iter().enumerate() {
-            self.prefetch_hosts(due, position + HOSTS_AHEAD, end);
-            self.sorter.sort(&mut self.outbox.inboxes[index].entries, window);
+            self.prefetch_hosts(due, position + HOSTS_AHEAD, window);
             let domain = self.domains[index].start as usize..self.domains[index].end as usize;
             let until = if domain.is_empty() { end } else { end.min(start + latency) };
             if self.outbox.inboxes[index].next_event < until {

@@ -1,5 +1,4 @@
-//! Prefetches the state and the packets of the nodes that are about to run. This affects only
-//! speed.
+//! Prefetches the state and the packets of the nodes that are about to run.
 
 use std::ops::Range;
 
@@ -13,27 +12,32 @@ use super::{NodeSlot, Scheduler};
 pub(crate) const MAX_CACHED_NODES: usize = 200;
 
 /// At most this many entries of an inbox are prefetched. The hardware picks up a longer sequence.
-const USUAL_ENTRIES: usize = 32;
+const USUAL_ENTRIES: usize = 64;
 
 /// The prefetching of a host begins this many hosts before it runs.
 pub(super) const HOSTS_AHEAD: usize = Node::PREFETCH_STEPS + 1;
 
 impl Scheduler<'_> {
     /// Begins to prefetch the host at the position `newest` of those that are `due`, and goes on with
-    /// the ones before it. They will run until `end`.
+    /// the ones before it. They will run through this `window`. It also sorts their inboxes, because
+    /// only that tells which packets come first.
     ///
     /// A pointer can be followed only once the memory that holds it has been loaded. The
     /// prefetching is therefore pipelined: the sooner a host runs, the deeper the level of its
     /// state that is requested.
     #[inline(always)]
-    pub(super) fn prefetch_hosts(&self, due: &[usize], newest: usize, end: Time) {
+    pub(super) fn prefetch_hosts(
+        &mut self,
+        due: &[usize],
+        newest: usize,
+        window @ (_, end): (Time, Time),
+    ) {
         let host = |age: usize| due.get(newest.wrapping_sub(age)).copied();
         if let Some(index) = host(2) {
-            Node::prefetch_packets(&self.outbox.inboxes[index].entries);
+            self.sorter.sort(&mut self.outbox.inboxes[index].entries, window);
         }
-        if let Some(index) = host(4) {
-            self.slots[index].node.prefetch_for_packets(&self.outbox.inboxes[index].entries);
-        }
+        self.prefetch_packets(host(2), 0, window);
+        self.prefetch_packets(host(4), 1, window);
         if self.is_cached {
             return;
         }
@@ -42,11 +46,24 @@ impl Scheduler<'_> {
             prefetch(self.first_entries(index));
         }
         // The steps are written out, because the compiler does not unroll a loop over them.
-        const { assert!(Node::PREFETCH_STEPS == 4) };
+        const { assert!(Node::PREFETCH_STEPS == 6 && Node::PACKET_STEPS == 4) };
         self.prefetch_host(host(1), 0, end);
         self.prefetch_host(host(2), 1, end);
         self.prefetch_host(host(3), 2, end);
         self.prefetch_host(host(4), 3, end);
+        self.prefetch_host(host(5), 4, end);
+        self.prefetch_host(host(6), 5, end);
+        self.prefetch_packets(host(5), 2, window);
+        self.prefetch_packets(host(6), 3, window);
+    }
+
+    #[inline(always)]
+    fn prefetch_packets(&self, index: Option<usize>, step: usize, window: (Time, Time)) {
+        if let Some(index) = index
+            && let inbox @ [_, ..] = &self.outbox.inboxes[index].entries[..]
+        {
+            self.slots[index].node.prefetch_for_packets(step, inbox, window);
+        }
     }
 
     #[inline(always)]

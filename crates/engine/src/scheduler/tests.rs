@@ -88,6 +88,19 @@ fn the_hosts_of_a_scale_up_domain_hear_from_each_other_within_a_window() {
     assert_agrees_with_a_plain_engine(text, Duration::from_millis(20));
 }
 
+/// The plain engine gives a host every packet in order of time. A scheduler lets those that need no answer
+/// go before the host's earlier transmissions.
+#[test]
+fn hosts_that_send_and_receive_on_two_ports_agree_through_pauses_and_a_freeze() {
+    let text = "servers = { count = 4, gpus = 2, gpu = 'h100' }\n\
+                topology = { kind = 'multi-plane', planes = 2, rate = '400Gbps', servers_per_leaf = 2 }\n\
+                nic.ack_every = 16\n\
+                training = [{ ranks = '0-7', bytes = '16MB', iterations = 1 }]\n\
+                reads = [{ servers = '1-7', clients = '0', bytes = '8MB' }]\n\
+                faults = [{ kind = 'freeze', a = 2, at = '60us', for = '200us' }]";
+    assert_agrees_with_a_plain_engine(text, Duration::from_millis(50));
+}
+
 #[test]
 fn an_export_keeps_its_time_although_its_partition_has_run_beyond_it() {
     let text = "topology = { kind = 'star', hosts = 2 }\n\

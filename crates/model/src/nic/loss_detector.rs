@@ -63,8 +63,8 @@ impl Fabric {
         unanswered: u32,
     ) -> Option<Duration> {
         let fresh = LossDetector::new(priority, paths, self);
-        let at =
-            LossDetector { newest_rtt: rtt, unanswered_probes: unanswered, ..fresh }.probe_at(self);
+        let detector = LossDetector { newest_rtt: rtt, unanswered_probes: unanswered, ..fresh };
+        let at = detector.probe_at(detector.reorder_window(self)?);
         (at != Time::NEVER).then(|| at.elapsed())
     }
 }
@@ -138,40 +138,44 @@ impl LossDetector {
 
     /// Returns when an unacknowledged packet that was sent at `sent_at` will count as lost, unless
     /// an ACK changes the picture first. That is never, if no later packet has been acknowledged.
-    pub fn lost_at(&self, sent_at: Time, fabric: &Fabric) -> Time {
-        match self.reorder_window(fabric) {
-            // If ACKs are coalesced, a packet that was overtaken may have arrived since without
-            // causing an ACK. Only an ACK that left after the reorder window shows that it has not.
-            Some(window) if fabric.ack_interval > 1 && self.newest_sent_at < sent_at + window => {
-                Time::NEVER
-            }
-            Some(window) if sent_at < self.newest_sent_at => sent_at + self.newest_rtt + window,
-            _ => Time::NEVER,
-        }
+    /// `window` is the [`Self::reorder_window`].
+    #[inline(always)]
+    pub fn lost_at(&self, sent_at: Time, window: Duration, fabric: &Fabric) -> Time {
+        // If ACKs are coalesced, a packet that was overtaken may have arrived since without
+        // causing an ACK. Only an ACK that left after the reorder window shows that it has not.
+        let may_have_arrived = fabric.ack_interval > 1 && self.newest_sent_at < sent_at + window;
+        let is_overtaken = !may_have_arrived && sent_at < self.newest_sent_at;
+        if is_overtaken { sent_at + self.newest_rtt + window } else { Time::NEVER }
     }
 
     /// Returns when to send a tail loss probe. If the last packets of a burst are lost, no later
     /// ACK reveals it. After a silence the sender therefore resends one packet, whose ACK will do
-    /// so.
-    pub fn probe_at(&self, fabric: &Fabric) -> Time {
-        let Some(window) = self.reorder_window(fabric).filter(|_| self.expects_loss) else {
+    /// so. `window` is the [`Self::reorder_window`].
+    #[inline(always)]
+    pub fn probe_at(&self, window: Duration) -> Time {
+        if !self.expects_loss {
             return Time::NEVER;
-        };
+        }
         let probe_timeout = self.newest_rtt.max(self.base_rtt) * 2 + window;
         let wait = if self.unanswered_probes <= PROBE_DOUBLINGS {
             probe_timeout * (1 << self.unanswered_probes)
         } else {
-            let growth =
-                libm::pow(PROBE_BACKOFF, f64::from(self.unanswered_probes - PROBE_DOUBLINGS));
-            probe_timeout.scaled((f64::from(1 << PROBE_DOUBLINGS) * growth).min(MAX_PROBE_BACKOFF))
+            self.wait_after_doublings(probe_timeout)
         };
         self.last_activity_at + wait
+    }
+
+    #[cold]
+    fn wait_after_doublings(&self, probe_timeout: Duration) -> Duration {
+        let growth = libm::pow(PROBE_BACKOFF, f64::from(self.unanswered_probes - PROBE_DOUBLINGS));
+        probe_timeout.scaled((f64::from(1 << PROBE_DOUBLINGS) * growth).min(MAX_PROBE_BACKOFF))
     }
 
     /// Returns how far a packet may fall behind a later one before it counts as lost, or `None` for
     /// no limit. PFC can delay one path for any time, so if packets take different paths and no
     /// loss is expected, reordering is never treated as loss.
-    fn reorder_window(&self, fabric: &Fabric) -> Option<Duration> {
+    #[inline(always)]
+    pub fn reorder_window(&self, fabric: &Fabric) -> Option<Duration> {
         fabric.settings.nic.reorder_window.or(if fabric.settings.has_one_path_per_qp() {
             Some(Duration::ZERO)
         } else {

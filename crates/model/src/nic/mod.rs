@@ -9,7 +9,7 @@
 //! The other modules are used only when a run needs them:
 //!
 //! - selective repeat: `scoreboard`, `loss_detector` and `reorder_buffer`;
-//! - ACK coalescing: `qp/ack_request`;
+//! - ACK coalescing: `qp/ack_request`, and the short paths that it allows in `bursts`;
 //! - a port and an entropy value for each packet: `sprayer`, `path_selector` and `silences`;
 //! - NACKs for trimmed packets: `qp/trim`;
 //! - probing instead of resending after an RTO: `qp/probe`;
@@ -21,6 +21,7 @@
 //! - the trace of a QP's rate and state: `qp_tracer`.
 
 mod application;
+mod bursts;
 mod cnp_timer;
 mod completion_queue;
 mod credit_account;
@@ -61,7 +62,6 @@ use crate::device::{ProgressCounters, Timers};
 use crate::fabric::Fabric;
 use crate::fault::{self, FaultEvent};
 use crate::ids::{NodeId, PortId};
-use crate::inboxes::InboxEntry;
 use crate::packet::{Kind, MessageTrailer, Packet, PfcFrame};
 use crate::port::{PfcTimer, Port};
 use crate::prefetch::{CACHE_LINE, prefetch_lines};
@@ -83,7 +83,7 @@ use tx_port::{NextToSend, TxPort};
 /// How many cache lines at the start of a [`Nic`] hold what every packet touches.
 const HOT_LINES: usize = 3;
 /// So many of the QPs that wait at a port are prefetched before the NIC runs.
-const PREFETCHED_QPS: usize = 4;
+const PREFETCHED_QPS: usize = 16;
 
 /// The state of one NIC.
 ///
@@ -156,7 +156,7 @@ impl Nic {
 
     /// See [`crate::Node::prefetch`].
     #[inline(always)]
-    pub fn prefetch(&self, step: usize) {
+    pub fn prefetch(&self, step: usize, until: Time) {
         let priority = || self.sender.recent_priority;
         match step {
             0 => prefetch_lines(self, 0..HOT_LINES),
@@ -166,20 +166,18 @@ impl Nic {
                 }
                 self.tx_ports.iter().for_each(|tx_port| tx_port.prefetch(step, priority()));
             }
+            4.. if !self.sender.has_options => {}
             _ => {
+                let prefetch_turn = |id| self.sender.prefetch_turn(Some(id), step - 3);
                 for tx_port in &self.tx_ports {
-                    let waiting =
-                        (0..PREFETCHED_QPS).map_while(|it| tx_port.waiting_qp(priority(), it));
-                    for id in waiting {
-                        self.sender.prefetch_turn(Some(id), 0);
-                    }
+                    tx_port.waiting(priority()).take(PREFETCHED_QPS).for_each(prefetch_turn);
                 }
-                self.sender.prefetch_turn(self.sender.next_paced_qp(), 0);
+                self.sender.paced_qps_before(until).for_each(prefetch_turn);
             }
         }
     }
 
-    /// See [`crate::Node::prefetch_for_packets`].
+    /// See [`crate::device::Device::prefetch_for_packet`].
     #[inline(always)]
     pub fn prefetch_for_packet(&self, packet: &Packet) {
         if packet.kind == Kind::Data {
@@ -187,25 +185,23 @@ impl Nic {
         } else {
             self.sender.prefetch_qp(packet.qp, QueuePair::ACK_LINES);
             packet.prefetch_echoed_int();
+            packet.ext.as_deref().map(crate::prefetch);
         }
     }
 
-    /// See [`crate::device::Device::prefetch_further`].
+    /// Returns whether [`Self::prefetch_options`] has anything to do.
     #[inline(always)]
-    pub fn prefetch_further(&self, coming: &[InboxEntry]) {
-        if self.sender.has_options {
-            self.prefetch_options(coming);
-        }
+    pub fn has_options(&self) -> bool {
+        self.sender.has_options
     }
 
-    #[inline(never)]
-    fn prefetch_options(&self, coming: &[InboxEntry]) {
-        for (step, distance) in [(0, 3), (1, 1)] {
-            match coming.get(distance).and_then(|entry| entry.packet.as_deref()) {
-                Some(data) if data.kind == Kind::Data => self.receiver.prefetch_options(data, step),
-                Some(reply) => self.sender.prefetch_options(reply.qp, step),
-                None => {}
-            }
+    /// See [`crate::host::Host::prefetch_further`].
+    #[inline(always)]
+    pub fn prefetch_options(&self, packet: &Packet, step: usize) {
+        match packet.kind {
+            _ if !self.has_options() => {}
+            Kind::Data => self.receiver.prefetch_options(packet, step),
+            _ => self.sender.prefetch_options(packet.qp, step),
         }
     }
 
@@ -321,10 +317,23 @@ impl Nic {
     #[inline(never)]
     fn serve_ports(&mut self, cx: &mut Context<'_>) {
         // A QP that sprays may queue itself at a port that has had its turn.
-        while self.tx_ports.iter().any(TxPort::needs_scheduling) {
-            for port in 0..self.tx_ports.len() {
-                self.serve(port, cx);
+        let mut from = 0;
+        while let Some(port) = self.next_to_serve(from) {
+            self.serve(port, cx);
+            from = port + 1;
+        }
+    }
+
+    /// Returns the index of the first port that needs scheduling, searching in a circle `from` this one.
+    #[inline(always)]
+    fn next_to_serve(&self, from: usize) -> Option<usize> {
+        match &*self.tx_ports {
+            // Which of two ports it is cannot be predicted, so that is found without a branch.
+            [a, b] => {
+                let (a, b) = (a.needs_scheduling(), b.needs_scheduling());
+                (a | b).then_some(usize::from(b & (!a | (from == 1))))
             }
+            all => (from..all.len()).chain(0..from).find(|&port| all[port].needs_scheduling()),
         }
     }
 
@@ -348,12 +357,7 @@ impl Nic {
             match tx_port.dequeue(cx).expect("the port has work") {
                 NextToSend::Reply(reply) => tx_port.send_reply(reply, cx),
                 NextToSend::QueuePair(id) => {
-                    let waiting = |others| tx_port.waiting_qp(self.sender.recent_priority, others);
-                    self.sender.prefetch_turn(waiting(PREFETCHED_QPS - 1), 0);
-                    if self.sender.has_options {
-                        self.sender.prefetch_turn(waiting(1), 1);
-                        self.sender.prefetch_turn(waiting(0), 2);
-                    }
+                    self.sender.prefetch_coming_turns(tx_port);
                     self.sender.send_from(id, tx_ports, cx);
                 }
             }
@@ -410,6 +414,7 @@ impl Nic {
         let others = self.next_slow_path_timer.min(self.sender.next_timer());
         match &self.tx_ports[..] {
             [only] => others.min(only.link.wake_time()),
+            [a, b] => others.min(a.link.wake_time()).min(b.link.wake_time()),
             all => all.iter().map(|tx_port| tx_port.link.wake_time()).fold(others, Time::min),
         }
     }
@@ -425,11 +430,7 @@ impl Nic {
     /// Starts the next frame on each port that has become free.
     #[inline(always)]
     pub fn wake_ports(&mut self, cx: &mut Context<'_>) {
-        let wake_if_due = |tx_port: &mut TxPort| {
-            if tx_port.link.free_at() <= cx.now {
-                tx_port.link.wake();
-            }
-        };
+        let wake_if_due = |tx_port: &mut TxPort| tx_port.link.wake_if_free(cx.now);
         match &mut *self.tx_ports {
             [only] => {
                 wake_if_due(only);

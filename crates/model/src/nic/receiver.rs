@@ -138,11 +138,7 @@ impl Receiver {
     #[inline(always)]
     pub fn try_fast_path(&mut self, packet: &mut Packet, cx: &Context<'_>) -> FastPath {
         let state = self.qps.get_or_default((packet.src, packet.qp));
-        let is_fast_path = packet.offset == state.rcv_nxt
-            && packet.ext.is_none()
-            && !packet.is_marked
-            && state.reorder_buffer.is_none();
-        if !is_fast_path {
+        if !state.is_next_and_plain(packet) {
             return FastPath::Declined;
         }
         state.rcv_nxt += span(packet, cx);
@@ -151,6 +147,18 @@ impl Receiver {
         }
         state.acknowledge(packet, cx);
         FastPath::Acknowledged
+    }
+
+    /// Accepts a data packet if [`Self::try_fast_path`] would leave it to a later ACK, and returns whether
+    /// it has.
+    #[inline(always)]
+    pub fn try_coalesce(&mut self, packet: &Packet, cx: &Context<'_>) -> bool {
+        let state = self.qps.get_or_default((packet.src, packet.qp));
+        let is_coalesced = state.is_next_and_plain(packet) && state.defer_ack(packet, cx);
+        if is_coalesced {
+            state.rcv_nxt += span(packet, cx);
+        }
+        is_coalesced
     }
 
     /// Processes any data packet or probe.
@@ -182,14 +190,13 @@ impl Receiver {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
                 state.reorder_buffer = None;
             }
-            delivered.extend(trailer.map(|trailer| (trailer, state.rcv_nxt)));
+            if let Some(trailer) = trailer {
+                delivered.push((trailer, state.rcv_nxt));
+            }
         } else if is_out_of_order {
             if cx.fabric.settings.nic.recovery == Recovery::GoBackN {
-                return ReceiveOutcome {
-                    response: state.discard(&packet, cx),
-                    delivered: SmallVec::new(),
-                    is_out_of_order,
-                };
+                let response = state.discard(&packet, cx);
+                return ReceiveOutcome { response, is_out_of_order, ..ReceiveOutcome::default() };
             }
             is_urgent |= state.keep(&packet, trailer, cx);
         }
@@ -202,7 +209,7 @@ impl Receiver {
 
         let mut to_report = SmallVec::new();
         let Packet { src, qp, .. } = *packet;
-        for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered {
+        for (trailer @ MessageTrailer { id, sequence, .. }, end) in delivered.drain(..) {
             if sequence > state.next_sequence
                 && let Some(skipped) = &mut self.cold.skipped
             {
@@ -328,6 +335,15 @@ impl Receiver {
 }
 
 impl ReceiveState {
+    /// Returns whether `packet` is in order and has no ECN mark and no extension, and no other is waiting.
+    #[inline(always)]
+    fn is_next_and_plain(&self, packet: &Packet) -> bool {
+        packet.offset == self.rcv_nxt
+            && packet.ext.is_none()
+            && !packet.is_marked
+            && self.reorder_buffer.as_deref().is_none_or(|it| it.is_settled_at(self.rcv_nxt))
+    }
+
     /// Under selective repeat, keeps a packet that arrived beyond a gap, and returns whether it
     /// must be acknowledged at once.
     fn keep(&mut self, packet: &Packet, trailer: Option<MessageTrailer>, cx: &Context<'_>) -> bool {

@@ -65,10 +65,14 @@ impl<V: Default> RemoteQpMap<V> {
         self.slots.iter_mut().filter(|slot| slot.key != FREE).map(|slot| &mut slot.value)
     }
 
-    /// Prefetches the slot in which `qp` is most likely to be into the CPU's cache.
+    /// Prefetches the slots in which `qp` is most likely to be into the CPU's cache.
     #[inline(always)]
     pub fn prefetch(&self, qp: RemoteQp) {
-        self.slots.get(self.home_of(key_of(qp))).map(crate::prefetch);
+        let home = self.home_of(key_of(qp));
+        self.slots.get(home).map(crate::prefetch);
+        if self.slots.len() >= MIN_SLOTS_FOR_COLLISIONS {
+            self.slots.get(home + 1).map(crate::prefetch);
+        }
     }
 
     /// Returns the index at which the search for `key` begins.

@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
 
 use crate::packet::MessageTrailer;
 use crate::prefetch::{prefetch, prefetch_start};
@@ -46,6 +47,15 @@ impl ReorderBuffer {
         found.is_err()
     }
 
+    /// Returns whether the packet at `rcv_nxt` can be handled as if there were no buffer.
+    #[inline(always)]
+    pub fn is_settled_at(&self, rcv_nxt: Bytes) -> bool {
+        self.packets.is_empty()
+            && self.unreported.is_empty()
+            && self.requested_up_to <= rcv_nxt
+            && self.last_discarded == Bytes::ZERO
+    }
+
     pub fn contains(&self, offset: Bytes) -> bool {
         self.search(offset).is_ok()
     }
@@ -72,14 +82,16 @@ impl ReorderBuffer {
     pub fn release(
         &mut self,
         rcv_nxt: &mut Bytes,
-        completed: &mut impl Extend<(MessageTrailer, Bytes)>,
+        completed: &mut SmallVec<[(MessageTrailer, Bytes); 1]>,
     ) {
         while let Some((offset, end)) = self.packets.pop_front_if(|first| first.0 <= *rcv_nxt) {
             let trailer =
                 if self.trailers.is_empty() { None } else { self.trailers.remove(&offset) };
             if offset == *rcv_nxt {
                 *rcv_nxt = end;
-                completed.extend(trailer.map(|trailer| (trailer, end)));
+                if let Some(trailer) = trailer {
+                    completed.push((trailer, end));
+                }
             }
         }
     }

@@ -221,22 +221,35 @@ impl Scoreboard {
         self.packets.front().is_some_and(|it| it.is_trimmed() && !it.has_arrived)
     }
 
-    /// Marks overdue packets as lost, and picks a tail loss probe if one is due. Returns whether
-    /// the scheme should be told of a loss.
-    pub fn find_losses(&mut self, now: Time, fabric: &Fabric) -> bool {
+    /// Marks overdue packets as lost, and picks a tail loss probe if one is due. Returns whether the
+    /// scheme should be told of a loss, and when to call this again if no packet or ACK comes first.
+    #[inline(always)]
+    pub fn find_losses(&mut self, now: Time, fabric: &Fabric) -> (bool, Time) {
+        match self.detector.reorder_window(fabric) {
+            Some(window) => self.find_losses_beyond(window, now, fabric),
+            None => (false, Time::NEVER),
+        }
+    }
+
+    #[inline(never)]
+    fn find_losses_beyond(&mut self, window: Duration, now: Time, fabric: &Fabric) -> (bool, Time) {
         let mut starts_round = false;
         while let Some(sent_at) = self.oldest_sent_at() {
-            if self.detector.lost_at(sent_at, fabric) <= now {
+            let lost_at = self.detector.lost_at(sent_at, window, fabric);
+            let probe_at = self.probe_at(window);
+            if lost_at.min(probe_at) > now {
+                return (starts_round, lost_at.min(probe_at));
+            }
+            std::hint::cold_path();
+            if lost_at <= now {
                 starts_round |= self.detector.on_loss(sent_at, now);
-            } else if self.probe_at(fabric) <= now {
+            } else {
                 self.detector.on_probe();
                 self.is_probing = true;
-            } else {
-                break;
             }
             self.lose_oldest();
         }
-        starts_round
+        (starts_round, Time::NEVER)
     }
 
     /// Marks the packets in flight that were sent by `time` as lost, and returns whether there were any.
@@ -266,19 +279,11 @@ impl Scoreboard {
         self.detector.expects_loss()
     }
 
-    /// Returns when [`Self::find_losses`], which has just run, must be called again if no packet or ACK
-    /// comes first.
-    pub fn next_deadline(&self, fabric: &Fabric) -> Time {
-        if self.oldest_sent_at == Time::NEVER {
-            return Time::NEVER;
-        }
-        self.detector.lost_at(self.oldest_sent_at, fabric).min(self.probe_at(fabric))
-    }
-
     /// Returns when the next tail loss probe is due.
-    fn probe_at(&self, fabric: &Fabric) -> Time {
+    #[inline(always)]
+    fn probe_at(&self, window: Duration) -> Time {
         let may_probe = !self.is_probing && !self.is_ack_deferred;
-        if may_probe { self.detector.probe_at(fabric) } else { Time::NEVER }
+        if may_probe { self.detector.probe_at(window) } else { Time::NEVER }
     }
 
     /// Counts every packet in flight as lost after an RTO, but remembers those that have arrived. Does
@@ -420,7 +425,7 @@ mod tests {
             let rtt = Duration::from_micros(10);
             let early = Some(SPAN * number);
             assert_eq!(scoreboard.on_ack(time(left + 10), rtt, Bytes::ZERO, early), SPAN);
-            scoreboard.find_losses(time(left + 10), &fabric)
+            scoreboard.find_losses(time(left + 10), &fabric).0
         };
         assert!(starts_round(&mut scoreboard, 1, 1));
         assert_eq!(scoreboard.in_flight(), SPAN * 3);

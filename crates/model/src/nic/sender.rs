@@ -135,6 +135,19 @@ impl Sender {
         }
     }
 
+    /// Prefetches for the QPs that wait at a port, unless they are so few that this was done before the NIC ran.
+    #[inline(always)]
+    pub fn prefetch_coming_turns(&self, tx_port: &TxPort) {
+        let waiting = |others| tx_port.waiting_qp(self.recent_priority, others);
+        if let last @ Some(_) = waiting(super::PREFETCHED_QPS - 1) {
+            self.prefetch_turn(last, 0);
+            if self.has_options {
+                self.prefetch_turn(waiting(4), 1);
+                self.prefetch_turn(waiting(2), 2);
+            }
+        }
+    }
+
     /// Follows [`Self::prefetch_qp`] for an ACK. `step` 0 loads the QP's scoreboard and sprayer, and step 1
     /// the packets in the scoreboard.
     #[inline(always)]
@@ -168,6 +181,12 @@ impl Sender {
         self.pacing_timers.iter().next()
     }
 
+    /// Returns most of the first few QPs whose pacing timers expire before `until`.
+    #[inline(always)]
+    pub fn paced_qps_before(&self, until: Time) -> impl Iterator<Item = QpId> {
+        self.pacing_timers.some_before(until)
+    }
+
     pub fn is_busy(&self) -> bool {
         self.busy_qps > 0
     }
@@ -175,6 +194,11 @@ impl Sender {
     #[inline(always)]
     pub fn next_timer(&self) -> Time {
         self.pacing_timers.next_time().min(self.rto_timers.next_time())
+    }
+
+    #[inline(always)]
+    pub fn next_rto_timer(&self) -> Time {
+        self.rto_timers.next_time()
     }
 
     /// Posts a message to the QP that should carry it, and schedules that QP.
@@ -274,6 +298,24 @@ impl Sender {
         self.recent_priority = qp.attrs.priority;
         self.recent_needs = self.recent_needs << 1 | u8::from(qp.sends_with_all_its_state());
         qp.take_turn(tx_ports, &mut self.counters, &mut self.pacing_timers, cx);
+    }
+
+    /// Does all that the timer of `tx_port` would, if that is to send a packet of a burst, and returns
+    /// whether it has.
+    #[inline(always)]
+    pub fn try_continue_burst(&mut self, tx_port: &mut TxPort, cx: &mut Context<'_>) -> bool {
+        let Some(id) = tx_port.undisputed_qp() else { return false };
+        let at = tx_port.link.free_at();
+        let qp = self.qps[id.index_from(self.first_id)].as_deref_mut();
+        let Some(qp) = qp.filter(|qp| qp.is_in_burst(at)) else { return false };
+        cx.move_to(at);
+        tx_port.link.wake();
+        tx_port.dequeue_undisputed_qp(qp.attrs.priority, cx);
+        qp.note_change(&mut self.unchecked);
+        qp.continue_burst(tx_port, &mut self.counters, cx);
+        tx_port.link.set_wake();
+        self.prefetch_coming_turns(tx_port);
+        true
     }
 
     /// Moves the QPs of unusable ports to other ports. The caller must have cleared the queues of

@@ -25,9 +25,19 @@ struct Silence {
 }
 
 impl Silences {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     /// Returns how long `dst` has been silent, or zero if that is less than `patience`.
-    #[inline]
+    #[inline(always)]
     pub fn silent_for(&self, dst: NodeId, patience: Duration, now: Time) -> Duration {
+        if self.is_empty() { Duration::ZERO } else { self.look_up(dst, patience, now) }
+    }
+
+    #[cold]
+    fn look_up(&self, dst: NodeId, patience: Duration, now: Time) -> Duration {
         let silent_for = self.0.get(&dst).map(|it| now - it.first_probe_at);
         silent_for.filter(|&it| it >= patience).unwrap_or_default()
     }

@@ -4,6 +4,8 @@
 //! all of them. An entropy value names a path only within one plane, so each port has a `path_selector`
 //! and a range of values of its own. Each packet takes the port on which it can start first.
 
+use std::hint::select_unpredictable;
+
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -43,10 +45,39 @@ pub(super) struct UnexplainedLoss {
 struct SprayedPort {
     port: PortId,
     selector: PathSelector,
+    rate: Rate,
     /// How long a full packet takes on this port.
     turn: Duration,
     /// When the QP last sent data on this port.
     used_at: Option<Time>,
+}
+
+/// What [`Sprayer::choose_port`] judges the ports by.
+struct Choice {
+    dst: NodeId,
+    priority: Priority,
+    earliest: Time,
+    patience: Duration,
+    follows_acks: bool,
+    now: Time,
+}
+
+impl Choice {
+    /// Returns the criteria, most important first. They are packed into integers, to be compared with few
+    /// branches.
+    #[inline(always)]
+    fn cost(&self, sprayed: &SprayedPort, tx_ports: &[TxPort]) -> (u128, u128) {
+        let tx_port = &tx_ports[sprayed.port.index()];
+        let queued = sprayed.turn * tx_port.waiting_qps(self.priority) as u64;
+        let silent_for = tx_port.silences.silent_for(self.dst, self.patience, self.now);
+        let start = (tx_port.link.free_at().max(self.now) + queued).max(self.earliest);
+        let mut health = u128::from(!tx_port.link.is_usable());
+        health = health << u64::BITS | u128::from(silent_for.as_picos());
+        let mut wait = u128::from(tx_port.link.is_blocked(self.priority));
+        wait = wait << u64::BITS | u128::from(start.elapsed().as_picos());
+        let reuses = self.follows_acks && sprayed.selector.has_value_to_reuse();
+        (health, wait << 1 | u128::from(!reuses))
+    }
 }
 
 impl Sprayer {
@@ -66,6 +97,7 @@ impl Sprayer {
             .map(|port| SprayedPort {
                 port,
                 selector: selector.clone(),
+                rate: links[port.index()].cable.rate,
                 turn: turn(port),
                 used_at: None,
             })
@@ -95,6 +127,15 @@ impl Sprayer {
         self.ports[self.index_of(port)].used_at
     }
 
+    /// Returns the rate of `port`.
+    #[inline(always)]
+    pub fn rate_of(&self, port: PortId, cx: &Context<'_>) -> Rate {
+        match &self.ports[self.index_of(port)] {
+            own if own.port == port => own.rate,
+            _ => cx.fabric.topology.ports(cx.node)[port.index()].cable.rate,
+        }
+    }
+
     /// Returns the rate of all the QP's ports together, if it has several.
     pub fn line_rate(&self, cx: &Context<'_>) -> Option<Rate> {
         let links = cx.fabric.topology.ports(cx.node);
@@ -118,24 +159,14 @@ impl Sprayer {
         let earliest = if ready_at == Time::NEVER { cx.now } else { ready_at.max(cx.now) };
         // A receiver that grants credit paces the links that a QP has lately used, so those must be all.
         let follows_acks = cx.fabric.needs.granting.is_none();
-        let cost = |SprayedPort { port, selector, turn, .. }: &SprayedPort| {
-            let tx_port = &tx_ports[port.index()];
-            let queued = *turn * tx_port.waiting_qps(priority) as u64;
-            // The criteria are packed into integers, most important first, to be compared with few branches.
-            let silent_for = tx_port.silences.silent_for(dst, patience, cx.now);
-            let start = (tx_port.link.free_at().max(cx.now) + queued).max(earliest);
-            let mut health = u128::from(!tx_port.link.is_usable());
-            health = health << u64::BITS | u128::from(silent_for.as_picos());
-            let mut wait = u128::from(tx_port.link.is_blocked(priority));
-            wait = wait << u64::BITS | u128::from(start.elapsed().as_picos());
-            (health, wait << 1 | u128::from(!(follows_acks && selector.has_value_to_reuse())))
-        };
-        let mut best = (cost(&self.ports[self.next]), self.next);
-        for index in (self.next + 1..self.ports.len()).chain(0..self.next) {
-            let other = (cost(&self.ports[index]), index);
-            best = std::hint::select_unpredictable(other.0 < best.0, other, best);
+        let choice = Choice { dst, priority, earliest, patience, follows_acks, now: cx.now };
+        if let [a, b] = &self.ports[..] {
+            let (first, other) = select_unpredictable(self.next == 0, (a, b), (b, a));
+            let is_better = choice.cost(other, tx_ports) < choice.cost(first, tx_ports);
+            return select_unpredictable(is_better, other.port, first.port);
         }
-        self.ports[best.1].port
+        let in_turn = self.ports[self.next..].iter().chain(&self.ports[..self.next]);
+        in_turn.min_by_key(|it| choice.cost(it, tx_ports)).expect("a QP has a port").port
     }
 
     /// Returns the entropy value of a packet that leaves by `port`, if the QP's values begin at `first`.
@@ -159,8 +190,13 @@ impl Sprayer {
         self.ports.iter_mut().map(|it| &mut it.selector)
     }
 
+    #[inline(always)]
     fn index_of(&self, port: PortId) -> usize {
-        self.ports().position(|it| it == port).unwrap_or_default()
+        match &self.ports[..] {
+            // Which of two ports it is cannot be predicted, so that is found without a branch.
+            [_, second] => usize::from(second.port == port),
+            all => all.iter().position(|it| it.port == port).unwrap_or_default(),
+        }
     }
 
     pub fn check_invariants(&self) -> Checked {

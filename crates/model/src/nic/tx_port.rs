@@ -82,6 +82,12 @@ impl TxPort {
         }
     }
 
+    /// Returns the QPs that wait at this `priority`, in order.
+    #[inline(always)]
+    pub fn waiting(&self, priority: Priority) -> impl Iterator<Item = QpId> {
+        self.queues[priority.index()].qps.iter().copied()
+    }
+
     /// Returns the QP of this `priority` that has so many `others` before it.
     #[inline(always)]
     pub fn waiting_qp(&self, priority: Priority, others: usize) -> Option<QpId> {
@@ -192,7 +198,12 @@ impl TxPort {
     /// Returns whether the port has something to send, and no timer is set to send it.
     #[inline(always)]
     pub fn needs_scheduling(&self) -> bool {
-        self.link.wake_time() == Time::NEVER && self.has_work()
+        // Only the rare cases are decided by a branch.
+        if self.link.has_control_frames() || self.has_bypassing_work() {
+            std::hint::cold_path();
+            return self.link.wake_time() == Time::NEVER;
+        }
+        self.link.has_packets_but_no_wake()
     }
 
     #[inline(always)]
@@ -215,6 +226,26 @@ impl TxPort {
             .chain(queues.flat_map(|queue| queue.replies))
             .map(|it| *it)
             .collect()
+    }
+
+    /// Returns the QP whose turn is next, if nothing waits at the port but QPs of one priority that may send.
+    #[inline(always)]
+    pub fn undisputed_qp(&self) -> Option<QpId> {
+        let priority = self.link.backlog.highest()?;
+        let queue = &self.queues[priority.index()];
+        let is_disputed = self.link.backlog.has_several()
+            || self.link.is_blocked(priority)
+            || self.link.has_control_frames()
+            || self.has_bypassing_work()
+            || !queue.replies.is_empty();
+        if is_disputed { None } else { queue.qps.front().copied() }
+    }
+
+    /// Removes the [`Self::undisputed_qp`], which has this `priority`. The caller must queue it again.
+    #[inline(always)]
+    pub fn dequeue_undisputed_qp(&mut self, priority: Priority, cx: &Context<'_>) {
+        self.link.choose(cx);
+        self.queues[priority.index()].qps.pop_front();
     }
 
     /// Removes and returns what should be sent next, or `None` if every priority is empty or

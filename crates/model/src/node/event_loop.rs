@@ -1,10 +1,11 @@
 //! The event loop of one node, which merges the packets in its inbox, its other arrivals and its timers.
+//! A host's packets and timers are in `host_loop`.
 
+use super::host_loop::run_host;
 use super::{AnyDevice, Node};
 use crate::context::{Context, Outbox};
 use crate::device::{Device, Timers};
 use crate::fabric::Fabric;
-use crate::host::Host;
 use crate::ids::PortId;
 use crate::inboxes::InboxEntry;
 use crate::ingress_filter::IngressFilter;
@@ -16,13 +17,13 @@ use crate::units::Time;
 const PREFETCH_DISTANCE: usize = 6;
 
 /// The part of an inbox that a node has yet to handle.
-struct Cursor<'a> {
-    entries: &'a mut [InboxEntry],
-    base: Time,
+pub(super) struct Cursor<'a> {
+    pub entries: &'a mut [InboxEntry],
+    pub base: Time,
     /// Only the entries below this rank are due.
-    end_rank: u64,
+    pub end_rank: u64,
     /// Only the timers before this time are due.
-    until: Time,
+    pub until: Time,
 }
 
 impl Node {
@@ -76,16 +77,6 @@ impl Node {
         inbox.iter().take(PREFETCH_DISTANCE * 2).for_each(InboxEntry::prefetch);
     }
 
-    /// Starts loading the state that a host needs for the first packets of its `inbox`. This reads the
-    /// packets, so call it some time after [`Self::prefetch_packets`]. It does nothing for a switch.
-    #[inline(always)]
-    pub fn prefetch_for_packets(&self, inbox: &[InboxEntry]) {
-        let AnyDevice::Host(host) = &self.device else { return };
-        for packet in inbox.iter().take(PREFETCH_DISTANCE).flat_map(|it| &it.packet) {
-            host.prefetch_for_packet(packet);
-        }
-    }
-
     /// Handles all that comes before `arrival`, and then `arrival` itself.
     #[inline(never)]
     fn run_through(&mut self, cursor: &mut Cursor<'_>, arrival: Arrival, cx: &mut Context<'_>) {
@@ -117,17 +108,7 @@ impl Node {
     }
 }
 
-// These two are not generic, so they are compiled in this crate, where all that they call can be inlined.
-#[inline(never)]
-fn run_host(
-    host: &mut Host,
-    filter: Option<&mut IngressFilter>,
-    cursor: &mut Cursor<'_>,
-    cx: &mut Context<'_>,
-) -> Time {
-    run(host, filter, cursor, cx)
-}
-
+// This is not generic, so it is compiled in this crate, where all that it calls can be inlined.
 #[inline(never)]
 fn run_switch(
     switch: &mut Switch,
@@ -165,7 +146,6 @@ fn run(
             device.prefetch_for_packet(coming);
             entries.get(PREFETCH_DISTANCE * 2).map(InboxEntry::prefetch);
         }
-        device.prefetch_further(entries);
         let entry = entries.split_off_first_mut().expect("an entry is due");
         let (port, packet) = (entry.port(), entry.packet.take().expect("it has its packet"));
         cx.move_to(at);
@@ -183,7 +163,7 @@ fn run(
 
 /// The slow path, for frames that are in no inbox and for all frames of a node that has a filter.
 #[inline(never)]
-fn filter_and_receive(
+pub(super) fn filter_and_receive(
     device: &mut impl Device,
     filter: Option<&mut IngressFilter>,
     port: PortId,

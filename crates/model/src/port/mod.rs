@@ -233,6 +233,16 @@ impl Port {
         self.is_wake_set = false;
     }
 
+    /// Whether the port has a packet that it may send, and the device has no timer for it.
+    pub fn has_packets_but_no_wake(&self) -> bool {
+        !self.is_wake_set & !self.backlog.without(self.blocked).is_empty()
+    }
+
+    /// Does as [`Self::wake`] if the port is free `now`. That is unpredictable, so this does not branch.
+    pub fn wake_if_free(&mut self, now: Time) {
+        self.is_wake_set &= self.free_at > now;
+    }
+
     /// Chooses the priority that sends next. Urgent priorities go first, then strict ones, and the
     /// rest share the link by weight. Trimmed packets are strict only within their shaper's limit.
     #[inline(always)]
@@ -318,11 +328,17 @@ impl Port {
     /// sender has been cut off, or the watchdog discards it, this records a drop and returns false.
     #[inline(always)]
     pub fn accept_packet(&mut self, packet: &Packet, cx: &mut Context<'_>) -> bool {
-        if !(self.is_arrival_intact(cx.now) && self.refused.is_empty()) {
+        if !self.accepts_every_arrival(cx.now) {
             return self.accept_packet_in_trouble(packet, cx);
         }
         self.count_received(packet.priority, cx.fabric.settings.packet.on_wire(packet.frame()));
         true
+    }
+
+    /// Whether [`Self::accept_packet`] would accept any packet that arrives `now`.
+    #[inline(always)]
+    pub fn accepts_every_arrival(&self, now: Time) -> bool {
+        self.is_arrival_intact(now) && self.refused.is_empty()
     }
 
     #[cold]

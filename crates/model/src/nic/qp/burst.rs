@@ -42,13 +42,13 @@ impl QueuePair {
 
     /// Returns whether a packet that starts `now` is in the QP's burst.
     #[inline(always)]
-    pub(super) fn is_in_burst(&self, now: Time) -> bool {
+    pub fn is_in_burst(&self, now: Time) -> bool {
         self.send_queue.snd_nxt() < self.burst.end_offset && now < self.burst.expires
     }
 
     /// Sends the next packet of the burst, and queues the QP for its next turn.
     #[inline(always)]
-    pub(super) fn continue_burst(
+    pub fn continue_burst(
         &mut self,
         tx_port: &mut TxPort,
         counters: &mut SendCounters,

@@ -300,14 +300,14 @@ impl QueuePair {
         let is_ack_deferred = OPTIONS && self.is_ack_deferred(self.in_flight::<true>(), cx.fabric);
         if OPTIONS && let Some(scoreboard) = &mut self.scoreboard {
             scoreboard.set_ack_deferred(is_ack_deferred);
-            let has_found_loss = scoreboard.find_losses(cx.now, cx.fabric);
+            let has_found_loss;
+            (has_found_loss, deadline) = scoreboard.find_losses(cx.now, cx.fabric);
             has_work |= scoreboard.has_lost();
             in_flight = scoreboard.in_flight();
             // If the receiver is holding back its ACK, only more packets can bring one.
             if self.trim_recovery.is_window_full(in_flight, cx.fabric) {
                 has_work &= scoreboard.is_ack_deferred();
             }
-            deadline = scoreboard.next_deadline(cx.fabric);
             if has_found_loss {
                 self.signal_unexplained_loss(cx);
             }
@@ -342,8 +342,9 @@ impl QueuePair {
             counters.new_payload += segment.payload;
         }
         let frame = segment.payload + cx.fabric.data_header;
-        if OPTIONS && self.has_several_ports() {
-            let rate = cx.fabric.topology.ports(cx.node)[self.attrs.port.index()].cable.rate;
+        if OPTIONS && let Some(sprayer) = self.sprayer.as_ref().filter(|it| it.has_several_ports())
+        {
+            let rate = sprayer.rate_of(self.attrs.port, cx);
             let sizes = (frame, segment.span);
             self.rate_limiter.on_sent_on_one_of_several(cx.now, sizes, rate, cx.fabric);
         } else {

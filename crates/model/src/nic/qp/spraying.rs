@@ -47,7 +47,9 @@ impl QueuePair {
         let is_suspected = std::mem::take(&mut sprayer.suspects_a_port);
         let is_suspected = is_suspected || is_asking_again || is_probing;
 
-        self.probe_ports(is_suspected, QpProbe::Path, tx_ports, cx);
+        if is_suspected || tx_ports.iter().any(|it| !it.silences.is_empty()) {
+            self.probe_ports(is_suspected, QpProbe::Path, tx_ports, cx);
+        }
         let Some(sprayer) = &self.sprayer else { return };
         let to = (self.attrs.dst, self.attrs.priority);
         self.attrs.port = sprayer.choose_port(to, ready_at, self.patience(), tx_ports, cx);
@@ -158,6 +160,7 @@ impl QueuePair {
 
     /// Sends a probe of this `kind` from each port that is silent and due for one, and from the
     /// others too if they `are_suspected`.
+    #[cold]
     fn probe_ports(
         &self,
         are_suspected: bool,
