@@ -13,7 +13,7 @@ These are from a busy machine, on one thread. A transmission is one packet on on
 | `kestrel-pinned`, 4 ms | 122 | 20 |
 | 256 hosts to one, PFC alone | 282 | 9,281 |
 
-On `kestrel-pinned` the loop took 530 instructions and missed a 512 kB cache twice for each transmission. Under heavy pauses nearly all the time went to one record: each XOFF walked all queues to list those that held its packets.
+On `kestrel-pinned` the loop took 530 instructions and missed a 512 kB cache twice for each transmission. Under heavy pauses nearly all the time went to one record: each XOFF walked all queues to list those that held its packets. That [record](981-recording-what-set-a-pause-off.md) is newer than 8e71031c, so the gain from mending it is no gain over that release.
 
 ## The roofline
 

@@ -13,6 +13,8 @@
 
 The table `xoffs` has a row only when that set differs from the PG's last one, so a steady incast has few. Estimates and older folders have no rows, and keep the inference.
 
+I guessed that the search would be cheap, and did not time it. Under heavy pauses it took most of a run's time, until [the new switch](1000-a-switch-whose-ports-catch-up.md) came to look at each queued packet only once.
+
 **Result.** The known issue's scenario was run on 40 seeds with 1 to 3 QPs, with every row and condensed, which gave 800 incasts.
 
 | Condensed, against every row | 8e71031c | Now |

@@ -136,6 +136,11 @@ One file for each design decision: the problem, the options with their numbers, 
 - 981 [Recording what set a pause off](981-recording-what-set-a-pause-off.md)
 - 1000 [A switch whose ports catch up](1000-a-switch-whose-ports-catch-up.md)
 - 1040 [Totals of slices in place](1040-totals-of-slices-in-place.md)
+- 1030 [1030: Packets by value lose, so they stay boxed](1030-packets-by-value.md)
+- 1031 [1031: A host's packets and QPs are prefetched in batches](1031-prefetching-in-batches.md)
+- 1032 [1032: A NIC that sends in one loop, and less work for each sprayed packet](1032-a-nic-that-sends-in-one-loop.md)
+- 945 [945: Barriers by wall time](945-barriers-by-wall-time.md)
+- 946 [946: Where eight threads lose their time](946-where-eight-threads-lose-their-time.md)
 
 ## The fluid and sampled engines
 
@@ -180,6 +185,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 977 [Units that share a QP](977-units-that-share-a-qp.md)
 - 978 [Two cases under HPCC](978-two-cases-under-hpcc.md)
 - 993 [Reads behind long messages](993-reads-behind-long-messages.md)
+- 1010 [A corpus of exact runs, and the baseline of the estimates](1010-a-corpus-of-exact-runs.md)
 
 ## Metrics, verdicts, causes and pages
 

@@ -86,8 +86,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [`nscc` adapted quickly to delay alone where switches trim](nscc-adapts-to-delay-where-switches-trim.md)
 - [`nscc` favoured senders with faster links](nscc-favours-senders-with-faster-links.md)
 - [Two servers got a ring where NCCL takes a tree](two-servers-never-get-nccls-tree.md)
-- [A message failed early for an outage from before it was sent](message-fails-for-an-outage-from-before-it-was-sent.md)
-- [The timeout of a clear-to-send that was overtaken was not traced](timeout-of-a-clear-to-send-is-not-traced.md)
+- [A small worker ended an attempt that it had not joined](follower-ends-an-attempt-before-it-has-joined.md)
 
 ## The packet engine, commands and run folders
 
@@ -287,6 +286,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A fluid run surely failed a small ring under RCCC](fluid-run-surely-fails-a-small-ring-under-rccc.md)
 - [A fluid run surely passed a job that shares its QPs](fluid-run-surely-passes-a-job-that-shares-its-qps.md)
 - [A sampled run took the time paused of a part of a read for that of the whole](sampled-run-takes-a-part-of-a-read-for-the-whole.md)
+- [The estimate of a run's time ignored `until`](estimates-ignore-until.md)
 
 ## Metrics, verdicts, causes and pages
 
@@ -444,6 +444,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A headline stated overlapping estimates as a difference](headline-states-overlapping-estimates-as-a-difference.md)
 - [Lists and plots showed unsure as a miss, and estimates as exact](lists-and-plots-show-unsure-as-a-miss.md)
 - [A run that `until` stopped was shown as awaited and infinitely slow](stopped-run-is-shown-as-awaited-and-infinitely-slow.md)
+- [The timeout of a clear-to-send that was overtaken was not traced](timeout-of-a-clear-to-send-is-not-traced.md)
 
 ## Sweeps, searches and advice
 
@@ -903,6 +904,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A server with an older etcd never came up, and `status` did not say why](servers-with-an-older-etcd-never-join.md)
 - [A server with an empty disk gave a removed one the hand-over key](empty-server-gives-a-removed-one-the-hand-over-key.md)
 - [A server with an old or empty disk trusted a removed server's file](old-disk-trusts-a-removed-servers-file.md)
+- [A sweep that was handed over failed if another departing server had its files](handed-over-sweep-fails-if-another-server-has-its-files.md)
 
 ## The live fabric
 
@@ -1022,6 +1024,7 @@ A section "Review" describes the code as its reviewer found it. Each bug that a 
 - [A live fabric's payloads crossed the network in clear text](payloads-cross-the-network-in-clear-text.md)
 - [A NIC that restarted before its first message waited for a dead host](unused-nic-waits-for-a-dead-host-after-a-restart.md)
 - [Earlier clients sent the token across the network to an upgraded fabric](earlier-clients-send-the-token-to-an-upgraded-fabric.md)
+- [A message failed early for an outage from before it was sent](message-fails-for-an-outage-from-before-it-was-sent.md)
 
 ## Tests, builds, reviews and documents
 
