@@ -2,11 +2,10 @@
 //! afterwards from the ECMP hash.
 //!
 //! The log holds one entry for each QP and pair of ports, and turns all its entries into records
-//! when the first packet of the next [`PathUse::INTERVAL`] comes. It sets no timer and draws no
+//! when the first packet of the next [`crate::record::PathUse::INTERVAL`] comes. It sets no timer and draws no
 //! random number, so it cannot change what the switch does.
-//!
-//! Entries are seldom in the cache. So packets are noted in a short list first, and their entries are
-//! updated together, which lets the misses overlap. `journal/331-the-cost-of-recording-paths.md` has the gain.
+
+mod table;
 
 use rustc_hash::FxHashMap;
 use serde::{Deserialize, Serialize};
@@ -15,60 +14,25 @@ use super::Switch;
 use super::port_priority_table::QueueId;
 use crate::context::Context;
 use crate::fabric::Fabric;
-use crate::ids::{NodeId, PortId, Priority, PrioritySet, QpId};
+use crate::ids::{NodeId, PortId, PrioritySet};
 use crate::packet::{Kind, Packet, QpProbe};
-use crate::record::{Event, PathRecords, PathUse, PortGroup};
+use crate::record::{Event, PathRecords};
 use crate::units::{ByteTime, Bytes, Duration, Time};
+use table::PathTable;
 
 /// The least time between two occasions on which all the packets of one queue are logged.
 const MIN_WHOLE_QUEUE_SPACING: Duration = Duration::from_millis(10);
 
-/// How many packets are noted before their entries are updated.
-const MAX_NOTES: usize = 32;
-
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(super) struct PathLog {
     scope: PathRecords,
-    /// The packets that are not yet in the `entries`.
-    notes: Vec<Note>,
-    entries: FxHashMap<Key, Entry>,
-    /// The record of each entry, but for the two fields that the entry itself holds.
-    uses: Vec<PathUse>,
-    /// The end of the interval that the entries belong to.
-    expires: Time,
+    table: PathTable,
     /// For each queue that has been paused, when all its packets were last logged.
     whole_queue_logged_at: FxHashMap<QueueId, Time>,
     /// For each port, the priorities whose queues may hold packets that were not logged.
     unlogged: Vec<PrioritySet>,
     /// For each port, the time that it takes to send a byte.
     byte_times: Vec<ByteTime>,
-}
-
-/// One packet at this switch. Its key has the ports themselves.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct Note {
-    key: Key,
-    from: Time,
-    until: Time,
-    bytes: Bytes,
-}
-
-/// The part of a [`PathUse`] that every packet changes.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-struct Entry {
-    until: Time,
-    bytes: Bytes,
-    /// The position of the rest in [`PathLog::uses`].
-    position: usize,
-}
-
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-struct Key {
-    src: NodeId,
-    qp: QpId,
-    priority: Priority,
-    /// The ingress and the egress port, each divided by the number of ports that share an entry.
-    ports: [u16; 2],
 }
 
 impl PathLog {
@@ -78,10 +42,9 @@ impl PathLog {
         let ports = fabric.topology.ports(id);
         Some(Box::new(Self {
             scope,
-            notes: Vec::new(),
-            entries: FxHashMap::default(),
-            uses: Vec::new(),
-            expires: Time::ZERO,
+            // A sprayed QP uses most ports of a switch, and an entry for each would be about one for
+            // each packet. So neighbouring ports then share an entry.
+            table: PathTable::new(scope == PathRecords::Congested, Time::ZERO),
             whole_queue_logged_at: FxHashMap::default(),
             unlogged: vec![PrioritySet::EMPTY; ports.len()],
             byte_times: ports.iter().map(|port| port.cable.rate.byte_time()).collect(),
@@ -90,80 +53,35 @@ impl PathLog {
 
     /// Whether the log's tables fit a switch with this many `ports`.
     pub fn fits(&self, ports: usize) -> bool {
-        let exists =
-            |used: &PathUse| used.ingress.last_index().max(used.egress.last_index()) < ports;
-        [self.unlogged.len(), self.byte_times.len()] == [ports; 2]
-            && self.notes.iter().flat_map(|it| it.key.ports).all(|it| usize::from(it) < ports)
-            && self.entries.values().all(|entry| entry.position < self.uses.len())
-            && self.uses.iter().all(exists)
+        [self.unlogged.len(), self.byte_times.len()] == [ports; 2] && self.table.fits(ports)
     }
 
-    /// Notes that `packet` is at `egress` from now `until` some time. `bytes` is zero unless the
+    /// Notes that `packet` is at its egress port from now until it has had this `wait`. `bytes` is zero unless the
     /// packet has just arrived.
     #[inline(always)]
     fn note(
         &mut self,
         packet: &Packet,
-        (ingress, egress): (PortId, PortId),
-        until: Time,
+        ports: (PortId, PortId),
+        wait: Duration,
         bytes: Bytes,
         cx: &mut Context<'_>,
     ) {
-        if cx.now >= self.expires {
+        if self.table.has_expired(cx.now) {
             self.flush(cx);
-            self.expires = cx.now.next_multiple(PathUse::INTERVAL);
         }
-        let Packet { src, qp, priority, .. } = *packet;
-        let key = Key { src, qp, priority, ports: [ingress.0, egress.0] };
-        self.notes.push(Note { key, from: cx.now, until, bytes });
-        if self.notes.len() >= MAX_NOTES {
-            self.update_entries();
-        }
+        self.table.note((packet.src, packet.qp, packet.priority), ports, (cx.now, wait), bytes);
     }
 
-    /// Moves the notes into the entries.
+    /// Turns every entry into a record.
     #[inline(never)]
-    fn update_entries(&mut self) {
-        // A sprayed QP uses most ports of a switch, and an entry for each would be about one for
-        // each packet. So neighbouring ports then share an entry.
-        let shares_entries = self.scope == PathRecords::Congested;
-        for Note { mut key, from, until, bytes } in self.notes.drain(..) {
-            let Key { src, qp, priority, ports } = key;
-            if shares_entries {
-                key.ports = ports.map(|it| it / PortGroup::MAX_SPREAD);
-            }
-            let ports = ports.map(PortId);
-            let entry = self.entries.entry(key).or_insert_with(|| {
-                let [ingress, egress] = ports.map(PortGroup::only);
-                self.uses.push(PathUse { src, qp, priority, ingress, egress, from, until, bytes });
-                Entry { until, bytes: Bytes::ZERO, position: self.uses.len() - 1 }
-            });
-            entry.until = entry.until.max(until);
-            entry.bytes += bytes;
-            if shares_entries {
-                let used = &mut self.uses[entry.position];
-                used.ingress.insert(ports[0]);
-                used.egress.insert(ports[1]);
-            }
-        }
-    }
-
-    /// Turns every entry into a record, in an order that does not depend on the hash map.
-    #[cold]
     pub fn flush(&mut self, cx: &mut Context<'_>) {
-        self.update_entries();
-        let mut entries = Vec::from_iter(self.entries.drain());
-        entries.sort_unstable_by_key(|&(key, _)| key);
-        for (_, Entry { until, bytes, position }) in entries {
-            cx.record(Event::PathUsed(PathUse { until, bytes, ..self.uses[position] }));
-        }
-        self.uses.clear();
+        self.table.restart(cx.now).for_each(|used| cx.record(Event::PathUsed(used)));
     }
 }
 
 impl Switch {
     /// Logs a packet that has just been routed to `egress`, if the log's scope includes it.
-    #[cold]
     #[inline(never)]
     pub(super) fn log_path(
         &mut self,
@@ -184,8 +102,7 @@ impl Switch {
             // The packet cannot leave before the queue ahead of it has, so a pause that begins
             // within that time holds it up.
             let wait = log.byte_times[egress.index()].times(depth);
-            let until = cx.now + wait.min(PathUse::INTERVAL);
-            log.note(packet, (ingress, egress), until, settings.packet.on_wire(packet.frame()), cx);
+            log.note(packet, (ingress, egress), wait, settings.packet.on_wire(packet.frame()), cx);
         } else {
             log.unlogged[egress.index()].insert(priority);
         }
@@ -221,7 +138,7 @@ impl Switch {
             }
             ahead += queued.size(cx.fabric.switch_settings(cx.node));
             if is_logged(&queued.packet) {
-                log.note(&queued.packet, (queued.ingress, egress), cx.now, Bytes::ZERO, cx);
+                log.note(&queued.packet, (queued.ingress, egress), Duration::ZERO, Bytes::ZERO, cx);
             }
         }
     }
