@@ -17,7 +17,7 @@ use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, PrioritySet};
 use crate::packet::{Kind, Packet, QpProbe};
 use crate::record::{Event, PathRecords};
-use crate::units::{ByteTime, Bytes, Duration, Time};
+use crate::units::{Bytes, Duration, Time};
 use table::PathTable;
 
 /// The least time between two occasions on which all the packets of one queue are logged.
@@ -31,8 +31,6 @@ pub(super) struct PathLog {
     whole_queue_logged_at: FxHashMap<QueueId, Time>,
     /// For each port, the priorities whose queues may hold packets that were not logged.
     unlogged: Vec<PrioritySet>,
-    /// For each port, the time that it takes to send a byte.
-    byte_times: Vec<ByteTime>,
 }
 
 impl PathLog {
@@ -40,37 +38,38 @@ impl PathLog {
     pub fn new(fabric: &Fabric, id: NodeId) -> Option<Box<Self>> {
         let scope = fabric.path_records()?;
         let ports = fabric.topology.ports(id);
+        let byte_times = ports.iter().map(|port| port.cable.rate.byte_time());
         Some(Box::new(Self {
             scope,
             // A sprayed QP uses most ports of a switch, and an entry for each would be about one for
             // each packet. So neighbouring ports then share an entry.
-            table: PathTable::new(scope == PathRecords::Congested, Time::ZERO),
+            table: PathTable::new(scope == PathRecords::Congested, byte_times.collect()),
             whole_queue_logged_at: FxHashMap::default(),
             unlogged: vec![PrioritySet::EMPTY; ports.len()],
-            byte_times: ports.iter().map(|port| port.cable.rate.byte_time()).collect(),
         }))
     }
 
     /// Whether the log's tables fit a switch with this many `ports`.
     pub fn fits(&self, ports: usize) -> bool {
-        [self.unlogged.len(), self.byte_times.len()] == [ports; 2] && self.table.fits(ports)
+        self.unlogged.len() == ports && self.table.fits(ports)
     }
 
-    /// Notes that `packet` is at its egress port from now until it has had this `wait`. `bytes` is zero unless the
+    /// Notes that `packet` is now at its egress port, behind this `depth`. `bytes` is zero unless the
     /// packet has just arrived.
     #[inline(always)]
     fn note(
         &mut self,
         packet: &Packet,
         ports: (PortId, PortId),
-        wait: Duration,
+        depth: Bytes,
         bytes: Bytes,
         cx: &mut Context<'_>,
     ) {
         if self.table.has_expired(cx.now) {
+            std::hint::cold_path();
             self.flush(cx);
         }
-        self.table.note((packet.src, packet.qp, packet.priority), ports, (cx.now, wait), bytes);
+        self.table.note((packet.src, packet.qp, packet.priority), ports, (cx.now, depth), bytes);
     }
 
     /// Turns every entry into a record.
@@ -82,7 +81,7 @@ impl PathLog {
 
 impl Switch {
     /// Logs a packet that has just been routed to `egress`, if the log's scope includes it.
-    #[inline(never)]
+    #[inline(always)]
     pub(super) fn log_path(
         &mut self,
         packet: &Packet,
@@ -99,10 +98,7 @@ impl Switch {
             || link.is_blocked(priority)
             || self.ports[ingress.index()].is_pausing(priority);
         if is_wanted {
-            // The packet cannot leave before the queue ahead of it has, so a pause that begins
-            // within that time holds it up.
-            let wait = log.byte_times[egress.index()].times(depth);
-            log.note(packet, (ingress, egress), wait, settings.packet.on_wire(packet.frame()), cx);
+            log.note(packet, (ingress, egress), depth, settings.packet.on_wire(packet.frame()), cx);
         } else {
             log.unlogged[egress.index()].insert(priority);
         }
@@ -138,7 +134,7 @@ impl Switch {
             }
             ahead += queued.size(cx.fabric.switch_settings(cx.node));
             if is_logged(&queued.packet) {
-                log.note(&queued.packet, (queued.ingress, egress), Duration::ZERO, Bytes::ZERO, cx);
+                log.note(&queued.packet, (queued.ingress, egress), Bytes::ZERO, Bytes::ZERO, cx);
             }
         }
     }

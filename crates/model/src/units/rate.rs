@@ -79,6 +79,12 @@ impl ByteTime {
         Duration::from_picos_f64(bytes.as_f64() * self.0)
     }
 
+    /// Does as [`Self::times`], but returns picoseconds, and no more than `limit`. That is quicker.
+    #[inline(always)]
+    pub(crate) fn times_at_most(self, bytes: Bytes, limit: u32) -> u32 {
+        ((bytes.as_f64() * self.0 + 0.5) as u32).min(limit)
+    }
+
     /// Returns the time of a byte in picoseconds, if that is a whole number, as it is at the usual
     /// link rates.
     pub(crate) fn whole_picos(self) -> Option<NonZeroU16> {
