@@ -334,7 +334,7 @@ mod tests {
             let (mut table, mut now) = (PathTable::new(shares_entries, byte_times.clone()), Time::ZERO);
             let (mut given, mut expected) = (Vec::new(), BTreeMap::new());
             for ((src, qp, is_escaping), ports, gap, depth, size) in packets {
-                now += Duration::from_picos(gap);
+                now = now + Duration::from_picos(gap);
                 let (src, qp, bytes) = (NodeId(src), QpId(qp), Bytes(size.into()));
                 let priority = if is_escaping { Priority::ESCAPE } else { Priority::ROCE };
                 let ([from_port, to_port], depth) = (ports.map(PortId), Bytes(depth));
