@@ -4,6 +4,9 @@
 
 One link fault made every switch log every data packet for the whole run. On the dense rings of `hall-16k` that took 43 of 382 ns for each transmission, although the ECMP hash gives nearly every hop.
 
+The log now has a cheaper table, with the same rows. A log that begins only shortly before the first fault gains more, but it can change the time paused. So it is not applied, and is kept in
+[a patch](patches/1050-the-path-log-begins-before-the-first-fault.patch), with its readers, tests and documents.
+
 ## What a row knows that the hash does not
 
 The plan was to log only the hops that differ from the hash. But a row also says when data was at a port, and how much of it. The readers use that:
@@ -12,9 +15,9 @@ The plan was to log only the hops that differ from the hash. But a row also says
 - The time paused leaves out the ports that a message never reached, which matters once a fault cuts or freezes its path.
 - `advise` aims its cuts at the time of a last packet.
 
-A switch also cannot tell that a packet is on a detour if another switch diverted it. So the log is now limited by time, and not by hop.
+A switch also cannot tell that a packet is on a detour if another switch diverted it. So the patch limits the log by time, and not by hop.
 
-## The rule
+## The late start, in the patch
 
 Under ECMP, switches begin to log one whole interval before the interval of the first fault, which is 1 to 2 ms before it. The summary has that time as `paths_from_ns`.
 Until then the routes are the configured ones, senders record their `moves` as in a run without faults, and switches log only the escape class. The readers follow the hash and the moves up to that time, and the rows afterwards.
@@ -26,11 +29,9 @@ So the time before a fault is judged as it would be in a run without the fault. 
 - Explanations of the early time count the other QPs on a port by their messages. In one run, 7 other QPs took "14%" of a port in place of "16%".
 - After an early move, a pause without a row in `xoffs` is traced by the deepest queues.
 
-Neither the first nor the third changed a verdict in the comparisons below, but that is evidence and not a proof.
-
 ## The table
 
-Whatever is still logged goes into a table with open addressing, whose entries take 32 bytes. Packets are noted in a list of 32, and all their entries are prefetched back to back. The rows are the same as before.
+What is logged goes into a table with open addressing, whose entries take 32 bytes. Packets are noted in a list of 32, and all their entries are prefetched back to back. The rows are the same as before.
 
 ## What each change gains
 
@@ -39,9 +40,9 @@ The builds shared one core of a very busy machine. Figures are speed-ups in CPU 
 | | `rings`, dcqcn, 150 µs | `alltoall`, dcqcn, 1.2 ms | `rings`, sprayed |
 |---|--:|--:|--:|
 | Before, ns for each transmission | 382 | 876 | 319 |
-| The table, with each entry prefetched 8 packets ahead (lost) | 1.02 | | 1.00 |
+| The table, with each entry prefetched 8 packets ahead (lost, in the commit before the batches) | 1.02 | | 1.00 |
 | The table, with prefetches in batches | 1.04 | 1.03 | 1.00 |
-| The late start as well | 1.13 | 1.08 | |
+| The late start as well (the patch) | 1.13 | 1.08 | |
 | The scenario without its fault | 1.13 | 1.08 | |
 
 Under `hpcc`, the table gained 1.02 on `rings`, and both changes 1.09. These slices end before the fault. The whole hall has its fault at 1.3 s of about 4.5 s, so most of it gets only the table's gain.
@@ -52,10 +53,13 @@ Sprayed runs gained nothing. I did not profile them.
 
 ## Checks
 
-- `scripts/same-results` compared 57 scenarios with the build before. Only one differed, by the new key of the summary.
-- 273 random scenarios with pauses had all their faults moved 2 ms later, and about a third were given heavy loss, so that timeouts moved their QPs. Their digests and every figure of `verdict.json` were those of the full log.
+- `scripts/same-results` compared the patched build with the build before on 57 scenarios, whose tables were all the same. Only one differed, by the new key of the summary.
+- 281 random scenarios with pauses had all their faults moved 2 ms later, and about a third were given heavy loss, so that timeouts moved their QPs. All kept their digests under the patch, and 280 kept every figure of `verdict.json`.
+  In one, with 15% loss on every link, the time paused rose from 71% to 79%. The likely cause is a path that a QP moved to, and whose far ports none of its packets reached. I did not confirm that.
 
 ## What is left
 
-The log could stop once the last fault has ended and the routes have returned, which is half of the hall's run. The readers would need a second traced span, and senders would have to record all their moves.
+The patch needs the decision that the time before a fault is judged as in a run without one.
+
+The log could also stop once the last fault has ended and the routes have returned, which is half of the hall's run. The readers would need a second traced span, and senders would have to record all their moves.
 It needs a sure bound on when every switch has its configured routes again, and when the last diverted packet has left. I did not build that.
