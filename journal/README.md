@@ -136,11 +136,12 @@ One file for each design decision: the problem, the options with their numbers, 
 - 981 [Recording what set a pause off](981-recording-what-set-a-pause-off.md)
 - 1000 [A switch whose ports catch up](1000-a-switch-whose-ports-catch-up.md)
 - 1040 [Totals of slices in place](1040-totals-of-slices-in-place.md)
-- 1030 [1030: Packets by value lose, so they stay boxed](1030-packets-by-value.md)
-- 1031 [1031: A host's packets and QPs are prefetched in batches](1031-prefetching-in-batches.md)
-- 1032 [1032: A NIC that sends in one loop, and less work for each sprayed packet](1032-a-nic-that-sends-in-one-loop.md)
-- 945 [945: Barriers by wall time](945-barriers-by-wall-time.md)
-- 946 [946: Where eight threads lose their time](946-where-eight-threads-lose-their-time.md)
+- 1030 [Packets by value lose, so they stay boxed](1030-packets-by-value.md)
+- 1031 [A host's packets and QPs are prefetched in batches](1031-prefetching-in-batches.md)
+- 1032 [A NIC that sends in one loop, and less work for each sprayed packet](1032-a-nic-that-sends-in-one-loop.md)
+- 945 [Barriers by wall time](945-barriers-by-wall-time.md)
+- 946 [Where eight threads lose their time](946-where-eight-threads-lose-their-time.md)
+- 1050 [A cheaper log of paths](1050-a-cheaper-log-of-paths.md)
 
 ## The fluid and sampled engines
 
