@@ -81,14 +81,14 @@
 //! 2. What crosses a link: `message`, [`verbs`] (messages with real bytes, from an application),
 //!    [`telemetry`] and [`pint`] (INT), `control` (frames between neighbours), [`packet`],
 //!    `packet_pool` and [`inboxes`].
-//! 3. What nodes report: [`tap`] (packet capture) and [`record`].
+//! 3. What nodes report: [`tap`] (packet capture), [`fold`], [`tallied`] and [`record`].
 //! 4. The parts of a run's description: [`topology`], [`settings`], `latency`, [`hardware`] (what is
 //!    on sale), [`schemes`], [`ecn`], [`fault`], [`workload`], `path_lengths` and `round_trips`.
 //! 5. The whole description, and what is derived from it: `fabric`, `buffer_layout`,
 //!    `headroom_shortfall`, `compatibility` (checks across settings), `experiment`, `census`,
 //!    `link_credit_sizes` and [`pause_bound`].
-//! 6. What switches and NICs share: `context`, `device` (their common trait), [`ecmp`], `port` (one
-//!    end of a link, with PFC), `link_errors` and `ingress_filter`.
+//! 6. What switches and NICs share: `tally`, `context`, `device` (their common trait), [`ecmp`], `port`
+//!    (one end of a link, with PFC), `link_errors` and `ingress_filter`.
 //! 7. The devices: `switch`, `runner` (a running workload), [`hand_over`] (the state that engines pass
 //!    to each other), `nic`, and `host`, which joins a runner and a NIC.
 //! 8. What an engine calls: `node`, and `validation` for whatever comes from another process.
@@ -138,7 +138,8 @@ pub mod schemes;
 pub mod settings;
 mod switch;
 mod switch_tester;
-pub mod tally;
+pub mod tallied;
+mod tally;
 pub mod tap;
 pub mod telemetry;
 mod timer_queue;

@@ -9,7 +9,7 @@ pub use crate::control::PausedPort;
 use crate::ids::{MessageId, NodeId, PortId, Priority, QpId, TagId};
 use crate::message::Message;
 pub use crate::message::Waiting;
-use crate::tally::Tallied;
+use crate::tallied::Tallied;
 use crate::tap::CapturedFrame;
 use crate::units::{Bytes, Duration, Time};
 

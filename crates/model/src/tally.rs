@@ -4,9 +4,6 @@
 //! do not depend on their order, so it does not matter which hosts share one or how often it is recorded.
 
 use std::collections::BTreeMap;
-use std::ops::Range;
-
-use serde::{Deserialize, Serialize};
 
 use crate::experiment::is_condensed;
 use crate::fabric::Fabric;
@@ -15,36 +12,9 @@ use crate::ids::{MessageId, NodeId};
 use crate::message::Message;
 use crate::record::{Event, Record};
 use crate::settings::Engine;
+use crate::tallied::{CollectiveTally, Tallied};
 use crate::units::{Bytes, Time};
 use crate::workload::{Load, LoadKind, launch_of};
-
-/// What some hosts have added up within one epoch.
-#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tallied {
-    /// The totals of each collective or send that they worked on.
-    pub collectives: Vec<CollectiveTally>,
-    /// The hash of the slices that those count.
-    pub fold: Fold,
-}
-
-/// The totals of some acknowledged slices of one collective or send. There may be none.
-#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
-pub struct CollectiveTally {
-    /// The ids of the whole collective.
-    pub ids: Range<u64>,
-    /// How many slices there are.
-    pub slices: u64,
-    /// Their payload.
-    pub bytes: Bytes,
-    /// The earliest time at which a slice, which need not be one of them, was ready, cleared to send or posted.
-    pub began: Time,
-    /// When the first was posted.
-    pub start: Time,
-    /// When the last was delivered.
-    pub delivered: Time,
-    /// When the last was acknowledged.
-    pub acked: Time,
-}
 
 /// The totals that have not been recorded yet.
 #[derive(Debug, Default)]

@@ -5,7 +5,7 @@ use std::ops::Range;
 use fabric_model::Fabric;
 use fabric_model::ids::{MessageId, TagId};
 use fabric_model::record::Slices;
-use fabric_model::tally::CollectiveTally;
+use fabric_model::tallied::CollectiveTally;
 use fabric_model::units::Time;
 use fabric_model::workload::{Load, LoadKind, Repetition};
 use fabric_records::CollectiveRow;

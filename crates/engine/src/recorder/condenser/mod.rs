@@ -4,7 +4,7 @@
 //! Each sender belongs to one `shard`, which pairs its messages with their deliveries and checks their
 //! `order`. It adds each acknowledged slice to the totals of its collective (`collectives`), to a transfer
 //! of its connection (`transfers`) and to the `slowdowns`. `failures`, `operations`, `paths` and `thinning` limit the other tables.
-//! Slices inside a domain mostly arrive checked and added up already, in a [`fabric_model::tally`].
+//! Slices inside a domain mostly arrive checked and added up already, in a [`fabric_model::tallied`].
 //! `losses` adds up the drops and trims that get no rows, and `incasts` spares the records by which incasts are judged.
 //!
 //! Where a batch ends depends on when checkpoints are taken, so nothing here may depend on it. Whatever is

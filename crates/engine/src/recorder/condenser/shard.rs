@@ -5,7 +5,7 @@ use std::borrow::Cow;
 use fabric_model::Fabric;
 use fabric_model::ids::MessageId;
 use fabric_model::record::{Ending, Event, PathRecords, PathUse, Posting, Record, Slices};
-use fabric_model::tally::Tallied;
+use fabric_model::tallied::Tallied;
 use fabric_model::units::{Bytes, Duration, Time};
 use fabric_model::workload::Message;
 use fabric_records::Condensed;
