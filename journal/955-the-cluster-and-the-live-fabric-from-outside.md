@@ -12,7 +12,7 @@ The changes of journals [940](940-a-first-start-is-an-act-of-its-own.md), [941](
 ## What was found
 
 - [Earlier clients sent the token across the network](bugs/earlier-clients-send-the-token-to-an-upgraded-fabric.md), and [an empty server gave the hand-over key away](bugs/empty-server-gives-a-removed-one-the-hand-over-key.md). Both are fixed.
-- [A server with an old disk trusts a removed server's file](../known-issues/servers/old-disk-trusts-a-removed-servers-file/README.md), and [a message can fail up to 4 s early](bugs/message-fails-for-an-outage-from-before-it-was-sent.md). Both were left open.
+- [A server with an old disk trusts a removed server's file](bugs/old-disk-trusts-a-removed-servers-file.md), and [a message can fail up to 4 s early](bugs/message-fails-for-an-outage-from-before-it-was-sent.md). Both were left open.
 
 ## Under faults
 

@@ -266,6 +266,7 @@ fn an_incast_is_not_cleared_of_a_pause_by_qps_that_may_have_been_idle() {
 #[test]
 fn an_incast_is_not_excused_by_a_pause_that_its_queue_only_took_over() {
     let scenario = "schemes = ['dcqcn']
+        profile = 'none'
         seed = 167
         servers = { count = 8, gpus = 2 }
         storage = { hosts = 6, attach = 'own-leaves' }
