@@ -142,6 +142,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - 945 [Barriers by wall time](945-barriers-by-wall-time.md)
 - 946 [Where eight threads lose their time](946-where-eight-threads-lose-their-time.md)
 - 1050 [A cheaper log of paths](1050-a-cheaper-log-of-paths.md)
+- 1060 [The slices take two thirds of their time, and whole commands are no faster](1060-the-packet-engine-against-its-goals.md)
 
 ## The fluid and sampled engines
 
