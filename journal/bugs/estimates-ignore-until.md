@@ -15,3 +15,7 @@ The estimate rested on a census of the whole load.
 ## Test
 
 `the_census_of_a_stopped_run_counts_what_it_sends_by_then` and `a_run_is_expected_to_take_only_as_long_as_its_until_allows`.
+
+## What is left
+
+For jobs the count is still too high. `describe experts --set until=5ms` predicts 4.1 million transmissions, and the run makes 0.9 million. The test has no job.
