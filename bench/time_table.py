@@ -46,7 +46,9 @@ def runs_in(results: Path, start: float) -> list[Json]:
         tables = [it.stat().st_mtime for it in summary.parent.glob("*.parquet")]
         end = summary.stat().st_mtime
         times = {"tables": max(tables, default=end) - start, "end": end - start}
-        runs.append({"name": str(summary.parent.relative_to(results)), **times, "summary": json.loads(summary.read_text())})
+        runs.append(
+            {"name": str(summary.parent.relative_to(results)), **times, "summary": json.loads(summary.read_text())}
+        )
     return runs
 
 
@@ -75,7 +77,9 @@ def record(trace: Path, command: list[str]) -> None:
     runs = runs_in(Path(command[command.index("--out") + 1]), start)
     totals = {"wall": wall, "exit": os.waitstatus_to_exitcode(ended[1]), "peak_gb": ended[2].ru_maxrss * 1024 / 1e9}
     functions = functions_by_second(data, since)
-    trace.write_text(json.dumps({**totals, "cores": os.cpu_count(), "ticks": ticks, "runs": runs, "functions": functions}))
+    trace.write_text(
+        json.dumps({**totals, "cores": os.cpu_count(), "ticks": ticks, "runs": runs, "functions": functions})
+    )
 
 
 def quantiles(times: list[float]) -> list[float]:
@@ -84,7 +88,7 @@ def quantiles(times: list[float]) -> list[float]:
 
 def shares(trace: Json, first: int, last: int) -> dict[str, float]:
     """Returns how the cores spent these seconds. The kernel's counters give the busy time, and the samples divide it."""
-    spent = dict(zip(STATES, (b - a for a, b in zip(trace["ticks"][first], trace["ticks"][last], strict=True)), strict=True))
+    spent = dict(zip(STATES, (b - a for a, b in zip(trace["ticks"][first], trace["ticks"][last]))))
     waits = {"Idle": spent["idle"], "Waiting for the disk": spent["iowait"], "Waiting for the host": spent["steal"]}
     total = sum(spent.values())
     parts: Counter[str] = Counter()
@@ -92,11 +96,15 @@ def shares(trace: Json, first: int, last: int) -> dict[str, float]:
         for function, count in trace["functions"].get(str(second), {}).items():
             parts[next((name for name, it in PARTS.items() if re.search(it, function)), "Other functions")] += count
     busy = (total - sum(waits.values())) / max(1, parts.total())
-    return {name: ticks / total for name, ticks in ({name: count * busy for name, count in parts.items()} | waits).items()}
+    return {
+        name: ticks / total for name, ticks in ({name: count * busy for name, count in parts.items()} | waits).items()
+    }
 
 
 def show(trace: Json) -> None:
-    print(f"{trace['wall']:.0f} s on {trace['cores']} cores, in {trace['peak_gb']:.1f} GB, with exit code {trace['exit']}.\n")
+    print(
+        f"{trace['wall']:.0f} s on {trace['cores']} cores, in {trace['peak_gb']:.1f} GB, with exit code {trace['exit']}.\n"
+    )
     print("| Phase | Half of the runs, s | 90% | The last |\n|---|--:|--:|--:|")
     for phase, key in [("The tables are written", "tables"), ("The run has ended", "end")]:
         print(f"| {phase} | " + " | ".join(f"{it:.0f}" for it in quantiles([run[key] for run in trace["runs"]])) + " |")
