@@ -1,6 +1,7 @@
 //! A device's view of the world while it handles an event: the fabric's configuration, the
 //! simulated time, and the outbox that takes its output.
 
+use crate::descriptor::Descriptor;
 use crate::fabric::Fabric;
 use crate::ids::{NodeId, PortId, Priority, QpId};
 use crate::inboxes::Inboxes;
@@ -107,9 +108,9 @@ impl Context<'_> {
 
     /// Has `packet` arrive `at` this time on a port of another node.
     #[inline(always)]
-    pub fn send_packet(&mut self, at: Time, to: (NodeId, PortId), packet: Box<Packet>) {
+    pub fn send_packet(&mut self, at: Time, to: (NodeId, PortId), packet: Descriptor) {
         if let Err(packet) = self.out.inboxes.put_packet(at, to, packet) {
-            self.out.add_frame(at, to, Frame::Packet(packet));
+            self.out.add_frame(at, to, Frame::Packet(packet.open()));
         }
     }
 

@@ -6,7 +6,8 @@ use std::sync::Arc;
 use crate::compatibility;
 use crate::ecn::EcnTable;
 use crate::fabric::Fabric;
-use crate::invalid::Invalid;
+use crate::ids::NodeId;
+use crate::invalid::{Invalid, require};
 use crate::latency::Latency;
 use crate::round_trips::{RoundTrips, UnloadedPaths};
 use crate::schemes::{AnyScheme, Needs};
@@ -47,6 +48,8 @@ impl Experiment {
         seed: u64,
     ) -> Result<Self, Invalid> {
         settings.validate()?;
+        let is_numbered = topology.node_count() <= NodeId::LIMIT as usize;
+        require(is_numbered, "topology", "one of at most 16,777,216 hosts and switches")?;
         scheme.validate().map_err(|mut invalid| {
             invalid.keys.iter_mut().for_each(|key| key.insert_str(0, "scheme."));
             invalid

@@ -28,6 +28,9 @@ use serde::{Deserialize, Serialize};
 pub struct NodeId(pub u32);
 
 impl NodeId {
+    /// All ids are below this, so that two fit in the input of the ECMP hash.
+    pub const LIMIT: u32 = 1 << 24;
+
     /// Returns this node's index in a list of all nodes.
     pub fn index(self) -> usize {
         self.0 as usize
@@ -104,6 +107,13 @@ impl Priority {
     pub const TRIMMED: Self = Self(5);
     /// The priority on which NVIDIA's NICs send CNPs.
     pub const CNP: Self = Self(6);
+
+    /// Returns the traffic class with this `number`, which must have come from a `Priority`.
+    #[inline(always)]
+    pub(crate) fn of_class(number: u8) -> Self {
+        debug_assert!(usize::from(number) < Self::CLASSES);
+        Self(number)
+    }
 
     /// Returns this priority's index in a list of all traffic classes.
     pub fn index(self) -> usize {

@@ -6,16 +6,17 @@
 
 use std::ops::Range;
 
+use crate::descriptor::{Descriptor, Header};
 use crate::ids::{NodeId, PortId};
 use crate::packet::{Arrival, Frame, Packet};
-use crate::prefetch::{prefetch_beyond, prefetch_box};
+use crate::prefetch::{prefetch_beyond, prefetch_optional};
 use crate::units::{Duration, Time};
 
 const TIME_SHIFT: u32 = 32;
 const MAX_PORT: u16 = (1 << InboxEntry::PORT_BITS) - 1;
 const MAX_NODES: usize = 1 << (TIME_SHIFT - InboxEntry::PORT_BITS);
 /// Putting a packet in an inbox prefetches the place that is this many entries further on.
-const PREFETCH_DISTANCE: usize = 6;
+const PREFETCH_DISTANCE: usize = 3;
 
 /// A packet in an inbox. It knows its time only relative to a *base*, which may be any time that is
 /// not later than its own, and not earlier than [`Inboxes::base`].
@@ -24,7 +25,7 @@ pub struct InboxEntry {
     /// From the high bits down: the time in picoseconds modulo 2³², the node and the port.
     key: u64,
     /// It is `None` once the packet has been taken.
-    pub(crate) packet: Option<Box<Packet>>,
+    descriptor: Option<Descriptor>,
 }
 
 impl InboxEntry {
@@ -69,24 +70,46 @@ impl InboxEntry {
     /// Moves the packet into a new entry.
     #[inline(always)]
     pub fn take(&mut self) -> Self {
-        Self { key: self.key, packet: self.packet.take() }
+        Self { key: self.key, descriptor: self.descriptor.take() }
+    }
+
+    /// Returns the packet, unless it has been taken. Its TTL is out of date.
+    #[inline(always)]
+    pub(crate) fn packet(&self) -> Option<&Packet> {
+        self.descriptor.as_deref()
+    }
+
+    /// Returns what is known without touching the packet, unless that has been taken.
+    #[inline(always)]
+    pub(crate) fn header(&self) -> Option<Header> {
+        self.descriptor.as_ref().map(|it| it.header)
+    }
+
+    #[inline(always)]
+    pub(crate) fn take_descriptor(&mut self) -> Descriptor {
+        self.descriptor.take().expect("it has its packet")
+    }
+
+    #[inline(always)]
+    pub(crate) fn take_packet(&mut self) -> Box<Packet> {
+        self.take_descriptor().open()
     }
 
     /// Starts loading the packet into the CPU cache.
     #[inline(always)]
     pub fn prefetch(&self) {
-        prefetch_box(&self.packet);
+        prefetch_optional(self.packet());
     }
 
     /// Returns the arrival that the entry stands for.
-    pub fn into_arrival(self, base: Time) -> Arrival {
+    pub fn into_arrival(mut self, base: Time) -> Arrival {
         let (at, node, port) = (self.at(base), self.node(), self.port());
-        Arrival { at, node, port, frame: Frame::Packet(self.packet.expect("it has its packet")) }
+        Arrival { at, node, port, frame: Frame::Packet(self.take_packet()) }
     }
 
     /// Does as [`Self::into_arrival`], with a copy of the packet.
     pub fn to_arrival(&self, base: Time) -> Arrival {
-        Self { key: self.key, packet: self.packet.clone() }.into_arrival(base)
+        Self { key: self.key, descriptor: self.descriptor.clone() }.into_arrival(base)
     }
 }
 
@@ -156,14 +179,14 @@ impl Inboxes {
         &mut self,
         at: Time,
         (node, port): (NodeId, PortId),
-        packet: Box<Packet>,
-    ) -> Result<(), Box<Packet>> {
+        packet: Descriptor,
+    ) -> Result<(), Descriptor> {
         let is_near = picos(at).wrapping_sub(picos(self.base)) < self.reach;
         match self.inbox_of.get(node.index()) {
             Some(&number) if is_near && port.0 <= MAX_PORT => {
                 let key = picos(at) << TIME_SHIFT | address(node, port);
                 let inbox = self.schedule(number as usize, at);
-                inbox.entries.push(InboxEntry { key, packet: Some(packet) });
+                inbox.entries.push(InboxEntry { key, descriptor: Some(packet) });
                 prefetch_beyond(&inbox.entries, PREFETCH_DISTANCE);
                 Ok(())
             }
@@ -177,8 +200,8 @@ impl Inboxes {
         let Arrival { at, node, port, frame: Frame::Packet(packet) } = arrival else {
             return Err(arrival);
         };
-        let rebuild = |packet| Arrival { at, node, port, frame: Frame::Packet(packet) };
-        self.put_packet(at, (node, port), packet).map_err(rebuild)
+        let rebuild = |it: Descriptor| Arrival { at, node, port, frame: Frame::Packet(it.open()) };
+        self.put_packet(at, (node, port), packet.into()).map_err(rebuild)
     }
 
     /// Takes an `entry` of other inboxes, whose base must not be later than this one.

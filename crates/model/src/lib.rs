@@ -80,7 +80,7 @@
 //!    `invariants`, `prefetch` and `timer_queue`.
 //! 2. What crosses a link: `message`, [`verbs`] (messages with real bytes, from an application),
 //!    [`telemetry`] and [`pint`] (INT), `control` (frames between neighbours), [`packet`],
-//!    `packet_pool` and [`inboxes`].
+//!    `packet_pool`, `descriptor` (what switches read of a packet) and [`inboxes`].
 //! 3. What nodes report: [`tap`] (packet capture), [`fold`], [`tallied`] and [`record`].
 //! 4. The parts of a run's description: [`topology`], [`settings`], `latency`, [`hardware`] (what is
 //!    on sale), [`schemes`], [`ecn`], [`fault`], [`workload`], `path_lengths` and `round_trips`.
@@ -99,6 +99,7 @@ mod census;
 mod compatibility;
 mod context;
 mod control;
+mod descriptor;
 mod device;
 pub mod ecmp;
 pub mod ecn;

@@ -34,10 +34,10 @@ pub fn prefetch_if<T>(wanted: bool, value: &T) {
     prefetch_line(std::hint::select_unpredictable(wanted, address, at_hand.as_ptr()));
 }
 
-/// Starts loading the first cache line of a boxed `value`. It does not branch on whether there is one.
+/// Starts loading the first cache line of a `value`. It does not branch on whether there is one.
 #[inline(always)]
-pub(crate) fn prefetch_box<T>(value: &Option<Box<T>>) {
-    prefetch_line(value.as_deref().map_or(std::ptr::null(), std::ptr::from_ref).cast());
+pub(crate) fn prefetch_optional<T>(value: Option<&T>) {
+    prefetch_line(value.map_or(std::ptr::null(), std::ptr::from_ref).cast());
 }
 
 /// Starts loading the first cache line of `items`. This is harmless if the slice is empty.

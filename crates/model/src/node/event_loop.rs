@@ -142,12 +142,12 @@ fn run(
             timer = device.next_timer();
         }
         let Some(at) = next else { break };
-        if let Some(InboxEntry { packet: Some(coming), .. }) = entries.get(PREFETCH_DISTANCE) {
+        if let Some(coming) = entries.get(PREFETCH_DISTANCE).and_then(InboxEntry::packet) {
             device.prefetch_for_packet(coming);
             entries.get(PREFETCH_DISTANCE * 2).map(InboxEntry::prefetch);
         }
         let entry = entries.split_off_first_mut().expect("an entry is due");
-        let (port, packet) = (entry.port(), entry.packet.take().expect("it has its packet"));
+        let (port, packet) = (entry.port(), entry.take_packet());
         cx.move_to(at);
         let timers = match filter.as_deref_mut() {
             None => device.receive_packet(port, packet, cx),

@@ -43,8 +43,10 @@ impl Node {
 fn prefetch_batch<'a>(host: &Host, step: usize, batch: impl Iterator<Item = &'a InboxEntry>) {
     match step {
         0 => batch.for_each(InboxEntry::prefetch),
-        1 => batch.flat_map(|it| &it.packet).for_each(|packet| host.prefetch_for_packet(packet)),
-        _ => host.prefetch_further(step - 2, batch.filter_map(|it| it.packet.as_deref())),
+        1 => {
+            batch.filter_map(InboxEntry::packet).for_each(|packet| host.prefetch_for_packet(packet))
+        }
+        _ => host.prefetch_further(step - 2, batch.filter_map(InboxEntry::packet)),
     }
 }
 
@@ -85,7 +87,7 @@ pub(super) fn run_host(
             return run_timers(host, timer, cursor.until, cx);
         };
         let (at, port) = (entry.at(cursor.base), entry.port());
-        let packet = entry.packet.take().expect("it has its packet");
+        let packet = entry.take_packet();
         if coalesces_acks && filter.is_none() && host.nic.try_receive_quietly(at, port, &packet, cx)
         {
             cx.out.packet_pool.recycle(packet);

@@ -307,7 +307,7 @@ impl Port {
             self.spend_credit(packet.priority, on_wire);
         }
         let at = self.serialise(packet.frame(), cx) + self.delay;
-        cx.send_packet(at, (self.peer, self.peer_port), packet);
+        cx.send_packet(at, (self.peer, self.peer_port), packet.into());
     }
 
     /// Charges the priority of `packet` for having been chosen over another.

@@ -50,7 +50,7 @@ impl Switch {
                 }
             }
             cx.move_to(at);
-            let packet = entry.packet.take().expect("it has its packet");
+            let packet = entry.take_packet();
             if self.forward(entry.port(), packet, egresses[index % RING], cx)
                 == Timers::MayHaveChanged
             {
@@ -63,7 +63,7 @@ impl Switch {
     /// Starts loading what the packet will need into the cache.
     #[inline(always)]
     fn look_ahead(&self, entry: &InboxEntry, cx: &Context<'_>) -> Option<PortId> {
-        let (packet, ingress) = (entry.packet.as_deref()?, entry.port());
+        let (packet, ingress) = (entry.packet()?, entry.port());
         let candidates = self.router.ports_to(packet.dst, &cx.fabric.topology);
         let egress = self.load_balancer.foresee(packet, candidates, cx);
         let port = egress.unwrap_or(ingress);
