@@ -12,6 +12,7 @@ use crate::activity::RunUnderWay;
 use crate::barrier::BarrierState;
 use crate::batcher::RecordBatcher;
 use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::control::observer::Observer;
 use crate::control::stop_rule::{NewStopRule, StopRule};
 use crate::control::{RunControl, RunOutput};
 use crate::coordinator::Coordinator;
@@ -31,37 +32,38 @@ const MAX_ATTEMPTS: u32 = 3;
 const MAX_POOL_THREADS: usize = 32;
 
 /// The inputs that all the attempts at one run share.
-pub(crate) struct Attempts<'a> {
+pub struct Attempts<'a> {
+    /// What is simulated.
     pub experiment: &'a Experiment,
+    /// Where it runs.
     pub placement: &'a Placement,
+    /// Where it resumes from and takes checkpoints, if it does.
     pub checkpoints: Option<Checkpoints<'a>>,
+    /// Its progress and cancellation.
     pub control: &'a RunControl<'a>,
-}
-
-impl RunOutput {
-    /// Runs `experiment` into this folder as [`run`](crate::run) does, but only until a rule ends it.
-    ///
-    /// The run is then incomplete, but it has tables and a digest, and cannot be resumed. A rule must see
-    /// every record, so the run takes no checkpoints.
-    pub fn run_until(
-        self,
-        experiment: &Experiment,
-        placement: &Placement,
-        control: &RunControl<'_>,
-        new_rule: &NewStopRule<'_>,
-    ) -> Result<Summary, Error> {
-        Attempts { experiment, placement, checkpoints: None, control }
-            .run_until(self, Some(new_rule))
-    }
+    /// Who follows its records.
+    pub observer: Option<&'a dyn Observer>,
 }
 
 impl Attempts<'_> {
     /// Makes attempts until the run has an outcome, then writes the final summary and returns it.
     pub fn run(&self, output: RunOutput) -> Result<Summary, Error> {
-        self.run_until(output, None)
+        self.run_under(output, None)
     }
 
-    fn run_until(
+    /// Does as [`Self::run`], but only until a rule ends the run.
+    ///
+    /// The run is then incomplete, but it has tables and a digest, and cannot be resumed. A rule must see
+    /// every record, so the run takes no checkpoints.
+    pub fn run_until(
+        &self,
+        output: RunOutput,
+        new_rule: &NewStopRule<'_>,
+    ) -> Result<Summary, Error> {
+        Self { checkpoints: None, ..*self }.run_under(output, Some(new_rule))
+    }
+
+    fn run_under(
         &self,
         output: RunOutput,
         new_rule: Option<&NewStopRule<'_>>,
@@ -134,7 +136,8 @@ impl Attempts<'_> {
             for checkpoint in checkpoints.list() {
                 let resumed_from_ns = Some(checkpoint.manifest.barrier.from.as_nanos());
                 let initial_summary = Summary { resumed_from_ns, ..initial_summary.clone() };
-                let mut recorder = Recorder::new(self.experiment, writer, initial_summary)?;
+                let mut recorder = Recorder::new(self.experiment, writer, initial_summary)?
+                    .observed_by(self.observer);
                 let (manifest, should_stop) = (&checkpoint.manifest, self.control.should_stop);
                 let restore =
                     || checkpoints.restore(manifest, self.experiment, &mut recorder, should_stop);
@@ -144,7 +147,8 @@ impl Attempts<'_> {
                 writer.restart()?;
             }
         }
-        let recorder = Recorder::new(self.experiment, writer, initial_summary.clone())?;
+        let recorder = Recorder::new(self.experiment, writer, initial_summary.clone())?
+            .observed_by(self.observer);
         let experiment = self.experiment;
         self.run_from(
             None,

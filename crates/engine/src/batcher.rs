@@ -6,17 +6,24 @@
 
 use std::sync::mpsc::{Receiver, Sender, channel};
 use std::thread::{self, Scope};
+use std::time::{Duration, Instant};
 
+use fabric_model::units::Time;
+use fabric_records::parallel;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuilder};
 
 use crate::checkpoint::{Checkpointer, LogWriter};
+use crate::control::observer::Observer;
 use crate::error::Error;
 use crate::recorder::{EpochRecords, Recorder};
 
 /// A batch has this many records for each thread. They fit in its cache, and take it a few milliseconds, which
 /// is enough to be worth waking it.
 const RECORDS_PER_THREAD: usize = 1 << 14;
+
+/// Records wait no longer than this for a batch to fill, so that an [`Observer`] is up to date.
+const MAX_WAIT: Duration = Duration::from_secs(1);
 
 /// One thread writes in the background for each so many that simulate.
 const THREADS_PER_BACKGROUND_THREAD: usize = 4;
@@ -31,6 +38,8 @@ pub(crate) struct RecordBatcher<'a> {
     /// The records that have not been written yet, epoch by epoch.
     pending: Vec<EpochRecords>,
     pending_records: usize,
+    last_batch: Instant,
+    observer: Option<&'a dyn Observer>,
     background: Option<Background<'a>>,
 }
 
@@ -57,7 +66,9 @@ impl<'a> Batch<'a> {
                     log.append(records, totals);
                 }
             };
-            recorder.write(&Recorder::sort(&epochs), &mut log)?;
+            let (records, observer) = (Recorder::sort(&epochs), recorder.observer);
+            let observe = || observer.inspect(|it| it.observe(&records));
+            parallel::join(|| recorder.write(&records, &mut log), observe).0?;
             epochs.into_par_iter().flatten().for_each(drop);
             Ok(recorder)
         })
@@ -70,8 +81,16 @@ impl<'a> RecordBatcher<'a> {
         checkpointer: Option<Checkpointer>,
         pool: &'a ThreadPool,
     ) -> Self {
-        let (recorder, pending) = (Some(recorder), Vec::new());
-        Self { recorder, checkpointer, pool, pending, pending_records: 0, background: None }
+        Self {
+            observer: recorder.observer,
+            recorder: Some(recorder),
+            checkpointer,
+            pool,
+            pending: Vec::new(),
+            pending_records: 0,
+            last_batch: Instant::now(),
+            background: None,
+        }
     }
 
     /// Has batches written in the background, if the run has all the cores of a large machine. Any other run
@@ -108,13 +127,22 @@ impl<'a> RecordBatcher<'a> {
         self.pool.current_num_threads()
     }
 
+    /// Does as [`Self::add`], for the barrier at `now`.
+    pub fn add_until(&mut self, now: Time, records: EpochRecords) -> Result<(), Error> {
+        if let Some(observer) = self.observer {
+            observer.reach(now);
+        }
+        self.add(records)
+    }
+
     /// Adds all the records of one epoch, and writes the batch if it is now large enough.
     pub fn add(&mut self, records: EpochRecords) -> Result<(), Error> {
         self.pending_records += records.iter().map(Vec::len).sum::<usize>();
         if !records.is_empty() {
             self.pending.push(records);
         }
-        if self.pending_records >= RECORDS_PER_THREAD * self.threads() {
+        let is_late = self.pending_records > 0 && self.last_batch.elapsed() >= MAX_WAIT;
+        if is_late || self.pending_records >= RECORDS_PER_THREAD * self.threads() {
             let batch = self.take_batch()?;
             match &self.background {
                 Some(background) => _ = background.batches.send(batch),
@@ -136,6 +164,7 @@ impl<'a> RecordBatcher<'a> {
 
     fn take_batch(&mut self) -> Result<Batch<'a>, Error> {
         self.pending_records = 0;
+        self.last_batch = Instant::now();
         let (epochs, log) =
             (std::mem::take(&mut self.pending), self.checkpointer.as_ref().map(Checkpointer::log));
         Ok(Batch { epochs, recorder: self.take_recorder()?, log })

@@ -1,6 +1,7 @@
 //! What a caller gives a run besides the experiment: a folder to write into, and the means to
 //! follow and cancel it.
 
+pub(crate) mod observer;
 pub(crate) mod stop_rule;
 
 use std::sync::atomic::AtomicBool;

@@ -71,7 +71,7 @@ impl Coordinator<'_> {
                 stop_rule.as_mut()?(now, share_done(progress), &report.records)
                     .map(EndReason::Stopped)
             });
-            batcher.add(report.records)?;
+            batcher.add_until(now, report.records)?;
             // Some callers count these calls, so the barriers that follow the wall time have none.
             if is_first || now == last {
                 (control.on_progress)(share_done(progress));

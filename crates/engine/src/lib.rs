@@ -100,7 +100,9 @@ use fabric_model::record::Record;
 use fabric_records::Summary;
 
 pub use activity::cpu_time_between_runs;
+pub use attempt::Attempts;
 pub use checkpoint::{CheckpointFolder, CheckpointStore, Checkpoints};
+pub use control::observer::Observer;
 pub use control::{RunControl, RunOutput};
 pub use error::Error;
 pub use machines::{Mesh, PeerConnection, serve_as_follower};
@@ -114,7 +116,6 @@ pub use replay::replay;
 pub use spare_cores::SpareCores;
 pub use window::{WindowEnd, WindowEvent, WindowThreads, run_window};
 
-use attempt::Attempts;
 use recorder::Recorder;
 
 /// Runs `experiment` into the run folder `output`, and returns the run's final summary.
@@ -126,7 +127,7 @@ pub fn run(
     output: RunOutput,
     control: &RunControl<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: None, control }.run(output)
+    Attempts { experiment, placement, checkpoints: None, control, observer: None }.run(output)
 }
 
 /// Runs `experiment` as [`run`] does, but resumes from the newest valid checkpoint in
@@ -138,7 +139,8 @@ pub fn run_with_checkpoints(
     control: &RunControl<'_>,
     checkpoints: Checkpoints<'_>,
 ) -> Result<Summary, Error> {
-    Attempts { experiment, placement, checkpoints: Some(checkpoints), control }.run(output)
+    Attempts { experiment, placement, checkpoints: Some(checkpoints), control, observer: None }
+        .run(output)
 }
 
 /// Writes a run folder from `records` that nodes produced outside this engine, as those of a live

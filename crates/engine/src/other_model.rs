@@ -14,6 +14,7 @@ use rayon::{ThreadPool, ThreadPoolBuilder};
 use crate::barrier::{BarrierState, EndReason};
 use crate::batcher::RecordBatcher;
 use crate::checkpoint::{Checkpoint, Checkpointer, Checkpoints};
+use crate::control::observer::Observer;
 use crate::control::stop_rule::count_unsent;
 use crate::control::{RunControl, RunOutput};
 use crate::deadlock;
@@ -62,6 +63,8 @@ pub struct ModelRun<'a> {
     pub control: &'a RunControl<'a>,
     /// Where it resumes from and takes checkpoints, if it does.
     pub checkpoints: Option<Checkpoints<'a>>,
+    /// Who follows its records.
+    pub observer: Option<&'a dyn Observer>,
 }
 
 impl ModelRun<'_> {
@@ -105,7 +108,8 @@ impl ModelRun<'_> {
                     wall_seconds: manifest.wall_time.as_secs_f64(),
                     ..summary.clone()
                 };
-                let mut recorder = Recorder::new(experiment, &output.writer, summary)?;
+                let mut recorder =
+                    Recorder::new(experiment, &output.writer, summary)?.observed_by(self.observer);
                 let should_stop = control.should_stop;
                 let replay =
                     || checkpoints.replay_log(manifest, experiment, &mut recorder, should_stop);
@@ -119,7 +123,8 @@ impl ModelRun<'_> {
                 output.writer.restart()?;
             }
         }
-        let recorder = Recorder::new(experiment, &output.writer, summary.clone())?;
+        let recorder =
+            Recorder::new(experiment, &output.writer, summary.clone())?.observed_by(self.observer);
         self.run_from(None, model, recorder, pool)
     }
 
@@ -177,7 +182,7 @@ impl ModelRun<'_> {
                 Ok(())
             });
             advanced.map_err(Error::InvariantViolated)?;
-            batcher.add(vec![records])?;
+            batcher.add_until(model.now(), vec![records])?;
             if !has_more || model.now() >= self.experiment.fabric.settings.stop_time() {
                 return Ok(true);
             }

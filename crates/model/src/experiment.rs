@@ -147,8 +147,14 @@ impl Experiment {
     /// Returns the payload bytes of all messages. Background traffic is random, so it counts with
     /// its expected value.
     pub fn expected_payload(&self) -> f64 {
+        let of_loads = self.fabric.loads.iter().map(|load| self.expected_payload_of(load));
+        of_loads.sum::<f64>() + self.flows.totals().payload
+    }
+
+    /// Returns the part of [`Self::expected_payload`] that is this `load`'s.
+    pub fn expected_payload_of(&self, load: &Load) -> f64 {
         let topology = &self.fabric.topology;
-        let of_load = |load: &Load| match &load.kind {
+        match &load.kind {
             LoadKind::Collective(job) => job.payload(),
             LoadKind::Job(job) => job.payload(),
             LoadKind::Reads(plan) => {
@@ -159,7 +165,6 @@ impl Experiment {
                 let rates = load.hosts.iter().map(|&host| topology.nic_rate(host));
                 rates.map(|rate| rate.bytes_in(plan.until - plan.from) * plan.load).sum()
             }
-        };
-        self.fabric.loads.iter().map(of_load).sum::<f64>() + self.flows.totals().payload
+        }
     }
 }

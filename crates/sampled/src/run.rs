@@ -2,7 +2,9 @@
 
 use std::time::Instant;
 
-use fabric_engine::{Checkpoints, ModelRun, Placement, RunControl, RunOutput, SpareCores};
+use fabric_engine::{
+    Attempts, Checkpoints, ModelRun, Observer, Placement, RunControl, RunOutput, SpareCores,
+};
 use fabric_fluid::Fluid;
 use fabric_measure::{Loads, Metric, MetricKey, Metrics, Provenances, Requirement};
 use fabric_model::Experiment;
@@ -51,6 +53,8 @@ pub struct Simulation<'a> {
     pub checkpoints: Option<Checkpoints<'a>>,
     /// What runs the windows of a sampled run, if not its own cores.
     pub executor: Option<&'a dyn WindowExecutor>,
+    /// Who follows its records. Those of windows are left out.
+    pub observer: Option<&'a dyn Observer>,
 }
 
 /// Refuses an `experiment` that its engine cannot simulate, or not in this `placement`.
@@ -79,17 +83,12 @@ pub fn useful_threads(experiment: &Experiment) -> usize {
 ///
 /// A run that deadlocks, stalls or is cancelled is not an error: its summary gives the reason.
 pub fn run(simulation: &Simulation<'_>, output: RunOutput) -> Result<Summary, Error> {
-    let Simulation { experiment, placement, control, checkpoints, .. } = *simulation;
+    let Simulation { experiment, placement, control, checkpoints, observer, .. } = *simulation;
     let budget = Budget::of(experiment);
     if budget.is_some() || experiment.fabric.settings.engine == Engine::Fluid {
         return simulation.estimate(budget, output);
     }
-    Ok(match checkpoints {
-        Some(it) => {
-            fabric_engine::run_with_checkpoints(experiment, placement, output, control, it)?
-        }
-        None => fabric_engine::run(experiment, placement, output, control)?,
-    })
+    Ok(Attempts { experiment, placement, checkpoints, control, observer }.run(output)?)
 }
 
 /// Does as [`run()`], but chooses and thins the windows as those of a very large fabric are. That way of sampling can
@@ -146,7 +145,13 @@ impl Simulation<'_> {
             solos
         });
         let threads = pass.sampler.cores.all;
-        let recording = ModelRun { experiment, threads, control, checkpoints: *checkpoints };
+        let recording = ModelRun {
+            experiment,
+            threads,
+            control,
+            checkpoints: *checkpoints,
+            observer: self.observer,
+        };
         let initial = output.summary.clone();
         let summary = recording.record(&mut pass, &mut output)?;
         let FluidPass { notes, sampler, usage, waits, .. } = &mut pass;

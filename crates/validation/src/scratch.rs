@@ -36,8 +36,15 @@ impl ScratchRun {
             let summary = fabric_engine::initial_summary(experiment, "large", label);
             let output = RunOutput { writer: RunWriter::create(folder, &summary, "")?, summary };
             let (checkpoints, executor) = (None, None);
-            let simulation =
-                Simulation { experiment, requirements, placement, control, checkpoints, executor };
+            let simulation = Simulation {
+                experiment,
+                requirements,
+                placement,
+                control,
+                checkpoints,
+                executor,
+                observer: None,
+            };
             fabric_sampled::run_as_large(&simulation, output).map_err(fabric_study::Error::from)?;
             Ok(Run::open(folder)?)
         })

@@ -30,6 +30,7 @@ pub use initial_summary::initial_summary;
 pub(crate) use totals::port_row;
 
 use crate::barrier::EndReason;
+use crate::control::observer::Observer;
 use crate::deadlock::{CycleFinder, Interventions, Reports};
 use awaited_legs::AwaitedLegs;
 use condenser::{Condenser, Remainder};
@@ -51,6 +52,7 @@ pub(crate) type Log<'a> = &'a mut (dyn FnMut(&[&Record], &SliceTotals) + Send);
 /// Consumes the records of one run. Its components work in parallel.
 pub(crate) struct Recorder<'a> {
     experiment: &'a Experiment,
+    pub observer: Option<&'a dyn Observer>,
     totals: Totals<'a>,
     lookups: Lookups<'a>,
     messages: Messages,
@@ -83,6 +85,7 @@ impl<'a> Recorder<'a> {
         totals.write_faults()?;
         Ok(Self {
             experiment,
+            observer: None,
             totals,
             lookups: Lookups::new(experiment),
             messages: Messages::default(),
@@ -91,6 +94,11 @@ impl<'a> Recorder<'a> {
             digest: Digest::default(),
             awaited_legs: AwaitedLegs::default(),
         })
+    }
+
+    /// Has an `observer` begin again, and keeps its state with the recorder's own.
+    pub fn observed_by(self, observer: Option<&'a dyn Observer>) -> Self {
+        Self { observer: observer.inspect(|it| it.restart()), ..self }
     }
 
     /// Makes the recorder give every message a row, however many there are.
@@ -177,14 +185,19 @@ impl<'a> Recorder<'a> {
 
     /// Returns the state that a checkpoint needs besides its [`Log`].
     pub fn save(&self) -> Vec<u8> {
-        postcard::to_stdvec(&(&self.digest, &self.condenser, &self.awaited_legs))
+        let observed = self.observer.map(Observer::save).unwrap_or_default();
+        postcard::to_stdvec(&(&self.digest, &self.condenser, &self.awaited_legs, observed))
             .expect("the state is plain data")
     }
 
     /// Takes over a state from [`Self::save`], and returns whether it was valid.
     pub fn restore(&mut self, state: &[u8]) -> bool {
         let Ok(restored) = postcard::from_bytes(state) else { return false };
-        (self.digest, self.condenser, self.awaited_legs) = restored;
+        let observed: Vec<u8>;
+        (self.digest, self.condenser, self.awaited_legs, observed) = restored;
+        if let Some(observer) = self.observer {
+            observer.restore(&observed);
+        }
         self.digest.is_valid() && self.condenser.is_valid()
     }
 

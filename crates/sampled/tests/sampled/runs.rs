@@ -58,6 +58,7 @@ pub fn run_scenario(scenario: &Scenario, scheme: &str, means: &Means<'_>) -> Out
         control: &RunControl { on_progress, should_stop },
         checkpoints: means.checkpoints,
         executor: means.executor,
+        observer: None,
     };
     let summary = fabric_sampled::run(&simulation, output).unwrap();
     let run = Run::open(&dir).unwrap();

@@ -242,6 +242,7 @@ impl<'a> Repeater<'a> {
         let control = RunControl { on_progress, should_stop };
         let simulation = fabric_sampled::Simulation {
             experiment,
+            observer: None,
             requirements: &self.requirements,
             placement,
             control: &control,
