@@ -14,12 +14,15 @@ from ._api import advise, run, sweep
 from ._api import open as open
 from ._native import VERSION as __version__
 from ._request import Options
+from .differences import Differences, compare
 from .errors import Error, IncompleteError, InputError
 from .results import Advice, DesignResults, Results, Run, SearchResults, SweepResults
+from .under_way import SoFar, so_far
 
 __all__ = [
     "Advice",
     "DesignResults",
+    "Differences",
     "Error",
     "IncompleteError",
     "InputError",
@@ -27,9 +30,12 @@ __all__ = [
     "Results",
     "Run",
     "SearchResults",
+    "SoFar",
     "SweepResults",
     "__version__",
     "advise",
+    "compare",
     "run",
+    "so_far",
     "sweep",
 ]

@@ -34,6 +34,7 @@ _FIGURES = {
     "interval",
     "leader",
     "margin",
+    "metrics",
     "of_finished",
     "predicted_worst",
     "slowdown",

@@ -20,6 +20,8 @@
 //! | follow and stop the runs | [`Options::on_progress`], [`CancellationToken`] | [`Progress`] |
 //! | compare schemes | [`Scenario::compare`], or in steps [`ComparisonPlan`] | [`Results`] |
 //! | read a results folder | [`Results::open`] | [`Results`] |
+//! | see what runs have done so far | [`so_far()`] | [`RunSoFar`] |
+//! | compare before with after | [`compare`] | [`Compared`] |
 //! | vary settings | [`Sweep`] | [`SweepResults`] |
 //! | find the cheapest change that meets the requirements | [`search::Search::advice`] | [`search::Advised`] |
 //! | tune schemes, or size the buffer | [`search::Search`] | [`search::Tuned`], [`search::BufferSizes`] |
@@ -29,6 +31,7 @@
 //! until its runs have ended, and several threads may make calls at once.
 
 mod backend;
+mod before_after;
 mod cancel;
 #[cfg_attr(not(feature = "cluster"), path = "no_cluster.rs")]
 mod cluster;
@@ -42,6 +45,7 @@ mod options;
 mod output;
 mod scenario;
 pub mod search;
+mod so_far;
 mod sweep;
 
 // The command's modules name the library as its other clients do, and each other as `crate::...`.
@@ -50,6 +54,7 @@ extern crate self as fabric_bench;
 #[cfg(all(feature = "command", not(doc)))]
 use command::*;
 
+pub use before_after::{Compared, Operand, compare};
 pub use cancel::CancellationToken;
 #[cfg(feature = "cluster")]
 pub use cluster::fetch_runs;
@@ -61,10 +66,11 @@ pub use conformance::{ConformanceCheck, check_conformance};
 pub use error::{Error, Result};
 pub use options::{Checkpointing, Options, Processes};
 pub use scenario::{Scenario, ScenarioBuilder};
+pub use so_far::{RunSoFar, so_far};
 pub use sweep::{Sweep, SweepHandle, SweepPlan, SweepResults, SweepRun, SweepStatus};
 
 pub use fabric_measure::{Description, Metric, MetricKey, Metrics, Requirement};
-pub use fabric_records::{Run, Status, Summary};
+pub use fabric_records::{CertainMiss, LoadSoFar, Run, SoFar, Status, Summary};
 pub use fabric_scenario::{Error as ScenarioError, SeedCount};
 pub use fabric_study::sweep::PointVerdict;
 pub use fabric_study::{Axis, BUILD, Progress, RunCounts, RunProgress, RunStage};

@@ -30,7 +30,7 @@ type ProgressCallback = dyn Fn(&Progress<'_>) + Send + Sync;
 #[must_use]
 pub struct Options {
     pub(crate) seed_count: Option<SeedCount>,
-    first_seed: Option<u64>,
+    pub(crate) first_seed: Option<u64>,
     pub(crate) threads: Option<usize>,
     pub(crate) out: Option<PathBuf>,
     pub(crate) cluster: Option<PathBuf>,

@@ -6,7 +6,7 @@ use std::io;
 use std::path::Path;
 
 use fabric_records::{Error, Run, Summary, read_plain};
-use fabric_scenario::{Fingerprint, Resolved};
+use fabric_scenario::{Fingerprint, Resolved, RunSettings};
 
 use crate::setup::load_scenario;
 use crate::unless_read_failed;
@@ -85,8 +85,14 @@ fn sort_into(
     Ok(groups.into_iter().map(|group| group.runs).collect())
 }
 
-/// The fingerprint of a run's resolved scenario, unless that is missing or not understood.
-fn inputs(run: &Run) -> Result<Option<Fingerprint>, Error> {
+/// The settings of a `run`, unless its resolved scenario is missing or not understood.
+pub fn settings_of(run: &Run) -> Result<Option<RunSettings>, Error> {
+    let hash_of = |name: &str| run.hash_of_input(name);
+    Ok(resolved_text(run)?.and_then(|text| RunSettings::of(&text, hash_of)))
+}
+
+/// A run's scenario as this version resolves it, unless that is missing or not understood.
+fn resolved_text(run: &Run) -> Result<Option<String>, Error> {
     let bytes = match read_plain(&run.scenario()) {
         // With hashes, the file was there when the run was opened.
         Err(error) if error.kind() == io::ErrorKind::NotFound && !run.has_hashes() => {
@@ -94,11 +100,15 @@ fn inputs(run: &Run) -> Result<Option<Fingerprint>, Error> {
         }
         read => read.map_err(failed_read(&run.scenario()))?,
     };
-    let text = match String::from_utf8(bytes) {
+    Ok(match String::from_utf8(bytes) {
         Ok(text) if fabric_scenario::is_resolved_by_earlier_version(&text) => resolve_again(run)?,
         text => text.ok(),
-    };
-    let Some(text) = text else { return Ok(None) };
+    })
+}
+
+/// The fingerprint of a run's resolved scenario, unless that is missing or not understood.
+fn inputs(run: &Run) -> Result<Option<Fingerprint>, Error> {
+    let Some(text) = resolved_text(run)? else { return Ok(None) };
     Fingerprint::of(&text, |name| match read_plain(&run.dir.join(name)) {
         // The name may be a tag that only looks like that of a file.
         Err(error) if error.kind() == io::ErrorKind::NotFound && !run.lists_file(name) => Ok(None),

@@ -56,7 +56,9 @@ use fabric_records::{Error, MessageRow, NodeRow, Outcome, Run, Status, Summary};
 pub use backgrounds::Backgrounds;
 pub use buffer::{HeadroomTable, buffer_division, buffer_sentences, buffer_sizes};
 pub use collective_choices::collective_choices;
-pub use comparable::{comparable_groups, comparable_groups_led_by, has_fabric_and_load};
+pub use comparable::{
+    comparable_groups, comparable_groups_led_by, has_fabric_and_load, settings_of,
+};
 pub use congestion::{Congestion, LimitReached, PeakBuffer, lossless_queues_at_limit};
 pub use counters::{CounterTotal, Counters};
 pub use description::Description;

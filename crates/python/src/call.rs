@@ -7,9 +7,11 @@ use std::panic::resume_unwind;
 use std::sync::mpsc::{RecvTimeoutError, Sender, channel};
 use std::sync::{Arc, Mutex};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fabric_bench::{CancellationToken, Options, Result, Scenario, ScenarioBuilder};
+use fabric_report::so_far::time_left;
+use fabric_study::Pace;
 use pyo3::prelude::*;
 
 use crate::failure::exception;
@@ -65,8 +67,16 @@ impl Call {
     /// Adds to the `options` those by which Python follows and cancels the runs.
     pub fn followed(&self, options: Options) -> Options {
         let latest = self.progress.clone();
+        let (began, pace) = (Instant::now(), Mutex::new(Pace::default()));
         options.cancellation(&self.token).on_progress(move |progress| {
-            let words = progress.step.map_or_else(|| progress.counts.to_string(), str::to_owned);
+            let left = pace.lock().expect(UNPOISONED).time_left(began.elapsed(), progress.fraction);
+            let words = match (progress.step, left) {
+                (Some(step), _) => step.to_owned(),
+                (None, Some(left)) => {
+                    format!("{}, {}", progress.counts, time_left(left.as_secs_f64()))
+                }
+                (None, None) => progress.counts.to_string(),
+            };
             *latest.lock().expect(UNPOISONED) = (progress.fraction, words);
         })
     }

@@ -4,6 +4,7 @@
 //! The library holds the `fabric-bench` command too, so that a wheel needs only one copy of the
 //! simulator. It therefore has the command's allocator as well.
 
+mod before_after;
 mod call;
 mod failure;
 mod request;
@@ -19,10 +20,12 @@ mod native {
     use std::ffi::OsString;
     use std::path::PathBuf;
 
-    use fabric_bench::Options;
     use fabric_bench::search::Search;
+    use fabric_bench::{Options, RunSoFar};
     use pyo3::prelude::*;
 
+    #[pymodule_export]
+    use crate::before_after::before_and_after;
     use crate::call::Call;
     use crate::request::Request;
     #[pymodule_export]
@@ -72,6 +75,17 @@ mod native {
             call.warn(&search.run()?.warnings);
             Ok(())
         })
+    }
+
+    /// Returns the folder, the JSON and the text of each run that is under way below `dir`.
+    #[pyfunction]
+    fn so_far(python: Python<'_>, dir: PathBuf) -> PyResult<Vec<(PathBuf, String, String)>> {
+        let runs =
+            python.detach(|| fabric_bench::so_far(dir)).map_err(crate::failure::exception)?;
+        let parts = |run: &RunSoFar| {
+            (run.dir.clone(), serde_json::json!(run.so_far).to_string(), run.to_string())
+        };
+        Ok(runs.iter().map(parts).collect())
     }
 
     /// Returns the JSON of the value that a sweep or a search names by this `text`.

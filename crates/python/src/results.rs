@@ -30,7 +30,7 @@ impl Comparison {
         Self { results: Some(results), owner: std::process::id() }
     }
 
-    fn results(&self) -> &Results {
+    pub fn results(&self) -> &Results {
         self.results.as_ref().expect("it is not being dropped")
     }
 

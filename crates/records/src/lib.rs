@@ -37,6 +37,7 @@ mod progress_file;
 mod rank_time;
 mod run;
 mod scratch;
+mod so_far;
 mod sorter;
 mod summary;
 mod table;
@@ -66,6 +67,7 @@ pub use rank_time::{
 };
 pub use run::{Found, Run};
 pub use scratch::{ScratchFolder, scratch_dir};
+pub use so_far::{CertainMiss, LoadSoFar, SoFar};
 pub use sorter::{ExternalSorter, Sorted};
 pub use summary::{
     DropCounts, EcnThresholds, JobCheckpoints, Load, LoadKind, MessageCounts, NcclChoice,

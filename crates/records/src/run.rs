@@ -224,6 +224,12 @@ impl Run {
         self.hashes.as_ref().is_some_and(|hashes| hashes.files.contains_key(name))
     }
 
+    /// The hash of the input file with this plain `name`, if the folder has one.
+    pub fn hash_of_input(&self, name: &str) -> Option<String> {
+        let listed = self.hashes.as_ref().and_then(|it| it.files.get(name)).cloned();
+        listed.or_else(|| Some(blake3::hash(&read_plain(&self.dir.join(name)).ok()?).to_string()))
+    }
+
     /// The hash that its summary has for that scenario, if it has any.
     pub fn scenario_hash(&self) -> Option<&str> {
         self.hashes.as_ref()?.files.get(SCENARIO).map(String::as_str)

@@ -8,11 +8,14 @@ mod render;
 use fabric_verdict::Comparison;
 
 pub use page::{
-    Sweep, SweepRun, SweepSummary, advice_html, best_run_of_page, designs_html, headline_of_page,
-    html, is_page_of_comparison, linked_to_site, prepare, theme,
+    Sweep, SweepRun, SweepSummary, advice_html, best_run_of_page, designs_html, differences_html,
+    differences_markup, headline_of_page, html, is_page_of_comparison, linked_to_site, prepare,
+    theme,
 };
 pub use render::answers::where_kept;
-pub use render::{answers_text as answers, collectives, explanations, nccl_tests, table};
+pub use render::differences::differences_text;
+pub use render::ended::{MAIN_METRICS, ended_scheme};
+pub use render::{answers_text as answers, collectives, explanations, nccl_tests, so_far, table};
 
 /// The verdict and the little that it rests on, for a terminal, with no final newline. It has at
 /// most `max_lines` lines if that is 20 or more, and none is wider than [`fabric_measure::text::WIDTH`].

@@ -38,11 +38,7 @@ impl Fingerprint {
         // An earlier version may have written the same settings under their former names.
         let Ok(mut whole) = canonical_table(text) else { return Ok(None) };
         whole.retain(|key, _| !PER_RUN.contains(&key));
-        // These change only the digest, and the scenarios of earlier versions lack them.
-        if let Some(Value::Table(records)) = whole.get_mut("records") {
-            records.remove("unsent_before_ports");
-            records.remove("digest_in_order");
-        }
+        remove_digest_keys(&mut whole);
         let settings = keys_of::<Settings>();
         let (variant, shared): (Table, Table) =
             whole.into_iter().partition(|(key, _)| key == "scheme" || settings.contains(key));
@@ -66,6 +62,14 @@ impl Fingerprint {
     }
 }
 
+/// Removes the keys that change only the digest, and that the scenarios of earlier versions lack.
+pub(crate) fn remove_digest_keys(scenario: &mut Table) {
+    if let Some(Value::Table(records)) = scenario.get_mut("records") {
+        records.remove("unsent_before_ports");
+        records.remove("digest_in_order");
+    }
+}
+
 fn hasher_of(table: &Table) -> Hasher {
     let mut json = serde_json::to_value(table).expect("a table is plain data");
     json.sort_all_objects();
@@ -75,10 +79,14 @@ fn hasher_of(table: &Table) -> Hasher {
 }
 
 /// A resolved scenario calls each of its files `input-<n>`, with an extension.
+pub(crate) fn is_input_name(name: &str) -> bool {
+    name.starts_with("input-")
+        && name.chars().all(|it| it.is_ascii_alphanumeric() || "-.".contains(it))
+}
+
 fn add_input_names<'a>(value: &'a Value, names: &mut BTreeSet<&'a str>) {
-    let is_plain = |letter: char| letter.is_ascii_alphanumeric() || "-.".contains(letter);
     match value {
-        Value::String(name) if name.starts_with("input-") && name.chars().all(is_plain) => {
+        Value::String(name) if is_input_name(name) => {
             names.insert(name);
         }
         Value::Array(items) => items.iter().for_each(|item| add_input_names(item, names)),

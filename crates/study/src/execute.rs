@@ -4,7 +4,9 @@ use std::io;
 use std::path::Path;
 
 use fabric_check::check_records;
-use fabric_engine::{CheckpointFolder, Checkpoints, MemoryNeeds, Placement, RunControl, RunOutput};
+use fabric_engine::{
+    Attempts, CheckpointFolder, Checkpoints, MemoryNeeds, Placement, RunControl, RunOutput,
+};
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
     Metrics, Provenances, Requirement, Setup, has_records, lossless_queues_at_limit,
@@ -12,17 +14,16 @@ use fabric_measure::{
 };
 use fabric_model::hardware::Hardware;
 use fabric_model::{Census, Experiment};
-use fabric_records::{
-    ProgressFile, Records, Run, Summary, add_checksum, has_valid_checksum, read_plain,
-};
+use fabric_records::{Records, Run, SoFar, Summary, add_checksum, has_valid_checksum, read_plain};
 use fabric_sampled::{Simulation, WindowExecutor};
 use fabric_scenario::Scenario;
 use fabric_verdict::RunResult;
 use serde::{Deserialize, Serialize};
 
-use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast, misses_of};
+use crate::certain_miss::{CERTAIN_MISS, MissWatch, can_stop, forecast, misses_of, stop_rule};
 use crate::error::At;
 use crate::recovery::{Opened, with_remedy_for_full_disk};
+use crate::so_far::{Publisher, Tracker};
 use crate::{BUILD, BusiestLink, Error, JobFactory, MEASURING, Recovery, WeakPoint, files};
 
 /// A run that is built and has not begun.
@@ -137,6 +138,17 @@ impl<'a> PreparedRun<'a> {
         placement: &Placement,
         control: &RunControl<'_>,
     ) -> Result<Run, Error> {
+        self.run_followed(dir, placement, control, &|_| {})
+    }
+
+    /// Does as [`Self::run`], and gives the `follower` what the run has done so far whenever its folder gets that.
+    pub fn run_followed(
+        self,
+        dir: &Path,
+        placement: &Placement,
+        control: &RunControl<'_>,
+        follower: &dyn Fn(&SoFar),
+    ) -> Result<Run, Error> {
         let Self {
             scenario,
             label,
@@ -169,13 +181,9 @@ impl<'a> PreparedRun<'a> {
         let (folder, key) = (CheckpointFolder::of(dir), job.key().to_hex());
         let store = recovery.store.unwrap_or(&folder);
         let checkpoints = Checkpoints { store, key: &key, interval: recovery.interval };
-        let progress_file = ProgressFile::start(dir);
-        let on_progress = |share| {
-            if let Some(file) = &progress_file {
-                file.set(share);
-            }
-            (control.on_progress)(share);
-        };
+        let tracker = Tracker::new(&experiment, &begun.summary, scenario.requirements());
+        let publisher = Publisher::start(dir, (&experiment, &begun.summary), &tracker, follower);
+        let on_progress = |work| (control.on_progress)(publisher.advance(work));
         let control = &RunControl { on_progress: &on_progress, ..*control };
         let simulation = Simulation {
             experiment: &experiment,
@@ -184,16 +192,13 @@ impl<'a> PreparedRun<'a> {
             control,
             checkpoints: (recovery.interval != Some(Recovery::NEVER)).then_some(checkpoints),
             executor,
+            observer: Some(&tracker),
         };
         let summary = if scenario.stops_at_miss() {
-            let watch = MissWatch::new(&begun.summary, &experiment.fabric, scenario.requirements());
-            begun
-                .run_until(&experiment, placement, control, &|| {
-                    let mut watch = watch.clone();
-                    Box::new(move |now, share_done, records| {
-                        watch.reason_to_stop(now, share_done, records)
-                    })
-                })
+            let watch = MissWatch::new(&begun.summary, &experiment, scenario.requirements());
+            let Simulation { experiment, observer, .. } = simulation;
+            Attempts { experiment, placement, checkpoints: None, control, observer }
+                .run_until(begun, &|| Box::new(stop_rule(watch.clone())))
                 .map_err(Into::into)
         } else {
             fabric_sampled::run(&simulation, begun)

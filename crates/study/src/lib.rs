@@ -14,6 +14,7 @@
 //!   [`buffer`] are special cases of it. [`SearchRuns`] collects a search's runs.
 
 pub mod advise;
+mod before_after;
 pub mod buffer;
 mod busiest_link;
 mod certain_miss;
@@ -38,6 +39,7 @@ mod runner;
 mod scheduler;
 mod search_runs;
 mod search_state;
+mod so_far;
 pub mod stored;
 pub mod sweep;
 mod text;
@@ -45,6 +47,7 @@ pub mod tune;
 mod values;
 mod weak_points;
 
+pub use before_after::{compared_run, compared_runs};
 pub use busiest_link::BusiestLink;
 pub use cores::usable_cores;
 pub use designs::DesignPlan;
@@ -67,6 +70,7 @@ pub use runner::{Batch, BatchManifest, JobEntry, Runner};
 pub use scheduler::{PlannedRun, Scheduler, Subprocesses};
 pub use search_runs::SearchRuns;
 pub use search_state::SearchKind;
+pub use so_far::Pace;
 pub use values::{Axis, Range, Values};
 pub use weak_points::WeakPoint;
 

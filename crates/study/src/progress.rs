@@ -1,8 +1,10 @@
 //! How a caller follows a batch of runs, and stops it.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use fabric_records::SoFar;
 use fabric_verdict::advice::Advice;
 use serde::{Deserialize, Serialize};
 
@@ -61,6 +63,12 @@ pub struct RunProgress<'a> {
     pub seed: u64,
     /// What the run is doing.
     pub stage: RunStage,
+    /// What it has done so far, if this report brings new figures. Those come about twice a second.
+    pub so_far: Option<&'a SoFar>,
+    /// Its folder, if it is a run of a comparison.
+    pub dir: Option<&'a Path>,
+    /// How many runs of the batch have this scheme.
+    pub runs_of_scheme: usize,
 }
 
 /// A step in the life of a run. Each run reports `Started`, then `Running` any number of times, and

@@ -16,8 +16,9 @@ use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, Mutex};
 
 use fabric_engine::{Placement, RunControl};
-use fabric_records::{Run, run_dir};
+use fabric_records::{Run, SoFar, run_dir};
 use fabric_scenario::Scenario;
+use itertools::Itertools;
 
 use crate::cores::{CoreAllocation, most_runs_at_once, run_on_cores};
 use crate::{
@@ -76,6 +77,11 @@ pub(crate) trait Task: Sync {
 
     fn seed(&self) -> u64;
 
+    /// The folder that it fills, if that has a name of its own.
+    fn dir(&self) -> Option<&Path> {
+        None
+    }
+
     /// How many of the batch's runs this task stands for, since equal runs are done once.
     fn copies(&self) -> usize {
         1
@@ -91,6 +97,7 @@ pub(crate) struct Slot<'a, 'pool> {
     allocation: &'a mut CoreAllocation<'pool>,
     fills_cores: bool,
     on_progress: &'a dyn Fn(f64),
+    follower: &'a dyn Fn(&SoFar),
     pub should_stop: &'a Arc<AtomicBool>,
 }
 
@@ -135,29 +142,45 @@ impl Scheduler {
         let state = Mutex::new(BatchState { counts, partial_runs: 0.0 });
         (control.on_progress)(&counts.into());
 
+        let by_scheme = tasks.iter().counts_by(Task::label);
         let numbered = Vec::from_iter(tasks.iter().enumerate());
         run_on_cores(&numbered, cores, control.should_stop, |&(id, task), allocation| {
             let sent = Cell::new(0.0);
-            let report = |stage| {
+            let report = |stage, so_far: Option<&SoFar>| {
                 // The lock is held during the call, so that reports arrive in order.
                 // If the callback has panicked, the batch is stopping and it is not called again.
                 let Ok(mut state) = state.lock() else { return };
                 state.advance(stage, task.copies(), &sent);
-                let run = RunProgress { id, scheme: task.label(), seed: task.seed(), stage };
+                let run = RunProgress {
+                    id,
+                    scheme: task.label(),
+                    seed: task.seed(),
+                    stage,
+                    so_far,
+                    dir: task.dir(),
+                    runs_of_scheme: by_scheme[task.label()],
+                };
                 let progress = Progress::new(state.counts, state.partial_runs);
                 (control.on_progress)(&Progress { run: Some(run), ..progress });
             };
             let on_progress = &|share: f64| {
                 if (share - sent.get()).abs() >= MIN_PROGRESS_STEP {
-                    report(RunStage::Running(share));
+                    report(RunStage::Running(share), None);
                 }
             };
-            report(RunStage::Started);
+            let follower = &|it: &SoFar| report(RunStage::Running(it.share_done), Some(it));
+            report(RunStage::Started, None);
             let should_stop = control.should_stop;
-            let mut slot =
-                Slot { scheduler: self, allocation, fills_cores, on_progress, should_stop };
+            let mut slot = Slot {
+                scheduler: self,
+                allocation,
+                fills_cores,
+                on_progress,
+                follower,
+                should_stop,
+            };
             let ended = task.execute(&mut slot);
-            report(ended.as_ref().map_or(RunStage::Failed, |&(_, stage)| stage));
+            report(ended.as_ref().map_or(RunStage::Failed, |&(_, stage)| stage), None);
             ended.map(|(output, _)| output)
         })
     }
@@ -211,7 +234,7 @@ impl Slot<'_, '_> {
             None => self.allocation.placement(prepared.useful_threads()),
         };
         let control = RunControl { on_progress: self.on_progress, should_stop: self.should_stop };
-        prepared.run(dir, &placement, &control)
+        prepared.run_followed(dir, &placement, &control, self.follower)
     }
 }
 
@@ -242,6 +265,10 @@ impl Task for PlannedRun {
 
     fn seed(&self) -> u64 {
         self.seed
+    }
+
+    fn dir(&self) -> Option<&Path> {
+        Some(&self.dir)
     }
 
     fn execute(&self, slot: &mut Slot<'_, '_>) -> Result<(Run, RunStage), Error> {

@@ -6,6 +6,7 @@ pub mod advice;
 mod assessment;
 mod auto_seeds;
 mod basis;
+pub mod before_after;
 mod candidate;
 mod comparison;
 mod designs;
@@ -113,6 +114,9 @@ pub struct Verdict {
     pub passing_settings: Option<String>,
     /// The runs and the requirements that it judged, and the runs that it lacks.
     pub scope: Scope,
+    /// The figures of each run of a folder, so that `compare` need not read their tables again.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub run_figures: Vec<before_after::RunFigures>,
     /// The engines of its runs.
     #[serde(skip)]
     engines: BTreeSet<Engine>,
@@ -296,6 +300,7 @@ impl Verdict {
             failures: Vec::new(),
             passing_settings: None,
             scope,
+            run_figures: Vec::new(),
             engines: runs.iter().map(|run| run.basis).collect(),
         }
     }

@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use fabric_cluster::api::{
     Call, ClusterStatus, FindRun, FindSweep, Follow, GetStatus, ListRuns, ListSweeps, SweepStatus,
-    VerifyRun,
+    VerifyRun, WorkerStatus,
 };
-use fabric_cluster::{Client, ClusterFile, Hash, Kind, RunRecord, State};
-use fabric_records::Run;
+use fabric_cluster::{AttemptId, Client, ClusterFile, Hash, Kind, RunRecord, State};
+use fabric_records::{Run, SoFar};
 use fabric_study::sweep::Table;
 use fabric_study::{BatchManifest, Outcome};
 use fabric_verdict::advice::name_seeds;
@@ -62,26 +62,19 @@ impl Cluster {
     fn entries(&self, records: &[RunRecord]) -> Result<Vec<RunEntry>> {
         let is_any_running = records.iter().any(|record| record.state == State::Running);
         let workers = if is_any_running { self.machines()?.workers } else { Vec::new() };
-        let entry = |record: &RunRecord| {
-            let attempts = workers.iter().flat_map(|worker| &worker.progress);
-            let own = attempts.filter(|(attempt, _)| attempt.run == record.key);
-            RunEntry {
-                id: record.key.to_string(),
-                name: record.name.clone(),
-                varied: format!("{} {}", record.settings, record.varied).trim().to_owned(),
-                scheme: record.scheme.clone(),
-                seed: record.seed,
-                origin: record.askers(),
-                when: record.submitted,
-                state: record.state,
-                reason: record.reason.clone(),
-                percent: own.map(|(_, tenths)| tenths.saturating_mul(10)).max().unwrap_or(0),
-                highlights: record.result.as_ref().map(|it| Highlights::of(&it.measured)),
-                durability: record
-                    .result
-                    .as_ref()
-                    .and_then(|it| Durability::of(&it.measured.summary)),
-            }
+        let entry = |record: &RunRecord| RunEntry {
+            id: record.key.to_string(),
+            name: record.name.clone(),
+            varied: format!("{} {}", record.settings, record.varied).trim().to_owned(),
+            scheme: record.scheme.clone(),
+            seed: record.seed,
+            origin: record.askers(),
+            when: record.submitted,
+            state: record.state,
+            reason: record.reason.clone(),
+            so_far: (record.state == State::Running).then(|| so_far_of(record, &workers)),
+            highlights: record.result.as_ref().map(|it| Highlights::of(&it.measured)),
+            durability: record.result.as_ref().and_then(|it| Durability::of(&it.measured.summary)),
         };
         Ok(records.iter().map(entry).collect())
     }
@@ -198,6 +191,7 @@ impl Source for Cluster {
             entry: self.entries(std::slice::from_ref(&record))?.remove(0),
             has_report: has_tables(&record),
             sweep: None,
+            settings: None,
             result: record.result.map(|it| it.measured),
             attempts: record.attempts,
             warning,
@@ -311,6 +305,18 @@ impl Source for Cluster {
         }
         Ok(Table { manifest: &outline, outcomes: &outcomes }.page().html())
     }
+}
+
+/// What the furthest of a run's open attempts has done. One that has sent no figures has only its share.
+fn so_far_of(record: &RunRecord, workers: &[WorkerStatus]) -> SoFar {
+    let is_open = |attempt: &AttemptId| record.open_attempts().contains(attempt);
+    let figures = workers.iter().flat_map(|it| &it.so_far).filter(|it| is_open(&it.0));
+    let furthest = figures.map(|it| &it.1).max_by(|a, b| a.share_done.total_cmp(&b.share_done));
+    furthest.cloned().unwrap_or_else(|| {
+        let own = workers.iter().flat_map(|it| &it.progress).filter(|it| is_open(&it.0));
+        let tenths = own.map(|it| it.1).max().unwrap_or(0);
+        SoFar { share_done: f64::from(tenths) / 10.0, ..SoFar::default() }
+    })
 }
 
 fn has_tables(record: &RunRecord) -> bool {

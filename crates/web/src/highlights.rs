@@ -1,21 +1,11 @@
 //! The little of a run's result that a row of a list has room for.
 
-use fabric_measure::{Metric, MetricKey, Requirement};
+use fabric_measure::{MetricKey, Requirement};
 use fabric_records::{Engine, Status};
 use fabric_study::MeasuredRun;
 use fabric_verdict::{MarkCounts, RequirementStatus, Scope, ShownFigure};
 
 const MAX_FIGURES: usize = 3;
-
-/// The figures that are shown after those that a requirement names, as far as the run has them.
-const USUAL: [Metric; 6] = [
-    Metric::IterationTime,
-    Metric::ReadP99,
-    Metric::WriteP99,
-    Metric::BusBandwidth,
-    Metric::SlowdownP99,
-    Metric::PausedShare,
-];
 
 /// Whether a run meets its requirements, and its main figures.
 #[derive(Clone)]
@@ -44,7 +34,7 @@ impl Highlights {
         // A requirement such as "no overflow" has a figure that is nearly always 0.
         let required = requirements.iter().filter(|it| it.limit > 0.0).map(|it| it.key());
         let mut keys = Vec::from_iter(required);
-        for key in USUAL.map(MetricKey::from) {
+        for key in fabric_report::MAIN_METRICS.map(MetricKey::from) {
             if !keys.contains(&key) {
                 keys.push(key);
             }

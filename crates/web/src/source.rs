@@ -6,7 +6,8 @@ use std::fmt::Display;
 use fabric_cluster::api::{ClusterStatus, has_word};
 use fabric_cluster::{Attempt, State};
 use fabric_measure::{Requirement, comparable_groups};
-use fabric_records::{Run, Summary};
+use fabric_records::{Run, SoFar, Summary};
+use fabric_scenario::RunSettings;
 use fabric_study::MeasuredRun;
 use fabric_verdict::Comparison;
 use jiff::Timestamp;
@@ -155,8 +156,8 @@ pub struct RunEntry {
     pub state: State,
     /// Why it failed, or is incomplete.
     pub reason: Option<String>,
-    /// How far it has come, while it is running.
-    pub percent: u8,
+    /// What it has done so far, while it is running.
+    pub so_far: Option<SoFar>,
     /// Absent unless it has a result. An interrupted run has none.
     pub durability: Option<Durability>,
     /// Absent unless it has a result whose figures are at hand.
@@ -180,6 +181,8 @@ pub struct RunDetails {
     pub entry: RunEntry,
     /// Absent unless it has a result.
     pub result: Option<MeasuredRun>,
+    /// What it was given, if its folder is at hand.
+    pub settings: Option<RunSettings>,
     /// Whether its tables are there to make a report from.
     pub has_report: bool,
     /// The id of the one sweep or comparison that it belongs to, if it has such a one.

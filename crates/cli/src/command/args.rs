@@ -36,6 +36,8 @@ pub enum Command {
     Describe(crate::study::ScenarioArgs),
     /// Run a scenario under several schemes, and compare them
     Run(crate::run::Args),
+    /// Show what differs between two results or two scenarios, and whether that exceeds the noise
+    Compare(crate::compare::Args),
     /// Find the cheapest change that meets the requirements, and confirm it on other seeds
     Advise(crate::study::advise::Args),
     /// Run a grid or a random sample of settings, and put all the runs in one table

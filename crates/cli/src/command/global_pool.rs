@@ -22,6 +22,7 @@ const SPARE_THREADS: usize = 16;
 pub fn start_for(command: &Command) -> Result<(), Failure> {
     start(match command {
         Command::Run(args) => args.threads,
+        Command::Compare(args) => args.threads,
         Command::Sweep(args) => args.runner.threads,
         Command::Advise(args) => args.runner.threads,
         Command::Tune(args) => args.runner.threads,

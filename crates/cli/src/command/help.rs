@@ -7,7 +7,7 @@ use super::args::Args;
 const TASKS: [(&str, &[&str]); 8] = [
     ("Get a verdict", &["run", "init", "describe"]),
     ("Find what meets the requirements", &["advise", "sweep", "tune", "buffer"]),
-    ("Understand a result", &["explain", "report", "export", "serve"]),
+    ("Understand a result", &["explain", "compare", "report", "export", "serve"]),
     ("Match real hardware", &["config", "calibrate"]),
     ("Check the simulator", &["check", "validate", "conformance"]),
     ("Share a team's machines", &["cluster", "runs", "sweeps", "save"]),

@@ -9,6 +9,7 @@ pub(crate) mod args;
 pub(crate) mod calibrate;
 pub(crate) mod check;
 pub(crate) mod cluster;
+pub(crate) mod compare;
 pub(crate) mod config;
 pub(crate) mod conformance;
 pub(crate) mod describe;
@@ -68,6 +69,7 @@ pub fn execute() -> Exit {
         Command::Init(args) => init::init(&args),
         Command::Describe(args) => describe::describe(&args),
         Command::Run(args) => run::run(&args),
+        Command::Compare(args) => compare::compare(&args),
         Command::Advise(args) => study::advise::advise(&args),
         Command::Sweep(args) => study::sweep::sweep(&args),
         Command::Explain(args) => explain::explain(&args),

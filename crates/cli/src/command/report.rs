@@ -4,6 +4,7 @@ use std::path::{Path, PathBuf};
 
 use fabric_bench::search::rewrite_advice_report;
 use fabric_bench::{Results, Run};
+use fabric_report::so_far;
 use fabric_study::SearchKind;
 
 use crate::exit::{Failure, Outcome, print_line};
@@ -19,6 +20,17 @@ pub struct Args {
 }
 
 pub fn report(args: &Args) -> Outcome {
+    let printed = report_results(args);
+    // If the folder cannot be searched, that has been said.
+    let under_way = fabric_bench::so_far(&args.dir).unwrap_or_default();
+    if !under_way.is_empty() {
+        let runs = Vec::from_iter(under_way.iter().map(|it| so_far::text(&it.so_far)));
+        print_line(format_args!("\n{}\n{}", runs.join("\n"), so_far::CAVEAT))?;
+    }
+    printed
+}
+
+fn report_results(args: &Args) -> Outcome {
     if args.like.is_none() && args.dir.join("advice.json").exists() {
         let advice = rewrite_advice_report(&args.dir)?;
         let page = args.dir.join("report.html");

@@ -9,6 +9,7 @@ use fabric_records::{Row, Run, Summary};
 use fabric_study::{
     Effort, RemadeFolder, RerunOutcome, RunInquiries, do_reruns, reports, usable_cores,
 };
+use fabric_verdict::before_after::{ComparedRun, RunFigures};
 use fabric_verdict::{Comparison, SetupOf, Verdict};
 
 use super::search::ensure_not_of_sweep;
@@ -105,7 +106,12 @@ impl Results {
             let (metrics, sources) = (own.metrics.clone(), own.sources.clone());
             RunResult { run, metrics, sources, _out: out.clone() }
         };
-        let runs = runs.into_iter().map(with_metrics).collect();
+        let runs = Vec::from_iter(runs.into_iter().map(with_metrics));
+        comparison.verdict.run_figures = runs.iter().map(RunResult::figures).collect();
+        comparison
+            .verdict
+            .run_figures
+            .sort_by(|a, b| (&a.scheme, a.seed).cmp(&(&b.scheme, b.seed)));
         Ok(Self { comparison, runs, lead, out: out.clone() })
     }
 
@@ -303,6 +309,16 @@ impl RunResult {
     pub fn write_csv(&self, table: &str, out: impl io::Write) -> Result<()> {
         let (run, _folder) = self.with_all_rows_of(table)?;
         run.export_csv(table, out).map_err(Error::of_records)
+    }
+
+    fn figures(&self) -> RunFigures {
+        let (metrics, sources) = (self.metrics.clone(), self.sources.clone());
+        RunFigures { scheme: self.scheme().to_owned(), seed: self.seed(), metrics, sources }
+    }
+
+    /// The run, as [`compare`](crate::compare) takes it.
+    pub(crate) fn compared(&self) -> Result<ComparedRun> {
+        fabric_study::compared_run(&self.run, self.figures()).map_err(Error::of_records)
     }
 
     fn with_all_rows_of(&self, table: &str) -> Result<(Run, Option<RemadeFolder>)> {

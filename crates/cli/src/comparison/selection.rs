@@ -127,6 +127,12 @@ impl Selection {
     }
 }
 
+/// The runs that a verdict on the folder `dir` would cover, and how many others that has.
+pub(crate) fn latest_comparable(dir: &Path) -> Result<(Vec<Run>, usize)> {
+    let Selection { runs, left_out, .. } = Selection::of(dir, &Lead::LatestOf(HashSet::new()))?;
+    Ok((runs, left_out.len()))
+}
+
 /// Divides the runs into the `leading` ones with the `others` that are comparable with them, and the rest.
 fn join(mut leading: Vec<Run>, others: Vec<Run>) -> Result<(Vec<Run>, Vec<Run>)> {
     let (others, mut left_out): (Vec<_>, Vec<_>) =

@@ -145,7 +145,7 @@ fn a_run_under_way_says_how_far_it_has_come() {
         |page: String| (1..100).any(|percent| page.contains(&format!("> {percent}%")));
     wait_for("progress", || is_part_way(site.get("/runs?state=running")).then_some(()));
     let page = site.get("/run?run=o/dcqcn/seed-1");
-    assert!(page.contains("has been sent. It began ") && !page.contains("no result"), "{page}");
+    assert!(page.contains(". It began ") && !page.contains("no result"), "{page}");
 }
 
 #[test]

@@ -1,5 +1,6 @@
 //! What workers ask of a cluster.
 
+use fabric_records::SoFar;
 use serde::{Deserialize, Serialize};
 
 use super::{Blob, JobSpec, Role};
@@ -21,8 +22,24 @@ pub struct WorkerStatus {
     pub memory_bytes: u64,
     /// The attempts that have come some way, and how far in tenths.
     pub progress: Vec<(AttemptId, u8)>,
+    /// What its longest attempts have done so far.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub so_far: Vec<(AttemptId, SoFar)>,
     /// Why it takes no runs.
     pub trouble: Option<String>,
+}
+
+/// etcd holds each worker's figures so far, so their JSON may be only this long.
+pub const MAX_SO_FAR_BYTES: usize = 16 << 10;
+
+/// Returns as many of the first `figures` as fit in [`MAX_SO_FAR_BYTES`].
+pub(crate) fn so_far_that_fits(mut figures: Vec<(AttemptId, SoFar)>) -> Vec<(AttemptId, SoFar)> {
+    let mut bytes = 0;
+    figures.retain(|it| {
+        bytes += serde_json::to_vec(it).expect("it is plain data").len();
+        bytes <= MAX_SO_FAR_BYTES
+    });
+    figures
 }
 
 /// Take a lease.
@@ -41,6 +58,9 @@ pub struct Heartbeat {
     pub worker: WorkerId,
     /// The attempts that it is making, and how far they are in tenths.
     pub attempts: Vec<(AttemptId, u8)>,
+    /// What the longest of them have done so far. It is within [`MAX_SO_FAR_BYTES`].
+    #[serde(default)]
+    pub so_far: Vec<(AttemptId, SoFar)>,
     /// It is no longer waiting for the answer to any claim below this one.
     pub next_claim: u64,
     /// The runs that it keeps suspended.

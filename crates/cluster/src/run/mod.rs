@@ -295,7 +295,8 @@ impl RunRecord {
         self.inputs.values().copied().chain(self.result.iter().flat_map(RunResult::files)).collect()
     }
 
-    pub(crate) fn open_attempts(&self) -> Vec<AttemptId> {
+    /// The attempts that have not ended.
+    pub fn open_attempts(&self) -> Vec<AttemptId> {
         self.attempts.iter().filter(|it| it.ending.is_none()).map(|it| it.id).collect()
     }
 

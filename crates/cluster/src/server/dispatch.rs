@@ -28,7 +28,7 @@ impl Server {
         check_name(name).and(check_name(machine))?;
         check_limit("threads", *threads, MAX_THREADS)?;
         check_report(progress, trouble.as_deref())?;
-        self.ledger()?.register_worker(&join.status).await
+        self.ledger()?.register_worker(&WorkerStatus { so_far: Vec::new(), ..join.status }).await
     }
 
     /// It fails if the worker's lease has run out.
@@ -45,7 +45,7 @@ impl Server {
     }
 
     async fn renew_and_compare(&self, beat: Heartbeat) -> Result<Vec<AttemptId>> {
-        let Heartbeat { worker, attempts, next_claim, suspended, trouble } = beat;
+        let Heartbeat { worker, attempts, so_far, next_claim, suspended, trouble } = beat;
         check_limit("suspended runs", suspended.len(), 2 * MAX_THREADS)?;
         check_report(&attempts, trouble.as_deref())?;
         self.ledger()?.renew(worker).await?;
@@ -69,9 +69,10 @@ impl Server {
             self.ledger()?.put_suspensions(worker, &left, seen).await?;
         }
         let progress: Vec<_> = attempts.into_iter().filter(|&(_, tenths)| tenths > 0).collect();
-        if status.progress != progress || status.trouble != trouble {
+        let so_far = crate::api::so_far_that_fits(so_far);
+        if status.progress != progress || status.so_far != so_far || status.trouble != trouble {
             self.ledger()?
-                .put_worker_status(worker, &WorkerStatus { progress, trouble, ..status })
+                .put_worker_status(worker, &WorkerStatus { progress, so_far, trouble, ..status })
                 .await?;
         }
         Ok(ended.chain(to_release.into_iter().map(|(id, _)| id)).collect())

@@ -204,6 +204,7 @@ impl Task {
         };
         let control =
             RunControl { on_progress: &on_progress, should_stop: &AtomicBool::new(false) };
+        let follower = &so_far_reporter();
         let (scenario, cluster) = (job.load()?, updates.cluster.subscribe());
         let store = ServerCheckpoints::new(self, cluster.clone(), dir);
         let interval = self.job.job_options.checkpoint_every;
@@ -219,8 +220,12 @@ impl Task {
             mesh.map_or(Placement::Growing { threads, max_threads, spare }, Placement::Machines);
         let on_begin = &|| report(&Report::CanGrow);
         let windows = WindowLeader::new(cluster, self.attempt, &updates.for_windows, on_begin);
-        let mut run =
-            prepared.with_windows_on(&windows).run(&dir.join("run"), &placement, &control)?;
+        let mut run = prepared.with_windows_on(&windows).run_followed(
+            &dir.join("run"),
+            &placement,
+            &control,
+            follower,
+        )?;
         if let totals @ Totals { helped: helped @ 1.., .. } = windows.totals() {
             report(&Report::Note(totals.to_string()));
             run.summary.placement += &format!(", with {helped} of its windows on other workers");
@@ -251,6 +256,20 @@ impl Task {
             return Err(Kind::Local.because("the worker's copy of the job is damaged"));
         }
         Ok(job)
+    }
+}
+
+/// Returns a function that reports a run's figures so far. Each report is a write to etcd, so a short run makes none,
+/// and a long one makes fewer as it goes on.
+fn so_far_reporter() -> impl Fn(&fabric_records::SoFar) {
+    const INTERVALS: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(20)];
+    let (began, due) = (Instant::now(), std::cell::Cell::new(INTERVALS[0]));
+    move |so_far| {
+        let now = began.elapsed();
+        if now >= due.get() {
+            due.set(now + (now / 4).clamp(INTERVALS[0], INTERVALS[1]));
+            report(&Report::SoFar(so_far.clone().into()));
+        }
     }
 }
 

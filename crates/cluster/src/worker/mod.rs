@@ -197,12 +197,30 @@ impl Worker {
                 let trouble = self.check_disk().err().map(|error| error.message);
                 let suspended = self.running().into_iter().filter(|(_, it)| it.is_suspended());
                 let suspended = suspended.map(|(run, _)| run).collect();
-                let beat = Heartbeat { worker, attempts, next_claim, suspended, trouble };
+                let beat = Heartbeat {
+                    worker,
+                    attempts,
+                    so_far: self.so_far(),
+                    next_claim,
+                    suspended,
+                    trouble,
+                };
                 server_client.call(&beat).await
             });
             let to_drop = to_drop.await?;
             self.drop_attempts(|id| to_drop.contains(id));
         }
+    }
+
+    /// What the attempts that began first have done so far.
+    fn so_far(&self) -> Vec<(AttemptId, fabric_records::SoFar)> {
+        let attempts = self.attempts();
+        let mut by_age = Vec::from_iter(attempts.iter());
+        by_age.sort_by_key(|(_, held)| held.state.began);
+        let figures = by_age
+            .iter()
+            .filter_map(|(id, held)| Some((**id, held.state.so_far.borrow().clone()?)));
+        crate::api::so_far_that_fits(figures.collect())
     }
 
     async fn wait_for_disk(&self) {

@@ -39,6 +39,7 @@ pub(super) struct AttemptState {
     /// See [`crate::api::Interrupt::partial_gang`].
     pub partial_gang: OnceLock<usize>,
     pub tenths: AtomicU8,
+    pub so_far: watch::Sender<Option<fabric_records::SoFar>>,
     /// Whether its process has yet to end.
     pub is_running: AtomicBool,
     pub bytes: AtomicU64,
@@ -77,6 +78,7 @@ impl AttemptState {
             is_split: job.job_options.followers > 0,
             partial_gang: OnceLock::new(),
             tenths: AtomicU8::new(0),
+            so_far: watch::Sender::new(None),
             is_running: AtomicBool::new(true),
             bytes: AtomicU64::new(0),
             threads: cores.count().into(),
@@ -226,6 +228,7 @@ impl Worker {
                 Ok(Report::MostlyWaiting) => (used, is_joining) = (0, false),
                 Ok(Report::PartialGang(size)) => _ = state.partial_gang.set(size),
                 Ok(Report::Tenths(done)) => state.tenths.store(done, Relaxed),
+                Ok(Report::SoFar(figures)) => _ = state.so_far.send_replace(Some(*figures)),
                 Ok(Report::Note(note)) => tracing::info!("{note}"),
                 Ok(Report::Done(result)) => outcome = Some(Ok(*result)),
                 Ok(Report::Failed(cause, reason)) => {

@@ -60,6 +60,7 @@ pub(super) enum Report {
     /// Its split run has only so many workers.
     PartialGang(usize),
     Tenths(u8),
+    SoFar(Box<fabric_records::SoFar>),
     /// Something for the worker's log.
     Note(String),
     Done(Box<RunResult>),

@@ -7,6 +7,7 @@ mod caveats;
 mod colours;
 mod counters;
 mod designs;
+mod differences;
 mod distributions;
 mod document;
 mod first_screen;
@@ -27,6 +28,7 @@ mod why;
 
 pub use advice::advice_html;
 pub use designs::designs_html;
+pub use differences::{differences_html, differences_markup};
 pub use document::{headline_of_page, linked_to_site, prepare};
 pub use report::{html, is_page_of_comparison};
 pub use sweep::{Sweep, SweepRun};

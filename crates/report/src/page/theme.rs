@@ -3,7 +3,8 @@
 use maud::{Markup, html};
 
 /// The colours of both themes, as CSS variables.
-pub const STYLES: &str = include_str!("../../web/theme.css");
+pub const STYLES: &str =
+    concat!(include_str!("../../web/theme.css"), include_str!("../../web/differences.css"));
 
 /// Applies the theme of the system or of the reader's choice. It belongs in a page's head.
 pub const SCRIPT: &str = include_str!("../../web/theme.js");

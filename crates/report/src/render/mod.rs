@@ -5,10 +5,13 @@ mod alerts;
 pub mod answers;
 pub mod backoffs;
 mod brief;
+pub mod differences;
+pub mod ended;
 mod iterations;
 mod nccl_tests;
 mod rows;
 pub mod scorecard;
+pub mod so_far;
 mod terminal;
 
 pub use alerts::alerts;

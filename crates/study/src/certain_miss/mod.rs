@@ -1,23 +1,25 @@
-//! Runs that end as soon as they have certainly missed a requirement. A scenario asks for that with
-//! `stop_at_miss`, as a search does for its first look at a candidate.
+//! The requirements that a run has certainly missed before it has ended. Whoever follows the run is told of
+//! them. A scenario with `stop_at_miss` ends there, as a search's first look at a candidate does.
 //!
 //! [`MissWatch`] follows a run's records from barrier to barrier. [`forecast`] then gives the stopped run
 //! the figures that it was heading for, so that it can be ranked. Both rest on [`OperationTimes`].
 
 mod operation_times;
+mod watch;
 
 use std::ops::RangeInclusive;
 
 use fabric_measure::{Metric, MetricKey, Metrics, Provenances, Requirement, Setup};
-use fabric_model::record::{DropCause, Ending, Event, Record};
+use fabric_model::Experiment;
+use fabric_model::record::Record;
 use fabric_model::settings::Engine;
 use fabric_model::units::Time;
-use fabric_model::{Experiment, Fabric};
 use fabric_records::{Error, Records, Summary};
 
 use operation_times::{OperationTimes, Outlook};
 
 pub(crate) use fabric_verdict::CERTAIN_MISS;
+pub(crate) use watch::{Mishaps, MissWatch, SavedWatch};
 
 /// The shares of its work at which a run may be stopped. A shorter run ranks candidates badly, and the
 /// rest of a longer one is worth its exact figures.
@@ -37,53 +39,21 @@ pub(crate) fn can_forecast(metric: Metric) -> bool {
     )
 }
 
-/// Stops a run once no way of going on could meet some requirement.
-#[derive(Clone)]
-pub(crate) struct MissWatch {
-    requirements: Vec<Requirement>,
-    times: OperationTimes,
-    overflows: u64,
-}
-
-impl MissWatch {
-    /// Watches the run of this `fabric` that has this initial `summary`.
-    pub fn new(summary: &Summary, fabric: &Fabric, requirements: &[Requirement]) -> Self {
-        Self {
-            requirements: requirements.to_vec(),
-            times: OperationTimes::new(summary, fabric),
-            overflows: 0,
+/// Returns a rule that stops a run once the `watch` has seen a miss.
+pub(crate) fn stop_rule(
+    mut watch: MissWatch,
+) -> impl FnMut(Time, f64, &[Vec<Record>]) -> Option<&'static str> {
+    let mut mishaps = Mishaps::default();
+    move |now, share_done, records| {
+        for record in records.iter().flatten() {
+            watch.add(record);
+            mishaps.add(record);
         }
-    }
-
-    /// Takes in the `records` up to the barrier at `now`, and returns a reason if the run should end there.
-    pub fn reason_to_stop(
-        &mut self,
-        now: Time,
-        share_done: f64,
-        records: &[Vec<Record>],
-    ) -> Option<&'static str> {
-        for Record { at, node, event } in records.iter().flatten() {
-            match *event {
-                Event::Ended { message, posting: Some(posting), ending: Ending::Acked } => {
-                    self.times.add_start(message.id.0, posting.start.as_nanos());
-                    self.times.add_bytes(message.id.0, node.0, message.bytes.0);
-                }
-                Event::Delivered { id, .. } => self.times.add_delivery(id.0, at.as_nanos()),
-                Event::Dropped { cause: DropCause::Overflow | DropCause::Lossy, .. } => {
-                    self.overflows += 1
-                }
-                _ => {}
-            }
-        }
-        let is_missed = |requirement: &Requirement| {
-            let best_possible = match requirement.metric {
-                Metric::Overflow | Metric::Drops => Some(self.overflows as f64),
-                _ => self.times.figure(&requirement.key(), now.as_nanos(), Outlook::BestCase),
-            };
-            best_possible.is_some_and(|figure| !requirement.is_met_by(figure))
-        };
-        (SHARES_DONE.contains(&share_done) && self.requirements.iter().any(is_missed))
-            .then_some(CERTAIN_MISS)
+        // A run that faults have harmed is worth its exact figures.
+        let overflows = mishaps.overflows;
+        let of_congestion = Mishaps { overflows, drops: overflows, ..Mishaps::default() };
+        let is_missed = || watch.misses(now, &of_congestion).any(|it| can_forecast(it.0.metric));
+        (SHARES_DONE.contains(&share_done) && is_missed()).then_some(CERTAIN_MISS)
     }
 }
 
@@ -94,7 +64,7 @@ pub(crate) fn misses_of(
     setup: &Setup,
     metrics: &Metrics,
 ) -> Result<Vec<Requirement>, Error> {
-    let mut times = OperationTimes::new(summary, &setup.fabric);
+    let mut times = OperationTimes::new(summary, Some(&setup.fabric));
     let now_ns = summary.simulated_time_ns;
     records.messages.for_each(|message| {
         let Some(start_ns) = message.start_ns else { return };
@@ -123,7 +93,7 @@ pub(crate) fn forecast(
     (metrics, sources): (&mut Metrics, &mut Provenances),
 ) -> Result<(), Error> {
     let (mut times, now_ns) =
-        (OperationTimes::new(summary, &setup.fabric), summary.simulated_time_ns);
+        (OperationTimes::new(summary, Some(&setup.fabric)), summary.simulated_time_ns);
     records.messages.for_each(|message| {
         let Some(start_ns) = message.start_ns else { return };
         times.add_start(message.id, start_ns);

@@ -7,6 +7,7 @@ use fabric_model::Fabric;
 use fabric_model::ids::NodeId;
 use fabric_model::settings::QpCount;
 use fabric_records::{Load, LoadKind, Summary};
+use serde::{Deserialize, Serialize};
 
 /// A host may have sent for this long without its records showing it, because ACKs are on their way.
 const MAX_ACK_DELAY_NS: f64 = 100_000.0;
@@ -32,9 +33,11 @@ struct LoadProgress {
     load: Load,
     /// For a collective, the hosts that send on the network, in order of id.
     senders: Vec<Sender>,
-    /// The operations up to the last that has begun.
-    operations: Vec<Operation>,
+    operations: Operations,
 }
+
+/// The operations of one load, up to the last that has begun.
+pub(super) type Operations = Vec<Operation>;
 
 /// One host's part in each iteration of a collective.
 #[derive(Clone)]
@@ -46,8 +49,8 @@ struct Sender {
     bytes_per_ns: f64,
 }
 
-#[derive(Clone, Default)]
-struct Operation {
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Operation {
     start_ns: Option<u64>,
     last_delivery_ns: u64,
     /// The bytes of the complete messages of each sender.
@@ -55,8 +58,9 @@ struct Operation {
 }
 
 impl OperationTimes {
-    /// The state before the run of this `fabric`, whose `summary` lists its loads.
-    pub fn new(summary: &Summary, fabric: &Fabric) -> Self {
+    /// The state before a run whose `summary` lists its loads. Without its `fabric`, what the ranks of a
+    /// collective have yet to send is taken to need no time.
+    pub fn new(summary: &Summary, fabric: Option<&Fabric>) -> Self {
         let progress = |load: &Load| {
             let senders = match load.kind {
                 LoadKind::Reads | LoadKind::Writes => Vec::new(),
@@ -64,7 +68,7 @@ impl OperationTimes {
                 LoadKind::Collective { .. }
                     if summary.loads.iter().filter(|it| it.job == load.job).count() == 1 =>
                 {
-                    senders(fabric, load.job?)?
+                    fabric.map_or(Some(Vec::new()), |it| senders(it, load.job?))?
                 }
                 _ => return None,
             };
@@ -75,6 +79,27 @@ impl OperationTimes {
         );
         loads.sort_by_key(|it| it.load.first_id);
         Self { loads }
+    }
+
+    /// Whether [`Self::figure`] knows this `metric`.
+    pub fn can_bound(metric: Metric) -> bool {
+        use Metric::*;
+        matches!(metric, ReadP50 | ReadP99 | ReadMax | WriteP50 | WriteP99 | WriteMax)
+            || matches!(metric, CollectiveTime | BusBandwidth | BusBandwidthMin)
+    }
+
+    pub fn save(&self) -> Vec<Operations> {
+        self.loads.iter().map(|it| it.operations.clone()).collect()
+    }
+
+    /// Returns it with the operations that it has `saved`, unless those are not of these loads.
+    pub fn restored(mut self, saved: Vec<Operations>) -> Option<Self> {
+        let mut fits = saved.len() == self.loads.len();
+        for (own, operations) in self.loads.iter_mut().zip(saved) {
+            fits &= operations.len() as u64 <= own.load.operations;
+            own.operations = operations;
+        }
+        fits.then_some(self)
     }
 
     /// Notes that the message with this `id` was posted at a time.
@@ -123,6 +148,9 @@ impl OperationTimes {
 impl LoadProgress {
     fn figure(&self, metric: Metric, now_ns: u64, outlook: Outlook) -> Option<f64> {
         use Metric::*;
+        if !OperationTimes::can_bound(metric) {
+            return None;
+        }
         let begun = self.operations.iter().filter(|it| it.start_ns.is_some());
         // Operations that have not begun are taken to be ideal, or else to be like the others.
         let others = match outlook {

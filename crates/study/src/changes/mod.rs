@@ -31,7 +31,7 @@ pub use catalogue::{Catalogue, Choices};
 pub use change::{Change, Cost};
 pub use classes::Class;
 pub use classes::KeyClass;
-pub use differences::Difference;
+pub use fabric_scenario::Difference;
 pub use impossible::{impossible, is_ruled_out};
 pub(crate) use key_path::KeyPath;
 pub(crate) use key_path::LOAD_LISTS;

@@ -155,7 +155,7 @@ impl IndexedRun {
     /// `None` if the file has gone.
     pub fn read(root: &Path, file: PathBuf) -> Option<Self> {
         // First, so that a run that ends meanwhile is not taken for dead.
-        let percent = run_folder(&file).and_then(ProgressFile::read);
+        let so_far = run_folder(&file).and_then(ProgressFile::read);
         let (when, home) = (changed(&file)?, run_folder(&file).unwrap_or(&file));
         let (summary, scenario_hash) = read_summary(&file).unwrap_or_else(|why| {
             let reason = Some(format!("its summary cannot be read: {why}"));
@@ -163,7 +163,7 @@ impl IndexedRun {
         });
         let (state, reason) = match summary.status {
             Status::Finished => (State::Finished, None),
-            Status::Incomplete if percent.is_some() => (State::Running, None),
+            Status::Incomplete if so_far.is_some() => (State::Running, None),
             Status::Incomplete => (State::Incomplete, summary.reason.clone()),
         };
         let id = id_of(home, root)?;
@@ -180,7 +180,7 @@ impl IndexedRun {
             scheme: summary.scheme,
             seed: summary.seed,
             origin: sweep.as_ref().unwrap_or(&id).clone(),
-            percent: percent.unwrap_or(0),
+            so_far: so_far.filter(|_| state == State::Running),
             id,
             when,
             state,

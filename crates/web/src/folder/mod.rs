@@ -145,9 +145,11 @@ impl Source for Folder {
         let warning = measured.as_ref().and_then(|it| it.as_ref().err()).map(Error::to_string);
         let result = measured.and_then(Result::ok);
         let has_report = result.is_some() && run_folder(&run.file).is_some();
+        let opened = run_folder(&run.file).filter(|_| has_report).and_then(|dir| open(dir).ok());
+        let settings = opened.and_then(|it| fabric_measure::settings_of(&it).ok().flatten());
         let sweep = run.sweep.clone();
         let entry = marked(result.as_ref().map(Highlights::of), run, &self.latest().index);
-        Ok(RunDetails { entry, result, has_report, sweep, attempts: Vec::new(), warning })
+        Ok(RunDetails { entry, result, settings, has_report, sweep, attempts: Vec::new(), warning })
     }
 
     fn runs_report(&self, ids: &[String]) -> Result<String> {

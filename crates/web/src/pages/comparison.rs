@@ -1,49 +1,93 @@
-//! Runs that a reader has picked, side by side.
+//! Runs that a reader has picked, as `compare` shows them.
 
-use std::collections::BTreeSet;
-
+use fabric_report::differences_markup;
+use fabric_verdict::before_after::{ComparedRun, Differences, Incomparable, Side};
 use maud::html;
 
-use super::runs::{figure, name, outcome, state, title};
+use super::runs::{name, outcome, state};
 use super::{Content, limits, run_address};
-use crate::source::RunDetails;
+use crate::source::{RunDetails, RunEntry};
 
 pub fn comparison(runs: &[RunDetails]) -> Content {
-    let results = runs.iter().filter_map(|run| run.result.as_ref());
-    let keys = BTreeSet::from_iter(results.flat_map(|it| it.metrics.iter().map(|(key, _)| key)));
-    let picks = Vec::from_iter(runs.iter().map(|run| ("run", &run.entry.id)));
-    let picks = serde_urlencoded::to_string(picks).expect("an id is plain text");
+    let groups = groups(runs);
+    let sides = Vec::from_iter(groups.iter().map(|it| side(it)));
+    let reversed = groups.iter().rev().flatten().copied();
     let body = html! {
-        @if runs.iter().all(|run| run.has_report) {
-            p {
-                a.button href={ "/report?" (picks) } { "Report" } " "
-                span.soft { "A report ranks schemes, so its runs must share their fabric and load." }
+        p {
+            @if runs.iter().all(|run| run.has_report) {
+                a.button href={ "/report?" (picks(runs.iter())) } title="A report ranks schemes, so its runs must share their fabric and load" { "Report" } " "
             }
+            @if groups.len() > 1 { a #swap href={ "/compare?" (picks(reversed)) } { "Swap before and after" } }
+            @else { "Tick another run to compare this one with." }
         }
-        @if runs.iter().any(|run| run.entry.seed != runs[0].entry.seed) {
-            aside { "These runs have different seeds, so their figures differ by luck as well." }
-        }
-        div #comparison .scrolls { table {
-            thead { tr { td {} @for RunDetails { entry, .. } in runs {
-                th scope="col" {
-                    a href=(run_address("/run", &entry.id)) { (entry.scheme) ", seed " (entry.seed) }
-                    div { (name(entry)) } div { (entry.varied) } div { (entry.origin) }
-                }
-            } } }
-            tbody {
-                tr { th scope="row" { "State" } @for run in runs { td { (state(&run.entry)) } } }
-                tr { th scope="row" { "Requirements" } @for run in runs {
-                    td { @if let Some(it) = &run.entry.highlights {
-                        (outcome(it)) div.soft { (limits(&it.requirements)) }
+        div #comparison {
+            div.scrolls { table #picks {
+                thead { tr { td {} @for RunDetails { entry, .. } in runs {
+                    th scope="col" {
+                        a href=(run_address("/run", &entry.id)) { (entry.scheme) ", seed " (entry.seed) }
+                        div { (name(entry)) } div { (entry.varied) } div { (entry.origin) }
+                    }
+                } } }
+                tbody {
+                    tr { th scope="row" { "State" } @for run in runs { td { (state(&run.entry)) } } }
+                    tr { th scope="row" { "Requirements" } @for run in runs {
+                        td { @if let Some(it) = &run.entry.highlights {
+                            (outcome(it)) div.soft { (limits(&it.requirements)) }
+                        } }
                     } }
-                } }
-                @for key in keys {
-                    tr { th scope="row" { (title(key)) } @for run in runs { td {
-                        @if let Some(figure) = run.result.as_ref().and_then(|it| figure(it, key)) { (figure) } @else { "–" }
-                    } } }
+                }
+            } }
+            @for warning in runs.iter().flat_map(|run| &run.warning) { aside { (warning) } }
+            @for after in sides.iter().skip(1) {
+                @match Differences::of(&sides[0], after) {
+                    Ok(differences) => (differences_markup(&differences)),
+                    Err(Incomparable::NoResult(why) | Incomparable::NoSchemeInCommon(why)) => {
+                        aside { "There is nothing to compare, because " (why) "." }
+                    }
                 }
             }
-        } }
+        }
     };
-    Content { title: "Runs side by side".into(), body }
+    Content { title: "Before and after".into(), body }
+}
+
+fn picks<'a>(runs: impl Iterator<Item = &'a RunDetails>) -> String {
+    let picks = Vec::from_iter(runs.map(|run| ("run", &run.entry.id)));
+    serde_urlencoded::to_string(picks).expect("an id is plain text")
+}
+
+/// Joins the `runs` that differ only in their seeds. If all do, the reader must mean to compare those seeds.
+fn groups(runs: &[RunDetails]) -> Vec<Vec<&RunDetails>> {
+    let mut groups = Vec::<Vec<&RunDetails>>::new();
+    for run in runs {
+        let is_other_seed = |other: &&RunDetails| {
+            other.entry.seed != run.entry.seed
+                && label(&other.entry) == label(&run.entry)
+                && other.settings == run.settings
+        };
+        match groups.iter_mut().find(|group| group.iter().all(is_other_seed)) {
+            Some(group) => group.push(run),
+            None => groups.push(vec![run]),
+        }
+    }
+    if groups.len() == 1 { runs.iter().map(|run| vec![run]).collect() } else { groups }
+}
+
+fn label(run: &RunEntry) -> String {
+    let varied =
+        if run.varied.is_empty() { String::new() } else { format!(" with {}", run.varied) };
+    format!("{} on {}{varied}, from {}", run.scheme, name(run), run.origin)
+}
+
+fn side(group: &[&RunDetails]) -> Side {
+    let compared = |run: &&RunDetails| {
+        let result = run.result.as_ref()?;
+        Some(ComparedRun {
+            summary: result.summary.clone(),
+            figures: result.figures(),
+            settings: run.settings.clone(),
+            requirements: run.entry.highlights.as_ref()?.requirements.clone(),
+        })
+    };
+    Side { name: label(&group[0].entry), runs: group.iter().filter_map(compared).collect() }
 }

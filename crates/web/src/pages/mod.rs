@@ -3,6 +3,7 @@
 mod comparison;
 mod machines;
 mod runs;
+mod so_far;
 mod sweeps;
 
 use fabric_cluster::State;

@@ -11,7 +11,7 @@ use jiff::{SignedDuration, Timestamp};
 use maud::{Markup, html};
 
 use super::{
-    Content, STATES, count, limits, pager, run_address, search, sweep_address, table, time,
+    Content, STATES, count, limits, pager, run_address, search, so_far, sweep_address, table, time,
 };
 use crate::highlights::Highlights;
 use crate::source::{Durability, Page, Query, RunDetails, RunEntry};
@@ -40,10 +40,13 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
             td.scheme { (run.scheme) }
             td.seed { (run.seed) }
             td { (state(run)) }
-            td.outcome { @if let Some(it) = &run.highlights { (outcome(it)) } }
+            td.outcome {
+                @if let Some(it) = &run.highlights { (outcome(it)) }
+                @if let Some(it) = &run.so_far { (so_far::misses_in_brief(it)) }
+            }
             td.figures { @for (title, figure) in run.highlights.iter().flat_map(|it| &it.figures) {
                 div title=[&figure.interval] { span.soft { (title) } " " (figure) }
-            } }
+            } @if let Some(it) = &run.so_far { (so_far::figures_in_brief(it)) } }
             td { (durability(run.durability)) }
             td.soft { (run.origin) }
             td { (time(run.when)) }
@@ -84,7 +87,7 @@ pub(super) fn listing(path: &str, query: &Query, page: &Page<RunEntry>) -> Marku
 }
 
 pub fn run(
-    RunDetails { entry, result, has_report, sweep, attempts, warning }: &RunDetails,
+    RunDetails { entry, result, has_report, sweep, attempts, warning, .. }: &RunDetails,
 ) -> Content {
     let body = html! {
         // Checking and measuring a result is too much work to do over and over.
@@ -96,7 +99,7 @@ pub fn run(
                     (state(entry))
                     @if entry.state == State::Running {
                         @let began = attempts.last().map_or(entry.when, |it| it.started);
-                        " of its payload has been sent. It began " (time_since(began)) " ago, and its figures will be here when it ends."
+                        ". It began " (time_since(began)) " ago."
                     }
                 }
                 @if let Some(it) = &entry.highlights { dt { "Requirements" } dd.outcome { (outcome(it)) } }
@@ -114,6 +117,7 @@ pub fn run(
                 dt { "Id" } dd { code { (entry.id) } }
                 @if let Some(result) = result { (facts(&result.summary)) }
             }
+            @if let Some(it) = &entry.so_far { (so_far::section(it)) }
             @if *has_report { p { a.button href=(run_address("/report", &entry.id)) { "Report" } } }
             @if let Some((result, highlights)) = result.as_ref().zip(entry.highlights.as_ref()) {
                 (requirements(result, highlights))
@@ -144,9 +148,7 @@ pub(super) fn state(run: &RunEntry) -> Markup {
     html! {
         span.state.(run.state) { (run.state) }
         @if let Some(reason) = &run.reason { " " span.reason { (reason) } }
-        @if run.state == State::Running {
-            " " progress max="100" value=(run.percent) {} " " (run.percent) "%"
-        }
+        @if let Some(it) = &run.so_far { " " (so_far::position(it)) }
     }
 }
 
@@ -208,7 +210,7 @@ fn facts(summary: &Summary) -> Markup {
 }
 
 /// A figure of a `run`, with its engine and its interval if it is an estimate.
-pub(super) fn figure(run: &MeasuredRun, key: &MetricKey) -> Option<Markup> {
+fn figure(run: &MeasuredRun, key: &MetricKey) -> Option<Markup> {
     let figure =
         ShownFigure::of(key.metric, run.observed_metrics()?.get(key)?, run.sources.get(key));
     Some(
@@ -217,7 +219,7 @@ pub(super) fn figure(run: &MeasuredRun, key: &MetricKey) -> Option<Markup> {
 }
 
 /// A metric's title, with the part of the load that it is taken from.
-pub(super) fn title(key: &MetricKey) -> String {
+fn title(key: &MetricKey) -> String {
     with_note(key.title(), part_measured(key.metric))
 }
 

@@ -19,7 +19,7 @@ use crate::progress::ProgressDisplay;
 use crate::signals::Interrupts;
 
 /// What to run.
-#[derive(clap::Args, Clone)]
+#[derive(clap::Args, Clone, Default)]
 pub struct ScenarioArgs {
     /// A scenario file, or the name of a shipped one; see `fabric-bench scenarios`
     pub scenario: Option<PathBuf>,

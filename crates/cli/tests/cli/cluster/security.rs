@@ -150,6 +150,7 @@ fn what_etcd_could_not_hold_is_refused_for_good_and_not_put_off() {
         join(WorkerStatus { threads: usize::MAX, ..WorkerStatus::default() }).err(),
         remote
             .call(&Heartbeat {
+                so_far: Vec::new(),
                 worker,
                 attempts: Vec::new(),
                 next_claim: 0,

@@ -109,6 +109,7 @@ fn an_idle_worker_repeats_a_slow_run_and_the_slow_one_is_told_to_drop_it() {
     let _quick = cluster.test_dir.start(&format!("cluster worker --threads 1 --scratch c {THERE}"));
 
     let beat = Heartbeat {
+        so_far: Vec::new(),
         worker: slow.worker,
         attempts: vec![(slow, 0)],
         next_claim: slow.claim + 1,
@@ -128,6 +129,7 @@ fn a_run_whose_answer_never_reached_its_worker_is_handed_out_again() {
     let unheard = cluster.take_a_run().attempt;
 
     let beat = Heartbeat {
+        so_far: Vec::new(),
         worker: unheard.worker,
         attempts: vec![],
         next_claim: unheard.claim + 1,
@@ -344,6 +346,7 @@ fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
     let trouble = status.trouble.clone();
     let broken = cluster.remote.call(&Join { build: BUILD.into(), status }).unwrap();
     let beat = Heartbeat {
+        so_far: Vec::new(),
         worker: broken,
         attempts: Vec::new(),
         next_claim: 0,

@@ -1,6 +1,8 @@
-//! Progress bars, which are drawn only on a terminal. Without one, a long batch gets a line each minute.
+//! Progress bars, which are drawn only on a terminal. Without one, a long batch gets a few lines each minute.
 
-use std::collections::HashMap;
+mod ended;
+mod runs;
+
 use std::io::{IsTerminal, Write};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -10,17 +12,15 @@ use fabric_bench::search::advice::Outcome;
 use fabric_bench::{Progress, RunCounts, RunProgress, RunStage};
 use indicatif::{HumanDuration, MultiProgress, ProgressBar, ProgressFinish, ProgressStyle};
 
-const STEPS: u64 = 10_000;
+use runs::{Lines, RunBars};
 
-/// A batch gets its first line after twice this time.
-const LINE_INTERVAL: Duration = Duration::from_secs(60);
+const STEPS: u64 = 10_000;
 
 /// Draws the progress that the library reports. Its bars go from the screen when it is dropped.
 pub struct ProgressDisplay(Arc<Mutex<Option<Layout>>>);
 
 enum Layout {
-    /// Holds the bars of the runs under way, by their ids.
-    BarPerRun(Bars, HashMap<usize, Bar>),
+    BarPerRun(RunBars),
     /// The bar is made at the first report, so that its estimate leaves out the time spent planning.
     OneBar(Option<BatchBar>),
     /// It takes the place of `OneBar` if the batches are those of a search for advice.
@@ -30,7 +30,7 @@ enum Layout {
 impl ProgressDisplay {
     /// A bar for each run under way.
     pub fn bar_per_run() -> Self {
-        Self::with(Layout::BarPerRun(Bars::default(), HashMap::new()))
+        Self::with(Layout::BarPerRun(RunBars::default()))
     }
 
     /// One bar for all the runs.
@@ -65,7 +65,7 @@ impl ProgressDisplay {
                 let mut lines = lines.lock().expect("drawing does not panic");
                 if !has_bars
                     && progress.step.is_none()
-                    && let Some(line) = lines.next(began.elapsed(), progress.fraction)
+                    && let Some(line) = lines.next(began.elapsed(), progress)
                 {
                     _ = writeln!(std::io::stderr(), "{line}");
                 }
@@ -98,43 +98,8 @@ impl Layout {
                 }
                 bar.show(progress.counts);
             }
-            (Self::BarPerRun(..), None) => {}
-            (Self::BarPerRun(bars, by_id), Some(run)) => match run.stage {
-                RunStage::Started => {
-                    by_id.insert(run.id, bars.add(format!("{}, seed {}", run.scheme, run.seed)));
-                }
-                RunStage::Running(share) => by_id[&run.id].set(share),
-                RunStage::Done | RunStage::Failed | RunStage::Interrupted => {
-                    by_id.remove(&run.id);
-                }
-            },
+            (Self::BarPerRun(bars), _) => bars.show(progress),
         }
-    }
-}
-
-/// The lines that take the place of bars.
-#[derive(Default)]
-struct Lines {
-    /// The time and the share done from which the pace is measured. Runs that resume have leapt ahead by then.
-    origin: Option<(Duration, f64)>,
-    last_at: Duration,
-}
-
-impl Lines {
-    /// Returns a line if one is due, for a batch that has done this `share` of its work by `now`.
-    fn next(&mut self, now: Duration, share: f64) -> Option<String> {
-        if now < self.last_at + LINE_INTERVAL {
-            return None;
-        }
-        self.last_at = now;
-        let &mut (since, earlier) = self.origin.get_or_insert((now, share));
-        let seconds_left = (now - since).as_secs_f64() * (1.0 - share) / (share - earlier);
-        let left = Duration::try_from_secs_f64(seconds_left).ok()?;
-        Some(format!(
-            "{:.0}% done, with about {} left.",
-            (share * 100.0).floor(),
-            HumanDuration(left)
-        ))
     }
 }
 
@@ -234,21 +199,5 @@ impl BatchBar {
         self.0.set_length(total.saturating_sub(reused) as u64);
         self.0.set_position((done + failed).saturating_sub(reused) as u64);
         self.0.set_message(progress.to_string());
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn the_time_left_follows_the_pace_and_not_the_work_that_was_done_before_a_resume() {
-        let mut lines = Lines::default();
-        let shown = [(1, 0.5), (60, 0.5), (90, 0.52), (120, 0.55)]
-            .map(|(seconds, share)| lines.next(Duration::from_secs(seconds), share));
-        assert_eq!(
-            shown,
-            [None, None, None, Some("55% done, with about 9 minutes left.".to_owned())]
-        );
     }
 }

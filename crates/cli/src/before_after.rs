@@ -1,0 +1,231 @@
+//! Compares the runs from before a change with those from after it.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::path::{Path, PathBuf};
+
+use fabric_durable::Outputs;
+use fabric_study::stored::StudyKind;
+use fabric_study::{compared_runs, reports};
+use fabric_verdict::before_after::{Differences, Incomparable, Side};
+
+use crate::comparison::latest_comparable;
+use crate::{ComparisonPlan, Error, Options, Result, Results, RunResult, Scenario, SeedCount};
+
+/// Unless the options or a scenario ask for several seeds, scenarios run on this many. Three are the fewest that
+/// can rule out luck, and only for a large change.
+const DEFAULT_SEEDS: u64 = 5;
+
+const PAGE: &str = "compare.html";
+const JSON: &str = "compare.json";
+
+/// One side of [`compare`].
+#[derive(Clone, Copy)]
+pub enum Operand<'a> {
+    /// A folder that `run` wrote, or the folder of one scheme or one run. Of runs that cannot share a verdict,
+    /// the latest are taken, as by [`Results::open`].
+    Folder(&'a Path),
+    /// Results that are at hand.
+    Results(&'a Results),
+    /// A scenario, which is run first.
+    Scenario(&'a Scenario),
+}
+
+impl<'a> From<&'a Path> for Operand<'a> {
+    fn from(dir: &'a Path) -> Self {
+        Self::Folder(dir)
+    }
+}
+
+impl<'a> From<&'a Results> for Operand<'a> {
+    fn from(results: &'a Results) -> Self {
+        Self::Results(results)
+    }
+}
+
+impl<'a> From<&'a Scenario> for Operand<'a> {
+    fn from(scenario: &'a Scenario) -> Self {
+        Self::Scenario(scenario)
+    }
+}
+
+/// What has changed between two sides. It displays as `fabric-bench compare` prints it.
+#[derive(Debug, Clone)]
+pub struct Compared {
+    differences: Differences,
+    page: Option<PathBuf>,
+}
+
+/// Lists the settings that differ between two sides, and then each metric with whether its change exceeds the
+/// noise between seeds. `docs/compare.md` gives the rules.
+///
+/// A scenario runs on the seeds of the `options`. By default it takes those of the other side, or else five. If the
+/// options have a folder, that gets `compare.html`, `compare.json`, and the runs of scenarios in `before` and `after`.
+///
+/// ```
+/// use fabric_bench::{Options, Scenario, compare};
+/// let before: Scenario = r#"schemes = ["hpcc"]
+///     topology = { kind = "star", hosts = 5 }
+///     reads = [{ servers = 4, clients = 1, bytes = "256KiB" }]"#.parse()?;
+/// let after = before.to_builder().set("topology.rate", "400Gbps").load()?;
+/// let compared = compare(&before, &after, &Options::new())?;
+/// assert!(compared.differences().settings.iter().any(|it| it.key == "topology.rate"));
+/// # Ok::<(), fabric_bench::Error>(())
+/// ```
+pub fn compare<'a, 'b>(
+    before: impl Into<Operand<'a>>,
+    after: impl Into<Operand<'b>>,
+    options: &Options,
+) -> Result<Compared> {
+    let operands = [before.into(), after.into()];
+    let outputs = options.out.as_deref().map(|dir| Outputs::new(dir, "compare"));
+    outputs.as_ref().map(|it| it.check(&[PAGE, JSON])).transpose()?;
+    let mut notes = Vec::new();
+    let known = [read(operands[0], &mut notes)?, read(operands[1], &mut notes)?];
+    let [before, after] = simulate_the_rest(operands, known, options)?;
+    let mut differences = Differences::of(&before, &after).map_err(refusal)?;
+    differences.notes.splice(..0, notes);
+    let compared = Compared { differences, page: options.out.as_ref().map(|dir| dir.join(PAGE)) };
+    if let Some(outputs) = outputs {
+        outputs.write(&[(PAGE, compared.html()), (JSON, compared.differences.json())])?;
+    }
+    Ok(compared)
+}
+
+fn refusal(why: Incomparable) -> Error {
+    match why {
+        Incomparable::NoResult(problem) => Error::Incomplete(problem),
+        Incomparable::NoSchemeInCommon(problem) => Error::InvalidInput(format!(
+            "{problem}; to compare two schemes, name the folder of one on either side"
+        )),
+    }
+}
+
+/// Reads an `operand` that needs no simulation, and adds to the `notes`.
+fn read(operand: Operand<'_>, notes: &mut Vec<String>) -> Result<Option<Side>> {
+    let dir = match operand {
+        Operand::Folder(dir) => dir,
+        Operand::Results(results) => {
+            return side_of(results, results.dir().display().to_string()).map(Some);
+        }
+        Operand::Scenario(_) => return Ok(None),
+    };
+    let name = dir.display().to_string();
+    if StudyKind::latest_in(dir).is_some() || reports::compares_designs(dir) {
+        return Err(Error::InvalidInput(format!(
+            "{name} has a sweep, a search or several designs, and so no one set of settings; name \
+             the folder of one run or one design below it"
+        )));
+    }
+    let (runs, left_out) = latest_comparable(dir)?;
+    if left_out > 0 {
+        notes.push(format!(
+            "Only the latest runs in {name} are compared. Those with other inputs, another build or \
+             a repeated seed are left out: {left_out}."
+        ));
+    }
+    Ok(Some(Side { name, runs: compared_runs(&runs).map_err(Error::of_records)? }))
+}
+
+fn side_of(results: &Results, name: String) -> Result<Side> {
+    Ok(Side { name, runs: results.runs().iter().map(RunResult::compared).collect::<Result<_>>()? })
+}
+
+/// Runs the `operands` that are not `known`. Both are checked before either is begun.
+fn simulate_the_rest(
+    operands: [Operand<'_>; 2],
+    known: [Option<Side>; 2],
+    options: &Options,
+) -> Result<[Side; 2]> {
+    let scenarios = operands.map(|it| if let Operand::Scenario(it) = it { Some(it) } else { None });
+    let options = with_seeds(options, scenarios, known.iter().flatten().next())?;
+    let labels = |side: usize| match (scenarios[side], &known[side]) {
+        (Some(scenario), _) => BTreeSet::from_iter(scenario.schemes().iter().cloned()),
+        (_, runs) => {
+            runs.iter().flat_map(|it| &it.runs).map(|it| it.summary.scheme.clone()).collect()
+        }
+    };
+    let shared = &labels(0) & &labels(1);
+    let plan = |side: usize, name: &str| {
+        let Some(scenario) = scenarios[side] else { return Ok(None) };
+        if shared.is_empty() && labels(0).len() > 1 && labels(1).len() > 1 {
+            return Err(Error::invalid_input(
+                "no scheme is on both sides; name the schemes to compare",
+            ));
+        }
+        // A scheme that the other side lacks would not be compared.
+        let is_whole = shared.is_empty() || shared == labels(side);
+        let scenario =
+            if is_whole { scenario.clone() } else { scenario.with_schemes(shared.clone())? };
+        let mut options = options.clone();
+        options.out = options.out.map(|dir| dir.join(name));
+        Ok(Some((
+            ComparisonPlan::new(&scenario, &options)?,
+            format!("{} ({name})", scenario.name()),
+        )))
+    };
+    let plans = [plan(0, "before")?, plan(1, "after")?];
+    let mut sides = known.into_iter().zip(plans).map(|(known, plan)| {
+        let Some((plan, name)) = plan else {
+            return Ok(known.expect("only a scenario is not read"));
+        };
+        let simulated = plan.simulate()?;
+        simulated.ensure_complete()?;
+        let results = simulated.judge_unless(options.cancellation.stop_flag())?;
+        side_of(
+            &results,
+            if options.out.is_some() { results.dir().display().to_string() } else { name },
+        )
+    });
+    let mut next = || sides.next().expect("there are two");
+    Ok([next()?, next()?])
+}
+
+/// Gives both `scenarios` the same seeds, which by default are those of a side that is `known`.
+fn with_seeds(
+    options: &Options,
+    scenarios: [Option<&Scenario>; 2],
+    known: Option<&Side>,
+) -> Result<Options> {
+    let Some(first) = scenarios.into_iter().flatten().next() else { return Ok(options.clone()) };
+    let seeds = BTreeSet::from_iter(known.iter().flat_map(|it| &it.runs).map(|it| it.summary.seed));
+    let asked = scenarios.iter().flatten().filter_map(|it| match it.loaded.seed_count() {
+        SeedCount::Fixed(count @ 2..) => Some(count),
+        _ => None,
+    });
+    let count = match options.seed_count {
+        Some(SeedCount::Auto) => {
+            return Err(Error::invalid_input(
+                "a comparison of two sides needs a fixed number of seeds",
+            ));
+        }
+        Some(SeedCount::Fixed(count)) => count,
+        None if known.is_some() => seeds.len() as u64,
+        None => asked.max().unwrap_or(DEFAULT_SEEDS),
+    };
+    let seed = options.first_seed.or(seeds.first().copied()).unwrap_or(first.loaded.seed());
+    Ok(options.clone().seed(seed).seeds(count))
+}
+
+impl Compared {
+    /// The settings and the metrics that differ.
+    pub fn differences(&self) -> &Differences {
+        &self.differences
+    }
+
+    /// The same as a web page that needs no other file.
+    pub fn html(&self) -> String {
+        fabric_report::differences_html(&self.differences)
+    }
+
+    /// The file that has that page, if the options had a folder.
+    pub fn page(&self) -> Option<&Path> {
+        self.page.as_deref()
+    }
+}
+
+impl fmt::Display for Compared {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&fabric_report::differences_text(&self.differences))
+    }
+}
