@@ -13,6 +13,7 @@ PARTS = {
     "cluster": ("cluster", "cluster.faults:audit"),
     "crashes": ("cluster", "cluster.crashes:audit"),
     "queue": ("cluster", "cluster.queue:audit"),
+    "moves": ("cluster", "cluster.moves:audit"),
     "live": ("live", "live.faults:audit"),
     "scenarios": ("runs", "runs.campaign:audit"),
     "five": ("cluster", "cluster.five:audit"),

@@ -8,6 +8,10 @@ bench/cluster.py waits --workers 2 --scenario scenarios/kestrel.toml
 bench/cluster.py windows --workers 16 --scenario scenarios/llama-70b.toml
 bench/cluster.py listing --runs 100000
 bench/cluster.py faults
+bench/cluster.py losses
+bench/cluster.py shares --workers 3
+bench/cluster.py uneven --speeds 1 0.6 0.33 --payloads 1024 1024 2048 4096 4096
+bench/cluster.py accept --runs 500000
 """
 
 import argparse
@@ -22,8 +26,10 @@ import signal
 import statistics
 import subprocess
 import tempfile
+import threading
 import time
 import tomllib
+from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from datetime import datetime
 
@@ -35,6 +41,12 @@ hosts = 9
 servers = 8
 clients = 1
 bytes = "256KiB"
+"""
+# Its progress is even, and it simulates about 1 s of traffic in 1 s of CPU time.
+LONG = """name = "long-{seconds}"
+schemes = ["dcqcn"]
+topology = {{ kind = "star", hosts = 9 }}
+reads = [{{ servers = 8, clients = 1, count = {count}, within = "{seconds}s", bytes = "4MB" }}]
 """
 THERE = "--cluster c/cluster.toml"
 # Longer than the 15 s within which work must resume.
@@ -279,7 +291,143 @@ def faults():
         print(f"{name}: at most {gap:.1f} s without a result; {len(times) - 2} in {FAULT_SECONDS} s")
 
 
-TRIALS = {trial.__name__: trial for trial in (throughput, rate, overload, waits, windows, listing, faults)}
+def start(args: str, owner: str = "ann") -> subprocess.Popen[bytes]:
+    env, quiet = {**os.environ, "FABRIC_BENCH_USER": owner}, subprocess.DEVNULL
+    return subprocess.Popen([options.binary, *args.split()], env=env, stdout=quiet, stderr=quiet, process_group=0)
+
+
+def long_scenario(seconds: int, name: str = "long") -> str:
+    pathlib.Path(f"{name}.toml").write_text(LONG.format(seconds=seconds, count=200 * seconds))
+    return f"{name}.toml"
+
+
+@contextlib.contextmanager
+def worker(name: str, speed: float = 1) -> Iterator[subprocess.Popen[bytes]]:
+    """A worker of one core. One of a lower speed is stopped for part of every 30 ms, along with its runs."""
+    process = start(f"cluster worker --threads 1 --name {name} --machine {name} --scratch . {THERE}")
+
+    def throttle() -> None:
+        with contextlib.suppress(ProcessLookupError):
+            while speed < 1 and process.poll() is None:
+                for how, share in (signal.SIGSTOP, 1 - speed), (signal.SIGCONT, speed):
+                    os.killpg(process.pid, how)
+                    time.sleep(0.03 * share)
+
+    threading.Thread(target=throttle, daemon=True).start()
+    try:
+        yield process
+    finally:
+        process.kill()
+        process.wait()
+
+
+def spans(run: dict) -> list[tuple[float, float]]:
+    """When each attempt began and ended."""
+
+    def seconds(stamp: str | None) -> float:
+        return datetime.fromisoformat(stamp).timestamp() if stamp else time.time()
+
+    return [(seconds(it["started"]), seconds(it["ending"] and it["ending"]["at"])) for it in run["attempts"]]
+
+
+def load() -> str:
+    return f"the load average is {os.getloadavg()[0]:.0f}"
+
+
+def losses() -> None:
+    """Ends a run's worker at several times, and says how much of the run's work the next attempt repeats."""
+    options.workers = 0
+    up()
+    for seed, (how, after) in enumerate([(signal.SIGKILL, 19), (signal.SIGKILL, 25), (signal.SIGTERM, 15)], 1):
+        with worker("first") as first:
+            run = start(f"run {long_scenario(60)} --seed {seed} --out {seed} {THERE}")
+            time.sleep(after)
+            began = time.time()
+            first.send_signal(how)
+            first.wait()
+            took = time.time() - began
+            stored = max((it.stat().st_mtime for it in pathlib.Path("c").glob("*/pending/*/*/latest")), default=0)
+        with worker("second"):
+            run.wait()
+        summary = json.loads(pathlib.Path(f"{seed}/dcqcn/seed-{seed}/summary.json").read_text())
+        lost = min(after, max(0, began - stored))
+        print(f"{how.name} after {after} s: it ended in {took:.2f} s, {lost:.1f} s were lost, and the run went on from")
+        print(f"  {(summary['resumed_from_ns'] or 0) / 1e9:.1f} of 60 simulated seconds; {load()}", flush=True)
+
+
+def shares() -> None:
+    """Ann's long `run` has every core. Bob brings a sweep of long runs, Cy one of short runs, and Dee tiny runs."""
+    up()
+    commands = [start(f"run {long_scenario(2000)} --seeds {options.workers + 1} --out ann {THERE}")]
+    time.sleep(10)
+    commands.append(start(f"sweep long.toml --seed 100 --seeds 20 --out bob {THERE}", "bob"))
+    commands.append(start(f"sweep {long_scenario(1, 'short')} --seeds 2000 --out cy {THERE}", "cy"))
+    time.sleep(15)
+    began, waits = time.time(), []
+    for seed in range(1, 21):
+        asked = time.time()
+        start(f"run scenario.toml --seed {seed} --out dee-{seed} {THERE}", "dee").wait()
+        waits.append(time.time() - asked)
+        time.sleep(max(0, began + 3 * seed - time.time()))
+    ended, runs = time.time(), all_runs()
+    for owner in "ann", "bob", "cy":
+        own = [span for run in runs if run["owner"] == owner for span in spans(run)]
+        held = sum(max(0, min(end, ended) - max(since, began)) for since, end in own)
+        print(f"{owner}: {held / (ended - began):.2f} cores over {ended - began:.0f} s, in {len(own)} attempts")
+    print(f"tiny commands took {statistics.median(waits):.2f} s, and at most {max(waits):.2f} s; {load()}")
+    for command in commands:
+        command.kill()
+
+
+def uneven() -> None:
+    """Times a verdict on workers of these `--speeds`, of which the slowest is there first. It has a scheme for each of
+    the `--payloads`, and smaller packets cost more."""
+    labels, works = [f"p{payload}-{number}" for number, payload in enumerate(options.payloads)], []
+    with open(long_scenario(options.seconds), "a") as file:
+        for label, payload in zip(labels, options.payloads):
+            file.write(f'[scheme.{label}]\nbase = "dcqcn"\nset.packet.payload = "{payload}B"\n')
+    for process in [start(f"run long.toml --scheme {label} --threads 1 --out {label}") for label in labels]:
+        usage = os.wait4(process.pid, 0)[2]
+        works.append(usage.ru_utime + usage.ru_stime)
+    works.sort(reverse=True)
+    speeds = sorted(options.speeds, reverse=True)
+    best = max(sum(works[:count]) / sum(speeds[:count]) for count in range(1, len(works) + 1))
+    options.workers = 0
+    up()
+    with contextlib.ExitStack() as stack:
+        stack.enter_context(worker("slowest", speeds[-1]))
+        began, run = time.time(), start(f"run long.toml --scheme {','.join(labels)} --seeds 1 --out there {THERE}")
+        time.sleep(0.5)
+        for number, speed in enumerate(speeds[:-1]):
+            stack.enter_context(worker(f"worker-{number}", speed))
+        run.wait()
+        took, runs = time.time() - began, all_runs()
+    print(f"runs of {', '.join(f'{it:.0f}' for it in works)} CPU seconds took {took:.1f} s, and the best is {best:.1f}:")
+    print(f"  {took / best:.2f} times, with {sum(len(it['attempts']) for it in runs)} attempts; {load()}")
+    for run in runs:
+        steps = (f"{it['worker']} {a - began:.0f}-{b - began:.0f}" for it, (a, b) in zip(run["attempts"], spans(run)))
+        print(f"  {run['scheme']}:", ", ".join(steps))
+
+
+def accept() -> None:
+    """Times a large sweep until the cluster has accepted it."""
+    options.workers = 0
+    up()
+    values = ",".join(f"{8000 + it}kB" for it in range(options.runs // 100))
+    began = time.time()
+    sweep = start(f"sweep scenario.toml --vary switch.buffer={values} --seeds 100 --out sweep {THERE}")
+    while sweep.poll() is None and not json.loads(call(f"sweeps list --json {THERE}")):
+        time.sleep(0.5)
+    took = time.time() - began
+    time.sleep(5)
+    os.kill(sweep.pid, signal.SIGKILL)
+    usage = os.wait4(sweep.pid, 0)[2]
+    print(f"accepted after {took:.1f} s; the client took {usage.ru_utime + usage.ru_stime:.1f} CPU seconds and")
+    print(f"  {usage.ru_maxrss / 1e6:.2f} GB; the others' CPU seconds: {cpu_seconds(status())}; {load()}")
+
+
+OF_SHORT_RUNS = throughput, rate, overload, waits, listing, faults, accept
+TRIALS = {trial.__name__: trial for trial in (*OF_SHORT_RUNS, windows, losses, shares, uneven)}
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
 parser.add_argument("what", choices=TRIALS)
 parser.add_argument("--servers", type=int, default=3)
@@ -287,6 +435,9 @@ parser.add_argument("--server-cores", type=int, nargs="*", default=[], help="giv
 parser.add_argument("--scenario", type=os.path.abspath)
 parser.add_argument("--flags", default="", help="for the sweep or the run, as in --flags=--metrics-only")
 parser.add_argument("--workers", type=int, default=4)
+parser.add_argument("--speeds", type=float, nargs="+", default=[1, 0.6, 0.33], help="of workers, up to 1")
+parser.add_argument("--payloads", type=int, nargs="+", default=[1024, 1024, 2048, 4096, 4096])
+parser.add_argument("--seconds", type=int, default=20, help="of traffic")
 parser.add_argument("--runs", type=int, default=50000)
 parser.add_argument("--binary", type=os.path.abspath, default="target/release/fabric-bench")
 options = parser.parse_args()

@@ -9,7 +9,11 @@ LOSSES_TO_FAIL = {"run": 3, "worker": 6}
 
 
 def figures(history):
-    return {"runs that went on from a checkpoint": sum(bool(row.run["resumed_from_ns"]) for row in history["resuming"])}
+    moved = [attempt for story in history["moving"] for run in story.runs for attempt in run["attempts"]]
+    return {
+        "runs that went on from a checkpoint": sum(bool(row.run["resumed_from_ns"]) for row in history["resuming"]),
+        "attempts that were handed on": sum(attempt["cause"] == "released" for attempt in moved),
+    }
 
 
 def finished_attempt(run):
@@ -56,7 +60,17 @@ runs_resume_from_checkpoints.forgery(lambda history: forget_a_checkpoint(history
 
 @Check
 def workers_hand_runs_back(history):
-    """A worker that is told to stop hands its run back, well before its lease could run out."""
+    """A worker that is told to stop hands its run back, well before its lease could run out.
+
+    A run that is handed on goes on from there, and is committed once, whoever is lost during its moves.
+    """
+    for story in history["moving"]:
+        for run in story.runs:
+            causes = [attempt["cause"] for attempt in run["attempts"]]
+            has_restarted = story.must_resume and len(causes) > 1 and not run["resumed_from_ns"]
+            is_settled = run["state"] == "finished" and causes.count("committed") == 1 and None not in causes
+            if any(story.exits) or not is_settled or has_restarted:
+                yield f"exits {story.exits}: {run}"
     for story in history["stopping"]:
         if story.exits != [0, 0] or story.attempt["ended"] > story.since + LEASE_SECONDS / 2:
             yield str(story)
@@ -66,3 +80,14 @@ def workers_hand_runs_back(history):
 def _(history):
     story = first(history["stopping"])
     story.attempt["ended"] = story.since + LEASE_SECONDS
+
+
+@workers_hand_runs_back.forgery
+def _(history):
+    first(first(history["moving"]).runs)["attempts"].append({"cause": "committed"})
+
+
+@workers_hand_runs_back.forgery
+def _(history):
+    story = first(history["moving"], lambda it: it.must_resume and len(it.runs[0]["attempts"]) > 1)
+    story.runs[0]["resumed_from_ns"] = None

@@ -24,7 +24,8 @@ def _timeline(run):
     def attempt(worker, started, ending, **_):
         ending = ending or {}
         ended = _seconds(ending["at"]) if ending else None
-        return {"worker": worker, "started": _seconds(started), "ended": ended, "status": ending.get("status")}
+        how = {name: ending.get(name) for name in ("status", "cause")}
+        return {"worker": worker, "started": _seconds(started), "ended": ended, **how}
 
     return {
         "key": run["key"][:ID_LENGTH],
@@ -41,10 +42,10 @@ class Sweep:
     Two of one name share the runs at the points that both have.
     """
 
-    def __init__(self, stage, owner, points=(), name=None):
+    def __init__(self, stage, owner, points=(), name=None, kind=KIND):
         self.stage, self.owner, self.points, self.users = stage, owner, points, stage.clients.users
-        number = next(_numbers)
-        self.name = name or f"{KIND}-{self.users.tag}-story{number}x"
+        number, self.kind = next(_numbers), kind
+        self.name = name or f"{kind}-{self.users.tag}-story{number}x"
         self.out = self.users.folder / f"story-{number}"
 
     @staticmethod
@@ -53,7 +54,7 @@ class Sweep:
 
     def start(self, *flags):
         """Without points it is a `run`."""
-        words = [self.users.scenario(KIND), "--scheme", "hpcc", "--set", f"name={self.name}", "--out", self.out, *flags]
+        words = [self.users.scenario(self.kind), "--scheme", "hpcc", "--set", f"name={self.name}", "--out", self.out, *flags]
         if not self.points:
             return self.users.start("run", *words, owner=self.owner)
         values = ",".join(map(self.value_at, self.points))

@@ -32,7 +32,7 @@ impl Cluster {
         Ok(cluster)
     }
 
-    /// The runner for a sweep or a search, which pre-empts nothing.
+    /// The runner for a sweep or a search, whose runs are not interactive.
     pub fn into_runner(mut self, retention: Retention) -> Box<dyn Runner> {
         self.0.client.job_options.is_metrics_only = retention == Retention::Metrics;
         self.0.client.is_interactive = false;

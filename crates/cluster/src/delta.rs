@@ -58,6 +58,15 @@ impl<'a> Base<'a> {
 }
 
 impl Delta {
+    /// The length of the text that it gives.
+    pub(crate) fn text_bytes(&self) -> usize {
+        let lengths = self.0.iter().map(|piece| match piece {
+            &Piece::Base(start, end) => end.saturating_sub(start),
+            Piece::New(new) => new.len(),
+        });
+        lengths.fold(0, usize::saturating_add)
+    }
+
     pub(crate) fn apply(&self, base: &[u8]) -> Result<String> {
         let misfit = || Kind::Invalid.because("a scenario does not fit the text that it shares");
         let pieces = self.0.iter().map(|piece| match piece {
@@ -65,7 +74,7 @@ impl Delta {
             Piece::New(new) => Ok(new.as_bytes()),
         });
         let pieces = pieces.collect::<Result<Vec<_>>>()?;
-        if pieces.iter().map(|piece| piece.len()).sum::<usize>() > MAX_TEXT_BYTES {
+        if self.text_bytes() > MAX_TEXT_BYTES {
             return Err(
                 Kind::TooLarge.because(format!("a scenario is over {MAX_TEXT_BYTES} bytes"))
             );

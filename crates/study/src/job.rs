@@ -1,6 +1,7 @@
 //! One run's inputs, complete, and the key that says whether it has been done before.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
@@ -8,7 +9,7 @@ use bytes::Bytes;
 use fabric_scenario::{Loader, Request, Scenario};
 use serde::{Deserialize, Serialize};
 
-use crate::{BUILD, Error};
+use crate::{BUILD, Error, ScenarioText};
 
 /// A BLAKE3 hash. It prints as hex, and parses from it.
 pub type Key = blake3::Hash;
@@ -20,8 +21,8 @@ pub struct Job {
     pub label: String,
     /// The seed.
     pub seed: u64,
-    /// The resolved scenario, as TOML.
-    pub scenario: String,
+    /// The resolved scenario.
+    pub scenario: ScenarioText,
     /// The files that the scenario names. It can reach no others.
     pub files: BTreeMap<String, InputFile>,
 }
@@ -65,7 +66,25 @@ impl JobFactory {
             let same = known.iter().find(|it| std::ptr::eq(it.contents(), &*contents)).cloned();
             (name, same.unwrap_or_else(|| known.push_mut(InputFile::new(contents)).clone()))
         });
-        Job { label: label.to_owned(), seed, scenario: resolved.toml, files: files.collect() }
+        Job {
+            label: label.to_owned(),
+            seed,
+            scenario: resolved.toml.into(),
+            files: files.collect(),
+        }
+    }
+
+    /// The jobs for a label on each of the `seeds`.
+    pub fn jobs(&self, scenario: &Scenario, label: &str, seeds: Range<u64>) -> Vec<Job> {
+        let resolve = |seed| scenario.resolved(label, seed).toml;
+        // Sharing the text takes three resolutions.
+        match seeds.clone().nth(3).and_then(|_| ScenarioText::for_any_seed(resolve)) {
+            Some(text) => {
+                let first = self.job(scenario, label, seeds.start);
+                seeds.map(|seed| Job { seed, scenario: text(seed), ..first.clone() }).collect()
+            }
+            None => seeds.map(|seed| self.job(scenario, label, seed)).collect(),
+        }
     }
 }
 
@@ -73,7 +92,7 @@ impl Job {
     /// A hash of the inputs and of this [`BUILD`]. Jobs with equal keys give equal results.
     pub fn key(&self) -> Key {
         let files = self.files.iter().map(|(name, file)| (name.as_str(), file.hash()));
-        Self::key_of(BUILD, &self.label, self.seed, &self.scenario, files)
+        Self::key_of(BUILD, &self.label, self.seed, &self.scenario.text(), files)
     }
 
     /// [`Self::key`], for whoever has only the files' hashes. They go in order of name.
@@ -104,7 +123,8 @@ impl Job {
         if toml == self.scenario.as_bytes() {
             return true;
         }
-        let other = Self { scenario: String::from_utf8_lossy(toml).into_owned(), ..self.clone() };
+        let other =
+            Self { scenario: String::from_utf8_lossy(toml).into_owned().into(), ..self.clone() };
         // An earlier version's scenario implies these keys, which change no result.
         let matters = |line: &&str| {
             !line.contains("unsent_before_ports") && !line.contains("digest_in_order")
@@ -119,7 +139,8 @@ impl Job {
     pub fn load(&self) -> Result<Scenario, Error> {
         let path = PathBuf::from("scenario.toml");
         let files = self.files.iter().map(|(name, file)| (name.into(), file.contents.clone()));
-        let loader = Loader::sealed(files.chain([(path.clone(), self.scenario.clone().into())]));
+        let loader =
+            Loader::sealed(files.chain([(path.clone(), self.scenario.text().into_owned().into())]));
         let schemes = vec![self.label.clone()];
         Ok(loader.load(&Request { scenario: Some(path), schemes, ..Request::default() })?)
     }

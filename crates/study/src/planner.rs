@@ -134,7 +134,7 @@ impl Planner {
 
     /// The runs of one scheme on each of the `seeds`, for a scenario that was loaded here.
     pub fn jobs(&self, scenario: &Scenario, label: &str, seeds: Range<u64>) -> Vec<Job> {
-        seeds.map(|seed| self.factory.job(scenario, label, seed)).collect()
+        self.factory.jobs(scenario, label, seeds)
     }
 }
 

@@ -88,20 +88,35 @@ impl Batch {
 
     /// The same for the same name, jobs, build and way of choosing seeds.
     pub fn id(&self) -> Key {
-        let mut hasher = blake3::Hasher::new();
-        hasher.update(blake3::hash(self.name.as_bytes()).as_bytes());
-        for (job, _) in &self.jobs {
-            hasher.update(job.key().as_bytes());
-        }
-        if self.has_auto_seeds {
-            hasher.update(b"automatic seeds");
-        }
-        hasher.finalize()
+        let keys = self.jobs.iter().map(|(job, _)| job.key());
+        id_of(&self.name, keys, self.has_auto_seeds)
     }
 
     /// Its id on a cluster that is asked for the figures alone. That request ends at another time than
     /// one for the tables, so the two are separate sweeps that share their runs.
     pub fn id_without_tables(&self) -> Key {
-        blake3::keyed_hash(self.id().as_bytes(), b"without tables")
+        without_tables(self.id())
     }
+}
+
+impl BatchManifest {
+    /// Its batch's [`Batch::id`], or else [`Batch::id_without_tables`].
+    pub fn id(&self, has_tables: bool) -> Key {
+        let id = id_of(&self.name, self.jobs.iter().map(|job| job.key), self.has_auto_seeds);
+        if has_tables { id } else { without_tables(id) }
+    }
+}
+
+fn id_of(name: &str, keys: impl Iterator<Item = Key>, has_auto_seeds: bool) -> Key {
+    let mut hasher = blake3::Hasher::new();
+    hasher.update(blake3::hash(name.as_bytes()).as_bytes());
+    keys.for_each(|key| _ = hasher.update(key.as_bytes()));
+    if has_auto_seeds {
+        hasher.update(b"automatic seeds");
+    }
+    hasher.finalize()
+}
+
+fn without_tables(id: Key) -> Key {
+    blake3::keyed_hash(id.as_bytes(), b"without tables")
 }

@@ -18,7 +18,7 @@ pub use workers::*;
 
 /// The version of the requests, answers and records. Raise it when one side would misread the other.
 /// Commit 578639dc and earlier ones give none.
-pub const PROTOCOL: u32 = 8;
+pub const PROTOCOL: u32 = 9;
 
 /// The largest JSON request.
 pub const MAX_REQUEST_BYTES: usize = 8 << 20;
@@ -133,6 +133,8 @@ calls! {
     // Two servers can fail to answer, and the third still be in time for the lease.
     "workers/heartbeat" Heartbeat => Vec<crate::AttemptId>, Duration::from_millis(2500);
     "workers/claim" Claim => Option<Assignment>, SHORT_DEADLINE;
+    "workers/heirs" AwaitHeirs => Vec<crate::AttemptId>, SHORT_DEADLINE;
+    "workers/inherit" Inherit => bool, SHORT_DEADLINE;
     "workers/commit" Commit => (), LONG_DEADLINE;
     "workers/deliver" Deliver => (), LONG_DEADLINE;
     "workers/interrupt" Interrupt => (), SHORT_DEADLINE;

@@ -33,8 +33,10 @@ pub struct JobOptions {
 pub enum Role {
     /// It is the first to try it.
     First,
-    /// Others have tried or are trying, and may have left checkpoints.
+    /// Others have tried, and may have left checkpoints.
     Successor,
+    /// The run is moving to this worker, which becomes its successor when the present one has handed it on.
+    Heir,
     /// The worker simulates some of the nodes of a split run that another worker leads.
     #[serde(rename = "Guest")]
     Follower(Invitation),

@@ -93,7 +93,7 @@ pub struct Sweep {
     pub outline: Hash,
     /// Whether it was cancelled, and has not been submitted again.
     pub is_cancelled: bool,
-    /// Whether it is a few runs that somebody is waiting for. They then pre-empt other sweeps' runs.
+    /// Whether it is a few runs that somebody is waiting for. They then start at once, even on busy cores.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_interactive: bool,
     /// What was given with `--set`, as in `switch.buffer=8MB nic.qps=2`.
@@ -155,6 +155,28 @@ pub struct Submit {
     pub build: String,
     /// The jobs.
     pub jobs: Vec<JobSpec>,
+    /// Stands for the jobs' own `scenario`s, which are then empty.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub scenarios: Option<Scenarios>,
+}
+
+/// The scenarios of some jobs.
+#[derive(Serialize, Deserialize)]
+pub struct Scenarios {
+    /// That of the first.
+    pub base: String,
+    /// How that of each differs from it.
+    pub deltas: Vec<Delta>,
+}
+
+impl Scenarios {
+    /// Takes the texts out of the `jobs`.
+    pub(crate) fn take_from(jobs: &mut [JobSpec]) -> Self {
+        let text = jobs.first().map(|job| job.scenario.clone()).unwrap_or_default();
+        let base = crate::delta::Base::new(&text);
+        let deltas = jobs.iter_mut().map(|job| base.delta_to(&std::mem::take(&mut job.scenario)));
+        Self { deltas: deltas.collect(), base: text }
+    }
 }
 
 /// The answer to [`OpenSweep`].
@@ -402,7 +424,7 @@ impl JobSpec {
 impl From<&Job> for JobSpec {
     fn from(job: &Job) -> Self {
         let inputs = job.files.iter().map(|(name, file)| (name.clone(), file.hash().into()));
-        let (label, scenario) = (job.label.clone(), job.scenario.clone());
+        let (label, scenario) = (job.label.clone(), job.scenario.text().into());
         Self {
             label,
             seed: job.seed,

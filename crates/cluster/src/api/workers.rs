@@ -11,7 +11,7 @@ use crate::{AttemptId, Cause, Hash, RunResult, WorkerId};
 pub struct WorkerStatus {
     /// What people call it.
     pub name: String,
-    /// Its machine. A backup attempt goes only to a machine that has no attempt at the run.
+    /// Its machine. A run that has crashed goes to another.
     pub machine: String,
     /// Its process.
     pub pid: u32,
@@ -27,6 +27,37 @@ pub struct WorkerStatus {
     pub so_far: Vec<(AttemptId, SoFar)>,
     /// Why it takes no runs.
     pub trouble: Option<String>,
+    /// How fast it and its runs are.
+    #[serde(default)]
+    pub pace: WorkerPace,
+}
+
+/// What a worker has measured. *Work* is in seconds of a core whose speed is 1.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct WorkerPace {
+    /// The work that one of its cores does in a second, or 0 if that is not known.
+    pub speed: f64,
+    /// Its runs that could go on elsewhere.
+    pub runs: Vec<RunPace>,
+}
+
+/// How an attempt is getting on.
+#[derive(Debug, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct RunPace {
+    /// The attempt.
+    pub attempt: AttemptId,
+    /// The cores that it has.
+    pub threads: usize,
+    /// The most that it could use.
+    pub useful_threads: usize,
+    /// The work that the run has had, in earlier attempts too.
+    pub work_done: f64,
+    /// The work that it still needs, once it has been measured for long enough.
+    pub work_left: Option<f64>,
+    /// About how long it would stand still if it moved.
+    pub move_seconds: f64,
+    /// Whether its process has stopped computing, as on a disk that hangs.
+    pub is_stalled: bool,
 }
 
 /// etcd holds each worker's figures so far, so their JSON may be only this long.
@@ -63,11 +94,30 @@ pub struct Heartbeat {
     pub so_far: Vec<(AttemptId, SoFar)>,
     /// It is no longer waiting for the answer to any claim below this one.
     pub next_claim: u64,
-    /// The runs that it keeps suspended.
+    /// The runs whose cores other runs have borrowed.
     #[serde(default)]
-    pub suspended: Vec<Hash>,
+    pub lenders: Vec<Hash>,
     /// Why it takes no runs.
     pub trouble: Option<String>,
+    /// How fast it and its runs are.
+    #[serde(default)]
+    pub pace: WorkerPace,
+}
+
+/// Ask which of a worker's attempts have [heirs](Role::Heir). The answer is empty if none has had one for a few seconds.
+#[derive(Serialize, Deserialize)]
+pub struct AwaitHeirs {
+    /// The worker.
+    pub worker: WorkerId,
+    /// The attempts that it is handing on already.
+    pub except: Vec<AttemptId>,
+}
+
+/// Wait a few seconds for the attempt before an [heir](Role::Heir) to end. The answer is whether it has.
+#[derive(Serialize, Deserialize)]
+pub struct Inherit {
+    /// The heir's attempt.
+    pub attempt: AttemptId,
 }
 
 /// Ask for a run. The answer is `null` if none has turned up in a few seconds.
@@ -92,8 +142,12 @@ pub struct Room {
     pub held: Vec<Hash>,
     /// The sweeps whose runs have needed more memory than it has free.
     pub too_large: Vec<Hash>,
-    /// If it has no free core, the runs that it could suspend for an interactive one.
-    pub suspendable: Vec<Hash>,
+    /// How many cores are free besides the first.
+    pub more_cores: usize,
+    /// If it has no free core, the runs whose cores another could borrow.
+    pub lenders: Vec<Hash>,
+    /// The runs that have ended here, and whose results are on their way.
+    pub ending: Vec<Hash>,
 }
 
 /// A run to do.
@@ -111,8 +165,10 @@ pub struct Assignment {
     pub sweep: Hash,
     /// Whether somebody is waiting at a terminal for it.
     pub is_interactive: bool,
-    /// The runs to suspend for it, as far as it needs their cores.
-    pub suspends: Vec<Hash>,
+    /// The runs whose cores it borrows. They are handed on unless it ends soon.
+    pub lenders: Vec<Hash>,
+    /// The [work](WorkerPace) that earlier attempts are known to have done.
+    pub work_done: f64,
 }
 
 /// Make an attempt's result the run's. Its bundle has been uploaded.

@@ -150,7 +150,7 @@ impl Runner for Remote {
         batch: &Batch,
         watch: &BatchControl<'_>,
     ) -> Result<Vec<Outcome>, fabric_study::Error> {
-        let submission = Submission::of(batch, self.id_of(batch).into(), self.client.job_options);
+        let submission = Submission::of(batch, self.client.job_options);
         let mut outcomes = self.wait(self.submit_and_follow(&submission, watch))?;
         self.wait(self.measure_again(&submission, &mut outcomes, watch))?;
         Ok(outcomes)

@@ -1,21 +1,25 @@
 //! Sending a batch to a cluster, with each of its files and long scenarios once.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::time::{Duration, Instant};
 
-use fabric_study::{BUILD, Batch, BatchManifest, JobEntry};
+use axum::body::Bytes;
+use fabric_study::{BUILD, Batch, BatchManifest, JobEntry, ScenarioText};
 use futures_util::{StreamExt, TryStreamExt, stream};
 
 use super::{Client, upload_again};
 use crate::api::{
     JobOptions, JobSpec, MAX_REQUEST_BYTES, MAX_SETTINGS_BYTES, MAX_VARIED_CHARS, OpenSweep,
-    RequestId, SharedScenario, Submit, Sweep,
+    RequestId, Scenarios, SharedScenario, Submit, Sweep,
 };
 use crate::delta::Base;
 use crate::error::{Kind, Result};
 use crate::{Hash, bundle};
 
 const JOBS_IN_A_REQUEST: usize = 200;
-const REQUESTS_AT_ONCE: usize = 4;
+const REQUESTS_AT_ONCE: usize = 16;
+const TELL_PROGRESS_EVERY: Duration = Duration::from_secs(3);
 /// A comparison with more runs than this takes its turns as a sweep does.
 const MAX_INTERACTIVE_RUNS: usize = 64;
 /// A job holds at most this much of its scenario. The rest is in a file that jobs share.
@@ -27,41 +31,90 @@ const BASES_TRIED: usize = 8;
 pub(super) struct Submission<'a> {
     pub id: Hash,
     pub outline: BatchManifest,
-    /// One for each different key, in order.
-    pub jobs: Vec<(Hash, JobSpec)>,
+    jobs: Jobs<'a>,
     /// The contents of the files that the jobs need.
-    pub files: BTreeMap<Hash, &'a [u8]>,
+    files: BTreeMap<Hash, &'a [u8]>,
+}
+
+/// One for each different key, in order.
+enum Jobs<'a> {
+    /// A large batch would not fit in memory as requests, so those are made as they are sent.
+    Of(&'a Batch, JobOptions, Vec<(usize, Option<Box<SharedScenario>>)>),
+    Made(Vec<JobSpec>),
+}
+
+impl Jobs<'_> {
+    fn len(&self) -> usize {
+        match self {
+            Self::Of(.., jobs) => jobs.len(),
+            Self::Made(jobs) => jobs.len(),
+        }
+    }
+
+    /// A job, and its position in the outline.
+    fn get(&self, index: usize) -> (usize, JobSpec) {
+        let (batch, job_options, (position, shared)) = match self {
+            Self::Of(batch, job_options, jobs) => (batch, *job_options, &jobs[index]),
+            Self::Made(jobs) => return (index, jobs[index].clone()),
+        };
+        let (job, values) = &batch.jobs[*position];
+        let varied = batch.describe(values).chars().take(MAX_VARIED_CHARS).collect();
+        let mut spec = JobSpec { varied, job_options, ..job.into() };
+        if let Some(shared) = shared {
+            (spec.scenario, spec.shared) = (String::new(), Some(*shared.clone()));
+        }
+        (*position, spec)
+    }
+
+    /// Cuts them into parts that fit in a request.
+    fn parts(&self) -> impl Iterator<Item = Submit> {
+        let mut next = 0;
+        std::iter::from_fn(move || {
+            let mut count = JOBS_IN_A_REQUEST.min(self.len() - next);
+            while count > 0 {
+                let mut jobs = Vec::from_iter((next..next + count).map(|index| self.get(index).1));
+                let scenarios = Some(Scenarios::take_from(&mut jobs));
+                let submit = Submit { build: BUILD.into(), jobs, scenarios };
+                if count == 1 || json(&submit).len() <= MAX_REQUEST_BYTES / 4 {
+                    next += count;
+                    return Some(submit);
+                }
+                count /= 2;
+            }
+            None
+        })
+    }
 }
 
 impl<'a> Submission<'a> {
-    pub fn of(batch: &'a Batch, id: Hash, job_options: JobOptions) -> Self {
+    pub fn of(batch: &'a Batch, job_options: JobOptions) -> Self {
         let (outline, mut seen, mut bases) = (batch.manifest(), HashSet::new(), Vec::new());
         let (mut jobs, mut files) = (Vec::new(), BTreeMap::new());
-        for ((job, values), entry) in batch.jobs.iter().zip(&outline.jobs) {
+        for (position, ((job, _), entry)) in batch.jobs.iter().zip(&outline.jobs).enumerate() {
             if !seen.insert(entry.key) {
                 continue;
             }
-            let varied = batch.describe(values).chars().take(MAX_VARIED_CHARS).collect();
-            let mut spec = JobSpec { varied, job_options, ..job.into() };
-            if job.scenario.len() > MAX_OWN_TEXT_BYTES {
+            let shared = (job.scenario.text().len() > MAX_OWN_TEXT_BYTES).then(|| {
                 let shared = share(&job.scenario, &mut bases);
-                files.entry(shared.base).or_insert(job.scenario.as_bytes());
-                (spec.scenario, spec.shared) = (String::new(), Some(shared));
-            }
+                files.entry(shared.base).or_insert_with(|| job.scenario.as_bytes());
+                shared.into()
+            });
             files.extend(job.files.values().map(|it| (Hash::from(it.hash()), it.contents())));
-            jobs.push((entry.key.into(), spec));
+            jobs.push((position, shared));
         }
-        Self { id, outline, jobs, files }
+        let id = outline.id(!job_options.is_metrics_only).into();
+        Self { id, outline, jobs: Jobs::Of(batch, job_options, jobs), files }
     }
 
     /// A batch that has the workers measure these of its runs again, given the bundle of each. Its
     /// jobs are in the same order.
     pub fn to_measure_again(&self, bundles: &BTreeMap<Hash, Hash>) -> Result<Self> {
-        let (specs, mut jobs) =
-            (BTreeMap::from_iter(self.jobs.iter().map(|it| (it.0, &it.1))), Vec::new());
-        for (run, &bundle) in bundles {
-            let mut job = specs[run].clone();
-            job.inputs.insert(bundle::to_measure_again(), bundle);
+        let specs = (0..self.jobs.len()).map(|index| self.jobs.get(index));
+        let specs = specs.map(|(position, job)| (Hash::from(self.outline.jobs[position].key), job));
+        let specs = BTreeMap::from_iter(specs.filter(|(run, _)| bundles.contains_key(run)));
+        let mut jobs = Vec::new();
+        for (run, mut job) in specs {
+            job.inputs.insert(bundle::to_measure_again(), bundles[&run]);
             job.job_options = JobOptions { is_metrics_only: true, ..JobOptions::default() };
             let whole =
                 job.shared.as_ref().map(|it| it.delta.apply(self.files[&it.base])).transpose()?;
@@ -77,15 +130,17 @@ impl<'a> Submission<'a> {
         let outline =
             BatchManifest { name, varied, jobs: entries.collect(), has_auto_seeds: false };
         let id = Hash::of(&json(&outline));
+        let jobs = Jobs::Made(jobs.into_iter().map(|(_, job)| job).collect());
         Ok(Self { id, outline, jobs, files: self.files.clone() })
     }
 }
 
 /// Gives a `scenario` as its differences from one of `bases`, to which it is added if none is near.
-fn share<'a>(scenario: &'a str, bases: &mut Vec<(Hash, Base<'a>)>) -> SharedScenario {
+fn share<'a>(scenario: &'a ScenarioText, bases: &mut Vec<(Hash, Base<'a>)>) -> SharedScenario {
+    let text = scenario.text();
     let against = |(file, base): &(Hash, Base<'_>)| SharedScenario {
         base: *file,
-        delta: base.delta_to(scenario),
+        delta: base.delta_to(&text),
     };
     let mut tries = bases.iter().rev().take(BASES_TRIED).map(against);
     let near = tries.find(|shared| json(shared).len() <= MAX_OWN_TEXT_BYTES);
@@ -102,7 +157,7 @@ impl Client {
     /// Returns how many of the runs had a result already.
     pub(super) async fn submit(&self, submission: &Submission<'_>, owner: &str) -> Result<usize> {
         let Submission { id, outline, jobs, files } = submission;
-        let (name, outline) = (outline.name.clone(), &json(outline));
+        let (name, outline) = (outline.name.clone(), &Bytes::from(json(outline)));
         let sweep = Sweep {
             id: *id,
             name,
@@ -117,10 +172,16 @@ impl Client {
             settings: self.settings[..self.settings.floor_char_boundary(MAX_SETTINGS_BYTES)]
                 .to_owned(),
         };
-        let lengths = jobs.iter().map(|(_, job)| json(job).len());
-        let longest = lengths.max().unwrap_or(1);
-        let size = (MAX_REQUEST_BYTES / 4 / longest).clamp(1, JOBS_IN_A_REQUEST);
-        let mut requests = jobs.chunks(size).map(|jobs| self.submit_part(jobs, files));
+        let (sent, next_word) = (Cell::new(0), Cell::new(Instant::now() + TELL_PROGRESS_EVERY));
+        let mut requests = jobs.parts().map(|part| async {
+            let (count, name) = (part.jobs.len(), self.submit_part(part, files).await?);
+            sent.set(sent.get() + count);
+            if next_word.get() <= Instant::now() {
+                next_word.set(Instant::now() + TELL_PROGRESS_EVERY);
+                tracing::warn!("sent {} of {} runs to the cluster", sent.get(), jobs.len());
+            }
+            Ok::<_, crate::Error>(name)
+        });
         // The first goes alone, so that the inputs that all share are sent once.
         let mut parts = Vec::new();
         if let Some(first) = requests.next() {
@@ -141,15 +202,9 @@ impl Client {
     }
 
     /// The jobs' `files` are sent only if the cluster lacks one.
-    async fn submit_part(
-        &self,
-        jobs: &[(Hash, JobSpec)],
-        files: &BTreeMap<Hash, &[u8]>,
-    ) -> Result<Hash> {
-        let jobs = Vec::from_iter(jobs.iter().map(|(_, job)| job.clone()));
-        let needed =
-            &BTreeSet::from_iter(jobs.iter().flat_map(|it| it.stored_files().into_values()));
-        let submit = &Submit { build: BUILD.into(), jobs };
+    async fn submit_part(&self, submit: Submit, files: &BTreeMap<Hash, &[u8]>) -> Result<Hash> {
+        let inputs = submit.jobs.iter().flat_map(|it| it.stored_files().into_values());
+        let (needed, submit) = (&BTreeSet::from_iter(inputs), &submit);
         self.on_any_server(|server_client| async move {
             match server_client.call(submit).await {
                 Err(error) if error.kind == Kind::MissingFile => {}

@@ -16,13 +16,13 @@ pub const SERVERS: &str = "live/server/";
 pub const RENDEZVOUS: &str = "live/muster";
 /// An `OfferWindows` for each sampled run that is under way.
 pub const OFFERS: &str = "live/offer/";
-/// The `Suspensions` of each worker that has had any.
-pub const SUSPENDED: &str = "live/suspended/";
-/// The worker whose `Suspensions` changed last.
-pub const LAST_SUSPENSION: &str = "live/last-suspension";
+/// The `Loans` of each worker that has had any.
+pub const LOANS: &str = "live/loans/";
+/// The worker whose `Loans` changed last.
+pub const LAST_LOAN: &str = "live/last-loan";
 
-pub fn suspended(worker: WorkerId) -> String {
-    format!("{SUSPENDED}{}", worker.0)
+pub fn loans(worker: WorkerId) -> String {
+    format!("{LOANS}{}", worker.0)
 }
 
 pub fn offer(run: Hash) -> String {

@@ -2,13 +2,13 @@
 //! time. The runs that were under way are then begun again, from their checkpoints.
 
 pub(crate) mod keys;
+mod loans;
 mod rendezvous;
-mod suspensions;
 
 use std::sync::Arc;
 use std::time::Duration;
 
-pub(crate) use suspensions::{Suspension, Suspensions};
+pub(crate) use loans::{Loan, Loans};
 
 use crate::api::{OfferWindows, RequestId, WorkerStatus};
 use crate::batcher::{Batcher, Load};
@@ -131,7 +131,7 @@ impl Ledger {
     }
 
     pub async fn end_lease(&self, worker: WorkerId) -> Result<()> {
-        let ops = [keys::worker, keys::suspended].map(|key| Op::delete(key(worker)));
+        let ops = [keys::worker, keys::loans].map(|key| Op::delete(key(worker)));
         self.etcd.transact_in_batch(Vec::new(), ops.into()).await.map(drop)
     }
 

@@ -173,7 +173,7 @@ pub struct Ending {
     pub cause: Cause,
     /// Why it is incomplete.
     pub reason: Option<String>,
-    /// Whether an older attempt was still under way.
+    /// Whether an older attempt was still under way, as when an heir had yet to get its run.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub was_backup: bool,
 }
@@ -300,6 +300,16 @@ impl RunRecord {
         self.attempts.iter().filter(|it| it.ending.is_none()).map(|it| it.id).collect()
     }
 
+    /// Only its oldest open attempt may store checkpoints, and so they have one writer.
+    pub(crate) fn may_checkpoint(&self, id: AttemptId) -> bool {
+        self.open_attempts().first() == Some(&id)
+    }
+
+    /// An attempt has stored a checkpoint, so the losses before it no longer count.
+    pub(crate) fn forgive_attempts_before(&mut self, id: AttemptId) {
+        self.attempts_forgiven = self.attempts.iter().take_while(|it| it.id != id).count();
+    }
+
     /// The attempt whose files its result has.
     pub(crate) fn committed_by(&self) -> Option<AttemptId> {
         let last = self.attempts.iter().rfind(|it| it.cause().is_some_and(Cause::is_success));
@@ -334,8 +344,8 @@ impl RunRecord {
     }
 
     /// Whether an attempt may begin while exactly `open_attempt_count` others are open. A run that
-    /// is over its limit of failures is given up only when its last attempt ends, so backup
-    /// attempts could otherwise take down one worker after another for ever.
+    /// is over its limit of failures is given up only when its last attempt ends, so heirs
+    /// could otherwise take down one worker after another for ever.
     pub(crate) fn may_begin(&self, open_attempt_count: usize) -> bool {
         self.state.is_pending()
             && self.open_attempts().len() == open_attempt_count
@@ -514,7 +524,7 @@ impl Attempt {
     }
 
     /// What ended it, if that may be the run's own fault. A run that takes its workers with it also
-    /// takes that of its oldest attempt, so the workers of backup attempts need not count.
+    /// takes that of its oldest attempt, so the workers of heirs need not count.
     fn fault(&self) -> Option<Cause> {
         let Ending { cause, was_backup, .. } = *self.ending.as_ref()?;
         let counts = match cause {
@@ -537,4 +547,4 @@ impl Attempt {
 }
 
 #[cfg(test)]
-mod tests;
+pub(crate) mod tests;

@@ -19,7 +19,7 @@ fn end_an_attempt(record: &mut RunRecord, cause: Cause) -> State {
     record.state
 }
 
-fn result(bundle: &str) -> RunResult {
+pub(crate) fn result(bundle: &str) -> RunResult {
     let summary = Summary { status: Status::Finished, ..Summary::default() };
     let measured = MeasuredRun {
         summary,
@@ -51,12 +51,12 @@ fn a_run_that_takes_its_workers_with_it_is_given_up_on_at_the_sixth() {
 }
 
 #[test]
-fn backup_attempts_do_not_keep_a_run_alive_that_has_lost_six_workers() {
+fn heirs_do_not_keep_a_run_alive_that_has_lost_six_workers() {
     let mut record = queued();
     let mut doomed = begin(&mut record);
     while record.may_begin(1) && record.attempts.len() < 100 {
-        let backup = begin(&mut record);
-        record.interrupt(std::mem::replace(&mut doomed, backup), Cause::Lost, "it went");
+        let heir = begin(&mut record);
+        record.interrupt(std::mem::replace(&mut doomed, heir), Cause::Lost, "it went");
     }
     assert_eq!((record.attempts.len(), record.state), (7, State::Running));
 
@@ -121,7 +121,7 @@ fn a_result_whose_summary_has_numbers_for_keys_is_read_as_it_was_written() {
 }
 
 #[test]
-fn lost_backup_attempts_and_busy_workers_do_not_count_against_a_run() {
+fn lost_heirs_and_busy_workers_do_not_count_against_a_run() {
     let mut record = queued();
     let first = begin(&mut record);
     (0..10).for_each(|_| _ = end_an_attempt(&mut record, Cause::Lost));

@@ -20,10 +20,11 @@ const TIDIED_AT_ONCE: usize = 16;
 
 impl Server {
     /// Opens an attempt, provided that the run has exactly `open_attempt_count` others open. A
-    /// split run opens its rendezvous in the same transaction, and never has a backup attempt.
+    /// split run opens its rendezvous in the same transaction, and never has an heir.
     pub(super) async fn begin(
         &self,
         id: AttemptId,
+        sweep: Hash,
         worker: &str,
         open_attempt_count: usize,
     ) -> Result<Option<(JobSpec, Role)>> {
@@ -70,7 +71,7 @@ impl Server {
         let (mut fences, mut ops) = (vec![Fence::leased(id.worker)], Vec::new());
         let followers = job.job_options.followers;
         if followers > 0 {
-            if open_attempt_count > 0 {
+            if open_attempt_count > 0 || self.mirror().rendezvous_slots.defer(sweep) {
                 return Ok(None);
             }
             let rendezvous = Rendezvous { attempt: id, followers, invitation: None };
@@ -80,11 +81,14 @@ impl Server {
         }
         // An earlier ledger may have had attempts at a run that was submitted before this one.
         let is_first = run.attempts.len() == 1 && wanted.first_asked_at > self.mirror().began_at;
-        let role = if is_first { Role::First } else { Role::Successor };
+        let role = match open_attempt_count {
+            0 if is_first => Role::First,
+            0 => Role::Successor,
+            _ => Role::Heir,
+        };
         Ok(ledger.put(&slot, run, &fences, ops).await?.map(|_| (job, role)))
     }
 
-    /// Only a run's oldest open attempt may store checkpoints, and so they have one writer.
     pub(super) async fn check_may_checkpoint(&self, id: AttemptId) -> Result<()> {
         checkpointed_by(id, &mut self.ledger()?.slot(id.run).await?.run).map(drop)
     }
@@ -92,8 +96,7 @@ impl Server {
     /// An attempt has stored a checkpoint, so the losses before it no longer count against its run.
     pub(super) async fn note_progress(&self, id: AttemptId) -> Result<()> {
         self.change(id.run, &[], |run| {
-            let run = checkpointed_by(id, run)?;
-            run.attempts_forgiven = run.attempts.iter().take_while(|it| it.id != id).count();
+            checkpointed_by(id, run)?.forgive_attempts_before(id);
             Ok(())
         })
         .await
@@ -257,8 +260,8 @@ impl Server {
 }
 
 fn checkpointed_by(id: AttemptId, run: &mut Option<RunRecord>) -> Result<&mut RunRecord> {
-    let run = run.as_mut().filter(|it| it.open_attempts().first() == Some(&id));
-    run.ok_or(Kind::Gone.because("the attempt has ended, or is a backup attempt"))
+    let run = run.as_mut().filter(|it| it.may_checkpoint(id));
+    run.ok_or(Kind::Gone.because("the attempt has ended, or has yet to inherit its run"))
 }
 
 fn contended() -> crate::Error {

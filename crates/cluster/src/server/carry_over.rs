@@ -58,7 +58,8 @@ impl Server {
                 return Ok(());
             }
             let jobs = (0..).map_while(|index| stored.get(index)).collect();
-            let new = self.clone().submit(Submit { build: BUILD.into(), jobs }).await?;
+            let new =
+                self.clone().submit(Submit { build: BUILD.into(), jobs, scenarios: None }).await?;
             let (catalog, old) = (&self.replica().catalog, std::mem::replace(part, new));
             new_keys.extend(catalog.runs_in(&[old]).zip(catalog.runs_in(&[new])));
         }

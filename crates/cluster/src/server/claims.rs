@@ -10,29 +10,35 @@ use super::Server;
 use super::limits::{check_limit, json_bytes};
 use super::matching::{Match, Work};
 use super::rendezvous::MAX_INVITATION_BYTES;
-use crate::AttemptId;
-use crate::api::{Assignment, Claim, OfferWindows, Role, WorkerStatus};
+use crate::api::{Assignment, Claim, Invitation, OfferWindows, Role, WorkerStatus};
 use crate::error::Result;
-use crate::ledger::Suspensions;
+use crate::ledger::Loans;
+use crate::{AttemptId, Hash};
 
-const LONG_POLL: Duration = Duration::from_secs(5);
+pub(super) const LONG_POLL: Duration = Duration::from_secs(5);
 /// Some work suits a worker only after a while, and nothing announces that.
-const POLL_INTERVAL: Duration = Duration::from_millis(50);
+pub(super) const POLL_INTERVAL: Duration = Duration::from_millis(50);
 /// A worker that none of the waiting work suits lets the others go first for this long.
 const STAND_ASIDE_FOR: Duration = Duration::from_millis(125);
+/// All the busy workers of a large cluster ask for work, so together they look for it only this often.
+const BUSY_LOOK_EVERY: Duration = Duration::from_millis(2);
 
 /// Workers wait here in turn, so that new work wakes one of them and not a thousand.
 #[derive(Default)]
 pub(super) struct Lines {
     idle: tokio::sync::Mutex<()>,
-    /// For those that would have to suspend a run.
+    /// For those that would have to lend a run's cores.
     busy: tokio::sync::Mutex<()>,
 }
 
 enum Wait<'a> {
     Matched(Box<Match>, SemaphorePermit<'a>),
-    RendezvousOpened,
+    Invited((AttemptId, Invitation, Hash)),
     NothingSuits,
+    /// No work waits, but a run may gain by moving to the next worker in line.
+    NextInLine,
+    /// A run that the worker would lend has left it, so it must ask again.
+    Outdated,
 }
 
 impl Server {
@@ -42,24 +48,22 @@ impl Server {
         while let Ok(wait) = timeout_at(deadline, self.wait_for_work(&claim, &status)).await {
             let assignment = match wait {
                 Wait::Matched(found, _turn) => self.assign(&claim, &status, *found).await?,
-                // The worker may have more room by now, and must say so.
-                Wait::RendezvousOpened
-                    if self.mirror().rendezvous_slots.are_too_large_for(room) =>
-                {
-                    sleep(STAND_ASIDE_FOR).await;
-                    break;
-                }
-                Wait::RendezvousOpened => timeout_at(deadline, self.send_to_rendezvous(&claim))
-                    .await
-                    .unwrap_or(Ok(None))?,
+                Wait::Invited(slot) => self.send_to_rendezvous(slot).await?,
                 Wait::NothingSuits => {
-                    sleep(STAND_ASIDE_FOR).await;
+                    let busy =
+                        if room.lenders.is_empty() { 0 } else { self.mirror().workers.len() };
+                    sleep(STAND_ASIDE_FOR.max(BUSY_LOOK_EVERY * busy as u32)).await;
                     // The worker may have more room by now, and must say so.
                     let has_ended = |run| !self.mirror().queue.has(run);
                     if !room.too_large.is_empty() || room.held.iter().copied().any(has_ended) {
                         break;
                     }
                     None
+                }
+                Wait::NextInLine => None,
+                Wait::Outdated => {
+                    sleep(POLL_INTERVAL).await;
+                    break;
                 }
             };
             if assignment.is_some() || Instant::now() >= deadline {
@@ -82,21 +86,28 @@ impl Server {
         Claim { worker, room, .. }: &Claim,
         status: &WorkerStatus,
     ) -> Wait<'_> {
-        let is_idle = room.suspendable.is_empty();
+        let is_idle = room.lenders.is_empty();
         let _first_in_line = if is_idle { &self.lines.idle } else { &self.lines.busy }.lock().await;
         let turn = self.admission.turn(&self.admission.claims).await;
         loop {
             {
                 let mut mirror = self.mirror();
-                if is_idle && mirror.rendezvous_slots.are_open() {
-                    return Wait::RendezvousOpened;
+                if mirror.has_lost_a_lender(*worker, room) {
+                    return Wait::Outdated;
+                }
+                if is_idle && let Some(slot) = mirror.rendezvous_slots.offer(*worker, room) {
+                    return Wait::Invited(slot);
+                }
+                if is_idle && mirror.rendezvous_slots.will_want(*worker) {
+                    return Wait::NothingSuits;
                 }
                 let servers = &self.list().clients;
                 let place = (servers.range(..self.file.index()).count(), servers.len());
                 if let Some(found) = mirror.find_work(place, *worker, status, room) {
                     return Wait::Matched(found.into(), turn);
                 }
-                if mirror.has_work(!is_idle) {
+                let is_gathering = is_idle && mirror.rendezvous_slots.are_open();
+                if is_gathering || mirror.has_work(is_idle) {
                     return Wait::NothingSuits;
                 }
             }
@@ -104,21 +115,24 @@ impl Server {
                 true => _ = timeout(POLL_INTERVAL, self.mirror_changed.notified()).await,
                 false => sleep(POLL_INTERVAL).await,
             }
+            if self.mirror().paces.has_any() {
+                return Wait::NextInLine;
+            }
         }
     }
 
-    /// Returns `None` if another server has meanwhile handed the run out, or has suspended a run as this one would.
+    /// Returns `None` if another server has meanwhile handed the run out, or has lent a core as this one would.
     async fn assign(
         &self,
         &Claim { worker, claim, .. }: &Claim,
         status: &WorkerStatus,
-        Match { work, sweep, is_interactive, threads, suspends, suspensions }: Match,
+        Match { work, sweep, is_interactive, threads, lenders, loans, work_done }: Match,
     ) -> Result<Option<Assignment>> {
-        let may_suspend = async {
-            let Some((runs, seen)) = suspensions else { return Ok(true) };
-            self.ledger()?.put_suspensions(worker, &Suspensions { claim, runs }, seen).await
+        let may_borrow = async {
+            let Some((runs, seen)) = loans else { return Ok(true) };
+            self.ledger()?.put_loans(worker, &Loans { claim, runs }, seen).await
         };
-        if let refused @ (Ok(false) | Err(_)) = may_suspend.await {
+        if let refused @ (Ok(false) | Err(_)) = may_borrow.await {
             if let Work::Attempt { run, .. } = work {
                 self.mirror().queue.release(run);
             }
@@ -128,8 +142,11 @@ impl Server {
             Work::Attempt { run, open_attempt_count } => {
                 let (attempt, _counted) =
                     (AttemptId { worker, claim, run }, self.admission.load.count());
-                let begun = self.begin(attempt, &status.name, open_attempt_count).await;
-                (attempt, begun.inspect_err(|_| self.mirror().queue.release(run))?)
+                let begun = self.begin(attempt, sweep, &status.name, open_attempt_count).await;
+                if begun.is_err() || self.mirror().rendezvous_slots.is_deferred(sweep) {
+                    self.mirror().queue.release(run);
+                }
+                (attempt, begun?)
             }
             Work::Windows(attempt, invitation) => {
                 let job = self.job(attempt.run).await?.ok();
@@ -143,13 +160,15 @@ impl Server {
             threads,
             sweep,
             is_interactive,
-            suspends,
+            lenders,
+            work_done,
         }))
     }
 
-    async fn send_to_rendezvous(&self, claim: &Claim) -> Result<Option<Assignment>> {
-        let slot = self.wait_for_rendezvous_slot(claim.worker, &claim.room).await;
-        let Some((attempt, invitation, partition)) = slot else { return Ok(None) };
+    async fn send_to_rendezvous(
+        &self,
+        (attempt, invitation, partition): (AttemptId, Invitation, Hash),
+    ) -> Result<Option<Assignment>> {
         Ok(self.job(attempt.run).await?.ok().map(|job| Assignment {
             attempt,
             job,
@@ -157,7 +176,8 @@ impl Server {
             threads: 1,
             sweep: partition,
             is_interactive: false,
-            suspends: Vec::new(),
+            lenders: Vec::new(),
+            work_done: 0.0,
         }))
     }
 }

@@ -10,13 +10,13 @@ use tokio::time::sleep;
 use super::Server;
 use super::limits::{check_limit, check_name, check_result};
 use super::mirror::Mirror;
-use crate::api::{Blob, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, WorkerStatus};
+use crate::api::{
+    Blob, Commit, Heartbeat, Interrupt, Join, Leave, RequestId, WorkerPace, WorkerStatus,
+};
 use crate::error::{Kind, Result};
 use crate::{AttemptId, Cause, WorkerId};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
-/// Backup attempts are pre-empted once new runs have waited this long for a worker.
-const PREEMPT_BACKUPS_AFTER: Duration = Duration::from_secs(1);
 const MAX_REASON_CHARS: usize = 2_000;
 const MAX_THREADS: usize = 4096;
 /// The limit on a worker's reason for taking no runs, which may quote a path.
@@ -24,10 +24,10 @@ const MAX_TROUBLE_BYTES: usize = 8 << 10;
 
 impl Server {
     pub(super) async fn join(self: Arc<Self>, join: Join) -> Result<WorkerId> {
-        let WorkerStatus { name, machine, threads, progress, trouble, .. } = &join.status;
+        let WorkerStatus { name, machine, threads, progress, trouble, pace, .. } = &join.status;
         check_name(name).and(check_name(machine))?;
         check_limit("threads", *threads, MAX_THREADS)?;
-        check_report(progress, trouble.as_deref())?;
+        check_report(progress, pace, trouble.as_deref())?;
         self.ledger()?.register_worker(&WorkerStatus { so_far: Vec::new(), ..join.status }).await
     }
 
@@ -45,15 +45,15 @@ impl Server {
     }
 
     async fn renew_and_compare(&self, beat: Heartbeat) -> Result<Vec<AttemptId>> {
-        let Heartbeat { worker, attempts, so_far, next_claim, suspended, trouble } = beat;
-        check_limit("suspended runs", suspended.len(), 2 * MAX_THREADS)?;
-        check_report(&attempts, trouble.as_deref())?;
+        let Heartbeat { worker, attempts, so_far, next_claim, lenders, trouble, pace } = beat;
+        check_limit("lenders", lenders.len(), 2 * MAX_THREADS)?;
+        check_report(&attempts, &pace, trouble.as_deref())?;
         self.ledger()?.renew(worker).await?;
         let status = self.worker_status(worker).await?;
         let held: Vec<_> = attempts.iter().map(|&(id, _)| id).collect();
         let (to_release, in_doubt) = self.mirror().compare(worker, &held, next_claim);
-        for &(id, reason) in &to_release {
-            self.end_attempt(id, Cause::Released, reason).await?;
+        for &id in &to_release {
+            self.end_attempt(id, Cause::Released, "its worker never heard of it").await?;
         }
         let runs = Vec::from_iter(in_doubt.iter().map(|id| id.run));
         let slots = self.ledger()?.slots(&runs).await?;
@@ -62,20 +62,27 @@ impl Server {
         let ended = in_doubt.into_iter().filter(|id| !open.contains(id));
 
         let (left, seen) = {
-            let known = &self.mirror().suspended;
-            (known.after_heartbeat(worker, &suspended, next_claim), known.revision)
+            let known = &self.mirror().lent;
+            (known.after_heartbeat(worker, &lenders, next_claim), known.revision)
         };
         if let Some(left) = left {
-            self.ledger()?.put_suspensions(worker, &left, seen).await?;
+            self.ledger()?.put_loans(worker, &left, seen).await?;
         }
         let progress: Vec<_> = attempts.into_iter().filter(|&(_, tenths)| tenths > 0).collect();
         let so_far = crate::api::so_far_that_fits(so_far);
-        if status.progress != progress || status.so_far != so_far || status.trouble != trouble {
+        if status.progress != progress
+            || status.so_far != so_far
+            || status.trouble != trouble
+            || status.pace != pace
+        {
             self.ledger()?
-                .put_worker_status(worker, &WorkerStatus { progress, so_far, trouble, ..status })
+                .put_worker_status(
+                    worker,
+                    &WorkerStatus { progress, so_far, trouble, pace, ..status },
+                )
                 .await?;
         }
-        Ok(ended.chain(to_release.into_iter().map(|(id, _)| id)).collect())
+        Ok(ended.chain(to_release).collect())
     }
 
     pub(super) async fn commit(
@@ -134,6 +141,7 @@ impl Server {
     pub(super) async fn tidy_ledger(&self) {
         loop {
             sleep(POLL_INTERVAL).await;
+            self.mirror().note_usage(POLL_INTERVAL);
             if self.check_health().is_err() {
                 continue;
             }
@@ -144,6 +152,7 @@ impl Server {
             let mut lost: Vec<_> = {
                 let mut mirror = self.mirror();
                 mirror.queue.release_forgotten();
+                mirror.forget_paces_of_ended_runs();
                 // An attempt begins only while its worker's key exists, and that key never returns.
                 let attempts = mirror.queue.attempts();
                 attempts.filter(|id| !mirror.workers.contains_key(&id.worker)).collect()
@@ -162,8 +171,14 @@ impl Server {
 
 /// What a worker says goes into etcd, and from there into every server's memory. It holds at most
 /// two attempts for each thread.
-fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<()> {
-    check_limit("attempts", attempts.len(), 2 * MAX_THREADS)?;
+fn check_report(
+    attempts: &[(AttemptId, u8)],
+    pace: &WorkerPace,
+    trouble: Option<&str>,
+) -> Result<()> {
+    let threads = pace.runs.iter().map(|it| it.threads).max().unwrap_or(0);
+    check_limit("threads", threads, MAX_THREADS)?;
+    check_limit("attempts", attempts.len().max(pace.runs.len()), 2 * MAX_THREADS)?;
     check_limit(
         "bytes in a reason for taking no runs",
         trouble.map_or(0, str::len),
@@ -172,52 +187,19 @@ fn check_report(attempts: &[(AttemptId, u8)], trouble: Option<&str>) -> Result<(
 }
 
 impl Mirror {
-    /// Sets what a worker holds against what the ledger gives it. Gives the attempts to end, with
-    /// the reason, and those that it holds and that may have ended.
+    /// Sets what a worker holds against what the ledger gives it. Gives the attempts that it has never
+    /// heard of, and those that it holds and that may have ended.
     fn compare(
         &self,
         worker: WorkerId,
         held: &[AttemptId],
         next_claim: u64,
-    ) -> (Vec<(AttemptId, &'static str)>, Vec<AttemptId>) {
+    ) -> (Vec<AttemptId>, Vec<AttemptId>) {
         let given: Vec<_> = self.queue.attempts_of(worker).collect();
-        let has_backlog = self.backlog_age() > PREEMPT_BACKUPS_AFTER;
-        let is_offering =
-            |id: AttemptId| self.offers.get(&id.run).is_some_and(|it| it.left.attempt == id);
-        let to_release = given.iter().filter_map(|&id| match held.contains(&id) {
-            false if id.claim < next_claim => Some((id, "its worker never heard of it")),
-            true if has_backlog && self.queue.is_backup_attempt(id) && !is_offering(id) => {
-                Some((id, "a backup attempt was pre-empted by new work"))
-            }
-            // It began while the first attempt was still building its fabric, or was paused.
-            true if self.queue.is_backup_attempt(id) && !self.may_offer(id) => {
-                Some((id, "a backup attempt was pre-empted, since the run's leader is at work"))
-            }
-            _ => None,
-        });
-        (to_release.collect(), held.iter().copied().filter(|id| !given.contains(id)).collect())
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Hash;
-    use crate::server::offers::Offer;
-    use crate::server::queue::PendingRun;
-
-    #[test]
-    fn a_backup_attempt_ends_once_the_first_offers_windows_but_not_if_it_does_so_itself() {
-        let (mut mirror, run) = (Mirror::default(), Hash::of(b"run"));
-        let attempts = [1, 2].map(|id| AttemptId { worker: WorkerId(id), claim: 0, run });
-        mirror.queue.set(run, Some(PendingRun { open: attempts.into(), ..PendingRun::default() }));
-        let ended =
-            |mirror: &Mirror| attempts.map(|id| mirror.compare(id.worker, &[id], 1).0.len());
-        assert_eq!(ended(&mirror), [0, 0]);
-
-        for (attempt, expected) in attempts.into_iter().zip([[0, 1], [0, 0]]) {
-            mirror.offers.insert(run, Offer::of(attempt, 0));
-            assert_eq!(ended(&mirror), expected);
-        }
+        let unheard = given.iter().filter(|id| !held.contains(id) && id.claim < next_claim);
+        (
+            unheard.copied().collect(),
+            held.iter().copied().filter(|id| !given.contains(id)).collect(),
+        )
     }
 }

@@ -11,10 +11,11 @@ use super::limits::{check_limit, check_plain, json_bytes};
 use super::{Server, lock};
 use crate::Hash;
 use crate::api::{
-    JobSpec, MAX_FOLLOWERS, MAX_INPUTS, MAX_RUNS, MAX_TEXT_BYTES, MAX_VARIED_CHARS, Submit,
+    JobSpec, MAX_FOLLOWERS, MAX_INPUTS, MAX_RUNS, MAX_TEXT_BYTES, MAX_VARIED_CHARS, Scenarios,
+    Submit,
 };
 use crate::catalog::{Part, PlannedRun};
-use crate::delta::{Base, Delta};
+use crate::delta::Delta;
 use crate::error::{At, Kind, Result};
 use crate::process::run_blocking;
 
@@ -37,14 +38,12 @@ pub(super) struct JobCache {
 }
 
 impl Server {
-    pub(super) async fn submit(self: Arc<Self>, Submit { jobs, .. }: Submit) -> Result<Hash> {
-        check_limit("jobs", jobs.len(), MAX_RUNS)?;
-        jobs.iter().try_for_each(check_job)?;
-        let json = serde_json::to_vec(&Jobs::of(&jobs)).expect("it is plain data");
-        let file = self.store_file(json).await?;
-        let files = jobs.iter().flat_map(|job| job.stored_files().into_values()).chain([file]);
-        self.replicate_or_request_upload(files.collect(), None).await?;
-        let part = Part { jobs: Some(file), runs: self.plan(jobs).await? };
+    pub(super) async fn submit(self: Arc<Self>, submit: Submit) -> Result<Hash> {
+        let jobs = Arc::new(Jobs::of(submit)?);
+        let file = self.store_file(serde_json::to_vec(&*jobs).expect("it is plain data")).await?;
+        let inputs = jobs.jobs.iter().flat_map(|(_, job)| job.stored_files().into_values());
+        self.replicate_or_request_upload(inputs.chain([file]).collect(), None).await?;
+        let part = Part { jobs: Some(file), runs: self.plan(&jobs).await? };
         self.write(vec![part.seal(file)]).await.map(|()| file)
     }
 
@@ -96,15 +95,21 @@ impl Server {
         run_blocking(move || std::fs::read(&path).at(&path)).await
     }
 
-    async fn plan(&self, jobs: Vec<JobSpec>) -> Result<Vec<PlannedRun>> {
+    async fn plan(&self, jobs: &Arc<Jobs>) -> Result<Vec<PlannedRun>> {
         let (mut runs, base_of) = (Vec::new(), |job: &JobSpec| Some(job.shared.as_ref()?.base));
-        for jobs in jobs.chunk_by(|one, next| base_of(one) == base_of(next)) {
-            let base = match base_of(&jobs[0]) {
+        for chunk in jobs.jobs.chunk_by(|one, next| base_of(&one.1) == base_of(&next.1)) {
+            let base = match base_of(&chunk[0].1) {
                 Some(file) => self.read_file(file).await?,
                 None => Vec::new(),
             };
-            let jobs = jobs.to_vec();
-            let plan = move || jobs.iter().map(|job| planned(job, &base)).collect();
+            let (jobs, range) = (jobs.clone(), runs.len()..runs.len() + chunk.len());
+            let plan = move || {
+                let own = |delta: &Delta| delta.apply(jobs.scenario.as_bytes());
+                jobs.jobs[range]
+                    .iter()
+                    .map(|(delta, job)| planned(job, &own(delta)?, &base))
+                    .collect()
+            };
             runs.extend(run_blocking::<Vec<_>>(plan).await?);
         }
         Ok(runs)
@@ -112,13 +117,16 @@ impl Server {
 }
 
 impl Jobs {
-    fn of(jobs: &[JobSpec]) -> Self {
-        let scenario = jobs.first().map_or("", |job| &job.scenario);
-        let base = Base::new(scenario);
-        let jobs = jobs.iter().map(|job| {
-            (base.delta_to(&job.scenario), JobSpec { scenario: String::new(), ..job.clone() })
-        });
-        Self { build: BUILD.into(), scenario: scenario.into(), jobs: jobs.collect() }
+    fn of(Submit { mut jobs, scenarios, .. }: Submit) -> Result<Self> {
+        check_limit("jobs", jobs.len(), MAX_RUNS)?;
+        let Scenarios { base, deltas } =
+            scenarios.unwrap_or_else(|| Scenarios::take_from(&mut jobs));
+        if deltas.len() != jobs.len() || jobs.iter().any(|job| !job.scenario.is_empty()) {
+            return Err(Kind::Invalid.because("each job needs one scenario"));
+        }
+        let jobs = Vec::from_iter(deltas.into_iter().zip(jobs));
+        jobs.iter().try_for_each(|(delta, job)| check_job(job, delta))?;
+        Ok(Self { build: BUILD.into(), scenario: base, jobs })
     }
 
     pub fn get(&self, index: usize) -> Option<JobSpec> {
@@ -127,11 +135,11 @@ impl Jobs {
     }
 }
 
-/// `base` is the text that the job's scenario shares, if it shares one.
-fn planned(job: &JobSpec, base: &[u8]) -> Result<PlannedRun> {
+/// The job has its `own` scenario, unless it shares the text `base`.
+fn planned(job: &JobSpec, own: &str, base: &[u8]) -> Result<PlannedRun> {
     let whole = job.shared.as_ref().map(|shared| shared.delta.apply(base)).transpose()?;
     Ok(PlannedRun {
-        key: job.key_with(whole.as_ref().unwrap_or(&job.scenario)),
+        key: job.key_with(whole.as_deref().unwrap_or(own)),
         scheme: job.label.clone(),
         seed: job.seed,
         varied: job.varied.chars().take(MAX_VARIED_CHARS).collect(),
@@ -141,9 +149,9 @@ fn planned(job: &JobSpec, base: &[u8]) -> Result<PlannedRun> {
 }
 
 /// A server never parses a scenario. The worker's loader can reach only the job's inputs.
-fn check_job(job: &JobSpec) -> Result<()> {
-    check_limit("bytes in a scenario, files aside", job.scenario.len(), MAX_TEXT_BYTES)?;
-    check_limit("bytes in a job", json_bytes(job), 2 * MAX_TEXT_BYTES)?;
+fn check_job(job: &JobSpec, scenario: &Delta) -> Result<()> {
+    check_limit("bytes in a scenario, files aside", scenario.text_bytes(), MAX_TEXT_BYTES)?;
+    check_limit("bytes in a job", json_bytes(&(job, scenario)), 2 * MAX_TEXT_BYTES)?;
     check_limit("more workers for one run", job.job_options.followers, MAX_FOLLOWERS)?;
     check_limit("input files", job.inputs.len(), MAX_INPUTS)?;
     job.inputs.keys().chain([&job.label]).try_for_each(|name| check_plain(name))

@@ -10,10 +10,11 @@ use std::time::{Duration, Instant};
 use tokio::time::sleep;
 
 use super::leases::Leases;
+use super::moves::Paces;
 use super::offers::Offer;
 use super::queue::{PendingRun, Queue};
 use super::rendezvous::RendezvousSlots;
-use super::shares::Suspended;
+use super::shares::Lent;
 use super::sizes::Departures;
 use super::{Server, lock};
 use crate::api::{ServerStatus, WorkerStatus};
@@ -31,7 +32,7 @@ const HEARTBEAT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_AFTER: Duration = Duration::from_millis(100);
 /// The server that ends a run gets this long to clear its entry, before the others do.
 const TIME_TO_CLEAR: Duration = Duration::from_secs(1);
-/// No run is handed out while a split run gathers its workers. So one that had too few rests for twice as many
+/// Workers that have joined a split run do nothing else while it gathers the rest. So one that had too few rests for twice as many
 /// seconds after each attempt.
 const MAX_REST_DOUBLINGS: usize = 6;
 
@@ -41,7 +42,8 @@ pub(super) struct Mirror {
     pub rendezvous_slots: RendezvousSlots,
     pub workers: HashMap<WorkerId, WorkerStatus>,
     pub departures: Departures,
-    pub suspended: Suspended,
+    pub lent: Lent,
+    pub paces: Paces,
     pub leases: Leases,
     /// By run.
     pub offers: BTreeMap<Hash, Offer>,
@@ -79,6 +81,11 @@ impl Mirror {
         left_over.map(|(&run, _)| run).collect()
     }
 
+    pub fn note_worker(&mut self, worker: WorkerId, status: WorkerStatus) {
+        self.paces.note(&status.pace);
+        self.workers.insert(worker, status);
+    }
+
     fn apply(&mut self, entry: &Entry, is_gone: bool) -> Result<()> {
         let is_in = |folder| entry.key.starts_with(folder);
         if is_in(keys::RUNS) {
@@ -100,6 +107,7 @@ impl Mirror {
                     too_large_for,
                     rests_until,
                     is_ending,
+                    was_tried: true,
                 };
                 self.attempted.insert(key, (run, Instant::now()));
             }
@@ -111,7 +119,7 @@ impl Mirror {
             self.leases.end(worker);
         } else if is_in(keys::WORKERS) {
             let worker = WorkerId(entry.key_part(2)?);
-            self.workers.insert(worker, entry.parse()?);
+            self.note_worker(worker, entry.parse()?);
             self.leases.begin(worker, Instant::now());
         } else if is_in(keys::RENEWED) && !is_gone {
             for worker in entry.parse::<Vec<WorkerId>>()? {
@@ -127,12 +135,12 @@ impl Mirror {
             if !is_gone {
                 self.offers.insert(run, Offer::after(earlier, entry.parse()?));
             }
-        } else if is_in(keys::SUSPENDED) && is_gone {
-            self.suspended.by_worker.remove(&WorkerId(entry.key_part(2)?));
-        } else if is_in(keys::SUSPENDED) {
-            self.suspended.by_worker.insert(WorkerId(entry.key_part(2)?), entry.parse()?);
-        } else if is_in(keys::LAST_SUSPENSION) {
-            self.suspended.revision = if is_gone { 0 } else { entry.revision };
+        } else if is_in(keys::LOANS) && is_gone {
+            self.lent.by_worker.remove(&WorkerId(entry.key_part(2)?));
+        } else if is_in(keys::LOANS) {
+            self.lent.by_worker.insert(WorkerId(entry.key_part(2)?), entry.parse()?);
+        } else if is_in(keys::LAST_LOAN) {
+            self.lent.revision = if is_gone { 0 } else { entry.revision };
         } else if is_in(keys::RENDEZVOUS) {
             self.rendezvous_slots.set((!is_gone).then(|| entry.parse()).transpose()?);
         }

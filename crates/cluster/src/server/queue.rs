@@ -12,6 +12,11 @@ const LOOK_AHEAD: usize = 256;
 const RESERVATION_TIMEOUT: Duration = Duration::from_secs(3);
 /// A sweep whose jobs cannot be read is passed over for this long.
 const SET_ASIDE_FOR: Duration = Duration::from_secs(5);
+/// An owner's usage fades with this time constant, so that shares even out within a minute.
+const USAGE_FADES_IN: Duration = Duration::from_secs(20);
+/// An owner keeps a core until they are ahead by this many core-seconds. Two owners then take turns of about 10 s
+/// at a core that cannot be divided.
+pub(super) const USAGE_MARGIN: f64 = 5.0;
 
 #[derive(Default)]
 pub(super) struct Queue {
@@ -24,15 +29,16 @@ pub(super) struct Queue {
     /// Runs that this server is handing out.
     reserved: HashMap<Hash, Instant>,
     waiting: usize,
-    waiting_since: Option<Instant>,
     turns: u64,
+    /// The core-seconds that each owner has had lately.
+    usage: BTreeMap<String, f64>,
 }
 
 /// What a server needs in order to hand a run out.
 #[derive(Debug, Clone, Default)]
 pub(super) struct PendingRun {
     pub wanted_by: Vec<SweepRequest>,
-    /// Oldest first. Any but the first is a backup attempt.
+    /// Oldest first. A second one is the heir of the first.
     pub open: Vec<AttemptId>,
     pub crashed_on: Vec<WorkerId>,
     /// The workers that have too little memory for it.
@@ -41,6 +47,8 @@ pub(super) struct PendingRun {
     pub rests_until: Option<Instant>,
     /// It has ended in the ledger, and its record is on its way to the stores.
     pub is_ending: bool,
+    /// Whether it has had an attempt.
+    pub was_tried: bool,
 }
 
 impl PendingRun {
@@ -75,7 +83,7 @@ struct SweepQueue {
     waiting_since: Option<Instant>,
     /// By position.
     waiting: BTreeSet<(usize, Hash)>,
-    running: usize,
+    running: BTreeSet<Hash>,
     last_turn: u64,
     set_aside_at: Option<Instant>,
 }
@@ -87,7 +95,16 @@ pub(super) struct Turn<'a> {
     pub sweep: Hash,
     pub owner: &'a str,
     pub is_interactive: bool,
+    /// Whether the run has had no attempt, and so may well be short.
+    pub is_new: bool,
     pub waited: Duration,
+}
+
+impl Turn<'_> {
+    /// Whether somebody may be expecting its result within seconds.
+    pub fn is_urgent(&self) -> bool {
+        self.is_interactive && self.is_new
+    }
 }
 
 impl Queue {
@@ -111,25 +128,31 @@ impl Queue {
     /// The next run that `is_eligible`, for server `index` of `count`. A sweep is passed over unless
     /// `takes_sweep` accepts its first run.
     ///
-    /// The owner with the fewest runs under way goes first, and then likewise among that owner's
-    /// sweeps. Ties go to an interactive sweep, and then to whoever has waited longest.
+    /// The owner with the fewest runs under way goes first, and then likewise among that owner's sweeps. Ties go to
+    /// an urgent run, then to the owner with the least usage, and then to whoever has waited longest.
+    ///
+    /// A run counts as under way until its result is committed. So that a run which was handed on does not take
+    /// its core back in that gap, it counts as under way too if the core is one that another owner has `just_left`,
+    /// and that owner keeps the core for a whole turn.
     pub fn next(
         &self,
         (index, count): (usize, usize),
+        just_left: Option<&str>,
         takes_sweep: impl Fn(&Turn<'_>) -> bool,
         is_eligible: impl Fn(Hash) -> bool,
     ) -> Option<Turn<'_>> {
-        let turns = self.sweep_queues.iter().filter_map(|(&sweep, queue)| {
-            let SweepQueue { ref owner, is_interactive, waiting_since, ref waiting, .. } = *queue;
-            let (run, waited) = (waiting.first()?.1, waiting_since?.elapsed());
-            let turn = Turn { run, sweep, owner, is_interactive, waited };
-            let is_open = takes_sweep(&turn) && waiting.iter().any(|&(_, run)| is_eligible(run));
-            is_open.then_some((turn, queue))
+        let turns = self.turns().map(|turn| (turn, &self.sweep_queues[&turn.sweep]));
+        let turns = turns.filter(|(turn, queue)| {
+            takes_sweep(turn) && queue.waiting.iter().any(|&(_, run)| is_eligible(run))
         });
         let owners = self.owners();
         let (turn, queue) = turns.min_by_key(|(turn, queue)| {
             let (running, last_turn) = owners[turn.owner];
-            (running, !turn.is_interactive, last_turn, queue.running, queue.last_turn)
+            let is_returning = !turn.is_new && just_left.is_some_and(|it| it != turn.owner);
+            let margin = if is_returning { USAGE_MARGIN } else { 0.0 };
+            let usage = (self.usage_of(turn.owner) + margin) as u64;
+            let of_owner = (running + usize::from(is_returning), !turn.is_urgent(), usage);
+            (of_owner, !turn.is_interactive, last_turn, queue.running.len(), queue.last_turn)
         })?;
         let first = || queue.waiting.iter().filter(|&&(_, run)| is_eligible(run)).take(LOOK_AHEAD);
         let own = first().find(|(at, _)| at % count == index);
@@ -137,12 +160,37 @@ impl Queue {
         own.or_else(|| first().last()).map(|&(_, run)| Turn { run, ..turn })
     }
 
+    /// The first waiting run of each sweep.
+    pub fn turns(&self) -> impl Iterator<Item = Turn<'_>> {
+        self.sweep_queues.iter().filter_map(|(&sweep, queue)| {
+            let SweepQueue { ref owner, is_interactive, waiting_since, ref waiting, .. } = *queue;
+            let (run, waited) = (waiting.first()?.1, waiting_since?.elapsed());
+            let is_new = !self.pending(run)?.was_tried;
+            Some(Turn { run, sweep, owner, is_interactive, is_new, waited })
+        })
+    }
+
+    /// Counts the cores that each owner has had for the time that has `passed`.
+    pub fn note_usage(&mut self, cores: Vec<(String, usize)>, passed: Duration) {
+        let kept = (-passed.div_duration_f64(USAGE_FADES_IN)).exp();
+        self.usage.values_mut().for_each(|usage| *usage *= kept);
+        for (owner, cores) in cores {
+            *self.usage.entry(owner).or_default() += cores as f64 * passed.as_secs_f64();
+        }
+        self.usage.retain(|_, usage| *usage > 0.01);
+    }
+
+    /// The core-seconds that an `owner` has had lately.
+    pub fn usage_of(&self, owner: &str) -> f64 {
+        self.usage.get(owner).copied().unwrap_or(0.0)
+    }
+
     /// The turn on which a run that is under way gets more cores, after it has `waited` for them.
     pub fn turn_of(&self, run: Hash, waited: Duration) -> Option<Turn<'_>> {
         let requests = self.pending(run)?.wanted_by.iter();
         let SweepRequest { sweep, ref owner, is_interactive, .. } =
             *requests.min_by_key(|request| !request.is_interactive)?;
-        Some(Turn { run, sweep, owner, is_interactive, waited })
+        Some(Turn { run, sweep, owner, is_interactive, is_new: false, waited })
     }
 
     /// The owner of each sweep that has runs waiting.
@@ -161,7 +209,7 @@ impl Queue {
         let mut owners = BTreeMap::<&str, (usize, u64)>::new();
         for queue in self.sweep_queues.values() {
             let (running, last_turn) = owners.entry(&queue.owner).or_default();
-            *running += queue.running;
+            *running += queue.running.len();
             *last_turn = queue.last_turn.max(*last_turn);
         }
         owners
@@ -169,7 +217,7 @@ impl Queue {
 
     /// For how long a sweep has had runs waiting and none under way.
     pub fn stalled_for(&self, sweep: Hash) -> Option<Duration> {
-        let queue = self.sweep_queues.get(&sweep).filter(|queue| queue.running == 0)?;
+        let queue = self.sweep_queues.get(&sweep).filter(|queue| queue.running.is_empty())?;
         Some(queue.waiting_since?.elapsed())
     }
 
@@ -229,25 +277,46 @@ impl Queue {
         self.open.range(first..).map(|(&id, _)| id).take_while(move |id| id.worker == worker)
     }
 
-    /// The open attempts at each run that is under way and not reserved, and how long the first
-    /// has taken so far.
-    pub fn under_way(&self) -> impl Iterator<Item = (&[AttemptId], Duration)> {
-        let free = self.open.iter().filter(|(id, _)| !self.reserved.contains_key(&id.run));
-        free.filter_map(|(id, since)| {
-            let open = &self.entries.get(&id.run)?.pending_run.open;
-            (open[0] == *id).then(|| (&open[..], since.elapsed()))
+    /// The attempts of a `worker` whose runs are to move.
+    pub fn attempts_with_heirs(&self, worker: WorkerId) -> impl Iterator<Item = AttemptId> {
+        let has_heir = |id: &AttemptId| {
+            self.pending(id.run)
+                .is_some_and(|it| matches!(it.open[..], [first, _, ..] if first == *id))
+        };
+        self.attempts_of(worker).filter(has_heir)
+    }
+
+    pub fn is_waiting(&self, run: Hash) -> bool {
+        self.entries.get(&run).is_some_and(|it| !it.is_taken)
+    }
+
+    pub fn first_attempt(&self, run: Hash) -> Option<AttemptId> {
+        self.pending(run)?.open.first().copied()
+    }
+
+    /// Whether an attempt is open, and its run is neither moving nor about to.
+    pub fn is_settled(&self, id: AttemptId) -> bool {
+        !self.reserved.contains_key(&id.run)
+            && self.pending(id.run).is_some_and(|it| it.open == [id])
+    }
+
+    /// For how long this server has known of an open attempt.
+    pub fn age_of(&self, id: AttemptId) -> Option<Duration> {
+        self.open.get(&id).map(Instant::elapsed)
+    }
+
+    /// The runs of a `sweep` that wait, in order, and those that are under way.
+    pub fn runs_of(&self, sweep: Hash) -> [Vec<Hash>; 2] {
+        self.sweep_queues.get(&sweep).map_or_else(Default::default, |queue| {
+            [queue.waiting.iter().map(|it| it.1).collect(), queue.running.iter().copied().collect()]
         })
     }
 
-    pub fn is_backup_attempt(&self, id: AttemptId) -> bool {
-        self.entries
-            .get(&id.run)
-            .is_some_and(|it| it.pending_run.open.iter().skip(1).any(|&it| it == id))
-    }
-
-    /// For how long there has always been a run waiting.
-    pub fn backlog_age(&self) -> Duration {
-        self.waiting_since.map_or(Duration::ZERO, |since| since.elapsed())
+    /// Makes it seem that so much time has `passed`.
+    #[cfg(test)]
+    pub fn age_by(&mut self, passed: Duration) {
+        let waits = self.sweep_queues.values_mut().filter_map(|it| it.waiting_since.as_mut());
+        waits.chain(self.open.values_mut()).for_each(|since| *since -= passed);
     }
 
     /// How many runs wait, and how many are under way.
@@ -258,7 +327,7 @@ impl Queue {
     pub fn counts_of(&self, sweep: Hash) -> (usize, usize) {
         self.sweep_queues
             .get(&sweep)
-            .map_or((0, 0), |sweep_queue| (sweep_queue.waiting.len(), sweep_queue.running))
+            .map_or((0, 0), |sweep_queue| (sweep_queue.waiting.len(), sweep_queue.running.len()))
     }
 
     fn set_reserved(&mut self, run: Hash, is_reserved: bool) {
@@ -279,7 +348,7 @@ impl Queue {
             let sweep_queue =
                 self.sweep_queues.get_mut(&request.sweep).expect("a requested run is in its queue");
             if !sweep_queue.waiting.remove(&(request.position, run)) {
-                sweep_queue.running -= 1;
+                sweep_queue.running.remove(&run);
             }
         }
         self.waiting -= usize::from(old.as_ref().is_some_and(|old| !old.is_taken));
@@ -290,8 +359,8 @@ impl Queue {
                 sweep_queue.owner.clone_from(&request.owner);
                 sweep_queue.is_interactive = request.is_interactive;
                 if entry.is_taken {
-                    (sweep_queue.running, sweep_queue.last_turn) =
-                        (sweep_queue.running + 1, self.turns);
+                    sweep_queue.running.insert(run);
+                    sweep_queue.last_turn = self.turns;
                 } else {
                     if sweep_queue.waiting.is_empty() {
                         sweep_queue.waiting_since = Some(Instant::now());
@@ -307,8 +376,6 @@ impl Queue {
                 self.sweep_queues.remove(&request.sweep);
             }
         }
-        self.waiting_since =
-            (self.waiting > 0).then(|| self.waiting_since.unwrap_or(Instant::now()));
     }
 }
 
@@ -333,7 +400,7 @@ mod tests {
     }
 
     fn next(queue: &Queue, index: usize, count: usize) -> Option<Hash> {
-        queue.next((index, count), |_| true, |_| true).map(|turn| turn.run)
+        queue.next((index, count), None, |_| true, |_| true).map(|turn| turn.run)
     }
 
     fn take(queue: &mut Queue) -> Hash {

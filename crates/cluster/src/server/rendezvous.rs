@@ -2,11 +2,10 @@
 //!
 //! A split run takes its turn in the queue like any other, and the worker that claims it becomes
 //! its leader. Until the leader closes the rendezvous, every worker that comes free is sent to it
-//! and no other run is handed out. So a stream of small runs cannot starve a split run, and two
-//! split runs never hold half of the workers each.
+//! before it gets other work, and no other split run is handed out. So a stream of small runs cannot
+//! starve a split run, and two split runs never hold half of the workers each.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use super::Server;
 use super::limits::{check_limit, json_bytes};
@@ -14,7 +13,6 @@ use crate::api::{CloseRendezvous, Invitation, Invite, Rendezvous, Room};
 use crate::error::Result;
 use crate::{AttemptId, Hash, WorkerId};
 
-const POLL_INTERVAL: Duration = Duration::from_millis(20);
 /// A worker that is sent may never arrive, and the leader turns away any that it does not need.
 const OVERBOOKING: usize = 2;
 /// An invitation holds a certificate and a key, and must fit in this many bytes.
@@ -25,6 +23,8 @@ pub(super) const MAX_INVITATION_BYTES: usize = 16 << 10;
 pub(super) struct RendezvousSlots {
     rendezvous: Option<Rendezvous>,
     sent: Vec<WorkerId>,
+    /// The sweeps of other split runs, which wait until it closes.
+    deferred: Vec<Hash>,
 }
 
 impl RendezvousSlots {
@@ -32,6 +32,7 @@ impl RendezvousSlots {
         if self.rendezvous.as_ref().map(|it| it.attempt) != rendezvous.as_ref().map(|it| it.attempt)
         {
             self.sent.clear();
+            self.deferred.clear();
         }
         self.rendezvous = rendezvous;
     }
@@ -40,7 +41,23 @@ impl RendezvousSlots {
         self.rendezvous.is_some()
     }
 
-    pub fn are_too_large_for(&self, room: &Room) -> bool {
+    /// Passes over a `sweep` of split runs for as long as the rendezvous is open. Returns false if none is.
+    pub fn defer(&mut self, sweep: Hash) -> bool {
+        self.deferred.extend(self.rendezvous.as_ref().map(|_| sweep));
+        self.are_open()
+    }
+
+    pub fn is_deferred(&self, sweep: Hash) -> bool {
+        self.deferred.contains(&sweep)
+    }
+
+    /// Whether a `worker` should stay free, because the leader will be listening in a moment.
+    pub fn will_want(&self, worker: WorkerId) -> bool {
+        let rendezvous = self.rendezvous.as_ref();
+        rendezvous.is_some_and(|it| it.invitation.is_none() && it.attempt.worker != worker)
+    }
+
+    fn are_too_large_for(&self, room: &Room) -> bool {
         self.partition().is_some_and(|partition| room.too_large.contains(&partition))
     }
 
@@ -51,7 +68,11 @@ impl RendezvousSlots {
         Some(Hash::of(format!("{} {followers}", attempt.run).as_bytes()))
     }
 
-    fn offer(&mut self, worker: WorkerId, room: &Room) -> Option<(AttemptId, Invitation, Hash)> {
+    pub fn offer(
+        &mut self,
+        worker: WorkerId,
+        room: &Room,
+    ) -> Option<(AttemptId, Invitation, Hash)> {
         let Rendezvous { attempt, followers, invitation } = self.rendezvous.as_ref()?;
         let is_new = attempt.worker != worker && !self.sent.contains(&worker);
         let has_room = self.sent.len() < followers.saturating_mul(OVERBOOKING);
@@ -63,21 +84,6 @@ impl RendezvousSlots {
 }
 
 impl Server {
-    /// Waits until `worker` can be sent to the open rendezvous, or until none is open.
-    pub(super) async fn wait_for_rendezvous_slot(
-        &self,
-        worker: WorkerId,
-        room: &Room,
-    ) -> Option<(AttemptId, Invitation, Hash)> {
-        while self.mirror().rendezvous_slots.are_open() {
-            if let Some(slot) = self.mirror().rendezvous_slots.offer(worker, room) {
-                return Some(slot);
-            }
-            tokio::time::sleep(POLL_INTERVAL).await;
-        }
-        None
-    }
-
     pub(super) async fn invite(self: Arc<Self>, Invite(rendezvous): Invite) -> Result<usize> {
         check_limit("bytes in an invitation", json_bytes(&rendezvous), MAX_INVITATION_BYTES)?;
         self.ledger()?.renew_rendezvous(&rendezvous).await?;

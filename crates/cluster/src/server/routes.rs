@@ -51,6 +51,8 @@ pub(super) fn all(server: &Arc<Server>, pages: Router) -> Router {
         .answer_dated(Server::forget_sweep)
         .answer(|server, commit| server.commit(commit, None))
         .answer(|server, Deliver { commit, bundle }| server.commit(commit, Some(bundle)))
+        .answer(Server::await_heirs)
+        .answer(Server::inherit)
         .answer(Server::interrupt)
         .answer(Server::leave)
         .answer(Server::invite)

@@ -1,61 +1,77 @@
-//! How much of the cluster each owner has, and whose runs give way to interactive work. It does no I/O.
+//! How much of the cluster each owner has, and whose runs must lend their cores. It does no I/O.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use super::mirror::Mirror;
-use super::queue::Turn;
-use crate::ledger::{Suspension, Suspensions};
+use super::queue::{Turn, USAGE_MARGIN};
+use crate::ledger::{Loan, Loans};
 use crate::{Hash, SweepRequest, WorkerId};
 
-/// What the ledger says of suspended runs.
+/// An owner must be ahead by this factor besides the margin, since the shares of many short runs fluctuate.
+const USAGE_RATIO: f64 = 1.05;
+
+/// The cores of each owner who has pending runs.
+pub(super) type Shares<'a> = BTreeMap<&'a str, usize>;
+
+/// What the ledger says of the runs that have lent their cores.
 #[derive(Default)]
-pub(super) struct Suspended {
-    pub by_worker: BTreeMap<WorkerId, Suspensions>,
+pub(super) struct Lent {
+    pub by_worker: BTreeMap<WorkerId, Loans>,
     /// That of the last change.
     pub revision: i64,
 }
 
-impl Suspended {
-    /// A worker's suspensions of the runs that `is_kept` accepts.
-    pub fn on(&self, worker: WorkerId, is_kept: impl Fn(&Hash) -> bool) -> Vec<Suspension> {
+impl Lent {
+    /// A worker's loans by the runs that `is_kept` accepts.
+    pub fn on(&self, worker: WorkerId, is_kept: impl Fn(&Hash) -> bool) -> Vec<Loan> {
         let all = self.by_worker.get(&worker).into_iter().flat_map(|it| &it.runs);
         all.copied().filter(|it| is_kept(&it.run)).collect()
     }
 
-    /// What is left of a worker's suspensions, if its heartbeat shows that some have ended.
+    /// What is left of a worker's loans, if its heartbeat shows that some have ended.
     pub fn after_heartbeat(
         &self,
         worker: WorkerId,
-        suspended: &[Hash],
+        lenders: &[Hash],
         next_claim: u64,
-    ) -> Option<Suspensions> {
+    ) -> Option<Loans> {
         let known = self.by_worker.get(&worker).filter(|it| it.claim < next_claim)?;
-        let runs = self.on(worker, |run| suspended.contains(run));
-        (runs.len() < known.runs.len()).then_some(Suspensions { claim: known.claim, runs })
+        let runs = self.on(worker, |run| lenders.contains(run));
+        (runs.len() < known.runs.len()).then_some(Loans { claim: known.claim, runs })
     }
 }
 
 impl Mirror {
-    /// Each owner's runs that are under way and not suspended, and one for each core of their helpers.
-    /// `is_going` tells of the runs that a worker has taken up again since its last heartbeat.
-    pub fn shares(&self, is_going: impl Fn(WorkerId, Hash) -> bool) -> BTreeMap<&str, usize> {
+    /// The cores of each owner's runs and helpers, less those that they have lent.
+    /// `has_core_back` tells of the loans that have ended since their worker's last heartbeat.
+    pub fn shares(&self, has_core_back: impl Fn(WorkerId, Hash) -> bool) -> Shares<'_> {
         let owners = self.queue.owners().into_iter();
         let mut shares = BTreeMap::from_iter(owners.map(|(owner, (running, _))| (owner, running)));
-        let workers = self.suspended.by_worker.keys();
-        let suspended = Vec::from_iter(
-            workers.flat_map(|&id| self.suspended.on(id, |&run| !is_going(id, run))),
-        );
+        for run in self.paces.runs_with_several_threads() {
+            self.adjust(&mut shares, run, |share| share + self.threads_of(run) - 1);
+        }
+        let loans = Vec::from_iter(self.lent.by_worker.keys().flat_map(|&id| {
+            let is_there = |run| self.queue.first_attempt(run).is_some_and(|it| it.worker == id);
+            self.lent.on(id, |&run| is_there(run) && !has_core_back(id, run))
+        }));
         for offer in self.offers.keys().filter_map(|&run| self.offer_of(run)) {
             let run = offer.left.attempt.run;
             // A leader counts a helper only once that has arrived.
-            let lent = suspended.iter().filter(|it| it.for_windows_of == Some(run)).count();
-            let helping = offer.left.helping.max(lent);
+            let borrowed = loans.iter().filter(|it| it.for_windows_of == Some(run)).count();
+            let helping = offer.left.helping.max(borrowed);
             self.adjust(&mut shares, run, |share| share.saturating_add(helping));
         }
-        for Suspension { run, .. } in suspended {
-            self.adjust(&mut shares, run, |share| share.saturating_sub(1));
+        for Loan { run, .. } in loans {
+            self.adjust(&mut shares, run, |share| share.saturating_sub(self.threads_of(run)));
         }
         shares
+    }
+
+    pub fn note_usage(&mut self, passed: Duration) {
+        let shares = self.shares(|_, _| false).into_iter();
+        let cores = shares.map(|(owner, cores)| (owner.to_owned(), cores)).collect();
+        self.queue.note_usage(cores, passed);
     }
 
     pub fn windows_go_first(&self, windows: &Turn<'_>, fresh: &Turn<'_>) -> bool {
@@ -65,32 +81,50 @@ impl Mirror {
         windows.is_interactive && !fresh.is_interactive && !has_more
     }
 
-    /// Those of a `worker`'s `runs` that interactive work of `owner` may suspend, one after another. Another
-    /// owner's run gives way only while that owner has the larger share, and nobody with a smaller one is waiting.
-    pub fn victims<'a>(
+    /// Whether the work of a `turn` may borrow a core from some run, wherever that is.
+    pub fn may_borrow(&self, turn: &Turn<'_>, shares: &Shares<'_>) -> bool {
+        turn.is_interactive
+            || shares[turn.owner] > self.queue.counts_of(turn.sweep).1
+            || shares.keys().any(|owner| self.owes(owner, turn, shares))
+    }
+
+    /// Those of a worker's `runs` whose cores the work of a `turn` may borrow, one after another, with their threads.
+    pub fn lenders<'a>(
         &'a self,
-        owner: &'a str,
-        worker: WorkerId,
+        turn: &'a Turn<'_>,
+        mut shares: Shares<'a>,
         runs: &'a [Hash],
-    ) -> impl Iterator<Item = Hash> {
-        let mut shares = self.shares(|id, run| id == worker && runs.contains(&run));
-        let mut own = shares.get(owner).copied().unwrap_or(0);
-        runs.iter().copied().filter(move |&run| {
-            let mut rivals = self.queue.waiting_owners().filter(|&it| it != owner);
-            let is_next = rivals.all(|it| shares[it] >= own);
+    ) -> impl Iterator<Item = (Hash, usize)> {
+        let has_none = self.queue.counts_of(turn.sweep).1 == 0;
+        runs.iter().filter_map(move |&run| {
+            let threads = self.threads_of(run);
             let gives_way = |it: &SweepRequest| {
-                !it.is_interactive && (it.owner == owner || is_next && shares[&*it.owner] > own)
+                if it.owner != turn.owner {
+                    return self.owes(&it.owner, turn, &shares);
+                }
+                let is_waiting = self.queue.first_attempt(turn.run).is_none();
+                turn.is_interactive && !it.is_interactive
+                    || turn.is_urgent() && has_none
+                    || is_waiting && threads > 1 && threads > self.cores_for(run)
             };
-            let victim = self.queue.pending(run).filter(|it| it.wanted_by.iter().all(gives_way));
-            if let Some(victim) = victim {
-                own += usize::from(victim.wanted_by.iter().all(|it| it.owner != owner));
-                self.adjust(&mut shares, run, |share| share.saturating_sub(1));
-            }
-            victim.is_some()
+            self.queue.pending(run).filter(|it| it.wanted_by.iter().all(gives_way))?;
+            *shares.get_mut(turn.owner)? += 1;
+            self.adjust(&mut shares, run, |share| share.saturating_sub(threads));
+            Some((run, threads))
         })
     }
 
-    fn adjust(&self, shares: &mut BTreeMap<&str, usize>, run: Hash, to: impl Fn(usize) -> usize) {
+    /// Whether an `owner` must give a core to the work of a `turn`. That takes a larger share, and that nobody with a
+    /// still smaller one is waiting.
+    fn owes(&self, owner: &str, turn: &Turn<'_>, shares: &Shares<'_>) -> bool {
+        let own = shares[turn.owner];
+        let [usage, own_usage] = [owner, turn.owner].map(|it| self.queue.usage_of(it));
+        shares[owner] > own
+            && (turn.is_urgent() || usage > own_usage * USAGE_RATIO + USAGE_MARGIN)
+            && self.queue.waiting_owners().all(|it| it == turn.owner || shares[it] >= own)
+    }
+
+    fn adjust(&self, shares: &mut Shares<'_>, run: Hash, to: impl Fn(usize) -> usize) {
         for request in self.queue.pending(run).into_iter().flat_map(|it| &it.wanted_by) {
             if let Some(share) = shares.get_mut(&*request.owner) {
                 *share = to(*share);
@@ -117,12 +151,37 @@ mod tests {
         })
     }
 
-    fn victims(mirror: &Mirror, owner: &str, runs: &[Hash]) -> Vec<Hash> {
-        mirror.victims(owner, WorkerId(0), runs).collect()
+    /// The `runs` that would lend their cores to one more run of `owner`.
+    fn lenders(mirror: &mut Mirror, owner: &str, is_urgent: bool, runs: &[Hash]) -> Vec<Hash> {
+        let run = Hash::of(b"one more");
+        let mut pending = PendingRun::of(owner, is_urgent);
+        pending.wanted_by[0].sweep = run;
+        mirror.queue.set(run, Some(pending));
+        let turn = mirror.queue.turns().find(|it| it.run == run).unwrap();
+        let shares = mirror.shares(|_, run| runs.contains(&run));
+        let lenders = mirror.lenders(&turn, shares, runs).map(|it| it.0).collect();
+        mirror.queue.set(run, None);
+        lenders
+    }
+
+    fn victims(mirror: &mut Mirror, owner: &str, runs: &[Hash]) -> Vec<Hash> {
+        lenders(mirror, owner, true, runs)
     }
 
     #[test]
-    fn an_interactive_run_suspends_only_sweeps_of_its_owner_or_of_one_who_has_more() {
+    fn a_run_that_is_not_urgent_takes_a_core_once_its_holder_is_ahead_in_usage() {
+        let mut mirror = Mirror::default();
+        let anns = begin::<1>(&mut mirror, "ann", true);
+        assert_eq!(lenders(&mut mirror, "bob", true, &anns), anns);
+        assert_eq!(lenders(&mut mirror, "bob", false, &anns), []);
+
+        (0..6).for_each(|_| mirror.note_usage(Duration::from_secs(1)));
+        assert_eq!(lenders(&mut mirror, "bob", false, &anns), anns);
+        assert_eq!(lenders(&mut mirror, "ann", false, &anns), []);
+    }
+
+    #[test]
+    fn an_urgent_run_borrows_only_from_its_owner_or_from_one_who_has_more() {
         for are_reserved in [false, true] {
             let mut mirror = Mirror::default();
             let [anns, second] = begin(&mut mirror, "ann", false);
@@ -135,37 +194,37 @@ mod tests {
                 mirror.queue.set(run, Some(waiting));
                 mirror.queue.reserve(run);
             }
-            assert_eq!(victims(&mirror, "cy", &[anns, bobs, own]), [anns]);
-            assert_eq!(victims(&mirror, "bob", &[anns, bobs, own]), [anns, bobs]);
+            assert_eq!(victims(&mut mirror, "cy", &[anns, bobs, own]), [anns, own]);
+            assert_eq!(victims(&mut mirror, "bob", &[anns, bobs, own]), [anns, bobs]);
 
             // An owner who has nothing under way comes first.
             mirror.queue.set(Hash::of(b"d"), Some(PendingRun::of("dee", false)));
-            assert_eq!(victims(&mirror, "bob", &[anns, bobs, own]), [bobs]);
+            assert_eq!(victims(&mut mirror, "bob", &[anns, bobs, own]), [bobs]);
             for run in [anns, bobs] {
-                assert_eq!(victims(&mirror, "eve", &[run, own]), [run]);
+                assert_eq!(victims(&mut mirror, "eve", &[run, own]), [run]);
             }
-            // With one run suspended, her share is as large as Bob's, and larger than Dee's.
-            assert_eq!(victims(&mirror, "eve", &[anns, bobs, own]), [anns]);
+            // With one core lent, her share is as large as Bob's, and larger than Dee's.
+            assert_eq!(victims(&mut mirror, "eve", &[anns, bobs, own]), [anns]);
         }
     }
 
     #[test]
-    fn windows_suspend_runs_only_until_the_shares_are_even() {
+    fn windows_borrow_cores_only_until_the_shares_are_even() {
         let mut mirror = Mirror::default();
         let ([sampled], bobs) =
             (begin(&mut mirror, "ann", true), begin::<3>(&mut mirror, "bob", false));
         let attempt = AttemptId { worker: WorkerId(0), claim: 0, run: sampled };
         mirror.offers.insert(sampled, Offer::of(attempt, 100));
-        assert_eq!(victims(&mirror, "ann", &bobs), bobs[..1]);
+        assert_eq!(victims(&mut mirror, "ann", &bobs), bobs[..1]);
 
-        let runs = vec![Suspension { run: bobs[0], for_windows_of: Some(sampled) }];
-        mirror.suspended.by_worker.insert(WorkerId(0), Suspensions { claim: 7, runs });
-        assert_eq!(victims(&mirror, "ann", &bobs[1..]), []);
+        let runs = vec![Loan { run: bobs[0], for_windows_of: Some(sampled) }];
+        mirror.lent.by_worker.insert(WorkerId(0), Loans { claim: 7, runs });
+        assert_eq!(victims(&mut mirror, "ann", &bobs[1..]), []);
         // A worker that offers the run again has taken it up again.
-        assert_eq!(victims(&mirror, "ann", &bobs), bobs[..1]);
+        assert_eq!(victims(&mut mirror, "ann", &bobs), bobs[..1]);
 
-        let has_ended = |suspended: &[Hash], next_claim| {
-            mirror.suspended.after_heartbeat(WorkerId(0), suspended, next_claim).is_some()
+        let has_ended = |lenders: &[Hash], next_claim| {
+            mirror.lent.after_heartbeat(WorkerId(0), lenders, next_claim).is_some()
         };
         assert_eq!(
             [has_ended(&[], 7), has_ended(&bobs, 8), has_ended(&[], 8)],

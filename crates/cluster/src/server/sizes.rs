@@ -72,7 +72,7 @@ impl Mirror {
         if self.queue.is_set_aside(sweep) {
             return Some("waiting until the servers can read the sweep's scenarios");
         }
-        let run = self.queue.next((0, 1), |it| it.sweep == sweep, |_| true)?.run;
+        let run = self.queue.turns().find(|it| it.sweep == sweep)?.run;
         if self.queue.pending(run)?.is_resting() {
             return Some(
                 "waiting for more workers, since those that were free could not hold the split run",

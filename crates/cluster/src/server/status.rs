@@ -82,8 +82,8 @@ impl Server {
     pub(super) fn reason_for_waiting(&self, sweep: Hash) -> Option<String> {
         let mirror = self.mirror();
         mirror.queue.stalled_for(sweep).filter(|&waited| waited >= EXPLAIN_WAIT_AFTER)?;
-        if mirror.rendezvous_slots.are_open() {
-            return Some("waiting until a split run has gathered its workers".into());
+        if mirror.rendezvous_slots.is_deferred(sweep) {
+            return Some("waiting until another split run has gathered its workers".into());
         }
         if let Some(reason) = mirror.awaited_by(sweep) {
             return Some(reason.into());

@@ -1,6 +1,7 @@
 //! Workers as a Slurm job array. Its tasks are found by their job's name, so there is no
 //! list of job ids to go stale.
 
+use std::collections::BTreeSet;
 use std::fs;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
@@ -20,6 +21,8 @@ use crate::{ClusterFile, Hash};
 const FOLDER: &str = "slurm";
 const JOB_PREFIX: &str = "fabric-";
 const SCRIPT_NAME: &str = "worker.sh";
+/// Lists the Slurm clusters that may have tasks.
+const CLUSTERS: &str = ".clusters";
 const SCRIPT: &str = include_str!("worker.sh");
 /// Slurm kills a task that is still there 30 s after it was cancelled.
 const TIME_TO_END: Duration = Duration::from_secs(45);
@@ -78,7 +81,9 @@ impl Array {
         }
         let range = |run: &[usize]| format!("{}-{}", run[0], run[run.len() - 1]);
         let ranges: Vec<_> = missing.chunk_by(|a, b| a + 1 == *b).map(range).collect();
+        let chosen = chosen_clusters(flags, |name| std::env::var(name).ok())?;
         let program = self.install()?;
+        self.remember_clusters(&chosen)?;
         let mut sbatch = Command::new("sbatch");
         sbatch.args(["--nodes=1", "--ntasks=1", "--output=%a.log", "--open-mode=append"]);
         // The last flag wins, and the user's must not undo those that this depends on.
@@ -90,19 +95,37 @@ impl Array {
 
     /// In order of index. A folder that has submitted none needs no Slurm to say so.
     pub fn tasks(&self) -> Result<Vec<Task>> {
+        let each = self.clusters().into_iter().map(|cluster| self.tasks_in(&cluster));
+        let mut tasks = each.collect::<Result<Vec<_>>>()?.concat();
+        tasks.sort_by_key(|task| task.index);
+        // The local cluster may also have been chosen by its name.
+        tasks.dedup_by_key(|task| (task.job, task.index));
+        Ok(tasks)
+    }
+
+    fn tasks_in(&self, cluster: &str) -> Result<Vec<Task>> {
         let Ok(script) = self.script().metadata() else { return Ok(Vec::new()) };
         let users = [script.uid(), self.dir.metadata().at(&self.dir)?.uid(), geteuid().as_raw()];
-        let mut squeue = Command::new("squeue");
+        let mut squeue = command_for("squeue", cluster);
         squeue.args(["--noheader", "--all", "--array", "--user"]);
         squeue.arg(users.map(|it| it.to_string()).join(","));
         squeue.arg("--Format=ArrayJobID:|,ArrayTaskID:|,State:|,RestartCnt:|,ReasonList:|,Name:|");
         let unclear = |line| Kind::Local.because(format!("squeue said `{line}`"));
         let listed = call(&mut squeue)?;
         let own = listed.lines().filter(|line| self.is_own(line));
-        let tasks = own.map(|line| Task::parse(line).ok_or_else(|| unclear(line)));
-        let mut tasks = tasks.collect::<Result<Vec<_>>>()?;
-        tasks.sort_by_key(|task| task.index);
-        Ok(tasks)
+        own.map(|line| Task::parse(line).ok_or_else(|| unclear(line))).collect()
+    }
+
+    /// The Slurm clusters to which this folder has submitted. An empty name stands for the local one.
+    fn clusters(&self) -> BTreeSet<String> {
+        let names = fs::read_to_string(self.dir.join(CLUSTERS)).unwrap_or_default();
+        names.split(',').map(str::to_owned).collect()
+    }
+
+    fn remember_clusters(&self, chosen: &str) -> Result<()> {
+        let (path, mut all) = (self.dir.join(CLUSTERS), self.clusters());
+        all.extend(chosen.split(',').map(str::to_owned));
+        fabric_durable::write(&path, Vec::from_iter(all).join(",").as_bytes()).at(&path)
     }
 
     /// Whether a `line` of squeue's is about one of this array's tasks. A job's name comes from the token
@@ -120,14 +143,24 @@ impl Array {
 
     /// Cancels every task, waits for them to end, and counts them.
     pub fn cancel(&self) -> Result<usize> {
-        let (mut tasks, began) = (self.tasks()?, Instant::now());
+        let count = self.clusters().iter().map(|it| self.cancel_in(it)).sum::<Result<_>>()?;
+        // Slurm may hide another user's tasks, and that user must still find them.
+        if self.script().metadata().is_ok_and(|it| it.uid() == geteuid().as_raw()) {
+            _ = outputs(&self.dir).remove(&[SCRIPT_NAME]);
+            _ = fs::remove_file(self.dir.join(CLUSTERS));
+        }
+        Ok(count)
+    }
+
+    fn cancel_in(&self, cluster: &str) -> Result<usize> {
+        let (mut tasks, began) = (self.tasks_in(cluster)?, Instant::now());
         let count = tasks.len();
         while !tasks.is_empty() {
             // More than once, in case one has requeued itself at the same moment.
             if tasks.iter().any(|task| task.state != ENDING) || began.elapsed() < POLL_INTERVAL {
                 let mut jobs: Vec<_> = tasks.iter().map(|task| task.job.to_string()).collect();
                 jobs.dedup();
-                call(Command::new("scancel").arg("--quiet").args(jobs))?;
+                call(command_for("scancel", cluster).arg("--quiet").args(jobs))?;
             }
             if began.elapsed() > TIME_TO_END {
                 let (left, name) = (tasks.len(), &self.job_name);
@@ -136,11 +169,7 @@ impl Array {
                 );
             }
             std::thread::sleep(POLL_INTERVAL);
-            tasks = self.tasks()?;
-        }
-        // Slurm may hide another user's tasks, and that user must still find them.
-        if self.script().metadata().is_ok_and(|it| it.uid() == geteuid().as_raw()) {
-            _ = outputs(&self.dir).remove(&[SCRIPT_NAME]);
+            tasks = self.tasks_in(cluster)?;
         }
         Ok(count)
     }
@@ -197,6 +226,32 @@ impl Task {
     }
 }
 
+/// The Slurm clusters among which `sbatch` will choose, by its `flags` and its environment.
+fn chosen_clusters(flags: &[String], variable: impl Fn(&str) -> Option<String>) -> Result<String> {
+    let given = flags.iter().enumerate().rev().find_map(|(at, flag)| {
+        let rest = ["--clusters", "--cluster", "-M"].iter().find_map(|it| flag.strip_prefix(it))?;
+        match rest.strip_prefix('=') {
+            _ if rest.is_empty() => flags.get(at + 1).cloned(),
+            None => flag.starts_with("-M").then(|| rest.to_owned()),
+            Some(names) => Some(names.to_owned()),
+        }
+    });
+    let names = given.or(variable("SBATCH_CLUSTERS")).or(variable("SLURM_CLUSTERS"));
+    match names.unwrap_or_default() {
+        names if names == "all" => Err(Kind::Invalid.because(
+            "with --clusters=all the workers could not be found again; name the Slurm clusters",
+        )),
+        names => Ok(names),
+    }
+}
+
+/// One of Slurm's commands, for a `cluster` or for the local one.
+fn command_for(name: &str, cluster: &str) -> Command {
+    let mut command = Command::new(name);
+    command.args((!cluster.is_empty()).then(|| format!("--clusters={cluster}")));
+    command
+}
+
 /// What one of Slurm's commands printed.
 fn call(command: &mut Command) -> Result<String> {
     let name = command.get_program().to_string_lossy().into_owned();
@@ -220,6 +275,22 @@ fn call(command: &mut Command) -> Result<String> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_slurm_clusters_that_were_chosen_are_remembered() {
+        let dir = tempfile::tempdir().unwrap();
+        let (cluster_file, job_name) = Default::default();
+        let array = Array { dir: dir.path().to_owned(), cluster_file, job_name };
+        let chosen = |flags: &str| {
+            let flags = Vec::from_iter(flags.split(' ').map(str::to_owned));
+            chosen_clusters(&flags, |name| (name == "SLURM_CLUSTERS").then(|| "e".into()))
+        };
+        for flags in ["--clusters=a,b", "-M x -Mc", "--clusters d", "--cluster-constraint=x"] {
+            array.remember_clusters(&chosen(flags).unwrap()).unwrap();
+        }
+        assert_eq!(Vec::from_iter(array.clusters()), ["", "a", "b", "c", "d", "e"]);
+        assert!(chosen("--clusters=all").is_err());
+    }
 
     #[test]
     fn a_users_own_script_is_not_replaced() {

@@ -11,9 +11,11 @@ use std::time::Duration;
 use tempfile::TempDir;
 
 use super::Worker;
-use super::supervision::{AttemptState, Cores};
+use super::cores::Cores;
+use super::pace::Gauge;
+use super::supervision::AttemptState;
 use super::task::{AttemptFailure, BUNDLE, TASK, Task};
-use crate::api::{Assignment, Blob, Commit, Deliver, Interrupt, MAX_INLINE_BYTES, Role};
+use crate::api::{Assignment, Blob, Commit, Deliver, Inherit, Interrupt, MAX_INLINE_BYTES, Role};
 use crate::client::upload_again;
 use crate::error::{At, Error, Kind, Result};
 use crate::{AttemptId, Cause, RunResult};
@@ -52,6 +54,7 @@ impl Worker {
         match self.run_and_commit(assignment, cores, state).await {
             Ok(()) => self.crashes_in_a_row.store(0, Relaxed),
             Err(AttemptFailure(cause, reason)) => {
+                state.is_running.store(false, Relaxed);
                 tracing::warn!("run {}: {reason}", attempt.run.short());
                 let may_be_at_fault = matches!(cause, Cause::Crashed | Cause::WorkerFault);
                 self.crashes_in_a_row.fetch_add(may_be_at_fault.into(), Relaxed);
@@ -66,14 +69,26 @@ impl Worker {
 
     async fn run_and_commit(
         &self,
-        assignment: Assignment,
+        mut assignment: Assignment,
         cores: Cores,
         state: &AttemptState,
     ) -> Result<(), AttemptFailure> {
         let attempt = assignment.attempt;
         // The disk may have filled while the worker waited for this run.
         self.check_disk().map_err(|error| AttemptFailure(Cause::Released, error.message))?;
-        self.get_inputs(&assignment.job).await?;
+        let prepare = async {
+            self.get_inputs(&assignment.job).await?;
+            if matches!(assignment.role, Role::Heir) {
+                while !self.client.call(&Inherit { attempt }).await? {}
+                assignment.role = Role::Successor;
+                *state.gauge() = Gauge::new(assignment.work_done);
+            }
+            Ok::<_, AttemptFailure>(())
+        };
+        tokio::select! {
+            prepared = prepare => prepared?,
+            left = state.told_to_leave() => return Err(left),
+        }
         let (result, dir) = self.run_task(assignment, cores, state).await?;
         match self.commit(attempt, result, &dir.path().join(BUNDLE)).await {
             Err(error) if error.kind == Kind::Gone => Ok(()),

@@ -2,9 +2,8 @@
 
 use std::io;
 use std::path::Path;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Mutex, OnceLock};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use fabric_engine::{CheckpointFolder, CheckpointStore};
 use futures_util::future::join_all;
@@ -12,7 +11,8 @@ use tokio::runtime::Runtime;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::task::Task;
+use super::child::report;
+use super::task::{Report, Task};
 use crate::api::{Blob, GetBlob, ListCheckpoints, PublishCheckpoints, PutBlob, Role};
 use crate::error::{Error, Kind, Result};
 use crate::process::{local, single_threaded_runtime};
@@ -22,9 +22,10 @@ use crate::{ClusterFile, Hash};
 const COPIES: usize = 2;
 /// A server that is stopped or cut off must not hold up a run's return.
 const TIME_TO_LIST: Duration = Duration::from_secs(2);
-/// A sweep has a run on every core, and they all share the servers' disks. This is about the best
-/// interval if a checkpoint costs 2 s and a worker lasts an hour: see the journal.
-const MIN_INTERVAL_OF_AN_UNSPLIT_RUN: Duration = Duration::from_secs(120);
+/// A worker that is killed costs each of its runs at most this much, unless its checkpoints are slow.
+const MAX_LOSS: Duration = Duration::from_secs(20);
+/// A checkpoint takes memory too.
+const INTERVAL_WHEN_SHORT_OF_MEMORY: Duration = Duration::from_secs(120);
 
 pub(super) struct ServerCheckpoints<'a> {
     task: &'a Task,
@@ -35,8 +36,6 @@ pub(super) struct ServerCheckpoints<'a> {
     servers: Mutex<(watch::Receiver<ClusterFile>, Vec<ServerClient>)>,
     /// Which servers had which checkpoints when the attempt began.
     found: OnceLock<Vec<(ServerClient, Vec<Hash>)>>,
-    /// How many times the attempt has published.
-    published: AtomicU32,
 }
 
 struct Connection<'a> {
@@ -53,7 +52,6 @@ impl<'a> ServerCheckpoints<'a> {
             runtime: OnceLock::new(),
             servers: Mutex::new((cluster, Vec::new())),
             found: OnceLock::new(),
-            published: AtomicU32::new(0),
         }
     }
 
@@ -114,7 +112,7 @@ impl CheckpointStore for ServerCheckpoints<'_> {
     /// A checkpoint that reaches no server is not made again: the next will come soon enough.
     fn publish(&self, checkpoints: &[blake3::Hash], needed: &[blake3::Hash]) -> io::Result<()> {
         self.here.publish(checkpoints, needed)?;
-        self.published.fetch_add(1, Relaxed);
+        let began = Instant::now();
         let Connection { runtime, servers } = self.connect()?;
         let [checkpoints, needed] =
             [checkpoints, needed].map(|hashes| hashes.iter().map(|&it| it.into()).collect());
@@ -122,6 +120,7 @@ impl CheckpointStore for ServerCheckpoints<'_> {
         let copies = servers.iter().map(|server| runtime.block_on(self.copy_to(server, &publish)));
         let is_refused = |copy: &Result<()>| matches!(copy, Err(Error { kind: Kind::Gone, .. }));
         copies.take_while(|copy| !is_refused(copy)).flatten().take(COPIES).for_each(drop);
+        report(&Report::Checkpointed(began.elapsed()));
         Ok(())
     }
 
@@ -131,17 +130,16 @@ impl CheckpointStore for ServerCheckpoints<'_> {
         self.here.published().into_iter().chain(earlier).collect()
     }
 
-    /// What ended one attempt may soon end the next. So a successor begins with short intervals, and doubles them.
     fn min_interval(&self) -> Duration {
-        let shortest = self.here.min_interval();
-        match self.task.role {
-            _ if self.task.job.job_options.followers > 0 => shortest,
-            Role::First => MIN_INTERVAL_OF_AN_UNSPLIT_RUN,
-            // A checkpoint takes memory too.
-            _ if self.task.lacked_memory => MIN_INTERVAL_OF_AN_UNSPLIT_RUN,
-            _ => (shortest * 2_u32.saturating_pow(self.published.load(Relaxed)))
-                .min(MIN_INTERVAL_OF_AN_UNSPLIT_RUN),
+        if self.task.lacked_memory {
+            INTERVAL_WHEN_SHORT_OF_MEMORY
+        } else {
+            self.here.min_interval()
         }
+    }
+
+    fn max_loss(&self) -> Duration {
+        MAX_LOSS
     }
 }
 
@@ -171,27 +169,11 @@ mod tests {
     }
 
     #[test]
-    fn a_successor_takes_its_first_checkpoints_sooner() {
-        for (role, expected) in [(Role::First, [120; 5]), (Role::Successor, [10, 20, 40, 80, 120])]
-        {
-            let (task, dir) = (Task { role, ..task() }, tempfile::tempdir().unwrap());
-            let (_changes, cluster) = watch::channel(task.cluster.clone());
-            let (store, hash) =
-                (ServerCheckpoints::new(&task, cluster, dir.path()), blake3::hash(b""));
-            store.put(hash, b"").unwrap();
-            for seconds in expected {
-                assert_eq!(store.min_interval().as_secs(), seconds);
-                store.publish(&[hash], &[hash]).unwrap();
-            }
-        }
-    }
-
-    #[test]
     fn a_run_that_has_lacked_memory_takes_no_early_checkpoint() {
         let task = Task { role: Role::Successor, lacked_memory: true, ..task() };
         let (_changes, cluster) = watch::channel(task.cluster.clone());
         let store = ServerCheckpoints::new(&task, cluster, Path::new("run"));
-        assert_eq!(store.min_interval(), MIN_INTERVAL_OF_AN_UNSPLIT_RUN);
+        assert_eq!(store.min_interval(), INTERVAL_WHEN_SHORT_OF_MEMORY);
     }
 
     #[test]

@@ -2,8 +2,9 @@
 
 use std::io::Write;
 use std::path::Path;
-use std::sync::atomic::{AtomicBool, AtomicU8, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::mpsc::{Sender, channel};
+use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 use std::{fs, io, thread};
 
@@ -11,6 +12,7 @@ use fabric_engine::{MemoryNeeds, Mesh, Placement, RunControl, SpareCores, serve_
 use fabric_model::Census;
 use fabric_records::Run;
 use fabric_study::{InputFile, Job, MeasuredRun, PreparedRun, Recovery};
+use signal_hook::consts::{SIGINT, SIGTERM};
 use tokio::sync::watch;
 
 use super::checkpoints::ServerCheckpoints;
@@ -24,6 +26,7 @@ use crate::{Cause, ClusterFile, Hash, RunResult, bundle};
 
 /// A process stays for another run only after one that took less than this.
 const SHORT_RUN: Duration = Duration::from_secs(2);
+const TELL_SHARE_EVERY: Duration = Duration::from_millis(200);
 
 /// What the worker changes while a task is under way.
 #[derive(Clone)]
@@ -33,6 +36,7 @@ struct Updates {
     /// turns on the same cores, so each counts them for itself.
     for_run: SpareCores,
     for_windows: SpareCores,
+    should_stop: Arc<AtomicBool>,
 }
 
 /// Does the run that a worker has prepared in `dir`, and any that follow it. `start_pool` starts rayon's
@@ -41,14 +45,18 @@ pub fn run_attempt(dir: &Path, start_pool: impl FnOnce(usize) -> bool) -> Result
     crate::process::set_process_name();
     // If memory runs out, it is the run that should go, and not its worker or etcd.
     _ = fs::write("/proc/self/oom_score_adj", "1000");
-    // A process that is suspended cannot see that its worker has gone.
+    // A process that is stopped cannot see that its worker has gone.
     #[cfg(target_os = "linux")]
     let _ = rustix::process::set_parent_process_death_signal(Some(rustix::process::Signal::KILL));
     fabric_durable::treat_files_as_scratch();
     let (mut dir, mut task) = (dir.to_owned(), Task::read(dir)?);
     let ((sender, further_folders), (for_run, for_windows)) = (channel(), Default::default());
-    let updates =
-        Updates { cluster: watch::Sender::new(task.cluster.clone()), for_run, for_windows };
+    let (cluster, should_stop) = (watch::Sender::new(task.cluster.clone()), Arc::default());
+    // A terminal, Slurm and systemd may signal all of a worker's processes at once.
+    for signal in [SIGTERM, SIGINT] {
+        signal_hook::flag::register(signal, Arc::clone(&should_stop)).map_err(local)?;
+    }
+    let updates = Updates { cluster, for_run, for_windows, should_stop };
     let given = updates.clone();
     let watcher = thread::Builder::new().spawn(move || follow_instructions(&sender, &given));
     if watcher.is_err() || !start_pool(task.max_threads) {
@@ -76,7 +84,9 @@ fn follow_instructions(folders: &Sender<String>, updates: &Updates) {
         match serde_json::from_str(&line) {
             Ok(Instruction::Cores(count)) => pools.iter().for_each(|pool| pool.give(count)),
             Ok(Instruction::Servers(cluster)) => _ = updates.cluster.send_replace(cluster),
+            Ok(Instruction::HandOn) => updates.should_stop.store(true, Relaxed),
             Ok(Instruction::Next(name)) => {
+                updates.should_stop.store(false, Relaxed);
                 pools.iter().for_each(|pool| _ = pool.take(usize::MAX));
                 _ = folders.send(name);
             }
@@ -159,7 +169,9 @@ impl Task {
             earlier.and_then(|it| bundle::open(it.contents(), &job, &dir.join("earlier")));
         let failed = |error| Report::Failed(cause_of(&error, &job), error.to_string());
         let run = match earlier.map_or_else(|| self.run(&job, mesh, dir, updates), Ok) {
+            Ok(run) if run.summary.can_resume() => return Ok(Report::HandedOn),
             Ok(run) => run,
+            Err(_) if updates.should_stop.load(Relaxed) => return Ok(Report::HandedOn),
             Err(error) => return Ok(failed(error)),
         };
         let measured = match MeasuredRun::for_reuse(&run) {
@@ -195,15 +207,15 @@ impl Task {
         dir: &Path,
         updates: &Updates,
     ) -> Result<Run, fabric_study::Error> {
-        let told = AtomicU8::new(0);
+        let (next_share, is_done) = (Mutex::new(Instant::now()), AtomicBool::new(false));
         let on_progress = |share: f64| {
-            let tenths = (share * 10.0) as u8;
-            if told.swap(tenths, Relaxed) != tenths {
-                report(&Report::Tenths(tenths));
+            let mut next = next_share.lock().expect("nothing panics while it is locked");
+            if *next <= Instant::now() || share >= 1.0 && !is_done.swap(true, Relaxed) {
+                *next = Instant::now() + TELL_SHARE_EVERY;
+                report(&Report::Share(share));
             }
         };
-        let control =
-            RunControl { on_progress: &on_progress, should_stop: &AtomicBool::new(false) };
+        let control = RunControl { on_progress: &on_progress, should_stop: &updates.should_stop };
         let follower = &so_far_reporter();
         let (scenario, cluster) = (job.load()?, updates.cluster.subscribe());
         let store = ServerCheckpoints::new(self, cluster.clone(), dir);
@@ -213,7 +225,11 @@ impl Task {
         let useful = prepared.useful_threads();
         let threads = if mesh.is_some() { 1 } else { useful.clamp(1, self.threads) };
         let is_split = mesh.as_ref().is_some_and(|mesh| mesh.size() > 1);
-        report(&if is_split { Report::MostlyWaiting } else { Report::Threads(threads) });
+        report(&if is_split {
+            Report::MostlyWaiting
+        } else {
+            Report::Threads { now: threads, useful }
+        });
         let (max_threads, spare) =
             (useful.clamp(threads, self.max_threads), updates.for_run.clone());
         let placement =
@@ -251,7 +267,8 @@ impl Task {
             scenario = delta.apply(read("the scenario", base)?.contents())?;
         }
         let files = inputs.into_iter().map(|(name, hash)| read(&name, hash).map(|it| (name, it)));
-        let job = Job { label, seed, scenario, files: files.collect::<Result<_>>()? };
+        let job =
+            Job { label, seed, scenario: scenario.into(), files: files.collect::<Result<_>>()? };
         if self.attempt.run != job.key().into() {
             return Err(Kind::Local.because("the worker's copy of the job is damaged"));
         }
@@ -273,7 +290,7 @@ fn so_far_reporter() -> impl Fn(&fabric_records::SoFar) {
     }
 }
 
-fn report(report: &Report) {
+pub(super) fn report(report: &Report) {
     let line = serde_json::to_string(report).expect("a report is plain data");
     _ = writeln!(io::stdout(), "{line}");
 }

@@ -41,12 +41,15 @@ impl Meter {
         Self { pid: Pid::from_u32(pid), system: None }
     }
 
-    pub fn bytes(&mut self) -> u64 {
+    /// The process's memory in bytes, and its CPU time.
+    pub fn read(&mut self) -> (u64, Duration) {
         self.system = self.system.take().or_else(|| System::new().ok());
-        let Some(system) = &mut self.system else { return 0 };
-        let kind = ProcessRefreshKind::nothing().without_tasks().with_memory();
+        let Some(system) = &mut self.system else { return Default::default() };
+        let kind = ProcessRefreshKind::nothing().without_tasks().with_memory().with_cpu();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[self.pid]), true, kind);
-        system.process(self.pid).map_or(0, sysinfo::Process::memory)
+        let read =
+            |it: &sysinfo::Process| (it.memory(), Duration::from_millis(it.accumulated_cpu_time()));
+        system.process(self.pid).map(read).unwrap_or_default()
     }
 }
 

@@ -5,10 +5,14 @@
 mod attempt;
 mod checkpoints;
 mod child;
+mod cores;
+mod handing_on;
 mod inputs;
 mod memory;
+mod pace;
 mod processes;
 mod pulling;
+mod speed;
 mod supervision;
 mod task;
 
@@ -18,18 +22,20 @@ use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 pub use child::run_attempt;
+use cores::FreeCores;
 use fabric_study::BUILD;
 use memory::Memory;
 use processes::IdleProcesses;
+use speed::Speed;
 use supervision::AttemptState;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::task::AbortHandle;
 use tokio::time::{sleep, timeout};
 
-use crate::api::{Heartbeat, Join, Leave, WorkerStatus};
+use crate::api::{Heartbeat, Join, Leave, WorkerPace, WorkerStatus};
 use crate::error::{At, Kind, Result};
 use crate::process::{local, set_process_name, shutdown_signal, single_threaded_runtime};
 use crate::{AttemptId, Client, ClusterFile, Hash, WorkerId, machine};
@@ -72,7 +78,14 @@ struct Worker {
     members_version: AtomicU32,
     status: WorkerStatus,
     scratch: PathBuf,
-    cores: Arc<Semaphore>,
+    cores: FreeCores,
+    speed: Mutex<Speed>,
+    /// What the heartbeats say of that speed, and of the runs.
+    told_pace: Mutex<WorkerPace>,
+    pace_told: Notify,
+    /// When a server last answered about the lease.
+    last_heard: Mutex<Instant>,
+    is_stopping: watch::Sender<bool>,
     /// Results wait for the cluster without a core, but not without limit.
     attempt_slots: Arc<Semaphore>,
     attempts: Mutex<BTreeMap<AttemptId, RunningAttempt>>,
@@ -90,6 +103,7 @@ struct RunningAttempt {
 }
 
 /// Works until SIGTERM or SIGINT, or until the cluster refuses it. It outwaits any other trouble.
+/// After the signal it hands its runs on, unless a second one comes.
 pub fn work(options: Options) -> Result<()> {
     set_process_name();
     let Options { cluster, name, machine, threads, memory_bytes, scratch } = options;
@@ -98,7 +112,8 @@ pub fn work(options: Options) -> Result<()> {
     let mut private = tempfile::Builder::new();
     private.prefix(SCRATCH_PREFIX).permissions(Permissions::from_mode(SCRATCH_MODE));
     let scratch = private.tempdir_in(&scratch).at(&scratch)?;
-    let pid = std::process::id();
+    let (pid, speed) = (std::process::id(), Speed::measure());
+    let pace = WorkerPace { speed: speed.of_thread(), runs: Vec::new() };
     let lease_client = Client::new(&cluster)?.with_retry_timeout(Duration::MAX);
     let worker = Arc::new(Worker {
         client: lease_client.with_max_backoff(MAX_BACKOFF),
@@ -112,10 +127,16 @@ pub fn work(options: Options) -> Result<()> {
             threads,
             // A run whose estimate is over the second limit is refused.
             memory_bytes: memory.limit.min(fabric_engine::MemoryNeeds::available()),
+            pace: pace.clone(),
             ..WorkerStatus::default()
         },
         scratch: scratch.path().to_owned(),
-        cores: Arc::new(Semaphore::new(threads)),
+        cores: FreeCores::new(threads),
+        speed: Mutex::new(speed),
+        told_pace: Mutex::new(pace),
+        pace_told: Notify::new(),
+        last_heard: Mutex::new(Instant::now()),
+        is_stopping: watch::Sender::new(false),
         attempt_slots: Arc::new(Semaphore::new(2 * threads)),
         attempts: Mutex::default(),
         attempt_begun: Notify::new(),
@@ -129,7 +150,7 @@ pub fn work(options: Options) -> Result<()> {
         tokio::select! {
             refused = worker.serve(&mut lease) => return refused,
             () = worker.follow_servers() => {}
-            stopped = shutdown_signal() => stopped?,
+            stopped = worker.stop_when_told() => stopped?,
         }
         worker.drop_attempts(|_| true);
         if let Some(id) = lease {
@@ -150,16 +171,31 @@ pub(crate) fn remove_scratch_folders(dir: &Path) {
 }
 
 impl Worker {
+    async fn stop_when_told(&self) -> Result<()> {
+        shutdown_signal().await?;
+        self.is_stopping.send_replace(true);
+        tokio::select! {
+            () = self.hand_all_on() => Ok(()),
+            again = shutdown_signal() => again,
+        }
+    }
+
     async fn serve(self: &Arc<Self>, lease: &mut Option<WorkerId>) -> Result<()> {
         let join = Join { build: BUILD.into(), status: self.status.clone() };
         loop {
             let id = *lease.insert(self.lease_client.call(&join).await?);
             tracing::info!("joined, with {} threads", self.status.threads);
-            let ended = tokio::try_join!(
-                self.keep_lease(id),
-                self.pull_runs(id),
-                self.pull_interactive_runs(id)
-            );
+            *self.last_heard() = Instant::now();
+            let pull = async {
+                let mut is_stopping = self.is_stopping.subscribe();
+                tokio::select! {
+                    biased;
+                    _ = is_stopping.wait_for(|&it| it) => Ok(()),
+                    refused = self.pull_runs(id) => refused,
+                    refused = self.pull_runs_while_busy(id) => refused,
+                }
+            };
+            let ended = tokio::try_join!(self.keep_lease(id), self.serve_heirs(id), pull);
             self.drop_attempts(|_| true);
             match ended {
                 Err(error) if error.kind == Kind::Gone => tracing::warn!("joining again: {error}"),
@@ -189,25 +225,28 @@ impl Worker {
     async fn keep_lease(&self, worker: WorkerId) -> Result<()> {
         loop {
             sleep(HEARTBEAT_EVERY).await;
+            self.measure_pace();
             let to_drop = self.lease_client.on_any_server(|server_client| async move {
                 let report =
                     |(&id, held): (_, &RunningAttempt)| (id, held.state.tenths.load(Relaxed));
                 let attempts = self.attempts().iter().map(report).collect();
                 let next_claim = self.claims().first_unanswered();
                 let trouble = self.check_disk().err().map(|error| error.message);
-                let suspended = self.running().into_iter().filter(|(_, it)| it.is_suspended());
-                let suspended = suspended.map(|(run, _)| run).collect();
+                let lenders = self.running().into_iter().filter(|(_, it)| it.loan().is_some());
+                let (lenders, pace) = (lenders.map(|it| it.0).collect(), self.told_pace().clone());
                 let beat = Heartbeat {
                     worker,
                     attempts,
                     so_far: self.so_far(),
                     next_claim,
-                    suspended,
+                    lenders,
                     trouble,
+                    pace,
                 };
                 server_client.call(&beat).await
             });
             let to_drop = to_drop.await?;
+            *self.last_heard() = Instant::now();
             self.drop_attempts(|id| to_drop.contains(id));
         }
     }
@@ -250,11 +289,28 @@ impl Worker {
         self.attempts().extract_if(.., |id, _| is_over(id)).for_each(|(_, held)| held.task.abort());
     }
 
+    fn drop_attempts_where(&self, is_over: impl Fn(&AttemptState) -> bool) {
+        let mut attempts = self.attempts();
+        attempts.extract_if(.., |_, it| is_over(&it.state)).for_each(|(_, it)| it.task.abort());
+    }
+
     /// The attempts whose processes have yet to end, with their runs.
     fn running(&self) -> Vec<(Hash, Arc<AttemptState>)> {
         let attempts = self.attempts();
         let running = attempts.iter().filter(|(_, it)| it.state.is_running.load(Relaxed));
         running.map(|(id, it)| (id.run, it.state.clone())).collect()
+    }
+
+    fn speed(&self) -> MutexGuard<'_, Speed> {
+        self.speed.lock().expect("nothing panics while it is locked")
+    }
+
+    fn told_pace(&self) -> MutexGuard<'_, WorkerPace> {
+        self.told_pace.lock().expect("nothing panics while it is locked")
+    }
+
+    fn last_heard(&self) -> MutexGuard<'_, Instant> {
+        self.last_heard.lock().expect("nothing panics while it is locked")
     }
 
     fn idle_processes(&self) -> MutexGuard<'_, IdleProcesses> {

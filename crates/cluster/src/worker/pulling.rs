@@ -1,4 +1,4 @@
-//! Asking for work: for any run while a core is free, and for an interactive one while none is.
+//! Asking for work: for any run while a core is free, and for one that may borrow a core while none is.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -9,17 +9,18 @@ use fabric_study::BUILD;
 use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::sleep;
 
-use super::supervision::{AttemptState, Cores};
+use super::cores::Cores;
+use super::supervision::AttemptState;
 use super::{RunningAttempt, Worker};
 use crate::WorkerId;
-use crate::api::{Assignment, Claim, Room};
+use crate::api::{Assignment, Claim, Role, Room};
 use crate::error::Result;
 
 /// A worker whose runs keep crashing may be at fault, and must not work through the whole queue.
 const INITIAL_BACKOFF: Duration = Duration::from_millis(100);
 const MAX_BACKOFF_DOUBLINGS: u32 = 8;
-/// A run that is younger than this is not worth a request to suspend it, since many end as soon.
-const SUSPEND_AFTER: Duration = Duration::from_millis(400);
+/// A run that is younger than this is not worth an offer of its cores, since many end as soon.
+const LEND_AFTER: Duration = Duration::from_millis(400);
 
 /// The numbers of a worker's claims.
 #[derive(Default)]
@@ -57,52 +58,51 @@ impl Worker {
         loop {
             let slot =
                 self.attempt_slots.clone().acquire_owned().await.expect("it is never closed");
-            let mut own = self.cores.clone().acquire_owned().await.expect("it is never closed");
-            let Some(assignment) = self.claim(worker, || Some(self.room())).await? else {
+            self.cores.wait_for_one().await;
+            let room = || (self.cores.count() > 0).then(|| self.room());
+            let Some(assignment) = self.claim(worker, room).await? else {
                 self.clear_unused();
-                drop(own);
                 self.share_idle_cores();
                 continue;
             };
-            let more = assignment.threads.saturating_sub(1).min(self.cores.available_permits());
-            let more = self.cores.clone().try_acquire_many_owned(more as u32);
-            own.merge(more.expect("only this task takes cores"));
-            self.begin(assignment, Cores { own: Some(own), borrowed: Vec::new() }, Some(slot));
+            let cores = self.cores.take(assignment.threads.min(self.cores.count()).max(1));
+            self.begin(assignment, cores, Some(slot));
         }
     }
 
-    pub(super) async fn pull_interactive_runs(self: &Arc<Self>, worker: WorkerId) -> Result<()> {
+    pub(super) async fn pull_runs_while_busy(self: &Arc<Self>, worker: WorkerId) -> Result<()> {
         loop {
             if self.running().is_empty() {
                 self.attempt_begun.notified().await;
             }
-            if self.room_by_suspending().is_none() {
-                sleep(SUSPEND_AFTER / 4).await;
+            if self.room_by_lending().is_none() {
+                sleep(LEND_AFTER / 4).await;
                 continue;
             }
-            let Some(assignment) = self.claim(worker, || self.room_by_suspending()).await? else {
-                continue;
-            };
-            let mut cores = Cores { own: None, borrowed: Vec::new() };
+            let claim = self.claim(worker, || self.room_by_lending());
+            let Some(assignment) = claim.await? else { continue };
+            let is_new = matches!(assignment.role, Role::First | Role::Helper(_));
+            let mut available = self.cores.count();
             for (run, state) in self.running() {
-                let is_needed =
-                    assignment.suspends.contains(&run) && cores.count() < assignment.threads;
-                if is_needed && state.can_be_suspended() {
-                    cores.borrowed.push(state.suspend());
+                let is_needed = assignment.lenders.contains(&run) && available < assignment.threads;
+                if is_needed && state.can_lend() {
+                    self.lend(&state, is_new && assignment.is_interactive);
+                    available += state.threads.load(Relaxed);
                 }
             }
+            let cores = self.cores.take(assignment.threads.min(available).max(1));
             self.begin(assignment, cores, None);
         }
     }
 
     /// Gives the cores for which there is no other work to the runs that can grow.
     fn share_idle_cores(&self) {
-        let mut running = self.running();
-        running.retain(|(_, state)| state.can_grow());
-        while let Some((_, state)) = running.iter().min_by_key(|(_, it)| it.threads.load(Relaxed))
-            && let Ok(core) = self.cores.clone().try_acquire_owned()
+        let running = self.running();
+        let growing = || running.iter().map(|it| &it.1).filter(|it| it.can_grow());
+        while self.cores.count() > 0
+            && let Some(state) = growing().min_by_key(|it| it.threads.load(Relaxed))
         {
-            state.give(Cores { own: Some(core), borrowed: Vec::new() });
+            state.give(self.cores.take(1));
         }
     }
 
@@ -115,19 +115,24 @@ impl Worker {
             sweeps.extend(std::iter::repeat_n(state.sweep, count));
             bytes += state.bytes.load(Relaxed);
         }
-        Room { held, too_large: self.memory().too_large(&sweeps, bytes), suspendable: Vec::new() }
+        let attempts = self.attempts();
+        let ending = attempts.iter().filter(|(_, it)| !it.state.is_running.load(Relaxed));
+        Room {
+            held,
+            too_large: self.memory().too_large(&sweeps, bytes),
+            more_cores: self.cores.count().saturating_sub(1),
+            lenders: Vec::new(),
+            ending: ending.filter(|(_, it)| !it.state.is_leaving()).map(|(id, _)| id.run).collect(),
+        }
     }
 
-    /// Returns `None` if a core is free, or if no run can be suspended.
-    fn room_by_suspending(&self) -> Option<Room> {
+    /// Returns `None` if a core is free, or if no run can lend any. Sweeps' runs come first, and then the newest.
+    fn room_by_lending(&self) -> Option<Room> {
         let mut running = self.running();
-        let busy: usize = running.iter().map(|(_, state)| state.threads.load(Relaxed)).sum();
-        running.retain(|(_, state)| {
-            state.can_be_suspended() && state.began.elapsed() >= SUSPEND_AFTER
-        });
-        let suspendable = Vec::from_iter(running.into_iter().map(|(run, _)| run));
-        (busy >= self.status.threads && !suspendable.is_empty())
-            .then(|| Room { suspendable, ..self.room() })
+        running.retain(|(_, state)| state.can_lend() && state.began.elapsed() >= LEND_AFTER);
+        running.sort_by_key(|(_, it)| (it.is_interactive, std::cmp::Reverse(it.began)));
+        let lenders = Vec::from_iter(running.into_iter().map(|(run, _)| run));
+        (self.cores.count() == 0 && !lenders.is_empty()).then(|| Room { lenders, ..self.room() })
     }
 
     /// Nothing may wait between this and [`Self::begin`], or a heartbeat could disown the attempt.

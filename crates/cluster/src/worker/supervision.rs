@@ -1,4 +1,4 @@
-//! Watching the process of one attempt: its reports, its memory, and suspending it for another.
+//! Watching the process of one attempt: its reports, its memory and its CPU time.
 
 use std::fs;
 use std::os::unix::process::ExitStatusExt;
@@ -8,13 +8,17 @@ use std::sync::atomic::{AtomicBool, AtomicU8, AtomicU64, AtomicUsize, Ordering::
 use std::sync::{Arc, Mutex, MutexGuard, OnceLock};
 use std::time::Duration;
 
-use rustix::process::{Pid, Signal, kill_process};
+use fabric_study::Recovery;
+use rustix::process::Signal;
 use tempfile::TempDir;
-use tokio::sync::{Notify, OwnedSemaphorePermit, watch};
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, MissedTickBehavior, interval_at};
 
 use super::Worker;
+use super::cores::Cores;
+use super::handing_on::Loan;
 use super::memory::Meter;
+use super::pace::Gauge;
 use super::processes::{TaskKind, TaskProcess};
 use super::task::{AttemptFailure, Instruction, Report};
 use crate::api::{Assignment, Role};
@@ -34,8 +38,10 @@ pub(super) struct AttemptState {
     /// Whether it has had to begin again for want of memory.
     pub is_narrowed: AtomicBool,
     pub began: Instant,
-    /// The other workers of a split run would take it for dead.
-    is_split: bool,
+    /// Whether it can store a checkpoint when it is asked to.
+    pub has_checkpoints: bool,
+    /// Whether it also has its run to itself, so that an heir can take that over.
+    pub can_move: bool,
     /// See [`crate::api::Interrupt::partial_gang`].
     pub partial_gang: OnceLock<usize>,
     pub tenths: AtomicU8,
@@ -45,28 +51,25 @@ pub(super) struct AttemptState {
     pub bytes: AtomicU64,
     /// The cores that it holds.
     pub threads: AtomicUsize,
-    is_suspended: watch::Sender<bool>,
+    gauge: Mutex<Gauge>,
+    loan: Mutex<Option<Loan>>,
+    /// Whether it is to be handed on even if the run that has borrowed its cores ends first.
+    pub owes_cores: AtomicBool,
+    /// Why it is being handed on.
+    leaving: watch::Sender<Option<&'static str>>,
     evicted: Notify,
     /// The cores that it has been given, and has yet to be told of.
-    new_cores: Mutex<Cores>,
+    new_cores: Mutex<Vec<Cores>>,
     has_new_cores: Notify,
 }
 
-/// The cores of an attempt: its own, or those of the attempts that are suspended for it.
-#[derive(Default)]
-pub(super) struct Cores {
-    pub own: Option<OwnedSemaphorePermit>,
-    pub borrowed: Vec<Suspension>,
-}
-
-/// Keeps an attempt's process stopped until it is dropped. The run loses nothing but that time.
-pub(super) struct Suspension(Arc<AttemptState>);
-
 impl AttemptState {
     pub fn of(
-        &Assignment { sweep, is_interactive, ref job, ref role, .. }: &Assignment,
+        &Assignment { sweep, is_interactive, ref job, ref role, work_done, .. }: &Assignment,
         cores: &Cores,
     ) -> Self {
+        let has_checkpoints = !matches!(role, Role::Helper(_) | Role::Follower(_))
+            && job.job_options.checkpoint_every != Some(Recovery::NEVER);
         Self {
             sweep,
             is_interactive,
@@ -75,14 +78,18 @@ impl AttemptState {
             has_windows: AtomicBool::new(false),
             is_narrowed: AtomicBool::new(false),
             began: Instant::now(),
-            is_split: job.job_options.followers > 0,
+            has_checkpoints,
+            can_move: has_checkpoints && job.job_options.followers == 0,
             partial_gang: OnceLock::new(),
             tenths: AtomicU8::new(0),
             so_far: watch::Sender::new(None),
             is_running: AtomicBool::new(true),
             bytes: AtomicU64::new(0),
             threads: cores.count().into(),
-            is_suspended: watch::Sender::new(false),
+            gauge: Mutex::new(Gauge::new(work_done)),
+            loan: Mutex::default(),
+            owes_cores: AtomicBool::new(false),
+            leaving: watch::Sender::new(None),
             evicted: Notify::new(),
             new_cores: Mutex::default(),
             has_new_cores: Notify::new(),
@@ -96,13 +103,15 @@ impl AttemptState {
 
     /// Whether it would use cores that are idle.
     pub fn can_grow(&self) -> bool {
-        self.is_interactive && self.has_windows.load(Relaxed) && !self.is_narrowed.load(Relaxed)
+        let has_use = self.has_windows.load(Relaxed)
+            || self.can_move && self.threads.load(Relaxed) < self.gauge().useful_threads;
+        self.is_interactive && has_use && !self.is_narrowed.load(Relaxed) && !self.is_leaving()
     }
 
     /// Leaves its next process only so many `threads` of its `cores`, and gives it no more later.
     pub fn narrow(&self, cores: &mut Cores, threads: usize) {
         self.is_narrowed.store(true, Relaxed);
-        *self.new_cores() = Cores::default();
+        self.new_cores().clear();
         cores.keep_only(threads);
         self.threads.store(cores.count(), Relaxed);
         self.bytes.store(0, Relaxed);
@@ -110,61 +119,70 @@ impl AttemptState {
 
     pub fn give(&self, cores: Cores) {
         self.threads.fetch_add(cores.count(), Relaxed);
-        self.new_cores().merge(cores);
+        self.new_cores().push(cores);
         self.has_new_cores.notify_one();
     }
 
-    fn new_cores(&self) -> MutexGuard<'_, Cores> {
+    /// Adds the cores that it has been given to its `cores`, and counts them.
+    fn take_new_cores(&self, cores: &mut Cores) -> usize {
+        let before = cores.count();
+        self.new_cores().drain(..).for_each(|more| cores.merge(more));
+        self.threads.store(cores.count(), Relaxed);
+        cores.count() - before
+    }
+
+    /// Takes in a report that changes neither its cores nor its outcome.
+    fn note(&self, report: Report) {
+        match report {
+            Report::CanGrow => self.has_windows.store(true, Relaxed),
+            Report::PartialGang(size) => _ = self.partial_gang.set(size),
+            Report::SoFar(figures) => _ = self.so_far.send_replace(Some(*figures)),
+            Report::Share(done) => {
+                self.tenths.store((done * 10.0) as u8, Relaxed);
+                self.gauge().note_progress(done);
+            }
+            Report::Checkpointed(took) => self.gauge().checkpoint_time = took,
+            Report::Note(note) => tracing::info!("{note}"),
+            _ => {}
+        }
+    }
+
+    fn new_cores(&self) -> MutexGuard<'_, Vec<Cores>> {
         self.new_cores.lock().expect("nothing panics while it is locked")
     }
 
-    pub fn can_be_suspended(&self) -> bool {
-        self.is_running.load(Relaxed)
-            && !(self.is_interactive || self.is_split || self.is_idle() || self.is_suspended())
+    pub fn gauge(&self) -> MutexGuard<'_, Gauge> {
+        self.gauge.lock().expect("nothing panics while it is locked")
     }
 
-    pub fn is_suspended(&self) -> bool {
-        *self.is_suspended.borrow()
+    pub fn loan(&self) -> MutexGuard<'_, Option<Loan>> {
+        self.loan.lock().expect("nothing panics while it is locked")
     }
 
-    pub fn suspend(self: Arc<Self>) -> Suspension {
-        self.is_suspended.send_replace(true);
-        Suspension(self)
-    }
-}
-
-impl Drop for Suspension {
-    fn drop(&mut self) {
-        self.0.is_suspended.send_replace(false);
-    }
-}
-
-impl Cores {
-    pub fn count(&self) -> usize {
-        let borrowed: usize = self.borrowed.iter().map(|it| it.0.threads.load(Relaxed)).sum();
-        borrowed + self.own.as_ref().map_or(0, OwnedSemaphorePermit::num_permits)
+    pub fn can_lend(&self) -> bool {
+        self.threads.load(Relaxed) > 0 && self.loan().is_none() && !self.is_leaving()
     }
 
-    fn merge(&mut self, Self { own, borrowed }: Self) {
-        self.borrowed.extend(borrowed);
-        match (&mut self.own, own) {
-            (Some(own), Some(more)) => own.merge(more),
-            (own @ None, more) => *own = more,
-            (Some(_), None) => {}
+    /// Has its run store a checkpoint and end, unless it cannot. A helper just ends, and others do its windows.
+    pub fn hand_on(&self, reason: &'static str) {
+        if (self.has_checkpoints || self.is_helper) && !self.is_leaving() {
+            self.leaving.send_replace(Some(reason));
         }
     }
 
-    fn keep_only(&mut self, threads: usize) {
-        if let Some(own) = &mut self.own {
-            drop(own.split(own.num_permits().saturating_sub(threads)));
-        }
-        while self
-            .borrowed
-            .last()
-            .is_some_and(|it| self.count() >= threads + it.0.threads.load(Relaxed))
-        {
-            self.borrowed.pop();
-        }
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.borrow().is_some()
+    }
+
+    /// Waits until it is to be handed on.
+    pub async fn told_to_leave(&self) -> AttemptFailure {
+        _ = self.leaving.subscribe().wait_for(Option::is_some).await;
+        self.handed_on()
+    }
+
+    fn handed_on(&self) -> AttemptFailure {
+        let reason = self.leaving.borrow().unwrap_or("its process was told to stop");
+        AttemptFailure(Cause::Released, reason.to_owned())
     }
 }
 
@@ -188,8 +206,7 @@ impl Worker {
         let pid = process.pid;
         let mut ticks = interval_at(Instant::now() + MEASURE_EVERY, MEASURE_EVERY);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
-        let (mut is_suspended, mut outcome, mut held) = (state.is_suspended.subscribe(), None, 0);
-        is_suspended.mark_changed();
+        let (mut is_told_to_stop, mut outcome, mut held) = (false, None, 0);
         // A follower has no partition until it has joined its gang, and the leader may yet turn it away.
         let (mut meter, mut is_joining) = (Meter::of(pid), state.is_follower);
         let (mut used, mut most_used) = (cores.count(), 1);
@@ -198,20 +215,21 @@ impl Worker {
                 line = process.reports.next_line() => line.ok().flatten().unwrap_or_default(),
                 _ = ticks.tick(), if !is_joining => {
                     most_used = most_used.max(used);
-                    held = self.check_memory(meter.bytes(), most_used, state)?;
+                    held = self.measure(&mut meter, most_used, state)?;
                     continue;
                 }
-                _ = is_suspended.changed() => {
-                    let signal = if *is_suspended.borrow() { Signal::STOP } else { Signal::CONT };
-                    _ = Pid::from_raw(pid as i32).map(|pid| kill_process(pid, signal));
+                left = state.told_to_leave(), if !is_told_to_stop => {
+                    if state.is_helper {
+                        return Err(left);
+                    }
+                    _ = process.tell(&Instruction::HandOn).await;
+                    is_told_to_stop = true;
                     continue;
                 }
                 () = state.has_new_cores.notified() => {
-                    let more = std::mem::take(&mut *state.new_cores());
-                    _ = process.tell(&Instruction::Cores(more.count())).await;
-                    used += more.count();
-                    cores.merge(more);
-                    state.threads.store(cores.count(), Relaxed);
+                    let more = state.take_new_cores(cores);
+                    _ = process.tell(&Instruction::Cores(more)).await;
+                    used += more;
                     continue;
                 }
                 _ = cluster.changed() => {
@@ -222,14 +240,12 @@ impl Worker {
                 () = state.evicted.notified(), if outcome.is_none() => return Err(crowded()),
             };
             match serde_json::from_str(&line) {
-                Ok(Report::Threads(count)) => used = count,
+                Ok(Report::Threads { now, useful }) => {
+                    (used, state.gauge().useful_threads) = (now, useful);
+                }
                 Ok(Report::Freed(count)) => used = used.saturating_sub(count),
-                Ok(Report::CanGrow) => state.has_windows.store(true, Relaxed),
                 Ok(Report::MostlyWaiting) => (used, is_joining) = (0, false),
-                Ok(Report::PartialGang(size)) => _ = state.partial_gang.set(size),
-                Ok(Report::Tenths(done)) => state.tenths.store(done, Relaxed),
-                Ok(Report::SoFar(figures)) => _ = state.so_far.send_replace(Some(*figures)),
-                Ok(Report::Note(note)) => tracing::info!("{note}"),
+                Ok(Report::HandedOn) => return Err(state.handed_on()),
                 Ok(Report::Done(result)) => outcome = Some(Ok(*result)),
                 Ok(Report::Failed(cause, reason)) => {
                     outcome = Some(Err(AttemptFailure(cause, reason)))
@@ -238,6 +254,7 @@ impl Worker {
                     self.idle_processes().add(kind, process);
                     return outcome.expect("a process is ready only after its result");
                 }
+                Ok(other) => state.note(other),
                 Err(_) => break,
             }
             cores.keep_only(used);
@@ -246,6 +263,19 @@ impl Worker {
         drop(process.reports);
         let ended = process.child.wait().await.at(dir.path())?;
         outcome.unwrap_or_else(|| Err(self.explain_end(ended, &process.log, state, held)))
+    }
+
+    /// Does as [`Self::check_memory`], and looks at the attempt's pace and its loan.
+    fn measure(
+        &self,
+        meter: &mut Meter,
+        cores: usize,
+        state: &AttemptState,
+    ) -> Result<u64, AttemptFailure> {
+        let (bytes, cpu_time) = meter.read();
+        state.gauge().note_cpu_time(cpu_time);
+        self.settle_loan(state);
+        self.check_memory(bytes, cores, state)
     }
 
     /// Notes the `bytes` of an attempt's process, which has used at most so many `cores`, and returns what all the

@@ -1,6 +1,7 @@
 //! What a worker and the process that does one of its runs tell each other.
 
 use std::path::PathBuf;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,8 @@ pub(super) enum Instruction {
     Next(String),
     /// Use so many more cores.
     Cores(usize),
+    /// Store a checkpoint, and end.
+    HandOn,
     /// The cluster has these servers now.
     Servers(ClusterFile),
 }
@@ -48,8 +51,11 @@ pub(super) enum Instruction {
 /// One line of JSON.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Report {
-    /// It has use for only so many.
-    Threads(usize),
+    /// It has use for only so many cores `now`, and could use so many if it were given more.
+    Threads {
+        now: usize,
+        useful: usize,
+    },
     /// It has no more use for so many of its cores.
     Freed(usize),
     /// It leads a sampled run, which can use any cores that come free.
@@ -59,8 +65,13 @@ pub(super) enum Report {
     MostlyWaiting,
     /// Its split run has only so many workers.
     PartialGang(usize),
-    Tenths(u8),
     SoFar(Box<fabric_records::SoFar>),
+    /// The share of the run that is done.
+    Share(f64),
+    /// A checkpoint has taken so long to reach the servers.
+    Checkpointed(Duration),
+    /// It was told to stop, and has stored what it could.
+    HandedOn,
     /// Something for the worker's log.
     Note(String),
     Done(Box<RunResult>),

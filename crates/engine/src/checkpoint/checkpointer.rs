@@ -29,6 +29,8 @@ const INTERVAL_PER_SNAPSHOT_TIME: u32 = 50;
 /// The adaptive interval is also at least this many times as long as the last checkpoint took to
 /// store. This factor is smaller, because storing is mostly waiting for I/O in the background.
 const INTERVAL_PER_STORE_TIME: u32 = 10;
+/// Whatever the store's limit on losses, the interval is at least this many times as long as a checkpoint takes.
+const MIN_INTERVAL_PER_CHECKPOINT_TIME: u32 = 4;
 /// A state that is larger than this, before it is compressed, replaces the previous one. Two would take more of
 /// the disk than all the tables.
 const MAX_BYTES_KEPT_TWICE: usize = 128 << 20;
@@ -175,14 +177,13 @@ impl CheckpointWriter<'_> {
                     }
                 }
                 Task::Checkpoint { barrier, state, wall_time, snapshot_time } => {
-                    self.store_tail()?;
                     let started = Instant::now();
+                    self.store_tail()?;
                     // Later checkpoints do not depend on this one, so a failure is ignored.
                     _ = self.store(barrier, state, wall_time);
-                    let interval = (snapshot_time * INTERVAL_PER_SNAPSHOT_TIME)
-                        .max(started.elapsed() * INTERVAL_PER_STORE_TIME);
-                    _ = next_due
-                        .send(started + interval.max(self.checkpoints.store.min_interval()));
+                    let store = self.checkpoints.store;
+                    let interval = interval(snapshot_time, started.elapsed(), store.max_loss());
+                    _ = next_due.send(started + interval.max(store.min_interval()));
                 }
             }
         }
@@ -219,5 +220,30 @@ impl CheckpointWriter<'_> {
         checkpoints.store.publish(&kept().map(|kept| kept.hash).collect::<Vec<_>>(), &needed)?;
         self.last = Some(newest);
         Ok(())
+    }
+}
+
+/// The adaptive interval after a checkpoint. A crash loses the interval and the time that the next checkpoint
+/// takes, which may be twice as long as this one's.
+fn interval(snapshot_time: Duration, store_time: Duration, max_loss: Duration) -> Duration {
+    let cheap =
+        (snapshot_time * INTERVAL_PER_SNAPSHOT_TIME).max(store_time * INTERVAL_PER_STORE_TIME);
+    let took = snapshot_time + store_time;
+    cheap.min(max_loss.saturating_sub(2 * took).max(took * MIN_INTERVAL_PER_CHECKPOINT_TIME))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_crash_costs_at_most_the_stores_limit_or_five_checkpoints() {
+        let limit = Duration::from_secs(20);
+        for times in [[1, 5], [300, 400], [900, 2_000], [4_000, 100], [20_000, 60_000]] {
+            let [snapshot, store] = times.map(Duration::from_millis);
+            let loss = interval(snapshot, store, limit) + snapshot + store;
+            assert!(loss <= limit.max(5 * (snapshot + store)), "{times:?}");
+            assert!(interval(snapshot, store, Duration::MAX) >= 50 * snapshot);
+        }
     }
 }

@@ -52,6 +52,11 @@ pub trait CheckpointStore: Sync {
     fn min_interval(&self) -> Duration {
         Duration::from_secs(10)
     }
+    /// Returns the most wall time that a crash should cost. A run keeps to that, unless it is less than five
+    /// times what a checkpoint takes.
+    fn max_loss(&self) -> Duration {
+        Duration::MAX
+    }
 }
 
 /// Where and when a run takes checkpoints.

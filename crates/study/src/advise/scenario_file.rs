@@ -14,12 +14,12 @@ const MAX_ROUNDS: usize = 4;
 /// Returns a short scenario that resolves to exactly the one of this `job`, which is checked. If
 /// there is no such scenario, it returns the job's own, which has every default spelt out.
 pub(crate) fn shortened(job: &Job) -> String {
-    shorten(job).unwrap_or_else(|| job.scenario.clone())
+    shorten(job).unwrap_or_else(|| job.scenario.to_string())
 }
 
 fn shorten(job: &Job) -> Option<String> {
     let resolve = |table: &Table| -> Option<Table> {
-        let scenario = Job { scenario: table.to_string(), ..job.clone() }.load().ok()?;
+        let scenario = Job { scenario: table.to_string().into(), ..job.clone() }.load().ok()?;
         scenario.resolved(&job.label, job.seed).toml.parse().ok()
     };
     let wanted: Table = job.scenario.parse().ok()?;
@@ -95,7 +95,7 @@ fn add_differences(short: &mut Table, wanted: &Table, actual: &Table) {
 pub(super) fn edited(job: Job, edit: impl FnOnce(&mut Table)) -> Result<Job, String> {
     let mut table = job.scenario.parse().expect("a resolved scenario is TOML");
     edit(&mut table);
-    let job = Job { scenario: table.to_string(), ..job };
+    let job = Job { scenario: table.to_string().into(), ..job };
     match job.load() {
         Ok(scenario) => Ok(JobFactory::default().job(&scenario, &job.label, job.seed)),
         Err(Error::Scenario(error)) => Err(format!("that is refused: {}", error.problem())),

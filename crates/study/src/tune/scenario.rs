@@ -17,10 +17,10 @@ type Leaves = BTreeMap<Vec<String>, Value>;
 pub(super) fn combine(jobs: &[Job]) -> String {
     let short = merge(jobs, shortened);
     let is_repeated = |job: &Job| {
-        let loaded = Job { scenario: short.clone(), ..job.clone() }.load();
-        loaded.is_ok_and(|it| it.resolved(&job.label, job.seed).toml == job.scenario)
+        let loaded = Job { scenario: short.clone().into(), ..job.clone() }.load();
+        loaded.is_ok_and(|it| it.resolved(&job.label, job.seed).toml == *job.scenario)
     };
-    if jobs.iter().all(is_repeated) { short } else { merge(jobs, |job| job.scenario.clone()) }
+    if jobs.iter().all(is_repeated) { short } else { merge(jobs, |job| job.scenario.to_string()) }
 }
 
 /// Merges the scenarios that `needed` gives the jobs. A scheme gets a `set` table only for the settings on

@@ -30,6 +30,17 @@ fn batch(jobs: impl IntoIterator<Item = Job>) -> Batch {
 }
 
 #[test]
+fn jobs_that_share_their_text_are_those_that_are_made_one_by_one() {
+    let scenario = test_dir_with_flows(5000).scenario(&[]);
+    for seeds in [0..12, 98..103, 1 << 40..(1 << 40) + 5] {
+        for job in JobFactory::default().jobs(&scenario, "dcqcn", seeds) {
+            let alone = JobFactory::default().job(&scenario, "dcqcn", job.seed);
+            assert_eq!((job.key(), &*job.scenario), (alone.key(), &*alone.scenario));
+        }
+    }
+}
+
+#[test]
 fn a_key_follows_the_inputs_and_not_where_or_how_they_were_written() {
     let (here, there, other) =
         (test_dir_with_flows(5000), test_dir_with_flows(5000), test_dir_with_flows(6000));
@@ -57,7 +68,7 @@ fn a_job_cannot_name_a_file_on_the_machine_that_runs_it() {
     let secret = test_dir.0.path().join("flows.csv");
     for path in [secret.to_str().unwrap(), "Cargo.toml", "../study/Cargo.toml"] {
         let mut job = job(&test_dir, &[], 1);
-        job.scenario = job.scenario.replace("input-1.csv", path);
+        job.scenario = job.scenario.replace("input-1.csv", path).into();
         let error = job.load().unwrap_err().to_string();
         assert!(error.contains("is not one of the attached files"), "{error}");
     }

@@ -10,6 +10,7 @@ mod late;
 mod ledgers;
 mod library;
 mod load;
+mod moves;
 mod network;
 mod pages;
 mod repeats;

@@ -29,7 +29,7 @@ pub(super) fn causes(run: &RunRecord) -> Vec<Cause> {
     run.attempts.iter().filter_map(|attempt| Some(attempt.ending.as_ref()?.cause)).collect()
 }
 
-fn wait_for_workers(cluster: &Cluster, count: usize) {
+pub(super) fn wait_for_workers(cluster: &Cluster, count: usize) {
     wait_for("the workers", || {
         let status = cluster.remote.call(&fabric_cluster::api::GetStatus {}).ok()?;
         (status.workers.len() == count).then_some(())
@@ -44,7 +44,7 @@ fn state_of(pid: u32) -> Option<char> {
 
 #[test]
 #[cfg(target_os = "linux")]
-fn a_run_suspends_a_sweeps_run_which_loses_nothing_and_another_sweep_is_told_why_it_waits() {
+fn a_short_run_shares_the_core_of_a_sweeps_run_and_another_sweep_is_told_why_it_waits() {
     let cluster = Cluster::new("--servers 1 --workers 0");
     let worker = cluster.start(WORKER);
     let _sweep = cluster.start(&format!("sweep scenario.toml --scheme hpcc {ENDLESS} --out long"));
@@ -55,14 +55,14 @@ fn a_run_suspends_a_sweeps_run_which_loses_nothing_and_another_sweep_is_told_why
     });
 
     cluster.call("run scenario.toml --out small").exits(0);
-    wait_for("the sweep to go on", || state_of(process).filter(|&state| state != 'T'));
+    assert!(state_of(process).is_some_and(|state| !"TZ".contains(state)));
     let running = cluster.run_where("the sweep's run", |run| run.state == State::Running);
     assert_eq!(reasons(&running), [""]);
     assert!(cluster.run_where("the other sweep's run", |run| run.seed == 5).attempts.is_empty());
 
     // A process that is stopped cannot see that its worker has gone.
-    let _run = cluster.start(&format!("run scenario.toml --scheme dcqcn {ENDLESS} --out endless"));
-    wait_for("it to be suspended", || state_of(process).filter(|&state| state == 'T'));
+    super::signal(process, rustix::process::Signal::STOP);
+    wait_for("it to be stopped", || state_of(process).filter(|&state| state == 'T'));
     kill(worker);
     wait_for("it to end", || state_of(process).is_none_or(|state| state == 'Z').then_some(()));
 }

@@ -87,7 +87,7 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
     let (sweep, secret) = (cluster.sweep_of(1), cluster.test_dir.path("secret.csv"));
     cluster
         .test_dir
-        .write("secret.csv", "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,9,0,3,,a\n");
+        .write("secret.csv", "id,src,dst,bytes,start_ns,priority,after,tag\n1,0,1,9,0,3,a\n");
     let job = JobSpec {
         label: "hpcc".into(),
         seed: 1,
@@ -97,8 +97,9 @@ fn hostile_requests_reach_no_file_and_other_builds_are_refused() {
         varied: String::new(),
         job_options: Default::default(),
     };
-    let submit =
-        |build: &str, job| cluster.remote.call(&Submit { build: build.into(), jobs: vec![job] });
+    let submit = |build: &str, job| {
+        cluster.remote.call(&Submit { build: build.into(), jobs: vec![job], scenarios: None })
+    };
     let refusal = |job| submit(BUILD, job).err().unwrap().kind;
 
     let scenario = format!("{INCAST}[[flows]]\nfile = {secret:?}\n");
@@ -154,7 +155,8 @@ fn what_etcd_could_not_hold_is_refused_for_good_and_not_put_off() {
                 worker,
                 attempts: Vec::new(),
                 next_claim: 0,
-                suspended: Vec::new(),
+                lenders: Vec::new(),
+                pace: Default::default(),
                 trouble,
             })
             .err(),

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use fabric_cluster::api::{
     Assignment, Blob, Claim, Commit, GetStatus, Heartbeat, Interrupt, Join, ListRuns,
-    PublishCheckpoints, PutBlob, WorkerStatus,
+    PublishCheckpoints, PutBlob, RunPace, WorkerPace, WorkerStatus,
 };
 use fabric_cluster::{
     Cause, Client, ClusterFile, Error, Hash, Kind, RunRecord, RunResult, State, WorkerId,
@@ -101,24 +101,35 @@ fn a_worker_that_wakes_after_its_lease_has_run_out_can_commit_nothing() {
 }
 
 #[test]
-fn an_idle_worker_repeats_a_slow_run_and_the_slow_one_is_told_to_drop_it() {
+fn an_idle_worker_takes_a_stalled_run_over_and_the_first_is_told_to_drop_it() {
     let cluster = Cluster::with_workers(0);
     let run = cluster.start("run scenario.toml --scheme hpcc --out o");
     cluster.sweep_of(1);
     let slow = cluster.take_a_run().attempt;
     let _quick = cluster.test_dir.start(&format!("cluster worker --threads 1 --scratch c {THERE}"));
 
+    let stalled = RunPace {
+        attempt: slow,
+        threads: 1,
+        useful_threads: 1,
+        work_done: 0.0,
+        work_left: None,
+        move_seconds: 0.0,
+        is_stalled: true,
+    };
     let beat = Heartbeat {
         so_far: Vec::new(),
         worker: slow.worker,
         attempts: vec![(slow, 0)],
         next_claim: slow.claim + 1,
-        suspended: Vec::new(),
+        lenders: Vec::new(),
+        pace: WorkerPace { speed: 1.0, runs: vec![stalled] },
         trouble: None,
     };
     wait_for("word to drop it", || cluster.remote.call(&beat).unwrap().pop());
     run.wait().exits(0);
-    assert_eq!(reasons(&cluster.runs()[0]), ["another attempt was first", ""]);
+    let taken_over = "it did not hand the run on in time, so another worker took that over";
+    assert_eq!(reasons(&cluster.runs()[0]), [taken_over, ""]);
 }
 
 #[test]
@@ -133,7 +144,8 @@ fn a_run_whose_answer_never_reached_its_worker_is_handed_out_again() {
         worker: unheard.worker,
         attempts: vec![],
         next_claim: unheard.claim + 1,
-        suspended: Vec::new(),
+        lenders: Vec::new(),
+        pace: Default::default(),
         trouble: None,
     };
     wait_for("its release", || cluster.remote.call(&beat).unwrap().pop());
@@ -350,7 +362,8 @@ fn a_run_that_crashed_does_not_wait_for_a_worker_that_takes_no_runs() {
         worker: broken,
         attempts: Vec::new(),
         next_claim: 0,
-        suspended: Vec::new(),
+        lenders: Vec::new(),
+        pace: Default::default(),
         trouble,
     };
     let _run = cluster.start(&format!("run scenario.toml --scheme hpcc {ENDLESS} --out o"));

@@ -22,7 +22,7 @@ use crate::process::single_threaded_runtime;
 use crate::{AttemptId, Client, ClusterFile, Hash};
 
 const OFFER_INTERVAL: Duration = Duration::from_millis(200);
-/// An offer of nothing is repeated too, since it shows the servers that the run needs no backup attempt.
+/// An offer of nothing is repeated too, since it shows the servers that the leader is at work.
 const EMPTY_OFFER_INTERVAL: Duration = Duration::from_secs(2);
 /// How often a window's thread looks for a window that no helper has taken.
 const STEP_IN_INTERVAL: Duration = Duration::from_millis(250);

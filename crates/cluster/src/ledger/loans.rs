@@ -1,4 +1,4 @@
-//! The runs that are suspended for interactive work.
+//! The runs whose cores other runs have borrowed.
 //!
 //! Servers that decided at the same moment would each take a core from the same owner. So a change is made only
 //! by a server that has seen the one before.
@@ -12,14 +12,15 @@ use crate::{Hash, WorkerId};
 
 /// Those of one worker.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Suspensions {
+pub(crate) struct Loans {
     /// The worker's claim that brought the last of them.
     pub claim: u64,
-    pub runs: Vec<Suspension>,
+    pub runs: Vec<Loan>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub(crate) struct Suspension {
+pub(crate) struct Loan {
+    /// The lender.
     pub run: Hash,
     /// The sampled run whose helper has its core, if a helper has.
     pub for_windows_of: Option<Hash>,
@@ -27,15 +28,10 @@ pub(crate) struct Suspension {
 
 impl Ledger {
     /// Returns false if any worker's have changed since the revision that was `seen`, or if this one has gone.
-    pub async fn put_suspensions(
-        &self,
-        worker: WorkerId,
-        suspensions: &Suspensions,
-        seen: i64,
-    ) -> Result<bool> {
-        let last = || keys::LAST_SUSPENSION.to_owned();
+    pub async fn put_loans(&self, worker: WorkerId, loans: &Loans, seen: i64) -> Result<bool> {
+        let last = || keys::LAST_LOAN.to_owned();
         let guards = [Guard::Unchanged(last(), seen), Guard::Present(keys::worker(worker))];
-        let ops = [Op::put(keys::suspended(worker), suspensions), Op::put(last(), &worker)];
+        let ops = [Op::put(keys::loans(worker), loans), Op::put(last(), &worker)];
         Ok(self.etcd.transact(&guards, &ops).await?.is_some())
     }
 }

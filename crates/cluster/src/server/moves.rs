@@ -1,0 +1,230 @@
+//! Which runs should move, so that their sweep ends sooner. It does no I/O.
+//!
+//! Runs that can be interrupted end soonest if those with the most work left have the fastest cores. That
+//! would take endless moves. So a run moves only if it would hold up its sweep, and gains more than the move costs.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use super::mirror::Mirror;
+use super::queue::Turn;
+use crate::api::{RunPace, WorkerPace};
+use crate::{AttemptId, Hash, WorkerId};
+
+/// Measured speeds that differ by less than this factor may be equal.
+pub(super) const NOTICEABLY_FASTER: f64 = 1.2;
+/// A run's speed grows as this power of its threads.
+const THREAD_SCALING: f64 = 0.7;
+/// A move must gain twice what it costs, and this many seconds more.
+const MIN_GAIN_SECONDS: f64 = 2.0;
+/// A run gives its core to one whose cost is unknown only if it has this many times the least gain left.
+const GAINS_FOR_A_TRIAL: f64 = 5.0;
+/// A run gives its core to another of its sweep only if it has less than this share of that one's work left.
+const SWAP_BELOW: f64 = 0.75;
+/// A waiting run is started once it needs this share of the time in which its sweep could end.
+const LATE_ABOVE: f64 = 0.85;
+/// With more runs than this pending, their order makes little difference to a sweep's end.
+const MAX_RUNS_TO_ORDER: usize = 64;
+/// An heir waits this long for its run, and as long as this many moves should take.
+const PATIENCE: Duration = Duration::from_secs(10);
+const MOVES_OF_PATIENCE: f64 = 5.0;
+
+/// The last that was heard of each pending run. It outlasts the attempt, for the sake of the next.
+#[derive(Default)]
+pub(super) struct Paces(HashMap<Hash, RunPace>);
+
+/// A pending run as far as it has been measured.
+#[derive(Clone, Copy)]
+struct Load {
+    run: Hash,
+    work_left: Option<f64>,
+    move_seconds: f64,
+    /// The work that it does in a second, which is 0 while it waits.
+    rate: f64,
+    /// Whether it waits, or has one attempt that has been measured.
+    can_move: bool,
+}
+
+impl Paces {
+    pub fn note(&mut self, worker: &WorkerPace) {
+        for &pace in &worker.runs {
+            // A new attempt has no estimate of its own at first.
+            let work_left =
+                pace.work_left.or(self.0.get(&pace.attempt.run).and_then(|it| it.work_left));
+            self.0.insert(pace.attempt.run, RunPace { work_left, ..pace });
+        }
+    }
+
+    pub fn has_any(&self) -> bool {
+        !self.0.is_empty()
+    }
+
+    pub fn work_done(&self, run: Hash) -> f64 {
+        self.0.get(&run).map_or(0.0, |it| it.work_done)
+    }
+
+    pub fn runs_with_several_threads(&self) -> impl Iterator<Item = Hash> {
+        self.0.values().filter(|it| it.threads > 1).map(|it| it.attempt.run)
+    }
+}
+
+impl Mirror {
+    pub fn forget_paces_of_ended_runs(&mut self) {
+        self.paces.0.retain(|&run, _| self.queue.has(run));
+    }
+
+    /// The cores of a run that is under way, or 1 if that is not known.
+    pub fn threads_of(&self, run: Hash) -> usize {
+        self.present_pace(run).map_or(1, |it| it.threads.max(1))
+    }
+
+    /// Whether the attempt before an `heir` should have handed the run on by now.
+    pub fn has_waited_in_vain(&self, heir: AttemptId) -> bool {
+        let Some(waited) = self.queue.age_of(heir) else { return false };
+        let pace = self.present_pace(heir.run);
+        let moves = pace.map_or(0.0, |it| MOVES_OF_PATIENCE * it.move_seconds);
+        pace.is_some_and(|it| it.is_stalled)
+            || waited.as_secs_f64() > PATIENCE.as_secs_f64() + moves
+    }
+
+    /// Changes a `turn` to the waiting run of its sweep that has the most work left. Runs of unknown cost go first.
+    pub fn longest_of_sweep<'a>(
+        &self,
+        turn: Turn<'a>,
+        is_eligible: impl Fn(Hash) -> bool,
+    ) -> Turn<'a> {
+        let Some(own) = self.load_of(turn.run).work_left else { return turn };
+        let [waiting, _] = self.loads_of(turn.sweep);
+        let longer = waiting.into_iter().filter(|it| is_eligible(it.run) && it.most_work() > own);
+        let longest = longer.rev().max_by(|a, b| a.most_work().total_cmp(&b.most_work()));
+        longest.map_or(turn, |it| Turn { run: it.run, ..turn })
+    }
+
+    /// Of the runs that would gain by moving to a `worker` with so many `free` cores of this `speed`, the one
+    /// that would otherwise end last.
+    pub fn run_to_move(
+        &self,
+        worker: WorkerId,
+        speed: f64,
+        free: usize,
+        may_come: impl Fn(&Turn<'_>) -> bool,
+    ) -> Option<Turn<'_>> {
+        let paces = self.paces.0.values().filter(|it| it.attempt.worker != worker);
+        let candidates = paces.filter(|it| self.queue.is_settled(it.attempt)).filter_map(|pace| {
+            let load = self.load_of(pace.attempt.run);
+            // A sampled run's leader rightly waits for its helpers.
+            let seconds = if pace.is_stalled && self.offer_of(load.run).is_none() {
+                f64::INFINITY
+            } else {
+                let (work, most) = (load.work_left?, free.min(pace.useful_threads));
+                let pays = |threads| {
+                    let there = rate(speed, threads);
+                    there > NOTICEABLY_FASTER * load.rate
+                        && work / load.rate - work / there > least_gain(load.move_seconds)
+                };
+                // The first test is the cheaper one.
+                let pays =
+                    load.rate > 0.0 && pays(most) && pays(most.min(self.cores_for(load.run)));
+                pays.then_some(work / load.rate)?
+            };
+            let turn = self.queue.turn_of(load.run, Duration::ZERO).filter(&may_come)?;
+            Some((seconds, turn))
+        });
+        candidates.max_by(|a, b| a.0.total_cmp(&b.0).then(a.1.run.cmp(&b.1.run))).map(|it| it.1)
+    }
+
+    /// A run that would hold up its sweep where it is, and the one among a busy worker's `runs` whose cores it
+    /// should have. Nothing is swapped while another owner waits.
+    pub fn runs_to_swap(
+        &self,
+        speed: f64,
+        runs: &[Hash],
+        may_come: impl Fn(&Turn<'_>) -> bool,
+    ) -> Option<(Turn<'_>, Hash)> {
+        let mut own = Vec::from_iter(runs.iter().map(|&run| self.load_of(run)));
+        own.retain(|it| it.can_move && it.rate > 0.0 && it.work_left.is_some());
+        own.sort_by(|a, b| a.most_work().total_cmp(&b.most_work()));
+        let mut sweeps = Vec::new();
+        own.into_iter().find_map(|lender| {
+            let turn = self.queue.turn_of(lender.run, Duration::ZERO)?;
+            if sweeps.contains(&turn.sweep)
+                || self.queue.waiting_owners().any(|it| it != turn.owner)
+            {
+                return None;
+            }
+            sweeps.push(turn.sweep);
+            let [waiting, running] = self.loads_of(turn.sweep);
+            let all = || waiting.iter().chain(&running);
+            let sum_of_rates: f64 = running.iter().map(|it| it.rate).sum();
+            let end = all().filter_map(|it| it.work_left).sum::<f64>() / sum_of_rates;
+            let (mean_rate, here) =
+                (sum_of_rates / running.len() as f64, rate(speed, self.threads_of(lender.run)));
+            let pays = |other: &&Load| {
+                let least = least_gain(lender.move_seconds + other.move_seconds);
+                let Some(work) = other.work_left else {
+                    let is_long = lender.most_work() / here > GAINS_FOR_A_TRIAL * least;
+                    let is_new = self.queue.pending(other.run).is_some_and(|it| !it.was_tried);
+                    return turn.is_interactive && is_new && is_long;
+                };
+                let surplus = work - lender.most_work();
+                let (is_late, gain) = match other.rate > 0.0 {
+                    true => (
+                        work / other.rate > end && here > NOTICEABLY_FASTER * other.rate,
+                        surplus / other.rate - surplus / here,
+                    ),
+                    false => (work / mean_rate > LATE_ABOVE * end, surplus / here),
+                };
+                is_late && gain > least && lender.most_work() < SWAP_BELOW * work
+            };
+            let others = all().filter(|it| it.can_move).filter(pays);
+            let others = others.filter(|it| may_come(&Turn { run: it.run, ..turn }));
+            let longest = others.rev().max_by(|a, b| a.most_work().total_cmp(&b.most_work()))?;
+            Some((Turn { run: longest.run, ..turn }, lender.run))
+        })
+    }
+
+    fn present_pace(&self, run: Hash) -> Option<&RunPace> {
+        self.paces.0.get(&run).filter(|it| self.queue.first_attempt(run) == Some(it.attempt))
+    }
+
+    /// The runs of a `sweep` that wait and those that are under way, unless they are too many to order.
+    fn loads_of(&self, sweep: Hash) -> [Vec<Load>; 2] {
+        let (waiting, running) = self.queue.counts_of(sweep);
+        if waiting + running > MAX_RUNS_TO_ORDER {
+            return Default::default();
+        }
+        self.queue
+            .runs_of(sweep)
+            .map(|runs| runs.into_iter().map(|run| self.load_of(run)).collect())
+    }
+
+    fn load_of(&self, run: Hash) -> Load {
+        let (pace, attempt) = (self.paces.0.get(&run), self.queue.first_attempt(run));
+        let speed =
+            attempt.and_then(|id| self.workers.get(&id.worker)).map_or(0.0, |it| it.pace.speed);
+        let is_measured =
+            |id| speed > 0.0 && self.queue.is_settled(id) && self.present_pace(run).is_some();
+        Load {
+            run,
+            work_left: pace.and_then(|it| it.work_left),
+            move_seconds: pace.map_or(0.0, |it| it.move_seconds),
+            rate: rate(speed, self.threads_of(run)),
+            can_move: attempt.map_or(self.queue.is_waiting(run), is_measured),
+        }
+    }
+}
+
+impl Load {
+    /// The most work that it may have left.
+    fn most_work(&self) -> f64 {
+        self.work_left.unwrap_or(f64::INFINITY)
+    }
+}
+
+fn rate(speed: f64, threads: usize) -> f64 {
+    speed * (threads as f64).powf(THREAD_SCALING)
+}
+
+fn least_gain(move_seconds: f64) -> f64 {
+    2.0 * move_seconds + MIN_GAIN_SECONDS
+}
