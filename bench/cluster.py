@@ -293,7 +293,7 @@ def faults():
 
 def start(args: str, owner: str = "ann") -> subprocess.Popen[bytes]:
     env, quiet = {**os.environ, "FABRIC_BENCH_USER": owner}, subprocess.DEVNULL
-    return subprocess.Popen([options.binary, *args.split()], env=env, stdout=quiet, stderr=quiet, process_group=0)
+    return subprocess.Popen([options.binary, *args.split()], env=env, stdout=quiet, stderr=quiet)
 
 
 def long_scenario(seconds: int, name: str = "long") -> str:
@@ -307,11 +307,15 @@ def worker(name: str, speed: float = 1) -> Iterator[subprocess.Popen[bytes]]:
     process = start(f"cluster worker --threads 1 --name {name} --machine {name} --scratch . {THERE}")
 
     def throttle() -> None:
-        with contextlib.suppress(ProcessLookupError):
-            while speed < 1 and process.poll() is None:
-                for how, share in (signal.SIGSTOP, 1 - speed), (signal.SIGCONT, speed):
-                    os.killpg(process.pid, how)
-                    time.sleep(0.03 * share)
+        children = pathlib.Path(f"/proc/{process.pid}/task/{process.pid}/children")
+        while speed < 1 and process.poll() is None:
+            with contextlib.suppress(OSError):
+                pids = [process.pid, *map(int, children.read_text().split())]
+            for how, share in (signal.SIGSTOP, 1 - speed), (signal.SIGCONT, speed):
+                for pid in pids:
+                    with contextlib.suppress(ProcessLookupError):
+                        os.kill(pid, how)
+                time.sleep(0.03 * share)
 
     threading.Thread(target=throttle, daemon=True).start()
     try:
@@ -402,8 +406,13 @@ def uneven() -> None:
             stack.enter_context(worker(f"worker-{number}", speed))
         run.wait()
         took, runs = time.time() - began, all_runs()
-    print(f"runs of {', '.join(f'{it:.0f}' for it in works)} CPU seconds took {took:.1f} s, and the best is {best:.1f}:")
+        cluster = json.loads(call(f"cluster status --json {THERE}"))
+        spent = cpu_seconds(cluster)["workers and runs"]
+    print(
+        f"runs of {', '.join(f'{it:.0f}' for it in works)} CPU seconds took {took:.1f} s, and the best is {best:.1f}:"
+    )
     print(f"  {took / best:.2f} times, with {sum(len(it['attempts']) for it in runs)} attempts; {load()}")
+    print(f"  the workers spent {spent:.0f} CPU seconds, against {sum(works):.0f} alone")
     for run in runs:
         steps = (f"{it['worker']} {a - began:.0f}-{b - began:.0f}" for it, (a, b) in zip(run["attempts"], spans(run)))
         print(f"  {run['scheme']}:", ", ".join(steps))

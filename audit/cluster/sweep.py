@@ -54,7 +54,16 @@ class Sweep:
 
     def start(self, *flags):
         """Without points it is a `run`."""
-        words = [self.users.scenario(self.kind), "--scheme", "hpcc", "--set", f"name={self.name}", "--out", self.out, *flags]
+        words = [
+            self.users.scenario(self.kind),
+            "--scheme",
+            "hpcc",
+            "--set",
+            f"name={self.name}",
+            "--out",
+            self.out,
+            *flags,
+        ]
         if not self.points:
             return self.users.start("run", *words, owner=self.owner)
         values = ",".join(map(self.value_at, self.points))
