@@ -68,9 +68,12 @@ def record(trace: Path, command: list[str]) -> None:
     perf = subprocess.Popen(sample)
     start, since, ticks = time.time(), time.monotonic(), [cpu_ticks()]
     child = subprocess.Popen(command)
+    resident_gb = []
     while not (ended := os.wait4(child.pid, os.WNOHANG))[0]:
         time.sleep(max(0, since + len(ticks) - time.monotonic()))
         ticks.append(cpu_ticks())
+        pages = int(Path(f"/proc/{child.pid}/statm").read_text().split()[1])
+        resident_gb.append(pages * os.sysconf("SC_PAGE_SIZE") / 1e9)
     wall = time.monotonic() - since
     perf.terminate()
     perf.wait()
@@ -78,7 +81,16 @@ def record(trace: Path, command: list[str]) -> None:
     totals = {"wall": wall, "exit": os.waitstatus_to_exitcode(ended[1]), "peak_gb": ended[2].ru_maxrss * 1024 / 1e9}
     functions = functions_by_second(data, since)
     trace.write_text(
-        json.dumps({**totals, "cores": os.cpu_count(), "ticks": ticks, "runs": runs, "functions": functions})
+        json.dumps(
+            {
+                **totals,
+                "cores": os.cpu_count(),
+                "ticks": ticks,
+                "resident_gb": resident_gb,
+                "runs": runs,
+                "functions": functions,
+            }
+        )
     )
 
 

@@ -135,6 +135,11 @@ impl MemoryNeeds {
         Ok(Reservation::within(bytes, limit))
     }
 
+    /// Sets the run's memory aside if the other runs of this process leave enough now.
+    pub fn try_reserve(self) -> Option<Reservation> {
+        Reservation::if_within(self.bytes as u64, limit().ok()?)
+    }
+
     /// Returns the bytes that this process may use, and that none of its runs has reserved.
     pub fn available() -> u64 {
         let reserved = *RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
@@ -187,6 +192,12 @@ impl Reservation {
         *waited.unwrap_or_else(PoisonError::into_inner) += bytes;
         Self(bytes)
     }
+
+    fn if_within(bytes: u64, limit: u64) -> Option<Self> {
+        let mut reserved = RESERVED.lock().unwrap_or_else(PoisonError::into_inner);
+        *reserved = reserved.checked_add(bytes).filter(|&all| all <= limit)?;
+        Some(Self(bytes))
+    }
 }
 
 impl Drop for Reservation {
@@ -211,7 +222,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn runs_that_do_not_fit_together_take_turns() {
+    fn runs_that_do_not_fit_together_learn_so_at_once_and_take_turns() {
+        let first = [(); 6].map(|()| Reservation::if_within(40, 100));
+        assert_eq!(first.into_iter().flatten().count(), 2);
+
         let running = AtomicU32::new(0);
         let run = || {
             for _ in 0..200 {

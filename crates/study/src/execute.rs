@@ -5,7 +5,8 @@ use std::path::Path;
 
 use fabric_check::check_records;
 use fabric_engine::{
-    Attempts, CheckpointFolder, Checkpoints, MemoryNeeds, Placement, RunControl, RunOutput,
+    Attempts, CheckpointFolder, Checkpoints, MemoryNeeds, Placement, Reservation, RunControl,
+    RunOutput,
 };
 use fabric_explain::{Diagnoses, Inquiry, Reruns, inquire};
 use fabric_measure::{
@@ -33,6 +34,7 @@ pub struct PreparedRun<'a> {
     seed: u64,
     experiment: Experiment,
     needs: MemoryNeeds,
+    memory: Option<Reservation>,
     recovery: Recovery<'a>,
     asked_unix_micros: Option<u64>,
     auto_seeds: bool,
@@ -98,6 +100,7 @@ impl<'a> PreparedRun<'a> {
             label,
             seed,
             needs: MemoryNeeds::of(&experiment, &Census::of(&experiment)),
+            memory: None,
             experiment,
             recovery: Recovery::default(),
             asked_unix_micros: None,
@@ -111,9 +114,10 @@ impl<'a> PreparedRun<'a> {
         fabric_sampled::useful_threads(&self.experiment)
     }
 
-    /// Whether the run would now have to wait for other runs to release memory.
-    pub(crate) fn lacks_memory(&self) -> bool {
-        self.needs.bytes > MemoryNeeds::available() as f64
+    /// Sets the run's memory aside, and returns whether it could. If not, the run will wait for others to release some.
+    pub(crate) fn try_reserve_memory(&mut self) -> bool {
+        self.memory = self.needs.try_reserve();
+        self.memory.is_some()
     }
 
     /// Changes how the run takes checkpoints and resumes.
@@ -155,12 +159,16 @@ impl<'a> PreparedRun<'a> {
             seed,
             experiment,
             needs,
+            memory,
             recovery,
             asked_unix_micros,
             auto_seeds,
             executor,
         } = self;
-        let _memory = needs.on_this_machine(placement).reserve().map_err(Error::Refused)?;
+        let _memory = match memory {
+            Some(memory) => memory,
+            None => needs.on_this_machine(placement).reserve().map_err(Error::Refused)?,
+        };
         fabric_sampled::check_engine(&experiment, placement)?;
         let summary = Summary {
             build: Some(BUILD.to_owned()),

@@ -219,10 +219,10 @@ impl Slot<'_, '_> {
         dir: &Path,
     ) -> Result<Run, Error> {
         let Scheduler { cores, subprocesses, recovery, asked_unix_micros, .. } = self.scheduler;
-        let prepared = PreparedRun::new(scenario, label, seed)?
+        let mut prepared = PreparedRun::new(scenario, label, seed)?
             .with(*recovery)
             .asked_for(*asked_unix_micros, self.scheduler.has_auto_seeds);
-        if prepared.lacks_memory() {
+        if !prepared.try_reserve_memory() {
             // The other runs can use its cores meanwhile, and it borrows those of the first to end.
             self.allocation.shrink_to(1);
         }
